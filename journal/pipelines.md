@@ -53,8 +53,46 @@ exists *before* one: the first of two writes in flight can be refused by a full 
 resendable prefix is used only if no other write of the burst went to the log.
 
 That was not enough. The recorded fault check saw `INDOUBT, NOTRUN, INDOUBT` for a write, a read and a write, and the last
-write then landed behind a refusal, which the interface rules out. A read with a write in flight behind it now gets `INDOUBT`,
-and a write refused as full with a delete behind it gets the ordinary error `OOM`.
+write then landed behind a refusal, which the interface rules out. We first gave such a read `INDOUBT`, and a write refused as
+full with a delete behind it the ordinary error `OOM`. Both were true, but the interface has `INDOUBT` for writes only, and
+`TRYAGAIN` for a full disk.
+
+### A read between two writes
+
+Take `W1, R, W2`, where `R` reads what `W1` writes, and let the log stop. If `W2` has been sent, it may land and must be
+`INDOUBT` within 2 s. `R` is answered before it. It has no value, since that depends on `W1`; a refusal would promise that `W2` never
+runs; and it is no write. So to keep to the interface's table, `W2` may leave only once `W1` has come back, and by induction *n*
+such pairs take *n* rounds of the log. A second phase that confirms `W2` does not help: it is the confirmation that cannot leave.
+That is the option "wait" above, which could not carry 10,000 operations a second, and which on a healthy cluster with 5 ms rounds
+would refuse a pipeline from its 300th pair on, for the sake of the 2 s.
+
+| option | why not |
+| --- | --- |
+| always wait | above |
+| `NOTRUN` for the read | a write lands behind a refusal |
+| a new prefix for the read | keeps the letter, but is the same case under a name that no released client or wrapper knows |
+| answer the read from the copy as it was, if its keys differ | no help for one key; and if `W1` lands later, the two took effect out of order |
+| wait once for each pipeline | doubles the time of every mixed pipeline on a healthy cluster |
+| **wait only while the log is silent** | chosen |
+
+A read takes a place in the log only if a request of its node has come back since 50 ms before the read arrived. Otherwise it
+waits for the write ahead, whose reply then lets the whole rest go at once. A busy node pays nothing, and an idle one a single
+round. A pipeline sent after a fault now gets exactly the interface's `INDOUBT, NOTRUN, NOTRUN`. What is left is the pipeline that
+was on its way as the log stopped: a window of 50 ms, where it was the 1.2 s that a node takes to give up on the log.
+
+### A write that a full cluster turns down
+
+Whether the cluster is full is decided when an entry is applied, so the same holds: nothing may be sent behind a write that could
+be turned down. Here the refusal can be seen coming, so near the limit a connection has one such write in flight at a time. Deletes
+still go together, since they are never turned down. `OOM` is left for a cluster that crosses the whole margin within one round,
+as when a member with a smaller disk joins. Closing that too needs a flag on each operation and the last full position in every
+checkpoint, gated for rolling upgrades, during which `OOM` would still be needed. We did not build it.
+
+Reading the old code showed a real hole. Of `SET, SET` in two entries, the first was called `NOTRUN` on the guess that the second
+would be turned down as well; if another client's delete came between, the second ran behind a refusal. The wording now waits
+for the fate of the writes behind.
+
+### Watches
 
 At first a transaction whose `WATCH` had been refused replied null, as if a key had changed. A pool can hand that connection
 to code that never watched anything, for which null is impossible. It is `NOTRUN` now.

@@ -68,6 +68,8 @@ class Backend {
 
   // Why a new write must be refused now, if it must.
   virtual std::optional<Refusal> refusal() = 0;
+  // Whether the cluster is full, or might be by the time that a write submitted now is applied.
+  virtual bool nearly_full() const = 0;
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. A request
   // without writes takes a place too but runs only here, strictly: that is how a read sits between a pipeline's writes.
   virtual void submit(const Request& request, uint64_t ticket) = 0;

@@ -25,6 +25,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void prefetch(const machine::Request& request) override;
   void expect_keys(int database, std::span<const uint64_t> hashes) override;
   std::optional<machine::Refusal> refusal() override;
+  bool nearly_full() const override;
   void submit(const machine::Request& request, uint64_t ticket) override;
   uint64_t request_barrier() override;
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }

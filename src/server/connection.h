@@ -164,8 +164,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void submit_tracked(machine::Request request, uint64_t ticket);
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);
-  bool is_followed_by(const InFlight& request, bool InFlight::* kind);
-  Bytes late_refusal(const InFlight& request, bool InFlight::* runs, View text);
+  Bytes late_refusal(const InFlight& request, View text);
   void complete(InFlight& request, View reply, const machine::Outcome& outcome);
   void follow_scripts(const machine::Outcome& outcome, bool cached);
   void keep_answer(Bytes reply, const machine::Outcome& outcome);

@@ -17,7 +17,8 @@ struct InFlight {
   Instant deadline;
   std::optional<uint32_t> receivers;
   bool writes = false;
-  bool runs_when_full = false;
+  bool at_risk = false;      // a full cluster could turn it down, or one that was in flight before it
+  bool turned_down = false;  // by a full cluster, or a read behind such a write; its reply is not yet worded
   bool asked = false;
   bool muted = false;
   uint32_t counted_bytes = 0;  // of `held_back`
@@ -44,6 +45,8 @@ class InFlightTable {
     for (; first_ticket_ <= ticket && requests_.front().connection == nullptr; ++first_ticket_) requests_.pop_front();
   }
   size_t size() const { return requests_.size(); }
+
+  Instant last_applied = Instant::min();
 
  private:
   std::deque<InFlight> requests_;  // at most kInFlightMax

@@ -3,6 +3,10 @@
 // Writes go to the log without waiting for each other. A read behind them waits for their replies and then runs here,
 // unless a write follows it: then it takes a place in the log too, so that the write need not wait. Nothing passes a
 // read that waits for the disk or a barrier.
+//
+// What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
+// where a refusal before it is foreseeable: behind a read while the log is silent, and behind a write that a nearly
+// full cluster may turn down.
 #include "commands/arguments.h"
 #include "server/clients.h"
 #include "server/connection.h"
@@ -20,6 +24,8 @@ constexpr uint16_t kColdRoundsOfHugeRead = 4;
 // How long after a refusal the rest of the same pipeline is still expected from the socket.
 constexpr Duration kRefusalSpan = 250ms;
 constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
+// If no request of this node has come back from the log for this long, the log may have stopped.
+constexpr Duration kLogSilence = 50ms;
 
 struct Wording {
   View prefix;
@@ -44,6 +50,21 @@ Bytes error_reply(View text) {
   return out;
 }
 
+bool may_grow(const machine::Step& step) {
+  return step.command->has(commands::kGrows) ||
+         (step.command->has(commands::kHidden) && step.command->has(commands::kNoScript));  // it runs a script
+}
+
+// Whether a write that is in the log behind this request has run, or may yet.
+bool is_followed_by_write(InFlightTable& table, const InFlight& request) {
+  for (uint64_t ticket = request.next_ticket; ticket != InFlightTable::kNoTicket;) {
+    const InFlight& later = table.at(ticket);
+    if (later.writes && !later.turned_down) return true;
+    ticket = later.next_ticket;
+  }
+  return false;
+}
+
 }  // namespace
 
 // A burst is what a client may regard as one pipeline: it ends when the connection is idle between two requests.
@@ -60,7 +81,8 @@ Flow Connection::execute(const machine::Request& request, const Intent& intent) 
   if (inbox_.offset() < refused_until_) return refuse(refusal_);
   if (intent.writes || intent.logged) return submit(request, intent);
   if (in_flight_ == 0) return read(request, intent);
-  if (write_follows()) return submit(request, intent);
+  if (inbox_.arrival() < clients_.in_flight.last_applied + kLogSilence && write_follows())
+    return submit(request, intent);
   if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
 }
@@ -149,22 +171,21 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   const Instant arrival = inbox_.arrival();
   if (clients_.coarse_now() - arrival >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
   if (cause) return wait(Wait::kRoom);
+  const bool behind_risk = in_flight_ > 0 && clients_.in_flight.at(last_ticket_).at_risk;
+  if (behind_risk && clients_.backend.nearly_full()) return wait(Wait::kReplies);
 
   count_held_back();
-  const uint64_t ticket = clients_.in_flight.add(
-      {.connection = this,
-       .tally = session_.tally,
-       .arrival = arrival,
-       .deadline = arrival + intent.patience,
-       .receivers = intent.receivers,
-       .writes = intent.writes,
-       .runs_when_full = intent.writes && std::ranges::none_of(request.steps,
-                                                               [](const machine::Step& step) {
-                                                                 return step.command->has(commands::kGrows);
-                                                               }),
-       .asked = asking_,
-       .muted = session_.reply_mode != ReplyMode::kOn,
-       .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
+  const uint64_t ticket =
+      clients_.in_flight.add({.connection = this,
+                              .tally = session_.tally,
+                              .arrival = arrival,
+                              .deadline = arrival + intent.patience,
+                              .receivers = intent.receivers,
+                              .writes = intent.writes,
+                              .at_risk = behind_risk || (intent.writes && std::ranges::any_of(request.steps, may_grow)),
+                              .asked = asking_,
+                              .muted = session_.reply_mode != ReplyMode::kOn,
+                              .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   (in_flight_++ == 0 ? first_ticket_ : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
   last_ticket_ = ticket;
   burst_writes_ += intent.writes ? 1 : 0;
@@ -218,25 +239,17 @@ Bytes Connection::refusal_reply(Refusal cause, View text) {
   return error_reply(fmt::format("{} {}", wording.prefix, text));
 }
 
-bool Connection::is_followed_by(const InFlight& request, bool InFlight::* kind) {
-  for (uint64_t ticket = request.next_ticket; ticket != InFlightTable::kNoTicket;) {
-    const InFlight& later = clients_.in_flight.at(ticket);
-    if (later.*kind) return true;
-    ticket = later.next_ticket;
-  }
-  return false;
-}
-
-// A refusal says that nothing behind it runs either. Where something will, this is an ordinary error, as in Redis.
-Bytes Connection::late_refusal(const InFlight& request, bool InFlight::* runs, View text) {
-  if (is_followed_by(request, runs)) return error_reply(fmt::format("OOM {}", text));
+// A refusal says that nothing behind it runs either. Where something may, this is an ordinary error, as in Redis.
+Bytes Connection::late_refusal(const InFlight& request, View text) {
+  if (first_ticket_ > refused_through_ticket_ && is_followed_by_write(clients_.in_flight, request))
+    return error_reply(fmt::format("OOM {}", text));
   refused_through_ticket_ = last_ticket_;
   return refusal_reply(Refusal::kTryAgain, text);
 }
 
 void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
-  while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
   const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
+  clients_.in_flight.last_applied = request.arrival + waited;
   if (request.writes) {
     Counters& counters = clients_.counters;
     ++counters.writes;
@@ -244,15 +257,17 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
     counters.slow_writes += waited > kSlowWrite ? 1 : 0;
   }
   if (request.writes && (outcome.refused_as_full || (request.asked && outcome.blocked))) --burst_writes_;  // no effect
-  if (outcome.refused_as_full) {
-    const View text = commands::kFullError.substr(commands::kFullError.find(' ') + 1);
-    complete(request, late_refusal(request, &InFlight::runs_when_full, text), {});
-  } else if (!request.writes && first_ticket_ <= refused_through_ticket_) {
+  request.turned_down = request.writes ? outcome.refused_as_full : clients_.in_flight.at(first_ticket_).turned_down;
+  // The wording depends on what becomes of the writes behind it.
+  if (request.turned_down) return is_followed_by_write(clients_.in_flight, request) ? void() : on_lost(request);
+
+  while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
+  if (!request.writes && first_ticket_ <= refused_through_ticket_) {
     complete(request, refusal_reply(Refusal::kTryAgain, {}), {});
   } else if (!clients_.budget.fits(reply.size())) {
     complete(request,
              request.writes ? error_reply(fmt::format("ERR the command ran, but its reply was dropped: {}", kNoMemory))
-                            : late_refusal(request, &InFlight::writes, kNoMemory),
+                            : late_refusal(request, kNoMemory),
              {});
   } else if (request.receivers && reply.starts_with(':')) {
     complete(request, fmt::format(":{}\r\n", *request.receivers), outcome);
@@ -261,10 +276,14 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   }
 }
 
+// Ends the request, and those before it, without the command's own reply.
 void Connection::on_lost(InFlight& request) {
   while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
+  if (request.turned_down)
+    return complete(request, late_refusal(request, commands::kFullError.substr(commands::kFullError.find(' ') + 1)),
+                    {});
   const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
-  if (!request.writes && !is_followed_by(request, &InFlight::writes))
+  if (!request.writes && !is_followed_by_write(clients_.in_flight, request))
     return complete(request, refusal_reply(cause, {}), {});
   if (!request.writes)
     return complete(request, error_reply("INDOUBT this read lies between writes whose fate is unknown"), {});

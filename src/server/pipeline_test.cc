@@ -31,18 +31,20 @@ class Pipeline : public ::testing::Test {
 };
 
 TEST_F(Pipeline, EachReadSeesEarlierWritesAndNoLaterOnes) {
+  client_("DEL n");
   EXPECT_EQ(client_("GET n; INCR n; GET n; PING; NOSUCH; INCR n; ECHO hi; GET n"),
             R"(nil; 1; "1"; PONG; -ERR unknown command 'NOSUCH', with args beginning with: ; 2; "hi"; "2")");
-  EXPECT_EQ(node_.submitted, 3) << "only the read between the writes needs the log";
+  EXPECT_EQ(node_.submitted, 4) << "only the read between the writes needs the log";
 }
 
 TEST_F(Pipeline, WritesDoNotWaitForEachOther) {
+  client_("DEL n");
   front_.stall_log();
   client_.send("INCR n; GET n");
   front_.world.run_for(10ms);
   client_.send("MULTI; INCR n; EXEC; INCR n");
   front_.world.run_for(10ms);
-  EXPECT_EQ(node_.submitted, 4);
+  EXPECT_EQ(node_.submitted, 5);
   front_.stall_log(false);
   EXPECT_EQ(client_.receive(6), R"(1; "1"; OK; QUEUED; [2]; 3)");
 }
@@ -81,9 +83,22 @@ TEST_F(Pipeline, StrictReadsThatArriveTogetherShareABarrier) {
 
 TEST_F(Pipeline, AWriteThatIsNotAppliedInTimeIsInDoubtAndWhatFollowsIsNotRun) {
   front_.stall_log();
-  EXPECT_EQ(codes("INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT INDOUBT INDOUBT NOTRUN");
+  EXPECT_EQ(codes("INCR n; INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN");
   front_.stall_log(false);
   EXPECT_EQ(codes("WAITAOF 1 1 0; GET n"), R"([1, 1] "2")");
+}
+
+TEST_F(Pipeline, AfterASilenceOnlyTheFirstReadHoldsUpTheWritesBehindIt) {
+  const Duration start = front_.world.now();
+  for (int pair = 0; pair < 200; ++pair) client_.send("INCR n; GET n");
+  EXPECT_THAT(codes(400), ::testing::EndsWith(R"(200 "200")"));
+  EXPECT_LT(front_.world.now() - start, 10ms) << "a round of the log takes 1 ms";
+}
+
+TEST_F(Pipeline, AReadIsNotRefusedOnceAWriteBehindItIsInTheLog) {
+  client_("DEL n");
+  front_.stall_log();
+  EXPECT_EQ(codes("INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT INDOUBT INDOUBT NOTRUN");
 }
 
 TEST_F(Pipeline, AWriteBehindASlowReadIsRefusedInTime) {
@@ -116,12 +131,32 @@ TEST_F(Pipeline, OverloadDelaysWritesBeforeItRefusesThemAndAllBehindThem) {
   EXPECT_EQ(codes("GET n"), R"("1")");
 }
 
-TEST_F(Pipeline, AFullClusterInvitesNoResendOfAWriteThatRan) {
-  front_.data.full = true;
+TEST_F(Pipeline, AFullClusterRefusesWhatIsBehindARefusedWrite) {
+  client_("MSET a 0 b 0 c 0");
+  node_.short_of_room = front_.data.full = true;
   EXPECT_EQ(codes("SET a 1"), "TRYAGAIN");
-  EXPECT_EQ(codes("SET a 1; DEL b"), "OOM 0");
-  EXPECT_EQ(codes("SET a 1; SET b 1"), "NOTRUN TRYAGAIN");
-  EXPECT_EQ(codes("SET a 1; GET a; SET b 1"), "NOTRUN NOTRUN TRYAGAIN");
+  EXPECT_EQ(codes("SET a 1; GET a; DEL b"), "TRYAGAIN TRYAGAIN TRYAGAIN");
+  EXPECT_EQ(codes("EVAL redis.call('SET','a',1) 0; DEL b"), "TRYAGAIN TRYAGAIN");
+  EXPECT_EQ(codes("DEL a; SET a 1; DEL b"), "1 NOTRUN NOTRUN");
+  front_.stall_log();
+  const uint64_t submitted = node_.submitted;
+  EXPECT_EQ(codes("DEL b; DEL c", 10ms), "");
+  EXPECT_EQ(node_.submitted, submitted + 2) << "deletes do not wait for each other";
+  front_.stall_log(false);
+  EXPECT_EQ(codes(2), "1 1");
+}
+
+TEST_F(Pipeline, AClusterThatFillsWithoutWarningInvitesNoResendOfAWriteThatRan) {
+  client_("SET b 0");
+  front_.data.full = true;
+  EXPECT_EQ(codes("SET a 1; GET a; SET b 1; GET b"), "TRYAGAIN TRYAGAIN TRYAGAIN TRYAGAIN");
+  EXPECT_EQ(codes("SET a 1; DEL b; SET a 1"), "OOM 1 NOTRUN");
+}
+
+TEST_F(Pipeline, AWriteIsNotCalledRefusedIfRoomCameInTimeForTheNext) {
+  front_.data.full = true;
+  front_.after_each_request = [&] { front_.data.full = false; };
+  EXPECT_EQ(codes("SET a 1; SET b 1"), "OOM OK");
 }
 
 TEST_F(Pipeline, HandshakesAndInfoWorkInEveryState) {

@@ -177,6 +177,7 @@ void Front::apply_all() {
       if (node.observer_->wants_events()) node.observer_->on_events(data.events);
     }
     if (submitted.origin->server_) submitted.origin->submitter_->on_applied(submitted.ticket, reply, data.outcome);
+    if (after_each_request) after_each_request();
   }
   for (Node& node : nodes_) {
     if (!node.server_) continue;

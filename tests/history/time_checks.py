@@ -1,5 +1,6 @@
 """The promises about time, and that every call gets a proper answer."""
 
+from dataclasses import replace
 from typing import Iterator
 
 from .data_checks import STALENESS_S
@@ -8,8 +9,13 @@ from .model import History, Violation, grouped
 
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
 CUT_OFF_S = 2
+SILENCE_S = 0.25  # for a node to apply what it had received, and to notice that no more comes
 EARLY_S, LATE_S = 0.25, 2
 RECOVERY_S, VOTING_S = 15, 2
+
+
+def _in_order(history: History, *kinds: str) -> list[Span]:
+    return sorted((span for kind in kinds for span in history.spans.get(kind, [])), key=lambda span: span.start)
 
 
 def _running_seconds(call: Call, stops: list[Span]) -> float:
@@ -23,21 +29,29 @@ def _running_seconds(call: Call, stops: list[Span]) -> float:
 
 
 def replies_come_in_time(history: History) -> Iterator[Violation]:
-    kinds = ("stalled", "paused") if history.faults_known else ("stalled", "silent")
-    stops = sorted((span for kind in kinds for span in history.spans.get(kind, [])), key=lambda span: span.start)
+    stops = _in_order(history, "stalled", "paused" if history.faults_known else "silent")
     for call in history.calls:
         limit = WRITE_DEADLINE_S if call.writes else OTHER_DEADLINE_S
         if call.received - call.sent >= limit and (seconds := _running_seconds(call, stops)) >= limit:
             yield Violation("deadlines", f"no reply for {seconds:.3f} s", (call,))
 
 
+def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
+    """A refusal of the read would speak for a write behind it too. So if that write was in the log when the log
+    stopped, the read shares its doubt. A node that has been cut off for a while does not let it come to that."""
+    stops = _in_order(history, "stalled", "paused")
+    for cut in history.spans.get("cut_off", []):
+        inside = cut.covers(read.node) and cut.start < read.sent and read.received < cut.end
+        if inside and _running_seconds(replace(read, sent=cut.start, received=read.sent), stops) > SILENCE_S:
+            return False
+    return any(later.writes and later.in_doubt for later in behind)
+
+
 def replies_are_proper(history: History) -> Iterator[Violation]:
     for pipeline in history.pipelines:
         for index, call in enumerate(pipeline):
             allowed = [OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED, *REFUSALS]
-            # A read may share the doubt of a write behind it: a refusal would speak for that write too.
-            allowed += ["INDOUBT"] * any(later.writes and later.code not in REFUSALS for later in pipeline[index:])
-            allowed += ["OOM"] * (call.writes and any(later.writes for later in pipeline[index + 1 :]))
+            allowed += ["INDOUBT"] * (call.writes or _may_share_doubt(history, call, pipeline[index + 1 :]))
             allowed += ["STALESEQ"] * bool(call.once_id) + ["ERR"] * (call.kind == "reuse")
             if call.code not in allowed:
                 yield Violation("true replies", "a reply that this command cannot have", (call,))
