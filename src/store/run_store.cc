@@ -8,6 +8,7 @@
 #include "store/point_reads.h"
 #include "store/snapshot.h"
 #include "store/store.h"
+#include "store/syncer.h"
 
 namespace lockstep::store {
 namespace {
@@ -29,6 +30,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
         each_second_(env.loop.alarm([this] { on_second(); })),
         report_damage_(env.loop.alarm([this] { reader_->on_damage(Status(damage_)); })),
         lister_(env.loop, stack_, [this](const Status& cause) { on_damage(cause); }),
+        syncer_(env.loop, saved_),
         remover_(env.loop.worker("store-remove", io::Urgency::kBackground)),
         writer_(env.loop.worker("store-write", io::Urgency::kPrompt)) {
     each_second_->after(1s);
@@ -178,9 +180,15 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     ++saves_under_way_;
     unsaved_ = false;
     auto runs = std::make_shared<Runs>(stack_.checkpointed().begin(), stack_.checkpointed().end());
+    syncer_.sync(*runs, [this, runs, checkpoint = checkpoint_, done = std::move(done)](const Status& status) mutable {
+      status.ok() ? write_manifest(runs, checkpoint, std::move(done)) : halt(status);
+    });
+  }
+
+  void write_manifest(const std::shared_ptr<Runs>& runs, const SharedBytes& checkpoint, Task done) {
     auto status = std::make_shared<Status>();
     writer_->run(
-        [this, runs, status, checkpoint = checkpoint_] {
+        [this, runs, status, checkpoint] {
           *status = save_manifest(env_.disk, options_.directory, Manifest::of(*runs, *checkpoint));
         },
         [this, runs, status, done = std::move(done)]() mutable {
@@ -240,6 +248,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   std::unique_ptr<io::Alarm> each_second_;
   std::unique_ptr<io::Alarm> report_damage_;
   Lister lister_;
+  Syncer syncer_;
   std::unique_ptr<io::Worker> remover_;  // apart from the writer, since a file system may wait for the disk's TRIM
   std::unique_ptr<io::Worker> writer_;   // prompt: it needs little time, but applying stops if it gets none
 };

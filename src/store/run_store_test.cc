@@ -189,12 +189,27 @@ TEST(RunStore, StopsTheProcessWhenASyncFails) {
   testing::quiet_logs();
   Node node(1);
   node.machine.disk().fail_syncs(true);
+  node.pending.add({Key::of(1, "name"), "value"});
   node.pending.checkpoint = "lost";
   bool done = false;
   node.store().write(node.pending, [&] { done = true; });
   node.world.run_for(1s);
   EXPECT_FALSE(done);
   EXPECT_EQ(node.machine.exit_status(), 1);
+}
+
+TEST(RunStore, OnlyACheckpointWaitsForSyncsAndNotForOneATable) {
+  Node node(1);
+  node.machine.disk().timing().sync = {100ms, 100ms};
+  const Duration began = node.world.now();
+  node.put(1, 0, 100, 20'000, false);
+  EXPECT_LT(node.world.now() - began, 100ms);
+  EXPECT_GT(node.machine.disk().paths().size(), 20);
+  node.put(1, 0, 0, 0);
+  EXPECT_LT(node.world.now() - began, 600ms) << "the manifest itself takes three";
+  node.machine.power_off();
+  node.machine.start();
+  EXPECT_EQ(node.records().size(), 100);
 }
 
 TEST(RunStore, KeepsRewrittenValuesInUnderTwiceTheirSizeWithoutLongWaits) {

@@ -46,7 +46,6 @@ Result<std::shared_ptr<Table>> TableWriter::finish() {
   append(Bytes(align_up(size(), io::kBlockBytes) - size(), '\0'));
   write_buffer();
   RETURN_IF_ERROR(status_);
-  RETURN_IF_ERROR(file_->sync());
   return std::make_shared<Table>(id, table_path(factory_.directory, number_), std::move(file_), std::move(segments_));
 }
 

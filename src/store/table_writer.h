@@ -25,7 +25,7 @@ class TableWriter {
   void add_outside(View bytes) { append(bytes); }
 
   uint64_t size() const { return written_bytes_ + buffered_bytes_ + block_.size(); }
-  // Syncs the file, and reports any failure since the start. Null, and no file, if nothing was added.
+  // Reports any failure since the start. It does not sync. Null, and no file, if nothing was added.
   Result<std::shared_ptr<Table>> finish();
 
  private:
