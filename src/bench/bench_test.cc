@@ -101,8 +101,11 @@ TEST(Ledger, AdmitsEitherOfTwoRacingWritesButNotAnOverwrittenOne) {
   for (const Op& op : writes) {
     EXPECT_EQ(ledger.objection(Aspect::kSave, 0, {.stamp = op.stamp}, 200).empty(), &op != &overwritten);
   }
-  EXPECT_EQ(ledger.floor(Aspect::kSave, 0, 135), 0);
-  EXPECT_EQ(ledger.floor(Aspect::kSave, 0, 150), 130);
+  Op read{.kind = Kind::kGetSave};
+  ledger.expect(read, 135);
+  EXPECT_EQ(read.floor, 0);
+  ledger.expect(read, 150);
+  EXPECT_EQ(read.floor, 130);
 }
 
 TEST(Ledger, AWriteInDoubtExcusesOnlyTheItemItOverwrote) {
@@ -125,6 +128,19 @@ TEST(Ledger, AWriteInDoubtExcusesOnlyTheItemItOverwrote) {
   EXPECT_TRUE(admits(110, 130));
   EXPECT_FALSE(admits(110, 120));
   EXPECT_FALSE(admits(140, 120));
+
+  Op read{.kind = Kind::kGetInventory};
+  ledger.expect(read, 150);
+  write(1, 160, false);
+  write(1, 170, true);  // while the read is on its way
+  const auto is_fresh = [&](Stamp first, Stamp second) {
+    return ledger.is_fresh(read, {.stamp = std::max(first, second), .items = {first, second}}, 200);
+  };
+  EXPECT_TRUE(is_fresh(140, 130));
+  EXPECT_TRUE(is_fresh(110, 130));
+  EXPECT_FALSE(is_fresh(kLoadStamp, 130));
+  EXPECT_FALSE(is_fresh(kLoadStamp, 160));
+  EXPECT_FALSE(is_fresh(kLoadStamp, 170));
 }
 
 TEST(Chooser, ThreadsTogetherMakeTheWorkloadAndWriteOnlyTheirOwnPlayers) {

@@ -59,7 +59,7 @@ void Game::write(Op& op, Stamp now, Request& request) {
   if (kind.command) {
     kind.command->write(op, request, scratch_);
   } else if (!kind.writes) {
-    op.floor = ledger_.floor(info_of(op.kind).aspect, op.player, now - staleness_us_);
+    ledger_.expect(op, now - staleness_us_);
     write_read(data_, op, request);
   } else if (is_watching(op)) {
     const Name seller = key_of(Aspect::kInventory, op.player);
@@ -165,12 +165,7 @@ Verdict Game::judge_error(Op& op, const Replies& replies) {
 Verdict Game::judge_read(const Op& op, Tokens reply, Stamp now) {
   const std::optional<Seen> seen = check_read(data_, op, reply);
   if (!seen) return wrong(op, "got a reply that cannot be right", reply);
-  const Aspect aspect = info_of(op.kind).aspect;
-  if (op.floor == 0 || (op.kind != kWholeReads[static_cast<size_t>(aspect)] && op.kind != Kind::kHmget)) return {};
-  const auto floor = static_cast<Stamp>(op.floor);
-  const bool fresh =
-      floor < ledger_.began() ? seen->number >= op.floor : seen->stamp >= floor || ledger_.doubtful(seen->stamp);
-  if (fresh || (aspect == Aspect::kSession && seen->stamp == 0 && ledger_.may_have_expired(floor, now))) return {};
+  if (ledger_.is_fresh(op, *seen, now)) return {};
   return wrong(op, "missed a write that was acknowledged earlier", reply);
 }
 

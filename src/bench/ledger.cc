@@ -144,13 +144,31 @@ void Ledger::doubt(const Op& op) {
   }
 }
 
-int64_t Ledger::floor(Aspect aspect, Player player, Stamp horizon) const {
-  const Account* const known = aspect == Aspect::kCounter ? nullptr : find(player);
-  if (known == nullptr || aspect == Aspect::kFriends) return 0;
+void Ledger::expect(Op& read, Stamp horizon) const {
+  const Aspect aspect = info_of(read.kind).aspect;
+  read.floor = 0;
+  if (read.kind != kWholeReads[static_cast<size_t>(aspect)] && read.kind != Kind::kHmget) return;
+  const Account* const known = aspect == Aspect::kCounter ? nullptr : find(read.player);
+  if (known == nullptr || aspect == Aspect::kFriends) return;
   const Stamp acknowledged_at = known->acknowledged_at[static_cast<size_t>(aspect)];
-  if (acknowledged_at == 0 || acknowledged_at > horizon) return 0;
-  if (floor_place(aspect) != kNone) return static_cast<int64_t>(known->floors[floor_place(aspect)]);
-  return known->tallies[tally_place(aspect)].highest();
+  if (acknowledged_at == 0 || acknowledged_at > horizon) return;
+  read.floor = floor_place(aspect) != kNone ? static_cast<int64_t>(known->floors[floor_place(aspect)])
+                                            : known->tallies[tally_place(aspect)].highest();
+  if (aspect == Aspect::kInventory && read.floor != 0) {
+    read.other = std::ranges::max(known->item_floors, {}, &ItemFloor::floor).slot;
+  }
+}
+
+// An inventory is judged by the item last written, not by its newest stamp: a write of unknown fate may land late on
+// that item, and leave on top the stamp of another, which is neither new enough nor in doubt.
+bool Ledger::is_fresh(const Op& read, const Seen& seen, Stamp now) const {
+  const Aspect aspect = info_of(read.kind).aspect;
+  if (read.floor == 0) return true;
+  if (floor_place(aspect) == kNone) return seen.number >= read.floor;
+  const auto floor = static_cast<Stamp>(read.floor);
+  const Stamp stamp = aspect == Aspect::kInventory ? seen.items.at(read.other) : seen.stamp;
+  return stamp >= floor || doubtful(stamp) ||
+         (aspect == Aspect::kSession && stamp == 0 && may_have_expired(floor, now));
 }
 
 bool Ledger::may_have_expired(Stamp stamp, Stamp now) const {

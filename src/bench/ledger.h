@@ -70,10 +70,9 @@ class Ledger {
   void doubt(const Op& op);
   void refuse(const Op& op);
 
-  // The least stamp or number that a read may show, if it must reflect what was acknowledged before `horizon`.
-  int64_t floor(Aspect aspect, Player player, Stamp horizon) const;
-  bool doubtful(Stamp stamp) const { return doubtful_.contains(stamp); }
-  bool may_have_expired(Stamp stamp, Stamp now) const;
+  // Notes in a read, as it is sent, what it must show to reflect what was acknowledged before `horizon`.
+  void expect(Op& read, Stamp horizon) const;
+  bool is_fresh(const Op& read, const Seen& seen, Stamp now) const;
 
   // Once writes have stopped: was it written, and what is wrong with it (nothing, if the text is empty)?
   bool touched(Aspect aspect, Player player) const;
@@ -100,6 +99,8 @@ class Ledger {
     bool closed;
   };
 
+  bool doubtful(Stamp stamp) const { return doubtful_.contains(stamp); }
+  bool may_have_expired(Stamp stamp, Stamp now) const;
   Account& account(Player player);
   const Account* find(Player player) const;
   Tally& tally(Aspect aspect, Player player);

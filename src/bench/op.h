@@ -103,7 +103,7 @@ struct Op {
   uint64_t ticket = 0;  // a write's number in the ledger
   int64_t floor = 0;    // a read must show at least this stamp or number; a write makes this the least right stamp
   Player player = 0;    // or a counter's number
-  Player other = 0;     // the second player of a trade
+  Player other = 0;     // the second player of a trade, or the item by which a read of an inventory is judged
   Kind kind = Kind::kGetSession;
   uint8_t step = 0;  // round trips so far
 };
