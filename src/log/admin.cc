@@ -41,6 +41,16 @@ Status check_all_empty(const Survey& survey) {
   return {};
 }
 
+// The leader's replicas. Failing that, whom the others follow: it may have been added since the list was written.
+std::vector<raft::Address> named_in(const Survey& survey) {
+  if (const Standing* leader = leader_in(survey)) return leader->replicas;
+  std::vector<raft::Address> followed;
+  for (const auto& [address, standing] : survey) {
+    if (standing.ok() && !standing->leader.empty()) followed.push_back(standing->leader);
+  }
+  return followed;
+}
+
 }  // namespace
 
 const Standing* leader_in(const Survey& survey) {
@@ -112,8 +122,7 @@ void Admin::inquire(const raft::Address& replica) {
                             : reply.ok()        ? feed::garbled()
                                                 : reply.status();
     if (--awaited_ > 0) return;
-    const Standing* leader = leader_in(survey_);
-    for (const raft::Address& other : leader != nullptr ? leader->replicas : std::vector<raft::Address>()) {
+    for (const raft::Address& other : named_in(survey_)) {
       const auto is_it = [&](const auto& asked) {
         return asked.first == other || (asked.second.ok() && asked.second->address == other);
       };

@@ -483,6 +483,18 @@ TEST_P(Story, AReaderFollowsTheLogThroughAFailover) {
   EXPECT_EQ(reader.cluster(), cluster().standing(leader())->cluster);
 }
 
+TEST_P(Story, AnAdminFindsALeaderThatIsNotOnItsList) {
+  begin();
+  io::Env& env = world().add_machine("operator").env();
+  const auto endpoint = wire::make_endpoint(env.loop, env.network);
+  Admin admin(env.loop, *endpoint, {cluster().addresses()[(leader() + 1) % 3]});
+  Survey survey;
+  admin.survey([&](Survey found) { survey = std::move(found); });
+  world().run_for(100ms);
+  EXPECT_EQ(survey.size(), 3);
+  EXPECT_NE(leader_in(survey), nullptr);
+}
+
 TEST_P(Story, ThreeReplicasBecomeFiveAndThenAllHaveMoved) {
   begin();
   cluster().load(5ms, 2000);
