@@ -64,7 +64,7 @@ bool OnceLedger::replay(resp::Reply& reply) {
   }
   Decoder in(replies.value().substr(place & ((1 << kOffsetBits) - 1)));
   if (in.fixed<uint64_t>() != fingerprint_) {
-    reply.error("ERR this ONCE id and number were already used for another command");
+    reply.error(kReusedError);
     return true;
   }
   const View resp2 = in.string();

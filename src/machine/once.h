@@ -13,6 +13,7 @@ class OnceLedger {
  public:
   static constexpr uint64_t kWindow = 1024;
   static constexpr size_t kReplyBytesMax = kMiB;  // a larger reply is given once and then forgotten
+  static constexpr View kReusedError = "ERR this ONCE id and number were already used for another command";
 
   OnceLedger(cache::Txn& txn, const Request& request, const Once& once);
 

@@ -121,6 +121,35 @@ TEST_F(ThreeNodes, AWaiterLearnsThatItsNodeIsCutOff) {
   EXPECT_THAT(client.receive(1, 200ms), StartsWith("-CLUSTERDOWN"));
 }
 
+TEST_F(ThreeNodes, APopThatTimedOutUnderOnceTakesNothingWhenACopyComesLate) {
+  EXPECT_EQ(other_("ONCE me 1 BLPOP q 0.01; ONCE me 2 BLMOVE q r LEFT LEFT 0.01; RPUSH q a"), "nil; nil; 1");
+  EXPECT_EQ(front_.connect(0)("ONCE me 1 BLPOP q 0.01; ONCE me 2 BLMOVE q r LEFT LEFT 0.01; LLEN q"), "nil; nil; 1");
+  EXPECT_THAT(other_("ONCE me 1 BLPOP r 0.01"), HasSubstr("already used"));
+}
+
+TEST_F(ThreeNodes, TwoCopiesOfAPopUnderOnceAgreeWhenOneTimesOut) {
+  for (const bool too_late : {true, false}) {
+    const Bytes pop = fmt::format("ONCE me {} BLPOP q 0.1", too_late ? 1 : 2);
+    Client& first = block(0, pop);
+    Client& second = block(1, pop);
+    front_.world.run_for(too_late ? 85ms : 50ms);
+    other_("RPUSH q a");
+    EXPECT_EQ(first.receive(), too_late ? "nil" : R"(["q", "a"])");
+    EXPECT_EQ(second.receive(), too_late ? "nil" : R"(["q", "a"])");
+    EXPECT_EQ(other_("DEL q"), too_late ? "1" : "0");
+  }
+}
+
+TEST_F(ThreeNodes, AWaitOnAStreamUnderOnceGivesItsFirstReplyAgain) {
+  Client& reader = block(0, "ONCE me 1 XREAD BLOCK 0 STREAMS s 0");
+  other_("XADD s 1-1 f v");
+  const Bytes first = reader.receive();
+  EXPECT_THAT(first, HasSubstr("1-1"));
+  other_("XADD s 2-1 f v");
+  EXPECT_EQ(other_("ONCE me 1 XREAD BLOCK 0 STREAMS s 0"), first);
+  EXPECT_THAT(other_("ONCE me 2 XREAD BLOCK 0 STREAMS s $"), StartsWith("-ERR ONCE cannot wrap"));
+}
+
 TEST_F(ThreeNodes, AWaiterCanBeUnblockedAndCanUseOnce) {
   Client& client = front_.connect(2);
   const Bytes id = client("CLIENT ID");

@@ -1,5 +1,6 @@
 // The commands that keep their connection for long: blocking pops and reads, and KEYS.
 #include "commands/arguments.h"
+#include "machine/once.h"
 #include "resp/reply_parser.h"
 #include "server/clients.h"
 
@@ -18,6 +19,9 @@ View group_of(const Call& call) {
   return call.command->name == "xreadgroup" && call.args.end() - word > 1 ? word[1] : View();
 }
 
+// Under ONCE, a try that finds nothing leaves the number unused. So a last try, which always uses it, comes before the
+// reply to a timeout: or else a copy that is still in doubt could take an element when nobody waits for it any more.
+// The last try is the command as a transaction, where it does not block. A resend may thus find either form remembered.
 class BlockingJob final : public Job {
  public:
   explicit BlockingJob(Call& call)
@@ -45,14 +49,23 @@ class BlockingJob final : public Job {
           connection_.restart_clock();
           if (const auto cause = connection_.read_refusal()) return connection_.refuse(*cause);
           if (call.clients.draining()) return connection_.refuse(machine::Refusal::kTryAgain, "this node is stopping");
-          if (timed_out_) return finish(timeout_reply_);
-          if (!waiter_.has_turn()) return connection_.wait(Wait::kSignal);
+          if (timed_out_ && !call.once) return finish(timeout_reply_);
+          last_try_ = timed_out_;
+          if (!last_try_ && !waiter_.has_turn()) return connection_.wait(Wait::kSignal);
         }
         if (!takes(call)) waiter_.end_turn();
       }
       std::optional<Answer> answer = attempt(call);
       trying_ = !answer;
       if (!answer) return Flow::kLater;
+      const bool reused =
+          answer->failed() && View(answer->reply).substr(1).starts_with(machine::OnceLedger::kReusedError);
+      if (reused && !std::exchange(tried_both_, true)) {
+        last_try_ = !last_try_;
+        trying_ = true;
+        continue;
+      }
+      if (last_try_ && !answer->failed()) return finish_last_try(call, answer->reply);
       if (!answer->blocked) return finish(answer->reply);
       if (!blocks()) block(call, *std::move(answer));
     }
@@ -66,19 +79,36 @@ class BlockingJob final : public Job {
     const machine::Step step{call.command, retry.empty() ? call.args : retry};
     machine::Request request = call.request({&step, 1});
     Intent intent = call.intent(takes(call));
-    const Bytes note = intent.writes ? waiter_.note() : Bytes();
+    const Bytes note = intent.writes && !last_try_ ? waiter_.note() : Bytes();
+    request.transaction = last_try_;
     request.note = note;
     if (blocks()) intent.patience = kReplyMax;  // giving up on a pop that then lands would lose its element
     return connection_.ask(request, intent);
   }
 
   void block(Call& call, Answer answer) {
+    std::vector<Bytes>& retry = answer.blocked->retry;
+    if (!call.once) {
+      retry_ = std::move(retry);
+    } else if (!retry.empty() && std::ranges::count(call.args.last(answer.blocked->keys.size()), "$") > 0) {
+      refuse("ERR ONCE cannot wrap a wait from $, which would mean another entry each time; give an ID");
+    }
     resp::Reply(timeout_reply_, call.session.protocol).null_array();
-    retry_ = std::move(answer.blocked->retry);
     if (!takes(call)) waiter_.listen(call.session.database, answer.blocked->keys);
     if (answer.blocked->timeout == Duration::zero()) return;
     alarm_ = call.clients.loop.alarm([this] { unblock(false); });
     alarm_->after(std::min(answer.blocked->timeout, kForever));
+  }
+
+  Flow finish_last_try(Call& call, View replies) {
+    resp::Token token;
+    resp::next_token(replies, token);
+    View rest = replies;
+    resp::next_token(rest, token);
+    if (token.type != resp::Type::kNull) return finish(replies);
+    if (blocks()) return finish(timeout_reply_);
+    call.reply().null_array();
+    return Flow::kDone;
   }
 
   Flow finish(View reply) {
@@ -94,6 +124,8 @@ class BlockingJob final : public Job {
   std::vector<Bytes> retry_;
   bool trying_ = false;
   bool timed_out_ = false;
+  bool last_try_ = false;
+  bool tried_both_ = false;
 };
 
 class KeysJob final : public Job {
