@@ -81,6 +81,7 @@ uint64_t Member::figure(View name) const {
 }
 
 void Member::start() {
+  if (spare) return;
   wanted = true;
   if (machine.running()) return;
   started = disturbed_ = world_.now();
@@ -104,6 +105,11 @@ void Member::crash(bool power_loss) {
   power_loss ? machine.power_off() : machine.kill();
 }
 
+void Member::retire() {
+  crash(false);
+  spare = true;
+}
+
 void Member::pause() { machine.pause(); }
 
 void Member::resume() {
@@ -118,25 +124,29 @@ Cluster::Cluster(World& world)
   Rng& rng = world.rng();
   world.network().timing().delay.most = one_of(rng, {300us, 300us, 3000us});
   std::vector<Bytes> addresses(one_of(rng, {3, 3, 3, 5}));
-  for (size_t index = 0; index < addresses.size(); ++index)
-    addresses[index] = fmt::format("log{}:{}", index, kPeerPort);
+  const auto replica_name = [](size_t index) { return fmt::format("log{}", index); };
+  for (size_t index = 0; index < addresses.size(); ++index) addresses[index] = peer_address(replica_name(index));
+  const int node_count = one_of(rng, {1, 2, 3, 3, 3, 3, 5});
 
-  const uint64_t retain_bytes = one_of(rng, {256 * kKiB, kMiB, 4 * kMiB});
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    log::Options options{.directory = "data", .address = addresses[index], .replicas = addresses};
-    options.retain_bytes = retain_bytes;
-    members_.push_back(&replicas_.emplace_back(world, fmt::format("log{}", index), options));
+  log::Options log_options{.directory = "data", .replicas = addresses};
+  log_options.retain_bytes = one_of(rng, {256 * kKiB, kMiB, 4 * kMiB});
+  // Of five nodes, the two that are left might be those whose disks may be lost.
+  if (node_count == 3 && rng.chance(0.3)) log_options.drop_absent_after = 1500ms;
+  for (size_t index = 0; index <= addresses.size(); ++index) {
+    log_options.address = peer_address(replica_name(index));
+    members_.push_back(&replicas_.emplace_back(world, replica_name(index), log_options));
   }
-  for (int index = 0, count = one_of(rng, {1, 2, 3, 3, 3, 3, 5}); index < count; ++index) {
+  replicas_.back().retire();
+  addresses.push_back(log_options.address);
+  for (int index = 0; index < node_count; ++index) {
     const Bytes name = fmt::format("node{}", index);
-    const node::Options options{.directory = "data",
-                                .replicas = addresses,
-                                .self = {.peer_address = fmt::format("{}:{}", name, kPeerPort),
-                                         .client_address = client_address(index),
-                                         .disk_bytes = kGiB},
-                                .memory_bytes = one_of(rng, {64 * kKiB, kMiB, 64 * kMiB}),
-                                .read_delay = one_of(rng, {0us, 0us, 2000us}),
-                                .audit_interval = 2s};
+    const node::Options options{
+        .directory = "data",
+        .replicas = addresses,
+        .self = {.peer_address = peer_address(name), .client_address = client_address(index), .disk_bytes = kGiB},
+        .memory_bytes = one_of(rng, {64 * kKiB, kMiB, 64 * kMiB}),
+        .read_delay = one_of(rng, {0us, 0us, 2000us}),
+        .audit_interval = 2s};
     members_.push_back(&nodes_.emplace_back(world, name, options));
   }
   disk_timing_.sync.most = one_of(rng, {1ms, 1ms, 15ms});
@@ -144,12 +154,14 @@ Cluster::Cluster(World& world)
     member->machine.loop().set_drift((rng.fraction() - 0.5) / 1000);
     member->machine.disk().timing() = disk_timing_;
   }
-  admin_.emplace(clients_.loop, *endpoint_, addresses).init([](const Result<ClusterId>& formed) {
+  admin_.emplace(clients_.loop, *endpoint_, log_options.replicas).init([](const Result<ClusterId>& formed) {
     CHECK(formed.ok());
   });
 }
 
 Bytes Cluster::client_address(size_t node) const { return fmt::format("node{}:{}", node, kClientPort); }
+
+Bytes Cluster::peer_address(View machine) { return fmt::format("{}:{}", machine, kPeerPort); }
 
 Member* Cluster::leader() {
   const auto found = std::ranges::find_if(replicas_, [](const Member& member) {
@@ -160,6 +172,7 @@ Member* Cluster::leader() {
 
 bool Cluster::healthy() {
   return leader() != nullptr && std::ranges::all_of(members_, [&](const Member* member) {
+           if (member->spare) return true;
            if (member->disturbed_since(world_.now())) return false;
            if (!member->is_replica) return !member->node()->refusal();
            return member->replica() != nullptr && member->replica()->standing(false).trusted;
@@ -169,6 +182,7 @@ bool Cluster::healthy() {
 Bytes Cluster::describe() {
   Bytes text;
   for (const Member* member : members_) {
+    if (member->spare) continue;
     text +=
         fmt::format("\n  {}{}: ", member->machine.name(), member->disturbed_since(world_.now()) ? " (disturbed)" : "");
     if (member->replica() != nullptr) {

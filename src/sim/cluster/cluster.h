@@ -16,6 +16,7 @@ class Member {
   void start();
   void stop();  // cleanly
   void crash(bool power_loss);
+  void retire();  // it becomes the spare
   void pause();
   void resume();
   bool disturbed_since(Duration time) const {
@@ -30,6 +31,7 @@ class Member {
   Machine& machine;
   const bool is_replica;
   bool wanted = true;  // it is not meant to be down
+  bool spare = false;  // no part of the cluster, so it cannot be started
   Duration started{0};
   Bytes last_words;
 
@@ -50,11 +52,13 @@ class Cluster {
 
   World& world() { return world_; }
   io::Env& clients() { return clients_; }
-  std::deque<Member>& replicas() { return replicas_; }
+  std::deque<Member>& replicas() { return replicas_; }  // one more than it is formed with
   std::deque<Member>& nodes() { return nodes_; }
   const std::vector<Member*>& members() { return members_; }
   Member& node(size_t index) { return nodes_.at(index); }
   Bytes client_address(size_t node) const;
+  static Bytes peer_address(View machine);
+  log::Admin& admin() { return *admin_; }
 
   const Disk::Timing& disk_timing() const { return disk_timing_; }
 

@@ -15,10 +15,12 @@ Connection::Connection(Cluster& cluster, Verdict& verdict, size_t node)
 
 void Connection::send(const Words& words, Then then) {
   const std::vector<View> args(words.begin(), words.end());
-  const commands::Command* command = commands::lookup(args);
-  const bool write = words[0] == "ONCE" || words[0] == "EXEC" || (command != nullptr && command->has(commands::kWrite));
-  const bool reads_everything = words == Words{"LOCKSTEP", "DIGEST"};  // no time is promised for that
-  const Duration deadline = reads_everything ? Duration::max() : Duration(write ? 2s : 5s);
+  const bool once = words[0] == "ONCE";
+  const commands::Command* command = commands::lookup(std::span(args).subspan(once ? 3 : 0));
+  const auto has = [&](commands::Flag flag) { return command != nullptr && command->has(flag); };
+  const bool write = once || words[0] == "EXEC" || has(commands::kWrite);
+  const bool untimed = has(commands::kBlocking) || words == Words{"LOCKSTEP", "DIGEST"};  // no time is promised
+  const Duration deadline = untimed ? Duration::max() : Duration(write ? 2s : 5s);
   waiting_.push_back({words[0], cluster_.world().now(), deadline, std::move(then)});
   if (closed()) return close();
   resp::encode_request(args, socket_->output());
@@ -41,6 +43,7 @@ void Connection::on_data(View bytes) {
 }
 
 void Connection::on_reply(View reply) {
+  if (resp::Value push; idle() && on_push && resp::parse_value(reply, push) == resp::Parse::kDone) return on_push(push);
   verdict_.require(!idle(), "node {} sent {} unasked", node_, quoted(reply));
   if (idle()) return;
   Waiting waiting = std::move(waiting_.front());

@@ -34,8 +34,12 @@ class Connection final : private io::Socket::Handler {
   bool idle() const { return waiting_.empty(); }
   Duration waited() const { return idle() ? 0us : cluster_.world().now() - waiting_.front().sent; }
   bool was_refused() const { return was_refused_; }
+  Duration opened() const { return opened_; }
+  // Nothing was refused, and its node is the process that it was opened to, if that runs at all.
+  bool sound() const { return !closed() && !was_refused_ && cluster_.node(node_).started < opened_; }
 
-  std::map<Bytes, int64_t> lengths_seen;  // by key
+  std::map<Bytes, int64_t> lengths_seen;       // by key
+  Callback<void(const resp::Value&)> on_push;  // for what comes unasked
 
  private:
   struct Waiting {

@@ -7,12 +7,13 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
       workload_(workload),
       world_(cluster.world()),
       rng_(world_.rng()()),
+      reshuffle_(cluster),
       wrong_clocked_replica_(&cluster.replicas()[rng_.below(cluster.replicas().size())]) {
   // Each seed leaves some kinds out and leans on others, which finds more than an even mix does.
   for (const auto kind :
        {&Faults::crash, &Faults::stop_cleanly, &Faults::power_off_all, &Faults::pause, &Faults::pause_and_isolate,
         &Faults::isolate_any, &Faults::cut_one_way, &Faults::partition, &Faults::reset_connections,
-        &Faults::wrong_clock, &Faults::slow_disk, &Faults::lose_disk, &Faults::flip_bit}) {
+        &Faults::wrong_clock, &Faults::slow_disk, &Faults::lose_disk, &Faults::flip_bit, &Faults::change_replicas}) {
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
   kinds_.push_back(&Faults::crash);
@@ -27,9 +28,13 @@ void Faults::strike_for(Duration length) {
                            [&](const Member* member) { return member->is_replica == group->front().is_replica; });
       continue;
     }
-    const size_t first = rng_.below(group->size());
-    for (size_t count = 0; count < (group->size() - 1) / 2; ++count) {
-      forgetful_.push_back(&(*group)[(first + count) % group->size()]);
+    // One replica's machine may be spare, but a minority of 3 is also one of 4.
+    const size_t minority = (group->size() - 1) / 2;
+    for (size_t next = rng_.below(group->size()), count = 0; count < minority; ++next) {
+      Member& member = (*group)[next % group->size()];
+      if (member.spare) continue;
+      forgetful_.push_back(&member);
+      ++count;
     }
   }
   const Duration gap_max = 100ms + rng_.below(2000) * 1ms;
@@ -57,7 +62,9 @@ void Faults::heal() {
 Member& Faults::any() {
   Member* leader = cluster_.leader();
   if (leader != nullptr && rng_.chance(0.3)) return *leader;
-  return *cluster_.members()[rng_.below(cluster_.members().size())];
+  for (;;) {
+    if (Member* member = cluster_.members()[rng_.below(cluster_.members().size())]; !member->spare) return *member;
+  }
 }
 
 Member* Faults::any_forgetful() { return forgetful_.empty() ? nullptr : forgetful_[rng_.below(forgetful_.size())]; }

@@ -2,6 +2,7 @@
 // and only one replica's clock is wrong.
 #pragma once
 
+#include "sim/cluster/reshuffle.h"
 #include "sim/cluster/workload.h"
 
 namespace lockstep::sim {
@@ -13,6 +14,7 @@ class Faults {
   // Every member must be healthy at each start, since it picks anew which of them may lose data.
   void strike_for(Duration length);
   void heal();
+  bool over() const { return !reshuffle_.under_way(); }
 
   bool may_be_corrupt(const Member& member) const { return corrupted_.contains(&member); }
 
@@ -31,6 +33,7 @@ class Faults {
   void keep_disk_copy();
   void lose_disk();
   void flip_bit();
+  void change_replicas() { reshuffle_.begin(); }
 
   void isolate(const Member& member, Duration length);
   Member& any();
@@ -43,6 +46,7 @@ class Faults {
   const Workload& workload_;
   World& world_;
   Rng rng_;
+  Reshuffle reshuffle_;
   std::vector<void (Faults::*)()> kinds_;  // this seed's, some several times
   Member* wrong_clocked_replica_;
   std::vector<Member*> forgetful_;

@@ -1,6 +1,8 @@
 #include "sim/cluster/trial.h"
 
+#include "sim/cluster/audience.h"
 #include "sim/cluster/faults.h"
+#include "sim/cluster/queue.h"
 #include "sim/cluster/workload.h"
 
 namespace lockstep::sim {
@@ -13,18 +15,27 @@ constexpr Duration kPoll = 20ms;
 class Run {
  public:
   explicit Run(World& world)
-      : world_(world), verdict_(world), cluster_(world), workload_(cluster_, verdict_), faults_(cluster_, workload_) {}
+      : world_(world),
+        verdict_(world),
+        cluster_(world),
+        workload_(cluster_, verdict_),
+        queue_(cluster_, verdict_),
+        audience_(cluster_, verdict_),
+        faults_(cluster_, workload_) {}
 
   Trial run() {
     watch();
     recover();
     for (int round = 0; round < kRounds && !verdict_.broken(); ++round) {
       workload_.set_running(true);
+      queue_.set_running(true);
       faults_.strike_for(world_.between(1s, 6s));
       faults_.heal();
       recover();
       workload_.set_running(false);
+      queue_.set_running(false);
       wait("the last replies", [&] { return workload_.at_rest(); });
+      wait("every job to be delivered", [&] { return queue_.drained(); });
       compare_copies();
     }
     trial_.broken = verdict_.text();
@@ -58,7 +69,7 @@ class Run {
   }
 
   void recover() {
-    wait("recovery", [&] { return cluster_.healthy(); });
+    wait("recovery", [&] { return faults_.over() && cluster_.healthy(); });
   }
 
   // Asks every node, again if one of them is not ready.
@@ -106,6 +117,8 @@ class Run {
   Verdict verdict_;
   Cluster cluster_;
   Workload workload_;
+  Queue queue_;
+  Audience audience_;
   Faults faults_;
   Trial trial_;
 };

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "sim/cluster/audience.h"
 #include "sim/cluster/noise.h"
 
 namespace lockstep::sim {
@@ -11,6 +12,7 @@ using resp::Type;
 
 constexpr int kPlayers = 8;
 constexpr int kAccounts = 6;
+constexpr Duration kPesterEvery = 100ms;
 constexpr Duration kPatience = 5500ms;
 
 int64_t number_in(View text) {
@@ -28,7 +30,9 @@ Workload::Workload(Cluster& cluster, Verdict& verdict)
       verdict_(verdict),
       rng_(cluster.world().rng()()),
       pause_max_(20ms + rng_.below(150) * 1ms),
-      element_bytes_(20 + rng_.below(1500)) {
+      element_bytes_(20 + rng_.below(1500)),
+      readers_(cluster.nodes().size()),
+      pester_(cluster.clients().loop.alarm([this] { pester(); })) {
   for (uint64_t lists = 1 + rng_.below(30); lists > 0; --lists)
     ledgers_.emplace_back(fmt::format("list:{}", lists), verdict);
   for (int index = 0; index < kPlayers; ++index) {
@@ -39,8 +43,19 @@ Workload::Workload(Cluster& cluster, Verdict& verdict)
   }
 }
 
+// Players soon leave a node that has stopped. These readers stay, and send on without waiting for replies.
+void Workload::pester() {
+  if (!running_) return;
+  for (size_t node = 0; node < readers_.size(); ++node) {
+    if (!readers_[node] || !readers_[node]->sound()) readers_[node].emplace(cluster_, verdict_, node);
+    read_length(*readers_[node], false);
+  }
+  pester_->after(kPesterEvery);
+}
+
 void Workload::set_running(bool running) {
   running_ = running;
+  pester_->this_turn();
   for (Player& player : players_) player.alarm->this_turn();
 }
 
@@ -67,11 +82,20 @@ void Workload::act(Player& player) {
   }
   if (player.retry || rng_.chance(0.1)) return push_once(player);
   if (rng_.chance(0.05)) return claim_number(*connection);
+  if (rng_.chance(0.1)) connection->send(Audience::publication());
   using Move = void (Workload::*)(Connection&);
-  constexpr std::array<Move, 12> kMoves{&Workload::push,           &Workload::push,        &Workload::push,
-                                        &Workload::read_length,    &Workload::read_length, &Workload::read_tokens,
-                                        &Workload::trade,          &Workload::count_money, &Workload::set_lifetime,
-                                        &Workload::check_lifetime, &Workload::make_noise,  &Workload::make_noise};
+  constexpr std::array<Move, 12> kMoves{&Workload::push,
+                                        &Workload::push,
+                                        &Workload::push,
+                                        &Workload::read_any_length,
+                                        &Workload::read_any_length,
+                                        &Workload::read_tokens,
+                                        &Workload::trade,
+                                        &Workload::count_money,
+                                        &Workload::set_lifetime,
+                                        &Workload::check_lifetime,
+                                        &Workload::make_noise,
+                                        &Workload::make_noise};
   for (uint64_t left = rng_.chance(0.5) ? 1 : 1 + rng_.below(8); left > 0; --left) {
     (this->*kMoves.at(rng_.below(kMoves.size())))(*connection);
   }
@@ -124,9 +148,10 @@ void Workload::push_once(Player& player) {
   });
 }
 
-void Workload::read_length(Connection& connection) {
+void Workload::read_any_length(Connection& connection) { read_length(connection, rng_.chance(0.3)); }
+
+void Workload::read_length(Connection& connection, bool strict) {
   Ledger& ledger = ledgers_[rng_.below(ledgers_.size())];
-  const bool strict = rng_.chance(0.3);
   const Duration fresh_as_of = strict ? now() : std::max(now() - 2s, cluster_.node(connection.node()).started);
   const int64_t least = std::max(ledger.acknowledged_before(fresh_as_of), ledger.acknowledged_by(connection.node()));
   connection.send(strict ? Words{"STRICT", "LLEN", ledger.key()} : Words{"LLEN", ledger.key()},

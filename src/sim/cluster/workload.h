@@ -39,9 +39,11 @@ class Workload {
   };
 
   void act(Player& player);
+  void pester();
   void push(Connection& connection);
   void push_once(Player& player);
-  void read_length(Connection& connection);
+  void read_any_length(Connection& connection);
+  void read_length(Connection& connection, bool strict);
   void read_tokens(Connection& connection);
   void trade(Connection& connection);
   void count_money(Connection& connection);
@@ -66,6 +68,8 @@ class Workload {
   uint64_t tokens_ = 0;
   uint64_t acknowledged_ = 0;
   std::deque<Player> players_;
+  std::deque<std::optional<Connection>> readers_;  // one for each node
+  std::unique_ptr<io::Alarm> pester_;
 };
 
 }  // namespace lockstep::sim

@@ -1,0 +1,30 @@
+// A subscriber on each node, and a publisher of rising numbers. A subscriber gets each once and in order, and misses
+// some only if its node has taken over another's data meanwhile.
+#pragma once
+
+#include "sim/cluster/connection.h"
+
+namespace lockstep::sim {
+
+class Audience {
+ public:
+  Audience(Cluster& cluster, Verdict& verdict);
+
+  static Words publication() { return {"EVAL", "redis.call('PUBLISH', 'news', redis.call('INCR', 'news'))", "0"}; }
+
+ private:
+  struct Subscriber {
+    std::optional<Connection> connection;
+    int64_t last = 0;
+    uint64_t snapshots = 0;  // that its node had installed when it subscribed
+  };
+
+  void subscribe(Subscriber& subscriber, size_t node);
+
+  Cluster& cluster_;
+  Verdict& verdict_;
+  std::deque<Subscriber> subscribers_;
+  std::unique_ptr<io::Alarm> alarm_;
+};
+
+}  // namespace lockstep::sim
