@@ -90,7 +90,7 @@ void Branches::place(Child& child, Attach attach) {
   };
   const bool returning =
       std::ranges::any_of(children_, [&](const Child& other) { return same(other) && !other.place->insist; });
-  const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || upward_->is_root()) &&
+  const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || upward_->is_root() || depth_ == 1) &&
                       (attach.depth_below == 0 || depth_ + 1 < attach.depth_below);
   const size_t insisting =
       std::ranges::count_if(children_, [](const Child& other) { return other.place && other.place->insist; });
@@ -122,7 +122,7 @@ void Branches::on_up(Child& child, const Up& up, Slice runs) {
   }
   if (std::exchange(child.place->weight, up.weight) != up.weight) upward_->set_weight(weight());
   child.sluggish = up.sluggish || up.suspect;
-  if (up.sluggish) upward_->suspect();
+  if (up.sluggish && child.takes_entries()) upward_->suspect();
   for (const Vitals& vitals : up.vitals) upward_->report(vitals);
   for (const Register& registration : up.registrations) upward_->enroll(registration);
   if (up.ask != 0) {
@@ -132,8 +132,8 @@ void Branches::on_up(Child& child, const Up& up, Slice runs) {
     child.asks.push_back({up.ask, ticket, child.heard});
   }
   if (runs.bytes.empty()) return;
-  upward_->submit(std::move(runs));
-  if (long_sender_ != nullptr || upward_->congested()) update_pauses();
+  for_proposals_->submit(std::move(runs));
+  if (long_sender_ != nullptr || for_proposals_->congested()) update_pauses();
 }
 
 void Branches::update_pauses() {
@@ -143,7 +143,7 @@ void Branches::update_pauses() {
     const auto next = std::ranges::find_if(children_, sends_long);
     long_sender_ = next == children_.end() ? nullptr : &*next;
   }
-  const bool congested = upward_ != nullptr && upward_->congested();
+  const bool congested = upward_ != nullptr && for_proposals_->congested();
   for (Child& child : children_) {
     const bool paused = child.place && (congested || (sends_long(child) && &child != long_sender_));
     if (std::exchange(child.paused, paused) == paused) continue;
@@ -156,8 +156,9 @@ void Branches::on_uncongested() {
   if (std::ranges::any_of(children_, &Child::paused)) update_pauses();
 }
 
-void Branches::reroute(Upward* upward, uint32_t depth, size_t fanout) {
+void Branches::reroute(Upward* upward, uint32_t depth, size_t fanout, Upward* shortcut) {
   upward_ = upward;
+  for_proposals_ = shortcut != nullptr ? shortcut : upward;
   depth_ = depth;
   fanout_ = fanout;
   set_failing(upward == nullptr, false);

@@ -16,8 +16,8 @@ class Branches {
   ~Branches();
 
   // The way up has changed, or has lost messages. `upward` must last until the next call; null means that there is
-  // none.
-  void reroute(Upward* upward, uint32_t depth, size_t fanout);
+  // none. Proposals take `shortcut` instead, if there is one.
+  void reroute(Upward* upward, uint32_t depth, size_t fanout, Upward* shortcut = nullptr);
   void set_failing(bool failing, bool stranded);  // the way up is there, but seems dead
   void on_uncongested();
   void answer(const Answer& answer);
@@ -75,6 +75,7 @@ class Branches {
   std::unique_ptr<io::Alarm> tick_;
 
   Upward* upward_ = nullptr;
+  Upward* for_proposals_ = nullptr;
   uint32_t depth_ = 0;
   size_t fanout_ = 0;
   std::optional<Instant> stranded_at_;

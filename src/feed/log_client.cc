@@ -50,7 +50,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
         placer_(
             self_, lobby_, [this] { return describe(); }, [this](auto uplink) { adopt(std::move(uplink)); }),
         shortcut_(
-            self_, [this] { send_again(); }, [this](const Answer& answer) { take_answer(answer, true); }),
+            self_, [this] { on_shortcut(); }, [this](const Answer& answer) { take_answer(answer, true); },
+            [this] { on_uncongested(); }),
         watch_(env.loop.alarm([this] { watch(); })) {
     if (options.cluster != 0) endpoint.set_cluster(options.cluster);
     lobby_.set_open(true);
@@ -141,9 +142,23 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (placer_.seeking()) placer_.stop();
     self_.vitals.depth = uplink.depth();
     routed_at_ = self_.loop.now();
+    if (uplink.depth() > 1) branches_.dismiss_up_only();
     branches_.reroute(&uplink, uplink.depth(), kNodeFanout);
     shortcut_.close();
     send_again();
+  }
+
+  // A node at the top takes its subtree's proposals along.
+  void on_shortcut() {
+    if (uplink_->depth() == 1) branches_.reroute(uplink_.get(), 1, kNodeFanout, shortcut_.get());
+    send_again();
+  }
+
+  Address shortcut_target() const {
+    if (uplink_->to_follower()) return outlook_.shortcut;
+    // An ancestor of an older release leaves the leader's address there, and the leader has no time for all.
+    const bool to_top = uplink_->depth() > 2 && std::ranges::count(self_.replicas, outlook_.shortcut) == 0;
+    return to_top ? outlook_.shortcut : Address();
   }
 
   Uplink* quickest() { return shortcut_.get() != nullptr ? shortcut_.get() : uplink_.get(); }
@@ -203,12 +218,14 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   void on_answer(const Answer& answer) override {
     if (ended_) return;
-    branches_.answer(answer);
+    Answer relayed = answer;
+    if (uplink_->depth() == 1) relayed.outlook.shortcut = self_.caller.address;
+    branches_.answer(relayed);
     outlook_ = answer.outlook;
     window_bytes_ = std::clamp(kClusterWindowBytes / std::max(1U, outlook_.members), kWindowBytesMin, kWindowBytesMax);
     want_checkpoint(outlook_.checkpoint_wanted);
     take_answer(answer, false);
-    shortcut_.aim(uplink_->to_follower() ? outlook_.shortcut : Address());
+    shortcut_.aim(shortcut_target());
   }
 
   void take_answer(const Answer& answer, bool by_shortcut) {

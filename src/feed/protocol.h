@@ -32,7 +32,7 @@ struct Attach {
   uint32_t depth_below = 0;  // if not 0, it wants only a place less deep than this
   Address avoid;             // a parent that has just failed it
   bool insist = false;       // it cannot reach the places that it was sent to
-  bool up_only = false;      // it gets its entries otherwise, and only the leader will do
+  bool up_only = false;      // it gets its entries otherwise: a follower, or a shortcut
   FIELDS(address, zone, next, weight, depth_below, avoid, insist, up_only)
 };
 // All that a subtree has gathered. Its bulk is runs of proposals.
@@ -64,7 +64,7 @@ struct Outlook {
   Position checkpoint_wanted = 0;
   uint32_t members = 0;
   uint32_t depth_enough = 1;  // a tree of this depth has room for all
-  Address shortcut;           // its own address, while the cluster is so small that every node may send to it directly
+  Address shortcut;           // its own address, which a node of depth 1 replaces with that node's own
   FIELDS(full, checkpoint_wanted, members, depth_enough, shortcut)
 };
 struct Answer {

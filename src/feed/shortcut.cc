@@ -9,15 +9,15 @@ constexpr Duration kRedialLatest = 64s;
 
 }  // namespace
 
-void Shortcut::aim(const Address& leader) {
-  if (leader != leader_) {
+void Shortcut::aim(const Address& target) {
+  if (target != target_) {
     if (uplink_) on_lost(*uplink_, {});
-    leader_ = leader;
+    target_ = target;
     dial_at_ = {};
     dial_wait_ = {};
   }
-  if (uplink_ || leader.empty() || self_.loop.now() < dial_at_) return;
-  uplink_ = std::make_unique<Uplink>(self_.loop, self_.endpoint, leader,
+  if (uplink_ || target.empty() || self_.loop.now() < dial_at_) return;
+  uplink_ = std::make_unique<Uplink>(self_.loop, self_.endpoint, target,
                                      Attach{.address = self_.caller.address, .up_only = true},
                                      static_cast<Uplink::Listener&>(*this));
 }

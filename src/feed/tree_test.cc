@@ -109,6 +109,37 @@ TEST(Tree, AThousandNodesCostTheLeaderLikeTwelveAndMendWhenATenthDieWithIt) {
   EXPECT_LE(large.levels().size(), 6);
 }
 
+TEST(Tree, AWriteClimbsInTwoHopsFromAnyDepth) {
+  Tree tree({.nodes = 400});
+  tree.world.run_for(2s);
+  const std::vector<Bytes> deep = tree.machines_at(4);
+  ASSERT_GE(deep.size(), 20);
+  tree.world.network().timing().delay = {5ms, 5ms};
+  tree.world.network().timing().split_chance = 0;
+  for (const Bytes& name : std::span(deep).first(20)) {
+    auto& node = *tree.world.machine(name).program<testing::ToyNode>();
+    node.take_slowest_write();
+    ASSERT_TRUE(node.write(10));
+    tree.world.run_for(70ms);
+    const Duration time = node.take_slowest_write();
+    EXPECT_GT(time, 7 * 5ms);
+    EXPECT_LT(time, 9 * 5ms);  // two up, one or two to commit, and four down
+  }
+}
+
+TEST(Tree, DeepNodesThatCannotReachTheTopGoThroughTheirParents) {
+  Tree tree({.nodes = 120});
+  tree.load(300, 100);
+  const std::vector<Bytes> deep = tree.machines_at(3);
+  ASSERT_FALSE(deep.empty());
+  for (const Bytes& top : tree.machines_at(1)) {
+    for (const Bytes& name : deep) tree.world.network().cut(name, top);
+  }
+  tree.world.run_for(2s);
+  EXPECT_LT(tree.take_slowest_write(), 700ms);
+  EXPECT_TRUE(tree.cluster.settles_within(100ms));
+}
+
 TEST(Tree, ASilentRelayCostsItsSubtreeWellUnderASecond) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     Tree tree({.nodes = 100}, seed);

@@ -12,6 +12,7 @@ constexpr Duration kSlowHop = 30ms;
 constexpr Duration kTimeHopEvery = 90ms;
 constexpr int kSlowHopsOfEight = 3;
 constexpr Duration kAttachPatience = 400ms;
+constexpr Duration kRelaySpacing = 1ms;  // bounds the messages that the leader gets, however many nodes write
 constexpr size_t kRunBytesEnough = 256 * kKiB;
 constexpr size_t kBacklogBytesMax = 2 * kMiB;  // past it, the children are not read
 
@@ -23,6 +24,7 @@ Uplink::Uplink(io::Loop& loop, wire::Endpoint& endpoint, Address parent, const A
       listener_(&listener),
       channel_(endpoint.connect(parent_, wire::Service::kFeed), *this),
       flush_(loop.alarm([this] { flush(); })),
+      runs_due_(loop.alarm([this] { flush(); })),
       weight_(attach.weight),
       quiet_since_(loop.now()) {
   channel_.send(ToParent(attach));
@@ -36,19 +38,22 @@ bool Uplink::failing() const {
          (answered_ < asked_ && (now - quiet_since_ > kSilenceMax || now - unheeded_since_ > kUnheededMax));
 }
 
-void Uplink::submit(Slice runs) {
+void Uplink::gather(Slice runs) {
   run_bytes_ += runs.bytes.size();
   runs_.push_back(std::move(runs));
-  if (run_bytes_ >= kRunBytesEnough) flush();
-  flush_->this_turn();
+}
+
+void Uplink::submit(Slice runs) {
+  gather(std::move(runs));
+  if (run_bytes_ >= kRunBytesEnough) return flush();
+  if (runs_due_->pending()) return;
+  const Duration wait = runs_sent_at_ + kRelaySpacing - loop_.now();
+  wait > 0us ? runs_due_->after(wait) : runs_due_->this_turn();
 }
 
 void Uplink::submit_run(std::vector<Slice> parts) {
-  for (Slice& part : std::span(parts).first(parts.size() - 1)) {
-    run_bytes_ += part.bytes.size();
-    runs_.push_back(std::move(part));
-  }
-  submit(std::move(parts.back()));
+  for (Slice& part : parts) gather(std::move(part));
+  run_bytes_ >= kRunBytesEnough ? flush() : flush_->this_turn();
 }
 
 uint64_t Uplink::ask(bool urgent) {
@@ -92,7 +97,8 @@ void Uplink::flush() {
   if (!runs_.empty() && up.ask != 0 && channel_.backlog() + run_bytes_ > kRunBytesEnough) {
     channel_.send(ToParent(std::exchange(up, bare)));
   }
-  run_bytes_ = 0;
+  if (std::exchange(run_bytes_, 0) > 0) runs_sent_at_ = now;
+  runs_due_->cancel();
   channel_.send(ToParent(std::move(up)), std::exchange(runs_, {}));
   if (channel_.backlog() > kBacklogBytesMax && !std::exchange(congested_, true)) channel_.watch_drain();
 }

@@ -48,8 +48,8 @@ class Uplink final : public Upward, private Channel::Handler {
   bool stranded() const { return stranded_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
-  void submit(Slice runs) override;
-  void submit_run(std::vector<Slice> parts);
+  void submit(Slice runs) override;           // others' proposals, which wait a little for company
+  void submit_run(std::vector<Slice> parts);  // this node's, which have waited already
   uint64_t ask(bool urgent) override;
   void report(const Vitals& vitals) override { vitals_[vitals.incarnation] = vitals; }
   void enroll(const Register& registration) override;
@@ -63,6 +63,7 @@ class Uplink final : public Upward, private Channel::Handler {
   void on_piece() override { quiet_since_ = loop_.now(); }
   void on_drained() override;
   Instant ask_due() const;
+  void gather(Slice runs);
   void flush();
   void time_hop(const Answer& answer);
 
@@ -71,6 +72,7 @@ class Uplink final : public Upward, private Channel::Handler {
   Listener* listener_;
   Channel channel_;
   std::unique_ptr<io::Alarm> flush_;
+  std::unique_ptr<io::Alarm> runs_due_;
   bool attached_ = false;
   bool stranded_ = false;
   bool congested_ = false;
@@ -82,6 +84,7 @@ class Uplink final : public Upward, private Channel::Handler {
 
   std::vector<Slice> runs_;
   size_t run_bytes_ = 0;
+  Instant runs_sent_at_;
   std::map<Incarnation, Vitals> vitals_;  // one a node; they ride on the next ask
   std::vector<Register> registrations_;
   bool ask_wanted_ = false;

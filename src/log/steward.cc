@@ -9,12 +9,12 @@ namespace {
 
 constexpr Duration kReviewInterval = 100ms;
 constexpr size_t kCopiesMin = 2;
-constexpr size_t kShortcutsMax = 16;  // members; with more, the leader needs its followers to merge their messages
 
 }  // namespace
 
 Steward::Steward(raft::Core& core, const Storage& storage, const Census& census, const Options& options)
     : core_(core), storage_(storage), census_(census), options_(options), began_(now()) {
+  outlook_.shortcut = options_.address;
   outlook_.checkpoint_wanted = core_.log().base().stamp.position;  // or a restart would need a snapshot
   for (const auto& [address, seat] : core_.log().latest().seats) {
     if (!seat.admitted) unadmitted_ = std::min(unadmitted_, seat.incarnation);
@@ -50,7 +50,6 @@ void Steward::work() {
     drop_absent();
     outlook_.members = core_.log().latest().seats.size();
     outlook_.depth_enough = depth_enough();
-    outlook_.shortcut = outlook_.members <= kShortcutsMax ? options_.address : raft::Address();
   }
   admit();
   watch_space();
