@@ -16,29 +16,61 @@ void put(MemoryImage& image, store::Space space, const Bytes& name, Bytes value)
   (*image.records)[{space, hash64(name), name}] = std::make_shared<const Bytes>(std::move(value));
 }
 
-std::shared_ptr<MemoryImage> image_of(int records, View checkpoint) {
+std::shared_ptr<MemoryImage> image_of(int records, View checkpoint, size_t value_bytes = 350) {
   auto image = std::make_shared<MemoryImage>();
   image->checkpoint = checkpoint;
-  for (int index = 0; index < records; ++index) put(*image, 2 + index % 3, std::to_string(index), Bytes(350, 'v'));
+  for (int index = 0; index < records; ++index)
+    put(*image, 2 + index % 3, std::to_string(index), Bytes(value_bytes, 'v'));
   return image;
 }
 
 class CatchUp : public ::testing::Test {
  protected:
+  struct Giver {
+    Giver(CatchUp& test, const Bytes& name)
+        : address(name + ":1"),
+          machine(test.world.add_machine(name)),
+          endpoint(wire::make_endpoint(machine.env().loop, machine.env().network)),
+          donor(machine.env().loop,
+                {.applied = [&test] { return test.applied; },
+                 .checkpoint =
+                     [this, &test](auto done) {
+                       done(MemoryStore(machine.env().loop, {}, image ? image : test.original).snapshot());
+                     },
+                 .time = [this] { return time; },
+                 .zone = "east"},
+                20 * kMiB) {
+      EXPECT_TRUE(endpoint->listen(address).ok());
+      for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
+        endpoint->serve(service, [this](auto link) { donor.accept(std::move(link)); });
+      }
+    }
+
+    Bytes address;
+    sim::Machine& machine;
+    std::shared_ptr<MemoryImage> image;  // if it is not the original
+    UnixMs time = kTime;
+    std::unique_ptr<wire::Endpoint> endpoint;
+    Donor donor;
+  };
+  static constexpr UnixMs kTime = 1000;
+
   CatchUp() {
-    EXPECT_TRUE(donor_endpoint_->listen("donor:1").ok());
-    donor_endpoint_->serve(wire::Service::kSnapshot, [this](auto link) { donor_.accept(std::move(link)); });
+    for (const char* name : {"donor", "second", "third", "fourth"}) givers.emplace_back(*this, name);
   }
 
   void start(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints = false) {
     result.reset();
-    fetch.emplace(
-        receiver_.loop, receiver_endpoint_->connect("donor:1", wire::Service::kSnapshot),
-        [=, this]() -> Result<std::unique_ptr<store::Store>> {
-          return std::make_unique<MemoryStore>(receiver_.loop,
-                                               MemoryStore::Options{.wants_checkpoints = wants_checkpoints}, into);
-        },
-        5, [this](const Status& status) { result = status; });
+    fetch.emplace(receiver_.loop, receiver_endpoint_->connect("donor:1", wire::Service::kSnapshot),
+                  opener(into, wants_checkpoints), 5, [this](const Status& status) { result = status; });
+  }
+  void start_from_all(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints = false, Bytes zone = "east") {
+    result.reset();
+    std::vector<std::unique_ptr<wire::Link>> links;
+    for (const Giver& giver : givers)
+      links.push_back(receiver_endpoint_->connect(giver.address, wire::Service::kShare));
+    fetch.emplace(receiver_.loop, std::move(links), opener(into, wants_checkpoints),
+                  AskShare{{5}, kTime, std::move(zone)}, [this](const Status& status) { result = status; });
   }
   Status finish() {
     EXPECT_TRUE(world.run_until([&] { return result.has_value(); }, 60s));
@@ -56,15 +88,18 @@ class CatchUp : public ::testing::Test {
   Position applied = 5;
   std::optional<Status> result;
 
+  std::deque<Giver> givers;
+
  private:
-  io::Env& giver_ = world.add_machine("donor").env();
+  Fetch::OpenStore opener(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints) {
+    return [=, this]() -> Result<std::unique_ptr<store::Store>> {
+      return std::make_unique<MemoryStore>(receiver_.loop, MemoryStore::Options{.wants_checkpoints = wants_checkpoints},
+                                           into);
+    };
+  }
+
   io::Env& receiver_ = world.add_machine("receiver").env();
-  std::unique_ptr<wire::Endpoint> donor_endpoint_ = wire::make_endpoint(giver_.loop, giver_.network);
   std::unique_ptr<wire::Endpoint> receiver_endpoint_ = wire::make_endpoint(receiver_.loop, receiver_.network);
-  Donor donor_{giver_.loop,
-               {.applied = [this] { return applied; },
-                .checkpoint = [this](auto done) { done(MemoryStore(giver_.loop, {}, original).snapshot()); }},
-               20 * kMiB};
 
  protected:
   std::optional<Fetch> fetch;
@@ -103,6 +138,16 @@ TEST_F(CatchUp, RecordsThatTheDonorLacksGoHoweverManyTheyAre) {
   expect_same(*copy);
 }
 
+TEST_F(CatchUp, ARecordIsNotTakenForOneOfALikeNameInTheNextSpace) {
+  original = image_of(0, "new");
+  put(*original, 2, "abc", "same");
+  const auto copy = image_of(0, "old");
+  for (int last = 0; last < 256; ++last) put(*copy, 3, Bytes("ab") + static_cast<char>(last), "same");
+  start(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
 TEST_F(CatchUp, AnInterruptedCopyLeavesTheOldStateWhole) {
   const auto copy = image_of(100, "old");
   start(copy);
@@ -122,6 +167,81 @@ TEST_F(CatchUp, WhatAnInterruptedCopyMadeDurableIsMarkedAndNotFetchedAgain) {
   ASSERT_TRUE(finish().ok());
   expect_same(*copy);
   EXPECT_LT(fetch->bytes_received(), 60'000 * 350 - 4 * kMiB);
+}
+
+TEST_F(CatchUp, DonorsShareTheWork) {
+  const auto copy = image_of(20'000, "old", 300);
+  put(*copy, 7, "gone", "v");
+  start_from_all(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+  for (const Giver& giver : givers) EXPECT_NEAR(giver.donor.bytes_sent(), fetch->bytes_received() / 4.0, 2 * kMiB);
+}
+
+TEST_F(CatchUp, ABusyDonorGivesLess) {
+  const auto copy = image_of(0, "");
+  start(copy);
+  for (int turn = 0; turn < 250; ++turn) {
+    givers[0].machine.pause();
+    world.run_for(3900us);
+    givers[0].machine.resume();
+    world.run_for(100us);
+  }
+  EXPECT_GT(fetch->bytes_received(), kMiB);
+  EXPECT_LT(fetch->bytes_received(), 12 * kMiB);  // of the 20 that it may
+}
+
+TEST_F(CatchUp, ADonorWhoseCheckpointIsAnotherIsNotUsed) {
+  givers[3].image = image_of(60'000, "older", 10);
+  givers[3].time = kTime - 1;  // so it offers last
+  const auto copy = image_of(0, "");
+  start_from_all(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+  EXPECT_EQ(fetch->donors_used(), 3);
+}
+
+TEST_F(CatchUp, DonorsTakeNoShareFromAnotherZone) {
+  start_from_all(image_of(0, ""), false, "west");
+  EXPECT_FALSE(finish().ok());
+  EXPECT_FALSE(fetch->offered());
+}
+
+TEST_F(CatchUp, TheOthersFinishWhatFailedDonorsBegan) {
+  const auto copy = image_of(70'000, "old", 20);
+  for (int index = 0; index < 60'000; index += 2) put(*copy, 2 + index % 3, std::to_string(index), Bytes(350, 'v'));
+  start_from_all(copy, true);
+  for (size_t failed = 1; failed < givers.size(); ++failed) {
+    ASSERT_TRUE(world.run_until([&] { return fetch->bytes_received() > failed * 2 * kMiB; }, 60s));
+    failed == 1 ? givers[failed].machine.pause() : givers[failed].donor.hang_up();
+  }
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
+TEST_F(CatchUp, WithNoDonorLeftItFailsAndLeavesTheOldStateWhole) {
+  const auto copy = image_of(100, "old");
+  start_from_all(copy);
+  ASSERT_TRUE(world.run_until([&] { return fetch->bytes_received() > 12 * kMiB; }, 60s));
+  for (Giver& giver : givers) giver.donor.hang_up();
+  EXPECT_FALSE(finish().ok());
+  EXPECT_EQ(copy->checkpoint, "old");
+}
+
+TEST_F(CatchUp, OnePercentOfSmallRecordsChangedMovesUnderFivePercent) {
+  constexpr int kRecords = 150'000;
+  original = image_of(kRecords, "new", 24);
+  const auto copy = image_of(kRecords, "old", 24);
+  for (int index = 0; index < kRecords; index += 300) {
+    put(*original, 2, std::to_string(index), Bytes(24, 'w'));
+    put(*original, 3, fmt::format("n{}", index), Bytes(24, 'n'));
+    const Bytes gone = std::to_string(index + 2);
+    ASSERT_EQ(original->records->erase({4, hash64(gone), gone}), 1);
+  }
+  start_from_all(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+  EXPECT_LT(fetch->bytes_received(), kRecords * 30 / 20);
 }
 
 TEST(Tail, GivesBackEveryEntryInOrderWhileMoreArrive) {

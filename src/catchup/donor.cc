@@ -3,144 +3,171 @@
 #include <deque>
 
 #include "base/logging.h"
+#include "catchup/chunk.h"
 
 namespace lockstep::catchup {
 namespace {
 
-constexpr size_t kReceiversMax = 2;
-constexpr size_t kChunkBytes = 256 * kKiB;
-constexpr size_t kChunkRecordsMax = 4096;
-constexpr size_t kBytesInFlightMax = 3 * kMiB;  // of chunks that wait for the receiver's answer
+constexpr size_t kReceiversMax = 4;
+constexpr size_t kBytesInFlightMax = 6 * kMiB;  // of chunks that wait for an answer; half of it for a lone receiver
 constexpr Duration kPoll = 5ms;
-
-struct Chunk {
-  Point last = kLastPoint;
-  Bytes records;
-  std::vector<std::pair<uint32_t, uint64_t>> ends_and_sums;
-  Status status;
-
-  void read(const store::Snapshot& snapshot, Point from, uint64_t salt) {
-    Point previous = from;
-    status = snapshot.scan(from.space, from.hash, [&](const store::Key& key, View value) {
-      if ((records.size() >= kChunkBytes || ends_and_sums.size() >= kChunkRecordsMax) && Point::of(key) != previous) {
-        last = previous;
-        return false;
-      }
-      previous = Point::of(key);
-      Encoder(records).varint(key.space).string(key.name).string(value);
-      ends_and_sums.emplace_back(records.size(), sum_of(key, value, salt));
-      return true;
-    });
-  }
-
-  Records pick(const Want& want) {
-    Records picked;
-    uint64_t kept_sum = 0;
-    size_t start = 0;
-    for (size_t index = 0; index < ends_and_sums.size(); ++index) {
-      const auto [end, sum] = ends_and_sums[index];
-      if ((want.bits[index / 8] >> (index % 8) & 1) != 0) {
-        picked.records.append(records, start, end - start);
-      } else {
-        kept_sum += sum;
-      }
-      start = end;
-    }
-    return kept_sum == want.kept_sum ? picked : Records{true, std::move(records)};
-  }
-};
+constexpr Duration kIdleAfter = 150ms;  // if no entry of the time asked for has come by then, the log is at rest
+// How late an alarm rings is how long a client's request now waits for the loop. After a full chunk, the donor rests
+// for this many times that.
+constexpr int kRestPerLateness = 8;
+constexpr Duration kLatenessMax = 5ms;
 
 }  // namespace
 
 class Donor::Gift final : public Conversation, public std::enable_shared_from_this<Gift> {
  public:
   Gift(Donor& donor, std::unique_ptr<wire::Link> link)
-      : Conversation(donor.loop_, std::move(link)), donor_(donor), alarm_(donor.loop_.alarm([this] { advance(); })) {}
+      : Conversation(donor.loop_, std::move(link)),
+        donor_(donor),
+        poll_(donor.loop_.alarm([this] { checkpoint_if_due(); })),
+        rest_(donor.loop_.alarm([this] { read_chunk(); })) {}
 
- private:
-  void on_received(Message message) override {
-    if (const Ask* ask = std::get_if<Ask>(&message); ask != nullptr && !ask_) {
-      ask_ = *ask;
-      return advance();
-    }
-    const Want* want = std::get_if<Want>(&message);
-    if (want == nullptr || sent_.empty() || want->bits.size() != (sent_.front()->ends_and_sums.size() + 7) / 8) {
-      return end(failure("the peer spoke out of turn"));
-    }
-    bytes_in_flight_ -= sent_.front()->records.size();
-    Records records = sent_.front()->pick(*want);
-    sent_.pop_front();
-    spend(records.records.size());
-    send(std::move(records));
-    advance();
-  }
-
-  void on_ended(const Status& cause) override {
-    if (from_ || !sent_.empty()) log_warning("stopped sending a copy of the data: {}", message_of(cause));
-    donor_.gifts_.remove(shared_from_this());
-  }
-
-  void spend(size_t bytes) {
-    donor_.bytes_sent_ += bytes;
-    const Duration cost(bytes * 1'000'000 / donor_.bytes_per_second_);
-    paced_until_ = std::max(paced_until_, donor_.loop_.now() - kPoll) + cost;
-  }
-
-  void advance() {
-    if (busy_ || !from_) return;
-    if (!snapshot_) return donor_.source_.applied() >= ask_->at_least ? take_snapshot() : alarm_->after(kPoll);
-    if (bytes_in_flight_ >= kBytesInFlightMax) return;
-    if (const Instant now = donor_.loop_.now(); now < paced_until_) return alarm_->after(paced_until_ - now);
-    busy_ = true;
-    auto chunk = std::make_shared<Chunk>();
-    donor_.worker_->run(
-        [chunk, snapshot = snapshot_, from = *from_, salt = ask_->salt] { chunk->read(*snapshot, from, salt); },
-        [weak = weak_from_this(), chunk] {
-          if (const auto self = weak.lock()) self->send_marks(chunk);
-        });
-  }
-
-  void take_snapshot() {
-    busy_ = true;
-    donor_.source_.checkpoint([weak = weak_from_this()](SnapshotPtr snapshot) {
+  void checkpoint_if_due() {
+    if (!waiting_) return;
+    Source& source = donor_.source_;
+    const bool early = share_ && source.time() < share_->time && now() < asked_at_ + kIdleAfter;
+    if (early || source.applied() < ask_->at_least) return poll_->after(kPoll);
+    waiting_ = false;
+    source.checkpoint([weak = weak_from_this()](SnapshotPtr snapshot) {
       const auto self = weak.lock();
       if (!self) return;
-      self->busy_ = false;
       self->snapshot_ = std::move(snapshot);
       self->send(Offer{Bytes(self->snapshot_->checkpoint())});
       self->advance();
     });
   }
 
-  void send_marks(const std::shared_ptr<Chunk>& chunk) {
+ private:
+  using Chunks = std::deque<std::shared_ptr<Chunk>>;
+
+  Instant now() const { return donor_.loop_.now(); }
+
+  void on_received(Message message) override {
+    const AskShare* share = std::get_if<AskShare>(&message);
+    const View zone = donor_.source_.zone;
+    if (share != nullptr && !share->zone.empty() && !zone.empty() && share->zone != zone) return end({});
+    if (!std::visit([&](const auto& request) { return take(request); }, message)) {
+      return end(failure("the peer spoke out of turn"));
+    }
+    advance();
+  }
+
+  bool take(const Ask& ask) {
+    if (std::exchange(ask_, ask)) return false;
+    if (!share_) from_ = Point{};
+    asked_at_ = now();
+    waiting_ = true;
+    checkpoint_if_due();
+    return true;
+  }
+
+  bool take(const AskShare& share) {
+    if (ask_ || !donor_.source_.time) return false;
+    share_ = share;
+    return take(share.ask);
+  }
+
+  bool take(const Slice& slice) {
+    if (!share_ || !snapshot_ || from_ || slice.first > slice.last) return false;
+    slice_ = slice;
+    from_ = Point{};
+    return true;
+  }
+
+  bool take(const Groups& differing) {
+    if (summed_.empty() || !summed_.front()->narrow(differing)) return false;
+    give(GroupMarks{marked_.emplace_back(std::move(summed_.front()))->marks()});
+    summed_.pop_front();
+    return true;
+  }
+
+  bool take(const Want& want) {
+    if (marked_.empty()) return false;
+    bytes_in_flight_ -= marked_.front()->bytes();
+    std::optional<Records> records = marked_.front()->pick(want);
+    marked_.pop_front();
+    if (!records) return false;
+    give(*std::move(records));
+    return true;
+  }
+
+  static bool take(const auto& /*other*/) { return false; }
+
+  void on_ended(const Status& cause) override {
+    if (from_ || bytes_in_flight_ > 0) log_warning("stopped sending a copy of the data: {}", message_of(cause));
+    donor_.gifts_.remove(shared_from_this());
+  }
+
+  void give(const Message& message) {
+    const size_t bytes = send(message);
+    donor_.bytes_sent_ += bytes;
+    paced_until_ = std::max(paced_until_, now() - kPoll) + Duration(bytes * 1'000'000 / donor_.bytes_per_second_);
+  }
+
+  void advance() {
+    if (busy_ || !from_ || !snapshot_) return;
+    if (bytes_in_flight_ >= kBytesInFlightMax / std::max<size_t>(donor_.gifts_.size(), 2)) return;
+    busy_ = true;
+    const Instant at = now();
+    rested_at_ = std::max({rested_at_, paced_until_, at});
+    rest_->after(rested_at_ - at);
+  }
+
+  void read_chunk() {
+    const Instant began = now();
+    const Duration lateness = std::clamp(began - rested_at_, 0us, kLatenessMax);
+    auto chunk = std::make_shared<Chunk>();
+    donor_.worker_->run([chunk, snapshot = snapshot_, slice = slice_, from = *from_,
+                         salt = ask_->salt] { chunk->read(*snapshot, slice, from, salt); },
+                        [weak = weak_from_this(), chunk, began, lateness] {
+                          const auto self = weak.lock();
+                          if (!self) return;
+                          // It also rests for as long as it read, which leaves the disk to the clients for half the
+                          // time.
+                          const Instant ended = self->now();
+                          const Duration rest = ended - began + kRestPerLateness * lateness;
+                          self->rested_at_ =
+                              ended + rest * std::min(chunk->bytes(), Chunk::kBytesEnough) / Chunk::kBytesEnough;
+                          self->offer(chunk);
+                        });
+  }
+
+  void offer(const std::shared_ptr<Chunk>& chunk) {
     busy_ = false;
-    if (!chunk->status.ok()) {
-      donor_.source_.on_damage(chunk->status);
-      return end(chunk->status);
+    if (!chunk->status().ok()) {
+      donor_.source_.on_damage(chunk->status());
+      return end(chunk->status());
     }
-    Marks marks{.last = chunk->last};
-    for (const auto& [end, sum] : chunk->ends_and_sums) Encoder(marks.marks).fixed(static_cast<Mark>(sum));
-    spend(marks.marks.size());
-    send(std::move(marks));
-    bytes_in_flight_ += chunk->records.size();
-    sent_.push_back(chunk);
-    from_ = chunk->last.next();
-    if (chunk->last == kLastPoint) {
-      from_.reset();
-      snapshot_.reset();
-    }
+    const bool grouped = share_ && chunk->worth_grouping();
+    grouped ? give(chunk->sums()) : give(Marks{chunk->last(), chunk->marks()});
+    (grouped ? summed_ : marked_).push_back(chunk);
+    bytes_in_flight_ += chunk->bytes();
+    from_ = chunk->last() == kLastPoint ? std::nullopt : std::optional(chunk->last().next());
+    if (!from_ && !share_) snapshot_.reset();
     advance();
   }
 
   Donor& donor_;
   std::optional<Ask> ask_;
+  std::optional<AskShare> share_;
+  Instant asked_at_;
+  bool waiting_ = false;  // for the moment of its checkpoint
   SnapshotPtr snapshot_;
-  std::optional<Point> from_ = Point{};  // none once the last chunk has been read
-  std::deque<std::shared_ptr<Chunk>> sent_;
+  Slice slice_;
+  std::optional<Point> from_;  // none once the slice's last chunk has been read
+  Chunks summed_;              // these wait for Groups,
+  Chunks marked_;              // and these for a Want
   size_t bytes_in_flight_ = 0;
-  bool busy_ = false;
+  bool busy_ = false;  // resting or reading
   Instant paced_until_;
-  std::unique_ptr<io::Alarm> alarm_;
+  Instant rested_at_;
+  std::unique_ptr<io::Alarm> poll_;
+  std::unique_ptr<io::Alarm> rest_;
 };
 
 Donor::Donor(io::Loop& loop, Source source, uint64_t bytes_per_second)
@@ -150,6 +177,10 @@ Donor::Donor(io::Loop& loop, Source source, uint64_t bytes_per_second)
       worker_(loop.worker("donor", io::Urgency::kBackground)) {}
 
 Donor::~Donor() = default;
+
+void Donor::on_entry_applied() {
+  for (const auto& gift : gifts_) gift->checkpoint_if_due();
+}
 
 void Donor::hang_up() { gifts_.clear(); }
 

@@ -14,14 +14,17 @@ class Donor {
     Callback<Position()> applied;
     Callback<void(Callback<void(SnapshotPtr)>)> checkpoint;  // makes a new one
     Callback<void(const Status&)> on_damage;
+    Callback<UnixMs()> time;  // of the last entry applied. This and the zone are needed only for Service::kShare
+    Bytes zone;
   };
 
-  // `bytes_per_second` is for each receiver, and is what keeps this node's own clients within their limits.
+  // `bytes_per_second` is the most that one receiver gets. The busier this node is, the less it gives.
   Donor(io::Loop& loop, Source source, uint64_t bytes_per_second);
   ~Donor();
 
   // With too many receivers already it hangs up, and the peer tries another donor.
   void accept(std::unique_ptr<wire::Link> link);
+  void on_entry_applied();
   void hang_up();  // on all receivers, which frees the disk space that their snapshots keep
   uint64_t bytes_sent() const { return bytes_sent_; }
 

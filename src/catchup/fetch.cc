@@ -1,54 +1,13 @@
 #include "catchup/fetch.h"
 
-#include <absl/container/flat_hash_map.h>
-
 namespace lockstep::catchup {
 namespace {
 
 constexpr size_t kBatchBytes = 8 * kMiB;
-constexpr size_t kErasedBytesPerStep = 512 * kKiB;
+constexpr size_t kSlicesPerDonor = 8;                 // so that a busy donor ends up with fewer
 constexpr uint64_t kBytesPerCheckpoint = 256 * kMiB;  // what an interruption can cost
 
 }  // namespace
-
-// One chunk's marks against the local records in its range. Where there are very many of those, it takes several steps.
-struct Fetch::Comparison {
-  Point from;
-  Marks chunk;
-  absl::flat_hash_map<Mark, uint32_t> unmatched;  // to their places in the chunk
-  Want want;
-  Bytes kept;  // each a space and a name
-  Bytes erased;
-  bool finished = false;
-  Status status;
-
-  void step(const store::Snapshot& base, uint64_t salt) {
-    const size_t count = chunk.marks.size() / sizeof(Mark);
-    if (want.bits.empty()) {
-      want.bits.assign((count + 7) / 8, '\xff');
-      for (size_t place = 0; place < count; ++place) unmatched[load<Mark>(&chunk.marks[place * sizeof(Mark)])] = place;
-    }
-    finished = true;
-    Point previous = from;
-    status = base.scan(from.space, from.hash, [&](const store::Key& key, View value) {
-      const Point point = Point::of(key);
-      if (point > chunk.last) return false;
-      if (erased.size() >= kErasedBytesPerStep && point != previous) {
-        from = point;
-        return finished = false;
-      }
-      previous = point;
-      const uint64_t sum = sum_of(key, value, salt);
-      const auto match = unmatched.extract(static_cast<Mark>(sum));
-      Encoder(match ? kept : erased).varint(key.space).string(key.name);
-      if (!match) return true;
-      char& bits = want.bits[match.mapped() / 8];
-      bits = static_cast<char>(bits & ~(1 << match.mapped() % 8));
-      want.kept_sum += sum;
-      return true;
-    });
-  }
-};
 
 View Fetch::Changes::keep(Bytes storage) {
   bytes_ += storage.size();
@@ -68,65 +27,84 @@ void Fetch::Changes::seal() {
 
 Fetch::Fetch(io::Loop& loop, std::unique_ptr<wire::Link> donor, OpenStore open_store, Position at_least,
              Callback<void(const Status&)> done)
-    : Conversation(loop, std::move(donor)),
-      open_store_(std::move(open_store)),
-      done_(std::move(done)),
-      salt_(loop.entropy()),
-      worker_(loop.worker("fetch", io::Urgency::kPrompt)) {
-  send(Ask{at_least, salt_});
+    : open_store_(std::move(open_store)), done_(std::move(done)), jobs_(1) {
+  const Ask ask{at_least, loop.entropy()};
+  lanes_.emplace_back(loop, std::move(donor), ask, ask.salt, static_cast<Lane::Owner&>(*this));
 }
 
-void Fetch::on_received(Message message) {
-  if (Offer* offer = std::get_if<Offer>(&message); offer != nullptr && !checkpoint_) return accept(std::move(*offer));
-  if (Marks* marks = std::get_if<Marks>(&message); marks != nullptr && checkpoint_ && from_ && marks->last >= *from_) {
-    bytes_received_ += marks->marks.size();
-    const Point from =
-        *std::exchange(from_, marks->last == kLastPoint ? std::nullopt : std::optional(marks->last.next()));
-    to_compare_.push_back(std::make_shared<Comparison>(Comparison{from, std::move(*marks)}));
-    return advance();
+Fetch::Fetch(io::Loop& loop, std::vector<std::unique_ptr<wire::Link>> donors, OpenStore open_store, AskShare request,
+             Callback<void(const Status&)> done)
+    : open_store_(std::move(open_store)), done_(std::move(done)), jobs_(donors.size() * kSlicesPerDonor) {
+  request.ask.salt = loop.entropy();
+  for (auto& donor : donors) {
+    lanes_.emplace_back(loop, std::move(donor), request, request.ask.salt, static_cast<Lane::Owner&>(*this));
   }
-  Records* records = std::get_if<Records>(&message);
-  if (records == nullptr || kept_.empty() || !take(std::move(*records)))
-    return end(failure("the donor spoke out of turn"));
-  advance();
+  for (size_t index = 1; index < jobs_.size(); ++index) {
+    jobs_[index].slice.first = UINT64_MAX / jobs_.size() * index;
+    jobs_[index - 1].slice.last = jobs_[index].slice.first - 1;
+  }
 }
 
-void Fetch::accept(Offer offer) {
-  checkpoint_ = std::move(offer.checkpoint);
+uint64_t Fetch::bytes_received() const {
+  uint64_t bytes = 0;
+  for (const Lane& lane : lanes_) bytes += lane.bytes_received();
+  return bytes;
+}
+
+void Fetch::on_offer(Lane& lane, Bytes checkpoint) {
+  if (checkpoint_ && checkpoint != *checkpoint_) return lane.end(failure("its checkpoint is of another position"));
+  ++donors_used_;
+  if (std::exchange(checkpoint_, std::move(checkpoint))) return;
+  while (&lanes_[first_donor_] != &lane) ++first_donor_;
+  if (const Status opened = open(); !opened.ok()) finish(opened);
+}
+
+Status Fetch::open() {
   Result<std::unique_ptr<store::Store>> store = open_store_();
-  if (!store.ok()) return end(store.status());
+  RETURN_IF_ERROR(store.status());
   store_ = *std::move(store);
   store_->start(*this);
-  base_ = store_->snapshot();
-  unfinished_ = base_->checkpoint().empty() || base_->checkpoint() == kUnfinished;
+  const auto base = store_->snapshot();
+  unfinished_ = base->checkpoint().empty() || base->checkpoint() == kUnfinished;
+  renew_bases();
+  return {};
 }
 
-void Fetch::on_ended(const Status& cause) {
-  ended_ = true;
-  done_(cause);
-}
-
-void Fetch::advance() {
-  if (ended_) return;
-  const bool complete = !from_ && to_compare_.empty() && kept_.empty();
-  if (!writing_ && (complete || gathering_->bytes() >= kBatchBytes)) write(complete);
-  if (comparing_ || to_compare_.empty() || gathering_->bytes() >= kBatchBytes) return;
-  comparing_ = true;
-  const std::shared_ptr<Comparison>& comparison = to_compare_.front();
-  worker_->run([comparison, base = base_, salt = salt_] { comparison->step(*base, salt); },
-               [this, comparison] { compared(*comparison); });
-}
-
-void Fetch::compared(Comparison& comparison) {
-  comparing_ = false;
-  if (!comparison.status.ok()) return on_damage(comparison.status);
-  erase(std::exchange(comparison.erased, {}));
-  if (comparison.finished) {
-    send(std::move(comparison.want));
-    kept_.push_back(std::move(comparison.kept));
-    to_compare_.pop_front();
+// One for each lane, since a snapshot remembers where only a few scans have stopped.
+void Fetch::renew_bases() {
+  for (Lane& lane : lanes_) {
+    if (!lane.ended()) lane.set_base(store_->snapshot());
   }
-  advance();
+}
+
+void Fetch::on_lane_ended(Lane& lane, const Status& cause) {
+  if (lane.job()) jobs_.push_back({lane.job()->slice, true});
+  const bool helped =
+      std::ranges::any_of(lanes_, [&](const Lane& other) { return offered() ? other.usable() : !other.ended(); });
+  if (!helped && !jobs_.empty()) return finish(cause);
+  on_progress();
+}
+
+void Fetch::finish(const Status& outcome) {
+  if (std::exchange(ended_, true)) return;
+  for (Lane& lane : lanes_) lane.end({});
+  done_(outcome);
+}
+
+void Fetch::on_progress() {
+  if (ended_ || !store_) return;
+  bool complete = jobs_.empty();
+  for (Lane& lane : lanes_) {
+    if (!lane.usable()) continue;
+    if (!lane.job() && !jobs_.empty()) {
+      lane.begin(jobs_.front());
+      jobs_.pop_front();
+    }
+    complete &= !lane.job();
+  }
+  if (!writing_ && (complete || gathering_->bytes() >= kBatchBytes)) write(complete);
+  if (gathering_->bytes() >= kBatchBytes) return;
+  for (Lane& lane : lanes_) lane.compare();
 }
 
 void Fetch::erase(Bytes names) {
@@ -137,17 +115,15 @@ void Fetch::erase(Bytes names) {
   }
 }
 
-bool Fetch::take(Records records) {
-  bytes_received_ += records.records.size();
-  if (records.whole) erase(std::move(kept_.front()));
-  kept_.pop_front();
-  Decoder in(gathering_->keep(std::move(records.records)));
+void Fetch::put(Bytes records) {
+  Decoder in(gathering_->keep(std::move(records)));
   while (!in.empty()) {
     const auto space = static_cast<store::Space>(in.varint());
     const View name = in.string();
     gathering_->add(space, name, in.string());
   }
-  return in.ok();
+  // What was added may be nonsense, and no other donor would erase it.
+  if (!in.ok()) finish(failure("the donor sent malformed records"));
 }
 
 void Fetch::write(bool last) {
@@ -161,14 +137,14 @@ void Fetch::write(bool last) {
     writing_->checkpoint = kUnfinished;
   }
   store_->write(*writing_, [this, last] {
-    if (last) return end({});
+    if (last) return finish({});
     if (writing_->checkpoint) {
-      base_ = store_->snapshot();  // as good as the old one for the ranges still to come, and it frees that one's files
+      renew_bases();  // as good as the old ones for the ranges still to come, and it frees their files
       unfinished_ = true;
       bytes_since_checkpoint_ = 0;
     }
     writing_.reset();
-    advance();
+    on_progress();
   });
 }
 

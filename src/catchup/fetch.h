@@ -1,9 +1,9 @@
-// Makes a local store equal to a new checkpoint of one donor's.
+// Makes a local store equal to a new checkpoint that one donor, or several, have made.
 #pragma once
 
 #include <deque>
 
-#include "catchup/protocol.h"
+#include "catchup/lane.h"
 
 namespace lockstep::catchup {
 
@@ -11,7 +11,7 @@ namespace lockstep::catchup {
 // is a good start for the next fetch.
 constexpr View kUnfinished = "\xff unfinished copy";
 
-class Fetch final : private Conversation, private store::Store::Reader {
+class Fetch final : private Lane::Owner, private store::Store::Reader {
  public:
   using OpenStore = Callback<Result<std::unique_ptr<store::Store>>()>;
 
@@ -21,9 +21,14 @@ class Fetch final : private Conversation, private store::Store::Reader {
   Fetch(io::Loop& loop, std::unique_ptr<wire::Link> donor, OpenStore open_store, Position at_least,
         Callback<void(const Status&)> done);
 
-  bool offered() const { return checkpoint_.has_value(); }
+  // From all the donors whose checkpoints equal the first that is offered, for as long as one of them lasts.
+  Fetch(io::Loop& loop, std::vector<std::unique_ptr<wire::Link>> donors, OpenStore open_store, AskShare request,
+        Callback<void(const Status&)> done);
 
-  uint64_t bytes_received() const { return bytes_received_; }
+  bool offered() const { return checkpoint_.has_value(); }
+  size_t first_donor() const { return first_donor_; }  // to offer, by its place among them
+  size_t donors_used() const { return donors_used_; }
+  uint64_t bytes_received() const;
 
  private:
   class Changes final : public store::Batch {
@@ -40,38 +45,34 @@ class Fetch final : private Conversation, private store::Store::Reader {
     std::vector<store::Change> changes_;
     size_t bytes_ = 0;
   };
-  struct Comparison;
 
-  void on_received(Message message) override;
-  void on_ended(const Status& cause) override;
+  void on_offer(Lane& lane, Bytes checkpoint) override;
+  void erase(Bytes names) override;
+  void put(Bytes records) override;
+  void on_progress() override;
+  void on_lane_ended(Lane& lane, const Status& cause) override;
   void on_read(const store::Key& /*key*/, std::optional<View> /*value*/) override {}
-  void on_damage(const Status& cause) override { end(absl::DataLossError(cause.message())); }
+  void on_damage(const Status& cause) override { finish(absl::DataLossError(cause.message())); }
 
-  void accept(Offer offer);
-  void advance();
-  void compared(Comparison& comparison);
-  bool take(Records records);
-  void erase(Bytes names);
+  Status open();
+  void renew_bases();
   void write(bool last);
+  void finish(const Status& outcome);
 
   OpenStore open_store_;
   Callback<void(const Status&)> done_;
-  uint64_t salt_;
   std::optional<Bytes> checkpoint_;
-  std::deque<std::shared_ptr<Comparison>> to_compare_;
-  std::deque<Bytes> kept_;               // the names kept of each chunk whose records are on their way
-  std::optional<Point> from_ = Point{};  // of the next chunk; none after the last
-  bool comparing_ = false;
+  std::deque<Lane::Job> jobs_;  // that no lane has
+  size_t first_donor_ = 0;
+  size_t donors_used_ = 0;
   bool ended_ = false;
-  uint64_t bytes_received_ = 0;
 
   bool unfinished_ = false;  // the store's checkpoint is not a state worth keeping
   uint64_t bytes_since_checkpoint_ = 0;
   std::unique_ptr<Changes> gathering_ = std::make_unique<Changes>();
   std::unique_ptr<Changes> writing_;
   std::unique_ptr<store::Store> store_;
-  std::shared_ptr<const store::Snapshot> base_;
-  std::unique_ptr<io::Worker> worker_;
+  std::deque<Lane> lanes_;
 };
 
 }  // namespace lockstep::catchup

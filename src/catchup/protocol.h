@@ -4,6 +4,9 @@
 // walks the same range of whatever it has, erases the records whose marks are missing, and asks for those it lacks.
 // An empty receiver asks for everything, and one that was interrupted already has most of it, so one exchange serves
 // for a first copy, an old one, a drifted one and a resumption with another donor.
+//
+// A node shares that work among several donors. They make their checkpoints at the same position, so those are equal,
+// and each is given one slice of the records after another.
 #pragma once
 
 #include "base/serial.h"
@@ -24,16 +27,44 @@ struct Point {
 };
 constexpr Point kLastPoint{UINT32_MAX, UINT64_MAX};
 
+// The records, of every space, whose hashes lie between these, both included.
+struct Slice {
+  uint64_t first = 0;
+  uint64_t last = UINT64_MAX;
+  FIELDS(first, last)
+
+  // As Snapshot::scan.
+  Status scan(const store::Snapshot& snapshot, Point from, Visitor<bool(const store::Key&, View value)> visit) const;
+};
+
+struct Bits {
+  Bytes bytes;
+  FIELDS(bytes)
+
+  static Bits all(size_t count) { return {Bytes((count + 7) / 8, '\xff')}; }
+  bool fits(size_t count) const { return bytes.size() == (count + 7) / 8; }
+  bool test(size_t place) const { return (bytes[place / 8] >> (place % 8) & 1) != 0; }
+  void clear(size_t place) { bytes[place / 8] = static_cast<char>(bytes[place / 8] & ~(1 << place % 8)); }
+};
+
 // Marks are short, so two records may share one. The full sums of the records that stay are compared to catch that.
 using Mark = uint32_t;
 inline uint64_t sum_of(const store::Key& key, View value, uint64_t salt) {
   return hash64(value, hash64(key.name, salt + key.space));
 }
 
+// For all the records.
 struct Ask {
   Position at_least = 0;
   uint64_t salt = 0;
   FIELDS(at_least, salt)
+};
+// For the slices that will follow. The checkpoint is to be that of the first entry stamped `time` or later.
+struct AskShare {
+  Ask ask;
+  UnixMs time = 0;
+  Bytes zone;  // a donor in another declines
+  FIELDS(ask, time, zone)
 };
 struct Offer {
   Bytes checkpoint;
@@ -45,8 +76,26 @@ struct Marks {
   Bytes marks;
   FIELDS(last, marks)
 };
+// In place of Marks, for a slice's chunk of small records: the sum of the marks in each group. A record's group is its
+// hash modulo their number. The receiver names the groups that differ, and gets the marks of those.
+struct Sums {
+  Point last;
+  Bytes sums;
+  FIELDS(last, sums)
+};
+struct Groups {
+  uint64_t count = 0;
+  Bits bits;
+  FIELDS(count, bits)
+
+  bool hold(uint64_t hash) const { return bits.test(hash % count); }
+};
+struct GroupMarks {
+  Bytes marks;
+  FIELDS(marks)
+};
 struct Want {
-  Bytes bits;  // one a record of the chunk
+  Bits bits;  // one a mark
   uint64_t kept_sum = 0;
   FIELDS(bits, kept_sum)
 };
@@ -56,7 +105,8 @@ struct Records {
   FIELDS(whole, records)
 };
 struct Alive {};
-using Message = std::variant<Ask, Offer, Marks, Want, Records, Alive>;
+// Those after Alive pass only on Service::kShare.
+using Message = std::variant<Ask, Offer, Marks, Want, Records, Alive, AskShare, Slice, Sums, Groups, GroupMarks>;
 
 // One end of the exchange. It ends itself if the other end falls silent, and keeps from seeming silent.
 class Conversation : private wire::Link::Handler {
@@ -67,7 +117,7 @@ class Conversation : private wire::Link::Handler {
   virtual void on_received(Message message) = 0;
   virtual void on_ended(const Status& cause) = 0;  // once; it may destroy this
 
-  void send(const Message& message);
+  size_t send(const Message& message);  // returns its size
   void end(const Status& cause);
 
  private:

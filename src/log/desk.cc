@@ -9,7 +9,9 @@ constexpr Duration kSweepInterval = 500ms;
 constexpr Duration kDropAfter = 2s;
 constexpr size_t kReadsMax = 4;  // each holds an extent in memory; others wait their turn
 constexpr size_t kHistoryBytesEnough = 1 * kMiB;
+constexpr size_t kDonorsMin = 2;
 constexpr size_t kDonorsMax = 8;
+constexpr size_t kCallersPerDonor = 4;
 constexpr Position kBusyEntries = 50;  // received and not applied
 
 }  // namespace
@@ -201,13 +203,15 @@ void Desk::finish_reading(Guest& guest) {
 }
 
 // In random order, so that a crowd spreads over all who serve; those in the caller's zone come first, and
-// then those with time to spare.
+// then those with time to spare. A caller uses all that it is given, so in a crowd each is given few.
 feed::Donors Desk::donors_for(const feed::Caller& caller) {
   const bool leads = core_.leader() != nullptr;
   std::vector<std::pair<uint64_t, View>> ranked;
+  size_t callers = 1;
   for (const auto& [address, seat] : core_.log().committed().seats) {
     const feed::Vitals* vitals = census_.recent(seat, loop_.now());
     const bool serves = vitals != nullptr && vitals->report.state == feed::NodeState::kServing;
+    callers += leads && vitals != nullptr && !serves && address != caller.address ? 1 : 0;
     if (address == caller.address || !(leads ? serves : seat.holder)) continue;
     const auto member = deserialize<feed::Member>(seat.description);
     const uint64_t far = member && member->zone == caller.zone ? 0 : uint64_t{1} << 63;
@@ -217,7 +221,8 @@ feed::Donors Desk::donors_for(const feed::Caller& caller) {
   }
   std::ranges::sort(ranked);
   feed::Donors donors{.from_leader = leads};
-  for (size_t i = 0; i < std::min(ranked.size(), kDonorsMax); ++i) donors.addresses.emplace_back(ranked[i].second);
+  const size_t count = std::clamp(ranked.size() * kCallersPerDonor / callers, kDonorsMin, kDonorsMax);
+  for (size_t i = 0; i < std::min(ranked.size(), count); ++i) donors.addresses.emplace_back(ranked[i].second);
   return donors;
 }
 

@@ -36,7 +36,8 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
   self->donor_ = std::make_unique<catchup::Donor>(
       env.loop,
       catchup::Donor::Source{[self] { return self->machine_->state().position; },
-                             [self](auto done) { self->machine_->checkpoint(std::move(done)); }, damaged},
+                             [self](auto done) { self->machine_->checkpoint(std::move(done)); }, damaged,
+                             [self] { return self->machine_->state().time; }, options.self.zone},
       std::max(options.memory_bytes / 2, kGiftBytesPerSecondMin));
   self->audits_.due_in(self->audit_interval_, self->members());
   return copy;
@@ -84,6 +85,7 @@ void Copy::on_entry_applied() {
   // First, since it changes replicated state, which any checkpoint of this position must hold.
   if (std::exchange(audit_due_, false)) auditor_->audit(owner_.outbox() != nullptr);
   digests_->on_entry_applied();
+  donor_->on_entry_applied();
   owner_.on_entry_applied();
 }
 

@@ -45,9 +45,11 @@ Status Node::start() {
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
   if (!damaged_) RETURN_IF_ERROR(open_copy());
   if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
-  endpoint_.serve(wire::Service::kSnapshot, [this](std::unique_ptr<wire::Link> link) {
-    if (state() == feed::NodeState::kServing) copy_->donor().accept(std::move(link));
-  });
+  for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
+    endpoint_.serve(service, [this](std::unique_ptr<wire::Link> link) {
+      if (state() == feed::NodeState::kServing) copy_->donor().accept(std::move(link));
+    });
+  }
   join();
   tick();
   return {};

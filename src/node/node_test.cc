@@ -100,6 +100,16 @@ TEST_F(ThreeNodes, AFlippedBitInARecordThatIsAlsoOnDiskIsFoundAndRepaired) {
   EXPECT_EQ(get(wrong, "gold"), "value");
 }
 
+TEST_F(ThreeNodes, BothPeersGiveToOneThatFellOffTheLogWhileWritesGoOn) {
+  cluster.node(0).crash(false);
+  write_past_the_logs_start();
+  cluster.node(0).start();
+  for (int write = 0; write < 1000; ++write) ask(1, {"INCR", "counter"});
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "counter"), "1000");
+  for (const size_t peer : {1, 2}) EXPECT_GT(cluster.node(peer).figure("snapshot_bytes_sent"), kMiB);
+}
+
 TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
   sim::Member& member = cluster.node(0);
   sim::Disk& disk = member.machine.disk();

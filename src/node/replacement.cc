@@ -60,8 +60,8 @@ void Node::begin_replacement(Position commit) {
   log_->read_from(commit + 1);
   pace_entries();
   seeker_.emplace(
-      env_.loop, endpoint_, *log_, options_.self.peer_address, commit, [this] { return open_store_to_fill(); },
-      [this](Seeker::Result result) { on_sought(result); });
+      env_.loop, endpoint_, *log_, options_.self, commit, [this] { return log_time(); },
+      [this] { return open_store_to_fill(); }, [this](Seeker::Result result) { on_sought(result); });
 }
 
 Result<std::unique_ptr<store::Store>> Node::open_store_to_fill() {
