@@ -48,6 +48,7 @@ struct Catalog {
   Settings settings;
   Removals removals;
   FIELDS(last_space, last_id, databases, upheavals, scripts, functions, settings, removals)
+  uint32_t behaviour = 1;  // the version in force (machine/behaviour.h); a checkpoint keeps it as its format
 
   Space new_space(cache::Txn& txn);
 

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/logging.h"
+#include "machine/behaviour.h"
 
 namespace lockstep::machine {
 namespace {
@@ -167,6 +168,7 @@ bool Applier::apply(Queued& queued) {
       }
     }
     running_spot = {};
+    if (operation_.kind == Kind::kUpgrade) upgrade(state_);
     deliver(queued);
   }
   ++state_.version;

@@ -1,18 +1,15 @@
 #include "machine/checkpoint.h"
 
 #include "base/codec.h"
+#include "machine/behaviour.h"
 
 namespace lockstep::machine {
-namespace {
-
-constexpr uint64_t kFormat = 1;
-
-}  // namespace
 
 Bytes Checkpoint::encode() const {
   Bytes bytes;
   Encoder out(bytes);
-  out.varint(kFormat).fixed(cluster).varint(position).varint(time).varint(version).fixed(fingerprint).fixed(audited_to);
+  out.varint(catalog.behaviour);
+  out.fixed(cluster).varint(position).varint(time).varint(version).fixed(fingerprint).fixed(audited_to);
   out.string(roster.encode()).string(catalog.encode()).varint(sizes.size());
   for (const auto& [space, size] : sizes) out.varint(space).varint(size.records).varint(size.bytes);
   return bytes;
@@ -22,8 +19,10 @@ Result<Checkpoint> Checkpoint::decode(View bytes) {
   Checkpoint state;
   if (bytes.empty()) return state;
   Decoder in(bytes);
-  if (const uint64_t format = in.varint(); format != kFormat) {
-    return failure("the checkpoint has format {}, and this program reads format {}: upgrade it", format, kFormat);
+  const uint64_t format = in.varint();
+  if (format == 0 || format > kBehaviourVersion) {
+    return failure("the checkpoint has format {}, and this program reads up to {}: upgrade it", format,
+                   kBehaviourVersion);
   }
   state.cluster = in.fixed<ClusterId>();
   state.position = in.varint();
@@ -40,6 +39,7 @@ Result<Checkpoint> Checkpoint::decode(View bytes) {
   if (!in.finished() || !roster.ok() || !catalog.ok()) return absl::DataLossError("the checkpoint is malformed");
   state.roster = *std::move(roster);
   state.catalog = *std::move(catalog);
+  state.catalog.behaviour = format;
   return state;
 }
 

@@ -60,7 +60,7 @@ bool Operation::decode(View bytes) {
   kind = static_cast<Kind>(flags & kKindMask);
   request = {};
   detail = in.rest();
-  if (kind != Kind::kRequest) return kind <= Kind::kStrain;
+  if (kind != Kind::kRequest) return kind <= Kind::kUpgrade;
 
   if (args_.capacity() > kArgsKept) *this = {};
   args_.clear();

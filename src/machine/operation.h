@@ -7,9 +7,6 @@
 
 namespace lockstep::machine {
 
-// Raised when a release changes what an operation does. The new behaviour starts once every member reports it.
-constexpr uint32_t kBehaviourVersion = 1;
-
 enum class Kind : uint8_t {
   kRequest,
   kPlace,    // keeps a place in the order for a read that only its own node runs
@@ -17,6 +14,7 @@ enum class Kind : uint8_t {
   kAudit,    // every node examines its copy as of the end of this entry
   kFinding,  // and says what it found
   kStrain,   // its node is falling behind; it changes nothing
+  kUpgrade,  // to the newest behaviour that every member knows: see machine/behaviour.h
 };
 
 void encode_request(const Request& request, Bytes& out);

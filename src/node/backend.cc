@@ -123,6 +123,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"stats", "keyspace_misses", machine.key_counts().misses, true},
                      {"stats", "expired_keys", machine.key_counts().expired, true},
                      {"lockstep", "members", machine.state().roster.seats().size()},
+                     {"lockstep", "behaviour_version", machine.state().catalog.behaviour},
                      {"lockstep", "checkpoint_position", machine.checkpointed()},
                      {"lockstep", "checkpoints", machine.checkpoints(), true},
                      {"lockstep", "snapshot_bytes_sent", copy_->donor().bytes_sent(), true},

@@ -1,6 +1,7 @@
 #include "node/copy.h"
 
 #include "catchup/fetch.h"
+#include "machine/behaviour.h"
 
 namespace lockstep::node {
 namespace {
@@ -74,9 +75,10 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
     audits_.done(own);
     audits_.due_in(audit_interval_, members());
     audit_due_ = true;
+    upgrade_unchecked_ = upgrade_unchecked_ || own;
   } else if (kind == machine::Kind::kStrain) {
     if (!own) pacer_.on_strain(loop_.now());
-  } else {
+  } else if (kind == machine::Kind::kFinding) {
     auditor_->on_finding(origin, detail);
   }
 }
@@ -114,6 +116,10 @@ void Copy::on_rest() {
     sweeps_.due_in(std::chrono::milliseconds(std::clamp<UnixMs>(at - owner_.log_time(), 0, kWaitMsMax)), members());
   }
   owner_.on_rest();
+  if (upgrade_unchecked_) {
+    upgrade_unchecked_ = owner_.outbox() == nullptr;
+    if (!upgrade_unchecked_ && machine::can_upgrade(machine_->state())) propose(machine::Kind::kUpgrade);
+  }
 }
 
 }  // namespace lockstep::node

@@ -74,6 +74,7 @@ class Copy final : private machine::Machine::Listener {
   uint64_t paced_operations_ = 0;
   UnixMs last_sweep_ = 0;
   bool audit_due_ = false;
+  bool upgrade_unchecked_ = true;  // since this node began to serve, or last asked for an audit
 };
 
 }  // namespace lockstep::node

@@ -2,6 +2,7 @@
 #include "node/node.h"
 
 #include "base/logging.h"
+#include "machine/behaviour.h"
 
 namespace lockstep::node {
 namespace {

@@ -1,0 +1,30 @@
+#include "machine/behaviour.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+
+namespace lockstep::machine {
+namespace {
+
+uint32_t known_to_all(const feed::Roster& roster) {
+  uint32_t version = roster.seats().empty() ? 0 : UINT32_MAX;
+  for (const auto& [incarnation, seat] : roster.seats()) version = std::min(version, seat.member.behaviour_version);
+  return version;
+}
+
+}  // namespace
+
+bool can_upgrade(const Checkpoint& state) { return known_to_all(state.roster) > state.catalog.behaviour; }
+
+void upgrade(Checkpoint& state) {
+  if (!can_upgrade(state)) return;
+  const uint32_t version = known_to_all(state.roster);
+  if (version > kBehaviourVersion) {
+    DIE(fmt::format("the cluster has gone on to behaviour version {}, and this program knows {}: upgrade it", version,
+                    kBehaviourVersion));
+  }
+  state.catalog.behaviour = version;
+  log_info("every node knows behaviour version {}, so it is in force from position {}", version, state.position + 1);
+}
+
+}  // namespace lockstep::machine
