@@ -211,7 +211,9 @@ Duration Connection::waited() { return clients_.loop.now() - inbox_.arrival(); }
 Flow Connection::wait_in_time(Wait reason, View refusal_text) {
   if (first_try_) return wait(reason);
   const Duration age = waited();
-  const bool late = age >= kReplyMax || (age >= kWriteWaitMax && write_follows());
+  // A request that is too long to be seen whole may be a write too.
+  const auto write_may_follow = [&] { return write_follows() || searched_until_ < inbox_.received(); };
+  const bool late = age >= kReplyMax || (age >= kWriteWaitMax && write_may_follow());
   return late ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
 }
 
@@ -349,7 +351,8 @@ void Connection::look_ahead(uint64_t& offset, Visitor<bool(const commands::Comma
 bool Connection::write_follows() {
   const auto found = [&] { return write_until_ > inbox_.offset() + request_bytes_; };
   if (found()) return true;
-  look_ahead(searched_until_, [&](const commands::Command* command, resp::Args) {
+  look_ahead(searched_until_, [&](const commands::Command* command, resp::Args args) {
+    while (command != nullptr && command->name == "strict") command = commands::lookup(args = args.subspan(1));
     if (command != nullptr && command->has(commands::kWrite)) write_until_ = searched_until_;
     return !found();
   });

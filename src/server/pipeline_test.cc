@@ -109,6 +109,14 @@ TEST_F(Pipeline, AWriteBehindASlowReadIsRefusedInTime) {
   EXPECT_EQ(codes("GET b"), "nil");
 }
 
+TEST_F(Pipeline, SoIsOneThatIsWrappedOrTooLongToBeSeenWhole) {
+  node_.cold = {"a"};
+  for (const Bytes& write : {Bytes("ONCE me 1 INCR n"), Bytes("STRICT INCR n"), "SET b " + Bytes(kMiB, 'v')}) {
+    EXPECT_EQ(codes("GET a; " + write, 1990ms), "TRYAGAIN TRYAGAIN") << write.substr(0, 20);
+    codes(2, 5s);
+  }
+}
+
 TEST_F(Pipeline, ARefusalBehindAWriteHasAPrefixThatNobodyResends) {
   front_.stall_log();
   client_.send("INCR n");
