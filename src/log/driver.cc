@@ -31,6 +31,7 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       work_(env.loop.alarm([this] { work(); })),
       timer_(env.loop.alarm([this] { wake(); })),
       epoch_(core_.state().term().epoch) {
+  core_.set_listed(options.replicas);
   wake();
 }
 

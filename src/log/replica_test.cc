@@ -204,6 +204,24 @@ TEST_P(Story, AnOldDiskCannotOutvoteWhatANodeHasSeen) {
   EXPECT_TRUE(cluster().settles_within(5s));
 }
 
+TEST_P(Story, ADiskFromWhenAReplicaWasAloneDoesNotTakeOver) {
+  begin({.replicas = 1});
+  const sim::DiskImage old = replica(0).disk().copy();
+  for (size_t i = 1; i < 3; ++i) {
+    cluster().add_replica();
+    ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[i], true}), Status());
+  }
+  ASSERT_TRUE(cluster().settles_within(2s));
+  for (size_t i = 0; i < 3; ++i) replica(i).kill();
+  replica(0).disk().restore(old);
+  replica(0).start();
+  world().run_for(3s);
+  EXPECT_EQ(cluster().leader(), std::nullopt);
+  EXPECT_THAT(report(), HasSubstr("waiting for " + cluster().addresses()[1]));
+  for (size_t i = 1; i < 3; ++i) replica(i).start();
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
 TEST_P(Story, AllLosePowerAndComeBack) {
   begin();
   cluster().load(1ms, 500);

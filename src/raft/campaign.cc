@@ -38,6 +38,14 @@ bool unanimous(const State& state, size_t voters, size_t damaged) {
   return voters == state.replicas().size() && (damaged < state.majority() || state.log.latest().seats.empty());
 }
 
+// A replica that its disk says is alone needs no vote, so nothing would stop a disk from before the cluster grew. Only
+// its command line can tell, and so it first hears from all that are listed there.
+bool doubts_being_alone(const State& state) { return state.replicas().size() == 1 && state.listed.size() > 1; }
+
+const std::vector<Address>& consulted(const State& state) {
+  return doubts_being_alone(state) ? state.listed : state.replicas();
+}
+
 }  // namespace
 
 void Canvasser::on_opinion(const Address& from, const Opinion& opinion) {
@@ -55,7 +63,7 @@ void Canvasser::flush() {
   if (now < ask_at_) return;
   const Duration wait = std::clamp((now - began_) / 2, kAskAgainSoonest, kAskAgainLatest);
   ask_at_ = now + wait + state_.jitter(wait / 2);
-  for (const Address& replica : state_.replicas()) {
+  for (const Address& replica : consulted(state_)) {
     if (replica != state_.self) state_.send(replica, Canvass{});
   }
 }
@@ -63,6 +71,11 @@ void Canvasser::flush() {
 std::optional<Canvasser::Plan> Canvasser::plan() const {
   if (!state_.log.latest().has_replica(state_.self)) return std::nullopt;
   const Stamp last = state_.log.last();
+  const auto agrees = [&](const Address& replica) {
+    const Opinion* opinion = opinion_of(replica);
+    return replica == state_.self || (opinion != nullptr && !opinion->led && opinion->last <= last);
+  };
+  if (doubts_being_alone(state_) && !std::ranges::all_of(state_.listed, agrees)) return std::nullopt;
   size_t willing = 1;
   size_t trusted = state_.trusted ? 1 : 0;
   size_t trusted_willing = trusted;
@@ -105,8 +118,9 @@ std::optional<Canvasser::Plan> Canvasser::plan() const {
 }
 
 Canvasser::Awaited Canvasser::awaited() const {
-  Awaited awaited{.nodes = missing_witnesses(state_.log, state_.in_touch)};
-  for (const Address& replica : state_.replicas()) {
+  Awaited awaited;
+  if (!doubts_being_alone(state_)) awaited.nodes = missing_witnesses(state_.log, state_.in_touch);
+  for (const Address& replica : consulted(state_)) {
     const Opinion* opinion = opinion_of(replica);
     if (opinion == nullptr && replica != state_.self) {
       awaited.replicas.push_back(replica);

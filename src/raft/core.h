@@ -31,6 +31,7 @@ class Core {
   void on_synced(size_t writes) { state_.on_synced(writes); }  // that many more are durable
   void on_loaded(const Address& to, Records records);          // empty if they are gone
   void on_testimony(const Address& node, Life candidate, const Witness& witness);
+  void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
   LogClock& clock() { return state_.clock; }
   Witnesses& witnesses_in_touch() { return state_.in_touch; }
 

@@ -56,11 +56,12 @@ struct State {
   LogClock clock;
   Life life;
   bool trusted = false;
-  Position synced;             // the log is on this disk up to here
-  Position trimmable = 0;      // a majority of data nodes has checkpointed this far
-  Position shown = 0;          // a serving data node has seen this far, so no recovery will drop it
-  Witnesses in_touch;          // the serving data nodes that could be asked now
-  bool acks_unsynced = false;  // a planted bug
+  Position synced;              // the log is on this disk up to here
+  Position trimmable = 0;       // a majority of data nodes has checkpointed this far
+  Position shown = 0;           // a serving data node has seen this far, so no recovery will drop it
+  Witnesses in_touch;           // the serving data nodes that could be asked now
+  std::vector<Address> listed;  // the replicas as its command line has them
+  bool acks_unsynced = false;   // a planted bug
   Effects effects;
 
   Term term() const { return ballot.term; }

@@ -33,9 +33,11 @@ sim::Machine& LogCluster::add_replica() {
   const size_t i = replicas();
   sim::Machine& machine = *replicas_.emplace_back(&world_.add_machine(fmt::format("log{}", i)));
   if (i == addresses_.size()) addresses_.push_back(machine.address(kPort));
-  const log::Options options{Bytes(kDirectory), addresses_[i],       addresses_,
-                             zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
-  machine.boot([options](io::Env& env) { return std::make_unique<ReplicaProgram>(env, options); });
+  machine.boot([this, i](io::Env& env) {  // with the list as it is at each start
+    const log::Options options{Bytes(kDirectory), addresses_[i],       addresses_,
+                               zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
+    return std::make_unique<ReplicaProgram>(env, options);
+  });
   return machine;
 }
 
