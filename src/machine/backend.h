@@ -79,6 +79,8 @@ class Backend {
 
   virtual Position applied() const = 0;  // entries applied whole: for AWAIT
   virtual Position shown() const = 0;    // the entry being applied counts too: for POSITION
+  // Whether this copy has ever served. Until then it may lack writes that this node has acknowledged.
+  virtual bool has_served() const { return true; }
   // At the next boundary between entries, or at exactly `at`.
   struct Digest {
     Position position = 0;

@@ -30,6 +30,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   uint64_t request_barrier() override;
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }
   Position shown() const override { return copy_ ? copy_->machine().applier().shown() : 0; }
+  bool has_served() const override { return lease_.until() != Instant(); }
   void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) override;
   feed::Incarnation incarnation() const override { return incarnation_; }
   ClusterId cluster() const override { return identity_.cluster; }

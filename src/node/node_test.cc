@@ -74,6 +74,17 @@ class ThreeNodes : public ::testing::Test {
   sim::Cluster cluster{world};
 };
 
+TEST_F(ThreeNodes, ARestartedOneGivesNoPositionFromBeforeAWriteThatItAcknowledged) {
+  ask(0, {"SET", "key", "value"});
+  const int64_t written = std::stoll(ask(0, {"LOCKSTEP", "POSITION"}));
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  world.run_for(2s);
+  EXPECT_GE(std::stoll(ask(0, {"LOCKSTEP", "POSITION"})), written) << "being cut off takes nothing back";
+  cluster.node(0).crash(true);
+  cluster.node(0).start();
+  EXPECT_THAT(ask(0, {"LOCKSTEP", "POSITION"}), ::testing::StartsWith("LOADING"));
+}
+
 TEST_F(ThreeNodes, OneThatMissedAWriteIsFoundAndRepaired) {
   ask(1, {"SET", "gold", "old"});
   get(0, "gold");

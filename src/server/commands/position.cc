@@ -7,6 +7,15 @@ namespace {
 
 void position(Call& call) { call.reply().integer(static_cast<int64_t>(call.clients.backend.shown())); }
 
+// The position is carried to other nodes as proof of this node's writes, so it must not be from before them.
+Flow position_if_current(Call& call) {
+  if (!call.clients.backend.has_served()) {
+    return call.connection.refuse(call.connection.read_refusal().value_or(machine::Refusal::kLoading));
+  }
+  position(call);
+  return Flow::kDone;
+}
+
 Flow await(Call& call) {
   const Position wanted = commands::to_count(call.args[2]);
   if (call.clients.backend.applied() < wanted) {
@@ -76,10 +85,9 @@ Flow wait_for_disks(Call& call) {
 }  // namespace
 
 std::vector<Handler> position_handlers() {
-  return {{"lockstep|position", position},
-          {"lockstep|await", await},
-          {"lockstep|digest", digest},
-          {"waitaof", wait_for_disks}};
+  Handler tell_position("lockstep|position", position);
+  tell_position.stepwise = position_if_current;
+  return {tell_position, {"lockstep|await", await}, {"lockstep|digest", digest}, {"waitaof", wait_for_disks}};
 }
 
 }  // namespace lockstep::server
