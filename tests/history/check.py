@@ -6,7 +6,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Optional
 
-from . import data_checks, time_checks
+from . import data_checks, delivery_checks, time_checks
 from .events import OK, read_events
 from .model import History, Violation, grouped
 
@@ -19,6 +19,8 @@ CHECKS = (
     data_checks.connections_never_go_back,
     data_checks.one_order_explains_all,
     data_checks.pipelines_can_be_resent,
+    delivery_checks.jobs_are_delivered_once,
+    delivery_checks.messages_come_once_and_in_order,
     time_checks.replies_come_in_time,
     time_checks.replies_are_proper,
     time_checks.nodes_answer_before_closing,

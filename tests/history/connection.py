@@ -5,7 +5,7 @@ import itertools
 import random
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
-from typing import Any, Callable, Iterator, Optional, Sequence
+from typing import Any, Awaitable, Callable, Iterator, Optional, Sequence
 
 from .events import ABANDONED, CLOSED, CONFLICT, OK, TIMEOUT, Call, Writer, now
 
@@ -24,6 +24,9 @@ class Request:
     call: Call
     commands: Sequence[Command]
     decode: Callable[[Any], list[Any]] = lambda reply: [reply]
+
+
+Send = Callable[[list[Request]], Awaitable[None]]  # as one pipeline, to any node
 
 
 class Connection:
@@ -57,7 +60,7 @@ class Connection:
         self._send(commands)
         try:
             async with asyncio.timeout(seconds):
-                return [await self._read() for _ in commands]
+                return [await self.read() for _ in commands]
         except OSError:
             self.close()
             raise
@@ -72,7 +75,7 @@ class Connection:
             try:
                 if not failure:
                     async with asyncio.timeout(PATIENCE_S):
-                        _judge(request, [await self._read() for _ in request.commands])
+                        _judge(request, [await self.read() for _ in request.commands])
             except OSError as error:
                 failure = TIMEOUT if isinstance(error, TimeoutError) else CLOSED
             call.node, call.connection, call.sent, call.received = self.node, self.number, sent, now()
@@ -89,7 +92,7 @@ class Connection:
             parts += [b"*%d\r\n" % len(words), *(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)]
         self._writer.write(b"".join(parts))
 
-    async def _read(self) -> Any:
+    async def read(self) -> Any:
         try:
             line = (await self._reader.readuntil(b"\r\n")).decode(errors="replace")
             kind, rest = line[0], line[1:-2]
@@ -100,7 +103,7 @@ class Connection:
         except asyncio.IncompleteReadError as error:
             raise ConnectionError("closed by the node") from error
         if kind == "*":
-            return [await self._read() for _ in range(int(rest))]
+            return [await self.read() for _ in range(int(rest))]
         return {"+": str, "-": ErrorReply, ":": int}[kind](rest)
 
 

@@ -33,6 +33,10 @@ class Call:
     lease   (sets a key that lives for `lifetime`)
     renew   whether the key was there to be given a new `lifetime`
     look    whether the key was there
+    put     (adds the job `basis` to a queue)
+    take    the job that a blocking pop got, if it got one
+    publish (sends subscribers the next number)
+    listen  the numbers that one subscription got
     other   (a command of which only the deadline and the error matter)
     """
 
@@ -60,7 +64,7 @@ class Call:
 
     @property
     def writes(self) -> bool:
-        return self.kind in ("append", "reuse", "lease", "renew")
+        return self.kind in ("append", "reuse", "lease", "renew", "put", "take", "publish")
 
     @property
     def in_doubt(self) -> bool:

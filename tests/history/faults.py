@@ -38,6 +38,7 @@ class Faults:
             [self.replica_forgets, self.leader_forgets_beside_laggard],
             [self.node_forgets],
             [self.flip_node_bit, self.flip_replica_bit],
+            [self.move_replica],
             [self.storm],
         ]
         if self._bed.network:
@@ -177,6 +178,16 @@ class Faults:
         log = self._expendable(self._bed.logs)
         self._bed.kill(log)
         self._flip_bit(log)
+
+    def move_replica(self) -> None:
+        """A new replica takes the place of the leader or another, and the leader dies in between."""
+        bed = self._bed
+        bed.add_replica()
+        bed.kill(bed.leader())
+        bed.await_recovery()
+        bed.heal()
+        bed.await_votes()
+        bed.remove_replica(self._expendable(bed.logs[:-1], bed.logs[0], bed.leader()))
 
     def isolate_node(self) -> None:
         node = self._node()

@@ -35,6 +35,7 @@ class Recorder:
             loop.add_signal_handler(number, stop.set)
         async with asyncio.TaskGroup() as group:
             watchers = [self._pulse(), self._sample_digests(), *map(self._witness, self._nodes)]
+            watchers += [self._workload.deliveries.listen(node, self._password, self._record) for node in self._nodes]
             tasks = [group.create_task(watcher) for watcher in watchers]
             print("recording", flush=True)
             await self._play(stop)
@@ -108,6 +109,7 @@ class Recorder:
         # A node that has only just come back may still hold writes in doubt. Let them land first.
         await asyncio.gather(*(self._ledgers(node, keys[:1], deadline) for node in self._nodes))
         await asyncio.sleep(2)
+        await self._workload.deliveries.drain(deadline)
         contents = await asyncio.gather(*(self._ledgers(node, keys, deadline) for node in self._nodes))
         # Other clients' keys may be expiring, so digests taken a moment apart can differ.
         while True:

@@ -68,6 +68,7 @@ def main() -> None:
     parser.add_argument("--logs", type=int, default=3)
     parser.add_argument("--nodes", type=int, default=3, help="over 16 makes relays")
     parser.add_argument("--node-flags", type=str.split, default="--memory 32mb")
+    parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")
     parser.add_argument("--players", type=int, default=15000, help="about 3 KB each")
     parser.add_argument("--load", type=int, default=2000, help="the benchmark's operations a second")
     parser.add_argument(INSIDE, action="store_true", help=argparse.SUPPRESS)
@@ -80,7 +81,9 @@ def main() -> None:
     record = options.dir / RECORD
     with ExitStack() as stack:
         cuts = stack.enter_context(closing(network.Network(options.dir))) if options.in_private_network else None
-        bed = stack.enter_context(closing(Testbed(options.dir, cuts, options.logs, options.nodes, options.node_flags)))
+        bed = stack.enter_context(
+            closing(Testbed(options.dir, cuts, options.logs, options.nodes, options.node_flags, options.tls))
+        )
         try:
             bed.form()
             _strike_under_load(options, bed)

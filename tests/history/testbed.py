@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import secrets
 import shutil
 import threading
 import time
@@ -29,24 +30,35 @@ class Member(Process):
         self.peer_address = f"{self.host}:{free_port()}"
         self.paused_since: Optional[float] = None
         self.ever_damaged = False
-        super().__init__([*enter, PROGRAM], directory.with_suffix(".log"))
+        self.program = [*enter, PROGRAM]
+        super().__init__(self.program, directory.with_suffix(".log"))
 
 
 class Testbed:
-    def __init__(self, directory: Path, network: Optional[Network], logs: int, nodes: int, node_flags: list[str]):
+    def __init__(
+        self, directory: Path, network: Optional[Network], logs: int, nodes: int, node_flags: list[str], tls: bool
+    ):
         self.network = network
         self.spans: list[Span] = []
         self.fault = "the start"
         self.logs = [Member(directory / f"log{index}", network) for index in range(logs)]
         self.nodes = [Member(directory / f"node{index}", network) for index in range(nodes)]
-        self.members = [*self.logs, *self.nodes]
-        self._flags = ["--no-auth", "--log", ",".join(log.address for log in self.logs)]
-        for member in self.members:
-            own = ["node", "--peer-listen", member.peer_address, *node_flags]
-            member.command += own if member in self.nodes else ["log", "--retain", "4mb"]
-            member.command += ["--dir", member.directory, "--listen", member.address, *self._flags]
+        self._node_flags = node_flags
+        self._logs_made = logs
+        self._security: list[object] = ["--no-auth"]
+        if tls:
+            (directory / "secret").write_text(secrets.token_hex(16))
+            self._security += ["--secret-file", directory / "secret"]
         self._closing = threading.Event()
         threading.Thread(target=self._note_starvation, daemon=True).start()
+
+    @property
+    def members(self) -> list[Member]:
+        return [*self.logs, *self.nodes]
+
+    @property
+    def _flags(self) -> list[object]:
+        return [*self._security, "--log", ",".join(log.address for log in self.logs)]
 
     def form(self) -> None:
         for member in self.members:
@@ -71,7 +83,21 @@ class Testbed:
 
     def start(self, member: Member) -> None:
         self.spans.append(Span("started", now(), now(), [member.address], member.name))
+        role = ["node", "--peer-listen", member.peer_address, *self._node_flags]
+        role = role if member in self.nodes else ["log", "--retain", "4mb"]
+        member.command = [*member.program, *role, "--dir", member.directory, "--listen", member.address, *self._flags]
         member.start()
+
+    def add_replica(self) -> None:
+        self.logs.append(Member(self.logs[0].directory.with_name(f"log{self._logs_made}"), self.network))
+        self._logs_made += 1
+        self.start(self.logs[-1])
+        lockstep("replica", "add", self.logs[-1].address, *self._flags, check=True)
+
+    def remove_replica(self, log: Member) -> None:
+        lockstep("replica", "remove", log.address, *self._flags, check=True)
+        self.kill(log)
+        self.logs.remove(log)
 
     def kill(self, *members: Member) -> None:
         self.check_alive()

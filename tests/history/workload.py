@@ -8,6 +8,7 @@ from dataclasses import replace
 from typing import Any, Awaitable, Callable, Optional
 
 from .connection import Command, Connection, Pool, Request
+from .deliveries import Deliveries
 from .events import OK, Call, Writer, now
 
 TOKEN_BYTES = 9
@@ -65,6 +66,7 @@ class Workload:
         self._old_onces: list[Call] = []
         # Reads have connections of their own as well, so that they go on while writes hang.
         self._pools = {(node, reading): Pool(node, password) for node in nodes for reading in (False, True)}
+        self.deliveries = Deliveries(self._send, self._chance)
         self._weights: dict[Callable[[], Awaitable[None]], float] = {
             self.plain_read: 40,
             self.single: 25,
@@ -76,6 +78,9 @@ class Workload:
             self.carry_position: 2,
             self.hang_up: 0.5,
             self.lease: 1,
+            self.deliveries.put: 2,
+            self.deliveries.take: 2.5,
+            self.deliveries.publish: 2,
         }
 
     async def any_story(self) -> None:
