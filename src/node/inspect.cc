@@ -26,6 +26,7 @@ Status describe_checkpoint(View bytes, Description& out) {
   RETURN_IF_ERROR(checkpoint.status());
   out.text += fmt::format("checkpoint: position {}, at {:%FT%T}Z\n", checkpoint->position,
                           fmt::gmtime(std::time_t{checkpoint->time / 1000}));
+  out.text += fmt::format("fingerprint of all writes so far: {:016x}\n", checkpoint->fingerprint);
   return {};
 }
 

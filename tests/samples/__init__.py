@@ -1,0 +1,1 @@
+"""What each release kept on disk, and the script that stores it."""

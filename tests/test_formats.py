@@ -1,0 +1,70 @@
+"""All that an earlier release kept on disk opens whole, and its log has the same effect as it had then."""
+
+import hashlib
+import re
+import shutil
+import socket
+import tarfile
+
+import pytest
+
+from datasets import contents
+from harness import ROOT, Client, RedisServer, lockstep, wait_until
+from samples.make import PORT, SCRIPT, up
+
+
+@pytest.fixture(params=["0.1.0"])
+def sample(request, tmp_path):
+    with tarfile.open(ROOT / f"tests/samples/{request.param}.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    return tmp_path
+
+
+@pytest.fixture
+def its_ports():
+    with socket.socket(socket.AF_UNIX) as claim:
+        wait_until(lambda: claim.bind("\0lockstep-test-sample-ports") is None, "another test's turn to end", 300)
+        yield
+
+
+def check_everything(client, sample):
+    with RedisServer(sample / "redis") as redis:
+        ours, theirs = contents(client), contents(redis.client())
+    assert [key for key in ours | theirs if ours.get(key) != theirs.get(key)] == []
+    assert client("EVALSHA", hashlib.sha1(SCRIPT.encode()).hexdigest(), 0) == 7
+    assert client("ONCE", "me", 1, "GETDEL", "ticket") == b"used"
+    assert client("CONFIG", "GET", "notify-keyspace-events")[1] == b"lK"
+    assert client.info("lockstep")["repairs"] == "0"
+
+
+def fingerprint(directory):
+    return re.search(r"fingerprint.*", lockstep("inspect", "--dir", directory, check=True).stdout)[0]
+
+
+@pytest.mark.parametrize("from_the_log", [False, True])
+def test_a_stopped_cluster_resumes(sample, its_ports, from_the_log):
+    lockstep("inspect", "--dir", sample / "cluster/log0", check=True)
+    if from_the_log:
+        shutil.rmtree(sample / "cluster/node0")
+    with up(sample) as cluster:
+        wait_until(lambda: "ready" in cluster.output() or not cluster.running)
+        assert cluster.running, cluster.output()
+        check_everything(Client(PORT), sample)
+        assert ("copy as of position 0" in (sample / "cluster/node0.log").read_text()) == from_the_log
+        assert cluster.stop() == 0
+
+
+def test_a_backup_gives_the_very_records_that_its_cluster_had(sample):
+    """If not, something has changed what an operation does, and needs a new version: see src/machine/behaviour.h."""
+    lockstep("restore", "--from", sample / "backup", "--dir", sample / "again", check=True)
+    assert fingerprint(sample / "again") == fingerprint(sample / "cluster/node0")
+
+
+def test_a_restored_directory_starts_a_cluster(sample, make_cluster):
+    cluster = make_cluster(form=False, logs=1, nodes=1)
+    shutil.copytree(sample / "restored", cluster.nodes[0].directory)
+    for member in cluster.members:
+        member.start()
+    lockstep("init", *cluster.admin_flags, "--from", sample / "restored", check=True)
+    cluster.wait_until_serving()
+    check_everything(cluster.client(), sample)

@@ -1,0 +1,83 @@
+"""A cluster of the release that LOCKSTEP_OLD names becomes one of this build, member by member and under load."""
+
+import itertools
+import os
+import secrets
+
+import pytest
+
+from datasets import contents, fill
+from differential import TEMPLATES, Generator, has_one_reply
+from harness import PROGRAM, Process, lockstep, wait_until
+from harness.counting import Counting
+
+OLD = os.environ.get("LOCKSTEP_OLD")
+pytestmark = pytest.mark.skipif(not OLD, reason="needs the program of an earlier release, in LOCKSTEP_OLD")
+
+
+def figures(node):
+    with node.client() as client:
+        return client.info("lockstep")
+
+
+def restart_as(program, member, cluster):
+    assert member.stop() == 0
+    member.command[0] = program
+    member.start()
+    wait_until(lambda: {log["state"] for log in cluster.status()["logs"]} == {"leader", "follower"})
+    cluster.wait_until_serving()
+
+
+def write_until_all_agree(cluster, generator):
+    """An audit compares every write that the nodes have applied."""
+    before = [int(figures(node)["audits_agreed"]) for node in cluster.nodes]
+    for node in itertools.cycle(cluster.nodes):
+        with node.client() as client:
+            client("SELECT", 2)
+            for _ in range(500):
+                command = generator.command(generator.random.choice(list(TEMPLATES)))
+                if has_one_reply(command):
+                    client.ask(*(["EVAL", "return redis.pcall(unpack(ARGV))", 0] * (len(command) % 2)), *command)
+        now = list(map(figures, cluster.nodes))
+        assert {figure["repairs"] for figure in now} == {"0"}
+        if all(int(figure["audits_agreed"]) > then for figure, then in zip(now, before)):
+            return
+
+
+@pytest.mark.parametrize("first", ["logs", "nodes"])
+def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, first):
+    (tmp_path / "secret").write_text(secrets.token_hex(32))
+    cluster = make_cluster(form=False, nodes=4, flags=["--secret-file", tmp_path / "secret"])
+    for member in cluster.members:
+        member.command[0] = OLD
+    cluster.form()
+    with cluster.client() as client:
+        fill(client)
+        client("SWAPDB", 0, 7)
+        filled = contents(client)
+    generator = Generator(seed=1, large=True)
+    backup = [OLD, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup", "--follow"]
+
+    with Process(backup, tmp_path / "backup.log") as follower:
+        with Counting(lambda thread: cluster.client(thread % 4), threads=8) as counting:
+            for member in cluster.members if first == "logs" else reversed(cluster.members):
+                restart_as(PROGRAM, member, cluster)
+                if member is cluster.nodes[1]:  # going back, which is open until the last node is upgraded
+                    restart_as(OLD, member, cluster)
+                    write_until_all_agree(cluster, generator)
+                    restart_as(PROGRAM, member, cluster)
+                write_until_all_agree(cluster, generator)
+                counting.wait_for_progress()
+        assert follower.stop() == 0, follower.output()
+    assert "INDOUBT" not in counting.errors
+    counting.check(cluster.client())
+    cluster.agreed_digest()
+    assert filled.items() <= contents(cluster.client(strict=True)).items()
+
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    lockstep("restore", "--from", tmp_path / "backup", "--dir", restored.nodes[0].directory, check=True)
+    for member in restored.members:
+        member.start()
+    lockstep("init", *restored.admin_flags, "--from", restored.nodes[0].directory, check=True)
+    restored.wait_until_serving()
+    assert restored.agreed_digest() == cluster.agreed_digest()
