@@ -8,7 +8,8 @@ import time
 
 import pytest
 
-from harness import Client, Error, free_port, lockstep, wait_until
+from datasets import contents, fill
+from harness import Client, Error, RedisServer, free_port, lockstep, wait_until
 from harness.counting import Counting
 
 
@@ -111,3 +112,25 @@ def test_clients_speak_tls_and_the_certificate_rotates(make_cluster, tmp_path):
     certificate.write_bytes(next_certificate.read_bytes())
     wait_until(lambda: node.client(tls=ssl.create_default_context(cafile=next_certificate))("PING"))
     assert early("PING") == "PONG"
+
+
+def test_an_import_speaks_tls_to_both_sides_and_checks_their_names(make_cluster, tmp_path):
+    (ours, our_key), (theirs, their_key) = make_certificate(tmp_path, "ours"), make_certificate(tmp_path, "theirs")
+    cluster = make_cluster(
+        logs=1,
+        nodes=1,
+        node_flags=["--tls-cert-file", ours, "--tls-key-file", our_key],
+        client_options={"tls": ssl.create_default_context(cafile=ours)},
+    )
+    port = free_port()
+    tls = ["--tls-port", port, "--tls-cert-file", theirs, "--tls-key-file", their_key, "--tls-auth-clients", "no"]
+    with RedisServer(tmp_path / "redis", [*tls, "--repl-diskless-sync-delay", 0]) as source:
+        fill(source.client(), large=600)
+        command = ["import", "--from", f"127.0.0.1:{port}", "--from-tls-ca-file", theirs, "--to"]
+        address = cluster.nodes[0].address
+        assert "only TLS" in lockstep(*command, address).stderr
+        assert "verify failed" in lockstep(*command, address, "--tls-ca-file", theirs).stderr
+        misnamed = address.replace("127.0.0.1", "localhost")
+        assert "verify failed" in lockstep(*command, misnamed, "--tls-ca-file", ours).stderr
+        lockstep(*command, address, "--tls-ca-file", ours, check=True)
+        assert contents(cluster.client()) == contents(source.client())

@@ -5,9 +5,35 @@
 
 #include "cli/password.h"
 #include "cli/verb.h"
+#include "tls/tls.h"
 
 namespace lockstep::cli {
 namespace {
+
+// How to get into one of the two servers.
+struct Access {
+  Bytes user = "default";
+  Bytes password_file;
+  Bytes authority_file;
+
+  void declare(Flags& flags, View prefix, View server) {
+    flags.text(fmt::format("--{}user", prefix), user, fmt::format("Who to log in to {} as.", server));
+    flags.path(fmt::format("--{}password-file", prefix), password_file,
+               fmt::format("Holds the password for {}; a file like a node's will do.", server));
+    flags.path(fmt::format("--{}tls-ca-file", prefix), authority_file,
+               fmt::format("Speak TLS to {}, whose certificate an authority in this PEM file has signed.", server));
+  }
+
+  Result<transfer::Login> open(io::Env& env) const {
+    transfer::Login login{.user = user};
+    RETURN_IF_ERROR(assign(login.password, read_password(password_file, user)));
+    if (authority_file.empty()) return login;
+    Result<std::unique_ptr<io::Network>> network = tls::make_dialing_network(env, authority_file);
+    RETURN_IF_ERROR(network.status());
+    login.tls = *std::move(network);
+    return login;
+  }
+};
 
 class Import final : public Verb {
  public:
@@ -24,31 +50,28 @@ class Import final : public Verb {
     flags.toggle("--replace", options_.replace,
                  "Overwrite the keys that the cluster has already, and keep its others.");
     flags.toggle("--skip-unsupported", options_.skip_unsupported, "Leave out what a cluster cannot take.");
-    flags.text("--user", options_.destination.login.user, "Who to log in to the cluster as.");
-    flags.path("--password-file", password_file_, "Holds the password for the cluster; a node's file will do.");
-    flags.text("--from-user", options_.source_login.user, "Who to log in to the source as.");
-    flags.path("--from-password-file", source_password_file_, "Holds the password for the source.");
+    to_.declare(flags, "", "the cluster");
+    from_.declare(flags, "from-", "the source");
     flags.path("--scratch-dir", options_.scratch_directory, "Holds a server's snapshot meanwhile; $TMPDIR by default.")
         .shown_as("DIR");
   }
 
   Result<int> run() override {
-    transfer::Login& to = options_.destination.login;
-    transfer::Login& from = options_.source_login;
-    RETURN_IF_ERROR(assign(to.password, read_password(password_file_, to.user)));
-    RETURN_IF_ERROR(assign(from.password, read_password(source_password_file_, from.user)));
     const std::unique_ptr<io::System> system = io::make_system();
+    transfer::ImportOptions options = options_;
+    RETURN_IF_ERROR(assign(options.destination.login, to_.open(system->env())));
+    RETURN_IF_ERROR(assign(options.source_login, from_.open(system->env())));
     std::error_code missing;
-    if (options_.scratch_directory.empty()) options_.scratch_directory = std::filesystem::temp_directory_path(missing);
+    if (options.scratch_directory.empty()) options.scratch_directory = std::filesystem::temp_directory_path(missing);
     if (missing) return failure("$TMPDIR is not a directory: give --scratch-dir");
-    RETURN_IF_ERROR(transfer::Errand::run(*system, [&](transfer::Errand& errand) { run_import(errand, options_); }));
+    RETURN_IF_ERROR(transfer::Errand::run(*system, [&](transfer::Errand& errand) { run_import(errand, options); }));
     return 0;
   }
 
  private:
   transfer::ImportOptions options_;
-  Bytes password_file_;
-  Bytes source_password_file_;
+  Access to_;
+  Access from_;
 };
 
 const Registration<Import> kImport(

@@ -54,7 +54,7 @@ const BIO_METHOD* SecureSocket::transport() {
   return kMethod;
 }
 
-SecureSocket::SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Doorkeeper* doorkeeper)
+SecureSocket::SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Doorkeeper* doorkeeper, const Bytes& host)
     : shared_(shared),
       inner_(std::move(inner)),
       doorkeeper_(doorkeeper),
@@ -64,6 +64,10 @@ SecureSocket::SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Do
   inner_->start(*this);
   if (doorkeeper_ != nullptr) return;
   open_session();
+  if (!host.empty() && X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl_.get()), host.c_str()) != 1) {
+    CHECK(SSL_set1_host(ssl_.get(), host.c_str()) == 1);
+    SSL_set_tlsext_host_name(ssl_.get(), host.c_str());
+  }
   if (Status begun = shake_hands(); !begun.ok()) end(std::move(begun));
 }
 

@@ -41,8 +41,8 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
     virtual void on_handshake_ended(const Status& outcome) = 0;
   };
 
-  // With no doorkeeper, this is the end that connects.
-  SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Doorkeeper* doorkeeper);
+  // With no doorkeeper, this is the end that connects, and a certificate must be for `host`.
+  SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Doorkeeper* doorkeeper, const Bytes& host = {});
   ~SecureSocket() override;
 
   static SecureSocket& of(const SSL* ssl) { return *static_cast<SecureSocket*>(SSL_get_app_data(ssl)); }

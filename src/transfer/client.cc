@@ -9,7 +9,7 @@ Client::Client(Errand& errand, Bytes address, const Login& login, Duration silen
       address_(std::move(address)),
       silence_max_(silence_max),
       logging_in_(!login.password.empty()),
-      socket_(errand.env().network.connect(address_)),
+      socket_((login.tls ? *login.tls : errand.env().network).connect(address_)),
       heard_(errand.now()) {
   socket_->start(*this);
   if (!logging_in_) return;

@@ -11,7 +11,8 @@ namespace lockstep::transfer {
 
 struct Login {
   Bytes user = "default";
-  Bytes password;  // none is sent if it is empty
+  Bytes password;                    // none is sent if it is empty
+  std::shared_ptr<io::Network> tls;  // null for plain TCP
 };
 
 class Client final : private io::Socket::Handler {

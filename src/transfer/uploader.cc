@@ -37,6 +37,7 @@ Uploader::Uploader(Errand& errand, Destination destination)
   for (;; client_.reset()) {
     client().send({"INFO", "lockstep"});
     const Result<Bytes> info = client().receive();
+    if (info.ok() && info->starts_with('-')) fail("{} answered {}", client().address(), quoted(parse(*info).text));
     if (info.ok() && info_field(*info, "state").empty()) fail("{} is not a Lockstep node", client().address());
     if (info.ok()) return;
     if (++node_ == destination_.nodes.size()) must(info.status());
