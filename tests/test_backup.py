@@ -127,3 +127,41 @@ def test_refusals_name_their_cause(shared_cluster, client, tmp_path):
     assert "is damaged at byte" in refusal("restore", "--from", backup, "--dir", tmp_path / "a")
     flip(max((backup / "snapshot").iterdir(), key=lambda path: path.stat().st_size))
     assert re.search("damaged|checksum", refusal("restore", "--from", backup, "--dir", tmp_path / "b"))
+
+
+def test_a_restore_can_leave_out_what_the_nodes_skipped(cluster, restore, tmp_path):
+    backup, client = tmp_path / "backup", cluster.client()
+    lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True)
+    client.pipeline([("INCRBY", "n", 1), ("DECRBY", "n", 10), ("INCRBY", "n", 100)])
+    client("INCRBY", "n", 1000)
+    lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True)
+    spot = lockstep("restore", "--from", backup, "--find", "decrby").stdout.splitlines()[1].split()[0]
+    assert restore(backup, "--skip", spot).client()("GET", "n") == b"1101"
+
+
+@pytest.mark.parametrize("writes_since", [0, 50])
+def test_a_backup_is_not_extended_with_another_history(make_cluster, restore, tmp_path, writes_since):
+    cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
+    (log,), (node,) = cluster.logs, cluster.nodes
+    node.stop()
+    earlier = node.copy_disk()
+    node.start()
+    for _ in range(2):
+        for _ in range(10):
+            wait_until(lambda: node.client()("INCR", "before"))
+        lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True)
+
+    for member in cluster.members:
+        member.kill()
+    log.wipe()
+    node.roll_back(earlier)
+    for member in cluster.members:
+        member.start()
+    lockstep("rebuild", "--yes", *cluster.admin_flags, check=True)
+    cluster.wait_until_serving()
+    for _ in range(writes_since):
+        node.client()("INCR", "after")
+
+    refused = lockstep("backup", *cluster.admin_flags, "--dir", backup)
+    assert refused.returncode == 1 and "start a new one" in refused.stderr, refused.stdout
+    assert restore(backup).client()("MGET", "before", "after") == [b"20", None]

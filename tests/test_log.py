@@ -55,7 +55,7 @@ def test_a_removed_node_stops_and_the_last_two_copies_are_kept(cluster):
     first, second, _ = cluster.nodes
     wait_until(lambda: states(cluster, "nodes") == ["serving"] * 3, "all to report")
     lockstep("remove-node", first.peer_address, *cluster.admin_flags, check=True)
-    assert first.wait() == 1 and "an operator has removed this node" in first.output()
+    assert first.wait() == 3 and "an operator has removed this node" in first.output()
     assert len(cluster.status()["nodes"]) == 2
     assert "at least 2" in lockstep("remove-node", second.peer_address, *cluster.admin_flags).stderr
     assert "no member" in lockstep("remove-node", first.peer_address, *cluster.admin_flags).stderr

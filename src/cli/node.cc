@@ -1,11 +1,8 @@
+// `lockstep node`: one data node.
 #include "node/node.h"
 
-#include <absl/debugging/failure_signal_handler.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <unistd.h>
-
 #include "cli/process.h"
+#include "cli/skipping.h"
 #include "cli/verb.h"
 #include "io/memory.h"
 #include "monitor/pages.h"
@@ -14,34 +11,8 @@
 namespace lockstep::cli {
 namespace {
 
-// An operation that crashes one node crashes all, at every restart, so a crash says which it was.
-void explain_crashes() {
-  absl::FailureSignalHandlerOptions options;
-  options.symbolize_stacktrace = true;
-  options.writerfn = [](const char* line) {
-    const machine::Spot spot = machine::Applier::running();
-    if (line != nullptr || spot.position == 0) return;
-    std::array<char, 256> text{};
-    const auto end = fmt::format_to_n(text.data(), text.size(),
-                                      "This happened in operation {0}.{1}. If every node stops at it, start every "
-                                      "node with --skip {0}.{1}, and it will have no effect.\n",
-                                      spot.position, spot.index);
-    std::ignore = ::write(STDERR_FILENO, text.data(), end.size);
-  };
-  absl::InstallFailureSignalHandler(options);
-}
-
-Status parse_spots(View text, std::set<machine::Spot>& spots) {
-  for (const absl::string_view part : absl::StrSplit(to_absl(text), ',')) {
-    const std::pair<absl::string_view, absl::string_view> halves = absl::StrSplit(part, absl::MaxSplits('.', 1));
-    machine::Spot spot;
-    if (!absl::SimpleAtoi(halves.first, &spot.position) || !absl::SimpleAtoi(halves.second, &spot.index)) {
-      return failure("write an operation as a crash names it, like 1042.3");
-    }
-    spots.insert(spot);
-  }
-  return {};
-}
+// Started again, a removed node would join again, and a replaced one would replace its successor.
+constexpr int kTurnedAway = 3;
 
 class Node final : public Verb {
  public:
@@ -56,8 +27,7 @@ class Node final : public Verb {
     flags.text("--zone", options_.self.zone, "Nodes of one zone pass the log on among themselves.");
     flags.integer("--read-delay-ms", read_delay_ms_, "Adds this wait to every cold read, to try a slow disk.", 0,
                   10000);
-    flags.custom("--skip", "LIST", "", "Operations that crash every node. Give every node the same list.",
-                 [this](View text) { return parse_spots(text, options_.skipped); });
+    declare_skip(flags, options_.skipped, "Operations that crash every node. Give every node the same list.");
     process_.declare(flags, Process::Role::kNode);
   }
 
@@ -81,8 +51,9 @@ class Node final : public Verb {
     RETURN_IF_ERROR(node.start());
     const int status = process_.run([&] { server.drain([&] { node.stop([&] { env.loop.stop(0); }); }); });
     node.detach();
-    RETURN_IF_ERROR(fatal);
-    return status;
+    if (!absl::IsCancelled(fatal)) return fatal.ok() ? Result<int>(status) : fatal;
+    fmt::print(stderr, "lockstep node: {}\n", message_of(fatal));
+    return kTurnedAway;
   }
 
  private:

@@ -4,7 +4,7 @@
 #include <absl/time/time.h>
 
 #include "base/logging.h"
-#include "base/numbers.h"
+#include "cli/skipping.h"
 #include "cli/verb.h"
 
 namespace lockstep::cli {
@@ -16,12 +16,8 @@ Result<UnixMs> parse_time(View text) {
   return failure("{} is not a time with its zone, like 2031-05-17T09:30:00Z", quoted(text));
 }
 
-Result<machine::Spot> parse_spot(View text) {
-  const size_t dot = text.find('.');
-  const int64_t position = parse_integer(text.substr(0, dot)).value_or(0);
-  const int64_t index = dot == View::npos ? 0 : parse_integer(text.substr(dot + 1)).value_or(-1);
-  if (position < 1 || index < 0 || index > UINT32_MAX) return failure("{} is not POSITION.INDEX", quoted(text));
-  return machine::Spot{static_cast<Position>(position), static_cast<uint32_t>(index)};
+Result<machine::Spot> parse_before(View text) {
+  return parse_spot(fmt::format("{}{}", text, text.find('.') == View::npos ? ".0" : ""));
 }
 
 template <typename T>
@@ -38,7 +34,9 @@ class Restore final : public Verb {
     flags.text("--find", command_, "List each time that this command was sent, for --before.").shown_as("COMMAND");
     position_given_ = flags.integer("--position", position_, "Stop after this position, not at the backup's end.");
     flags.custom("--time", "TIME", "", "Stop after this time.", into(options_.time, parse_time));
-    flags.custom("--before", "POSITION.INDEX", "", "Stop just before this command.", into(options_.before, parse_spot));
+    flags.custom("--before", "POSITION.INDEX", "", "Stop just before this command.",
+                 into(options_.before, parse_before));
+    declare_skip(flags, options_.skipped, "Operations to leave out, such as those that the nodes were told to skip.");
     flags.path("--rdb", options_.rdb_path, "Also write the result as an RDB file.");
     flags.size("--memory", options_.memory_bytes, "About how much to use.", 32 * kMiB);
   }
@@ -47,9 +45,11 @@ class Restore final : public Verb {
     if (position_given_.given()) options_.position = position_;
     const bool restoring = !options_.directory.empty();
     if (restoring && !command_.empty()) return failure("--find only searches, so leave out --dir");
-    if (!restoring && (options_.position || options_.time || options_.before || !options_.rdb_path.empty())) {
+    if (!restoring && (options_.position || options_.time || options_.before || !options_.skipped.empty() ||
+                       !options_.rdb_path.empty())) {
       return failure("--dir is needed, to restore into");
     }
+    explain_crashes();
     RETURN_IF_ERROR(transfer::Errand::run(*io::make_system(), [&](transfer::Errand& errand) {
       restoring ? run_restore(errand, options_) : search_backup(errand, options_.backup, command_);
     }));

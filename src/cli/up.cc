@@ -1,6 +1,7 @@
 // `lockstep up`: a whole cluster on this machine, each member a child process.
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <csignal>
 #include <set>
 
@@ -162,7 +163,7 @@ class LocalCluster {
     ready_ = true;
     fmt::print("ready: {} log replicas and {} data nodes in {}\n", plan_.logs, plan_.nodes, plan_.directory);
     for (int node = 0; node < plan_.nodes; ++node) fmt::print("  redis-cli -p {}\n", plan_.port + node);
-    fmt::print("  lockstep status --log {}\nCtrl-C stops them all.\n", plan_.replica_list());
+    fmt::print("  {} status --log {}\nCtrl-C stops them all.\n", program_invocation_name, plan_.replica_list());
     std::ignore = std::fflush(stdout);
   }
 

@@ -10,7 +10,7 @@ namespace lockstep::node {
 
 class Node final : public machine::Backend, private feed::LogClient::Listener, private Copy::Owner {
  public:
-  // `on_fatal` is called if the node must not go on, with the reason.
+  // `on_fatal` is called if the node must not go on, with the reason: Cancelled, if it must not come back either.
   Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<void(const Status&)> on_fatal);
   ~Node() override;
 
@@ -50,7 +50,9 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_trimmed(Position first) override;
   void on_checkpoint_wanted(Position position) override;
   void on_expelled() override;
-  void on_refused(const Status& cause) override { on_fatal_(cause); }
+  void on_refused(const Status& cause) override {
+    on_fatal_(absl::IsPermissionDenied(cause) ? cause : absl::CancelledError(cause.message()));
+  }
 
   machine::Observer* observer() override;
   void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override;

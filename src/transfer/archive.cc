@@ -35,10 +35,15 @@ Archive::Archive(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std:
 
 bool Archive::whole() const { return !contents_.checkpoint.empty(); }
 
+Archive::End Archive::end() const {
+  const machine::Checkpoint first = snapshot();
+  return contents_.last > first.position ? End{contents_.last, contents_.last_time} : End{first.position, first.time};
+}
+
 Bytes Archive::describe() const {
   const machine::Checkpoint first = snapshot();
-  return fmt::format("positions {} ({}) to {} ({})", first.position, format_time(first.time),
-                     std::max(contents_.last, first.position), format_time(std::max(contents_.last_time, first.time)));
+  return fmt::format("positions {} ({}) to {} ({})", first.position, format_time(first.time), end().position,
+                     format_time(end().time));
 }
 
 Bytes Archive::path_of(const Contents::LogFile& file) const {

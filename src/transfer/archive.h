@@ -32,6 +32,11 @@ class Archive {
   const Contents& contents() const { return contents_; }
   machine::Checkpoint snapshot() const { return must(machine::Checkpoint::decode(contents_.checkpoint)); }
   Bytes snapshot_directory() const { return directory_ + "/snapshot"; }
+  struct End {
+    Position position = 0;
+    UnixMs time = 0;
+  };
+  End end() const;         // of the log, or of the snapshot if that is later
   Bytes describe() const;  // the positions and times that can be restored
 
   void begin(ClusterId cluster, Position after);  // forgets any log

@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kBetweenCommits = 500ms;
 constexpr Duration kPatience = 30s;
 
+Status forked() {
+  return failure(
+      "the log was rebuilt without some of the entries in this backup. It can still be restored as it is; start a new "
+      "one in another directory");
+}
+
 // Appends the log to the archive whenever the loop runs, and so also while the snapshot is copied.
 class Recorder final : private feed::Reader::Listener {
  public:
@@ -17,7 +23,13 @@ class Recorder final : private feed::Reader::Listener {
       : errand_(origin.errand),
         archive_(archive),
         reader_(errand_.env().loop, origin.endpoint, origin.replicas, *this) {
-    reader_.read_from(archive.contents().last + 1);
+    // A rebuilt log uses positions again, so the last entry that the backup has is read once more, and compared.
+    read_ = archive.contents().last;
+    if (archive.whole()) {
+      end_ = archive.end();
+      read_ = std::min(read_, end_.position - 1);
+    }
+    reader_.read_from(read_ + 1);
   }
 
   void record_for(Duration time) {
@@ -27,12 +39,12 @@ class Recorder final : private feed::Reader::Listener {
   }
 
   void reach(Position position) {
-    while (archive_.contents().last < position) {
-      const Position before = archive_.contents().last;
+    while (read_ < position) {
+      const Position before = read_;
       const Instant deadline = errand_.now() + kPatience;
-      errand_.wait([&] { return archive_.contents().last > before || !status_.ok() || errand_.now() > deadline; });
+      errand_.wait([&] { return read_ > before || !status_.ok() || errand_.now() > deadline; });
       must(status_);
-      if (archive_.contents().last == before) fail("the log gives no more entries; see `lockstep status`");
+      if (read_ == before) fail("the log gives no more entries; see `lockstep status`");
       errand_.progress([&] { return fmt::format("copying the log: at position {} of {}", before, position); });
     }
     record_for(0s);
@@ -40,8 +52,10 @@ class Recorder final : private feed::Reader::Listener {
 
  private:
   void on_entry(feed::Entry entry) override {
+    read_ = entry.position;
+    if (entry.position == end_.position && entry.time != end_.time) status_ = forked();
     try {
-      if (status_.ok()) archive_.append(entry);
+      if (status_.ok() && entry.position > archive_.contents().last) archive_.append(entry);
     } catch (const Failed& failed) {  // which must not pass through the loop
       status_ = failed.cause;
     }
@@ -57,6 +71,8 @@ class Recorder final : private feed::Reader::Listener {
   Errand& errand_;
   Archive& archive_;
   feed::Reader reader_;
+  Archive::End end_;  // as it was found
+  Position read_ = 0;
   Status status_;
 };
 
@@ -67,12 +83,12 @@ void run_backup(const Origin& origin, const Bytes& directory, bool follow) {
   io::Disk& disk = errand.env().disk;
   const Origin::Head head = origin.head();
   must(disk.make_directory(directory));
-  const bool empty = must(disk.list(directory)).empty();
-  if (!empty && !Archive(disk, directory).exists()) fail("{} is not empty, and is not a backup", directory);
-  if (empty) Archive(disk, directory).begin(head.cluster, head.commit);
   must(disk.lock_directory(directory));
   Archive archive(disk, directory);
-  if (archive.contents().cluster != head.cluster) fail("{} is a backup of another cluster", directory);
+  if (!archive.exists() && !must(disk.list(directory)).empty()) fail("{} is not empty, and is not a backup", directory);
+  if (archive.exists() && archive.contents().cluster != head.cluster)
+    fail("{} is a backup of another cluster", directory);
+  if (archive.whole() && archive.end().position > head.commit) must(forked());
   origin.endpoint.set_cluster(head.cluster);
 
   if (!archive.whole()) archive.begin(head.cluster, head.commit);

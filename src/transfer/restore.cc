@@ -34,11 +34,10 @@ void check_range(const Archive& archive, const RestoreOptions& options) {
     fail("give only one of --position, --time and --before");
   }
   const machine::Checkpoint first = archive.snapshot();
-  const Position last = std::max(archive.contents().last, first.position);
+  const Archive::End end = archive.end();
   const auto within = [](auto value, auto least, auto most) { return !value || (*value >= least && *value <= most); };
-  if (!within(options.position, first.position, last) ||
-      !within(options.time, first.time, std::max(archive.contents().last_time, first.time)) ||
-      !within(options.before, machine::Spot{first.position + 1}, machine::Spot{last, UINT32_MAX})) {
+  if (!within(options.position, first.position, end.position) || !within(options.time, first.time, end.time) ||
+      !within(options.before, machine::Spot{first.position + 1}, machine::Spot{end.position, UINT32_MAX})) {
     fail("that is outside the backup, which has {}", archive.describe());
   }
 }
@@ -83,7 +82,7 @@ class Replay final : private machine::Machine::Listener {
   // Returns whether to go on.
   bool take(feed::Entry entry, const RestoreOptions& options) {
     if (entry.time > options.time.value_or(INT64_MAX)) return false;
-    std::set<machine::Spot> left_out;
+    std::set<machine::Spot> left_out = options.skipped;
     each_operation(entry, roster_, [&](machine::Spot spot, View /*bytes*/) {
       if (options.before && spot >= *options.before) left_out.insert(spot);
     });

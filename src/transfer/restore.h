@@ -11,6 +11,7 @@ struct RestoreOptions {
   Bytes directory;
   Bytes rdb_path;  // optional
   uint64_t memory_bytes = 256 * kMiB;
+  std::set<machine::Spot> skipped;
   // At most one; with none, all of the backup.
   std::optional<Position> position;
   std::optional<UnixMs> time;
