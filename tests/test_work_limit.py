@@ -52,7 +52,10 @@ def test_a_script_adds_up_cold_keys_that_it_does_not_declare(cluster):
     cluster.wait_until_serving()
 
     add_up = "local n = 0 for i = 0, ARGV[1] - 1 do n = n + redis.call('GET', 'k' .. i) end redis.call('SET', 'sum', n)"
-    cluster.client().ask("EVAL", add_up, 0, KEYS)  # may be in doubt, if the disk is slow
+    before = figures(cluster, "leases_lost")
+    while "still being read" in str(cluster.client().ask("EVAL", add_up, 0, KEYS)):
+        pass
     cluster.agreed_digest()
     assert cluster.client(strict=True)("GET", "sum") == b"%d" % KEYS
     assert figures(cluster, "apply_suspensions") == [0, 0, 0]  # each would be 100,000 disk reads in a row
+    assert figures(cluster, "leases_lost") == before

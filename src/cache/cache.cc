@@ -17,6 +17,7 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
       on_damage_(std::move(on_damage)),
       late_reads_win_(env.chaos.planted("late-prefetch-wins")),
       discarder_(env.loop.alarm([this] { discard_some(); })),
+      trickle_(env.loop, store, [this](Load& load) { return forget(load); }),
       waker_(env.loop.alarm([this] { wake_holds(); })) {
   for (const auto& [id, size] : sizes) space(id).size = size;
   set_budget(kMiB);
@@ -106,8 +107,20 @@ Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) 
   item->loading = 1;
   loads_[item->key()].item = item;
   pin(key.hash);  // so that whatever takes its place outlasts the read, and no second read of the record begins
-  store_.read(item->key());
   return item;
+}
+
+bool Cache::forget(Load& load) {
+  Item* item = load.item;
+  if (item->slot != 0 || find(item->key()) != item) return false;
+  loads_.erase(item->key());
+  unpin(item->hash);
+  Table& table = space(item->space).table;
+  table_bytes_ -= table.memory_bytes();
+  table.erase(item);
+  table_bytes_ += table.memory_bytes();
+  Item::destroy(item);
+  return true;
 }
 
 void Cache::replace(SpaceState& space, Item* old, Item* item) {
@@ -145,6 +158,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   const auto node = loads_.extract(key);
   CHECK(!node.empty());
   const Load& load = node.mapped();
+  trickle_.on_read(load);
   // A record that was written while the read was under way is newer than what the read found.
   const size_t bytes = find(key) == load.item ? install(key, value) : 0;
   if (late_reads_win_) {

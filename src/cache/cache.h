@@ -16,6 +16,7 @@
 #include "cache/hold.h"
 #include "cache/queue.h"
 #include "cache/table.h"
+#include "cache/trickle.h"
 
 namespace lockstep::cache {
 
@@ -29,16 +30,6 @@ struct SpaceState {
   SpaceSize size;
   Table table;
   uint64_t cached_records = 0;  // present ones in the table: if that is all of them, a scan needs no disk
-};
-
-// A disk read under way.
-struct Load {
-  struct Waiter {
-    Hold* hold;
-    size_t place;  // among that hold's loads
-  };
-  Item* item = nullptr;  // a placeholder, which the load owns
-  absl::InlinedVector<Waiter, 1> waiters;
 };
 
 // The store must end first, since it may be reading the cache's items.
@@ -106,8 +97,9 @@ class Cache final : private store::Store::Reader {
   void drop(Space id);
   Item* find(const store::Key& key) const;
 
-  // For a record that is not in memory: a known absence, or a placeholder for a read.
+  // For a record that is not in memory: a known absence, or a placeholder for a load, which the caller issues.
   Item* admit(SpaceState& space, const store::Key& key, bool known_absent);
+  bool forget(Load& load);
   size_t install(const store::Key& key, std::optional<View> value);
   void enqueue(Item* item);
   void replace(SpaceState& space, Item* old, Item* item);
@@ -159,8 +151,11 @@ class Cache final : private store::Store::Reader {
   size_t unwritten_bytes_ = 0;  // of those behind them
 
   absl::node_hash_map<store::Key, Load, KeyHash> loads_;
+  Trickle trickle_;
   absl::flat_hash_map<uint64_t, uint32_t> pins_;  // by hash, since an item moves when it changes
   size_t held_bytes_ = 0;
+  size_t stuck_bytes_ = 0;  // what was left, and pinned, if the last shrinking fell short
+  size_t stuck_pins_ = 0;
   Hold* favoured_ = nullptr;
   Windows windows_{store_};
   std::vector<Hold*> woken_;

@@ -253,5 +253,19 @@ TEST(Cache, ADroppedSpaceLeavesTheStoreUnlessTheDropIsUndone) {
   EXPECT_EQ(rig.cache.stored_bytes(), 0);
 }
 
+TEST(Cache, ATransactionFarOverItsLimitDoesNotReadAllThatItNames) {
+  Rig rig(1, kMiB);
+  for (int key = 0; key < 4000; ++key) rig.put(std::to_string(key), Bytes(10 * kKiB, 'v'));
+  rig.go_cold();
+  const uint64_t before = rig.store.usage().disk_reads;
+  const auto find_all = [&] {
+    for (int key = 0; key < 4000; ++key) rig.txn.find(kSpace, std::to_string(key));
+  };
+  EXPECT_THROW(rig.transact(find_all, {.bytes = kMiB}), OverWorkLimit);
+  rig.world.run_for(1s);
+  EXPECT_LT(rig.store.usage().disk_reads - before, 2000);
+  EXPECT_EQ(rig.get("3999"), Bytes(10 * kKiB, 'v'));
+}
+
 }  // namespace
 }  // namespace lockstep::cache

@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kProbationShare = 12;  // one part in this many
 constexpr size_t kSpareShare = 4;
 constexpr size_t kStepsAtLeisure = 12;
+constexpr size_t kFewPins = 256;
 constexpr size_t kOverdraftShare = 32;
 constexpr size_t kSpareBytesMax = 64 * kMiB;
 constexpr size_t kBytesBetweenWarnings = 4 * kMiB;
@@ -31,13 +32,20 @@ void Cache::evict_all() { shrink_to(0, 0); }
 
 void Cache::shrink_to(size_t bytes, size_t slack_bytes) {
   if (memory_bytes() <= bytes) return;
+  // While a large transaction pins more than the budget, looking through all of it after each read would be quadratic.
+  if (pins_.size() > std::max(stuck_pins_ / 2, kFewPins) && memory_bytes() < stuck_bytes_ + stuck_bytes_ / 8) return;
+  stuck_bytes_ = 0;
   Queue& probation = queues_[kProbation];
   Queue& main = queues_[kMain];
   Queue& spare = queues_[kSpare];
   // Enough steps to wear down every item's uses; what is left after that is pinned or waits for a write.
   const size_t steps_max = 6 * (probation.size() + main.size() + written_ + spare.size());
-  for (size_t steps = 0; steps < steps_max && memory_bytes() > bytes + (steps < kStepsAtLeisure ? 0 : slack_bytes);
-       ++steps) {
+  for (size_t steps = 0; memory_bytes() > bytes + (steps < kStepsAtLeisure ? 0 : slack_bytes); ++steps) {
+    if (steps == steps_max) {
+      stuck_bytes_ = memory_bytes();
+      stuck_pins_ = pins_.size();
+      return;
+    }
     if (written_ > 0) {
       --written_;
       step(queues_[kLeaving]);

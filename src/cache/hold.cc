@@ -11,15 +11,21 @@ Hold::~Hold() {
 }
 
 void Hold::let_go() {
-  for (Load* load : loads_) {
-    if (load == nullptr) continue;
-    load->waiters.erase(std::ranges::find(load->waiters, this, &Load::Waiter::hold));
-    --missing_;
+  for (Load*& load : loads_) {
+    if (load != nullptr) forsake(load);
   }
   loads_.clear();
   for (const uint64_t hash : pins_) cache_.unpin(hash);
   pins_.clear();
-  cache_.held_bytes_ -= std::exchange(bytes_, 0);
+  if (!apart_) cache_.held_bytes_ -= bytes_;
+  bytes_ = arrived_bytes_ = 0;
+}
+
+void Hold::forsake(Load*& load) {
+  load->waiters.erase(std::ranges::find(load->waiters, this, &Load::Waiter::hold));
+  load->forsaken = true;
+  load = nullptr;
+  --missing_;
 }
 
 void Hold::keep(uint64_t hash, size_t bytes) {
@@ -31,7 +37,7 @@ void Hold::keep(uint64_t hash, size_t bytes) {
   cache_.pin(hash);
   pins_.push_back(hash);
   bytes_ += bytes;
-  cache_.held_bytes_ += bytes;
+  if (!apart_) cache_.held_bytes_ += bytes;
 }
 
 void Hold::await(Load& load) {
@@ -51,7 +57,14 @@ void Hold::arrived(const Load& load, size_t bytes) {
   const size_t place = std::ranges::find(load.waiters, this, &Load::Waiter::hold)->place;
   loads_[place] = nullptr;
   // Of the rest it needs the earliest, as many as it can touch before it reaches its limit.
-  if (place == 0 || std::max(bytes_ + bytes, (place + 1) * bytes) <= bytes_max_ / 3 * 4) keep(load.item->hash, bytes);
+  const size_t needed_bytes = bytes_max_ / 3 * 4;
+  if (place == 0 || std::max(bytes_ + bytes, (place + 1) * bytes) <= needed_bytes) keep(load.item->hash, bytes);
+  arrived_bytes_ += bytes;
+  if (arrived_bytes_ > needed_bytes && arrived_bytes_ - bytes <= needed_bytes) {
+    for (Load*& later : loads_) {
+      if (later != nullptr && !later->issued) forsake(later);
+    }
+  }
   one_less();
 }
 

@@ -11,9 +11,11 @@ constexpr size_t kBytesPerWrite = 24;
 constexpr size_t kPaidBytesBeforeSavingWhole = 192;
 constexpr size_t kSavedWholeBytesMax = 128 * kKiB;
 constexpr size_t kBytesMovedPerUnit = 8 * kKiB;
-// One run may miss as many records as it has found in memory, so that the runs of a large operation double in length.
+// A run may miss a multiple of the records that it has found in memory, so a large operation needs few runs.
 constexpr size_t kMissesAlwaysAllowed = 4096;
-constexpr size_t kMissesMax = 32'768;
+constexpr size_t kMissesPerRecordFound = 32;
+constexpr size_t kBudgetBytesPerMiss = kKiB;  // each takes about a quarter of that meanwhile
+constexpr size_t kMissesMaxAtLeast = 32'768;
 constexpr size_t kSlotsKept = 1024;
 
 bool overlaps(View bytes, const Item& item) {
@@ -44,6 +46,7 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   hold_ = hold;
   fingerprint_ = nullptr;
   units_ = bytes_ = 0;
+  records_met_ = 0;
   cold_ = false;
 }
 
@@ -62,8 +65,11 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
   for (;; suspend()) {
     item = state.table.find(key.hash, name, expected_bytes);
     if (item == nullptr) item = cache_.admit(state, key, known_absent);
-    if (item->loading == 0 || !may_suspend()) break;
-    hold_->await(cache_.loads_.find(key)->second);
+    if (item->loading == 0 || item->slot != 0) break;
+    Load& load = cache_.loads_.find(key)->second;
+    missed_.size() < Trickle::kMissesAtOnce ? cache_.trickle_.issue(load) : cache_.trickle_.add(load);
+    if (!may_suspend()) break;
+    hold_->await(load);
   }
   if (item->slot != 0) return {this, &slots_[item->slot - 1]};
 
@@ -71,10 +77,13 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
   Slot& slot = slots_[slot_count_];
   slot = {.item = item, .cached = item, .space = &state, .allocation = item->allocation()};
   item->slot = ++slot_count_;
+  records_met_ += item->present | item->loading;
   if (item->loading != 0 && !known_absent) {
     cold_ = true;
     missed_.push_back(item);
-    const size_t allowed = std::clamp(slot_count_ - missed_.size(), kMissesAlwaysAllowed, kMissesMax);
+    const size_t allowed = std::clamp(kMissesPerRecordFound * (slot_count_ - missed_.size()), kMissesAlwaysAllowed,
+                                      std::max(cache_.budget_bytes_ / kBudgetBytesPerMiss, kMissesMaxAtLeast));
+    if (missed_.size() > kMissesAlwaysAllowed) cache_.expect_growth(kBudgetBytesPerMiss / 4);
     if (missed_.size() >= allowed) throw OverWorkLimit{};  // enough for this run; the next finds more
   }
   count_bytes(kBytesPerRecordTouched + name.size() + item->value_bytes);

@@ -82,8 +82,9 @@ class Txn {
   Record find(Space space, View name, size_t expected_bytes = Table::kUsualBytes);  // a hint at how much will be read
   Record fresh(Space space, View name);  // for a name that the caller knows to be absent: never cold
   bool cold() const { return cold_; }
-  size_t misses() const { return missed_.size(); }    // distinct cold records met so far
-  bool is_rerun() const { return hold_ != nullptr; }  // an earlier run was cold
+  size_t misses() const { return missed_.size(); }     // distinct cold records met so far
+  size_t records_met() const { return records_met_; }  // that were there before it, or are cold. Lasts until `begin`
+  bool is_rerun() const { return hold_ != nullptr; }   // an earlier run was cold
 
   // Visits the records with hashes from `from` on, in order, about `count` of them: which ones depends on the data
   // alone. `head` is the start of the value, store::Listing::kHeadBytes at most. Returns where to go on, 0 at the end.
@@ -164,6 +165,7 @@ class Txn {
 
   std::deque<Slot> slots_;  // a deque, since handles point into it; the first `slot_count_` are in use
   uint32_t slot_count_ = 0;
+  uint32_t records_met_ = 0;
   uint32_t stretch_ = 0;
   std::vector<Item*> missed_;
   std::vector<WantedListing> wanted_;

@@ -31,6 +31,7 @@ struct Context {
   Version version = 0;         // of this operation; in a local read, of the last one applied
   Rng rng{0};
   bool writable = false;  // a local read changes nothing, not even an expired key
+  bool dry = false;       // it will be undone
   // A dry run of a lone command, which only has to meet its records: nothing will see its writes, so it may skip them.
   bool scouting = false;
   bool full = false;      // the cluster is at its limit of stored data: commands that can add data are refused

@@ -20,10 +20,6 @@ constexpr Duration kRehearsalMax = 800us;  // it cannot be cut into slices, and 
 constexpr size_t kWarmedTogether = 24;
 constexpr size_t kEventsKept = 256;
 
-// Running an operation again for each miss is quadratic, so one that keeps doing that is suspended at its misses.
-constexpr int kWaitsBeforeSuspending = 8;
-constexpr uint64_t kUnitsPerDiskRead = 200;
-
 // The store needs room for compaction and for a snapshot's sake beside the data.
 constexpr uint64_t kCapacityPercent = 50;
 
@@ -155,9 +151,7 @@ bool Applier::apply(Queued& queued) {
       const bool local = queued.own != nullptr && !queued.own->read.empty();
       const Runner::Purpose purpose = local ? Runner::Purpose::kPlace : Runner::Purpose::kApply;
       const bool stubborn =
-          queued.hold &&
-          ((queued.hold->waits() >= kWaitsBeforeSuspending && queued.hold->units_per_miss() > kUnitsPerDiskRead) ||
-           env_.chaos.sometimes("an operation is suspended"));
+          queued.hold && (queued.hold->is_stubborn() || env_.chaos.sometimes("an operation is suspended"));
       if (fiber_ || stubborn ? !execute_suspended(queued, purpose)
                              : execute(queued, state_.version + 1, purpose) == Runner::End::kCold) {
         running_spot = {};
@@ -257,7 +251,7 @@ bool Applier::execute_suspended(Queued& queued, Runner::Purpose purpose) {
 }
 
 void Applier::deliver(Queued& queued) {
-  if (operation_.kind != Kind::kRequest && operation_.kind != Kind::kPlace) {
+  if (operation_.kind != Kind::kRequest && (operation_.kind != Kind::kPlace || !operation_.detail.empty())) {
     listener_.on_signal(operation_.kind, queued.origin, operation_.detail);
   }
   if (Observer* observer = operation_.request.note.empty() && events_.empty() ? nullptr : listener_.observer()) {
@@ -316,7 +310,7 @@ bool Applier::scout_ahead(Instant deadline) {
 
 void Applier::scout(keyspace::Version version) {
   Queued& queued = operations_[version - state_.version - 1];
-  if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= kWaitsBeforeSuspending)) return;
+  if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= cache::Hold::kStubbornWaits)) return;
   if (skipped_.contains(queued.spot) || !decode(queued)) return;
   if (operation_.kind != Kind::kRequest && operation_.kind != Kind::kSweep) return;
   ++counters_.scouted;

@@ -10,6 +10,8 @@ namespace lockstep::machine {
 
 class Depths {
  public:
+  static constexpr size_t kKinds = 1024;
+
   // Requests are of one kind if they have the same commands and scripts.
   static uint16_t kind_of(const Request& request) {
     uint64_t kind = request.once ? 1 : 0;
@@ -39,7 +41,6 @@ class Depths {
   size_t dry_runs_per_stall() const { return credit_; }
 
  private:
-  static constexpr size_t kKinds = 1024;
   static constexpr Duration kDryRun = 3us;
   static constexpr uint16_t kCreditMin = 64;
   static constexpr size_t kScriptNameBytes = 64;

@@ -28,10 +28,12 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
   applier_.emplace(env, cache_, runner_, state_, static_cast<Applier::Listener&>(*this));
+  preparer_.emplace(ground(), [this](View detail) { return listener_.say(detail); });
 }
 
 Machine::~Machine() {
   applier_.reset();
+  preparer_.reset();
   release(cold_reads_);
   release(awaiting_sweep_);
   store_.reset();
@@ -118,6 +120,7 @@ void Machine::checkpoint(Callback<void(SnapshotPtr)> done) {
 }
 
 void Machine::on_signal(Kind kind, feed::Incarnation origin, View detail) {
+  if (kind == Kind::kPlace) return preparer_->on_said(origin, detail);
   swept_ = swept_ || kind == Kind::kSweep;
   listener_.on_signal(kind, origin, detail);
 }

@@ -3,8 +3,7 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "machine/applier.h"
-#include "machine/backend.h"
+#include "machine/preparer.h"
 
 namespace lockstep::machine {
 
@@ -12,8 +11,9 @@ class Machine final : private Applier::Listener {
  public:
   class Listener : public Applier::Listener {
    public:
-    virtual void on_damage(const Status& cause) = 0;  // the copy is unusable; destroy it, though not inside the call
-    virtual void on_growth(size_t /*bytes*/) {}       // see cache::Cache::on_growth; it may only call `set_memory`
+    virtual void on_damage(const Status& cause) = 0;     // the copy is unusable; destroy it, though not inside the call
+    virtual void on_growth(size_t /*bytes*/) {}          // see cache::Cache::on_growth; it may only call `set_memory`
+    virtual bool say(View /*detail*/) { return false; }  // see Preparer
   };
   using SnapshotPtr = std::shared_ptr<const store::Snapshot>;
 
@@ -46,6 +46,8 @@ class Machine final : private Applier::Listener {
   const keyspace::KeyCounts& key_counts() const { return runner_.counts(); }
   Applier& applier() { return *applier_; }
   const Applier& applier() const { return *applier_; }
+  Preparer& preparer() { return *preparer_; }
+  DryRun::Ground ground() { return {env_, cache_, runner_, *applier_, state_}; }
   const cache::Cache& cache() const { return cache_; }
   store::Usage usage() const { return store_->usage(); }
   uint64_t checkpoints() const { return checkpoints_; }
@@ -86,6 +88,7 @@ class Machine final : private Applier::Listener {
   cache::Cache cache_;
   Runner runner_;
   std::optional<Applier> applier_;
+  std::optional<Preparer> preparer_;
   Depths read_depths_;
   int64_t clock_doubt_ms_ = 0;
   Rng rng_;

@@ -7,6 +7,8 @@ namespace {
 
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
+// One that gets this far and meets nothing cold is taken to be warm, for the same reason.
+constexpr uint64_t kUnitsToSeemWarm = 200'000;
 constexpr uint64_t kOnceShare = 16;  // ONCE replies take one part in this many of the cluster's capacity
 constexpr uint64_t kOnceBytesMax = 16 * kGiB;
 
@@ -16,6 +18,17 @@ Bytes over_limit_error(const cache::WorkLimit& limit) {
       "the reply), so it had no "
       "effect. Split it, read with SCAN or in ranges, or raise work-limit-units or work-limit-bytes with CONFIG SET",
       limit.units, limit.bytes);
+}
+
+bool is_dry(Runner::Purpose purpose) {
+  return purpose == Runner::Purpose::kScout || purpose == Runner::Purpose::kPrepare;
+}
+
+cache::WorkLimit limit_for(const Runner::Run& how, cache::WorkLimit whole) {
+  if (how.purpose == Runner::Purpose::kScout) return kScoutingLimit;
+  if (how.purpose == Runner::Purpose::kPrepare && how.hold == nullptr)
+    whole.units = std::min(whole.units, kUnitsToSeemWarm);
+  return whole;
 }
 
 bool is_lone_command(const Request* request) {
@@ -61,18 +74,19 @@ keyspace::Context Runner::context_for(const Run& how) {
           .clock_doubt_ms = how.clock_doubt_ms,
           .version = how.version,
           .rng = Rng(how.seed),
-          .writable = how.purpose == Purpose::kApply || how.purpose == Purpose::kScout,
+          .writable = how.purpose == Purpose::kApply || is_dry(how.purpose),
+          .dry = is_dry(how.purpose),
           .full = how.full,
           .events = how.events};
 }
 
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
-  txn_.begin(how.purpose == Purpose::kScout ? kScoutingLimit : catalog_.settings.work, how.hold);
+  txn_.begin(limit_for(how, catalog_.settings.work), how.hold);
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
   keyspace::Context context = context_for(how);
-  context.scouting = how.purpose == Purpose::kScout && is_lone_command(request);
+  context.scouting = context.dry && is_lone_command(request);
   const resp::Reply::Mark start = reply.mark();
   outcome = {.version = how.version, .time = how.now};
   trace_.reset();
@@ -89,7 +103,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
-  if (!txn_.cold() && !too_early && how.purpose != Purpose::kScout) {
+  if (!txn_.cold() && !too_early && !context.dry) {
     txn_.commit();
     fingerprint_ = fingerprint;
     counts_.hits += context.counts.hits;

@@ -9,10 +9,11 @@ namespace lockstep::machine {
 class Runner {
  public:
   enum class Purpose : uint8_t {
-    kRead,   // changes nothing
-    kPlace,  // a read at its place in the log, whose time is exact
-    kApply,  // the operation's turn in the log
-    kScout,  // a short dry run ahead of that, only to find what is cold
+    kRead,     // changes nothing
+    kPlace,    // a read at its place in the log, whose time is exact
+    kApply,    // the operation's turn in the log
+    kScout,    // a short dry run ahead of that, only to find what is cold
+    kPrepare,  // a whole dry run, before the operation is in the log
   };
   struct Run {
     Purpose purpose = Purpose::kRead;

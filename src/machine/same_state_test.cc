@@ -70,7 +70,10 @@ TEST_P(SameLog, GivesTheSameStateAndReplies) {
   for (int entry = 1; entry <= kEntries; ++entry) {
     for (uint64_t left = 1 + rng.below(20); left > 0; --left) {
       testing::random_operation(choose, roomy.machine->state(), [&](const Request* request) {
+        Bytes muster;
+        if (request != nullptr && rng.chance(0.05)) encode_request(*request, muster);
         for (MachineRig* rig : {&roomy, &cramped}) {
+          if (!muster.empty()) rig->outbox.add_signal(Kind::kPlace, Bytes(1, 0).append(Decoder(muster).string()));
           request != nullptr ? rig->outbox.add(*request, tickets) : rig->outbox.add_signal(Kind::kSweep);
         }
         tickets += request != nullptr ? 1 : 0;

@@ -62,6 +62,10 @@ bool Node::nearly_full() const {
   return copy_->machine().cache().stored_bytes() + coming > capacity;
 }
 
+bool Node::prepare(const machine::Request& request, Waiter& waiter) {
+  return !copy_ || damaged_ || copy_->machine().preparer().prepare(request, waiter);
+}
+
 void Node::submit(const machine::Request& request, uint64_t ticket) {
   if (!outbox_) {
     lost_.push_back(ticket);
@@ -134,6 +138,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},
                      {"lockstep", "apply_stalls", applier.counters().stalls, true},
                      {"lockstep", "apply_suspensions", applier.counters().suspensions, true},
+                     {"lockstep", "musters", copy_->machine().preparer().musters_called(), true},
                      {"lockstep", "apply_busy_us", static_cast<uint64_t>(applier.counters().busy.count()), true},
                      {"lockstep", "apply_backlog_bytes", applier.backlog_bytes()},
                      {"lockstep", "stored_bytes", cache.stored_bytes()},

@@ -6,8 +6,6 @@
 namespace lockstep::node {
 namespace {
 
-// Keys that expire close together share a sweep. While more are overdue, sweeps follow each other without a pause.
-constexpr UnixMs kSweepGapMs = 20;
 constexpr size_t kBackloggedBytes = kMiB;
 // A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
 constexpr uint64_t kGiftBytesPerSecondMin = 64 * kMiB;
@@ -40,6 +38,9 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
                              [self](auto done) { self->machine_->checkpoint(std::move(done)); }, damaged,
                              [self] { return self->machine_->state().time; }, options.self.zone},
       std::max(options.memory_bytes / 2, kGiftBytesPerSecondMin));
+  self->sweeper_ = std::make_unique<Sweeper>(
+      self->machine_->ground(), [&owner] { return owner.log_time(); },
+      [self] { return self->propose(machine::Kind::kSweep); });
   self->audits_.due_in(self->audit_interval_, self->members());
   return copy;
 }
@@ -48,7 +49,6 @@ Copy::Copy(io::Env& env, const Options& options, Owner& owner)
     : loop_(env.loop),
       owner_(owner),
       audit_interval_(options.audit_interval),
-      sweeps_(env.loop, [this] { return propose(machine::Kind::kSweep); }),
       audits_(env.loop, [this] { return propose(machine::Kind::kAudit); }),
       pace_(env.loop.alarm([this] { pace(); })) {}
 
@@ -60,17 +60,10 @@ bool Copy::propose(machine::Kind kind, View detail) {
   return outbox != nullptr;
 }
 
-void Copy::sweep_now_if_due() {
-  const std::optional<UnixMs> due = keyspace::next_sweep(machine_->state().catalog);
-  if (due && *due <= owner_.log_time()) sweeps_.try_now();
-}
-
 void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) {
   const bool own = origin == owner_.incarnation();
   if (kind == machine::Kind::kSweep) {
-    sweeps_.done(own);
-    next_sweep_.reset();
-    last_sweep_ = machine_->state().time;
+    sweeper_->on_swept(own);
   } else if (kind == machine::Kind::kAudit) {
     audits_.done(own);
     audits_.due_in(audit_interval_, members());
@@ -108,13 +101,7 @@ void Copy::on_rest() {
     paced_operations_ = machine_->applier().counters().operations;
     pace_->after(Pacer::kPeriod);
   }
-  const std::optional<UnixMs> due = keyspace::next_sweep(machine_->state().catalog);
-  if (due && due != next_sweep_ && owner_.log_time() != 0) {
-    next_sweep_ = due;
-    const UnixMs at = *due <= last_sweep_ ? 0 : std::max(*due, last_sweep_ + kSweepGapMs);
-    constexpr UnixMs kWaitMsMax = 3'600'000;
-    sweeps_.due_in(std::chrono::milliseconds(std::clamp<UnixMs>(at - owner_.log_time(), 0, kWaitMsMax)), members());
-  }
+  sweeper_->schedule();
   owner_.on_rest();
   if (upgrade_unchecked_) {
     upgrade_unchecked_ = owner_.outbox() == nullptr;

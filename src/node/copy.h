@@ -8,6 +8,7 @@
 #include "node/lease.h"
 #include "node/options.h"
 #include "node/pacer.h"
+#include "node/sweeper.h"
 
 namespace lockstep::node {
 
@@ -38,7 +39,7 @@ class Copy final : private machine::Machine::Listener {
   Digests& digests() { return *digests_; }
   catchup::Donor& donor() { return *donor_; }
   uint64_t audits_agreed() const { return auditor_->agreed(); }
-  void sweep_now_if_due();
+  void sweep_now_if_due() { sweeper_->sweep_now_if_due(); }
   // A write had better wait outside the log than in it: once apply has to pause, the lease runs out and reads stop too.
   bool holds_writes(Instant now) const { return pacer_.holds(now) || machine_->cache().nearly_congested(); }
 
@@ -54,6 +55,7 @@ class Copy final : private machine::Machine::Listener {
   void on_rest() override;
   void on_damage(const Status& cause) override { owner_.on_damage(cause); }
   void on_growth(size_t bytes) override { owner_.on_growth(bytes); }
+  bool say(View detail) override { return propose(machine::Kind::kPlace, detail); }
 
   void pace();
   bool propose(machine::Kind kind, View detail = {});
@@ -66,13 +68,11 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<Auditor> auditor_;
   std::unique_ptr<Digests> digests_;
   std::unique_ptr<catchup::Donor> donor_;
-  Chore sweeps_;
+  std::unique_ptr<Sweeper> sweeper_;
   Chore audits_;
   Pacer pacer_;
   std::unique_ptr<io::Alarm> pace_;
-  std::optional<UnixMs> next_sweep_;  // as last scheduled
   uint64_t paced_operations_ = 0;
-  UnixMs last_sweep_ = 0;
   bool audit_due_ = false;
   bool upgrade_unchecked_ = true;  // since this node began to serve, or last asked for an audit
 };

@@ -212,7 +212,7 @@ int log(lua_State* lua) {
     line.add(view_at(lua, index));
   }
   const commands::Scope* scope = host_of(lua).scope;
-  if (scope == nullptr || !scope->context.txn.cold()) {
+  if (scope == nullptr || !(scope->context.txn.cold() || scope->context.dry)) {
     log_line(level == kWarning ? Severity::kWarning : Severity::kInfo, "a script says " + quoted(line.view()));
   }
   return 0;

@@ -26,6 +26,8 @@ constexpr Duration kRefusalSpan = 250ms;
 constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
+constexpr size_t kLargeRequestBytes = 16 * kKiB;
+constexpr View kStillCold = "the data that this write needs is still being read from disk; send it again";
 
 struct Wording {
   View prefix;
@@ -169,10 +171,15 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   const Instant arrival = inbox_.arrival();
-  if (clients_.coarse_now() - arrival >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
+  if (clients_.coarse_now() - arrival >= kWriteWaitMax) {
+    return refuse(Refusal::kTryAgain, intent.writes && waiter_.hold ? kStillCold : View());
+  }
   if (cause) return wait(Wait::kRoom);
   const bool behind_risk = in_flight_ > 0 && clients_.in_flight.at(last_ticket_).at_risk;
   if (behind_risk && clients_.backend.nearly_full()) return wait(Wait::kReplies);
+  // The small writes of a pipeline must not wait for the disk one after another.
+  const bool may_wait = intent.writes && !asking_ && (in_flight_ == 0 || request_bytes_ >= kLargeRequestBytes);
+  if (may_wait && !clients_.backend.prepare(request, waiter_)) return wait(Wait::kDisk);
 
   count_held_back();
   const uint64_t ticket =
