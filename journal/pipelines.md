@@ -83,8 +83,10 @@ was on its way as the log stopped: a window of 50 ms, where it was the 1.2 s tha
 ### A write that a full cluster turns down
 
 Whether the cluster is full is decided when an entry is applied, so the same holds: nothing may be sent behind a write that could
-be turned down. Here the refusal can be seen coming, so near the limit a connection has one such write in flight at a time. Deletes
-still go together, since they are never turned down. `OOM` is left for a cluster that crosses the whole margin within one round,
+be turned down. Here the refusal can be seen coming, so near the limit a write waits for the reply to such a write. Deletes
+do not wait for each other, since they are never turned down, and nor do growing writes that share an entry, since they are turned
+down together. We first left out the second exception. Filling a cluster of `--disk 128mb` with pipelines of 1,000 `SET`s then took
+8.8 s and ended in refusals for lateness, against 2.6 s before and 2.4 s with it (one run each, disks in memory). `OOM` is left for a cluster that crosses the whole margin within one round,
 as when a member with a smaller disk joins. Closing that too needs a flag on each operation and the last full position in every
 checkpoint, gated for rolling upgrades, during which `OOM` would still be needed. We did not build it.
 

@@ -12,12 +12,13 @@ class Connection;
 struct InFlight {
   Connection* connection = nullptr;  // null once it is answered, or its client has gone
   uint64_t next_ticket = 0;          // of the same connection
+  // The batch of the first write, of those in flight up to this one, that a full cluster could turn down; or 0.
+  uint64_t risky_batch = 0;
   Tally* tally = nullptr;
   Instant arrival;
   Instant deadline;
   std::optional<uint32_t> receivers;
   bool writes = false;
-  bool at_risk = false;      // a full cluster could turn it down, or one that was in flight before it
   bool turned_down = false;  // by a full cluster, or a read behind such a write; its reply is not yet worded
   bool asked = false;
   bool muted = false;

@@ -52,8 +52,10 @@ Bytes error_reply(View text) {
   return out;
 }
 
+bool grows(const machine::Step& step) { return step.command->has(commands::kGrows); }
+
 bool may_grow(const machine::Step& step) {
-  return step.command->has(commands::kGrows) ||
+  return grows(step) ||
          (step.command->has(commands::kHidden) && step.command->has(commands::kNoScript));  // it runs a script
 }
 
@@ -175,24 +177,29 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
     return refuse(Refusal::kTryAgain, intent.writes && waiter_.hold ? kStillCold : View());
   }
   if (cause) return wait(Wait::kRoom);
-  const bool behind_risk = in_flight_ > 0 && clients_.in_flight.at(last_ticket_).at_risk;
-  if (behind_risk && clients_.backend.nearly_full()) return wait(Wait::kReplies);
+  uint64_t risky_batch = in_flight_ > 0 ? clients_.in_flight.at(last_ticket_).risky_batch : 0;
+  if (intent.writes && risky_batch != 0 && clients_.backend.nearly_full()) {
+    const bool shares_its_fate =
+        risky_batch == clients_.backend.open_batch() && !request.once && std::ranges::any_of(request.steps, grows);
+    if (!shares_its_fate) return wait(Wait::kReplies);
+  }
+  if (intent.writes && risky_batch == 0 && std::ranges::any_of(request.steps, may_grow))
+    risky_batch = clients_.backend.open_batch();
   // The small writes of a pipeline must not wait for the disk one after another.
   const bool may_wait = intent.writes && !asking_ && (in_flight_ == 0 || request_bytes_ >= kLargeRequestBytes);
   if (may_wait && !clients_.backend.prepare(request, waiter_)) return wait(Wait::kDisk);
 
   count_held_back();
-  const uint64_t ticket =
-      clients_.in_flight.add({.connection = this,
-                              .tally = session_.tally,
-                              .arrival = arrival,
-                              .deadline = arrival + intent.patience,
-                              .receivers = intent.receivers,
-                              .writes = intent.writes,
-                              .at_risk = behind_risk || (intent.writes && std::ranges::any_of(request.steps, may_grow)),
-                              .asked = asking_,
-                              .muted = session_.reply_mode != ReplyMode::kOn,
-                              .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
+  const uint64_t ticket = clients_.in_flight.add({.connection = this,
+                                                  .risky_batch = risky_batch,
+                                                  .tally = session_.tally,
+                                                  .arrival = arrival,
+                                                  .deadline = arrival + intent.patience,
+                                                  .receivers = intent.receivers,
+                                                  .writes = intent.writes,
+                                                  .asked = asking_,
+                                                  .muted = session_.reply_mode != ReplyMode::kOn,
+                                                  .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   (in_flight_++ == 0 ? first_ticket_ : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
   last_ticket_ = ticket;
   burst_writes_ += intent.writes ? 1 : 0;

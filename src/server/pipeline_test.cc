@@ -154,6 +154,15 @@ TEST_F(Pipeline, AFullClusterRefusesWhatIsBehindARefusedWrite) {
   EXPECT_EQ(codes(2), "1 1");
 }
 
+TEST_F(Pipeline, NearTheLimitWritesGoTogetherOnlyIfTheyWouldBeTurnedDownTogether) {
+  node_.short_of_room = true;
+  front_.stall_log();
+  EXPECT_EQ(codes("SET a 1; INCR n; MULTI; DEL a; INCR n; EXEC; ONCE me 1 INCR n; INCR n", 10ms), "");
+  EXPECT_EQ(node_.submitted, 3) << "a ONCE may be a repeat, which is answered however full the cluster is";
+  front_.stall_log(false);
+  EXPECT_EQ(codes(8), "OK 1 OK QUEUED QUEUED [1, 2] 3 4");
+}
+
 TEST_F(Pipeline, AClusterThatFillsWithoutWarningInvitesNoResendOfAWriteThatRan) {
   client_("SET b 0");
   front_.data.full = true;

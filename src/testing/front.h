@@ -28,6 +28,7 @@ class Front {
     void prefetch(const machine::Request& request) override { prefetched.emplace_back(request.steps[0].args[1]); }
     std::optional<machine::Refusal> refusal() override;
     bool nearly_full() const override { return short_of_room; }
+    uint64_t open_batch() const override { return front_.position_; }
     void submit(const machine::Request& request, uint64_t ticket) override;
     uint64_t request_barrier() override;
     Position applied() const override { return front_.position_; }
