@@ -20,10 +20,11 @@ from typing import Any
 
 from rig.measure import Event, measure, prepare
 from rig.options import add_machine_flags, run_main, setup_from
-from rig.systems import Deployment, RigError
+from rig.systems import Deployment, RigError, send
 from scenarios import Arm, Place, families, peers, tiering
 
 TABLES = {"peers": peers.ARMS, "tiering": tiering.ARMS, "families": families.ARMS}
+COUNTERS = ("total_commands_processed", "disk_reads", "leases_lost")
 Record = dict[str, Any]
 
 
@@ -59,11 +60,23 @@ def make_data(deployment: Deployment, place: Place) -> None:
         run_step(deployment, place.warming)
 
 
+def counters(deployment: Deployment) -> dict[str, int]:
+    """Those of the first node that it has, of COUNTERS."""
+    text = "".join(send(deployment.ports[0], f"INFO {section}") for section in ("stats", "lockstep"))
+    return {name: int(found[1]) for name in COUNTERS if (found := re.search(rf"^{name}:(\d+)", text, re.MULTILINE))}
+
+
 def run_arm(deployment: Deployment, arm: Arm, options: argparse.Namespace) -> Record:
     args = ["--seconds", options.seconds, "--warm-up", options.warm_up, "--verify-sample", "10", "--no-digests"]
     args += shlex.split(arm.args) + (["--search"] if options.search and arm.searchable else [])
     events = [Event.parse(text) for text in arm.events + (("1:profile",) if options.profile else ())]
-    return measure(deployment, args, events, quiet=True).as_json() | {"batch": arm.batch}
+    if arm.before:
+        run_step(deployment, arm.before)
+    before = counters(deployment)
+    record = measure(deployment, args, events, quiet=True).as_json()
+    # A restart sets them back.
+    counted = {name: max(count - before[name], 0) for name, count in counters(deployment).items()}
+    return record | {"batch": arm.batch, "counted": counted}
 
 
 def run_place(place: Place, arms: list[Arm], options: argparse.Namespace) -> Iterator[Record]:
@@ -112,6 +125,8 @@ def remarks(record: Record) -> list[str]:
         return [record["error"]]
     result = record["result"]
     notes: list[str] = record["wrong"]["examples"][:1] + record["events"]
+    if record["counted"].get("leases_lost"):
+        notes.append("a lease was lost")
     if record["events"] and result["writes"]["count"]:
         notes.append(f"write pause {result['longest_write_pause_ms']} ms")
     notes += result["misses"][:1] if result["offered_rate"] or result["failed"] else []
@@ -120,19 +135,23 @@ def remarks(record: Record) -> list[str]:
 
 def details(record: Record) -> str:
     if "error" in record:
-        return " | | | | "
+        return " | | | | | "
     result, node = record["result"], record["usage"][0]
     times = [f"{result[side]['p50_ms']:.2f}/{result[side]['p99_ms']:.2f}" for side in ("reads", "writes")]
     slowest = max(result["reads"]["max_ms"], result["writes"]["max_ms"])
     each_us = node["cores"] * 1e6 / max(rate_of(record), 1)
     disk = f"{node['read_mb_s']:.0f}/{node['written_mb_s']:.0f}, {record['disk_mb']:.0f} MB"
-    return " | ".join([*times, f"{slowest:.0f}", f"{node['cores']:.2f}, {each_us:.1f}", disk])
+    counted = record["counted"]
+    reads = (
+        f"{counted['disk_reads'] / max(counted['total_commands_processed'], 1):.3f}" if "disk_reads" in counted else ""
+    )
+    return " | ".join([*times, f"{slowest:.0f}", f"{node['cores']:.2f}, {each_us:.1f}", disk, reads])
 
 
 def print_table(records: list[Record], arms: list[Arm]) -> None:
     """The details are those of the run with the median rate."""
     print("| work | arm | ops/s, each run | first arm / this | read p50/p99 ms | write p50/p99 ms | max ms ", end="")
-    print("| node cores, µs/op | disk MB/s in/out, kept | remarks |\n" + "| --- " * 10 + "|")
+    print("| node cores, µs/op | disk MB/s in/out, kept | disk reads a command | remarks |\n" + "| --- " * 11 + "|")
     for row in dict.fromkeys(arm.row for arm in arms):
         first: float | None = None
         for name in (named(arm) for arm in arms if arm.row == row):

@@ -33,6 +33,7 @@ class Arm:
     args: str  # of `lockstep bench run`
     label: str = ""
     events: tuple[str, ...] = ()
+    before: str = ""  # a `lockstep bench` command line
     batch: int = 1  # operations that each round trip stands for
     searchable: bool = False  # by --search, where otherwise it runs a closed loop
 

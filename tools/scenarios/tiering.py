@@ -1,5 +1,7 @@
 """Cold keys, huge collections and bulk changes, on one node in 256 MB."""
 
+from dataclasses import replace
+
 from . import GAME, Arm, Data, Place, fill
 
 MILLION = 1_000_000
@@ -8,7 +10,8 @@ COLLECTIONS = {
     "set": ("SADD KEY m{next}", "SISMEMBER KEY m{skew:SIZE} => 1", "SREM KEY x{skew:SIZE} ; SADD KEY m{same} => 0"),
     "list": ("RPUSH KEY {next}{bytes:16}", "LINDEX KEY {skew:SIZE}", "LSET KEY {skew:SIZE} {same}{bytes:16} => OK"),
 }
-BYSTANDERS = "--rate 20000 --seconds 20"
+BYSTANDERS = "--rate 20000"
+HOT_KEYS = 20_000
 SOME_PLAYERS = "load --players 100000"
 
 
@@ -49,20 +52,52 @@ def _collections() -> list[Arm]:
 
 
 def _bulk() -> list[Arm]:
-    expiring = Data("expiring", (SOME_PLAYERS, fill(MILLION, "SET e{next} {bytes:200} EXAT @30")), kept=False)
-    huge = Data("huge", (SOME_PLAYERS, fill(2 * MILLION, "HSET huge f{next} {bytes:100}")), kept=False)
-    place = Place("lockstep", huge)
-    script = "send EVAL \"for i = 1, {} do redis.call('SADD', KEYS[1], i) end\" 1 batch{}"
+    """Some keys are made hot before each event and left alone during it. Reading each once shows whether they stayed."""
+    hot = fill(HOT_KEYS, "SET hot{next} {bytes:400}")
+    each_hot = "--only custom --verify nothing --read 'GET hot{next} => {bytes:400}' --operations " + str(HOT_KEYS)
+    heating = f"run --only custom --read 'GET hot{{any:{HOT_KEYS}}}' --operations {10 * HOT_KEYS} --pipeline 16"
+
+    def beside(data: Data, row: str, cases: dict[str, tuple[str, ...]], flags: str = BYSTANDERS) -> list[Arm]:
+        place = Place("lockstep", replace(data, steps=(*data.steps, hot)))
+        return [
+            arm
+            for label, events in cases.items()
+            for arm in (
+                Arm(row, place, flags, label, events, before=heating),
+                Arm(row, place, each_hot, f"{label}: hot keys afterwards"),
+            )
+        ]
+
+    def made(name: str, *steps: str) -> Data:
+        return Data(name, (SOME_PLAYERS, *steps), kept=False)
+
+    expiring = made("expiring", fill(MILLION, "SET e{next} {bytes:200} EXAT @12"))
+    huge = made("huge", fill(2 * MILLION, "HSET huge f{next} {bytes:100}"))
+    removal = {"RENAME, DEL": ("1:send RENAME huge moved", "2:send DEL moved")}
     own_keys = f"{BYSTANDERS} --only custom --read 'GET k{{skew:1000}}' --write 'SET k{{skew:1000}} v'"
     return [
-        Arm("a million keys expire at once", Place("lockstep", expiring), "--rate 20000 --seconds 40"),
-        Arm("bulk changes", place, BYSTANDERS, "none"),
-        Arm("bulk changes", place, BYSTANDERS, "SCAN", ("1:scan",)),
-        Arm("bulk changes", place, BYSTANDERS, "RENAME, DEL", ("2:send RENAME huge moved", "5:send DEL moved")),
-        Arm("work limit", place, BYSTANDERS, "100,000 elements", ("2:" + script.format(100_000, 1),)),
-        Arm("work limit", place, BYSTANDERS, "far over", ("2:" + script.format(100 * MILLION, 2),)),
-        Arm("bulk changes", place, own_keys, "FLUSHALL", ("2:send FLUSHALL",)),
+        *beside(expiring, "a million keys expire at once", {"expiry": ()}, f"{BYSTANDERS} --seconds 25"),
+        *beside(huge, "bulk changes", {"none": (), "SCAN": ("1:scan",)}),
+        *beside(huge, "bulk changes", removal, f"{BYSTANDERS} --seconds 40"),
+        Arm(
+            "bulk changes", Place("lockstep", replace(huge, name="flushed")), own_keys, "FLUSHALL", ("1:send FLUSHALL",)
+        ),
     ]
+
+
+def _work_limit() -> list[Arm]:
+    large = "run --only custom --connections 4 --operations 4000 --verify nothing --write 'SET b{next} {bytes:100000}'"
+    steps = (fill(MILLION, "SET k{next} {bytes:100}"), large, SOME_PLAYERS)
+    place = Place("lockstep", Data("limit", steps, kept=False))
+    script = 'EVAL "for i = 1, {} do redis.call({}) end" 0'
+    cases = {
+        "100,000 members": script.format(100_000, "'SADD', 'batch', i"),
+        "100,000 cold keys": script.format(100_000, "'SETRANGE', 'k' .. i, 0, 'x'"),
+        "far over": script.format(100 * MILLION, "'SADD', 'endless', i"),
+        "UNLINK of 400 MB": "UNLINK " + " ".join(f"b{key}" for key in range(4000)),
+    }
+    flags = f"{BYSTANDERS} --seconds 5 --warm-up 2"
+    return [Arm("work limit", place, flags, label, (f"1:send {command}",)) for label, command in cases.items()]
 
 
 def _sizes() -> list[Arm]:
@@ -72,4 +107,4 @@ def _sizes() -> list[Arm]:
     return [Arm("100-300 KB values rewritten", large, rewrites), Arm("8 GB of memory", roomy, "--cold-share 1")]
 
 
-ARMS = _slow_disk() + _large() + _collections() + _bulk() + _sizes()
+ARMS = _slow_disk() + _large() + _collections() + _bulk() + _work_limit() + _sizes()
