@@ -125,7 +125,9 @@ class Machine:
             asked = time.time()
             status = self.status()
             found["status_s"], found["leader"] = time.time() - asked, status.get("leader")
-            found["depths"] = Counter(node["depth"] for node in status.get("nodes", []))
+            found["depths"] = {
+                node["peer_address"].rpartition(":")[0]: node["depth"] for node in status.get("nodes", [])
+            }
             found["term"] = f"{status.get('epoch')}.{status.get('round')}"
         elif self.place < 0:
             found = self.measure(loaded)
@@ -193,6 +195,16 @@ def disturbed_s(writes: Json) -> float:
     return float(max(map(len, marks.split()), default=0) * series["slice_s"])
 
 
+def print_level(depth: int, nodes: list[Json]) -> None:
+    times = [node["writes"]["writes"] for node in nodes if node.get("writes")]
+    if times:
+        p50, p99 = (statistics.median(each[figure] for each in times) for figure in ("p50_ms", "p99_ms"))
+        cores = statistics.median(node["cores"] for node in nodes)
+        print(
+            f"depth {depth}: {len(nodes)} nodes; the median has p50 {p50:.1f} ms, p99 {p99:.1f} ms, {cores:.2f} cores"
+        )
+
+
 def summarize(paths: list[str]) -> int:
     machines = [json.loads(Path(path).read_text()) for path in paths]
     for step in [name for name in machines[0] if name not in ("host", "is_node")]:
@@ -212,6 +224,9 @@ def summarize(paths: list[str]) -> int:
         print(f"reads/s: {sum(node['reads_per_s'] for node in nodes):.0f}")
         print(f"nodes that have lost a lease: {sum(node['leases_lost'] != 0 for node in nodes)}")
         others = {machine["host"]: machine[step] for machine in machines if not machine["is_node"]}
+        depths = next(found.pop("depths") for found in others.values() if "depths" in found)
+        for depth in sorted(set(depths.values())):
+            print_level(depth, [machine[step] for machine in machines if depths.get(machine["host"]) == depth])
         for host, found in others.items():
             print(host, json.dumps(found))
         result = {
