@@ -125,9 +125,7 @@ class Machine:
             asked = time.time()
             status = self.status()
             found["status_s"], found["leader"] = time.time() - asked, status.get("leader")
-            found["depths"] = {
-                node["peer_address"].rpartition(":")[0]: node["depth"] for node in status.get("nodes", [])
-            }
+            found["depths"] = {node["address"].rpartition(":")[0]: node["depth"] for node in status.get("nodes", [])}
             found["term"] = f"{status.get('epoch')}.{status.get('round')}"
         elif self.place < 0:
             found = self.measure(loaded)
