@@ -1,5 +1,6 @@
 """Backups of a running cluster, and new clusters made from them."""
 
+import os
 import re
 import time
 from datetime import datetime, timezone
@@ -165,3 +166,12 @@ def test_a_backup_is_not_extended_with_another_history(make_cluster, restore, tm
     refused = lockstep("backup", *cluster.admin_flags, "--dir", backup)
     assert refused.returncode == 1 and "start a new one" in refused.stderr, refused.stdout
     assert restore(backup).client()("MGET", "before", "after") == [b"20", None]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")
+def test_root_restores_for_the_user_whose_directory_it_is(shared_cluster, tmp_path):
+    lockstep("backup", *shared_cluster.admin_flags, "--dir", tmp_path / "backup", check=True)
+    (tmp_path / "node").mkdir()
+    os.chown(tmp_path / "node", 12345, 12345)
+    lockstep("restore", "--from", tmp_path / "backup", "--dir", tmp_path / "node", check=True)
+    assert {path.stat().st_uid for path in (tmp_path / "node").rglob("*")} == {12345}

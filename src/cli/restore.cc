@@ -2,6 +2,10 @@
 #include "transfer/restore.h"
 
 #include <absl/time/time.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
 
 #include "base/logging.h"
 #include "cli/skipping.h"
@@ -23,6 +27,17 @@ Result<machine::Spot> parse_before(View text) {
 template <typename T>
 Flags::Parse into(std::optional<T>& variable, Result<T> (*parse)(View)) {
   return [&variable, parse](View text) { return assign(variable.emplace(), parse(text)); };
+}
+
+// Under sudo, the files must end up with the user whose directory they are in, or the node could not open them.
+Status hand_to_owner(const Bytes& directory) {
+  struct stat owner{};
+  if (geteuid() != 0 || stat(directory.c_str(), &owner) != 0) return {};
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    if (lchown(entry.path().c_str(), owner.st_uid, owner.st_gid) == 0) continue;
+    return failure("cannot give {} to the owner of {}", entry.path().native(), directory);
+  }
+  return {};
 }
 
 class Restore final : public Verb {
@@ -53,6 +68,7 @@ class Restore final : public Verb {
     RETURN_IF_ERROR(transfer::Errand::run(*io::make_system(), [&](transfer::Errand& errand) {
       restoring ? run_restore(errand, options_) : search_backup(errand, options_.backup, command_);
     }));
+    if (restoring) RETURN_IF_ERROR(hand_to_owner(options_.directory));
     return 0;
   }
 
