@@ -5,9 +5,9 @@ import os
 import re
 import shutil
 import socket
-import subprocess
 from contextlib import ExitStack
 from http.client import HTTPConnection
+from urllib.parse import urlencode
 
 import pytest
 
@@ -77,14 +77,38 @@ def test_metrics_count_and_cover_the_dashboard_and_alerts(watched):
         assert set(re.findall(r"lockstep_(?:node|log)_\w+", file.read_text())) <= offered, file
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="needs the package prometheus, which would start a service")
-def test_prometheus_accepts_the_rules_and_queries(tmp_path):
+@pytest.mark.skipif(not shutil.which("prometheus"), reason="needs the package prometheus, which would start a service")
+def test_prometheus_answers_every_query_and_raises_the_alerts(watched, tmp_path):
+    config = (MONITORING / "prometheus.yml").read_text().replace("10s", "500ms")
+    members = iter(watched.members)
+    config = re.sub(r"10\.0\.0\.\d+:\d+", lambda _: f"127.0.0.1:{next(members).http_port}", config)
+    (tmp_path / "prometheus.yml").write_text(config)
+    rules = (MONITORING / "alerts.yml").read_text()
+    (tmp_path / "alerts.yml").write_text(rules)
+    port = free_port()
+    flags = [f"--config.file={tmp_path}/prometheus.yml", f"--storage.tsdb.path={tmp_path}/series"]
+
+    def query(expression):
+        status, text = fetch(port, "/api/v1/query?" + urlencode({"query": expression}))
+        return json.loads(text)["data"]["result"] if status == 200 else []
+
+    def raised():
+        return {alert["metric"]["alertname"].removeprefix("Lockstep") for alert in query("ALERTS")}
+
     panels = json.loads((MONITORING / "dashboard.json").read_text())["panels"]
     queries = [target["expr"].replace("$__rate_interval", "1m") for panel in panels for target in panel["targets"]]
-    rules = [{"record": f"query{index}", "expr": query} for index, query in enumerate(queries)]
-    (tmp_path / "queries.yml").write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
-    subprocess.run(["promtool", "check", "rules", tmp_path / "queries.yml"], check=True)
-    subprocess.run(["promtool", "check", "config", MONITORING / "prometheus.yml"], check=True)
+    queries += [re.sub(" (==|<|>) ", r" \1 bool ", condition) for condition in re.findall("expr: (.*)", rules)]
+    with Process(["prometheus", *flags, f"--web.listen-address=127.0.0.1:{port}"], tmp_path / "prometheus.log"):
+        with Counting(lambda thread: watched.client(thread % 3)):
+            for expression in queries:
+                wait_until(lambda: query(expression), expression)
+            wait_until(lambda: raised() <= {"WritesAreSlow"}, "a sound cluster to raise nothing")
+        for log in watched.logs[1:]:
+            log.kill()
+        watched.nodes[0].wait_for("cut_off")
+        watched.client().pipeline([("GET", "k"), ("AUTH", "nobody", "nothing")] * 2000)
+        outage = {"HasNoLeader", "ReplicaIsMissing", "MemberIsDown", "NodeIsNotServing", "CommandsAreRefused"}
+        wait_until(lambda: raised() >= {*outage, "LoginsAreFailing"}, "the alerts of an outage")
 
 
 def test_the_http_port_shrugs_off_other_requests(watched):
