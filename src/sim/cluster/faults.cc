@@ -1,6 +1,15 @@
 #include "sim/cluster/faults.h"
 
 namespace lockstep::sim {
+namespace {
+
+void mend(Disk& disk) {
+  disk.fail_reads(false);
+  disk.fail_syncs(false);
+  disk.set_capacity(UINT64_MAX);
+}
+
+}  // namespace
 
 Faults::Faults(Cluster& cluster, const Workload& workload)
     : cluster_(cluster),
@@ -13,7 +22,8 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
   for (const auto kind :
        {&Faults::crash, &Faults::stop_cleanly, &Faults::power_off_all, &Faults::pause, &Faults::pause_and_isolate,
         &Faults::isolate_any, &Faults::cut_one_way, &Faults::partition, &Faults::reset_connections,
-        &Faults::wrong_clock, &Faults::slow_disk, &Faults::lose_disk, &Faults::flip_bit, &Faults::change_replicas}) {
+        &Faults::wrong_clock, &Faults::slow_disk, &Faults::lose_disk, &Faults::flip_bit, &Faults::change_replicas,
+        &Faults::remove_node, &Faults::fail_writes, &Faults::fail_reads}) {
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
   kinds_.push_back(&Faults::crash);
@@ -54,6 +64,7 @@ void Faults::heal() {
   world_.network().heal();
   for (Member* member : cluster_.members()) {
     member->machine.disk().timing() = cluster_.disk_timing();
+    mend(member->machine.disk());
     member->resume();
     member->start();
   }
@@ -165,6 +176,29 @@ void Faults::slow_disk() {
   Disk& disk = any().machine.disk();
   disk.timing() = {.read = {1ms, 8ms}, .write = {1ms, 5ms}, .sync = {5ms, 80ms}};
   later(a_while(), [this, &disk] { disk.timing() = cluster_.disk_timing(); });
+}
+
+void Faults::fail_writes() {
+  Member& member = any();
+  Disk& disk = member.machine.disk();
+  rng_.chance(0.5) ? disk.fail_syncs(true) : disk.set_capacity(disk.used_bytes());
+  told_to_stop_.insert(&member);
+  later(a_while(), [&disk] { mend(disk); });
+}
+
+void Faults::fail_reads() {
+  Member* member = any_forgetful();
+  if (member == nullptr) return;
+  member->machine.disk().fail_reads(true);
+  corrupted_.insert(member);
+  later(a_while(), [member] { mend(member->machine.disk()); });
+}
+
+void Faults::remove_node() {
+  const Member* member = any_forgetful();
+  if (member == nullptr || member->is_replica) return;
+  told_to_stop_.insert(member);
+  reshuffle_.remove_node(*member);
 }
 
 void Faults::keep_disk_copy() {

@@ -14,9 +14,11 @@ class Faults {
   // Every member must be healthy at each start, since it picks anew which of them may lose data.
   void strike_for(Duration length);
   void heal();
-  bool over() const { return !reshuffle_.under_way(); }
+  bool over() const { return reshuffle_.subject() == nullptr; }
+  bool is_being_removed(const Member& member) const { return !member.is_replica && reshuffle_.subject() == &member; }
 
   bool may_be_corrupt(const Member& member) const { return corrupted_.contains(&member); }
+  bool may_stop(const Member& member) const { return may_be_corrupt(member) || told_to_stop_.contains(&member); }
 
  private:
   void crash();
@@ -33,7 +35,10 @@ class Faults {
   void keep_disk_copy();
   void lose_disk();
   void flip_bit();
-  void change_replicas() { reshuffle_.begin(); }
+  void change_replicas() { reshuffle_.change_replicas(); }
+  void remove_node();
+  void fail_writes();
+  void fail_reads();
 
   void isolate(const Member& member, Duration length);
   Member& any();
@@ -52,6 +57,7 @@ class Faults {
   std::vector<Member*> forgetful_;
   std::map<const Member*, std::vector<DiskImage>> disk_copies_;
   std::set<const Member*> corrupted_;
+  std::set<const Member*> told_to_stop_;  // by an operator, or by a disk that took no writes
   uint64_t round_ = 0;
 };
 

@@ -4,32 +4,37 @@ namespace lockstep::sim {
 
 Reshuffle::Reshuffle(Cluster& cluster) : cluster_(cluster), rng_(cluster.world().rng()()) {}
 
-void Reshuffle::begin() {
-  if (under_way()) return;
+void Reshuffle::change_replicas() {
+  if (subject_ != nullptr) return;
   std::deque<Member>& replicas = cluster_.replicas();
   const auto spare = std::ranges::find_if(replicas, &Member::spare);
-  const bool add = spare != replicas.end();
-  subject_ = add ? &*spare : &replicas[rng_.below(replicas.size())];
-  if (add) {
-    subject_->machine.disk().wipe();
-    subject_->spare = false;
-    subject_->start();
-  }
-  command(add);
+  if (spare == replicas.end()) return command(replicas[rng_.below(replicas.size())], false);
+  spare->machine.disk().wipe();
+  spare->spare = false;
+  spare->start();
+  command(*spare, true);
 }
 
-void Reshuffle::command(bool add) {
-  const auto judge = [this, add](const Status& status) {
+void Reshuffle::remove_node(const Member& node) {
+  if (subject_ != nullptr) return;
+  subject_ = &node;
+  cluster_.admin().command(
+      log::RemoveNode{Cluster::peer_address(node.machine.name())}, [](View) {},
+      [this](const Status& /*perhaps_refused*/) { subject_ = nullptr; });
+}
+
+void Reshuffle::command(Member& replica, bool add) {
+  subject_ = &replica;
+  const auto judge = [this, &replica, add](const Status& status) {
     // A removal that was given up on may have gone through since.
     const bool done = status.ok() || (!add && status.message().find("not one of the replicas") != View::npos);
-    cluster_.world().after(cluster_.world().between(0us, 300ms), [this, add, done] {
-      if (!done) return command(add);
-      if (!add) subject_->retire();
+    cluster_.world().after(cluster_.world().between(0us, 300ms), [this, &replica, add, done] {
+      if (!done) return command(replica, add);
+      if (!add) replica.retire();
       subject_ = nullptr;
     });
   };
-  cluster_.admin().command(
-      log::ChangeReplica{Cluster::peer_address(subject_->machine.name()), add}, [](View) {}, judge);
+  cluster_.admin().command(log::ChangeReplica{Cluster::peer_address(replica.machine.name()), add}, [](View) {}, judge);
 }
 
 }  // namespace lockstep::sim

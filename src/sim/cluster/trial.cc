@@ -57,13 +57,12 @@ class Run {
   void watch() {
     for (Member* member : cluster_.members()) {
       const std::optional<int> status = member->machine.running() ? std::nullopt : member->machine.exit_status();
-      const bool excused = faults_.may_be_corrupt(*member);
-      verdict_.require(status.value_or(0) == 0 || excused, "{} gave up: {}", member->machine.name(),
+      verdict_.require(status.value_or(0) == 0 || faults_.may_stop(*member), "{} gave up: {}", member->machine.name(),
                        member->last_words);
-      if (status && member->wanted) member->start();
+      if (status && member->wanted && !faults_.is_being_removed(*member)) member->start();
       node::Node* node = member->node();
       if (node == nullptr) continue;
-      verdict_.require(!member->found_wrong() || excused, "{} drifted", member->machine.name());
+      verdict_.require(!member->found_wrong() || faults_.may_be_corrupt(*member), "{} drifted", member->machine.name());
     }
     world_.after(kPoll, [this] { watch(); });
   }

@@ -82,6 +82,7 @@ void Workload::act(Player& player) {
   }
   if (player.retry || rng_.chance(0.1)) return push_once(player);
   if (rng_.chance(0.05)) return claim_number(*connection);
+  if (rng_.chance(0.05)) return carry_position(*connection);
   if (rng_.chance(0.1)) connection->send(Audience::publication());
   using Move = void (Workload::*)(Connection&);
   constexpr std::array<Move, 12> kMoves{&Workload::push,
@@ -163,6 +164,26 @@ void Workload::read_length(Connection& connection, bool strict) {
                                      strict ? "strict" : "plain", ledger.key(), connection.node(), answer.value.text,
                                      least, seen);
                     seen = answer.value.number;
+                  });
+}
+
+// A position from this node stands for all that it has acknowledged, and the next player to come by takes it to its own
+// node.
+void Workload::carry_position(Connection& connection) {
+  if (const std::optional<Proof> proof = std::exchange(proof_, std::nullopt)) {
+    return connection.send({"LOCKSTEP", "AWAIT", proof->position}, [this, &connection, proof](const Answer& awaited) {
+      if (!awaited.is(Type::kStatus)) return;
+      connection.send({"LLEN", proof->ledger->key()}, [this, proof](const Answer& answer) {
+        verdict_.require(!answer.is(Type::kInteger) || answer.value.number >= proof->length,
+                         "{} was shorter than {} after awaiting {}", proof->ledger->key(), proof->length,
+                         proof->position);
+      });
+    });
+  }
+  Ledger& ledger = ledgers_[rng_.below(ledgers_.size())];
+  connection.send({"LOCKSTEP", "POSITION"},
+                  [this, &ledger, length = ledger.acknowledged_by(connection.node())](const Answer& answer) {
+                    if (answer.is(Type::kInteger)) proof_ = {&ledger, length, Bytes(answer.value.text)};
                   });
 }
 

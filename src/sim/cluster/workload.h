@@ -31,6 +31,11 @@ class Workload {
     std::optional<Retry> retry;
     std::unique_ptr<io::Alarm> alarm;
   };
+  struct Proof {
+    Ledger* ledger;
+    int64_t length;
+    Bytes position;
+  };
   struct Lifetime {
     Bytes key;
     Duration earliest_end;
@@ -45,6 +50,7 @@ class Workload {
   void read_any_length(Connection& connection);
   void read_length(Connection& connection, bool strict);
   void read_tokens(Connection& connection);
+  void carry_position(Connection& connection);
   void trade(Connection& connection);
   void count_money(Connection& connection);
   void claim_number(Connection& connection);
@@ -65,6 +71,7 @@ class Workload {
   std::deque<Ledger> ledgers_;
   std::deque<Lifetime> lifetimes_;
   std::set<int64_t> claimed_;
+  std::optional<Proof> proof_;
   uint64_t tokens_ = 0;
   uint64_t acknowledged_ = 0;
   std::deque<Player> players_;
