@@ -215,6 +215,7 @@ void Clients::on_barrier(uint64_t number) {
 
 void Clients::on_progress() {
   diagnostics.end_batch();
+  waiters.on_progress();
   if (tracker.any()) tracker.set_serving(!read_refusal());
   if (awaiting_progress_.empty() && awaiting_room_.empty()) return;
   woken_.splice(woken_.end(), awaiting_progress_);

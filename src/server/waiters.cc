@@ -171,6 +171,13 @@ void Waiters::on_events(std::span<const keyspace::Event> events) {
   }
 }
 
+// A node that takes over another's data sees no events for what it skips, however soon it serves again. So its waiters
+// are woken at once, to be refused.
+void Waiters::on_progress() {
+  if (locals_.empty() || backend_.state() == feed::NodeState::kServing) return;
+  for (const auto& [number, local] : locals_) local->connection_.wake();
+}
+
 // The grace runs from when the oldest waiter could first have tried, so more data does not prolong it.
 void Waiters::mark_ready(Queue& queue) {
   if (!queue.ready_since) queue.ready_since = last_ready_ = loop_.now();

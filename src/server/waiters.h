@@ -55,6 +55,7 @@ class Waiters {
   void on_attempt(feed::Incarnation origin, const Attempt& attempt, const machine::Outcome& outcome);
   void on_departure(feed::Incarnation origin, const Departure& departure);
   void on_events(std::span<const keyspace::Event> events);
+  void on_progress();
 
  private:
   using Name = std::pair<feed::Incarnation, uint64_t>;  // a waiter's node, kHere for this one, and its number there

@@ -121,6 +121,14 @@ TEST_F(ThreeNodes, AWaiterLearnsThatItsNodeIsCutOff) {
   EXPECT_THAT(client.receive(1, 200ms), StartsWith("-CLUSTERDOWN"));
 }
 
+TEST_F(ThreeNodes, AWaiterDoesNotSleepThroughItsNodesShortestAbsence) {
+  Client& waiter = block(0, "BLPOP q 0");
+  front_.node(0).condition = feed::NodeState::kCatchingUp;
+  other_("SET a 1");
+  front_.node(0).condition = feed::NodeState::kServing;
+  EXPECT_THAT(waiter.receive(), StartsWith("-LOADING"));
+}
+
 TEST_F(ThreeNodes, APopThatTimedOutUnderOnceTakesNothingWhenACopyComesLate) {
   EXPECT_EQ(other_("ONCE me 1 BLPOP q 0.01; ONCE me 2 BLMOVE q r LEFT LEFT 0.01; RPUSH q a"), "nil; nil; 1");
   EXPECT_EQ(front_.connect(0)("ONCE me 1 BLPOP q 0.01; ONCE me 2 BLMOVE q r LEFT LEFT 0.01; LLEN q"), "nil; nil; 1");
