@@ -40,6 +40,7 @@ struct Outcome {
   bool refused_as_full = false;   // no effect: the reply is TRYAGAIN, which the server may have to turn into NOTRUN
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
+  std::optional<Once> once;  // the request's
   const commands::ScriptTrace* trace = nullptr;
 };
 

@@ -100,6 +100,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   } else {
     run_request(*request, how, context, reply, outcome);
     if (trace_) outcome.trace = &*trace_;
+    outcome.once = request->once;
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;

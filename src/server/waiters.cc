@@ -1,7 +1,6 @@
 #include "server/waiters.h"
 
-#include <set>
-
+#include "base/hash.h"
 #include "server/connection.h"
 
 namespace lockstep::server {
@@ -11,6 +10,8 @@ namespace {
 constexpr size_t kRemoteBytesMax = 4 * kMiB;
 constexpr size_t kPlaceBytes = 256;
 constexpr int64_t kGracesMax = 4;  // however many nodes ahead have died together
+
+uint64_t hash_of(const machine::Once& once) { return hash64(once.client, once.sequence); }
 
 enum class Effect : uint8_t { kNone, kMayHaveData, kHasNone };
 
@@ -27,13 +28,16 @@ Effect effect_of(const keyspace::Event& event, keyspace::EventClass kind, bool g
 
 }  // namespace
 
-Waiters::Local::Local(Waiters& waiters, Connection& connection, keyspace::EventClass kind, View group)
+Waiters::Local::Local(Waiters& waiters, Connection& connection, keyspace::EventClass kind, View group,
+                      const std::optional<machine::Once>& once)
     : waiters_(waiters), connection_(connection), attempt_{++waiters.last_number_, kind, Bytes(group)} {
   waiters_.locals_.emplace(attempt_.waiter, this);
+  if (once) waiters_.by_once_.emplace(once_.emplace(hash_of(*once)), attempt_.waiter);
 }
 
 Waiters::Local::~Local() {
   waiters_.locals_.erase(attempt_.waiter);
+  if (once_) waiters_.by_once_.erase({*once_, attempt_.waiter});
   const auto found = waiters_.waiters_.find({kHere, attempt_.waiter});
   if (found == waiters_.waiters_.end()) return;
   if (!found->second.queues.front().second->listeners) waiters_.announcer_.depart(attempt_.waiter);
@@ -72,6 +76,7 @@ size_t Waiters::awaited_keys(bool by_groups_only) const {
 void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const machine::Outcome& outcome) {
   const Name name{origin == backend_.incarnation() ? kHere : origin, attempt.waiter};
   drop_absent(name, attempt.absent);
+  if (!outcome.blocked && outcome.once) wake_copies(*outcome.once);
   if (!outcome.blocked) return remove(name);
   if (name.first == kHere) {
     const auto local = locals_.find(attempt.waiter);
@@ -82,6 +87,15 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
   add(name, {.kind = attempt.kind, .group = attempt.group}, outcome.database, outcome.blocked->keys);
   if (const auto found = waiters_.find(name); found != waiters_.end()) {
     for (const auto& [place, queue] : found->second.queues) queue->ready_since.reset();
+  }
+}
+
+// The copy that has taken an element may be one that its client has given up on. A resend that waits here gets the same
+// reply by trying again.
+void Waiters::wake_copies(const machine::Once& once) {
+  const uint64_t hash = hash_of(once);
+  for (auto next = by_once_.lower_bound({hash, 0}); next != by_once_.end() && next->first == hash; ++next) {
+    locals_.at(next->second)->give_turn();
   }
 }
 

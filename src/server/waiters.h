@@ -8,6 +8,7 @@
 #include <array>
 #include <list>
 #include <map>
+#include <set>
 
 #include "server/notes.h"
 
@@ -22,7 +23,8 @@ class Waiters {
   // A blocking command of one of this node's clients, from before its first try.
   class Local {
    public:
-    Local(Waiters& waiters, Connection& connection, keyspace::EventClass kind, View group);
+    Local(Waiters& waiters, Connection& connection, keyspace::EventClass kind, View group,
+          const std::optional<machine::Once>& once);
     ~Local();
     Local(const Local&) = delete;
     Local& operator=(const Local&) = delete;
@@ -40,6 +42,7 @@ class Waiters {
     Waiters& waiters_;
     Connection& connection_;
     Attempt attempt_;
+    std::optional<uint64_t> once_;  // a hash of its id and number
     bool turn_ = true;
   };
 
@@ -87,6 +90,7 @@ class Waiters {
   void remove(Name name);
   void drop_absent(Name overtaker, const std::vector<feed::Incarnation>& absent);
   void drop_departed_nodes();
+  void wake_copies(const machine::Once& once);
   void mark_ready(Queue& queue);
   void give_turns();
   bool give_turn(const Queue& queue, Instant now);
@@ -100,6 +104,7 @@ class Waiters {
   Instant last_ready_ = Instant::min();
   size_t remote_bytes_ = 0;
   std::map<uint64_t, Local*> locals_;
+  std::set<std::pair<uint64_t, uint64_t>> by_once_;  // each local waiter's `once_`, if it has one, and its number
   std::map<Name, Waiter> waiters_;
   std::array<std::map<Bytes, Queues, std::less<>>, keyspace::kDatabases> keys_;
   std::vector<Queue*> ready_;

@@ -148,6 +148,13 @@ TEST_F(ThreeNodes, TwoCopiesOfAPopUnderOnceAgreeWhenOneTimesOut) {
   }
 }
 
+TEST_F(ThreeNodes, AResendThatWaitsGetsWhatAnotherCopyHasTaken) {
+  block(0, "ONCE me 1 BLPOP q 0");
+  Client& resend = block(1, "ONCE me 1 BLPOP q 0");
+  other_("RPUSH q a");
+  EXPECT_EQ(resend.receive(1, kAtOnce), R"(["q", "a"])");
+}
+
 TEST_F(ThreeNodes, AWaitOnAStreamUnderOnceGivesItsFirstReplyAgain) {
   Client& reader = block(0, "ONCE me 1 XREAD BLOCK 0 STREAMS s 0");
   other_("XADD s 1-1 f v");

@@ -26,7 +26,7 @@ class BlockingJob final : public Job {
  public:
   explicit BlockingJob(Call& call)
       : connection_(call.connection),
-        waiter_(call.clients.waiters, connection_, kind_of(*call.command), group_of(call)) {}
+        waiter_(call.clients.waiters, connection_, kind_of(*call.command), group_of(call), call.once) {}
 
   bool blocks() const override { return !timeout_reply_.empty(); }
 
