@@ -117,7 +117,7 @@ void Member::resume() {
   machine.resume();
 }
 
-Cluster::Cluster(World& world)
+Cluster::Cluster(World& world, bool with_relays)
     : world_(world),
       clients_(world.add_machine("clients").env()),
       endpoint_(wire::make_endpoint(clients_.loop, clients_.network)) {
@@ -126,9 +126,12 @@ Cluster::Cluster(World& world)
   std::vector<Bytes> addresses(one_of(rng, {3, 3, 3, 5}));
   const auto replica_name = [](size_t index) { return fmt::format("log{}", index); };
   for (size_t index = 0; index < addresses.size(); ++index) addresses[index] = peer_address(replica_name(index));
-  const int node_count = one_of(rng, {1, 2, 3, 3, 3, 3, 5});
+  const int node_count = one_of(rng, {1, 2, 3, 3, 3, 3, 5}) + (with_relays ? 2 : 0);
+  // A zone without a replica hangs from one node, so even a few make a tree.
+  const Bytes zone = with_relays ? "far" : "";
 
   log::Options log_options{.directory = "data", .replicas = addresses};
+  log_options.zone = with_relays ? "near" : "";
   log_options.retain_bytes = one_of(rng, {256 * kKiB, kMiB, 4 * kMiB});
   // Of five nodes, the two that are left might be those whose disks may be lost.
   if (node_count == 3 && rng.chance(0.3)) log_options.drop_absent_after = 1500ms;
@@ -140,13 +143,15 @@ Cluster::Cluster(World& world)
   addresses.push_back(log_options.address);
   for (int index = 0; index < node_count; ++index) {
     const Bytes name = fmt::format("node{}", index);
-    const node::Options options{
-        .directory = "data",
-        .replicas = addresses,
-        .self = {.peer_address = peer_address(name), .client_address = client_address(index), .disk_bytes = kGiB},
-        .memory_bytes = one_of(rng, {64 * kKiB, kMiB, 64 * kMiB}),
-        .read_delay = one_of(rng, {0us, 0us, 2000us}),
-        .audit_interval = 2s};
+    const node::Options options{.directory = "data",
+                                .replicas = addresses,
+                                .self = {.peer_address = peer_address(name),
+                                         .client_address = client_address(index),
+                                         .zone = zone,
+                                         .disk_bytes = kGiB},
+                                .memory_bytes = one_of(rng, {64 * kKiB, kMiB, 64 * kMiB}),
+                                .read_delay = one_of(rng, {0us, 0us, 2000us}),
+                                .audit_interval = 2s};
     members_.push_back(&nodes_.emplace_back(world, name, options));
   }
   disk_timing_.sync.most = one_of(rng, {1ms, 1ms, 15ms});

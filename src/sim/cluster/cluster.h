@@ -47,7 +47,7 @@ class Member {
 
 class Cluster {
  public:
-  explicit Cluster(World& world);
+  explicit Cluster(World& world, bool with_relays = false);
   ~Cluster() { world_.kill_all(); }
 
   World& world() { return world_; }

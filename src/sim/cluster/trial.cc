@@ -17,7 +17,7 @@ class Run {
   explicit Run(World& world)
       : world_(world),
         verdict_(world),
-        cluster_(world),
+        cluster_(world, world.rng().chance(0.2)),
         workload_(cluster_, verdict_),
         queue_(cluster_, verdict_),
         audience_(cluster_, verdict_),
