@@ -54,10 +54,7 @@ Bytes error_reply(View text) {
 
 bool grows(const machine::Step& step) { return step.command->has(commands::kGrows); }
 
-bool may_grow(const machine::Step& step) {
-  return grows(step) ||
-         (step.command->has(commands::kHidden) && step.command->has(commands::kNoScript));  // it runs a script
-}
+bool may_grow(const machine::Step& step) { return grows(step) || runs_script(*step.command); }
 
 // Whether a write that is in the log behind this request has run, or may yet.
 bool is_followed_by_write(InFlightTable& table, const InFlight& request) {

@@ -42,6 +42,10 @@ struct Call {
   }
 };
 
+inline bool runs_script(const commands::Command& command) {
+  return command.has(commands::kHidden) && command.has(commands::kNoScript);
+}
+
 enum Trait : uint8_t {
   kEager = 1 << 0,       // need not wait until what is in flight has been answered
   kControl = 1 << 1,     // runs at once after MULTI, and is not queued

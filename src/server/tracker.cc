@@ -1,6 +1,6 @@
 #include "server/tracker.h"
 
-#include "server/connection.h"
+#include "server/routes.h"
 
 namespace lockstep::server {
 namespace {
@@ -61,8 +61,7 @@ std::vector<Bytes> Tracker::keys_read(uint64_t id, const machine::Request& reque
   std::vector<Bytes> keys;
   if (!caches(id)) return keys;
   for (const auto& [command, args] : request.steps) {
-    const bool script = command->has(commands::kHidden) && command->has(commands::kNoScript);  // its trace will tell
-    if (command->has(commands::kWrite) || script) continue;
+    if (command->has(commands::kWrite) || runs_script(*command)) continue;  // a script's trace will tell
     commands::for_each_key(*command, args, [&keys, all = args](size_t index) { keys.emplace_back(all[index]); });
   }
   return keys;
