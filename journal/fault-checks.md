@@ -27,7 +27,7 @@ widens a call's interval. Reply deadlines are the exception, so the recorder not
 
 ## Does it find anything?
 
-`tests/test_history.py` doctors an honest record in 46 ways. Five bugs were also put into the real program, one at a time:
+`tests/test_history.py` doctors an honest record in 54 ways. Five bugs were also put into the real program, one at a time:
 
 | bug | the short run, seed 1 |
 | --- | --- |
@@ -45,10 +45,11 @@ and the fault left it to luck whether an answer was owed. It now pauses the lead
 None of these lost, repeated or reordered a write.
 
 1. **A write landed behind a refusal.** Without a majority, `write, read, write` in one pipeline got `INDOUBT`, `NOTRUN`,
-   `INDOUBT`, and the last write later took effect: 27 times in the first 162,000 calls. Such a read now gets `INDOUBT`.
-   The checker was changed to allow that reply to a read, only ahead of a write that was not refused.
-2. **A read was answered behind a refusal** on a full cluster, 16 times in 9,000 calls. It is now refused too. The checker
-   allows `OOM` in place of a refusal only ahead of another write, and holds it to having no effect.
+   `INDOUBT`, and the last write later took effect: 27 times in the first 162,000 calls. The last write is now held back
+   while the log is silent ([pipelines.md](pipelines.md#refusals)). The checker allows a read `INDOUBT` only ahead of a write in
+   doubt, and not from a node that has been cut off for 0.25 s.
+2. **A read was answered behind a refusal** on a full cluster, 16 times in 9,000 calls. It is now refused too. For a while the checker
+   allowed `OOM` ahead of another write; it now allows none.
 3. **One command stopped every node for 10 s.** With `--memory 32mb`, `UNLINK` of 4,000 cold values of 20 KB made 33,000 disk
    reads. With 256 MB it is refused in 0.3 s, as too much work. This was met by accident, while emptying a full cluster.
    It now reads each value once, and still holds up writes for 1.4 s at that memory.
@@ -57,7 +58,7 @@ None of these lost, repeated or reordered a write.
    Asking other nodes the moment that a key goes did not bring it out (0 in 44,000); with short pauses added, it came 6 times
    in 44,000. A read now goes to the log if the deadline may have passed; the same run, twice as long, shows none.
 
-## The last run
+## Long runs
 
 At b31eb59, after listing the promises again from the docs. Each round is all 26 faults. No promise was broken. Nodes installed
 56 copies and repaired 7.
@@ -71,6 +72,10 @@ At b31eb59, after listing the promises again from the docs. Each round is all 26
 A time ends when the last failing probe began, so it is short by up to one probe. The slowest recovery in any run was 8.8 s,
 with 5 ms reads and 90 MB of data.
 
+At 9601d6d the recorder also has blocking pops on lists and streams, and subscribers; one fault moves a replica and kills the leader
+halfway; and the members speak TLS. `--rounds 3 --seed 31` gave 134,666 calls and no violation. The build at 71766ba fails the new checks
+within 16,000 calls: it lost a job, as in [simulation.md](simulation.md#widening-it).
+
 ## On separate machines
 
 The same recorder, at b31eb59, against 12 nodes in three zones with `lockstep bench` running beside it. The faults were
@@ -81,17 +86,28 @@ its connection never closed. No answer was wrong.
 
 The bench's own audit objected to one inventory: its newest stamp was older than an acknowledged write. All digests were equal,
 which does not rule out a loss. The audit had a hole that would explain it: a write in doubt may land late on the newest item, and
-leave another item's older stamp on top. **That explanation fits but is not proven,** since the audit named neither the item nor
-the writes in doubt.
+leave another item's older stamp on top. The audit named neither the item nor the writes in doubt.
 
 Our first repair excused any inventory holding a stamp in doubt. An independent review showed that this would hide a lost write
 to a different item. The audit now keeps a floor for each item, which also catches lost overwrites that the old check could not see.
 A second review found one case that it admits and the old one did not: the item itself holds a stamp in doubt, which no client can
-tell from a late landing. The check during a run still uses the newest stamp, so it may object to that case falsely.
+tell from a late landing. The check during a run had the same hole, and now judges an inventory by the item last written (ddf0c8c).
 
 We ran the new audit once, at e4ba695, with the same layout but a shorter list of faults: four partitions, and power loss of a zone and
 of all replicas, at 20,000 operations a second, 30% of them writes. Of 2.1 million operations answered none was wrong, 556 writes ended in
-doubt, 798,168 reads verified and the digests agreed. That is a different run, so it does not settle the first objection.
+doubt, 798,168 reads verified and the digests agreed.
+
+To reproduce the objection, a throwaway build printed the old rule's verdict beside the new one's. Three nodes on one machine ran that
+load for 9 s at a time.
+
+| | runs | the old audit objected to | the new one | the item last written held a stamp in doubt |
+| --- | --- | --- | --- | --- |
+| one node cut off for 6.5 s, and let back; 21,493 writes in doubt | 24 | 13 inventories, in 11 runs | none | in all 13 |
+| no fault, but 20 items a run set back behind the bench's back | 3 | 34 | those, and 11 more | in none |
+
+The old check during a run objected twice in the first row, and the new one never. So a partition alone makes a correct cluster draw
+that very objection, about once in 1,650 writes in doubt, and the two causes can now be told apart. The first run's data is gone, so
+this explains its objection without proving it.
 
 ## Three changes to the simulator's checks
 
@@ -112,5 +128,5 @@ will meet, so docs/clients.md names it.
 
 ## Not covered
 
-Wrong clocks, which only the simulator has; power loss, beyond the two runs above; blocking commands, pub/sub and streams under faults;
-changes of members; TLS. A kill "in a checkpoint" comes as a new table appears, which may also be a merge.
+Wrong clocks, which only the simulator has; power loss, beyond the two runs above; removing data nodes, which only the simulator
+does; TLS for clients. A kill "in a checkpoint" comes as a new table appears, which may also be a merge.

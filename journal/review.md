@@ -55,4 +55,36 @@ A search for repeated runs of lines found only declarations of the same shape. O
 
 An outcome that depends on what is hot: work is charged by record and byte, alike in a run that was once cold, and a
 scan's result does not depend on its windows. A record declared absent on a cold transaction's word: page ids come from
-the catalog, which is never cold. `raft`, `log`, the commands, and most of `feed`, `store` and `server` were not read.
+the catalog, which is never cold. The commands were not read.
+
+# A review of the log, the store and the server
+
+`raft`, `log`, `feed`, `store` and `server` were then read in the same way, against power loss at any instant, old disks, changes of members,
+trimming and restarts. Each bug has a test that fails without its fix.
+
+| What went wrong | Cause | Test |
+| --- | --- | --- |
+| **An old disk took over a cluster**, without the writes made since | The disk was from when its replica was alone, so it needed no vote. It now first hears from all that its `--log` names | `ADiskFromWhenAReplicaWasAlone...` |
+| A read after `LOCKSTEP AWAIT` could be stale | A node that had restarted gave its checkpoint's position, or 0, as proof of its writes | `ARestartedOneGivesNoPosition...` |
+| A write ran behind a refusal on a full cluster | [pipelines.md](pipelines.md#a-write-that-a-full-cluster-turns-down) | `AWriteIsNotCalledRefused...` |
+| A write behind a slow read waited 4.5 s | It was under `STRICT`, or too long to be seen whole, and so was not taken for a write | `SoIsOneThatIsWrapped...` |
+| A blocked client slept beside an element | Its node copied a peer between two sweeps, and so saw no event | `AWaiterDoesNotSleep...` |
+| A resent `XREAD BLOCK` under `ONCE` was called another command | The server had rewritten its IDs before the try that was remembered | `AWaitOnAStream...` |
+
+The first still needs the operator to have corrected `--log`, as the manual says. Nothing on the disk can tell.
+
+None was in replication, the files or the merges, which random tests had been striking all along. Five were in the server, whose
+unusual commands no random test sent, and that is why the [simulator was widened](simulation.md#widening-it).
+
+Suspected, and found sound:
+
+| suspicion | what prevents it |
+| --- | --- |
+| Two candidates win one epoch, through a voter that goes back between them | A node testifies for only one candidate in an epoch |
+| A late acknowledgement from a replica's former life is counted | It was true when sent, and the new life is trusted only past that position |
+| A segment is recycled before the root that frees it is durable | One thread does both, in order |
+| A trim starts the log at a frame that a later one replaces from below the base | The trimmed position is committed and synced, and extents follow replacements |
+| A merge drops an erasure that still hides something | Only a merge that includes the oldest run drops any, and it raises its inputs' floors in the same step |
+
+Flaws of design that remain: `Position`, `Life` and `Incarnation` are all plain integers, so the compiler cannot tell them apart.
+`Connection` is one class over two files, for the bytes and for the pipeline's rules. Planted bugs are flags in shipped code.

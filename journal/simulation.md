@@ -10,9 +10,10 @@ must be healthy within 15 s, under load, and all copies must be equal.
 
 ## Does it find anything?
 
-Six bugs are planted, and `make simulate` fails unless each is found. Most take tens of seeds or fewer: at e132794, four
-took 8 or fewer, `ack-before-fsync` 89 and `lease-from-receipt` 173. At first three were not found at all, until faults
-were aimed just after an acknowledgement, a pause was combined with a cut, and the late read was made to really happen.
+Six bugs are planted, and `make simulate` fails unless each is found. At ca061be none takes more than 39 seeds.
+At first three were not found at all, until faults were aimed just after an acknowledgement, a pause was combined with a cut,
+and the late read was made to really happen. `lease-from-receipt` still took 173 seeds at one commit and 702 at another, close to
+the 1,000 allowed, because players soon leave a node that has stopped. Each node now also has a reader that stays.
 
 Before the wide search it had found:
 
@@ -31,10 +32,10 @@ At c55c614, 102 failed. None lost, repeated or reordered a write.
 | --- | --- | --- | --- |
 | 5 | a key expired 25 to 438 ms earlier than the 0.25 s allowed | 48091 | fixed, d3d46f9 |
 | 4 | a restarted replica had the whole log, but was never trusted | 86208 | fixed, e132794 |
-| 83 | a node was slower than the load, and lagged or refused writes | 34458 | left |
-| 7 | a node was still writing a fetched copy | 51735 | left |
-| 2 | a digest was still waiting for its checkpoint | 94362 | left |
-| 1 | all looked healthy, but one node still counted as disturbed, after a write of 18 s | 76527 | left |
+| 83 | a node was slower than the load, and lagged or refused writes | 34458 | fixed, 256433c |
+| 7 | a node was still writing a fetched copy | 51735 | the same |
+| 2 | a digest was still waiting for its checkpoint | 94362 | the same |
+| 1 | all looked healthy, but one node still counted as disturbed, after a write of 18 s | 76527 | the same |
 
 **Early expiry** came from clock samples that had been long on their way ([log-time.md](log-time.md)).
 
@@ -52,7 +53,40 @@ purpose. One write then makes hundreds of tables, and took up to 56 s on a slow 
 | wait 90 s, not 15 | 63 of 93 |
 | from the 15th second on, make tables of 1 MiB | all: 85 within 2 s, 90 within 5 s, and three after a long write already under way |
 
-A real node has at least 32 MiB, and so tables of at least 1 MiB. A floor on their size would change only the simulated
-nodes, so we added none, and left the limit alone too. About one seed in a thousand therefore still fails: at e132794, none
-of seeds 1 to 500, and 2 of the 3,000 from 100,201, both with a lagging node. What holds for real nodes too is that one
-whose disk is slower than the load holds nobody back, and may not serve until the load eases.
+A real node has at least 32 MiB, and so tables of at least 1 MiB. A floor on their size would have changed only the simulated
+nodes, so we first left it at that. But a real node pays the same fsync for every table of every spill, merge and fetched copy.
+
+| option | |
+| --- | --- |
+| a floor on a table's size, or a cap on their number | hides the simulator's tiny tables, and does nothing for a real node |
+| write a batch's tables, then sync them in a row | cheaper on a journalling file system, but a spill still waits |
+| `syncfs` | one call, but it waits for every other process's dirty pages |
+| **sync a table only when a manifest is to name it, 16 at a time** | chosen, 256433c |
+
+A crash forgets all that no manifest names, so those fsyncs had protected nothing. With the checks, the load and the faults as they
+were, seeds 200,001 to 203,000 had 6 slow recoveries before, and seeds 200,001 to 212,000 none after. We did not time it on a real disk.
+
+What still holds is that a node whose disk is slower than the load holds nobody back, and may not serve until the load eases.
+
+## Widening it
+
+By then the simulator found nothing, but it knew only pushes, transactions and deadlines on a fixed set of members. We added:
+
+| clients | faults and shapes |
+| --- | --- |
+| workers that block on a list, sorted set or stream, with and without `ONCE`. No job may go to two, or to none | replicas added and removed during other faults |
+| a subscriber on each node, which gets rising numbers without a gap unless its node copied a peer | nodes removed by an operator, or dropped after 1.5 s of absence |
+| positions carried from one node to another | failing fsyncs, full disks and failing reads |
+| | up to seven nodes behind relays |
+
+| found | how often | fixed |
+| --- | --- | --- |
+| Admin commands saw no leader if it was a replica that had been added since their list was written | 13 of 400 seeds | dc37a25 |
+| **A job was lost**: a pop under `ONCE` timed out, and a copy in doubt then took an element | 1 of 1,500 | 87dbb87 |
+| A job was stuck: such a copy took it while the resend was blocked, and nothing woke the resend | 1 of 2,000 | ca061be |
+
+We took the third for a waiter that had slept through its node's copying of a peer, fixed that, and the seed failed exactly as
+before. That bug was real too (b6620f2), but only its direct test has ever shown it.
+
+For the lost job, the plain fix is for the state machine to remember a timeout. That changes what an entry does, and would have left the hole open until
+every node was upgraded. The server instead makes a last try as a transaction, in which a pop does not block and so is remembered already.
