@@ -33,7 +33,7 @@ void describe(Clients& clients, const Connection& connection, Bytes& out) {
       "id={} addr={} laddr={} fd=-1 name={} age={} idle={} flags={} db={} sub={} psub={} ssub={} multi={} watch={} "
       "qbuf={} "
       "qbuf-free=0 argv-mem=0 multi-mem=0 rbs=0 rbp=0 obl=0 oll=0 omem={} tot-mem={} events=r cmd={} user={} redir={} "
-      "resp={} lib-name={} lib-ver={} tot-net-in={} tot-net-out={} tot-cmds={}\n",
+      "resp={} lib-name={} lib-ver={}",
       session.id, connection.socket().peer_address(), connection.socket().local_address(), session.name,
       (clients.coarse_now() - session.created) / 1s, (clients.coarse_now() - session.last_active) / 1s,
       flags_of(connection), session.database, topics(PubSub::kChannel), topics(PubSub::kPattern),
@@ -42,8 +42,7 @@ void describe(Clients& clients, const Connection& connection, Bytes& out) {
       sizeof(Connection) + connection.held_bytes(),
       session.last_command != nullptr ? session.last_command->name : "NULL", session.user,
       tracking != nullptr ? static_cast<int64_t>(tracking->redirect) : -1, static_cast<int>(session.protocol),
-      session.library, session.library_version, connection.received_bytes(), connection.socket().sent(),
-      session.commands);
+      session.library, session.library_version);
 }
 
 Filter of_type(View type) {
@@ -68,7 +67,11 @@ void list(Call& call) {
   if (options.more()) refuse(commands::kSyntaxError);
   Bytes text;
   for (const auto& [id, connection] : call.clients.connections()) {
-    if (wanted(connection)) describe(call.clients, connection, text);
+    if (!wanted(connection)) continue;
+    describe(call.clients, connection, text);
+    // Valkey's totals. CLIENT INFO lacks them, since go-redis refuses a field there that it does not know.
+    text += fmt::format(" tot-net-in={} tot-net-out={} tot-cmds={}\n", connection.received_bytes(),
+                        connection.socket().sent(), connection.session().commands);
   }
   if (!call.clients.budget.fits(text.size())) refuse(fmt::format("ERR {}", kNoMemory));
   call.reply().verbatim(text);
@@ -77,6 +80,7 @@ void list(Call& call) {
 void info(Call& call) {
   Bytes text;
   describe(call.clients, call.connection, text);
+  text += '\n';
   call.reply().verbatim(text);
 }
 
