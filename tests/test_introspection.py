@@ -1,5 +1,8 @@
 """What INFO, CLIENT, MONITOR and tracking report of a real node's work."""
 
+import re
+import subprocess
+
 import pytest
 
 from harness import wait_until
@@ -64,3 +67,21 @@ def test_pfcount_follows_each_change_to_a_sketch(cluster, redis_server):
     for batch in range(60):
         for command in (["PFADD", "h", *range(batch * 100, batch * 100 + 100)], ["PFCOUNT", "h"], ["PFCOUNT", "h"]):
             assert ours(*command) == theirs(*command)
+
+
+def test_redis_cli_finds_the_hot_keys_of_one_node(cluster):
+    client = cluster.client()
+    client.pipeline([("SET", key, 1) for key in ["first", "second", "third", *range(10_000)]])
+    for start in range(0, 10_000, 500):
+        turns = [[("GET", "first")] * 8 + [("MGET", "absent", "second")] * 3 + [("INCR", "third")]] * 500
+        client.pipeline(command for key, turn in enumerate(turns, start) for command in [*turn, ("GET", key)])
+    cli = subprocess.run(["redis-cli", "-p", str(cluster.nodes[0].port), "--hotkeys"], capture_output=True)
+    assert re.findall(rb'keyname: "?(\w+)', cli.stdout)[:3] == [b"first", b"second", b"third"]
+    assert client("OBJECT", "FREQ", "absent") is None
+    assert cluster.client(1, strict=True)("OBJECT", "FREQ", "first") == 0
+
+
+def test_client_info_has_no_field_that_go_redis_refuses(cluster):
+    client = cluster.client()
+    assert client("CLIENT", "INFO").endswith(b" resp=2 lib-name= lib-ver=\n")
+    assert b" tot-cmds=" in client("CLIENT", "LIST")

@@ -1,7 +1,11 @@
 """Moving data in from a real Redis, and out to one."""
 
+import filecmp
+import os
 import shutil
 import signal
+import socket
+import subprocess
 import time
 
 import pytest
@@ -187,3 +191,41 @@ def test_an_interrupted_import_is_run_again(redis_server, target, client, tmp_pa
         wait_until(lambda: client("DBSIZE"))
     lockstep(*command, check=True)
     assert held(target) == contents(source)
+
+
+def start_sync(node):
+    connection = socket.create_connection(("127.0.0.1", node.port), timeout=60)
+    connection.sendall(b"REPLCONF rdb-only 1\r\nSYNC\r\n")
+    return connection.makefile("rb")
+
+
+def test_redis_cli_fetches_a_file_that_redis_loads(target, client, tmp_path):
+    fill(client, large=600)
+    for key, command in (("long list", "RPUSH"), ("large set", "SADD")):  # whose lengths are filled in afterwards
+        client.pipeline([(command, key, *(os.urandom(100) for _ in range(5000))) for _ in range(6)])
+    client("SET", "largest", os.urandom(10 << 20))
+    with target.client(1) as replica:
+        assert "feeds no replica" in str(replica.ask("SYNC"))
+    subprocess.run(["redis-cli", "-p", str(target.nodes[1].port), "--rdb", tmp_path / "dump.rdb"], check=True)
+    with RedisServer(tmp_path) as redis:
+        assert contents(redis.client()) == held(target)
+    lockstep("export", *target.admin_flags, "--to", tmp_path / "exported.rdb", check=True)
+    assert filecmp.cmp(tmp_path / "dump.rdb", tmp_path / "exported.rdb", shallow=False)
+
+
+def test_a_slow_reader_of_the_file_costs_little_and_may_leave(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1, node_flags=["--memory", "64mb"])
+    (node,), client = cluster.nodes, cluster.client()
+    for _ in range(100):
+        client("RPUSH", "list", *(os.urandom(1000) for _ in range(1000)))
+
+    def begun():
+        reader = start_sync(node)
+        return reader if next(line for line in reader if line not in (b"+OK\r\n", b"\n")).startswith(b"$") else None
+
+    with begun():
+        assert not begun()
+        time.sleep(1)
+        assert client("INCR", "n") == 1 and node.resident_bytes() < 64 << 20
+    with wait_until(begun):
+        assert node.stop() == 0

@@ -146,6 +146,8 @@ constexpr Command kNode[] = {
     local("acl|users", 2, "", "Lists the users.", kAdmin),
     local("acl|list", 2, "", "Lists the users with what they may do.", kAdmin),
     help("acl|help"),
+    local("replconf", -2, "option value", "Prepares for SYNC.", kAdmin),
+    local("sync", 1, "", "Sends all the data as an RDB file, for `redis-cli --rdb`.", kAdmin),
 
     unsupported("acl|setuser", kUsersFromFile),
     unsupported("acl|getuser", kUsersFromFile),
@@ -160,9 +162,7 @@ constexpr Command kNode[] = {
     unsupported("slaveof", kNoReplication),
     unsupported("failover", kNoReplication),
     unsupported("sentinel", kNoReplication),
-    unsupported("sync", kNoRdb),
     unsupported("psync", kNoRdb),
-    unsupported("replconf", kNoRdb),
     unsupported("bgsave", kNoRdb),
     unsupported("bgrewriteaof", kNoRdb),
     unsupported("migrate", "Every node holds every key; to copy one to another server use DUMP and RESTORE."),

@@ -6,6 +6,8 @@
 
 namespace lockstep::machine {
 
+class Dump;
+
 enum class Refusal : uint8_t { kLoading, kClusterDown, kTryAgain };  // no effect, now or ever
 
 // Keeps what cold reads need in memory until they have run. Destroying it ends the wait.
@@ -92,6 +94,8 @@ class Backend {
     Bytes hex;
   };
   virtual void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) = 0;
+  // Of all that has been applied, while serving. There is one at a time.
+  virtual Result<std::shared_ptr<Dump>> dump(Task /*wake*/) { return failure("this node keeps no checkpoints"); }
 
   virtual feed::Incarnation incarnation() const = 0;
   virtual ClusterId cluster() const = 0;

@@ -1,4 +1,5 @@
 // What a node does for its server.
+#include "machine/dump.h"
 #include "node/node.h"
 
 namespace lockstep::node {
@@ -85,6 +86,20 @@ uint64_t Node::request_barrier() {
 void Node::digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) {
   if (!copy_ || damaged_) return done(absl::UnavailableError("this node is replacing its copy of the data"));
   copy_->digests().request(at, std::move(done));
+}
+
+Result<std::shared_ptr<machine::Dump>> Node::dump(Task wake) {
+  if (!copy_ || damaged_) return failure("this node is replacing its copy of the data");
+  if (!dump_.expired()) return failure("this node is sending an RDB file already");
+  auto made = std::make_shared<machine::Dump>(env_.loop, std::move(wake), [this](auto& cause) { on_damage(cause); });
+  copy_->machine().checkpoint([weak = dump_ = made](machine::Machine::SnapshotPtr snapshot) {
+    if (const auto alive = weak.lock()) alive->begin(std::move(snapshot));
+  });
+  return made;
+}
+
+void Node::abandon_dump(View cause) {
+  if (const auto alive = std::exchange(dump_, {}).lock()) alive->abandon(failure("{}", cause));
 }
 
 std::vector<feed::Member> Node::members() const {

@@ -79,6 +79,7 @@ Status Node::open_copy() {
 }
 
 void Node::close_copy() {
+  abandon_dump("the node is replacing its copy of the data");
   if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
   lease_.revoke(env_.loop.now());
   std::exchange(copy_, nullptr).reset();
@@ -249,6 +250,7 @@ void Node::fit_memory(size_t coming_bytes) {
   const store::Usage usage = machine.usage();
   disk_in_use_ = usage.disk_bytes;
   if (usage.short_of_disk) copy_->donor().hang_up();
+  if (usage.short_of_disk) abandon_dump("the node is short of disk");
   const auto counted = [&] {
     return machine.cache().memory_bytes() + usage.memory_bytes + machine.applier().backlog_bytes();
   };

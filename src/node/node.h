@@ -34,6 +34,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Position shown() const override { return copy_ ? copy_->machine().applier().shown() : 0; }
   bool has_served() const override { return lease_.until() != Instant(); }
   void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) override;
+  Result<std::shared_ptr<machine::Dump>> dump(Task wake) override;
   feed::Incarnation incarnation() const override { return incarnation_; }
   ClusterId cluster() const override { return identity_.cluster; }
   std::vector<feed::Member> members() const override;
@@ -69,6 +70,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   store::Options store_options() const;
   Status open_copy();
   void close_copy();
+  void abandon_dump(View cause);
   void finish_stopping();
   void join();
   void rejoin();
@@ -110,6 +112,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;
   std::unique_ptr<Copy> copy_;
+  std::weak_ptr<machine::Dump> dump_;
   Lease lease_;
   Instant now_;                   // as `state` last read it
   uint64_t barriers_before_ = 0;  // numbers used by earlier log clients

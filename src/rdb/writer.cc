@@ -48,7 +48,8 @@ Code code_of(Type type, int version) {
 
 }  // namespace
 
-Writer::Writer(io::File& file) : version_(kRedis70Version), file_(&file), out_(fmt::format("REDIS{:04}", version_)) {}
+Writer::Writer(Output output)
+    : version_(kRedis70Version), output_(std::move(output)), out_(fmt::format("REDIS{:04}", version_)) {}
 
 void Writer::put_length(uint64_t length) { add_length(length, out_); }
 
@@ -68,8 +69,8 @@ void Writer::put_raw(streams::Id id) {
 }
 
 void Writer::drain(size_t above_bytes) {
-  if (file_ == nullptr || out_.size() <= above_bytes) return;
-  if (status_.ok()) status_ = file_->write(written_, out_);
+  if (!output_ || out_.size() <= above_bytes) return;
+  if (status_.ok()) status_ = output_(written_, out_);
   written_ += out_.size();
   out_.clear();
 }
@@ -82,7 +83,7 @@ void Writer::open_count() {
 
 void Writer::close_count() {
   if (count_offset_ < written_) {
-    if (status_.ok()) status_ = file_->write(count_offset_, longest_length(count_));
+    if (status_.ok()) status_ = output_(count_offset_, longest_length(count_));
     return;
   }
   Bytes count;
@@ -107,7 +108,7 @@ void Writer::library(View source) {
 void Writer::begin(Type type) {
   type_ = type;
   put(code_of(type, version_));
-  if (file_ != nullptr) put_string(key_);
+  if (output_) put_string(key_);
   if (type != Type::kString) open_count();
 }
 
@@ -202,16 +203,7 @@ Bytes Writer::take_payload() {
 Status Writer::finish_file() {
   put(Code::kEnd);
   drain(0);
-  RETURN_IF_ERROR(status_);
-  Checksum checksum;
-  Bytes block(kBufferBytes, '\0');
-  for (uint64_t offset = 0; offset < written_; offset += block.size()) {
-    const Result<size_t> bytes = file_->read(offset, block);
-    RETURN_IF_ERROR(bytes.status());
-    checksum.process_bytes(block.data(), *bytes);
-  }
-  RETURN_IF_ERROR(file_->write(written_, bytes_of<uint64_t>(checksum.checksum())));
-  return file_->sync();
+  return status_;
 }
 
 }  // namespace lockstep::rdb

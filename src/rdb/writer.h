@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/status.h"
-#include "io/disk.h"
 #include "rdb/format.h"
 #include "rdb/packed.h"
 #include "rdb/sink.h"
@@ -13,8 +12,9 @@ class Writer final : public ValueSink {
  public:
   // Of a payload. `version` decides only how much of a stream's consumers is kept.
   explicit Writer(int version) : version_(version) {}
-  // Of a file, which Redis 7.0 and later load. A value of any size takes little memory. Blocks.
-  explicit Writer(io::File& file);
+  // Of a file, but for its checksum. A value of any size takes little memory: its length is filled in afterwards.
+  using Output = Callback<Status(uint64_t offset, View bytes)>;
+  explicit Writer(Output output);
 
   void key(const Key& key);  // in a file, before each value. The name must last until `begin`
   void library(View source);
@@ -43,7 +43,7 @@ class Writer final : public ValueSink {
   void drain(size_t above_bytes);
 
   int version_;
-  io::File* file_ = nullptr;
+  Output output_;
   uint64_t written_ = 0;
   Status status_;
   Bytes out_;  // what follows that

@@ -5,6 +5,7 @@
 
 #include "io/env.h"
 #include "server/budget.h"
+#include "server/commands/hot_keys.h"
 #include "server/connection.h"
 #include "server/in_flight.h"
 #include "server/options.h"
@@ -59,6 +60,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   RollCall roll_call;
   Diagnostics diagnostics;
   Pause pause;
+  HotKeys hot_keys;
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
 
   // Scratch space, which only the connection that is running uses.

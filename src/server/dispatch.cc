@@ -74,6 +74,7 @@ Flow route(Call& call) {
   if (call.connection.first_try()) {
     if (call.clients.pause.active() && call.clients.pause.holds(call)) return sit_out_pause(call);
     ++route.tally.calls;
+    call.clients.hot_keys.note(*call.command, call.args, call.session.database);
     call.session.last_command = call.command;
     call.session.tally = &route.tally;
     if (call.monitored) call.clients.diagnostics.show(call, handler.has(kSecret));

@@ -18,6 +18,7 @@ struct Session {
   bool monitoring = false;
   bool tracking = false;
   bool strict_port = false;
+  bool rdb_only = false;  // so it is no replica, and may SYNC
   int database = 0;
   std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
   const commands::Command* last_command = nullptr;

@@ -4,29 +4,9 @@
 
 #include <filesystem>
 
-#include "rdb/values.h"
-#include "rdb/writer.h"
+#include "rdb/snapshot_file.h"
 
 namespace lockstep::transfer {
-namespace {
-
-class Exporter final : public rdb::FileSink {
- public:
-  explicit Exporter(io::File& file) : writer(file) {}
-
-  rdb::ValueSink& key(const rdb::Key& key) override {
-    ++keys;
-    writer.key(key);
-    return writer;
-  }
-  void unsupported(View /*what*/, bool /*of_key*/) override {}
-  void library(View source) override { writer.library(source); }
-
-  rdb::Writer writer;
-  uint64_t keys = 0;
-};
-
-}  // namespace
 
 void write_rdb(Errand& errand, View store_directory, View path) {
   io::Disk& disk = errand.env().disk;
@@ -37,16 +17,15 @@ void write_rdb(Errand& errand, View store_directory, View path) {
   const Bytes partial = fmt::format("{}.partial", path);
   const std::unique_ptr<io::File> file = must(disk.create(partial, io::Access::kBuffered));
   absl::Cleanup remove = [&] { disk.remove(partial).IgnoreError(); };
-  Exporter exporter(*file);
-  must(rdb::send_snapshot(*snapshot, state.catalog, state.time, exporter, [&] {
-    errand.progress([&] { return fmt::format("writing: {} keys, {}", exporter.keys, about(exporter.writer.bytes())); });
-    return exporter.writer.status();
-  }));
-  must(exporter.writer.finish_file());
+  const auto go_on = [&](uint64_t keys) {
+    errand.progress([&] { return fmt::format("writing: {} keys, {}", keys, about(file->size())); });
+    return Status();
+  };
+  const uint64_t keys = must(rdb::write_snapshot({*snapshot, state.catalog, state.time, go_on}, *file));
   must(disk.rename(partial, path));
   std::move(remove).Cancel();
   must(disk.sync_directory((std::filesystem::path(".") / path).parent_path().native()));
-  fmt::print("wrote {} keys as of position {} to {} ({})\n", exporter.keys, state.position, path, about(file->size()));
+  fmt::print("wrote {} keys as of position {} to {} ({})\n", keys, state.position, path, about(file->size()));
 }
 
 void run_export(const Origin& origin, View path) {

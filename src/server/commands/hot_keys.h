@@ -1,0 +1,36 @@
+// Which keys this node's clients name most, for OBJECT FREQ and so for `redis-cli --hotkeys`.
+//
+// A counter in every record would make each read a write. So a sample of the commands goes into a small table, where
+// the keys that share a slot wear each other's count down: the commonest keeps it, and no key is given another's count.
+#pragma once
+
+#include <array>
+
+#include "base/random.h"
+#include "commands/command.h"
+
+namespace lockstep::server {
+
+class HotKeys {
+ public:
+  void note(const commands::Command& command, resp::Args args, int database) {
+    if (--until_sample_ == 0) sample(command, args, database);
+  }
+  int frequency(int database, View key) const;  // from 0 to 255, and 16 more for twice the uses
+
+ private:
+  static constexpr size_t kSlots = 4096;
+  struct Slot {
+    uint64_t tag : 48;
+    uint64_t count : 16;
+  };
+
+  void sample(const commands::Command& command, resp::Args args, int database);
+
+  uint64_t until_sample_ = 1;
+  uint32_t counted_ = 0;
+  Rng rng_{0};
+  std::array<Slot, kSlots> slots_{};
+};
+
+}  // namespace lockstep::server
