@@ -124,10 +124,13 @@ def test_refusals_name_their_cause(shared_cluster, client, tmp_path):
     assert "not empty" in refusal("restore", "--from", backup, "--dir", tmp_path)
     assert "outside the backup" in refusal("restore", "--from", backup, "--dir", tmp_path / "a", "--position", 10**9)
     assert "`lockstep restore`" in refusal("init", *shared_cluster.admin_flags, "--from", backup)
+    assert "all checksums match" in lockstep("inspect", "--dir", backup, check=True).stdout
     flip(max(backup.glob("*.log")))
+    assert "is damaged at byte" in refusal("inspect", "--dir", backup)
     assert "is damaged at byte" in refusal("restore", "--from", backup, "--dir", tmp_path / "a")
     flip(max((backup / "snapshot").iterdir(), key=lambda path: path.stat().st_size))
     assert re.search("damaged|checksum", refusal("restore", "--from", backup, "--dir", tmp_path / "b"))
+    assert re.search("snapshot.*(damaged|checksum)", refusal("inspect", "--dir", backup))
 
 
 def test_a_restore_can_leave_out_what_the_nodes_skipped(cluster, restore, tmp_path):

@@ -153,3 +153,18 @@ def test_up_says_why_it_cannot_start(tmp_path):
     with socket.create_server(("127.0.0.1", up.port + 1)):
         assert f":{up.port + 1}: Address already in use" in refusal(*up.command[1:])
     assert "--memory: 1kb is too small" in refusal(*up.command[1:], "--memory", "1kb")
+
+
+def test_a_member_refuses_a_directory_that_has_another_use(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    (log,), (node,) = cluster.logs, cluster.nodes
+    lockstep("backup", *cluster.admin_flags, "--dir", tmp_path, check=True)
+    assert (node.stop(), log.stop()) == (0, 0)
+    for member, directory, named in [
+        (log, node.directory, "a data node's"),
+        (node, log.directory, "a log replica's"),
+        (node, tmp_path, "`lockstep restore`"),
+    ]:
+        before = sorted(directory.iterdir())
+        assert named in refusal(*member.command[1:], "--dir", directory)
+        assert sorted(directory.iterdir()) == before

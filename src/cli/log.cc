@@ -1,6 +1,8 @@
 // `lockstep log`: one log replica.
 #include <fmt/ranges.h>
 
+#include "base/logging.h"
+#include "cli/directory.h"
 #include "cli/process.h"
 #include "cli/verb.h"
 #include "log/replica.h"
@@ -30,6 +32,8 @@ class Log final : public Verb {
       return failure("this replica's address, {}, is not in --log {}; spell it the same in both, or use --advertise",
                      *address, fmt::join(process_.replicas(), ","));
     }
+    RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kReplica));
+    log_info("log replica {} starts, release {}", *address, LOCKSTEP_VERSION);
     options_.address = *address;
     options_.replicas = process_.replicas();
     options_.drop_absent_after = std::chrono::seconds(drop_absent_after_s_);

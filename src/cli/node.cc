@@ -1,6 +1,10 @@
 // `lockstep node`: one data node.
 #include "node/node.h"
 
+#include <fmt/ranges.h>
+
+#include "base/logging.h"
+#include "cli/directory.h"
 #include "cli/process.h"
 #include "cli/skipping.h"
 #include "cli/verb.h"
@@ -34,6 +38,10 @@ class Node final : public Verb {
   Result<int> run() override {
     RETURN_IF_ERROR(process_.open());
     RETURN_IF_ERROR(complete_options());
+    RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kNode));
+    log_info("data node {} starts, release {}, for clients at {}; it serves once the log at {} has a leader",
+             options_.self.peer_address, LOCKSTEP_VERSION, options_.self.client_address,
+             fmt::join(options_.replicas, ","));
     explain_crashes();
     io::Env& env = process_.env();
     Status fatal;

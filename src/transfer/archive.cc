@@ -8,7 +8,6 @@
 namespace lockstep::transfer {
 namespace {
 
-constexpr View kContentsFile = "contents";
 constexpr size_t kBlockBytes = kMiB;
 constexpr uint64_t kFileBytes = kGiB;
 
@@ -24,7 +23,7 @@ Bytes format_time(UnixMs time) {
 }
 
 Archive::Archive(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std::move(directory)) {
-  const Result<Bytes> bytes = io::read_sealed(disk, directory_, kContentsFile);
+  const Result<Bytes> bytes = io::read_sealed(disk, directory_, Contents::kFileName);
   if (absl::IsNotFound(bytes.status())) return;
   const std::optional<Contents> contents = deserialize<Contents>(must(bytes));
   if (!contents || contents->format != Contents::kFormat) {
@@ -79,7 +78,7 @@ void Archive::write_block() {
 void Archive::commit() {
   if (!block_.empty()) write_block();
   if (file_) must(file_->sync());
-  must(io::write_sealed(disk_, directory_, kContentsFile, serialize(contents_)));
+  must(io::write_sealed(disk_, directory_, Contents::kFileName, serialize(contents_)));
 }
 
 void Archive::replay(Visitor<bool(feed::Entry entry)> visit) const {

@@ -8,6 +8,7 @@ namespace lockstep::transfer {
 
 // Names all of the backup that is durable. Whatever else is in its files was cut short, and is ignored.
 struct Contents {
+  static constexpr View kFileName = "contents";
   static constexpr uint32_t kFormat = 1;
   struct LogFile {
     Position first = 0;

@@ -53,6 +53,16 @@ void copy_file(Errand& errand, const Bytes& from, const Bytes& to) {
   must(copy->sync());
 }
 
+void check_snapshot(io::Disk& disk, const Archive& archive, View directory) {
+  const store::Inspection found = must(store::inspect(disk, directory));
+  Status damage =
+      found.checkpoint == archive.contents().checkpoint ? Status() : failure("it is not the one that was made");
+  for (const auto& run : found.runs) {
+    for (const store::Inspection::TableFacts& table : run) damage.Update(table.damage);
+  }
+  if (!damage.ok()) fail("the snapshot in {} is damaged: {}", archive.snapshot_directory(), message_of(damage));
+}
+
 void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& directory) {
   io::Disk& disk = errand.env().disk;
   const Bytes from = archive.snapshot_directory();
@@ -61,13 +71,7 @@ void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& director
     copy_file(errand, fmt::format("{}/{}", from, name), fmt::format("{}/{}", directory, name));
   }
   must(disk.sync_directory(directory));
-  const store::Inspection found = must(store::inspect(disk, directory));
-  Status damage =
-      found.checkpoint == archive.contents().checkpoint ? Status() : failure("it is not the one that was made");
-  for (const auto& run : found.runs) {
-    for (const store::Inspection::TableFacts& table : run) damage.Update(table.damage);
-  }
-  if (!damage.ok()) fail("the snapshot in {} is damaged: {}", from, message_of(damage));
+  check_snapshot(disk, archive, directory);
 }
 
 class Replay final : private machine::Machine::Listener {
@@ -181,6 +185,16 @@ void run_restore(Errand& errand, const RestoreOptions& options) {
   if (!options.rdb_path.empty()) return write_rdb(errand, store.directory, options.rdb_path);
   fmt::print("Next, start empty log replicas, run `lockstep init --from {0}`, and start a node with --dir {0}.\n",
              options.directory);
+}
+
+void check_backup(Errand& errand, const Bytes& backup) {
+  const Archive archive = open_whole(errand, backup);
+  fmt::print("backup of cluster {:016x}\n{}\n", archive.contents().cluster, archive.describe());
+  check_snapshot(errand.env().disk, archive, archive.snapshot_directory());
+  archive.replay([&](const feed::Entry& entry) {
+    errand.progress([&] { return "checking the log: at " + format_time(entry.time); });
+    return true;
+  });
 }
 
 void search_backup(Errand& errand, const Bytes& backup, View command) {

@@ -20,6 +20,8 @@ struct RestoreOptions {
 
 void run_restore(Errand& errand, const RestoreOptions& options);
 
+void check_backup(Errand& errand, const Bytes& backup);  // reads all of it; it may still be following
+
 // Prints what a backup can restore, and where in its log a command of this name was sent, if one is given.
 void search_backup(Errand& errand, const Bytes& backup, View command);
 
