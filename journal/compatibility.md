@@ -62,8 +62,15 @@ cannot pass without pretending.
 - **PFCOUNT** keeps 32 recent sketches with their counts, and compares bytes, so it cannot be wrong. Asked about one unchanged
   dense sketch, it went from 130,000 and 136,000 a second to 685,000 and 407,000, beside Valkey's 528,000. Over 200 sketches in
   turn it stays near 130,000, beside 633,000. These are single runs of `valkey-benchmark -P 32 -c 8` at load average 60.
-- **Not done:** `SYNC`, since an RDB file is made by `lockstep export` from a checkpoint, outside the node; `--hotkeys`, which
-  needs a counter in every record; and a ring of `BRPOPLPUSH`, where a read would have to wait for hand-overs on other keys.
+- **`redis-cli --rdb`.** The format puts a collection's length first, and our writer fills it in afterwards, which a socket
+  cannot do. A spool file would break `--disk`. So the checkpoint is read twice, first for the few lengths that lie more than
+  a buffer back; that also gives the size and a true checksum. 683 MB took 2.9 s from a 256 MB node on tmpfs, while its read
+  p99 at 10,000 a second went from 0.8 to 1.6 ms (one run each, load average 25).
+- **`--hotkeys`** seemed to need a counter in every record. A count-min sketch would do without, but the tool asks about
+  every key, and among 40 million some would share all of a hot key's counters. A table of 4,096 tagged slots gives a cold
+  key 0. Sampling one command in 32 took 0.9% of the loop on pipelined `GET`, so it is one in 128.
+- **go-redis** failed on `CLIENT INFO`, for three fields that we had taken from Valkey: it refuses any that it does not know.
+- **Not done:** a ring of `BRPOPLPUSH`, where a read would have to wait for hand-overs on other keys.
 
 ## Decisions
 

@@ -26,7 +26,7 @@ That one property paid for itself four times:
   are exact. In `game` a quarter of the writes are `SET`s and a tenth go to anyone at all, so by arithmetic this is about
   one cold read in ten. The store's filter spares the read for a key that does not exist.
 - **Expiry is logged.** A sweep reads each expiring key on every node ([expiry.md](expiry.md)).
-- A page's layout is part of the replicated state, so changing it is a change of behaviour version.
+- A page's layout is part of the replicated state, so changing it is a change of [behaviour version](upgrades.md).
 
 ## Errors are exceptions here
 
@@ -42,8 +42,3 @@ between them. We first meant to hang the read on the write before it. That is wr
 the write was sent: the write's position may be older than something acknowledged since. So the read takes a place of its
 own in the log, two bytes long, and only its node runs it. The same device serves a read that meets a deadline which has
 just passed, and it let us drop periodic ticks from the log altogether.
-
-## Leaving room
-
-Rolling upgrades need a rule for when a command's behaviour changes. Each member registers the behaviour version that it
-knows, and a node stops at an operation that it cannot decode. There is only version 1, so nothing yet switches on it.
