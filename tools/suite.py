@@ -91,6 +91,9 @@ def run_place(place: Place, arms: list[Arm], options: argparse.Namespace) -> Ite
         server_args=shlex.split(place.server_args) + (options.server_args if place.system == "lockstep" else []),
         fresh=not place.data.kept,
     )
+    if place.data.memory_mb and place.system == "lockstep":
+        with Deployment(replace(setup, memory_mb=place.data.memory_mb)) as roomy:
+            make_data(roomy, place)
     waiting = list(arms)
     while waiting:
         deployment, started = Deployment(setup), False

@@ -10,6 +10,7 @@ class Data:
     name: str
     steps: tuple[str, ...] = ()
     kept: bool = True
+    memory_mb: int = 0  # if set, Lockstep makes it with so much, which is quicker
 
 
 @dataclass(frozen=True)

@@ -25,7 +25,7 @@ def _slow_disk() -> list[Arm]:
 
 
 def _large() -> list[Arm]:
-    board = Data("board", (f"load --players 1000 --board {40 * MILLION}",))
+    board = Data("board", (f"load --players 1000 --board {40 * MILLION}",), memory_mb=4096)
     load = "--rate 40000 --write-share 0.5 --only add_score,rank,deep_page --read-p99 2 --connections 512"
     arms = [Arm("board of 40 million", Place(system, board, system), load) for system in ("lockstep", "valkey")]
 
@@ -52,7 +52,7 @@ def _collections() -> list[Arm]:
 
 
 def _bulk() -> list[Arm]:
-    """Some keys are made hot before each event and left alone during it. Reading each once shows whether they stayed."""
+    """Some keys are made hot before each event and left alone during it. Reading each once shows if they stayed."""
     hot = fill(HOT_KEYS, "SET hot{next} {bytes:400}")
     each_hot = "--only custom --verify nothing --read 'GET hot{next} => {bytes:400}' --operations " + str(HOT_KEYS)
     heating = f"run --only custom --read 'GET hot{{any:{HOT_KEYS}}}' --operations {10 * HOT_KEYS} --pipeline 16"
