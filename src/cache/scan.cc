@@ -47,7 +47,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
       const size_t listed = std::max(count + 1, kListedMin << std::min<size_t>(windows, 10));
       if (!may_suspend()) {
         wanted_.push_back({space, from, listed});
-        cold_ = true;
+        turn_cold();
         return 0;
       }
       hold_->await_listing(space, from, listed);

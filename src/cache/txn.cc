@@ -10,6 +10,7 @@ constexpr size_t kBytesPerRecordTouched = 128;  // its header and the transactio
 constexpr size_t kBytesPerWrite = 24;
 constexpr size_t kPaidBytesBeforeSavingWhole = 192;
 constexpr size_t kSavedWholeBytesMax = 128 * kKiB;
+constexpr size_t kCopiedBytesMax = 4 * kKiB;
 constexpr size_t kBytesMovedPerUnit = 8 * kKiB;
 // A run may miss a multiple of the records that it has found in memory, so a large operation needs few runs.
 constexpr size_t kMissesAlwaysAllowed = 4096;
@@ -42,10 +43,10 @@ void Record::erase() {
 
 void Txn::begin(const WorkLimit& limit, Hold* hold) {
   CHECK(slot_count_ == 0);
-  limit_ = limit;
+  set_limit(limit);
   hold_ = hold;
   fingerprint_ = nullptr;
-  units_ = bytes_ = 0;
+  units_ = bytes_ = units_until_cold_ = 0;
   records_met_ = 0;
   cold_ = false;
 }
@@ -79,7 +80,7 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
   item->slot = ++slot_count_;
   records_met_ += item->present | item->loading;
   if (item->loading != 0 && !known_absent) {
-    cold_ = true;
+    turn_cold();
     missed_.push_back(item);
     const size_t allowed = std::clamp(kMissesPerRecordFound * (slot_count_ - missed_.size()), kMissesAlwaysAllowed,
                                       std::max(cache_.budget_bytes_ / kBudgetBytesPerMiss, kMissesMaxAtLeast));
@@ -88,6 +89,12 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
   }
   count_bytes(kBytesPerRecordTouched + name.size() + item->value_bytes);
   return {this, &slot};
+}
+
+void Txn::turn_cold() {
+  if (std::exchange(cold_, true)) return;
+  units_until_cold_ = units_;
+  units_max_ = limit_.units;
 }
 
 void Txn::suspend() {
@@ -104,17 +111,20 @@ void Txn::write(Slot& slot, size_t offset, size_t removed, View head, View tail,
   }
   const size_t inserted = head.size() + tail.size();
   charge((inserted + (inserted != removed ? item.value_bytes - offset - removed : 0)) / kBytesMovedPerUnit);
-  prepare_undo(slot, offset, removed, inserted);
+  // To keep a large value for an undo, it is cheaper to leave it where it is.
+  const bool moves = (slot.item == slot.cached && removed == item.value_bytes && removed > kCopiedBytesMax) ||
+                     must_move(slot, item.value_bytes + inserted - removed);
+  prepare_undo(slot, offset, removed, inserted, moves);
   if (fingerprint_ != nullptr) {
     const uint64_t contents = hash64(head) + (tail.empty() ? 0 : hash64(tail) * 3);
     *fingerprint_ = Rng(*fingerprint_ + item.hash + contents + (offset << 32 | removed))();
   }
-  edit(slot, offset, removed, head, tail, present);
+  edit(slot, offset, removed, head, tail, present, moves);
 }
 
 // A command with many elements edits the same pages over and over. Saving such a page once keeps the undo log, and what
 // is charged for it, in proportion to the records touched.
-void Txn::prepare_undo(Slot& slot, size_t offset, size_t removed, size_t inserted) {
+void Txn::prepare_undo(Slot& slot, size_t offset, size_t removed, size_t inserted, bool moves) {
   const Item& item = *slot.item;
   if (slot.stretch != stretch_) {
     slot.stretch = stretch_;
@@ -122,9 +132,10 @@ void Txn::prepare_undo(Slot& slot, size_t offset, size_t removed, size_t inserte
     slot.paid_bytes = 0;
   }
   const auto save = [&](size_t from, size_t size, size_t replaced_by) {
+    const bool leaves_cached = moves && slot.item == slot.cached;
     undo_.push_back({&slot, static_cast<uint32_t>(from), static_cast<uint32_t>(size),
-                     static_cast<uint32_t>(replaced_by), item.present != 0});
-    undo_bytes_.append(item.value().substr(from, size));
+                     static_cast<uint32_t>(replaced_by), item.present != 0, leaves_cached});
+    if (!leaves_cached) undo_bytes_.append(item.value().substr(from, size));
     ++slot.writes;
   };
   if (!slot.saved_whole) {
@@ -145,29 +156,37 @@ void Txn::prepare_undo(Slot& slot, size_t offset, size_t removed, size_t inserte
   slot.paid_bytes = size;
 }
 
-void Txn::edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present) {
+bool Txn::must_move(const Slot& slot, size_t size) const {
+  const size_t allocation = slot.item->allocation_for(size);
+  // A copy of the transaction's own never shrinks, so that a value which hovers at a class's edge is not copied again.
+  if (slot.item != slot.cached) return allocation > slot.allocation;
+  return allocation != slot.allocation || slot.item->loading != 0 || cache_.frozen(slot.item);
+}
+
+void Txn::edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present, bool moves) {
   const size_t old_size = slot.item->value_bytes;
   const size_t rest = old_size - offset - removed;
   const size_t size = offset + head.size() + tail.size() + rest;
-  const size_t allocation = slot.item->allocation_for(size);
-  // A copy of the transaction's own never shrinks, so that a value which hovers at a class's edge is not copied again.
-  const bool fits = slot.item != slot.cached
-                        ? allocation <= slot.allocation
-                        : allocation == slot.allocation && slot.item->loading == 0 && !cache_.frozen(slot.item);
-  if (!fits) move_to(slot, rest > 0 ? std::max(size, old_size) : size, rest > 0 ? old_size : offset);
+  if (moves) move_to(slot, rest > 0 ? std::max(size, old_size) : size, rest > 0 ? old_size : offset);
   if (slot.item == slot.cached) slot.cached_was_changed = true;
 
   Item& item = *slot.item;
   char* at = item.value_data() + offset;
   if (size != old_size && rest > 0) std::memmove(at + head.size() + tail.size(), at + removed, rest);
   std::ranges::copy(tail, std::ranges::copy(head, at).out);
-
-  SpaceSize& total = slot.space->size;
-  if (item.present != 0) total = {total.records - 1, total.bytes - item.name_bytes - old_size};
-  if (present) total = {total.records + 1, total.bytes + item.name_bytes + size};
-  slot.space->cached_records = slot.space->cached_records + (present ? 1 : 0) - item.present;
+  if (size == old_size && present == (item.present != 0)) return;
+  recount(slot, size, present);
   item.present = present;
   item.value_bytes = static_cast<uint32_t>(size);
+}
+
+// For the slot's record, which is about to change so.
+void Txn::recount(Slot& slot, size_t size, bool present) {
+  const Item& item = *slot.item;
+  SpaceSize& total = slot.space->size;
+  if (item.present != 0) total = {total.records - 1, total.bytes - item.name_bytes - item.value_bytes};
+  if (present) total = {total.records + 1, total.bytes + item.name_bytes + size};
+  slot.space->cached_records = slot.space->cached_records + (present ? 1 : 0) - item.present;
 }
 
 void Txn::move_to(Slot& slot, size_t room_bytes, size_t kept_bytes) {
@@ -204,11 +223,19 @@ void Txn::rollback(Savepoint savepoint) {
       undo_tasks_.pop_back();
       continue;
     }
+    Slot& slot = *undo.slot;
+    --slot.writes;
+    if (undo.moved) {
+      recount(slot, slot.cached->value_bytes, slot.cached->present != 0);
+      Item::destroy(std::exchange(slot.item, slot.cached));
+      slot.allocation = slot.item->allocation();
+      continue;
+    }
     const size_t start = undo_bytes_.size() - undo.removed;
-    const size_t inserted = undo.inserted == Undo::kAll ? undo.slot->item->value_bytes : undo.inserted;
-    edit(*undo.slot, undo.offset, inserted, View(undo_bytes_).substr(start), {}, undo.was_present);
+    const size_t inserted = undo.inserted == Undo::kAll ? slot.item->value_bytes : undo.inserted;
+    const bool moves = must_move(slot, slot.item->value_bytes + undo.removed - inserted);
+    edit(slot, undo.offset, inserted, View(undo_bytes_).substr(start), {}, undo.was_present, moves);
     undo_bytes_.resize(start);
-    --undo.slot->writes;
   }
 }
 

@@ -94,18 +94,22 @@ class Txn {
 
   void charge(uint64_t units) {
     units_ += units;
-    if (units_ > limit_.units) throw OverWorkLimit{};
+    if (units_ > units_max_) throw OverWorkLimit{};
   }
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
     count_bytes(bytes);
     if (bytes_ > kQuietBytes) cache_.expect_growth(bytes);
   }
   const WorkLimit& limit() const { return limit_; }
-  void lift_limit() { limit_ = {UINT64_MAX, UINT64_MAX}; }  // for bounded bookkeeping after the work is done
+  void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
   void restart_limit(const WorkLimit& limit) {
-    limit_ = limit;
+    set_limit(limit);
     units_ = bytes_ = 0;
   }
+
+  // Gives up after this many units unless it is cold by then: for a run that is only made to find cold records.
+  void limit_while_warm(uint64_t units) { units_max_ = std::min(limit_.units, units); }
+  uint64_t units_until_cold() const { return units_until_cold_; }  // lasts until `begin`
 
   // Folds each write from here to the end of the transaction into `sum`, by which nodes compare what they did.
   void fingerprint_into(uint64_t& sum) { fingerprint_ = &sum; }
@@ -131,6 +135,7 @@ class Txn {
     uint32_t removed = 0;
     uint32_t inserted = 0;
     bool was_present = false;
+    bool moved = false;  // instead, the write left the cached item as it was, and the slot only has to go back to it
   };
   struct WantedListing {
     Space space;
@@ -140,18 +145,25 @@ class Txn {
 
   static constexpr size_t kQuietBytes = 256 * kKiB;
 
+  void set_limit(const WorkLimit& limit) {
+    limit_ = limit;
+    units_max_ = limit.units;
+  }
   void count_bytes(uint64_t bytes) {  // unlike `charge_bytes`, it evicts nothing
     bytes_ += bytes;
     if (bytes_ > limit_.bytes) throw OverWorkLimit{};
   }
   Record open(Space space, View name, bool known_absent, size_t expected_bytes);
   void write(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present);
-  void prepare_undo(Slot& slot, size_t offset, size_t removed, size_t inserted);
-  void edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present);
+  void prepare_undo(Slot& slot, size_t offset, size_t removed, size_t inserted, bool moves);
+  bool must_move(const Slot& slot, size_t size) const;
+  static void recount(Slot& slot, size_t size, bool present);
+  void edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present, bool moves);
   static void move_to(Slot& slot, size_t room_bytes, size_t kept_bytes);
   const Window* window_at(Space space, uint64_t hash) const;
   bool may_suspend() const { return suspend_ && !cold_; }
   void suspend();
+  void turn_cold();
   void end(bool committed);
 
   Cache& cache_;
@@ -160,6 +172,8 @@ class Txn {
   Suspend suspend_;
   WorkLimit limit_;
   uint64_t units_ = 0;
+  uint64_t units_until_cold_ = 0;
+  uint64_t units_max_ = 0;
   uint64_t bytes_ = 0;
   bool cold_ = false;
 

@@ -30,12 +30,16 @@ class DryRun {
                           .clock = now,
                           .version = ground_.state.version + 1,
                           .seed = seed_,
-                          .hold = was_cold() ? &hold_ : nullptr};
+                          .hold = was_cold() ? &hold_ : nullptr,
+                          .warm_units_max = warm_units_max_};
     resp::Reply unwritten(nullptr, nullptr);
     Outcome outcome;
     const Runner::End end =
         ground_.runner.run(request, how, unwritten, outcome, [&]() -> cache::Hold& { return hold_; });
     records_ = ground_.runner.txn().records_met();
+    // A run that was not cut short has met nearly all. Where values lead to more keys, that soon shows.
+    warm_units_max_ =
+        ground_.runner.ran_through() ? ground_.runner.txn().units_until_cold() + kUnitsToStayWarm : UINT64_MAX;
     return end != Runner::End::kCold;
   }
 
@@ -46,11 +50,15 @@ class DryRun {
 
  private:
   static constexpr int kWaitsMax = 128;
+  // The loop is held for each run, so one that meets nothing cold for this long is taken to be warm.
+  static constexpr uint64_t kUnitsToSeemWarm = 150'000;
+  static constexpr uint64_t kUnitsToStayWarm = 50'000;
 
   Ground ground_;
   uint64_t seed_;  // each run must draw alike, or it would meet other cold records each time
   cache::Hold hold_;
   size_t records_ = 0;
+  uint64_t warm_units_max_ = kUnitsToSeemWarm;
 };
 
 }  // namespace lockstep::machine

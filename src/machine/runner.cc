@@ -7,8 +7,6 @@ namespace {
 
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
-// One that gets this far and meets nothing cold is taken to be warm, for the same reason.
-constexpr uint64_t kUnitsToSeemWarm = 200'000;
 constexpr uint64_t kOnceShare = 16;  // ONCE replies take one part in this many of the cluster's capacity
 constexpr uint64_t kOnceBytesMax = 16 * kGiB;
 
@@ -22,13 +20,6 @@ Bytes over_limit_error(const cache::WorkLimit& limit) {
 
 bool is_dry(Runner::Purpose purpose) {
   return purpose == Runner::Purpose::kScout || purpose == Runner::Purpose::kPrepare;
-}
-
-cache::WorkLimit limit_for(const Runner::Run& how, cache::WorkLimit whole) {
-  if (how.purpose == Runner::Purpose::kScout) return kScoutingLimit;
-  if (how.purpose == Runner::Purpose::kPrepare && how.hold == nullptr)
-    whole.units = std::min(whole.units, kUnitsToSeemWarm);
-  return whole;
 }
 
 bool is_lone_command(const Request* request) {
@@ -82,7 +73,9 @@ keyspace::Context Runner::context_for(const Run& how) {
 
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
-  txn_.begin(limit_for(how, catalog_.settings.work), how.hold);
+  txn_.begin(how.purpose == Purpose::kScout ? kScoutingLimit : catalog_.settings.work, how.hold);
+  txn_.limit_while_warm(how.warm_units_max);
+  ran_through_ = request != nullptr;
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
   keyspace::Context context = context_for(how);
@@ -184,6 +177,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   reply.limit_weight(UINT64_MAX);
   if (!over_limit && !context.met_full) return;
 
+  ran_through_ = false;
   txn_.rollback(savepoint);
   reply.rewind(start);
   if (context.events != nullptr) context.events->clear();
@@ -202,7 +196,7 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
                         .trace = trace_ ? &*trace_ : nullptr};
   outcome.database = request.database;
   if (!request.transaction) {
-    for (const Step& step : request.steps) commands::run(*step.command, step.args, scope, reply);
+    for (const Step& step : request.steps) ran_through_ &= commands::run(*step.command, step.args, scope, reply);
     outcome.database = scope.database;
     outcome.blocked = std::move(scope.blocked);
     return;
@@ -218,7 +212,7 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
   step_ends_.clear();
   reply.array(request.steps.size());
   for (const Step& step : request.steps) {
-    commands::run(*step.command, step.args, scope, reply);
+    ran_through_ &= commands::run(*step.command, step.args, scope, reply);
     step_ends_.push_back(static_cast<uint32_t>(written() - start));
   }
   outcome.step_ends = step_ends_;

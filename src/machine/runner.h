@@ -27,6 +27,7 @@ class Runner {
     cache::Hold* hold = nullptr;  // of an earlier cold run
     std::vector<keyspace::Event>* events = nullptr;
     bool traced = false;
+    uint64_t warm_units_max = UINT64_MAX;  // see cache::Txn::limit_while_warm
   };
   enum class End : uint8_t {
     kDone,
@@ -47,6 +48,8 @@ class Runner {
   // Both return whether the keys that the request names are known without the disk. The second starts their reads.
   bool has_keys(const Request& request) const;
   bool load_keys(const Request& request, Visitor<cache::Hold&()> make_hold);
+
+  bool ran_through() const { return ran_through_; }  // the last request, to its end with no error
 
   // Of every write ever applied, in order.
   uint64_t fingerprint() const { return fingerprint_; }
@@ -69,6 +72,7 @@ class Runner {
   script::Engine scripts_;
   resp::Reply::Growing reply_grows_ = [this](size_t bytes) { cache_.expect_growth(2 * bytes); };  // its buffer doubles
   uint64_t fingerprint_ = 0;
+  bool ran_through_ = false;
   keyspace::KeyCounts counts_;
   std::vector<uint32_t> step_ends_;
   std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced

@@ -73,7 +73,7 @@ def _bulk() -> list[Arm]:
 
     expiring = made("expiring", fill(MILLION, "SET e{next} {bytes:200} EXAT @12"))
     huge = made("huge", fill(2 * MILLION, "HSET huge f{next} {bytes:100}"))
-    removal = {"RENAME, DEL": ("1:send RENAME huge moved", "2:send DEL moved")}
+    removal: dict[str, tuple[str, ...]] = {"RENAME, DEL": ("1:send RENAME huge moved", "2:send DEL moved")}
     own_keys = f"{BYSTANDERS} --only custom --read 'GET k{{skew:1000}}' --write 'SET k{{skew:1000}} v'"
     return [
         *beside(expiring, "a million keys expire at once", {"expiry": ()}, f"{BYSTANDERS} --seconds 25"),
