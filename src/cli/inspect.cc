@@ -8,7 +8,7 @@
 #include "log/inspect.h"
 #include "node/identity.h"
 #include "transfer/archive.h"
-#include "transfer/restore.h"
+#include "transfer/examine.h"
 
 namespace lockstep::cli {
 namespace {

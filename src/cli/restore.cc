@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "cli/skipping.h"
 #include "cli/verb.h"
+#include "transfer/examine.h"
 
 namespace lockstep::cli {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "catchup/entries.h"
 #include "io/files.h"
+#include "store/inspect.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -22,6 +23,15 @@ Bytes format_time(UnixMs time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time), absl::UTCTimeZone());
 }
 
+void each_operation(const feed::Entry& entry, feed::Roster& roster, Visitor<void(machine::Spot, View bytes)> visit) {
+  roster.observe(entry);
+  uint32_t index = 0;
+  for (const feed::Proposal& proposal : entry.proposals) {
+    if (!roster.accept(proposal)) continue;
+    for (Decoder in(proposal.payload); !in.empty();) visit({entry.position, index++}, in.string());
+  }
+}
+
 Archive::Archive(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std::move(directory)) {
   const Result<Bytes> bytes = io::read_sealed(disk, directory_, Contents::kFileName);
   if (absl::IsNotFound(bytes.status())) return;
@@ -30,6 +40,22 @@ Archive::Archive(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std:
     fail("{} was written by a newer release than this program: upgrade it", directory_);
   }
   contents_ = *contents;
+}
+
+Archive Archive::open_whole(io::Disk& disk, const Bytes& directory) {
+  Archive archive(disk, directory);
+  if (!archive.exists()) fail("{} is not a backup", directory);
+  if (!archive.whole()) fail("the backup in {} was interrupted before it had its snapshot", directory);
+  return archive;
+}
+
+void Archive::check_snapshot(View directory) const {
+  const store::Inspection found = must(store::inspect(disk_, directory));
+  Status damage = found.checkpoint == contents_.checkpoint ? Status() : failure("it is not the one that was made");
+  for (const auto& run : found.runs) {
+    for (const store::Inspection::TableFacts& table : run) damage.Update(table.damage);
+  }
+  if (!damage.ok()) fail("the snapshot in {} is damaged: {}", snapshot_directory(), message_of(damage));
 }
 
 bool Archive::whole() const { return !contents_.checkpoint.empty(); }

@@ -1,7 +1,7 @@
 // A backup's directory: a snapshot, and the log from there on. docs/formats/backup.md has the bytes.
 #pragma once
 
-#include "machine/checkpoint.h"
+#include "machine/applier.h"
 #include "transfer/errand.h"
 
 namespace lockstep::transfer {
@@ -27,12 +27,14 @@ struct Contents {
 
 class Archive {
  public:
-  Archive(io::Disk& disk, Bytes directory);  // reads the contents, if it is a backup
+  Archive(io::Disk& disk, Bytes directory);                           // reads the contents, if it is a backup
+  static Archive open_whole(io::Disk& disk, const Bytes& directory);  // or throws
   bool exists() const { return contents_.cluster != 0; }
   bool whole() const;
   const Contents& contents() const { return contents_; }
   machine::Checkpoint snapshot() const { return must(machine::Checkpoint::decode(contents_.checkpoint)); }
   Bytes snapshot_directory() const { return directory_ + "/snapshot"; }
+  void check_snapshot(View directory) const;  // the backup's own, or a copy of it
   struct End {
     Position position = 0;
     UnixMs time = 0;
@@ -59,6 +61,9 @@ class Archive {
   Bytes block_;
   Position block_first_ = 0;
 };
+
+// The operations that count, numbered as the applier numbers them. It must be given every entry in order.
+void each_operation(const feed::Entry& entry, feed::Roster& roster, Visitor<void(machine::Spot, View bytes)> visit);
 
 Bytes format_time(UnixMs time);  // as RFC 3339, in UTC
 

@@ -1,9 +1,7 @@
 #include "transfer/restore.h"
 
-#include "base/logging.h"
 #include "machine/machine.h"
 #include "node/identity.h"
-#include "store/inspect.h"
 #include "transfer/archive.h"
 #include "transfer/export.h"
 
@@ -11,23 +9,6 @@ namespace lockstep::transfer {
 namespace {
 
 constexpr size_t kBacklogBytesMax = 8 * kMiB;
-
-// Those that count, numbered as the applier numbers them. It must be given every entry in order.
-void each_operation(const feed::Entry& entry, feed::Roster& roster, Visitor<void(machine::Spot, View bytes)> visit) {
-  roster.observe(entry);
-  uint32_t index = 0;
-  for (const feed::Proposal& proposal : entry.proposals) {
-    if (!roster.accept(proposal)) continue;
-    for (Decoder in(proposal.payload); !in.empty();) visit({entry.position, index++}, in.string());
-  }
-}
-
-Archive open_whole(Errand& errand, const Bytes& directory) {
-  Archive archive(errand.env().disk, directory);
-  if (!archive.exists()) fail("{} is not a backup", directory);
-  if (!archive.whole()) fail("the backup in {} was interrupted before it had its snapshot", directory);
-  return archive;
-}
 
 void check_range(const Archive& archive, const RestoreOptions& options) {
   if (int{options.position.has_value()} + int{options.time.has_value()} + int{options.before.has_value()} > 1) {
@@ -53,16 +34,6 @@ void copy_file(Errand& errand, const Bytes& from, const Bytes& to) {
   must(copy->sync());
 }
 
-void check_snapshot(io::Disk& disk, const Archive& archive, View directory) {
-  const store::Inspection found = must(store::inspect(disk, directory));
-  Status damage =
-      found.checkpoint == archive.contents().checkpoint ? Status() : failure("it is not the one that was made");
-  for (const auto& run : found.runs) {
-    for (const store::Inspection::TableFacts& table : run) damage.Update(table.damage);
-  }
-  if (!damage.ok()) fail("the snapshot in {} is damaged: {}", archive.snapshot_directory(), message_of(damage));
-}
-
 void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& directory) {
   io::Disk& disk = errand.env().disk;
   const Bytes from = archive.snapshot_directory();
@@ -71,7 +42,7 @@ void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& director
     copy_file(errand, fmt::format("{}/{}", from, name), fmt::format("{}/{}", directory, name));
   }
   must(disk.sync_directory(directory));
-  check_snapshot(disk, archive, directory);
+  archive.check_snapshot(directory);
 }
 
 class Replay final : private machine::Machine::Listener {
@@ -164,7 +135,7 @@ Result<Restored> Restored::read(io::Disk& disk, View directory) {
 
 void run_restore(Errand& errand, const RestoreOptions& options) {
   io::Disk& disk = errand.env().disk;
-  const Archive archive = open_whole(errand, options.backup);
+  const Archive archive = Archive::open_whole(errand.env().disk, options.backup);
   check_range(archive, options);
   must(disk.make_directory(options.directory));
   if (!must(disk.list(options.directory)).empty()) fail("{} is not empty", options.directory);
@@ -185,43 +156,6 @@ void run_restore(Errand& errand, const RestoreOptions& options) {
   if (!options.rdb_path.empty()) return write_rdb(errand, store.directory, options.rdb_path);
   fmt::print("Next, start empty log replicas, run `lockstep init --from {0}`, and start a node with --dir {0}.\n",
              options.directory);
-}
-
-void check_backup(Errand& errand, const Bytes& backup) {
-  const Archive archive = open_whole(errand, backup);
-  fmt::print("backup of cluster {:016x}\n{}\n", archive.contents().cluster, archive.describe());
-  check_snapshot(errand.env().disk, archive, archive.snapshot_directory());
-  archive.replay([&](const feed::Entry& entry) {
-    errand.progress([&] { return "checking the log: at " + format_time(entry.time); });
-    return true;
-  });
-}
-
-void search_backup(Errand& errand, const Bytes& backup, View command) {
-  constexpr size_t kShownArguments = 4;
-  const Archive archive = open_whole(errand, backup);
-  fmt::print("{} can restore {}\n", backup, archive.describe());
-  if (command.empty()) return;
-  const commands::Command* wanted = commands::find_command(command);
-  if (wanted == nullptr) fail("there is no command {}", quoted(command));
-  feed::Roster roster = archive.snapshot().roster;
-  machine::Operation operation;
-  archive.replay([&](const feed::Entry& entry) {
-    each_operation(entry, roster, [&](machine::Spot spot, View bytes) {
-      if (!operation.decode(bytes) || operation.kind != machine::Kind::kRequest) return;
-      for (const machine::Step& step : operation.request.steps) {
-        if (step.command != wanted) continue;
-        Bytes line = fmt::format("{}.{}  {}  db {}  {}", spot.position, spot.index, format_time(entry.time),
-                                 operation.request.database, wanted->name);
-        for (const View argument : step.args.first(std::min(step.args.size(), kShownArguments)).subspan(1)) {
-          line += " " + quoted(argument);
-        }
-        fmt::print("{}\n", line);
-      }
-    });
-    errand.progress([&] { return "searching: at " + format_time(entry.time); });
-    return true;
-  });
 }
 
 }  // namespace lockstep::transfer

@@ -20,11 +20,6 @@ struct RestoreOptions {
 
 void run_restore(Errand& errand, const RestoreOptions& options);
 
-void check_backup(Errand& errand, const Bytes& backup);  // reads all of it; it may still be following
-
-// Prints what a backup can restore, and where in its log a command of this name was sent, if one is given.
-void search_backup(Errand& errand, const Bytes& backup, View command);
-
 // What a restored directory says of the log that has to be formed above it.
 struct Restored {
   static constexpr View kFileName = "restored";
