@@ -32,3 +32,7 @@ is charged, unless that decides an outcome in the sample.
 
 `tests/test_upgrade.py` is the slow check, and needs the old program: it waits for an audit to agree after each member's
 restart, with replicas first and with nodes first, and takes one node back and forth.
+
+No release has needed version 2 yet, so it was tried with two scratch builds in which `APPEND` adds a byte. The gated one
+passed both tests, and switched as its last node began to serve. 0.1.0 then stopped, without serving, on an upgraded
+directory, on one from before the upgrade, and on an empty one. The build without the gate failed both tests.

@@ -175,3 +175,45 @@ def test_nodes_restart_and_die_behind_haproxy(watched, tmp_path):
         assert "INDOUBT" not in counting.errors
         counting.check(Client(port))
     watched.agreed_digest()
+
+
+def test_nodes_are_added_and_all_the_first_ones_removed_under_load(make_cluster):
+    cluster = make_cluster(nodes=2)
+    in_use = list(cluster.nodes)
+    with Counting(lambda thread: in_use[thread % 2].client()) as counting:
+        for place in range(2):
+            old, new = in_use[place], cluster.add_node()
+            new.start()
+            new.wait_for("serving")
+            in_use[place] = new
+            wait_until(lambda: lockstep("remove-node", old.peer_address, *cluster.admin_flags).returncode == 0)
+            assert old.wait() == 3
+            counting.wait_for_progress()
+    assert {node["address"] for node in cluster.status()["nodes"]} == {node.peer_address for node in in_use}
+    counting.check(in_use[0].client())
+    cluster.agreed_digest()
+
+
+def test_every_node_can_be_told_to_skip_an_operation(make_cluster):
+    cluster = make_cluster(nodes=2)
+    earlier = []
+    for node in cluster.nodes:
+        node.stop()
+        earlier.append(node.copy_disk())
+        node.start()
+        node.wait_for("serving")
+    client = cluster.client()
+    before = client("LOCKSTEP", "POSITION")
+    client("RPUSH", "done", "poison")
+    spots = [
+        f"{position}.{index}" for position in range(before + 1, client("LOCKSTEP", "POSITION") + 1) for index in (0, 1)
+    ]
+    client("RPUSH", "done", "later")
+    for node, copy in zip(cluster.nodes, earlier):  # as if it had crashed before the operation's end
+        node.kill()
+        node.roll_back(copy)
+        node.command += ["--skip", ",".join(spots)]
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_serving()
+    assert [node.client()("LRANGE", "done", 0, -1) for node in cluster.nodes] == [[b"later"]] * 2
