@@ -3,6 +3,7 @@
 import itertools
 import os
 import secrets
+import subprocess
 
 import pytest
 
@@ -38,6 +39,9 @@ def write_until_all_agree(cluster, generator):
                 command = generator.command(generator.random.choice(list(TEMPLATES)))
                 if has_one_reply(command):
                     client.ask(*(["EVAL", "return redis.pcall(unpack(ARGV))", 0] * (len(command) % 2)), *command)
+            many = [f"many:{number}" for number in range(3000)]
+            client("MSET", *itertools.chain.from_iterable(zip(many, many)))
+            client("UNLINK", *many[::2])
         now = list(map(figures, cluster.nodes))
         assert {figure["repairs"] for figure in now} == {"0"}
         if all(int(figure["audits_agreed"]) > then for figure, then in zip(now, before)):
@@ -81,3 +85,24 @@ def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, first):
     lockstep("init", *restored.admin_flags, "--from", restored.nodes[0].directory, check=True)
     restored.wait_until_serving()
     assert restored.agreed_digest() == cluster.agreed_digest()
+
+
+@pytest.mark.parametrize("donor, receiver", [(OLD, PROGRAM), (PROGRAM, OLD)], ids=["from old", "from new"])
+def test_either_release_copies_the_others_data(make_cluster, tmp_path, donor, receiver):
+    cluster = make_cluster(form=False, log_flags=["--retain", "4mb"])
+    for member in cluster.members:
+        member.command[0] = donor
+    late = cluster.nodes.pop()
+    late.command[0] = receiver
+    cluster.form()
+    cluster.nodes.append(late)
+    client = cluster.client()
+    fill(client)
+    wait_until(lambda: client("SET", "filler", os.urandom(500_000)) and cluster.status()["first"] > 1)
+    with Counting(lambda thread: cluster.client(thread % 2)) as counting:
+        late.start()
+        late.wait_for("serving")
+    counting.check(late.client())
+    assert figures(late)["snapshots_installed"] != "0"
+    cluster.agreed_digest()
+    subprocess.run([receiver, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup"], check=True, timeout=120)
