@@ -12,9 +12,18 @@ class Worker {
  public:
   virtual ~Worker() = default;
   virtual void run(Task job, Task done) = 0;  // `done` runs on the loop, where both tasks are destroyed
+  virtual void hurry() {}                     // the jobs given so far stop giving way
 };
 
-enum class Urgency : uint8_t { kPrompt, kBackground };  // a background thread gives way to the others
+enum class Urgency : uint8_t {
+  kPrompt,
+  kSteady,      // rests at `give_way`
+  kBackground,  // likewise, and has a low priority
+};
+
+// A long job calls this every few microseconds. While the loop is busy, it makes a worker that is not prompt rest for
+// most of the time, in short turns: a burst of work that takes a whole core would make clients queue.
+void give_way();
 
 // A task that can be scheduled again and again. Destroying it cancels it, also from inside its own task.
 class Alarm {

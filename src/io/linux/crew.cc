@@ -96,11 +96,11 @@ void Crew::after_sends() {
     loop_core_.store(sched_getcpu(), std::memory_order_relaxed);
     return wake_another(0);
   }
-  for (size_t made = 0; made <= added && age() > kOverdue && make_one();) ++made;
+  for (size_t made = 0; made <= added && age() > kOverdue && make_one_on_loop();) ++made;
 }
 
 void Crew::on_spare_time() {
-  for (int made = 0; made < kCallsBetweenLooks && make_one();) ++made;
+  for (int made = 0; made < kCallsBetweenLooks && make_one_on_loop();) ++made;
 }
 
 Duration Crew::age() const { return now_ - std::min({now_, sends_.waiting_since(), submissions_.waiting_since()}); }

@@ -41,6 +41,11 @@ class Crew final : EventLoop::Sender, EventLoop::Assistant {
 
   size_t backlog() const { return sends_.waiting() + (2 * submissions_.waiting()); }  // in sends' worth of time
   Duration age() const;
+  // The kernel finishes a read on the thread that submitted it, under a lock that the next submission holds. So the
+  // loop leaves those to a helper that is at work.
+  bool make_one_on_loop() {
+    return awake_.load(std::memory_order_relaxed) > 0 ? sends_.make_one() || submissions_.make_one() : make_one();
+  }
   bool make_one() { return submissions_.make_one() || sends_.make_one(); }
   void wake_another(int awake);
   void help();

@@ -118,17 +118,28 @@ int EventLoop::look_for_events() {
   const bool assisting = assistant_ != nullptr && assistant_->holds_work();
   const bool may_sleep = free && !assisting && fall_asleep();
   if (may_sleep) arm_timer();
-  const Instant began = may_sleep && assistant_ != nullptr ? now() : Instant::max();
+  const Instant began = now();
+  weigh_load(began);
   const int count = epoll_wait(*epoll_, event_space_.data(), kEventsPerTurn, may_sleep ? -1 : 0);
   CHECK(count >= 0 || errno == EINTR);
-  if (may_sleep) wake_up();
-
-  if (began != Instant::max()) {
-    if (const Instant ended = now(); ended - began > kShortestSleep) last_rest_ = ended;
+  if (may_sleep) {
+    wake_up();
+    const Instant ended = now();
+    slept_ += ended - began;
+    if (ended - began > kShortestSleep) last_rest_ = ended;
   } else if (free && assisting && count == 0) {
     assistant_->on_spare_time();
   }
   return count == kEventsPerTurn ? add_prompt_events() : count;
+}
+
+// It is busy if it lately slept for less than half of the time.
+void EventLoop::weigh_load(Instant now) {
+  constexpr Duration kPeriod = 10ms;
+  if (now - weighed_at_ < kPeriod) return;
+  if (2 * slept_ < now - weighed_at_) busy_until_.store(now + (5 * kPeriod), std::memory_order_relaxed);
+  weighed_at_ = now;
+  slept_ = 0us;
 }
 
 // A write passes through the members' sockets several times, and must not wait behind thousands of clients at each.

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -70,8 +71,9 @@ class EventLoop final : public Loop {
     if (!sender.is_linked()) senders_.push_back(sender);
   }
   void set_assistant(Assistant* assistant) { assistant_ = assistant; }
-  Instant last_rest() const { return last_rest_; }  // when it last had nothing to do; kept only for an assistant
-  static void send_all(Chain<Sender>& senders);     // those that join meanwhile stay
+  Instant last_rest() const { return last_rest_; }  // when it last had nothing to do
+  bool busy(Instant now) const { return now < busy_until_.load(std::memory_order_relaxed); }  // from any thread
+  static void send_all(Chain<Sender>& senders);  // those that join meanwhile stay
 
  private:
   static constexpr size_t kEventsPerTurn = 32;  // so replies leave, and helpers start, while others wait to be read
@@ -79,6 +81,7 @@ class EventLoop final : public Loop {
   void turn();
   void arm_timer();
   int look_for_events();
+  void weigh_load(Instant now);
   int add_prompt_events();
   bool fall_asleep();
   void wake_up();
@@ -97,6 +100,9 @@ class EventLoop final : public Loop {
   Chain<Sender> senders_;
   Assistant* assistant_ = nullptr;
   Instant last_rest_;
+  Instant weighed_at_ = now();
+  Duration slept_{0};  // since then
+  std::atomic<Instant> busy_until_{};
   std::optional<int> exit_status_;
 
   std::mutex mutex_;

@@ -36,8 +36,9 @@ size_t measure() {
 #if __has_feature(address_sanitizer)
 size_t resident_bytes(size_t /*wanted_bytes*/) { return std::min(measure(), size_t{64} << 20); }  // mostly shadow
 #else
+// Purging takes milliseconds, and the pages must be faulted in again, so a small excess is left to the allocator.
 size_t resident_bytes(size_t wanted_bytes) {
-  if (const size_t resident = measure(); resident <= wanted_bytes) return resident;
+  if (const size_t resident = measure(); resident <= wanted_bytes + (wanted_bytes / 64)) return resident;
   mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // MALLCTL_ARENAS_ALL
   return measure();
 }

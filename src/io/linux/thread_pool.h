@@ -16,12 +16,15 @@ class ThreadPool final : public Worker {
   ~ThreadPool() override;
 
   void run(Task job, Task done) override;
+  void hurry() override { hurried_jobs_ = given_jobs_; }
 
  private:
   struct Job {
     Task work;
     Task done;
+    uint64_t number = 0;
   };
+  friend void give_way();
   void serve();
   static void deliver(const std::weak_ptr<ThreadPool*>& pool);
 
@@ -32,6 +35,8 @@ class ThreadPool final : public Worker {
   std::shared_ptr<ThreadPool*> self_ = std::make_shared<ThreadPool*>(this);  // lets posted tasks see that it is gone
   std::vector<std::thread> threads_;
   size_t under_way_ = 0;
+  uint64_t given_jobs_ = 0;
+  std::atomic<uint64_t> hurried_jobs_ = 0;
 
   std::mutex mutex_;
   std::condition_variable wake_;
