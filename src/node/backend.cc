@@ -166,6 +166,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "disk_bytes", usage.disk_bytes},
                      {"lockstep", "disk_reads", usage.disk_reads, true},
                      {"lockstep", "disk_bytes_written", usage.bytes_written, true},
+                     {"lockstep", "disk_bytes_removed", usage.bytes_removed, true},
                  });
   return figures;
 }

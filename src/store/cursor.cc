@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/loop.h"
+
 namespace lockstep::store {
 namespace {
 
@@ -71,6 +73,7 @@ bool RunCursor::copy_outside(Visitor<void(View)> take) {
 
 bool RunCursor::next_block() {
   if (parts_.empty() || !status_.ok()) return false;
+  io::give_way();
   if (offset_ >= parts_.front().segment->extent().end()) {
     parts_ = parts_.subspan(1);
     if (parts_.empty()) return false;

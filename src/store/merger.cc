@@ -1,26 +1,31 @@
 #include "store/merger.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 
 namespace lockstep::store {
 namespace {
 
 constexpr size_t kMergesMax = 4;
-// Of the live data. A merge of everything starts at half; past these, merges go twice as fast.
-constexpr uint64_t kGarbagePercentHurried = 55;
-constexpr size_t kRunsHurried = 44;
-// Past these, writes wait. Three merges at once, each with a dozen inputs or more, are not yet a sign of trouble.
-constexpr uint64_t kGarbagePercentBehind = 70;
-constexpr size_t kRunsBehind = 56;
+// Of the live data. A merge of everything starts at half. Past the first of these, merges go ever faster; past the
+// second they no longer give way to clients, and writes wait. Three merges at once, each with a dozen inputs or more,
+// are not yet a sign of trouble.
+constexpr std::pair<double, double> kGarbageShares{0.55, 0.7};
+constexpr std::pair<double, double> kRunCounts{40, 56};
 // A wait ends after this long, and the longer the more waits in a row have not been enough. The node must keep applying
 // the log even on a disk that is far too slow, so only a full disk or this many runs hold a write without limit.
 constexpr Duration kPatienceMin = 60ms;
 constexpr Duration kPatienceMax = 240ms;
 constexpr size_t kRunsMax = 160;
-constexpr uint64_t kDebtPerWrittenByte = 6;
+constexpr double kDebtPerWrittenByteMin = 4;  // a merge of everything needs 3 to free garbage as fast as it comes
+constexpr double kDebtPerWrittenByteMax = 12;
 constexpr uint64_t kBytesPerSecondMin = 32 * kMiB;
 constexpr uint64_t kMergeSecondsMax = 3600;
-constexpr uint64_t kTablesPerRun = 32;  // a merge keeps about one of each input on disk beyond its need
+// A checkpoint brings ten seconds' debt at once, and paying that quickly would crowd out reads.
+constexpr double kSecondsToPayMax = 10;
+constexpr double kSecondsToPayMin = 1;
+constexpr uint64_t kTablesPerStore = 256;
 
 // Sizes follow the memory, as batches do, so the store has the same shape at any scale.
 uint64_t step_bytes(const Options& options) { return std::min(options.memory_bytes / 256, kMiB); }
@@ -50,7 +55,7 @@ bool Merger::admits(uint64_t write_bytes) {
   if (first_asked && any_overdue()) patience_alarm_->after(patience_);
 
   const bool patient = patience_alarm_->pending() || stack_.runs()->size() > kRunsMax;
-  const bool space_is_coming = planning_ || !merges_.empty() || stack_.leaving_bytes() > 0;
+  const bool space_is_coming = planning_ || !merges_.empty() || leaving_bytes() > 0;
   if (!failed_ && ((any_overdue() && patient) || (short_of_disk() && space_is_coming))) {
     if (!stepping_) next_step_->next_turn();
     return false;
@@ -64,10 +69,10 @@ bool Merger::admits(uint64_t write_bytes) {
 void Merger::on_write(uint64_t stored_bytes) {
   recent_write_bytes_ += stored_bytes;
   // Tiny runs add little garbage but slow every read, so they count for more than their size.
-  const uint64_t debt_bytes = kDebtPerWrittenByte * std::max(stored_bytes, small_run_bytes(options_));
+  const uint64_t debt_bytes = debt_for(std::max(stored_bytes, small_run_bytes(options_)));
   for (const auto& merge : merges_) {
-    merge->debt_bytes += hurried() ? 2 * debt_bytes : debt_bytes;
-    merge->overdue_bytes = behind() ? 2 * debt_bytes : 0;
+    merge->debt_bytes += debt_bytes;
+    merge->overdue_bytes = behind() ? debt_bytes : 0;
   }
   plan();
 }
@@ -81,9 +86,18 @@ void Merger::resume() {
   if (!stepping_ && !merges_.empty() && !next_step_->pending()) next_step_->next_turn();
 }
 
-uint64_t Merger::table_bytes(uint64_t run_bytes) const {
+// All are of one size, so that a spare file fits the next.
+uint64_t Merger::table_bytes() const {
   if (env_.chaos.sometimes("the store makes tiny tables")) return kKiB;
-  return std::clamp(run_bytes / kTablesPerRun, table_bytes_min(options_), 4 * kGiB);
+  return std::clamp(std::bit_floor(live_bytes_ / kTablesPerStore), table_bytes_min(options_), 4 * kGiB);
+}
+
+// What the next minute's writes may use, while the store stays well under twice its live data and within its disk.
+uint64_t Merger::spare_bytes_max() const {
+  const uint64_t all_max =
+      std::min((live_bytes_ / 4 * 7) + (2 * table_bytes_min(options_)), options_.disk_bytes / 4 * 3);
+  const uint64_t room = all_max - std::min(all_max, stack_.disk_bytes());
+  return short_of_disk() ? 0 : std::min(room, 6 * recent_write_bytes_);
 }
 
 void Merger::plan() {
@@ -142,6 +156,8 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights) {
     merge.input_bytes += weight.data_bytes;
     merge.output_bytes += weight.live_bytes;
   }
+  // So that a long one starts at the pace which the writes will set.
+  merge.debt_bytes = std::min(debt_for(recent_write_bytes_), merge.input_bytes);
   merges_.push_back(std::make_unique<Merge>(std::move(merge)));
 }
 
@@ -159,18 +175,23 @@ uint64_t Merger::garbage_limit() const {
 }
 
 // The last eighth is for what a merge writes before its inputs go.
-bool Merger::fills_disk(uint64_t more_bytes) const {
-  return stack_.disk_bytes() + more_bytes > options_.disk_bytes / 8 * 7;
+bool Merger::fills_disk(uint64_t more_bytes) const { return disk_bytes() + more_bytes > options_.disk_bytes / 8 * 7; }
+
+double Merger::pressure() const {
+  const auto way_through = [](double value, std::pair<double, double> range) {
+    return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
+  };
+  const auto garbage = static_cast<double>(garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4));
+  const double share =
+      (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(live_bytes_ + 1);
+  return std::max(way_through(share, kGarbageShares),
+                  way_through(static_cast<double>(stack_.runs()->size()), kRunCounts));
 }
 
-bool Merger::garbage_exceeds(uint64_t percent_of_live) const {
-  const uint64_t bytes = garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4);
-  return bytes > (live_bytes_ / 100 * percent_of_live) + table_bytes_min(options_);
+uint64_t Merger::debt_for(uint64_t written_bytes) const {
+  return static_cast<uint64_t>(static_cast<double>(written_bytes) *
+                               std::lerp(kDebtPerWrittenByteMin, kDebtPerWrittenByteMax, pressure()));
 }
-
-bool Merger::hurried() const { return stack_.runs()->size() > kRunsHurried || garbage_exceeds(kGarbagePercentHurried); }
-
-bool Merger::behind() const { return stack_.runs()->size() > kRunsBehind || garbage_exceeds(kGarbagePercentBehind); }
 
 bool Merger::any_overdue() const {
   return std::ranges::any_of(merges_, [](const auto& merge) { return merge->overdue_bytes > 0; });
@@ -179,7 +200,7 @@ bool Merger::any_overdue() const {
 // The newest that is overdue, or else in debt, or else the newest.
 Merger::Merge* Merger::most_urgent() const {
   // While a snapshot holds its inputs, another leg would only add to the disk.
-  const bool no_new_legs = short_of_disk() && stack_.leaving_bytes() > 0;
+  const bool no_new_legs = short_of_disk() && leaving_bytes() > 0;
   const auto urgency = [](const Merge& merge) { return std::pair(merge.overdue_bytes > 0, merge.debt_bytes > 0); };
   Merge* chosen = nullptr;
   for (const auto& merge : merges_) {
@@ -197,13 +218,13 @@ void Merger::step() {
     const RunSpan below = RunSpan(*stack_.runs()).subspan(stack_.index_of(merge.output_id) + 1);
     const RunSpan inputs = below.first(merge.input_count);
     const Depth depth = inputs.size() == below.size() ? Depth::kOldest : Depth::kNewer;
-    merge.leg = std::make_unique<MergeLeg>(factory_, Runs(inputs.begin(), inputs.end()), depth,
-                                           table_bytes(merge.output_bytes));
+    merge.leg = std::make_unique<MergeLeg>(factory_, Runs(inputs.begin(), inputs.end()), depth, table_bytes(),
+                                           merge.output_bytes);
   }
 
   stepping_ = true;
   auto status = std::make_shared<Status>();
-  io::Worker& worker = hurried() || waiting_write_bytes_ ? *hurried_worker_ : *worker_;
+  io::Worker& worker = behind() || waiting_write_bytes_ ? *hurried_worker_ : *worker_;
   worker.run([status, leg = merge.leg.get(), bytes = step_bytes(options_)] { *status = leg->step(bytes); },
              [this, status, &merge, read_before = merge.leg->bytes_read(), started = env_.loop.now()] {
                on_step(merge, *status, merge.leg->bytes_read() - read_before, started);
@@ -228,6 +249,7 @@ void Merger::on_step(Merge& merge, const Status& status, uint64_t bytes_read, In
 
 void Merger::end_leg(Merge& merge) {
   const std::unique_ptr<MergeLeg> leg = std::move(merge.leg);
+  if (leg->table()) merge.output_bytes -= std::min(merge.output_bytes, leg->table()->data_bytes());
   const bool checkpointed = stack_.index_of(merge.output_id) >= stack_.spilled().size();
   stack_.advance_merge(merge.output_id, merge.input_count, leg->table(), leg->rest());
   if (checkpointed) owner_.on_checkpointed_runs_changed();
@@ -245,7 +267,9 @@ Duration Merger::time_for(uint64_t bytes) const {
     bytes_per_second = std::max(bytes_per_second, merge->input_bytes / kMergeSecondsMax);
     debt_bytes += merge->debt_bytes;
   }
-  return Duration(1s) * bytes / std::max(bytes_per_second, debt_bytes);  // any debt within a second
+  const double seconds_to_pay = std::lerp(kSecondsToPayMax, kSecondsToPayMin, pressure());
+  return Duration(1s) * bytes /
+         std::max(bytes_per_second, static_cast<uint64_t>(static_cast<double>(debt_bytes) / seconds_to_pay));
 }
 
 bool Merger::is_merging(const Run& run) const {

@@ -34,7 +34,9 @@ class Merger {
   void resume();  // disk space has come back
 
   uint64_t live_bytes() const { return live_bytes_; }  // of the last checkpoint, as last estimated
-  uint64_t table_bytes(uint64_t run_bytes) const;
+  uint64_t table_bytes() const;
+  uint64_t spare_bytes_max() const;
+  uint64_t disk_bytes() const { return stack_.disk_bytes() + factory_.spares.bytes(); }
   bool short_of_disk() const { return fills_disk(waiting_write_bytes_.value_or(0)); }
 
  private:
@@ -42,7 +44,7 @@ class Merger {
     uint64_t output_id = 0;
     size_t input_count = 0;
     uint64_t input_bytes = 0;
-    uint64_t output_bytes = 0;  // as estimated
+    uint64_t output_bytes = 0;  // still to come, as estimated
     uint64_t debt_bytes = 0;
     uint64_t overdue_bytes = 0;  // to be read before the next write
     std::unique_ptr<MergeLeg> leg;
@@ -51,10 +53,11 @@ class Merger {
   void plan();
   void consider(RunSpan side, std::span<const RunWeight> weights);
   uint64_t garbage_limit() const;
+  uint64_t leaving_bytes() const { return stack_.leaving_bytes() + factory_.spares.bytes(); }
   bool fills_disk(uint64_t more_bytes) const;
-  bool garbage_exceeds(uint64_t percent_of_live) const;
-  bool hurried() const;
-  bool behind() const;
+  double pressure() const;  // of garbage and runs, from 0 to 1
+  bool behind() const { return pressure() >= 1; }
+  uint64_t debt_for(uint64_t written_bytes) const;
   bool any_overdue() const;
 
   Merge* most_urgent() const;

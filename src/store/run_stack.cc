@@ -115,6 +115,7 @@ Tables RunStack::take_unused() {
   Tables unused;
   for (std::shared_ptr<Table>& table : tables_) {
     if (table.use_count() > 1) continue;
+    disk_bytes_ -= table->file_bytes();
     memory_bytes_ -= table->memory_bytes();
     unused.push_back(std::move(table));
   }

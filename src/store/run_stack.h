@@ -1,4 +1,4 @@
-// The runs as they are now, and every table on disk. For the loop only.
+// The runs as they are now, and every table in use. For the loop only.
 //
 // Spilled runs lie on top of those of the last checkpoint, and no merge takes some of each. So the checkpoint's runs
 // can be saved after any step of a merge, and the space that it freed comes back at once.
@@ -35,10 +35,9 @@ class RunStack {
   // With no `floor` the merge is complete. `table` may be null.
   void advance_merge(uint64_t output_id, size_t input_count, std::shared_ptr<Table> table, std::optional<Point> floor);
 
-  Tables take_unused();  // those that nothing refers to any more; they count until `forget`
-  void forget(uint64_t removed_bytes) { disk_bytes_ -= removed_bytes; }
+  Tables take_unused();  // those that nothing refers to any more
   uint64_t disk_bytes() const { return disk_bytes_; }
-  uint64_t leaving_bytes() const;  // on disk but in no run: being removed, or held by a snapshot or the manifest
+  uint64_t leaving_bytes() const;  // on disk but in no run: held by a snapshot or the manifest
   uint64_t memory_bytes() const { return memory_bytes_; }
 
  private:

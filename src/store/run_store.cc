@@ -14,14 +14,19 @@ namespace lockstep::store {
 namespace {
 
 constexpr size_t kWriterMemoryBytes = 3 * kMiB;
-constexpr Duration kSlowWrite = 500ms;
+constexpr Duration kSlowWrite = 3s;
 
 class RunStore final : public Store, PointReads::Owner, Merger::Owner {
  public:
   RunStore(io::Env& env, Options options, Runs runs, Bytes checkpoint, uint64_t next_table_number)
       : env_(env),
         options_(std::move(options)),
-        factory_{env.disk, options_.directory, next_table_number},
+        spares_(env, options_.directory, options_.memory_bytes / 32,
+                [this] {
+                  merger_.resume();
+                  on_progress();
+                }),
+        factory_{env.disk, options_.directory, spares_, next_table_number},
         reads_(env.loop, *this, options_.read_delay),
         stack_(runs),
         checkpoint_(std::make_shared<const Bytes>(std::move(checkpoint))),
@@ -31,8 +36,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
         report_damage_(env.loop.alarm([this] { reader_->on_damage(Status(damage_)); })),
         lister_(env.loop, stack_, [this](const Status& cause) { on_damage(cause); }),
         syncer_(env.loop, saved_),
-        remover_(env.loop.worker("store-remove", io::Urgency::kBackground)),
-        writer_(env.loop.worker("store-write", io::Urgency::kPrompt)) {
+        writer_(env.loop.worker("store-write", io::Urgency::kSteady)) {
     each_second_->after(1s);
   }
 
@@ -56,12 +60,16 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     CHECK(!write_);
     write_.emplace(Write{&batch, std::move(done), env_.loop.now()});
     // Sizing a batch is a pass over it. Unless the disk is nearly full, its bound, the memory, will do.
-    if (stack_.disk_bytes() + options_.memory_bytes < options_.disk_bytes / 4 * 3) {
+    if (merger_.disk_bytes() + options_.memory_bytes < options_.disk_bytes / 4 * 3) {
       offer_write(0);
       return;
     }
     auto bytes = std::make_shared<uint64_t>(0);
-    writer_->run([&batch, bytes] { *bytes = batch_bytes(batch); }, [this, bytes] { offer_write(*bytes); });
+    writer_->run([&batch, bytes] { *bytes = plain_bytes(batch); }, [this, bytes] { offer_write(*bytes); });
+  }
+
+  void hurry() override {
+    if (write_ && !std::exchange(write_->hurried, true)) writer_->hurry();
   }
 
   bool wants_checkpoint() const override {
@@ -79,9 +87,10 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   Usage usage() const override {
     const uint64_t buffer_bytes = PointReads::kMemoryBytes + Merger::kMemoryBytes + kWriterMemoryBytes;
     return {.memory_bytes = stack_.memory_bytes() + std::min(buffer_bytes, options_.memory_bytes / 8),
-            .disk_bytes = stack_.disk_bytes(),
+            .disk_bytes = merger_.disk_bytes(),
             .disk_reads = reads_.disk_reads(),
             .bytes_written = factory_.bytes_written,
+            .bytes_removed = spares_.removed_bytes(),
             .short_of_disk = merger_.short_of_disk()};
   }
 
@@ -92,6 +101,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     Instant issued;
     Instant admitted;
     std::optional<uint64_t> waiting_bytes;
+    bool hurried = false;
   };
 
   std::shared_ptr<const Runs> runs_with(Space space) override { return stack_.runs_with(space); }
@@ -119,7 +129,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   }
 
   void on_progress() override {
-    remove_unused();
+    retire_unused();
     if (write_ && write_->waiting_bytes) offer_write(*write_->waiting_bytes);
   }
 
@@ -130,26 +140,18 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     on_progress();  // a snapshot says nothing when it ends
   }
 
-  static uint64_t batch_bytes(const Batch& batch) {
-    uint64_t bytes = 0;
-    for (size_t index = 0, size = batch.size(); index < size; ++index) {
-      const Change change = batch.at(index);
-      bytes += change.key.name.size() + change.value.value_or(View()).size() + kBlockHeaderBytes;
-    }
-    return bytes;
-  }
-
   void offer_write(uint64_t bytes) {
     write_->waiting_bytes = bytes;
-    if (!merger_.admits(bytes)) return;
+    if (!merger_.admits(bytes)) return trim_spares();
     write_->waiting_bytes.reset();
     write_->admitted = env_.loop.now();
     auto tables = std::make_shared<Result<Tables>>();
     writer_->run(
-        [this, tables, batch = write_->batch, older = stack_.runs(), table_bytes = merger_.table_bytes(bytes)] {
+        [this, tables, batch = write_->batch, older = stack_.runs(), table_bytes = merger_.table_bytes()] {
           *tables = write_batch(factory_, *batch, *older, table_bytes);
         },
         [this, tables] { tables->ok() ? on_tables_written(std::move(**tables)) : halt(tables->status()); });
+    if (write_->hurried) writer_->hurry();
   }
 
   void on_tables_written(Tables tables) {
@@ -196,31 +198,18 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
           if (halted_) return;
           saved_ = std::move(*runs);
           --saves_under_way_;
-          remove_unused();
+          retire_unused();
           done();
         });
   }
 
-  void remove_unused() {
+  void retire_unused() {
     if (halted_) return;
-    Tables unused = stack_.take_unused();
-    if (unused.empty()) return;
-    uint64_t bytes = 0;
-    for (const auto& table : unused) bytes += table->file_bytes();
-    remover_->run(
-        [this, unused = std::move(unused)]() mutable {
-          for (const auto& table : unused) {
-            const Status removed = env_.disk.remove(table->path());
-            if (!removed.ok()) log_warning("{}; it will be removed at the next start", message_of(removed));
-          }
-          unused.clear();  // closing them is what frees their blocks, and takes time
-        },
-        [this, bytes] {
-          stack_.forget(bytes);
-          merger_.resume();
-          on_progress();
-        });
+    for (const auto& table : stack_.take_unused()) spares_.keep({table->path(), table->file_bytes()});
+    trim_spares();
   }
+
+  void trim_spares() { spares_.trim(merger_.spare_bytes_max(), merger_.short_of_disk()); }
 
   // After a failed write or sync nobody knows what the disk holds, so no table may be removed either.
   void halt(const Status& cause) {
@@ -231,6 +220,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   io::Env& env_;
   Options options_;
+  Spares spares_;
   TableFactory factory_;
   PointReads reads_;  // before `stack_`, whose end stops the reads into its buffers
   RunStack stack_;
@@ -249,8 +239,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   std::unique_ptr<io::Alarm> report_damage_;
   Lister lister_;
   Syncer syncer_;
-  std::unique_ptr<io::Worker> remover_;  // apart from the writer, since a file system may wait for the disk's TRIM
-  std::unique_ptr<io::Worker> writer_;   // prompt: it needs little time, but applying stops if it gets none
+  std::unique_ptr<io::Worker> writer_;
 };
 
 }  // namespace

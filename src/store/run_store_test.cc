@@ -225,6 +225,24 @@ TEST(RunStore, KeepsRewrittenValuesInUnderTwiceTheirSizeWithoutLongWaits) {
   }
 }
 
+TEST(RunStore, WritesOverItsOldFilesWhileBusy) {
+  Node node(1);
+  const auto rewrite = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      node.put(1, node.rng.below(15'900), 100, 1000, round % 10 == 0);
+      node.world.run_for(100ms);
+    }
+  };
+  for (uint64_t first = 0; first < 16'000; first += 100) node.put(1, first, 100, 1000);
+  rewrite(300);
+  const uint64_t written = node.store().usage().bytes_written;
+  const uint64_t removed = node.store().usage().bytes_removed;
+  rewrite(600);
+  EXPECT_LT(node.store().usage().bytes_removed - removed, (node.store().usage().bytes_written - written) / 5);
+  node.world.run_for(120s);
+  EXPECT_LT(node.machine.disk().used_bytes(), 20'000'000) << "and keeps no spares at rest";
+}
+
 TEST(RunStore, HoldsNoWriteForLongWhenMergesCannotKeepUp) {
   Node node(1);
   for (uint64_t first = 0; first < 400; first += 10) node.put(1, first, 10, 20'000);

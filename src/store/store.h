@@ -68,6 +68,7 @@ struct Usage {
   uint64_t disk_bytes = 0;
   uint64_t disk_reads = 0;
   uint64_t bytes_written = 0;  // merges included
+  uint64_t bytes_removed = 0;  // of files that were not written over
   bool short_of_disk = false;  // writes may be waiting for the space that snapshots hold
 };
 
@@ -94,6 +95,7 @@ class Store {
 
   // One at a time. It takes longer while merges are behind or the disk is full; a failed sync stops the process.
   virtual void write(const Batch& batch, Task done) = 0;
+  virtual void hurry() {}  // the write under way goes gently, for the sake of clients, until this is called
   virtual bool wants_checkpoint() const = 0;  // one would let merges free the disk space of what spills replaced
 
   // Valid at open and inside the `done` of a checkpoint. A new store's has no records and empty checkpoint bytes.

@@ -48,6 +48,7 @@ Table::Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::vector
     : id_(id),
       path_(std::move(path)),
       file_(std::move(file)),
+      file_bytes_(file_->size()),
       alignment_(file_->alignment()),
       segments_(std::move(segments)) {
   segments_.shrink_to_fit();

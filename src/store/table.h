@@ -1,4 +1,4 @@
-// A file of blocks in key order, followed by their index. It never changes once written, so any thread may use it.
+// A file of blocks in key order, followed by their index. It never changes while in use, so any thread may use it.
 #pragma once
 
 #include "store/aligned_buffer.h"
@@ -30,7 +30,7 @@ class Table {
   io::File& file() const { return *file_; }
   const std::vector<Segment>& segments() const { return segments_; }
   uint64_t data_bytes() const { return id_.index.offset; }
-  uint64_t file_bytes() const { return align_up(id_.index.end(), io::kBlockBytes); }
+  uint64_t file_bytes() const { return file_bytes_; }  // a file that was used before may go on past the index
   size_t memory_bytes() const { return memory_bytes_; }
 
   Extent aligned(Extent extent) const {
@@ -44,6 +44,7 @@ class Table {
   TableId id_;
   Bytes path_;
   std::unique_ptr<io::File> file_;
+  uint64_t file_bytes_;
   size_t alignment_;
   std::vector<Segment> segments_;
   size_t memory_bytes_ = sizeof(Table);

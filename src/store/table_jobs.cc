@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMergeBufferBytes = kMiB;
 constexpr uint64_t kReadsPerTableByteMax = 4;  // a leg through garbage ends too, so that its inputs can go
 constexpr size_t kChangesPrefetched = 16;
+constexpr size_t kStepsBetweenRests = 256;
 constexpr uint64_t kBytesBetweenLooks = 16 * kKiB;
 
 struct Sorted {
@@ -18,16 +19,24 @@ struct Sorted {
   Point point() const { return {space, hash}; }
 };
 
-std::vector<Sorted> sort_changes(const Batch& batch, const Runs& older) {
+uint64_t change_bytes(const Change& change) {
+  return change.key.name.size() + change.value.value_or(View()).size() + kBlockHeaderBytes;
+}
+
+std::vector<Sorted> sort_changes(const Batch& batch, const Runs& older, uint64_t& bytes) {
   std::vector<Sorted> order;
   order.reserve(batch.size());
   for (uint32_t index = 0, size = batch.size(); index < size; ++index) {
+    if (index % kStepsBetweenRests == 0) io::give_way();
     const Change change = batch.at(index);
     if (change.value || may_hold(older, Point::of(change.key))) {
       order.push_back({change.key.space, index, change.key.hash});
+      bytes += change_bytes(change);
     }
   }
+  size_t comparisons = 0;
   std::ranges::sort(order, [&](const Sorted& a, const Sorted& b) {
+    if (++comparisons % (16 * kStepsBetweenRests) == 0) io::give_way();
     if (a.space != b.space) return a.space < b.space;
     return a.hash != b.hash ? a.hash < b.hash : batch.at(a.index).key.name < batch.at(b.index).key.name;
   });
@@ -46,8 +55,15 @@ void prefetch_changes(const Batch& batch, std::span<const Sorted> coming) {
 
 }  // namespace
 
+uint64_t plain_bytes(const Batch& batch) {
+  uint64_t bytes = 0;
+  for (size_t index = 0, size = batch.size(); index < size; ++index) bytes += change_bytes(batch.at(index));
+  return bytes;
+}
+
 Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs& older, uint64_t table_bytes) {
-  const std::vector<Sorted> order = sort_changes(batch, older);
+  uint64_t bytes_left = 0;
+  const std::vector<Sorted> order = sort_changes(batch, older, bytes_left);
   Tables tables;
   if (order.empty()) return tables;
   const bool overlaps =
@@ -55,10 +71,15 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
 
   RecordEncoder encoder;
   for (auto next = order.begin(); next != order.end();) {
-    TableWriter writer(factory, overlaps ? Depth::kNewer : Depth::kOldest);
+    TableWriter writer(factory, overlaps ? Depth::kNewer : Depth::kOldest, std::min(bytes_left, table_bytes));
     do {
-      if ((next - order.begin()) % kChangesPrefetched == 0) prefetch_changes(batch, {next, order.end()});
-      const auto [record, outside] = encoder.encode(batch.at(next->index));
+      if ((next - order.begin()) % kChangesPrefetched == 0) {
+        io::give_way();
+        prefetch_changes(batch, {next, order.end()});
+      }
+      const Change change = batch.at(next->index);
+      bytes_left -= change_bytes(change);
+      const auto [record, outside] = encoder.encode(change);
       writer.add(next->point(), record, outside.size());
       writer.add_outside(outside);
       ++next;
@@ -70,12 +91,12 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
   return tables;
 }
 
-MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes)
+MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes)
     : inputs_(std::move(inputs)),
       depth_(depth),
       table_bytes_(table_bytes),
       cursor_(inputs_, {}, kMergeBufferBytes),
-      writer_(factory, depth) {}
+      writer_(factory, depth, std::min(table_bytes, output_bytes)) {}
 
 Status MergeLeg::step(uint64_t bytes) {
   const uint64_t step_end = bytes_read() + bytes;

@@ -6,13 +6,16 @@
 
 namespace lockstep::store {
 
+uint64_t plain_bytes(const Batch& batch);  // a bound on what it takes on disk
+
 // `older` is what the batch will lie on top of.
 Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs& older, uint64_t table_bytes);
 
 // The stretch of a merge that makes one table, in steps so that it can be paced.
 class MergeLeg {
  public:
-  MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes);
+  // `output_bytes` is about what the merge has yet to write.
+  MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes);
 
   // Reads about this much. DataLoss: an input is damaged. Any other failure is the output's.
   Status step(uint64_t bytes);

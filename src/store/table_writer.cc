@@ -12,8 +12,12 @@ constexpr size_t kWriteBytes = 256 * kKiB;      // a read may have to wait behin
 
 }  // namespace
 
-TableWriter::TableWriter(TableFactory& factory, Depth depth)
-    : factory_(factory), depth_(depth), number_(factory.next_number++), buffer_(kWriteBytes) {}
+TableWriter::TableWriter(TableFactory& factory, Depth depth, uint64_t expected_bytes)
+    : factory_(factory),
+      depth_(depth),
+      expected_bytes_(expected_bytes),
+      number_(factory.next_number++),
+      buffer_(kWriteBytes) {}
 
 void TableWriter::add(Point point, View record, uint64_t outside_bytes) {
   const std::vector<uint64_t>& hashes = contents_.hashes;
@@ -78,12 +82,20 @@ void TableWriter::write_buffer() {
 }
 
 Status TableWriter::write_to_file(View bytes) {
-  if (!file_) {
-    auto file = factory_.disk.create(table_path(factory_.directory, number_), io::Access::kDirect);
-    RETURN_IF_ERROR(file.status());
-    file_ = std::move(*file);
-  }
+  if (!file_) RETURN_IF_ERROR(open_file());
   return bytes.empty() ? absl::OkStatus() : file_->write(written_bytes_, bytes);
+}
+
+Status TableWriter::open_file() {
+  const Bytes path = table_path(factory_.directory, number_);
+  // One that is finished before its first write knows its size.
+  const uint64_t bytes = buffered_bytes_ < kWriteBytes ? buffered_bytes_ : expected_bytes_;
+  const std::optional<Spares::Spare> spare = factory_.spares.take(bytes + (bytes / 4));
+  if (spare) RETURN_IF_ERROR(factory_.disk.rename(spare->path, path));
+  auto file = spare ? factory_.disk.open(path, io::Access::kDirect) : factory_.disk.create(path, io::Access::kDirect);
+  RETURN_IF_ERROR(file.status());
+  file_ = std::move(*file);
+  return {};
 }
 
 }  // namespace lockstep::store

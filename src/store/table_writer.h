@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "store/block.h"
+#include "store/spares.h"
 #include "store/table.h"
 
 namespace lockstep::store {
@@ -12,13 +13,15 @@ namespace lockstep::store {
 struct TableFactory {
   io::Disk& disk;
   Bytes directory;
+  Spares& spares;
   std::atomic<uint64_t> next_number = 1;
   std::atomic<uint64_t> bytes_written = 0;
 };
 
 class TableWriter {
  public:
-  TableWriter(TableFactory& factory, Depth depth);
+  // It may take a spare file, of up to a little more than `expected_bytes`.
+  TableWriter(TableFactory& factory, Depth depth, uint64_t expected_bytes);
 
   // In key order. The record's `outside_bytes` follow, through `add_outside`.
   void add(Point point, View record, uint64_t outside_bytes);
@@ -34,9 +37,11 @@ class TableWriter {
   void append(View bytes);
   void write_buffer();
   Status write_to_file(View bytes);
+  Status open_file();
 
   TableFactory& factory_;
   Depth depth_;
+  uint64_t expected_bytes_;
   uint64_t number_;
   std::unique_ptr<io::File> file_;
   Status status_;
