@@ -7,6 +7,9 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kDiscardsPerTurn = 256;
+constexpr int kCheckpointHalvings = 3;
+constexpr size_t kBudgetBytesPerChange = 4 * kKiB;  // fewer changes than that are not worth another run in the store
+constexpr size_t kHalvedChangesMin = 1024;
 constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of those that they evict
 
 }  // namespace
@@ -218,11 +221,24 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
   std::swap(batch->changes.leaving, changed_.leaving);
   if (checkpoint) std::swap(batch->changes.staying, changed_.staying);
   batch->dropped = std::exchange(dropped_, {});
-  batch->checkpoint = std::move(checkpoint);
-  batch->done = std::move(done);
-  batch_bytes_ += batch->changes.memory_bytes();
-  batches_.push_back(std::move(batch));
-  if (batches_.size() == 1) write_first_batch();
+  const bool idle = batches_.empty();
+  const auto first = batches_.insert(batches_.end(), std::move(batch)) - batches_.begin();
+  // A frozen record that changes is held twice until its batch is done. Those that were first to change after the last
+  // checkpoint will be the first again, so they go ahead, as small spills.
+  ChangeList& staying = batches_.back()->changes.staying;
+  for (int halvings = 0; halvings < kCheckpointHalvings; ++halvings) {
+    const size_t size = staying.items().size();
+    if (size < std::max(budget_bytes_ / kBudgetBytesPerChange, kHalvedChangesMin) &&
+        (size == 0 || !chaos_.sometimes("a small checkpoint is written in parts"))) {
+      break;
+    }
+    (*batches_.insert(batches_.begin() + first + 1, std::make_unique<ChangeBatch>()))->changes.staying =
+        staying.split(size / 2);
+  }
+  batches_.back()->checkpoint = std::move(checkpoint);
+  batches_.back()->done = std::move(done);
+  for (const auto& part : std::span(batches_).subspan(first)) batch_bytes_ += part->changes.memory_bytes();
+  if (idle) write_first_batch();
 }
 
 void Cache::write_first_batch() {
@@ -237,7 +253,7 @@ void Cache::write_first_batch() {
     batches_.erase(batches_.begin());
     // The store's snapshot is of this write only until the next one starts.
     const bool more = !batches_.empty();
-    done();
+    if (done) done();
     if (more) write_first_batch();
   });
 }

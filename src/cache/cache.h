@@ -3,7 +3,8 @@
 // Eviction is S3-FIFO: a record starts in a short probation queue, and only a second use earns it a place in the main
 // one, so a scan or a burst of cold keys leaves the hot ones alone. A changed record that is due to go waits in a third
 // queue for a spill to the store; hot changed records reach the disk once a checkpoint. The last stop is a queue of
-// spare records, which still serve, and are memory that can be had at once however much of the rest is unwritten.
+// spare records, mostly from the main queue, which still serve, and are memory that can be had at once however much of
+// the rest is unwritten.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -63,6 +64,10 @@ class Cache final : private store::Store::Reader {
   // amount.
   bool congested() const { return unwritten_bytes_ > unwritten_bytes_max(); }
   bool nearly_congested() const { return unwritten_bytes_ > unwritten_bytes_max() / 4 * 3; }
+  // Whether the write under way keeps so much memory waiting that it had better end soon.
+  bool write_is_late() const {
+    return unwritten_bytes_ > unwritten_bytes_max() / 8 * 5 || batch_bytes_ > budget_bytes_ / 3;
+  }
   void write(std::optional<Bytes> checkpoint, Task done);
 
   // Whether holds keep so much that what is read ahead now might be gone before its turn.
@@ -124,6 +129,7 @@ class Cache final : private store::Store::Reader {
 
   void shrink_to(size_t bytes, size_t slack_bytes);
   void shrink() { shrink_to(budget_bytes_, budget_bytes_ / kSlackShare); }
+  size_t spare_bytes() const;
   void step(Queue& from);
   void evict(Item* item);
 

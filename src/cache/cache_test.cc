@@ -267,5 +267,49 @@ TEST(Cache, ATransactionFarOverItsLimitDoesNotReadAllThatItNames) {
   EXPECT_EQ(rig.get("3999"), Bytes(10 * kKiB, 'v'));
 }
 
+TEST(Cache, ACheckpointLetsGoOfItsBusiestRecordsFirst) {
+  Rig rig(1, 16 * kMiB);
+  const auto put = [&](int from, int to, char fill) {
+    for (int number = from; number < to; ++number) rig.put(std::to_string(number), Bytes(400, fill));
+  };
+  put(0, 20'000, 'a');
+  bool done = false;
+  rig.cache.write("checkpoint", [&] { done = true; });
+  const size_t before = rig.cache.memory_bytes();
+  put(0, 2000, 'b');
+  EXPECT_GT(rig.cache.memory_bytes(), before + 800'000);
+  rig.world.run_for(3ms);
+  EXPECT_FALSE(done);
+  EXPECT_LT(rig.cache.memory_bytes(), before + 100'000);
+
+  put(19'000, 20'000, 'b');
+  ASSERT_TRUE(rig.world.run_until([&] { return done; }, 1s));
+  size_t records = 0;
+  EXPECT_TRUE(rig.store.snapshot()
+                  ->scan(kSpace, 0,
+                         [&](const store::Key& /*key*/, View value) {
+                           records += value == Bytes(400, 'a') ? 1 : 0;
+                           return true;
+                         })
+                  .ok());
+  EXPECT_EQ(records, 20'000);
+}
+
+TEST(Cache, ColdRecordsInPassingLeaveNearlyAllOfItToThoseInUse) {
+  constexpr int kInUse = 6400;  // 80% of the budget
+  Rig rig(1, 4 * kMiB);
+  for (int number = 0; number < 60'000; ++number) rig.put(std::to_string(number), Bytes(440, 'a'));
+  rig.go_cold();
+  Rng rng(1);
+  int waits = 0;
+  for (int step = 0; step < 150'000; ++step) {
+    if (step % 3 == 0) rig.get(std::to_string(kInUse + (step / 3)));
+    const Bytes name = std::to_string(rng.below(kInUse));
+    const int waited = rig.transact([&] { rig.txn.find(kSpace, name); });
+    if (step >= 100'000) waits += waited;
+  }
+  EXPECT_LT(waits, 1000);
+}
+
 }  // namespace
 }  // namespace lockstep::cache

@@ -11,7 +11,8 @@ namespace lockstep::cache {
 class ChangeList {
  public:
   bool holds(const Item* item) const {
-    return item->change_place < items_.size() && items_[item->change_place] == item;
+    const uint32_t index = item->change_place - first_place_;
+    return index < items_.size() && items_[index] == item;
   }
   void add(Item* item) {
     item->change_place = static_cast<uint32_t>(items_.size());
@@ -26,11 +27,21 @@ class ChangeList {
     item->change_place = old->change_place;
   }
 
+  // Takes those from `index` on. Nothing may be added to, or removed from, the list that it returns.
+  ChangeList split(size_t index) {
+    ChangeList rest;
+    rest.first_place_ = static_cast<uint32_t>(index);
+    rest.items_.assign(items_.begin() + static_cast<ptrdiff_t>(index), items_.end());
+    items_.resize(index);
+    return rest;
+  }
+
   const std::vector<Item*>& items() const { return items_; }
   size_t memory_bytes() const { return items_.capacity() * sizeof(Item*); }
 
  private:
-  std::vector<Item*> items_;
+  std::vector<Item*> items_;  // roughly in the order of their first changes
+  uint32_t first_place_ = 0;
 };
 
 // Those that are due to leave the cache are kept apart, so that a spill can take just them.
@@ -58,7 +69,7 @@ class ChangeBatch final : public store::Batch {
   std::vector<Item*> superseded;  // among the changes, and no longer in the cache, which still owns them
   size_t leaving = 0;             // how many more items of the leaving queue it covers
   size_t leaving_bytes = 0;
-  Task done;
+  Task done;  // null for a part of a checkpoint that is not its last
 };
 
 }  // namespace lockstep::cache

@@ -4,14 +4,16 @@
 namespace lockstep::cache {
 namespace {
 
-constexpr size_t kProbationShare = 12;  // one part in this many
+constexpr size_t kProbationShare = 16;  // one part in this many
 constexpr size_t kSpareShare = 4;
 constexpr size_t kStepsAtLeisure = 12;
 constexpr size_t kFewPins = 256;
 constexpr size_t kOverdraftShare = 32;
 constexpr size_t kSpareBytesMax = 64 * kMiB;
 constexpr size_t kBytesBetweenWarnings = 4 * kMiB;
-constexpr size_t kBudgetBytesPerGhost = 512;
+constexpr size_t kBudgetBytesPerGhost = 1024;
+
+size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSpareShare, kSpareBytesMax); }
 
 }  // namespace
 
@@ -27,6 +29,9 @@ size_t Cache::memory_bytes() const {
 }
 
 void Cache::enqueue(Item* item) { queues_[ghosts_.holds(item->hash) ? kMain : kProbation].push(item); }
+
+// What waits for a write takes the room of spare records, so that it pushes nothing else out.
+size_t Cache::spare_bytes() const { return queues_[kSpare].bytes() + queues_[kLeaving].bytes() + batch_bytes_; }
 
 void Cache::evict_all() { shrink_to(0, 0); }
 
@@ -50,8 +55,7 @@ void Cache::shrink_to(size_t bytes, size_t slack_bytes) {
       --written_;
       step(queues_[kLeaving]);
     }
-    const bool spare_is_full =
-        spare.bytes() + queues_[kLeaving].bytes() > std::min(bytes / kSpareShare, kSpareBytesMax);
+    const bool spare_is_full = spare_bytes() > spare_bytes_max(bytes);
     if (spare.size() > 0 && (spare_is_full || probation.size() + main.size() == 0)) {
       step(spare);
     } else if (written_ > 0 && spare_is_full) {
@@ -84,11 +88,12 @@ void Cache::step(Queue& from) {
   if (changed_.leaving.holds(item) || frozen(item)) {
     queues_[kLeaving].push(item);
     unwritten_bytes_ += item->allocation();
-  } else if (item->queue != kSpare) {
-    queues_[kSpare].push(item);
-  } else {
-    evict(item);
+    return;
   }
+  // Records that failed their probation are many and seldom wanted again, so they only fill what room is left.
+  const bool failed = on_probation || (item->queue == kLeaving && ghosts_.holds(item->hash));
+  const bool unwanted = failed && spare_bytes() > spare_bytes_max(budget_bytes_) / 8 * 7;
+  item->queue == kSpare || unwanted ? evict(item) : queues_[kSpare].push(item);
 }
 
 void Cache::expect_growth(size_t bytes) {

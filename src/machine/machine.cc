@@ -139,6 +139,7 @@ void Machine::on_rest() {
 }
 
 void Machine::write_if_due() {
+  if (cache_.write_is_late()) store_->hurry();
   if (cache_.writes_under_way() > 0 || applier_->suspended()) return;
   const bool checkpoint_due = checkpoint_wanted_ || store_->wants_checkpoint() ||
                               state_.version - checkpoint_version_ > kOperationsPerCheckpointMax;
