@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "feed/branches.h"
+#include "feed/detour.h"
 #include "feed/inbox.h"
 #include "feed/outbox.h"
 #include "feed/placer.h"
@@ -44,6 +45,10 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
                          .bookmark = options.bookmark}},
         donors_(self_),
         inbox_(self_, listener, [this](Status cause) { end(std::move(cause)); }),
+        detour_(self_, inbox_.ring(),
+                [this](uint32_t epoch, raft::Records records) {
+                  if (!ended_ && epoch == inbox_.epoch() && inbox_.receive(epoch, std::move(records))) pass_on(0);
+                }),
         outbox_(env.loop),
         branches_(env.loop, endpoint, options.self.zone, inbox_.ring(), kStrandedAfter),
         lobby_(self_, serialize(options.self), *this),
@@ -109,6 +114,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   void finish() {
     placer_.stop();
+    detour_.aim({});
     detach();
     branches_.dismiss_all();
     if (ended_->ok()) return listener_.on_expelled();
@@ -141,6 +147,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   void on_route(Uplink& uplink) override {
     if (placer_.seeking()) placer_.stop();
     self_.vitals.depth = uplink.depth();
+    detour_.aim(uplink.depth() == 1 ? uplink.parent() : Address());
     routed_at_ = self_.loop.now();
     if (uplink.depth() > 1) branches_.dismiss_up_only();
     branches_.reroute(&uplink, uplink.depth(), kNodeFanout);
@@ -181,7 +188,14 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   void on_entries(uint32_t epoch, raft::Records&& records) override {
     if (ended_) return;
+    size_t bytes = 0;
+    for (const raft::Record& record : records) bytes += record.size();
     if (!inbox_.receive(epoch, std::move(records))) return on_lost(*uplink_, {});
+    pass_on(bytes);
+  }
+
+  void pass_on(size_t stream_bytes) {
+    detour_.on_entries(stream_bytes);
     branches_.publish(inbox_.epoch(), inbox_.ring().end() - 1);
     branches_.send_now();
     inbox_.deliver();
@@ -312,6 +326,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Identity self_;
   DonorSearch donors_;
   Inbox inbox_;
+  Detour detour_;
   Outbox outbox_;
   Branches branches_;
   Lobby lobby_;

@@ -68,6 +68,31 @@ class Tree {
   }
 };
 
+TEST(Tree, AStreamThatStallsIsTakenFromAnotherReplica) {
+  Tree tree({.nodes = 12});
+  tree.load(20'000, 200);
+  tree.world.run_for(2s);
+  const size_t leader = tree.cluster.leader().value();
+  const Bytes follower(tree.cluster.replica_machine((leader + 1) % 3).name());
+  const auto stall_nodes_of = [&](View replica) {
+    for (size_t i = 0; i < tree.cluster.nodes(); ++i) {
+      tree.world.network().stall(replica, tree.cluster.node_machine(i).name(), 200ms);
+    }
+  };
+  const std::function<void()> stalls[] = {
+      [&] { stall_nodes_of(follower); },
+      [&] { stall_nodes_of(tree.leader_machine().name()); },
+      [&] { tree.world.network().stall(tree.leader_machine().name(), follower, 200ms); },
+  };
+  for (const auto& stall : stalls) {
+    tree.take_slowest_write();
+    stall();
+    tree.world.run_for(2s);
+    EXPECT_LT(tree.take_slowest_write(), 60ms);
+  }
+  EXPECT_LT(tree.leader_fanout_in(1s), 6.5) << "the detours have ended";
+}
+
 TEST(Tree, TheReplicasFeedASmallClusterAndTakeItBackAfterAFailover) {
   Tree tree({.nodes = 12});
   tree.world.run_for(3s);
