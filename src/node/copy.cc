@@ -7,6 +7,7 @@ namespace lockstep::node {
 namespace {
 
 constexpr size_t kBackloggedBytes = kMiB;
+constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
 // A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
 constexpr uint64_t kGiftBytesPerSecondMin = 64 * kMiB;
 
@@ -87,12 +88,14 @@ void Copy::on_entry_applied() {
 void Copy::pace() {
   const machine::Applier& applier = machine_->applier();
   const UnixMs now = owner_.log_time();
-  const Duration lag = std::chrono::milliseconds(std::max<UnixMs>(now - applier.next_time().value_or(now), 0));
-  const bool backlogged = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes;
-  if (pacer_.sample({loop_.now(), lag, applier.counters().busy, backlogged})) {
-    propose(machine::Kind::kStrain);
-  }
-  if (applier.next_time() || holds_writes(loop_.now())) pace_->after(Pacer::kPeriod);
+  // With nothing to apply it may still be behind, if entries cannot reach it as fast as they are logged.
+  const UnixMs at = applier.next_time().value_or(owner_.awaits_entries() ? machine_->state().time : now);
+  const Duration lag = std::chrono::milliseconds(std::max<UnixMs>(now - at, 0));
+  const machine::Outbox* outbox = owner_.outbox();
+  const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
+                        (outbox != nullptr && outbox->bytes() > kBulkBytes);
+  if (pacer_.sample({loop_.now(), lag, applier.counters().busy, pressing})) propose(machine::Kind::kStrain);
+  if (at < now || holds_writes(loop_.now())) pace_->after(Pacer::kPeriod);
   owner_.on_room();
 }
 

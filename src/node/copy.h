@@ -28,6 +28,7 @@ class Copy final : private machine::Machine::Listener {
     virtual machine::Outbox* outbox() = 0;
     virtual feed::Incarnation incarnation() const = 0;
     virtual UnixMs log_time() = 0;
+    virtual bool awaits_entries() const = 0;  // it knows of committed ones that it has not applied
   };
 
   // Aborted: the store holds an unfinished copy.

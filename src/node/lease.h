@@ -50,6 +50,7 @@ class Lease {
     if (now < until_) return feed::NodeState::kServing;
     return now < last_contact_ + kLength ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
   }
+  bool awaits_entries() const { return !unapplied_.empty(); }
   Instant until() const { return until_; }
 
   // An estimate, a little behind the truth.

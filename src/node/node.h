@@ -66,6 +66,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_damage(const Status& cause) override;
   machine::Outbox* outbox() override;
   UnixMs log_time() override { return lease_.log_time(env_.loop.now()); }
+  bool awaits_entries() const override { return lease_.awaits_entries(); }
 
   store::Options store_options() const;
   Status open_copy();

@@ -1,8 +1,9 @@
 // Keeps the fastest nodes from writing faster than the others can apply, when all are overloaded.
 //
 // A serving node whose lag keeps growing says so through the log, which the nodes ahead of it read at once. Those that
-// are themselves busy applying then take no writes until it has caught up. A node that is merely slow, paused or
-// catching up holds nobody back: the others are not busy, or its lag is not growing, or it is not serving.
+// are themselves busy applying, or are being loaded in bulk, then take no writes until it has caught up. A node that is
+// merely slow, paused or catching up holds nobody back: the others are not busy, or its lag is not growing, or it is
+// not serving.
 #pragma once
 
 #include "base/bytes.h"
@@ -15,18 +16,18 @@ class Pacer {
 
   struct Sample {
     Instant now;
-    Duration lag{0};          // the age of the entry being applied
-    Duration busy{0};         // applying, in all so far
-    bool backlogged = false;  // by its own doing: the lag also counts the entry's way here
+    Duration lag{0};        // the age of the entry being applied
+    Duration busy{0};       // applying, in all so far
+    bool pressing = false;  // it has a backlog of its own, or is taking writes in bulk
   };
 
   // Call each period while entries are coming. Returns whether to tell the others to wait.
   bool sample(const Sample& sample) {
     const Duration elapsed = sample.now - last_.now;
     if (!holds(last_.now) && elapsed > 0us) {
-      const double share = last_.backlogged ? 1
-                                            : static_cast<double>((sample.busy - last_.busy).count()) /
-                                                  static_cast<double>(elapsed.count());
+      const double share = last_.pressing ? 1
+                                          : static_cast<double>((sample.busy - last_.busy).count()) /
+                                                static_cast<double>(elapsed.count());
       busy_share_ += (share - busy_share_) * std::min(1.0, std::chrono::duration<double>(elapsed) / kMemory);
     }
     rises_ = sample.lag > last_.lag ? rises_ + 1 : 0;

@@ -42,6 +42,15 @@ TEST_F(Pacing, OnlyABusyNodeWaitsForAnother) {
   EXPECT_FALSE(pacer.holds(sample.now + 200ms));
 }
 
+TEST_F(Pacing, ANodeThatIsBeingLoadedInBulkWaitsThoughItIsNotBusy) {
+  for (int period = 0; period < 25; ++period) {
+    sample = {.now = sample.now + Pacer::kPeriod, .pressing = true};
+    pacer.sample(sample);
+  }
+  pacer.on_strain(sample.now);
+  EXPECT_TRUE(pacer.holds(sample.now));
+}
+
 TEST_F(Pacing, ANodeThatNeverCatchesUpIsNotWaitedForLong) {
   work_hard();
   for (int period = 0; period < 35; ++period) {
