@@ -1,6 +1,7 @@
 """Cold keys, huge collections and bulk changes, on one node in 256 MB."""
 
 from dataclasses import replace
+from itertools import product
 
 from . import GAME, Arm, Data, Place, fill
 
@@ -13,6 +14,15 @@ COLLECTIONS = {
 BYSTANDERS = "--rate 20000"
 HOT_KEYS = 20_000
 SOME_PLAYERS = "load --players 100000"
+
+
+def _places(data: Data) -> list[Place]:
+    """Kvrocks does not sync its writes here, or it would take hours to load."""
+    return [
+        Place("lockstep", data),
+        Place("kvrocks", data, "kvrocks", server_args="--rocksdb.write_options.sync no"),
+        Place("valkey", data, "valkey", server_args="--io-threads 2"),
+    ]
 
 
 def _slow_disk() -> list[Arm]:
@@ -29,25 +39,25 @@ def _large() -> list[Arm]:
     load = "--rate 40000 --write-share 0.5 --only add_score,rank,deep_page --read-p99 2 --connections 512"
     arms = [Arm("board of 40 million", Place(system, board, system), load) for system in ("lockstep", "valkey")]
 
-    keys = Place("lockstep", Data("keys", (fill(40 * MILLION, "SET k{next} {bytes:16}"),)))
+    keys = Data("keys", (fill(40 * MILLION, "SET k{next} {bytes:16}"),))
     present = f"--only custom --read 'GET k{{any:{40 * MILLION}}} => {{bytes:16}}'"
-    return arms + [
-        Arm("40 million keys", keys, present, "cold GET"),
-        Arm("40 million keys", keys, f"--only custom --read 'GET absent{{any:{40 * MILLION}}} => nil'", "absent GET"),
-        Arm("40 million keys", keys, f"{present} --rate 1000", "restart", ("1:kill-node",)),
-    ]
+    absent = f"--only custom --read 'GET absent{{any:{40 * MILLION}}} => nil'"
+    for place in _places(keys):
+        arms.append(Arm("40 million keys, cold GET", place, present))
+        arms.append(Arm("40 million keys, absent GET", place, absent))
+    return arms + [Arm("40 million keys, restart", _places(keys)[0], f"{present} --rate 1000", events=("1:kill-node",))]
 
 
 def _collections() -> list[Arm]:
     arms = []
-    place = Place("lockstep", Data("collections", kept=False))
-    for kind, templates in COLLECTIONS.items():
-        for size in (10 * MILLION, 10_000):
-            grow, read, write = (text.replace("KEY", f"{kind}{size}").replace("SIZE", str(size)) for text in templates)
-            label = f"{size:,} elements"
-            arms.append(Arm(f"huge {kind}, growing", place, fill(size, grow).removeprefix("run "), label))
-            arms.append(Arm(f"huge {kind}, reads", place, f"--only custom --turnover 0 --read '{read}'", label))
-            arms.append(Arm(f"huge {kind}, writes", place, f"--only custom --turnover 0 --write '{write}'", label))
+    for place, (kind, templates), size in product(
+        _places(Data("collections", kept=False)), COLLECTIONS.items(), (10 * MILLION, 10_000)
+    ):
+        grow, read, write = (text.replace("KEY", f"{kind}{size}").replace("SIZE", str(size)) for text in templates)
+        label = f"{place.label}, {size:,} elements"
+        arms.append(Arm(f"huge {kind}, growing", place, fill(size, grow).removeprefix("run "), label))
+        arms.append(Arm(f"huge {kind}, reads", place, f"--only custom --turnover 0 --read '{read}'", label))
+        arms.append(Arm(f"huge {kind}, writes", place, f"--only custom --turnover 0 --write '{write}'", label))
     return arms
 
 
@@ -104,7 +114,8 @@ def _sizes() -> list[Arm]:
     large = Place("lockstep", Data("large", ("load --players 3000 --save-min 100kb --save-max 300kb",), kept=False))
     rewrites = "--only get_save,set_save --write-share 0.5 --cold-share 1 --rate 400 --seconds 120"
     roomy = Place("lockstep", GAME, memory_mb=8192, warming="verify")
-    return [Arm("100-300 KB values rewritten", large, rewrites), Arm("8 GB of memory", roomy, "--cold-share 1")]
+    anyone = [Arm("8 GB of memory", place, "--cold-share 1") for place in (roomy, _places(GAME)[2])]
+    return [Arm("100-300 KB values rewritten", large, rewrites), *anyone]
 
 
 ARMS = _slow_disk() + _large() + _collections() + _bulk() + _work_limit() + _sizes()
