@@ -10,7 +10,7 @@ namespace {
 
 // Applying may take twice as long as clients have just had. A fixed slice fell behind whenever their turns grew long,
 // and every write on every node then waited in the backlog.
-constexpr Duration kSliceMin = 400us;
+constexpr Duration kSliceMin = 200us;
 constexpr Duration kSliceMax = 4ms;
 constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
 constexpr int kOperationsPerClockReading = 8;

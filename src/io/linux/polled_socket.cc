@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kClientReadBytes = 64 * kKiB;      // one connection's share of a turn
 constexpr size_t kSharedSendBytesMax = 256 * kKiB;  // more would come back unfinished, and be moved each time
+// Whoever waits for more than this to drain is streaming, and would only be held up by a round through another thread.
+constexpr size_t kStreamingBytes = 32 * kKiB;
 
 // Keeps a closed socket's descriptor while another thread may use it, and then sends what was written behind.
 class LastWords final : public CallQueue::Caller {
@@ -116,10 +118,9 @@ void PolledSocket::on_sent(Bytes bytes, ssize_t result) {
 }
 
 void PolledSocket::send_gathered() {
-  // Whoever waits for the drain is streaming, and would only be held up by a round through another thread.
-  if (!drain_watched_ && unsent() <= kSharedSendBytesMax && ready_to_send()) {
+  if (unsent() <= (drain_watched_ ? kStreamingBytes : kSharedSendBytesMax) && ready_to_send()) {
     sending_ = shared_.crew.send(*this, *descriptor_, [this] { return output_.release(); });
-    if (sending_ != nullptr && held_.empty()) return;
+    if (sending_ != nullptr && held_.empty()) return drain_watched_ ? shared_.crew.sends().recall(*sending_) : void();
   }
   flush();
   if (handler_ == nullptr || failed_) return;
