@@ -36,6 +36,10 @@ class Lease {
       number = unapplied_.front().number;
       until_ = unapplied_.front().asked + kLength;
     }
+    if (!begun_ && until_ > last_contact_) {
+      begin_by_ = std::min(begin_by_, last_contact_ + kClosingInMax);
+      begun_ = unapplied_.empty() || last_contact_ >= begin_by_;
+    }
     return number;
   }
 
@@ -43,11 +47,13 @@ class Lease {
   void revoke(Instant now) {
     unapplied_.clear();
     until_ = {};
+    begun_ = false;
+    begin_by_ = Instant::max();
     valid_from_ = now;
   }
 
   feed::NodeState state(Instant now) const {
-    if (now < until_) return feed::NodeState::kServing;
+    if (begun_ && now < until_) return feed::NodeState::kServing;
     return now < last_contact_ + kLength ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
   }
   bool awaits_entries() const { return !unapplied_.empty(); }
@@ -62,6 +68,9 @@ class Lease {
   int64_t log_time_doubt_ms() const { return round_trip_ / 1ms + kRoundingAndDriftMs; }
 
  private:
+  // A copy that is catching up could serve while still most of a lease behind, but its clients' writes would then wait
+  // that long. So it first closes in on the log's end, if it can.
+  static constexpr Duration kClosingInMax = 1s;
   static constexpr int64_t kRoundingAndDriftMs = 5;
   static constexpr size_t kUnappliedMax = 4096;
 
@@ -69,6 +78,8 @@ class Lease {
   Instant valid_from_;
   Instant last_contact_;
   Instant until_;
+  bool begun_ = false;
+  Instant begin_by_ = Instant::max();
   std::optional<Duration> clock_origin_;
   Duration round_trip_{0};
 };

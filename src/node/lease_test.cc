@@ -34,6 +34,18 @@ TEST(Lease, ANodeThatHearsTheLogButLagsIsCatchingUp) {
   EXPECT_EQ(lease.state(kStart + 2s), NodeState::kCatchingUp);
 }
 
+TEST(Lease, BeginsOnceItHasClosedInOrHasTriedForASecond) {
+  for (const bool closes_in : {false, true}) {
+    Lease lease(kStart);
+    for (uint64_t number = 1; number <= 6; ++number) {
+      const Instant now = kStart + (number * 250ms);
+      lease.on_barrier({.number = number, .asked = now, .commit = 10 * number}, now);
+      lease.on_applied(closes_in && number == 3 ? 30 : 10 * (number - 1));
+      EXPECT_EQ(lease.state(now), number >= (closes_in ? 3 : 6) ? NodeState::kServing : NodeState::kCatchingUp);
+    }
+  }
+}
+
 TEST(Lease, ALaterBarrierThatAsksLessStandsForTheEarlierOne) {
   Lease lease(kStart);
   lease.on_barrier({.number = 1, .asked = kStart, .commit = 20}, kStart);
