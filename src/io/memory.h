@@ -4,7 +4,8 @@
 
 namespace lockstep::io {
 
-// This process's resident memory. If that is over `wanted_bytes`, the allocator first gives back its free pages.
+// This process's resident memory, less a little for free places that the allocator can use again. If it is well over
+// `wanted_bytes`, the allocator first gives back its free pages.
 size_t resident_bytes(size_t wanted_bytes);
 
 }  // namespace lockstep::io

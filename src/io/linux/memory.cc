@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <string_view>
@@ -36,11 +37,36 @@ size_t measure() {
 #if __has_feature(address_sanitizer)
 size_t resident_bytes(size_t /*wanted_bytes*/) { return std::min(measure(), size_t{64} << 20); }  // mostly shadow
 #else
-// Purging takes milliseconds, and the pages must be faulted in again, so a small excess is left to the allocator.
+namespace {
+
+size_t allocator_figure(const char* name) {
+  size_t bytes = 0;
+  size_t size = sizeof bytes;
+  CHECK(mallctl(name, &bytes, &size, nullptr, 0) == 0);
+  return bytes;
+}
+
+// Free places in the allocator's pages, beyond the share that it always has.
+size_t hole_bytes() {
+  uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
+  const size_t allocated = allocator_figure("stats.allocated");
+  const size_t active = allocator_figure("stats.active");
+  return active - std::min(active, allocated + (allocated / 16));
+}
+
+}  // namespace
+
 size_t resident_bytes(size_t wanted_bytes) {
-  if (const size_t resident = measure(); resident <= wanted_bytes + (wanted_bytes / 64)) return resident;
-  mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // MALLCTL_ARENAS_ALL
-  return measure();
+  // Purging takes milliseconds, and the pages must be faulted in again, so a small excess is left to the allocator.
+  const size_t slack = wanted_bytes / 64;
+  size_t resident = measure();
+  if (resident > wanted_bytes + (2 * slack)) {
+    mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // MALLCTL_ARENAS_ALL
+    resident = measure();
+  }
+  // Evicting leaves holes and frees few pages. If those counted in full, the cache would never grow back into them.
+  return resident - std::min({hole_bytes() / 4, slack, resident});
 }
 #endif
 
