@@ -16,7 +16,7 @@ constexpr size_t kBehindOperations = 4096;  // then always the longest, or the n
 constexpr int kOperationsPerClockReading = 8;
 constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr size_t kRehearsedMax = 256;
-constexpr Duration kRehearsalMax = 800us;  // it cannot be cut into slices, and reads wait for it
+constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
 constexpr size_t kWarmedTogether = 24;
 constexpr size_t kEventsKept = 256;
 
