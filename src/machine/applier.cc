@@ -47,6 +47,8 @@ Applier::~Applier() {
 
 Spot Applier::running() { return running_spot; }
 
+void Applier::set_running(Spot spot) { running_spot = spot; }
+
 void Applier::receive(feed::Entry entry, Outbox* outbox) {
   CHECK(entry.position == state_.position + entries_.size() + 1);
   received_roster_.observe(entry);

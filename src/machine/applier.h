@@ -69,6 +69,8 @@ class Applier {
 
   // What is being applied, for a report of a crash. Position 0: nothing is.
   static Spot running();
+  static void set_running(Spot spot);  // for work that an operation has set off, and that skipping it would spare
+  Spot next_spot() const { return operations_.front().spot; }
 
  private:
   struct Queued {

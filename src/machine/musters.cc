@@ -65,6 +65,7 @@ void Musters::on_called(View bytes) {
   Muster& muster = musters_.emplace_back();
   muster.id = id;
   muster.kind = Depths::kind_of(operation.request);
+  muster.spot = ground_.applier.next_spot();
   muster.operation = bytes;
   alarm_->this_turn();
 }
@@ -72,7 +73,10 @@ void Musters::on_called(View bytes) {
 void Musters::advance() {
   for (; !musters_.empty(); musters_.pop_front()) {
     Muster& muster = musters_.front();
-    if (!muster.read_at && !read(muster)) return;
+    Applier::set_running(muster.spot);  // a write that crashes nodes would do so here, and again at each restart
+    const bool was_read = muster.read_at || read(muster);
+    Applier::set_running({});
+    if (!was_read) return;
     if (!muster.over_at) {
       const Instant last_chance = *muster.read_at + (*muster.read_at - muster.begun_at) + kPatience;
       if (!has_come(muster.readers.empty() ? muster.begun_at + kAnswerTime : last_chance)) return;

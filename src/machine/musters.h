@@ -42,6 +42,7 @@ class Musters {
   struct Muster {
     Id id = 0;
     uint16_t kind = 0;
+    Spot spot;  // of the call
     Bytes operation;
     absl::flat_hash_set<feed::Incarnation> readers;
     std::optional<DryRun> run;  // from when its turn comes
