@@ -30,6 +30,7 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
 }
 
 void Faults::strike_for(Duration length) {
+  told_to_stop_.clear();
   const std::vector<Member*> before = std::exchange(forgetful_, {});
   for (std::deque<Member>* group : {&cluster_.replicas(), &cluster_.nodes()}) {
     // A flipped bit may lie undiscovered, so its member has not caught up, and its group keeps the same minority.

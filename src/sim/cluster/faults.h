@@ -57,7 +57,7 @@ class Faults {
   std::vector<Member*> forgetful_;
   std::map<const Member*, std::vector<DiskImage>> disk_copies_;
   std::set<const Member*> corrupted_;
-  std::set<const Member*> told_to_stop_;  // by an operator, or by a disk that took no writes
+  std::set<const Member*> told_to_stop_;  // in this round: by an operator, or by a disk that took no writes
   uint64_t round_ = 0;
 };
 
