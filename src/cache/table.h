@@ -36,11 +36,11 @@ class Table {
     const Part& part = parts_[hash >> (64 - kPartBits)];
     if (part.count > 0) __builtin_prefetch(&part.cells[part.home(tag_of(hash))]);
   }
-  void fetch_item(uint64_t hash) const {
+  void fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {
     const Part& part = parts_[hash >> (64 - kPartBits)];
     if (part.count == 0) return;
     for (uint32_t at = part.home(tag_of(hash)); part.cells[at] != 0; at = part.after(at)) {
-      if (part.cells[at] >> kPointerBits == tag_of(hash)) return fetch_start_of(item_of(part.cells[at]));
+      if (part.cells[at] >> kPointerBits == tag_of(hash)) return fetch_start_of(item_of(part.cells[at]), bytes);
     }
   }
 

@@ -89,6 +89,7 @@ class Txn {
   // Visits the records with hashes from `from` on, in order, about `count` of them: which ones depends on the data
   // alone. `head` is the start of the value, store::Listing::kHeadBytes at most. Returns where to go on, 0 at the end.
   uint64_t scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit);
+  const Table& table_of(Space space) { return cache_.space(space).table; }  // only to prefetch from
   SpaceSize size(Space space) const;
   void drop(Space space);  // in constant time. The caller never uses the space again
 

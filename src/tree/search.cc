@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kItemsPassedPerUnit = 4;
 constexpr uint64_t kReadAhead = 8;
+constexpr size_t kUsualLeafBytes = 896;
 
 // The first 8 bytes as a number, filled up with zeros. Where two such numbers differ, the strings differ likewise.
 uint64_t head_of(View key) {
@@ -23,11 +24,14 @@ uint64_t head_of_separator(View separator) {
   return __builtin_bswap64(load<uint64_t>(separator.data() - lacking)) << (8 * lacking);
 }
 
+// Of an item that first differs from the one before at `place`, with this byte. One that is lower than the key in this
+// sense is less than it, and a single comparison, which is nearly always true, passes over it.
+size_t lowness(size_t place, char byte) { return place << 8 | static_cast<uint8_t>(~byte); }
+
 // Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
 // pages further up are few, and so are near the processor already.
 cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
   constexpr size_t kLineBytes = 64;
-  constexpr size_t kUsualLeafBytes = 896;
   if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
   const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualLeafBytes);
   const View page = record.value().substr(0, kInnerBytes);
@@ -153,12 +157,19 @@ uint32_t Tree::route(View page, View key) const {
   return low;
 }
 
-Spot Tree::seek(View key) const {
+Spot Tree::seek(View key, View next_key) const {
   Spot spot;
   spot.key_ = key;
   spot.path_.push_back({{}, home_.root()});
   while (!is_leaf(spot.path_.back().page)) {
-    if (!descend(spot, route(spot.path_.back().page, key))) return spot;
+    const View page = spot.path_.back().page;
+    // To route a long key may take lookups, which count as work.
+    const bool hinted = Inner(page).height() == 1 && !next_key.empty() && next_key.size() < kSeparatorBytesMax;
+    const cache::Table* table = hinted ? &home_.txn().table_of(home_.space()) : nullptr;
+    const uint64_t next_leaf = hinted ? hash64(Inner(page).name(route(page, next_key))) : 0;
+    if (hinted) table->fetch_cell(next_leaf);
+    if (!descend(spot, route(page, key))) return spot;
+    if (hinted) table->fetch_item(next_leaf, kUsualLeafBytes);
   }
   spot.reached_ = true;
 
@@ -166,10 +177,10 @@ Spot Tree::seek(View key) const {
   const char* next = leaf.data() + std::min(leaf.size(), kHeaderBytes);
   uint32_t index = 0;
   size_t matched = 0;  // of the key, by the last item passed
+  size_t bar = lowness(0, key.empty() ? '\0' : key[0]);
   for (; next != leaf.end(); ++index) {
     const Entry entry = Entry::at(next);
-    // An item that shares more than that with the one before is less than the key for the same reason.
-    if (entry.shared <= matched) {
+    if (lowness(entry.shared, entry.suffix.empty() ? '\0' : entry.suffix[0]) <= bar) [[unlikely]] {
       const View wanted = key.substr(entry.shared);
       const size_t same = common_prefix(entry.suffix, wanted);
       if (same == wanted.size()) spot.rest_ = entry.suffix.substr(same);
@@ -179,6 +190,7 @@ Spot Tree::seek(View key) const {
         break;
       }
       matched = entry.shared + same;
+      bar = lowness(matched, key[matched]);
     }
     next = entry.end();
   }

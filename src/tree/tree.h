@@ -68,7 +68,9 @@ class Tree {
   uint64_t size() const;
   bool paged() const;  // whether there is more than the root
 
-  Spot seek(View key) const;  // before the first item that is not less than `key`, which must outlive the spot
+  // Before the first item that is not less than `key`, which must outlive the spot. `next_key` is a hint at a key
+  // nearby that will be sought next, so that its leaf comes from memory side by side with this one.
+  Spot seek(View key, View next_key = {}) const;
   Spot at(uint64_t rank) const;
 
   void insert(const Spot& spot, View rest = {});  // the item is the key sought, if any, and then `rest`

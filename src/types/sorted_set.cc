@@ -23,14 +23,14 @@ class Order {
   tree::Tree tree() { return {home_, kShape}; }
 
   uint64_t rank(double score, View member) { return tree().seek(item(score, member).view()).rank(); }
-  void insert(double score, View member) { tree().insert(tree().seek(item(score, member).view())); }
-  void erase(double score, View member) {
+  void erase(double score, View member, View next_key = {}) {
     const tree::Scratch key = item(score, member);
-    if (const tree::Spot spot = tree().seek(key.view()); spot.rest() == View()) tree().erase(spot);
+    if (const tree::Spot spot = tree().seek(key.view(), next_key); spot.rest() == View()) tree().erase(spot);
   }
   void move(View member, std::optional<double> from, double to) {
-    if (from) erase(*from, member);
-    insert(to, member);
+    const tree::Scratch key = item(to, member);
+    if (from) erase(*from, member, key.view());
+    tree().insert(tree().seek(key.view()));
   }
   // Meets the pages that `move` needs.
   void scout_move(View member, std::optional<double> from, double to) {
