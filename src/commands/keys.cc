@@ -13,6 +13,8 @@ using keyspace::Type;
 
 constexpr View kSameObject = "ERR source and destination objects are the same";
 constexpr size_t kKeysDrawnFrom = 16;
+constexpr size_t kKeysPerStretch = 256;
+constexpr uint64_t kKeysForStretchesMin = kKeysPerStretch * kKeysPerStretch;  // then so few draws rarely repeat anyway
 
 void del(Call& call) {
   call.reply.integer(std::ranges::count_if(call.args.subspan(1), [&](View key) { return delete_key(call, key); }));
@@ -108,8 +110,28 @@ void keys(Call& call) {
   reply_matching(call, 0, {.pattern = call.args[1], .count = records});
 }
 
+// Listing cold keys costs a disk read in each of the store's runs, however few are wanted. Returns whether it replied.
+bool draw_from_stretch(Call& call) {
+  keyspace::Stretch* stretch = call.context().stretch;
+  const store::Space space = call.context().catalog.databases[call.db.index()].keys;
+  if (stretch == nullptr || call.txn().size(space).records < kKeysForStretchesMin) return false;
+  if (stretch->keys_left == 0 || stretch->space != space || call.txn().is_rerun()) {
+    const uint64_t cursor = call.context().rng.below(Database::kCursors);
+    call.db.scan(cursor, kKeysPerStretch + kKeysDrawnFrom, [](View, Type) {});
+    if (call.txn().cold()) return true;
+    *stretch = {space, cursor, kKeysPerStretch};
+  }
+  bool replied = false;
+  stretch->cursor = call.db.scan(stretch->cursor, 1, [&](View key, Type) {
+    if (!std::exchange(replied, true)) call.reply.bulk(key);
+  });
+  stretch->keys_left = replied ? stretch->keys_left - 1 : 0;
+  return replied || call.txn().cold();
+}
+
 // Choosing among a few neighbours evens out the gaps between hashes.
 void randomkey(Call& call) {
+  if (draw_from_stretch(call)) return;
   Rng& rng = call.context().rng;
   std::vector<Bytes> candidates;
   const auto gather = [&](uint64_t cursor) {

@@ -21,6 +21,14 @@ struct KeyCounts {
   uint64_t expired = 0;
 };
 
+// Neighbouring keys that were listed for one RANDOMKEY and can serve the next ones. Their hashes make them a fair
+// sample.
+struct Stretch {
+  Space space = 0;
+  uint64_t cursor = 0;
+  size_t keys_left = 0;
+};
+
 struct Context {
   cache::Txn& txn;
   Catalog& catalog;
@@ -42,6 +50,7 @@ struct Context {
   // Set by a local DBSIZE that has too many overdue keys to discount one by one. It is run again after a later sweep.
   bool needs_sweep = false;
   std::vector<Event>* events = nullptr;  // null when nobody here listens
+  Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
   KeyCounts counts;
 
   void emit(EventClass kind, int database, View subject, View text) const {

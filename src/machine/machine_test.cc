@@ -91,6 +91,23 @@ TEST(Machine, AScriptThatFollowsAChainOfColdKeysIsSuspendedAndNotRunAgainAndAgai
   EXPECT_LT(rig.machine->cache().counters().lookups, 20 * 2000);
 }
 
+TEST(Machine, RandomKeysOfALargeColdDatabaseShareTheirListingsAndAreSpreadOverIt) {
+  WrittenLog log;
+  log.write({{"EVAL", "for i = 1, 70000 do redis.call('SET', i, '') end", "0"}});
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.play(log);
+  rig.go_cold();
+  std::set<Bytes> drawn;
+  for (int draw = 0; draw < 5000; ++draw) drawn.insert(rig.read("RANDOMKEY"));
+  EXPECT_GT(drawn.size(), 4000);
+  EXPECT_LT(rig.machine->usage().disk_reads, 100);
+
+  log.write({{"EVAL", "for i = 1, 4000 do redis.call('DEL', i) end", "0"}});
+  rig.play(log);
+  for (int draw = 0; draw < 1000; ++draw) EXPECT_GT(std::stoi(rig.read("RANDOMKEY").substr(1)), 4000);
+}
+
 TEST(Machine, MayEndWhileAnOperationIsSuspended) {
   WrittenLog log;
   log.write(for_keys(50, "INCR"));

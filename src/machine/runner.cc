@@ -80,6 +80,9 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
   keyspace::Context context = context_for(how);
   context.scouting = context.dry && is_lone_command(request);
+  if (how.purpose == Purpose::kRead && request->steps.size() == 1 &&
+      !request->steps[0].command->has(commands::kNoScript))
+    context.stretch = &stretch_;
   const resp::Reply::Mark start = reply.mark();
   outcome = {.version = how.version, .time = how.now};
   trace_.reset();

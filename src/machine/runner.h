@@ -74,6 +74,7 @@ class Runner {
   uint64_t fingerprint_ = 0;
   bool ran_through_ = false;
   keyspace::KeyCounts counts_;
+  keyspace::Stretch stretch_;
   std::vector<uint32_t> step_ends_;
   std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced
 };
