@@ -219,6 +219,16 @@ TEST_F(CatchUp, TheOthersFinishWhatFailedDonorsBegan) {
   expect_same(*copy);
 }
 
+TEST_F(CatchUp, WhatWasErasedForADonorThatThenFailedIsFetchedAgain) {
+  givers[1].image = image_of(60'000, "new", 349);  // so that all its marks differ
+  const auto copy = image_of(60'000, "old");
+  start_from_all(copy);
+  ASSERT_TRUE(world.run_until([&] { return givers[1].donor.bytes_sent() > 0; }, 60s));
+  world.network().stall("receiver", "second", 10s);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
 TEST_F(CatchUp, WithNoDonorLeftItFailsAndLeavesTheOldStateWhole) {
   const auto copy = image_of(100, "old");
   start_from_all(copy);
