@@ -30,7 +30,7 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
 }
 
 void Faults::strike_for(Duration length) {
-  told_to_stop_.clear();
+  std::erase_if(told_to_stop_, [](const Member* member) { return !member->spare; });  // whose last exit still shows
   const std::vector<Member*> before = std::exchange(forgetful_, {});
   for (std::deque<Member>* group : {&cluster_.replicas(), &cluster_.nodes()}) {
     // A flipped bit may lie undiscovered, so its member has not caught up, and its group keeps the same minority.
