@@ -126,6 +126,34 @@ fixed one. By its source, redis-py 4.3 fails in its own `deepcopy` when the firs
 and through no fault of the server. The new one asks as much of the server, but leaves out a case that users of that release
 will meet, so docs/clients.md names it.
 
+## The changes after 0.1.0
+
+Every change to an existing check was read by someone who had written none of them.
+
+| change | verdict |
+| --- | --- |
+| The bench judges an inventory by the item last written (ddf0c8c) | Rightly replaced. What it admits and the old check did not is only a stamp in doubt on that very item. It no longer lets another item excuse a loss |
+| `OOM` and a read's `INDOUBT` (3f16b65) | Stricter. `OOM` left the list of refusals because it is now never allowed |
+| Blocking pops have no deadline (90b79be, 9601d6d) | Nothing lost: there were none before. In the simulator a stuck one fails the wait for every job |
+| A member may exit if its disk took no writes, or it was removed (9912a29) | Too wide: the excuse lasted into the next round. It now ends with its own |
+| Relays in a fifth of the seeds (9d5bb86) | No check changed |
+| The detour's test allows 60 ms, and was first written with 30 (c69bfbf) | Sound. Its three stalls cost 27 to 34 ms, and 335 to 384 ms with the detour off |
+
+The riskiest code was read with crashes in mind, and then broken on purpose:
+
+| bug put in | caught by |
+| --- | --- |
+| a table is written over while the manifest on disk names it | the store's crash test |
+| tables are not synced; or only those in a longer spare file are not | the same |
+| a checkpoint counts as made after its first part | 25 of 100 simulated seeds |
+| undoing a large erasure does not restore the sizes | the cache's model test |
+| a slice that a failed donor left is compared, and not fetched whole | **nothing**; it now has a test |
+
+The reading found no lost write or wrong answer, and one hazard. A large write is run dry by all nodes before it is logged. If it had
+crashed them there, it would have again at each restart, and the report named nothing to `--skip`. It now names the call.
+
+0.1.0 also opened, with equal digests, stores whose files had been written over and whose nodes were then killed (four times, at 135 MB).
+
 ## Not covered
 
 Wrong clocks, which only the simulator has; power loss, beyond the two runs above; removing data nodes, which only the simulator
