@@ -45,7 +45,7 @@ def replica_addresses(options: argparse.Namespace) -> list[str]:
     return [f"{host}:{options.port + 2}" for host in options.hosts[: options.replicas]]
 
 
-def make_member(options: argparse.Namespace) -> Member:
+def make_member(options: argparse.Namespace, *flags: str) -> Member:
     replicas, port = replica_addresses(options), options.port
     if options.index < options.replicas:
         directory, memory_mb = options.directory / f"log{options.index}", 256
@@ -54,7 +54,7 @@ def make_member(options: argparse.Namespace) -> Member:
         directory, memory_mb = options.directory / f"node{options.index - options.replicas}", options.memory_mb
         command = node_command(options.binary, directory, f"0.0.0.0:{port}", f"0.0.0.0:{port + 1}", replicas, memory_mb)
         command += options.server_args
-    command += ["--advertise", options.hosts[options.index], "--no-auth"]
+    command += ["--advertise", options.hosts[options.index], "--no-auth", *flags]
     return Member(directory, command, options.cores, memory_mb if options.capped else 0)
 
 

@@ -6,8 +6,9 @@
 
 The replicas come first in --hosts, then the nodes, and the last machine measures how soon writes are seen elsewhere.
 The machines keep to one timetable by their clocks. At each size the new nodes join empty, all at once; every node
-offers its share of the writes; and then every node is read from as fast as it answers. Last, under the same writes,
-a tenth of the nodes and the leader are killed and later restarted, and every node gives its digest.
+offers its share of the writes; and then every node is read from as fast as it answers. A step that adds one node only
+times its joining. Last, under the same writes, a tenth of the nodes and the leader are killed and later restarted, and
+every node gives its digest. With --zones the leader's whole zone falls silent instead.
 """
 
 import argparse
@@ -27,8 +28,9 @@ from rig.options import add_member_flags, core_list, run_main
 
 WRITE = "SET k{any:1000000} {bytes:64}"
 READ = "GET k{any:1000000}"
-WARM_UP_S, WRITE_S, READ_S, SLACK_S = 4, 16, 4, 4
+WARM_UP_S, WRITE_S, READ_S, SLACK_S = 4, 16, 4, 3
 KILL_AT_S = 10
+COUNT_EVERY_S = 0.2
 Json = dict[str, Any]
 
 
@@ -42,6 +44,7 @@ def parse() -> argparse.Namespace:
     add("--sizes", type=core_list, required=True, help="numbers of nodes, rising")
     add("--join-seconds", type=int, default=30, help="allowed for each step's nodes to join")
     add("--rate", type=int, default=50_000, help="writes a second, from all nodes")
+    add("--zones", type=int, default=0, help="the machines are in so many zones, in turn")
     add("--out", type=Path, required=True)
     parser.set_defaults(cores=[])
     return parser.parse_args()
@@ -56,7 +59,7 @@ class Machine:
         self.options = options
         self.place: int = options.index - options.replicas  # among the nodes
         self.watches = options.index == len(options.hosts) - 1
-        self.member = make_member(options)
+        self.member = make_member(options, *(["--zone", f"z{options.index % options.zones}"] if options.zones else []))
         self.report: Path = options.directory / "report.json"
 
     def ask(self, command: str) -> str:
@@ -85,7 +88,7 @@ class Machine:
         self.report.unlink(missing_ok=True)
         nodes = ",".join(f"{host}:{self.options.port}" for host in hosts)
         command = [str(self.options.binary), "bench", "run", "--nodes", nodes, "--threads", "1", "--only", "custom"]
-        command += ["--verify", "nothing", "--no-digests", "--patience", "2", "--seconds", str(seconds)]
+        command += ["--verify", "nothing", "--no-digests", "--patience", "5", "--seconds", str(seconds)]
         return subprocess.Popen(
             [*command, "--json", str(self.report), *flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
         )
@@ -117,6 +120,8 @@ class Machine:
         loaded = began + self.options.join_seconds
         if before <= self.place < size:
             found["join_s"] = self.join(loaded)
+        if size == before + 1:
+            return found
         sleep_until(loaded)
         if self.watches:
             nodes = self.options.hosts[self.options.replicas :][:size]
@@ -134,22 +139,38 @@ class Machine:
             found |= self.measure(loaded) | {"writes": self.result(bench)}
             sleep_until(loaded + WARM_UP_S + WRITE_S + SLACK_S)
             reads = self.bench(["127.0.0.1"], READ_S, "--read", READ, "--warm-up", "0", "--connections", "32")
-            found["reads_per_s"] = self.result(reads).get("achieved_rate", 0)
+            found["reads"] = self.result(reads)
             found["leases_lost"] = int(self.ask("INFO lockstep").partition("leases_lost:")[2].split("\r")[0] or -1)
         return found
 
+    def is_doomed(self) -> bool:
+        options = self.options
+        if self.place >= 0 and not options.zones:
+            return self.place % 10 == 5
+        leader: int = replica_addresses(options).index(self.status()["leader"])
+        return bool((options.index - leader) % (options.zones or options.replicas) == 0)
+
+    def count_beside(self, bench: subprocess.Popen[bytes]) -> int:
+        """Returns how many increments of this node's own counter were acknowledged."""
+        acknowledged = 0
+        while bench.poll() is None:
+            acknowledged += self.ask(f"INCR count{self.place}").startswith(":")
+            time.sleep(COUNT_EVERY_S)
+        return acknowledged
+
     def failure(self, size: int, began: float) -> Json:
         sleep_until(began)
-        own = f"{self.options.hosts[self.options.index]}:{self.options.port + 2}"
-        doomed = self.status().get("leader") == own if self.place < 0 else self.place % 10 == 5
-        bench = self.write(size) if self.place >= 0 and not doomed else None
-        if doomed:
+        found: Json = {}
+        ended = began + WARM_UP_S + WRITE_S + SLACK_S
+        if doomed := self.is_doomed():
             sleep_until(began + KILL_AT_S)
+            self.member.signal(signal.SIGSTOP if self.options.zones else signal.SIGKILL)
+            sleep_until(ended)
             self.member.signal(signal.SIGKILL)
             self.member.reap()
-        found: Json = {"writes": self.result(bench)} if bench else {}
-        ended = began + WARM_UP_S + WRITE_S + SLACK_S
-        sleep_until(ended)
+        elif self.place >= 0:
+            bench = self.write(size)
+            found = {"acknowledged": self.count_beside(bench), "writes": self.result(bench)}
         if doomed and self.place >= 0:
             found["join_s"] = self.join(ended + self.options.join_seconds)
         elif doomed:
@@ -157,24 +178,25 @@ class Machine:
         sleep_until(ended + self.options.join_seconds)
         if self.place >= 0:
             found["digest"] = self.ask("LOCKSTEP DIGEST").split()[-1]
-        time.sleep(2 * SLACK_S)
+            count = self.ask(f"GET count{self.place}").split()[-1]
+            found["counted"] = int(count) if count.isdigit() else 0
+        time.sleep(SLACK_S)
         return found
 
-    def run(self) -> Json:
+    def run(self, found: Json) -> None:
         options = self.options
         options.directory.mkdir(parents=True, exist_ok=True)
         if self.place < 0:
             self.member.start()
         if options.index == 0:
             form(options)
-        found: Json = {"host": options.hosts[options.index], "is_node": self.place >= 0 and not self.watches}
+        found |= {"host": options.hosts[options.index], "is_node": self.place >= 0 and not self.watches}
         began = options.start
         for before, size in zip([0, *options.sizes], options.sizes):
             sleep_until(began)
             found[str(size)] = self.step(before, size, began)
-            began += options.join_seconds + WARM_UP_S + WRITE_S + READ_S + 2 * SLACK_S
+            began += options.join_seconds + (0 if size == before + 1 else WARM_UP_S + WRITE_S + READ_S + 2 * SLACK_S)
         found["failure"] = {} if self.watches else self.failure(options.sizes[-1], began)
-        return found
 
 
 def spread(values: list[float]) -> str:
@@ -206,20 +228,25 @@ def print_level(depth: int, nodes: list[Json]) -> None:
 def summarize(paths: list[str]) -> int:
     machines = [json.loads(Path(path).read_text()) for path in paths]
     for step in [name for name in machines[0] if name not in ("host", "is_node")]:
-        nodes = [machine[step] for machine in machines if machine["is_node"] and machine[step]]
+        nodes = [machine[step] for machine in machines if machine["is_node"] and machine.get(step)]
         writes = [node["writes"] for node in nodes if node.get("writes")]
         joins = [node["join_s"] for node in nodes if "join_s" in node]
         print(f"== {step}: {len(nodes)} nodes, of which {len(writes)} reported writes")
         print(f"join s: {spread([each for each in joins if each is not None])}; not in time: {joins.count(None)}")
+        if not writes:
+            continue
         print(f"writes/s: {sum(w['achieved_rate'] for w in writes):.0f}, failed {sum(w['failed'] for w in writes)}")
         for figure in ("p50_ms", "p99_ms", "max_ms"):
             print(f"a node's write {figure}: {spread([each['writes'][figure] for each in writes])}")
         if step == "failure":
             print(f"seconds over 100 ms: {spread([disturbed_s(each) for each in writes])}")
+            print(f"nodes that lost a write: {sum(node['counted'] < node.get('acknowledged', 0) for node in nodes)}")
             print(f"digests: {dict(Counter(node['digest'] for node in nodes))}")
             continue
         print(f"node cores: {spread([node['cores'] for node in nodes])}")
-        print(f"reads/s: {sum(node['reads_per_s'] for node in nodes):.0f}")
+        reads = [node["reads"] for node in nodes if node["reads"]]
+        reads_per_s = sum(each["achieved_rate"] for each in reads)
+        print(f"reads/s: {reads_per_s:.0f}; a node's p99_ms: {spread([each['reads']['p99_ms'] for each in reads])}")
         print(f"nodes that have lost a lease: {sum(node['leases_lost'] != 0 for node in nodes)}")
         others = {machine["host"]: machine[step] for machine in machines if not machine["is_node"]}
         depths = next(found.pop("depths") for found in others.values() if "depths" in found)
@@ -229,7 +256,7 @@ def summarize(paths: list[str]) -> int:
             print(host, json.dumps(found))
         result = {
             "nodes": list(range(len(nodes))),
-            "achieved_rate": sum(node["reads_per_s"] for node in nodes),
+            "achieved_rate": reads_per_s,
             "reads": {"count": 0},
             "writes": {"count": 1, "p99_ms": statistics.median(each["writes"]["p99_ms"] for each in writes)},
             "visibility": next(found["visibility"] for found in others.values() if "visibility" in found),
@@ -242,9 +269,11 @@ def main() -> int:
     if sys.argv[1:2] == ["--summary"]:
         return summarize(sys.argv[2:])
     machine = Machine(parse())
+    found: Json = {}
     try:
-        machine.options.out.write_text(json.dumps(machine.run()))
+        machine.run(found)
     finally:
+        machine.options.out.write_text(json.dumps(found))
         machine.member.close()
     return 0
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures, on this machine, what grows with the data: the index, the disk, a restart, a new node and a catch-up.
 
-It needs room for two copies, 5.6 KB a player and what merges take. Give a node memory in step with the players:
+A copy takes 2.8 KB a player and what merges need. There are two, unless --alone is given. The donor plays the game
+all the while. Give a node memory in step with the players:
 
   tools/sizing.py --dir data/sizing --players 10000000 --memory-mb 2560 --server-args '--disk 80gb'
 """
@@ -10,14 +11,16 @@ import argparse
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from rig.measure import prepare
+from rig.measure import measure, prepare
 from rig.member import Member
 from rig.options import add_machine_flags, run_main, setup_from
 from rig.systems import HOST, Deployment, RigError, node_command, send
 
 RECORDS_PER_PLAYER = 8
+GAME_RATE, GAME_S = 20_000, 8
 UNCHECKED = ["--verify", "nothing", "--no-digests"]
 
 
@@ -49,7 +52,25 @@ def stop(member: Member) -> str:
     return f"makes a checkpoint and stops in {time.monotonic() - began:.2f} s"
 
 
-def measure(deployment: Deployment, players: int) -> None:
+def play(deployment: Deployment) -> str:
+    flags = ["--rate", str(GAME_RATE), "--seconds", str(GAME_S), "--warm-up", "1", *UNCHECKED]
+    result = measure(deployment, flags, [], quiet=True).report["result"]
+    return f"{result['reads']['p99_ms']:.1f}/{result['writes']['p99_ms']:.1f}"
+
+
+def copy(deployment: Deployment, newcomer: Member, port: int) -> str:
+    before, during = [play(deployment) for _ in range(2)][-1], []
+    with ThreadPoolExecutor() as pool:
+        started = pool.submit(start, newcomer, port)
+        while not started.done():
+            during.append(play(deployment))
+    return (
+        f"{started.result()}, {megabytes(port, 'snapshot_bytes_received')}; "
+        f"the donor's read/write p99 in ms was {before}, and then {' '.join(during)}"
+    )
+
+
+def grow(deployment: Deployment, players: int, alone: bool) -> None:
     setup, first = deployment.setup, deployment.nodes[0]
     replicas = [f"{HOST}:{setup.port + 2 + i}" for i in range(setup.replicas)]
     port = setup.port + 2 + setup.replicas
@@ -62,10 +83,11 @@ def measure(deployment: Deployment, players: int) -> None:
     sizes = [megabytes(setup.port, name) for name in ("stored_bytes", "disk_bytes", "store_memory_bytes")]
     print(f"loaded in {time.monotonic() - began:.0f} s:", ", ".join(sizes), flush=True)
     with closing(newcomer):
-        print("an empty node", start(newcomer, port), megabytes(port, "snapshot_bytes_received"), flush=True)
-        stop(newcomer)
-        removal = [str(setup.binary), "remove-node", peer, "--force", "--log", ",".join(replicas)]
-        subprocess.run(removal, check=True, capture_output=True)  # or the log would be kept for it
+        if not alone:
+            print("an empty node", copy(deployment, newcomer, port), flush=True)
+            stop(newcomer)
+            removal = [str(setup.binary), "remove-node", peer, "--force", "--log", ",".join(replicas)]
+            subprocess.run(removal, check=True, capture_output=True)  # or the log would be kept for it
 
         ballast = ["--only", "custom", "--write", "SET ballast{any:10} {bytes:20000}", "--operations", "40000"]
         prepare(deployment, "run", ballast + UNCHECKED, True)
@@ -74,8 +96,8 @@ def measure(deployment: Deployment, players: int) -> None:
             deployment, "run", [*anyone, "--operations", str(players * RECORDS_PER_PLAYER // 100), *UNCHECKED], True
         )
         print("after those writes, a node", stop(first), "and", start(first, setup.port), flush=True)
-        print("with one write for every 100 keys, an old copy", start(newcomer, port), end=" ")
-        print(megabytes(port, "snapshot_bytes_received"), flush=True)
+        if not alone:
+            print("with one write for every 100 keys, an old copy", copy(deployment, newcomer, port), flush=True)
     print("at the end:", *(megabytes(setup.port, name) for name in ("disk_bytes", "store_memory_bytes")))
 
 
@@ -83,10 +105,11 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add_machine_flags(parser)
     parser.add_argument("--players", type=int, default=1_000_000)
+    parser.add_argument("--alone", action="store_true", help="leave out the new node and the catch-up")
     parser.set_defaults(nodes=1, fresh=True)
     options = parser.parse_args()
     with Deployment(setup_from(options)) as deployment:
-        measure(deployment, options.players)
+        grow(deployment, options.players, options.alone)
     return 0
 
 
