@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <array>
+#include <bit>
 #include <charconv>
 
 #include "base/logging.h"
@@ -40,6 +41,14 @@ Bytes format_size(uint64_t bytes) {
     if (bytes >= unit && bytes % unit == 0) return fmt::format("{}{}", bytes / unit, name);
   }
   return "0";
+}
+
+Bytes rough_size(uint64_t bytes) {
+  if (bytes < kKiB) return fmt::format("{} bytes", bytes);
+  constexpr View kPrefixes = "KMGTPE";
+  const size_t power = (std::bit_width(bytes) - 1) / 10;
+  return fmt::format("{:.1f} {}B", static_cast<double>(bytes) / static_cast<double>(uint64_t{1} << 10 * power),
+                     kPrefixes[power - 1]);
 }
 
 }  // namespace lockstep

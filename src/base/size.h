@@ -7,5 +7,6 @@ namespace lockstep {
 
 Result<uint64_t> parse_size(View text);
 Bytes format_size(uint64_t bytes);  // exactly, in the largest unit that divides it
+Bytes rough_size(uint64_t bytes);   // for people: "1.5 GB"
 
 }  // namespace lockstep

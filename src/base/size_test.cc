@@ -19,5 +19,11 @@ TEST(Size, PrintsWhatItReads) {
   for (const View text : {"0", "1000", "1025", "3kb", "1536mb", "2tb"}) EXPECT_EQ(format_size(*parse_size(text)), text);
 }
 
+TEST(Size, RoundsForPeople) {
+  EXPECT_EQ(rough_size(1023), "1023 bytes");
+  EXPECT_EQ(rough_size(1536 * kMiB), "1.5 GB");
+  EXPECT_EQ(rough_size(UINT64_MAX), "16.0 EB");
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "base/size.h"
 #include "catchup/fetch.h"
 #include "machine/checkpoint.h"
 #include "node/identity.h"
@@ -9,8 +10,6 @@
 
 namespace lockstep::node {
 namespace {
-
-double megabytes(uint64_t bytes) { return static_cast<double>(bytes) / kMiB; }
 
 void note_damage(const Status& cause, Description& out) {
   out.text += fmt::format("damage: {}\n", message_of(cause));
@@ -33,8 +32,8 @@ Status describe_checkpoint(View bytes, Description& out) {
 void describe_run(size_t number, const std::vector<store::Inspection::TableFacts>& tables, bool each_file,
                   Description& out) {
   const auto counts = [](const store::Inspection::TableFacts& facts) {
-    return fmt::format("{} values, {} erasures, {:.1f} MB on disk, {:.2f} MB of index\n", facts.values, facts.erasures,
-                       megabytes(facts.file_bytes), megabytes(facts.index_bytes));
+    return fmt::format("{} values, {} erasures, {} on disk, {} of index\n", facts.values, facts.erasures,
+                       rough_size(facts.file_bytes), rough_size(facts.index_bytes));
   };
   store::Inspection::TableFacts sum;
   for (const auto& table : tables) {

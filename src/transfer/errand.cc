@@ -59,12 +59,4 @@ void Errand::progress(Visitor<Bytes()> line) {
   if (Bytes text = line(); text != last_line_) log_info("{}", last_line_ = std::move(text));
 }
 
-Bytes about(uint64_t bytes) {
-  if (bytes < kKiB) return fmt::format("{} bytes", bytes);
-  constexpr View kPrefixes = "KMGTPE";
-  const size_t power = (std::bit_width(bytes) - 1) / 10;
-  return fmt::format("{:.1f} {}B", static_cast<double>(bytes) / static_cast<double>(uint64_t{1} << 10 * power),
-                     kPrefixes[power - 1]);
-}
-
 }  // namespace lockstep::transfer

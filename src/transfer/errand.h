@@ -57,6 +57,4 @@ class Errand {
   Bytes last_line_;
 };
 
-Bytes about(uint64_t bytes);  // "1.5 GB"
-
 }  // namespace lockstep::transfer

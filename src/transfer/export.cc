@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/size.h"
 #include "rdb/snapshot_file.h"
 
 namespace lockstep::transfer {
@@ -18,14 +19,14 @@ void write_rdb(Errand& errand, View store_directory, View path) {
   const std::unique_ptr<io::File> file = must(disk.create(partial, io::Access::kBuffered));
   absl::Cleanup remove = [&] { disk.remove(partial).IgnoreError(); };
   const auto go_on = [&](uint64_t keys) {
-    errand.progress([&] { return fmt::format("writing: {} keys, {}", keys, about(file->size())); });
+    errand.progress([&] { return fmt::format("writing: {} keys, {}", keys, rough_size(file->size())); });
     return Status();
   };
   const uint64_t keys = must(rdb::write_snapshot({*snapshot, state.catalog, state.time, go_on}, *file));
   must(disk.rename(partial, path));
   std::move(remove).Cancel();
   must(disk.sync_directory((std::filesystem::path(".") / path).parent_path().native()));
-  fmt::print("wrote {} keys as of position {} to {} ({})\n", keys, state.position, path, about(file->size()));
+  fmt::print("wrote {} keys as of position {} to {} ({})\n", keys, state.position, path, rough_size(file->size()));
 }
 
 void run_export(const Origin& origin, View path) {

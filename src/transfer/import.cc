@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/logging.h"
+#include "base/size.h"
 #include "io/address.h"
 #include "rdb/reader.h"
 #include "transfer/inspector.h"
@@ -27,8 +28,9 @@ class Pass {
   }
 
   void show(View doing, uint64_t keys) {
-    errand_.progress(
-        [&] { return fmt::format("{}: {}% of {}, {} keys", doing, 100 * in_.offset() / size_, about(size_), keys); });
+    errand_.progress([&] {
+      return fmt::format("{}: {}% of {}, {} keys", doing, 100 * in_.offset() / size_, rough_size(size_), keys);
+    });
   }
 
  private:

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/logging.h"
+#include "base/size.h"
 #include "commands/arguments.h"
 #include "machine/request.h"
 #include "rdb/reader.h"
@@ -59,7 +60,7 @@ class Mirror {
     errand_.progress([&] {
       const bool level = whole_ && link_.backlog_bytes() == 0;
       return fmt::format("{}: {} writes since the snapshot",
-                         level ? "in step" : about(link_.backlog_bytes()) + " behind", writes_);
+                         level ? "in step" : rough_size(link_.backlog_bytes()) + " behind", writes_);
     });
     const Bytes bytes = link_.take();
     const bool level = link_.backlog_bytes() == 0;

@@ -1,6 +1,7 @@
 #include "transfer/origin.h"
 
 #include "base/logging.h"
+#include "base/size.h"
 #include "catchup/fetch.h"
 #include "feed/backfill.h"
 #include "log/admin.h"
@@ -53,7 +54,7 @@ machine::Checkpoint Origin::fetch(View directory, Position at_least) const {
           [&](const Status& status) { outcome = status; });
       while (!outcome) {
         errand.sleep(20ms);
-        errand.progress([&] { return fmt::format("copying from {}: {}", donor, about(fetch->bytes_received())); });
+        errand.progress([&] { return fmt::format("copying from {}: {}", donor, rough_size(fetch->bytes_received())); });
       }
       if (fetch->bytes_received() > 0) deadline = errand.now() + kDonorPatience;
       fetch.reset();

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "base/numbers.h"
+#include "base/size.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -33,7 +34,7 @@ ReplicaLink::ReplicaLink(Errand& errand, const Bytes& address, const Login& logi
   while (phase_ != Phase::kWrites) {
     must(status());
     errand.sleep(10ms);
-    errand.progress([&] { return fmt::format("receiving a snapshot from {}: {}", address, about(received_)); });
+    errand.progress([&] { return fmt::format("receiving a snapshot from {}: {}", address, rough_size(received_)); });
   }
   must(status_);
 }
