@@ -5,13 +5,6 @@ namespace {
 
 using machine::Refusal;
 
-// A socket with its file and its entry in epoll, and the little input that any connection may hold at any moment.
-constexpr size_t kUnseenBytesPerConnection = 4 * kKiB;
-// A large value is in memory several times over on its way through the log or from the disk, and more tend to follow.
-constexpr size_t kCopiesOfLargeValue = 5;
-constexpr Duration kLargeValueSpan = 10s;
-constexpr size_t kReportStepBytes = 2 * kMiB;
-
 constexpr Duration kIdleSweepPeriod = 1s;
 constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with long pipelines together
 // While draining, connections that never fall idle are refused from the first time on, and closed at the second.
@@ -26,7 +19,7 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       options(std::move(chosen)),
       started(loop.now()),
       run_id(loop.entropy()),
-      budget(options.buffer_bytes),
+      memory(*this),
       users(environment, options.password_file, [this] { review_logins(); }),
       pubsub(options.buffer_bytes / 3),
       tracker(options.buffer_bytes / 3, [this](uint64_t id) { return find(id); }),
@@ -42,8 +35,6 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       woken_alarm_(loop.alarm([this] { run_woken(); })),
       yielded_alarm_(loop.alarm([this] { run_yielded(); })),
       sweep_alarm_(loop.alarm([this] { sweep(); })),
-      memory_alarm_(loop.alarm([this] { share_memory(); })),
-      report_alarm_(loop.alarm([this] { report_memory(); })),
       coarse_now_(started),
       rate_since_(started) {}
 
@@ -78,7 +69,7 @@ void Clients::accept(std::unique_ptr<io::Socket> socket, bool strict) {
   session.strict = session.strict_port = strict;
   log_out(session);
   if (!session.logged_in) follow(connection);
-  note_growth();
+  memory.note_growth();
 }
 
 // So that connections which never log in cannot keep out one that will.
@@ -134,7 +125,7 @@ void Clients::end_pushes(Connection& connection) {
 }
 
 void Clients::remove(Connection& connection) {
-  end_upload(connection);
+  memory.end_upload(connection);
   end_pushes(connection);
   closed_output_bytes_ += connection.socket().sent();
   connections_.erase(connection.session().id);
@@ -169,8 +160,7 @@ void Clients::enqueue(Connection& connection, Wait reason) {
     case Wait::kRoom:
       return awaiting_room_.push_back(connection);
     case Wait::kMemory:
-      memory_alarm_->next_turn();
-      return awaiting_memory_.push_back(connection);
+      return memory.await(connection);
     case Wait::kPause:
       return awaiting_unpause_.push_back(connection);
     case Wait::kProgress:
@@ -260,89 +250,10 @@ void Clients::sweep() {
     next++->sweep(coarse_now_, serving);
   }
   on_progress();
-  share_memory();
-  if (coarse_now_ - largest_at_ > kLargeValueSpan) largest_bytes_ = 0;
-  if (unseen_bytes() + kReportStepBytes <= reported_unseen_bytes_) report_memory();
+  memory.sweep();
   sweeping_often_ = !followed_.empty() || draining();
   sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
   if (draining() && connections_.empty() && drained_) std::exchange(drained_, nullptr)();
-}
-
-void Clients::charge(size_t from_bytes, size_t to_bytes) {
-  budget.change(from_bytes, to_bytes);
-  if (to_bytes > from_bytes && 2 * to_bytes > largest_bytes_) {
-    largest_bytes_ = std::clamp(to_bytes, largest_bytes_, kRequestLimits.bytes);
-    largest_at_ = coarse_now_;
-  }
-  note_growth();
-  if (to_bytes < from_bytes && (!awaiting_memory_.empty() || !uploads_.empty())) memory_alarm_->next_turn();
-}
-
-size_t Clients::unseen_bytes() const {
-  return connections_.size() * kUnseenBytesPerConnection + largest_bytes_ * kCopiesOfLargeValue;
-}
-
-void Clients::note_growth() {
-  const size_t bytes = budget.used() + unseen_bytes();
-  least_bytes_ = std::min(least_bytes_, bytes);
-  if (bytes >= least_bytes_ + kReportStepBytes) report_alarm_->this_turn();
-}
-
-void Clients::report_memory() {
-  reported_unseen_bytes_ = unseen_bytes();
-  least_bytes_ = budget.used() + reported_unseen_bytes_;
-  if (options.on_memory) options.on_memory(reported_unseen_bytes_);
-}
-
-bool Clients::may_upload(Connection& connection) {
-  if (favoured_ == nullptr && (uploads_.empty() || &uploads_.front() == &connection)) favoured_ = &connection;
-  if (favoured(connection)) {
-    connection.UploadHook::unlink();
-    return true;
-  }
-  if (!connection.UploadHook::is_linked()) {
-    uploads_.push_back(connection);
-    memory_alarm_->next_turn();
-  }
-  return false;
-}
-
-void Clients::leave_uploads(Connection& connection) {
-  connection.UploadHook::unlink();
-  if (favoured(connection)) favoured_ = nullptr;
-  if (!uploads_.empty()) memory_alarm_->next_turn();
-}
-
-void Clients::share_memory() {
-  if (awaiting_memory_.empty() && uploads_.empty() && !budget.exhausted()) return;
-  shed_stalled();
-  size_t promised = 0;
-  for (auto next = awaiting_memory_.begin(); next != awaiting_memory_.end();) {
-    Connection& connection = *next++;
-    if (!budget.admits(promised + connection.needed_bytes()) || promised > budget.total() / 2) continue;
-    promised += connection.needed_bytes();
-    wake(connection);
-  }
-  size_t room = budget.allowance() / 4;
-  for (Connection& connection : uploads_) {
-    const bool its_turn = &connection == &uploads_.front() && favoured_ == nullptr;
-    if (!its_turn && room < connection.held_bytes() + Inbox::kChunkBytes) break;
-    room -= std::min(room, Inbox::kChunkBytes);
-    wake(connection);
-  }
-}
-
-void Clients::shed_stalled() {
-  if (budget.calm()) return;
-  std::vector<std::pair<size_t, uint64_t>> stalled;  // bytes and id
-  for (const Connection& connection : followed_) {
-    if (connection.stalled(coarse_now_)) stalled.emplace_back(connection.held_bytes(), connection.session().id);
-  }
-  std::ranges::sort(stalled, std::greater());
-  for (const auto& [bytes, id] : stalled) {
-    if (budget.calm()) return;
-    if (Connection* connection = find(id)) connection->shed();
-  }
 }
 
 void Clients::drain(Task done) {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "io/env.h"
-#include "server/budget.h"
+#include "server/client_memory.h"
 #include "server/commands/hot_keys.h"
 #include "server/connection.h"
 #include "server/in_flight.h"
@@ -49,7 +49,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   const Instant started;
   const uint64_t run_id;
   Counters counters;
-  Budget budget;
+  ClientMemory memory;
   Routes routes;
   InFlightTable in_flight;
   Users users;
@@ -69,6 +69,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Bytes discarded;
 
   const std::map<uint64_t, Connection>& connections() const { return connections_; }
+  const ConnectionList<SweepHook>& followed() const { return followed_; }
   Connection* find(uint64_t id);
   size_t blocked() const { return std::ranges::count_if(followed_, &Connection::blocked); }
   uint64_t output_bytes() const;
@@ -90,14 +91,6 @@ class Clients final : private machine::Submitter, private machine::Observer {
     if (!connection.SweepHook::is_linked()) start_following(connection);
   }
 
-  void charge(size_t from_bytes, size_t to_bytes);
-  // Requests that outgrow their allowance take turns: one is favoured until it has run, so that they cannot deadlock.
-  bool may_upload(Connection& connection);
-  bool favoured(const Connection& connection) const { return favoured_ == &connection; }
-  void end_upload(Connection& connection) {
-    if (favoured(connection) || connection.UploadHook::is_linked()) leave_uploads(connection);
-  }
-
  private:
   using Queue = ConnectionList<WaitHook>;
 
@@ -116,12 +109,6 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void run_yielded();
   void start_following(Connection& connection);
   void sweep();
-  void leave_uploads(Connection& connection);
-  void share_memory();
-  void shed_stalled();
-  size_t unseen_bytes() const;
-  void note_growth();
-  void report_memory();
   void continue_draining();
 
   io::Network& network_;
@@ -129,25 +116,16 @@ class Clients final : private machine::Submitter, private machine::Observer {
   std::unique_ptr<io::Alarm> woken_alarm_;
   std::unique_ptr<io::Alarm> yielded_alarm_;
   std::unique_ptr<io::Alarm> sweep_alarm_;
-  std::unique_ptr<io::Alarm> memory_alarm_;
-  std::unique_ptr<io::Alarm> report_alarm_;
 
   // A connection is in at most one of these, so the limit on connections bounds them.
   Queue woken_;
   Queue yielded_;
   Queue awaiting_barrier_;
   Queue awaiting_room_;
-  Queue awaiting_memory_;
   Queue awaiting_progress_;
   Queue awaiting_unpause_;
   ConnectionList<SweepHook> followed_;
-  ConnectionList<UploadHook> uploads_;
-  Connection* favoured_ = nullptr;
 
-  size_t largest_bytes_ = 0;  // that one connection has held of late
-  Instant largest_at_;
-  size_t reported_unseen_bytes_ = 0;
-  size_t least_bytes_ = 0;  // that clients have held since the last report
   uint64_t barrier_passed_ = 0;
   Instant coarse_now_;
   bool sweeping_often_ = false;

@@ -32,7 +32,7 @@ Connection::~Connection() {
     request.connection = nullptr;
     ticket = request.next_ticket;
   }
-  clients_.charge(charged_bytes_, 0);
+  clients_.memory.charge(charged_bytes_, 0);
 }
 
 void Connection::on_data(View bytes) {
@@ -54,8 +54,8 @@ void Connection::on_closed(const Status& cause) {
 }
 
 size_t Connection::appetite() const {
-  if (clients_.favoured(*this)) return Inbox::kChunkBytes;
-  const size_t allowance = session_.logged_in ? clients_.budget.allowance() : Budget::kLeastBytes;
+  if (clients_.memory.favoured(*this)) return Inbox::kChunkBytes;
+  const size_t allowance = session_.logged_in ? clients_.memory.budget().allowance() : Budget::kLeastBytes;
   return std::clamp(allowance - std::min(allowance, charged_bytes_), Budget::kLeastBytes / 4, Inbox::kChunkBytes);
 }
 
@@ -90,7 +90,8 @@ void Connection::run_requests() {
 // reading, and runs requests whenever they take more memory than the replies do.
 bool Connection::may_produce() {
   if (output_bytes() <= Budget::kLeastBytes || answer_) return true;
-  const size_t usual = session_.logged_in ? std::min(kUnsentBytes, clients_.budget.allowance()) : Budget::kLeastBytes;
+  const size_t usual =
+      session_.logged_in ? std::min(kUnsentBytes, clients_.memory.budget().allowance()) : Budget::kLeastBytes;
   if (output_bytes() > usual) socket_->flush();
   if (output_bytes() <= std::max(usual, inbox_.rest().size())) return true;
   wait(socket_->unsent() > 0 ? Wait::kDrain : Wait::kReplies);
@@ -134,7 +135,7 @@ void Connection::finish_request() {
   inbox_.take(request_bytes_);
   ++session_.commands;
   ++clients_.counters.commands;
-  clients_.end_upload(*this);
+  clients_.memory.end_upload(*this);
   cold_rounds_ = 0;
   needed_bytes_ = 0;
   if (prefetched_ > 0) --prefetched_;
@@ -168,7 +169,7 @@ Bytes& Connection::out() {
 
 void Connection::push(View message) {
   if (phase_ != Phase::kOpen) return;
-  const Budget& budget = clients_.budget;
+  const Budget& budget = clients_.memory.budget();
   if (output_bytes() > kUnsentBytes) socket_->flush();
   const size_t behind = output_bytes();
   if (behind + message.size() > budget.total() / 2 || !budget.fits(std::max(behind, message.size()))) {
@@ -213,7 +214,7 @@ void Connection::account() {
                       (session_.transaction ? session_.transaction->held_bytes() : 0);
   if (held != charged_bytes_) {
     if (charged_bytes_ <= kUncountedBytes && held > kUncountedBytes) moved_at_ = clients_.loop.now();
-    clients_.charge(std::exchange(charged_bytes_, held), held);
+    clients_.memory.charge(std::exchange(charged_bytes_, held), held);
   }
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
   if ((output > kUncountedBytes || wait_ == Wait::kDrain || ending) &&
@@ -232,16 +233,16 @@ bool Connection::may_read() {
   const size_t backlog = inbox_.rest().size();
   const bool uploading = wait_ == Wait::kInput && backlog >= Budget::kLeastBytes;
   // The favoured request keeps its turn while it waits to run, or such requests would pile up.
-  if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen || !(uploading || clients_.favoured(*this)))
-    clients_.end_upload(*this);
+  if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen || !(uploading || clients_.memory.favoured(*this)))
+    clients_.memory.end_upload(*this);
   if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen) return true;
   if (!session_.logged_in) return uploading;
-  if (backlog + output_bytes() < clients_.budget.allowance()) {
+  if (backlog + output_bytes() < clients_.memory.budget().allowance()) {
     UploadHook::unlink();
     // A blocked connection reads on, or it would not learn that its client has gone.
     return uploading || backlog < kBacklogBytes || blocked() || socket_->unsent() > Budget::kSmallBytes;
   }
-  return uploading && clients_.may_upload(*this);
+  return uploading && clients_.memory.may_upload(*this);
 }
 
 void Connection::sweep(Instant now, bool serving) {

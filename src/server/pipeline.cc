@@ -113,7 +113,8 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
   if (const auto cause = read_refusal()) return refuse(*cause);
   if (intent.strict && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
-  if (needed_bytes_ > 0 && !clients_.budget.admits(needed_bytes_)) return wait_in_time(Wait::kMemory, kNoMemory);
+  if (needed_bytes_ > 0 && !clients_.memory.budget().admits(needed_bytes_))
+    return wait_in_time(Wait::kMemory, kNoMemory);
   if (!waiter_.hold || !waiter_.hold->waiting()) {
     if (inbox_.rest().size() > request_bytes_) warm();
     Bytes answer;
@@ -149,7 +150,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
 // A reply's size is known only once it is there. If memory is short it is dropped, and made again when there is room.
 bool Connection::admit_reply(Bytes& out, size_t start) {
   needed_bytes_ = out.size() - start;
-  if (clients_.budget.admits(needed_bytes_)) return true;
+  if (clients_.memory.budget().admits(needed_bytes_)) return true;
   out.resize(start);
   out.shrink_to_fit();
   waiter_.hold.reset();
@@ -277,7 +278,7 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
   if (!request.writes && first_ticket_ <= refused_through_ticket_) {
     complete(request, refusal_reply(Refusal::kTryAgain, {}), {});
-  } else if (!clients_.budget.fits(reply.size())) {
+  } else if (!clients_.memory.budget().fits(reply.size())) {
     complete(request,
              request.writes ? error_reply(fmt::format("ERR the command ran, but its reply was dropped: {}", kNoMemory))
                             : late_refusal(request, kNoMemory),

@@ -140,7 +140,7 @@ class KeysJob final : public Job {
     call.connection.restart_clock();
     if (answer->failed()) return call.forward(*answer);
     take_page(answer->reply);
-    if (keys_.size() > call.clients.budget.total() / 2 || call.clients.budget.exhausted()) {
+    if (keys_.size() > call.clients.memory.budget().total() / 2 || call.clients.memory.budget().exhausted()) {
       refuse("ERR too many keys match to reply with at once; use SCAN");
     }
     if (cursor_ != "0") return call.connection.wait(Wait::kTurn);

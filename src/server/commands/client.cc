@@ -73,7 +73,7 @@ void list(Call& call) {
     text += fmt::format(" tot-net-in={} tot-net-out={} tot-cmds={}\n", connection.received_bytes(),
                         connection.socket().sent(), connection.session().commands);
   }
-  if (!call.clients.budget.fits(text.size())) refuse(fmt::format("ERR {}", kNoMemory));
+  if (!call.clients.memory.budget().fits(text.size())) refuse(fmt::format("ERR {}", kNoMemory));
   call.reply().verbatim(text);
 }
 

@@ -25,7 +25,7 @@ Bytes too_large() {
 
 // A transaction cannot wait for memory, as its client may be holding back the rest until it gets replies.
 void make_room(Call& call, Transaction& transaction) {
-  const Budget& budget = call.clients.budget;
+  const Budget& budget = call.clients.memory.budget();
   const size_t bytes = transaction.held_bytes() + Transaction::weight_of(call.args);
   if (bytes > Budget::kSmallBytes ? budget.crowded() : !budget.admits(bytes)) transaction.shed();
 }
