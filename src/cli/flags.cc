@@ -55,13 +55,6 @@ Flag Flags::path(View name, Bytes& value, View help) {
   });
 }
 
-Flag Flags::choice(View name, Bytes& value, View help, const std::vector<Bytes>& choices) {
-  return custom(name, fmt::format("{}", fmt::join(choices, "|")), value, help, [&value, choices](View text) {
-    if (std::ranges::find(choices, text) != choices.end()) return assign<Bytes>(value, Bytes(text));
-    return failure("{} is not one of {}", quoted(text), fmt::join(choices, ", "));
-  });
-}
-
 Flag Flags::size(View name, uint64_t& bytes, View help, uint64_t least) {
   return custom(name, "SIZE", bytes == 0 ? "" : format_size(bytes), help, [&bytes, least](View text) {
     RETURN_IF_ERROR(assign(bytes, parse_size(text)));

@@ -42,7 +42,6 @@ class Flags {
   Flag toggle(View name, bool& value, View help);
   Flag text(View name, Bytes& value, View help);
   Flag path(View name, Bytes& value, View help);  // not empty
-  Flag choice(View name, Bytes& value, View help, const std::vector<Bytes>& choices);
   Flag size(View name, uint64_t& bytes, View help, uint64_t least = 0);
   Flag real(View name, double& value, View help, double least = 0, double most = std::numeric_limits<double>::max());
   Flag address(View name, Bytes& value, View help);

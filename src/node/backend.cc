@@ -37,7 +37,7 @@ Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waite
 }
 
 void Node::prefetch(const machine::Request& request) {
-  if (copy_ && !damaged_) copy_->machine().prefetch(request);
+  if (usable()) copy_->machine().prefetch(request);
 }
 
 void Node::expect_keys(int database, std::span<const uint64_t> hashes) {
@@ -64,7 +64,7 @@ bool Node::nearly_full() const {
 }
 
 bool Node::prepare(const machine::Request& request, Waiter& waiter) {
-  return !copy_ || damaged_ || copy_->machine().preparer().prepare(request, waiter);
+  return !usable() || copy_->machine().preparer().prepare(request, waiter);
 }
 
 void Node::submit(const machine::Request& request, uint64_t ticket) {
@@ -84,12 +84,12 @@ uint64_t Node::request_barrier() {
 }
 
 void Node::digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) {
-  if (!copy_ || damaged_) return done(absl::UnavailableError("this node is replacing its copy of the data"));
+  if (!usable()) return done(absl::UnavailableError("this node is replacing its copy of the data"));
   copy_->digests().request(at, std::move(done));
 }
 
 Result<std::shared_ptr<machine::Dump>> Node::dump(Task wake) {
-  if (!copy_ || damaged_) return failure("this node is replacing its copy of the data");
+  if (!usable()) return failure("this node is replacing its copy of the data");
   if (!dump_.expired()) return failure("this node is sending an RDB file already");
   auto made = std::make_shared<machine::Dump>(env_.loop, std::move(wake), [this](auto& cause) { on_damage(cause); });
   copy_->machine().checkpoint([weak = dump_ = made](machine::Machine::SnapshotPtr snapshot) {

@@ -57,7 +57,7 @@ Status Node::start() {
 }
 
 void Node::stop(Task done) {
-  if (!copy_ || damaged_) return done();
+  if (!usable()) return done();
   on_stopped_ = std::move(done);
   copy_->machine().checkpoint([this](const auto& /*snapshot*/) { finish_stopping(); });
 }
@@ -88,7 +88,7 @@ void Node::close_copy() {
 
 void Node::join() {
   endpoint_.set_cluster(identity_.cluster);
-  const feed::Bookmark bookmark = copy_ && !damaged_ ? copy_->machine().state().roster.bookmark() : feed::Bookmark{};
+  const feed::Bookmark bookmark = usable() ? copy_->machine().state().roster.bookmark() : feed::Bookmark{};
   log_ = feed::make_log_client(env_, endpoint_, {options_.replicas, options_.self, identity_.cluster, bookmark}, *this);
 }
 
@@ -102,7 +102,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
 }
 
 void Node::follow() {
-  if (!copy_ || damaged_) return soon(&Node::replace_copy);
+  if (!usable()) return soon(&Node::replace_copy);
   copy_->machine().set_cluster(identity_.cluster);
   pace_entries();
   log_->read_from(applied() + 1);
@@ -144,7 +144,7 @@ void Node::on_entry(feed::Entry entry) {
     tail_->append(std::move(entry));
     return drain_tail();
   }
-  if (copy_ && !damaged_) apply(std::move(entry));
+  if (usable()) apply(std::move(entry));
   pace_entries();
 }
 
@@ -162,12 +162,12 @@ void Node::on_barrier(const feed::Barrier& barrier) {
   if (lease_runs_from_receipt_) counted.asked = env_.loop.now();
   lease_.on_barrier(counted, env_.loop.now());
   if (replacing_ == Replacing::kAwaitingBarrier) begin_replacement(barrier.commit);
-  if (copy_ && !damaged_) copy_->machine().applier().resume();
+  if (usable()) copy_->machine().applier().resume();
 }
 
 void Node::on_checkpoint_wanted(Position position) {
   checkpoint_wanted_ = position;
-  if (copy_ && !damaged_) copy_->machine().applier().resume();
+  if (usable()) copy_->machine().applier().resume();
 }
 
 // A copy that was opened again applies some operations a second time. Subscribers have had their messages.
@@ -213,11 +213,10 @@ void Node::on_room() {
 
 void Node::announce() {
   const feed::NodeState current = state();
-  const bool usable = copy_ && !damaged_;
   if (log_) {
     log_->report({.state = current,
                   .applied = applied(),
-                  .checkpointed = usable ? copy_->machine().checkpointed() : 0,
+                  .checkpointed = usable() ? copy_->machine().checkpointed() : 0,
                   .memory_used = memory_in_use_,
                   .disk_used = disk_in_use_});
   }
@@ -232,7 +231,7 @@ void Node::announce() {
 void Node::tick() {
   for (const uint64_t ticket : std::exchange(lost_, {})) lose(ticket);
   fit_memory();
-  if (copy_ && !damaged_) copy_->machine().write_if_due();
+  if (usable()) copy_->machine().write_if_due();
   announce();
   ticker_->after(kTick);
 }

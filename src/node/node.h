@@ -68,6 +68,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   UnixMs log_time() override { return lease_.log_time(env_.loop.now()); }
   bool awaits_entries() const override { return lease_.awaits_entries(); }
 
+  bool usable() const { return copy_ && !damaged_; }
   store::Options store_options() const;
   Status open_copy();
   void close_copy();

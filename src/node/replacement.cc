@@ -132,7 +132,7 @@ void Node::drain_tail() {
     log_warning("could not keep the log's tail: {}", message_of(tail_->status()));
     return soon(&Node::replace_copy);
   }
-  while (tail_ && copy_ && !damaged_ && copy_->machine().applier().backlog_bytes() < kBacklogBytesMax / 2) {
+  while (tail_ && usable() && copy_->machine().applier().backlog_bytes() < kBacklogBytesMax / 2) {
     std::vector<feed::Entry> entries = tail_->take();
     for (feed::Entry& entry : entries) apply(std::move(entry));
     if (entries.empty()) break;
