@@ -114,6 +114,25 @@ def test_clients_speak_tls_and_the_certificate_rotates(make_cluster, tmp_path):
     assert early("PING") == "PONG"
 
 
+def test_the_benchmark_runs_on_a_cluster_with_all_its_guards(make_cluster, secret_file, tmp_path):
+    (certificate, key), (other, _) = make_certificate(tmp_path, "ours"), make_certificate(tmp_path, "other")
+    cluster = make_cluster(
+        nodes=2,
+        flags=["--secret-file", secret_file],
+        node_flags=["--tls-cert-file", certificate, "--tls-key-file", key, "--password-file", secret_file],
+        client_options={
+            "tls": ssl.create_default_context(cafile=certificate),
+            "password": secret_file.read_text()[:-1],
+        },
+    )
+    job = ["--nodes", ",".join(node.address for node in cluster.nodes), "--players", 2000, "--threads", 2]
+    job += ["--password-file", secret_file]
+    assert "only TLS" in lockstep("bench", "load", *job).stderr
+    assert "verify failed" in lockstep("bench", "load", *job, "--tls-ca-file", other).stderr
+    lockstep("bench", "load", *job, "--tls-ca-file", certificate, check=True)
+    lockstep("bench", "run", *job, "--tls-ca-file", certificate, "--seconds", 1, "--warm-up", 0, check=True)
+
+
 def test_an_import_speaks_tls_to_both_sides_and_checks_their_names(make_cluster, tmp_path):
     (ours, our_key), (theirs, their_key) = make_certificate(tmp_path, "ours"), make_certificate(tmp_path, "theirs")
     cluster = make_cluster(

@@ -113,9 +113,13 @@ void Connection::on_data(View bytes) {
 }
 
 void Connection::on_closed(const Status& cause) {
+  if (state_ == State::kLoggingIn && partial_.starts_with('-')) {  // turned away with one reply for the whole login
+    const View error = View(partial_).substr(1, partial_.find('\r') - 1);
+    return fail(error, !says_transient(error));
+  }
   // The owner names the server itself.
   const absl::string_view text = absl::StripPrefix(cause.message(), target_.endpoints[node_] + ": ");
-  fail(cause.ok() ? "it closed the connection" : from_absl(text));
+  fail(cause.ok() ? "it closed the connection" : from_absl(text), absl::IsPermissionDenied(cause));
 }
 
 }  // namespace lockstep::bench

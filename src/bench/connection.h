@@ -16,6 +16,7 @@ namespace lockstep::bench {
 struct Target {
   std::vector<Bytes> endpoints;
   Bytes password;
+  Bytes authority_file;  // if given, the servers speak TLS
   bool strict = false;
   Duration timeout = 10s;   // of silence, after which a connection that is owed a reply is given up
   Duration patience = 60s;  // how long loading, verifying and coordination wait for a server that is away

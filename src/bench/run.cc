@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "bench/load.h"
 #include "bench/search.h"
+#include "bench/station.h"
 #include "io/system.h"
 
 namespace lockstep::bench {
@@ -73,10 +74,7 @@ class Run {
 
     ProgressLog progress(phase, crew_.threads());
     std::vector<Stats> measured(crew_.threads());
-    const auto job = [&](uint32_t thread) {
-      measured[thread] = generate(thread, phase, progress);
-      return Status();
-    };
+    const auto job = [&](uint32_t thread) { return generate(thread, phase, progress, measured[thread]); };
     RETURN_IF_ERROR(in_threads(crew_.threads(), job, [] {}));
     Stats mine;
     for (const Stats& each : measured) mine.merge(each);
@@ -93,14 +91,16 @@ class Run {
  private:
   Instant now() { return system_->env().loop.now(); }
 
-  Stats generate(uint32_t thread, const Phase& phase, ProgressLog& progress) {
-    const std::unique_ptr<io::System> system = io::make_system();
+  Status generate(uint32_t thread, const Phase& phase, ProgressLog& progress, Stats& measured) {
+    Station station;
+    RETURN_IF_ERROR(station.open(target_));
     Game game(data_, mix_, ledgers[thread], target_.strict);
-    Generator generator(system->env(),
+    Generator generator(station.env(),
                         {target_, options_.traffic, mix_, clock_, crew_.share(thread), choosers_[thread], game}, phase,
                         [&](int64_t second, const Slice& slice) { progress.add(second, slice); });
-    system->run();
-    return generator.take_stats();
+    station.run();
+    measured = generator.take_stats();
+    return {};
   }
 
   const Target& target_;

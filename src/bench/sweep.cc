@@ -4,7 +4,7 @@
 #include <future>
 
 #include "base/logging.h"
-#include "io/system.h"
+#include "bench/station.h"
 
 namespace lockstep::bench {
 namespace {
@@ -118,9 +118,10 @@ class Sweeper final : Connection::Owner {
 }  // namespace
 
 Status run_sweep(const Target& target, Sweep sweep) {
-  const std::unique_ptr<io::System> system = io::make_system();
-  const Sweeper sweeper(system->env(), target, std::move(sweep));
-  system->run();
+  Station station;
+  RETURN_IF_ERROR(station.open(target));
+  const Sweeper sweeper(station.env(), target, std::move(sweep));
+  station.run();
   return sweeper.status();
 }
 

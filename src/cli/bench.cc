@@ -43,6 +43,8 @@ class BenchVerb : public Verb {
   void declare(Flags& flags) override {
     flags.addresses("--nodes", target_.endpoints, "The servers' client addresses.");
     flags.path("--password-file", password_file_, "Holds the password to log in with; a node's file will do.");
+    flags.path("--tls-ca-file", target_.authority_file,
+               "Speak TLS to the servers, whose certificates an authority in this PEM file has signed.");
     flags.integer("--threads", crew_.threads, "Threads in this process; each should have a core.", 1, 256);
     flags.integer("--part", crew_.part, "Which of the processes that share the job this is, from 0.");
     flags.integer("--parts", crew_.parts, "How many processes share the job.", 1, 1024);
