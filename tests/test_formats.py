@@ -13,7 +13,7 @@ from harness import ROOT, Client, RedisServer, lockstep, wait_until
 from samples.make import PORT, SCRIPT, up
 
 
-@pytest.fixture(params=["0.1.0"])
+@pytest.fixture(params=sorted(path.name.removesuffix(".tar.xz") for path in (ROOT / "tests/samples").glob("*.tar.xz")))
 def sample(request, tmp_path):
     with tarfile.open(ROOT / f"tests/samples/{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path)
