@@ -53,7 +53,7 @@ struct Counters {
 struct NodeStanding {
   feed::Member member;
   bool admitted = false;
-  bool holder = false;
+  bool holder = false;                 // as far as trimming goes
   std::optional<feed::Vitals> vitals;  // its last word
   uint64_t silent_ms = 0;              // since then
   FIELDS(member, admitted, holder, vitals, silent_ms)

@@ -209,7 +209,7 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   standing.rebuilds = state.log.latest().rebuilds;
   for (const auto& [address, seat] : state.log.latest().seats) {
     NodeStanding& node = standing.nodes.emplace_back(
-        deserialize<feed::Member>(seat.description).value_or(feed::Member{}), seat.admitted, seat.holder);
+        deserialize<feed::Member>(seat.description).value_or(feed::Member{}), seat.admitted, state.log.trims_by(seat));
     node.member.peer_address = address;
     node.member.incarnation = seat.incarnation;
     if (const Census::Word* word = census_.find(seat)) {

@@ -265,6 +265,21 @@ TEST_P(Story, ALogThatCannotTrimRefusesWritesAndThenResumes) {
   EXPECT_TRUE(cluster().settles_within(2s));
 }
 
+TEST_P(Story, ANewLogWaitsForNodesThatDiedBeforeItHeardThemServe) {
+  begin({.nodes = 1});
+  for (size_t i : {1, 2}) {
+    cluster().add_node();
+    cluster().node(i)->pause(true);
+  }
+  world().run_for(1s);
+  for (size_t i : {1, 2}) cluster().node_machine(i).kill();
+  write_megabytes(3 * 60);  // by one node
+  EXPECT_EQ(cluster().standing(leader())->first, 1) << "or one disk of three would have the only copy";
+  EXPECT_THAT(report(), HasSubstr("waiting for node1:7000, node2:7000"));
+  cluster().node_machine(1).start();
+  EXPECT_TRUE(cluster().settles_within(2s));
+}
+
 TEST_P(Story, TheLargestProposalsPassThroughTheSmallestLog) {
   begin({.nodes = 5});
   const raft::Term term = cluster().standing(leader())->term;

@@ -81,7 +81,7 @@ void Steward::find_trimmable() {
   std::vector<Position> checkpoints;
   for (const auto& [address, seat] : core_.log().latest().seats) {
     const feed::Vitals* vitals = believed(seat);
-    if (seat.holder) checkpoints.push_back(vitals == nullptr ? 0 : vitals->report.checkpointed);
+    if (core_.log().trims_by(seat)) checkpoints.push_back(vitals == nullptr ? 0 : vitals->report.checkpointed);
   }
   if (checkpoints.empty()) return;
   std::ranges::sort(checkpoints, std::greater{});
