@@ -1,10 +1,12 @@
 #include "log/overview.h"
 
+#include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/size.h"
 #include "log/census.h"
 
 namespace lockstep::log {
@@ -18,8 +20,6 @@ Bytes some_of(const std::vector<Bytes>& names) {
   const size_t more = names.size() - shown.size();
   return fmt::format("{}{}", fmt::join(shown, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
-
-Bytes in_megabytes(double bytes) { return fmt::format("{:.1f} MB", bytes / kMiB); }
 
 // Pads each column to its widest cell.
 Bytes table(const std::vector<std::vector<Bytes>>& rows) {
@@ -145,9 +145,10 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
     const bool member =
         best_ == nullptr || std::ranges::count(best_->replicas, standing.ok() ? standing->address : address) > 0;
     if (!standing.ok()) {
+      const View cause = from_absl(absl::StripPrefix(standing.status().message(), address + ": "));
       problems.push_back(
           member ? fmt::format("Replica {} does not answer ({}). Start it again, on its old directory or an empty one.",
-                               address, message_of(standing.status()))
+                               address, cause)
                  : fmt::format("{} does not answer, and is no replica of this cluster. Correct --log.", address));
     } else if (best_ != nullptr && standing->cluster != 0 && standing->cluster != best_->cluster) {
       problems.push_back(
@@ -247,11 +248,11 @@ Bytes Overview::text(size_t nodes_max) const {
   if (best_ != nullptr) {
     text = fmt::format("cluster {:016x}, {}, term {}.{}\nlog     positions {} to {}, {} of {}\n", best_->cluster,
                        leader_ != nullptr ? "led by " + leader_->address : "no leader", best_->term.epoch,
-                       best_->term.round, best_->first, commit_, in_megabytes(best_->log_bytes),
-                       in_megabytes(best_->retain_bytes));
+                       best_->term.round, best_->first, commit_, rough_size(best_->log_bytes),
+                       rough_size(best_->retain_bytes));
     if (rates_) {
       text += fmt::format("rates   {:.0f} writes/s in {:.0f} entries/s, {}/s\n", rates_->writes, rates_->entries,
-                          in_megabytes(rates_->bytes));
+                          rough_size(static_cast<uint64_t>(rates_->bytes)));
     }
     text += '\n';
   }
@@ -260,7 +261,7 @@ Bytes Overview::text(size_t nodes_max) const {
     rows.push_back({address, Bytes(state_of(standing))});
     if (!standing.ok()) continue;
     rows.back().insert(rows.back().end(), {std::to_string(commit_ - std::min(commit_, standing->last.position)),
-                                           in_megabytes(standing->log_bytes), standing->zone});
+                                           rough_size(standing->log_bytes), standing->zone});
   }
   text += table(rows);
 
@@ -281,7 +282,7 @@ Bytes Overview::text(size_t nodes_max) const {
     if (!node->vitals) continue;
     const feed::Report& report = node->vitals->report;
     rows.back().insert(rows.back().end(),
-                       {std::to_string(lag_of(*node)), in_megabytes(report.memory_used), in_megabytes(report.disk_used),
+                       {std::to_string(lag_of(*node)), rough_size(report.memory_used), rough_size(report.disk_used),
                         std::to_string(node->vitals->depth), node->member.zone});
   }
   if (!shown.empty()) text += '\n' + table(rows);
