@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 from contextlib import ExitStack
 from http.client import HTTPConnection
@@ -217,3 +218,22 @@ def test_every_node_can_be_told_to_skip_an_operation(make_cluster):
         node.start()
     cluster.wait_until_serving()
     assert [node.client()("LRANGE", "done", 0, -1) for node in cluster.nodes] == [[b"later"]] * 2
+
+
+def test_a_crash_names_the_operation_to_skip(make_cluster):
+    cluster = make_cluster(nodes=2)
+    client = cluster.client()
+    client("RPUSH", "done", "earlier")
+    client("CONFIG", "SET", "work-limit-units", 1_000_000_000)
+    poison = "redis.call('RPUSH', 'done', 'poison') redis.log(redis.LOG_WARNING, 'stuck') while true do end"
+    client.send("EVAL", poison, 0)
+    wait_until(lambda: all("stuck" in node.output() for node in cluster.nodes))
+    for node in cluster.nodes:
+        node.signal(signal.SIGABRT)
+        node.wait()
+    (spot,) = {re.search(r"give --skip (\S+)", node.output())[1] for node in cluster.nodes}
+    for node in cluster.nodes:
+        node.command += ["--skip", spot]
+        node.start()
+    cluster.wait_until_serving()
+    assert [node.client()("LRANGE", "done", 0, -1) for node in cluster.nodes] == [[b"earlier"]] * 2
