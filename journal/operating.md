@@ -2,7 +2,9 @@
 
 The package, the services and the alert rules had tests that read their files, and those passed. They were then used:
 the README on a bare Debian 12 as an ordinary user, the package in a virtual machine under systemd, and the rules in
-Prometheus 2.42. Debian has no Grafana, so the dashboard's queries have run, and its layout has not been seen.
+Prometheus 2.42. Neither Debian nor conda-forge has Grafana, so the dashboard's queries have run and its file has been
+checked against the types in `@grafana/schema` 13.2, but its layout has not been seen. The manual's steps for many machines
+were followed on 15 network namespaces, from the package.
 
 | found | cause | choice |
 | --- | --- | --- |
@@ -11,6 +13,8 @@ Prometheus 2.42. Debian has no Grafana, so the dashboard's queries have run, and
 | A backup joined two histories | A rebuild uses the positions of lost entries again. A running follower names its last entry and is refused, but one that is started again named nothing | It reads its last entry again and compares the time. Storing the term would be exact, but is a new format, and would not protect backups that exist |
 | A skipped operation crashed every restore | `--skip` is a flag, and so is not in the log | The same flag on `restore`. A logged skip would come after the entry that no node gets past |
 | No import into a cluster with TLS | Only the listening side of client TLS existed | Always verified, with no switch to turn that off |
+| No benchmark of a cluster with TLS | The same | The same flag on `bench`. A refused handshake ends the job at once, where a server that is away is waited for |
+| The installed manual's links led nowhere | Its pages were laid flat, without the plots or the journal | It keeps the checkout's layout |
 
 Wrong guesses: that `sudo make install` would leave a checkout unable to build (root's files are replaced, not opened),
 and that the unit's hardening would cost io_uring or the fibers' stacks (both work).
