@@ -1,6 +1,7 @@
 #include "base/logging.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/time/time.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
@@ -33,6 +34,10 @@ Bytes quoted(View text) {
   constexpr size_t kShownBytes = 128;
   return fmt::format("\"{}\"{}", absl::Utf8SafeCHexEscape(to_absl(text.substr(0, kShownBytes))),
                      text.size() > kShownBytes ? "..." : "");
+}
+
+Bytes format_time(UnixMs time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time), absl::UTCTimeZone());
 }
 
 }  // namespace lockstep

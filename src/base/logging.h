@@ -14,6 +14,7 @@ void set_least_severity(Severity severity);
 
 // In quotes, with control characters escaped and anything past 128 bytes left out.
 Bytes quoted(View text);
+Bytes format_time(UnixMs time);  // as RFC 3339, in UTC
 
 template <typename... Args>
 void log_info(fmt::format_string<Args...> format, Args&&... args) {

@@ -1,7 +1,6 @@
 #include "node/inspect.h"
 
-#include <fmt/chrono.h>
-
+#include "base/logging.h"
 #include "base/size.h"
 #include "catchup/fetch.h"
 #include "machine/checkpoint.h"
@@ -23,8 +22,7 @@ Status describe_checkpoint(View bytes, Description& out) {
   }
   const Result<machine::Checkpoint> checkpoint = machine::Checkpoint::decode(bytes);
   RETURN_IF_ERROR(checkpoint.status());
-  out.text += fmt::format("checkpoint: position {}, at {:%FT%T}Z\n", checkpoint->position,
-                          fmt::gmtime(std::time_t{checkpoint->time / 1000}));
+  out.text += fmt::format("checkpoint: position {}, at {}\n", checkpoint->position, format_time(checkpoint->time));
   out.text += fmt::format("fingerprint of all writes so far: {:016x}\n", checkpoint->fingerprint);
   return {};
 }

@@ -1,7 +1,6 @@
 #include "transfer/archive.h"
 
-#include <absl/time/time.h>
-
+#include "base/logging.h"
 #include "catchup/entries.h"
 #include "io/files.h"
 #include "store/inspect.h"
@@ -18,10 +17,6 @@ struct BlockHeader {
 };
 
 }  // namespace
-
-Bytes format_time(UnixMs time) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time), absl::UTCTimeZone());
-}
 
 void each_operation(const feed::Entry& entry, feed::Roster& roster, Visitor<void(machine::Spot, View bytes)> visit) {
   roster.observe(entry);

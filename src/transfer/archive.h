@@ -65,6 +65,4 @@ class Archive {
 // The operations that count, numbered as the applier numbers them. It must be given every entry in order.
 void each_operation(const feed::Entry& entry, feed::Roster& roster, Visitor<void(machine::Spot, View bytes)> visit);
 
-Bytes format_time(UnixMs time);  // as RFC 3339, in UTC
-
 }  // namespace lockstep::transfer

@@ -1,5 +1,6 @@
 #include "transfer/restore.h"
 
+#include "base/logging.h"
 #include "machine/machine.h"
 #include "node/identity.h"
 #include "transfer/archive.h"

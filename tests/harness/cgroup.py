@@ -23,9 +23,6 @@ class MemoryCgroup:
         """Put before a command, runs it inside."""
         return ["sh", "-c", 'echo $$ >"$0" && exec "$@"', str(self.path / "cgroup.procs")]
 
-    def peak_bytes(self) -> int:
-        return int((self.path / ("memory.max_usage_in_bytes" if self._v1 else "memory.peak")).read_text())
-
     def remove(self) -> None:
         if self.path.exists():
             self.path.rmdir()
