@@ -22,8 +22,8 @@ bool is_dry(Runner::Purpose purpose) {
   return purpose == Runner::Purpose::kScout || purpose == Runner::Purpose::kPrepare;
 }
 
-bool is_lone_command(const Request* request) {
-  return request != nullptr && request->steps.size() == 1 && !request->steps[0].command->has(commands::kHidden);
+bool is_lone(const Request* request, commands::Flag unless) {
+  return request != nullptr && request->steps.size() == 1 && !request->steps[0].command->has(unless);
 }
 
 template <typename Visit>
@@ -79,10 +79,8 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
   keyspace::Context context = context_for(how);
-  context.scouting = context.dry && is_lone_command(request);
-  if (how.purpose == Purpose::kRead && request->steps.size() == 1 &&
-      !request->steps[0].command->has(commands::kNoScript))
-    context.stretch = &stretch_;
+  context.scouting = context.dry && is_lone(request, commands::kHidden);
+  if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
   const resp::Reply::Mark start = reply.mark();
   outcome = {.version = how.version, .time = how.now};
   trace_.reset();
