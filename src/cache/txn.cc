@@ -55,6 +55,12 @@ Record Txn::find(Space space, View name, size_t expected_bytes) { return open(sp
 
 Record Txn::fresh(Space space, View name) { return open(space, name, true, 0); }
 
+void Txn::read_ahead(Space space, View name) {
+  const store::Key key = store::Key::of(space, name);
+  if (cache_.find(key) != nullptr || cache_.admit(cache_.space(space), key, false)->loading == 0) return;
+  cache_.trickle_.issue(cache_.loads_.find(key)->second);
+}
+
 Record Txn::open(Space space, View name, bool known_absent, size_t expected_bytes) {
   charge(1);
   // Nothing with so long a name is ever written, and copying it would be work that nobody pays for.
@@ -78,6 +84,7 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
   Slot& slot = slots_[slot_count_];
   slot = {.item = item, .cached = item, .space = &state, .allocation = item->allocation()};
   item->slot = ++slot_count_;
+  if (fingerprint_ != nullptr) cache_.changed_.staying.fetch_place_of(item);
   records_met_ += item->present | item->loading;
   if (item->loading != 0 && !known_absent) {
     turn_cold();

@@ -59,6 +59,25 @@ TEST(Machine, TheDiskReadsOfScriptsThatPopOneQueueOverlap) {
   EXPECT_EQ(rig.read("MGET k0 k999"), R"(["2", "2"])");
 }
 
+TEST(Machine, AColdQueueIsReadAheadOfItsPops) {
+  for (const Bytes pop : {"LPOP", "RPOP"}) {
+    WrittenLog log;
+    log.write({{"EVAL", "for i = 1, 30000 do redis.call('RPUSH', 'jobs', 'the job of player ' .. i) end", "0"}});
+    sim::World world(1);
+    MachineRig rig(world, {});
+    rig.play(log);
+    rig.go_cold();
+    for (int entry = 0; entry < 500; ++entry) {
+      log.write(std::vector(50, Words{pop, "jobs"}));
+      rig.play(log);
+      world.run_for(1ms);
+    }
+    EXPECT_EQ(rig.read("LLEN jobs"), "5000");
+    EXPECT_GT(rig.machine->usage().disk_reads, 200);
+    EXPECT_LT(rig.machine->applier().counters().stalls, 10);
+  }
+}
+
 TEST(Machine, TheDiskReadsOfAScriptThatNeedsEachValueOverlap) {
   WrittenLog log;
   log.write({{"EVAL", R"(for i = 1, 2000 do redis.call('MSET', 'json:' .. i, '{"gold":2}', 'n:' .. i, 1) end)", "0"}});

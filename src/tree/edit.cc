@@ -8,6 +8,7 @@ namespace lockstep::tree {
 namespace {
 
 constexpr uint64_t kLeavesFreedAtOnce = 32;
+constexpr uint32_t kPagesReadAhead = 16;
 constexpr uint64_t kUnitsPerPageRewritten = 2;
 
 class Pages {
@@ -23,6 +24,7 @@ class Pages {
     const Inner inner(parent);
     uint32_t first = index;
     uint32_t end = index + 1;
+    if (shrank && (first == 0 || end == inner.size())) read_inward(inner, first == 0);
     if (entries(page) == 0) {
       find(inner.child(index).id).erase();
       return replace_children(parent, first, end, {});
@@ -80,6 +82,14 @@ class Pages {
 
  private:
   cache::Record find(PageId id) { return home_.txn().find(home_.space(), bytes_of(id)); }
+
+  // A tree that loses pages at one end is likely a queue, and its next pages have been idle for longest.
+  void read_inward(Inner inner, bool from_first) {
+    for (uint32_t step = 1; step <= kPagesReadAhead && step < inner.size(); ++step) {
+      const uint32_t child = from_first ? step : inner.size() - 1 - step;
+      if (inner.count(child) > 1) home_.txn().read_ahead(home_.space(), inner.name(child));  // else it may be huge
+    }
+  }
 
   // Returns `page` without its items from `first` up to `end`. Pages at the two edges may be left small.
   Bytes cut(View page, uint64_t first, uint64_t end) {
