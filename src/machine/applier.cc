@@ -176,7 +176,7 @@ bool Applier::apply(Queued& queued) {
 // If its keys are all in memory it needs more than them, and so may others of its kind that were let through.
 void Applier::note_stall() {
   if (operation_.kind != Kind::kRequest || !runner_.has_keys(operation_.request)) return;
-  if (depths_.went_deep(operation_.request)) scouted_ = 0;
+  if (depths_.went_deep(Depths::kind_of(operation_.request))) scouted_ = 0;
   rehearsal_due_ = state_.version < std::exchange(delayed_, state_.version + operations_.size());
 }
 
@@ -229,7 +229,7 @@ Runner::End Applier::execute(Queued& queued, keyspace::Version version, Runner::
   const Runner::End end = runner_.run(operation_.kind == Kind::kSweep ? nullptr : &operation_.request, how, reply,
                                       outcome_, [&]() -> cache::Hold& { return hold_of(queued, version); });
   if (!real || end == Runner::End::kCold) {
-    queued.kind = Depths::kind_of(operation_.request);
+    if (!queued.kind) queued.kind = Depths::kind_of(operation_.request);
     queued.lookups = static_cast<uint16_t>(std::min<uint64_t>(cache_.counters().lookups - lookups_before, UINT16_MAX));
   }
   return end;
@@ -299,8 +299,10 @@ bool Applier::scout_ahead(Instant deadline) {
   const keyspace::Version end = state_.version + std::min<uint64_t>(operations_.size(), kScoutedAheadMax);
   for (int steps = 1; !to_scout_again_.empty() || (scouted_ < end && !cache_.much_is_held()); ++steps) {
     if (to_scout_again_.empty()) {
-      if (warmed_ <= scouted_) warm_after(scouted_);
-      scout(++scouted_);
+      const std::optional<uint16_t> kind = operations_[scouted_ - state_.version].kind;
+      if (!kind && warmed_ <= scouted_) warm_after(scouted_);
+      ++scouted_;
+      if (!kind || depths_.is_deep(*kind)) scout(scouted_);  // a second pass is only for kinds that have proved deep
     } else {
       if (to_scout_again_.front() > state_.version + 1) scout(to_scout_again_.front());
       to_scout_again_.pop_front();
@@ -318,6 +320,7 @@ void Applier::scout(keyspace::Version version) {
   ++counters_.scouted;
   running_spot = queued.spot;
   const Request& request = operation_.request;
+  const uint16_t kind = queued.kind.emplace(Depths::kind_of(request));
   const auto dry_run = [&] {
     ++counters_.dry_runs;
     return execute(queued, version, Runner::Purpose::kScout);
@@ -325,8 +328,8 @@ void Applier::scout(keyspace::Version version) {
   if (operation_.kind == Kind::kSweep) {
     dry_run();
   } else if (runner_.load_keys(request, [&]() -> cache::Hold& { return hold_of(queued, version); }) &&
-             depths_.is_deep(request) && dry_run() == Runner::End::kCold) {
-    depths_.went_deep(request);
+             depths_.spend(kind) && dry_run() == Runner::End::kCold) {
+    depths_.went_deep(kind);
   }
   running_spot = {};
 }

@@ -81,8 +81,8 @@ class Applier {
     UnixMs time = 0;
     uint64_t seed = 0;
     std::unique_ptr<cache::Hold> hold;
-    uint16_t kind = 0;     // these two are known once it has been run dry, or has stalled
-    uint16_t lookups = 0;  // of records
+    std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
+    uint16_t lookups = 0;          // of records; known once it has been run dry, or has stalled
   };
   struct QueuedEntry {
     feed::Entry entry;

@@ -24,15 +24,15 @@ class Depths {
     return kind % kKinds;
   }
 
-  // Each yes uses up some of the credit that the kind's last deep miss gave it.
-  bool is_deep(const Request& request) {
-    uint16_t& credit = credits_[kind_of(request)];
-    if (credit == 0) return false;
-    --credit;
+  bool is_deep(uint16_t kind) const { return credits_[kind] > 0; }
+  // The same for a dry run, which uses up some of the credit that the kind's last deep miss gave it.
+  bool spend(uint16_t kind) {
+    if (!is_deep(kind)) return false;
+    --credits_[kind];
     return true;
   }
   // Returns whether that is news.
-  bool went_deep(const Request& request) { return std::exchange(credits_[kind_of(request)], credit_) == 0; }
+  bool went_deep(uint16_t kind) { return std::exchange(credits_[kind], credit_) == 0; }
 
   // A miss earns about as many dry runs as take the time of the stall that they would prevent.
   void set_read_delay(Duration delay) {

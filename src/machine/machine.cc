@@ -61,7 +61,7 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   const Runner::End end =
       runner_.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
   if (end == Runner::End::kCold) {
-    if (runner_.has_keys(request)) read_depths_.went_deep(request);
+    if (runner_.has_keys(request)) read_depths_.went_deep(Depths::kind_of(request));
     return Backend::Read::kCold;
   }
   waiter.hold.reset();
@@ -106,12 +106,14 @@ void Machine::prefetch(const Request& request) {
   const auto make_hold = [&]() -> cache::Hold& { return passing; };
   // Only a command on a key can find a tree's pages. A scan's listing would end with the hold.
   const bool on_a_key = request.steps.size() == 1 && request.steps[0].command->keys.first != 0;
-  if (!runner_.load_keys(request, make_hold) || !on_a_key || !read_depths_.is_deep(request)) return;
+  if (!runner_.load_keys(request, make_hold) || !on_a_key) return;
+  const uint16_t kind = Depths::kind_of(request);
+  if (!read_depths_.spend(kind)) return;
   resp::Reply unwritten(nullptr, nullptr);
   Outcome outcome;
   const Runner::Run how{
       .purpose = Runner::Purpose::kScout, .now = state_.time, .clock = state_.time, .version = state_.version};
-  if (runner_.run(&request, how, unwritten, outcome, make_hold) == Runner::End::kCold) read_depths_.went_deep(request);
+  if (runner_.run(&request, how, unwritten, outcome, make_hold) == Runner::End::kCold) read_depths_.went_deep(kind);
 }
 
 void Machine::checkpoint(Callback<void(SnapshotPtr)> done) {
