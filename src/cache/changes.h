@@ -15,7 +15,7 @@ class ChangeList {
     return index < items_.size() && items_[index] == item;
   }
   void fetch_place_of(const Item* item) const {  // into the processor's cache, for `holds`
-    if (item->change_place < items_.size()) __builtin_prefetch(&items_[item->change_place]);
+    if (item->change_place < items_.size()) __builtin_prefetch(static_cast<const void*>(&items_[item->change_place]));
   }
   void add(Item* item) {
     item->change_place = static_cast<uint32_t>(items_.size());

@@ -80,7 +80,7 @@ class Txn {
   void suspend_with(Suspend suspend) { suspend_ = std::move(suspend); }
 
   Record find(Space space, View name, size_t expected_bytes = Table::kUsualBytes);  // a hint at how much will be read
-  Record fresh(Space space, View name);  // for a name that the caller knows to be absent: never cold
+  Record fresh(Space space, View name);     // for a name that the caller knows to be absent: never cold
   void read_ahead(Space space, View name);  // for a later transaction. It is not charged, and leaves this one warm
   bool cold() const { return cold_; }
   size_t misses() const { return missed_.size(); }     // distinct cold records met so far

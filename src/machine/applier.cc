@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kSliceMin = 200us;
 constexpr Duration kSliceMax = 4ms;
 constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
+// Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
+constexpr Duration kLongWait = 500us;
+constexpr Duration kSlicePerLateReply = 20us;
 constexpr int kOperationsPerClockReading = 8;
 constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr size_t kRehearsedMax = 256;
@@ -75,21 +78,25 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
 
 void Applier::pump() {
   const Instant start = env_.loop.now();
-  const Instant deadline =
-      start +
-      (operations_.size() > kBehindOperations ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax));
+  const bool behind = operations_.size() > kBehindOperations;
+  const Instant deadline = start + (behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax));
+  late_replies_ = 0;
   bool more = false;
   for (int steps = 1; !entries_.empty(); ++steps) {
     if (cache_.congested() && !fiber_) break;
     if (!begun_) begin_entry();
     if (warmed_ <= state_.version) warm_after(state_.version);
     if (state_.version < entries_.front().last_version && !apply(operations_.front())) {
+      if (!waiting_since_) waiting_since_ = env_.loop.now();
       more = !fiber_ && scout_ahead(deadline);
       if (!fiber_ && !more && std::exchange(rehearsal_due_, false)) rehearse();
       break;
     }
     if (state_.version == entries_.front().last_version) end_entry();
-    if (steps % kOperationsPerClockReading == 0 && (env_.loop.now() > deadline || env_.chaos.sometimes("slice ends"))) {
+    if (steps % kOperationsPerClockReading != 0) continue;
+    const Instant now = env_.loop.now();
+    if (now + (behind ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
+      if (late_replies_ > 0 && now < deadline) scout_ahead(deadline);
       more = true;
       break;
     }
@@ -138,6 +145,9 @@ bool Applier::decode(const Queued& queued) {
 bool Applier::apply(Queued& queued) {
   if (queued.hold) queued.hold->make_urgent();
   if (queued.hold && queued.hold->waiting()) return false;
+  if (const auto since = std::exchange(waiting_since_, std::nullopt); since && env_.loop.now() - *since > kLongWait) {
+    late_until_ = state_.version + operations_.size();
+  }
   if (const auto since = std::exchange(stalled_at_, std::nullopt)) {
     rehearsal_due_ = false;
     stall_ += (env_.loop.now() - *since - stall_) / 8;
@@ -263,6 +273,7 @@ void Applier::deliver(Queued& queued) {
   events_.clear();
   if (events_.capacity() > kEventsKept) events_.shrink_to_fit();
   if (queued.own == nullptr) return;
+  late_replies_ += state_.version < late_until_ ? 1 : 0;
   if (const auto ticket = std::exchange(queued.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
   reply_.clear();
   if (reply_.capacity() > 64 * kKiB) reply_.shrink_to_fit();

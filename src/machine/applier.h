@@ -131,6 +131,9 @@ class Applier {
   bool rehearsal_due_ = false;
 
   Instant rested_at_;
+  std::optional<Instant> waiting_since_;  // for the disk, by the first operation
+  keyspace::Version late_until_ = 0;      // the last operation that was queued behind a long wait
+  int late_replies_ = 0;                  // in this slice
   Depths depths_;
   std::optional<Instant> stalled_at_;
   Duration stall_{0};  // a moving mean

@@ -59,6 +59,31 @@ TEST(Machine, TheDiskReadsOfScriptsThatPopOneQueueOverlap) {
   EXPECT_EQ(rig.read("MGET k0 k999"), R"(["2", "2"])");
 }
 
+TEST(Machine, WritesThatWaitedForTheDiskAreAnsweredOverManyTurns) {
+  WrittenLog log;
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.on_proposal = [&](Bytes payload) { log.propose(std::move(payload)); };
+  const auto increment = [&](uint64_t times) {
+    for (; times > 0; --times) rig.outbox.add(testing::Parsed({split("INCR n")}).request, times);
+    world.run_for(1ms);
+    rig.play(log);
+  };
+  int replies = 0;
+  int turns = 0;
+  const auto turn_ends = rig.env.loop.alarm([&] { ++turns; });
+  rig.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) {
+    ++replies;
+    turn_ends->this_turn();
+  };
+  increment(1000);
+  EXPECT_LT(turns, 10);
+  rig.go_cold();
+  increment(1000);
+  EXPECT_EQ(replies, 2000);
+  EXPECT_GT(turns, 30);
+}
+
 TEST(Machine, AColdQueueIsReadAheadOfItsPops) {
   for (const Bytes pop : {"LPOP", "RPOP"}) {
     WrittenLog log;
