@@ -27,7 +27,8 @@ bool is_probe(Kind kind) { return kind == Kind::kProbeWrite || kind == Kind::kPr
 Duration Phase::slice() const { return kSliceMin * (1 + ((length - 1us) / (kSliceMin * kSlicesMax))); }
 
 Generator::Generator(io::Env& env, const Parts& parts, const Phase& phase, Progress progress)
-    : loop_(env.loop),
+    : env_(env),
+      loop_(env.loop),
       parts_(parts),
       phase_(phase),
       slice_(phase.slice()),
@@ -41,17 +42,25 @@ Generator::Generator(io::Env& env, const Parts& parts, const Phase& phase, Progr
       tick_(loop_.alarm([this] { tick(); })),
       watch_(loop_.alarm([this] { watch(); })) {
   for (uint32_t node = 0; node < nodes_.size(); ++node) {
-    const Share turn{(parts.share.index + node) % parts.share.count, parts.share.count};
     const std::optional<uint32_t> home = parts.traffic.home;
-    const uint64_t wanted = !home           ? parts.traffic.connections
-                            : node == *home ? parts.traffic.connections * nodes_.size()
-                                            : 0;
-    for (uint64_t i = 0; i < std::max<uint64_t>(turn.size(wanted), 1); ++i) {
-      connections_.emplace_back(env, parts.target, node, parts.traffic.pipeline, static_cast<Owner&>(*this));
-    }
+    connect(node, parts.traffic.connections * (!home ? 1 : node == *home ? nodes_.size() : 0));
   }
   tick_->after(std::max(phase.start - loop_.now(), 0us));
   watch_->after(kWatchPeriod);
+}
+
+// This thread's share of `count`, and at least one.
+void Generator::connect(uint32_t node, uint64_t count) {
+  const Share turn{(parts_.share.index + node) % parts_.share.count, parts_.share.count};
+  for (uint64_t i = 0; i < std::max<uint64_t>(turn.size(count), 1); ++i) {
+    connections_.emplace_back(env_, parts_.target, node, parts_.traffic.pipeline, static_cast<Owner&>(*this));
+  }
+}
+
+// The clients of a node that is down connect to the others. Those are further away, so it takes twice the connections.
+void Generator::leave_home() {
+  left_home_ = true;
+  for (const uint32_t node : std::vector(up_)) connect(node, uint64_t{2} * parts_.traffic.connections);
 }
 
 void Generator::tick() {
@@ -250,6 +259,8 @@ void Generator::watch() {
   const Instant now = loop_.now();
   watch_->after(kWatchPeriod - std::max((now - phase_.start) % kWatchPeriod, 0us));  // on the second, for progress
   for (Connection& connection : connections_) connection.check_timeout(now);
+  if (const auto home = parts_.traffic.home; home && !left_home_ && now > phase_.start && !nodes_[*home].up)
+    leave_home();
   const Instant too_old = now > phase_.end() + kSendingGrace ? now : now - parts_.target.timeout;
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
     std::deque<Op>& waiting = nodes_[index].waiting;

@@ -72,6 +72,8 @@ class Generator final : Connection::Owner {
     Op op;
   };
 
+  void connect(uint32_t node, uint64_t count);
+  void leave_home();
   void tick();
   void watch();
   void arrive(Instant now);
@@ -91,6 +93,7 @@ class Generator final : Connection::Owner {
   void on_down(Connection& connection, View cause, bool lasting) override;
   void on_lost(Connection& connection, Op& op) override;
 
+  io::Env& env_;
   io::Loop& loop_;
   Parts parts_;
   Phase phase_;
@@ -104,6 +107,7 @@ class Generator final : Connection::Owner {
   uint64_t open_ = 0;  // started, and without an outcome
   size_t waiting_ = 0;
   bool started_ = false;
+  bool left_home_ = false;
   Instant next_draw_, next_login_, next_probe_;
   double draw_carry_us_ = 0, login_carry_us_ = 0, probe_carry_us_ = 0;
   std::vector<Poll> polls_;
