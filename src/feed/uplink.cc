@@ -11,6 +11,9 @@ constexpr Duration kSuspectFor = 10s;
 constexpr Duration kSlowHop = 30ms;
 constexpr Duration kTimeHopEvery = 90ms;
 constexpr int kSlowHopsOfEight = 3;
+// With one ask in flight at a time, all strict readers come to wait together, and the node stands idle meanwhile.
+constexpr int kAsksPerRoundTrip = 3;
+constexpr Duration kAskSpacingMin = 100us;
 constexpr Duration kAttachPatience = 400ms;
 constexpr Duration kRelaySpacing = 1ms;  // bounds the messages that the leader gets, however many nodes write
 constexpr size_t kRunBytesEnough = 256 * kKiB;
@@ -72,7 +75,8 @@ void Uplink::suspect() { suspect_until_ = loop_.now() + kSuspectFor; }
 
 Instant Uplink::ask_due() const {
   if (!ask_urgent_) return asked_at_ + raft::kPatientSpacing;
-  return asked_at_ + (answered_ < asked_ ? raft::kUrgentSpacing : 0us);
+  if (answered_ == asked_) return asked_at_;
+  return asked_at_ + std::clamp(ask_time_ / kAsksPerRoundTrip, kAskSpacingMin, raft::kUrgentSpacing);
 }
 
 void Uplink::flush() {
@@ -104,8 +108,8 @@ void Uplink::flush() {
 }
 
 void Uplink::time_hop(const Answer& answer) {
-  const Instant now = loop_.now();
-  const bool slow = now - timed_from_ - kSlowHop > Duration(std::min<uint64_t>(answer.held_us, INT64_MAX));
+  ask_time_ = loop_.now() - timed_from_;
+  const bool slow = ask_time_ - kSlowHop > Duration(std::min<uint64_t>(answer.held_us, INT64_MAX));
   slow_hops_ = static_cast<uint8_t>(slow_hops_ << 1 | (slow ? 1 : 0));
   sluggish_ = std::popcount(slow_hops_) >= kSlowHopsOfEight;
 }
