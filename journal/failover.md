@@ -59,6 +59,15 @@ which gives 500 to 1,500 entries a second at any load. A node first sent at most
 the time that its writes take, between 0.1 and 2 ms. Two alternating runs of each could not tell the two apart on this
 machine; the reason for the change is that one constant cannot suit both a local disk and a far zone.
 
+Strict barriers had the same flaw. A node kept one in flight, or sent another after 1 ms. On a quick network all 128 readers
+came to wait for the same one, and the node stood idle. One node, closed loop, settings taking turns each second:
+
+| least time between barriers | none needed (plain reads) | 1 ms | 0.1 ms at the node | at the leader | at both | at the node, and keys fetched meanwhile |
+| --- | --- | --- | --- | --- | --- | --- |
+| thousand operations a second | 158 | 118 | **127** | 116 | 128 | 121 |
+
+The node now waits a third of a barrier's round trip, between 0.1 and 1 ms, so a slow network gets no more messages than before.
+
 ## Slow disks
 
 A commit does not need the leader's disk, but the leader must hold what it has not synced, and stops at 8 MB. A hung disk

@@ -35,9 +35,34 @@ scan resistance showed it, by accident. Eviction now stops, a little over budget
 S3-FIFO remembers what it lately evicted. With one 16-bit mark a slot, two hot records that shared a slot erased each
 other's marks and neither ever left probation: 8 of 300 in a test. A slot now holds four.
 
+## Holes
+
+Evicting frees few whole pages, so resident size hardly falls, and the node evicted again. After each burst the cache was
+left 25 MB smaller, in a heap full of holes, and each purge of the allocator held the loop for up to 3.7 ms. Now a small excess
+is not purged, and a quarter of the holes, up to a 64th of the memory, counts as free. The cache went from about 145 to 170 MB,
+and misses from 21,700 to 19,500 a second (e006df7).
+
+## The spare queue
+
+The last queue, of written records that can be dropped at once, is a quarter of the cache. It had filled with records that
+failed their probation. We replayed `game`'s keys through a model of the cache:
+
+| misses a second | `game` | Zipf 0.6 |
+| --- | --- | --- |
+| as it was | 29,600 | 48,500 |
+| **failed records only fill what room is left** (6bc0e13) | 26,300 | 41,300 |
+| and large records need more uses to stay | 24,700 | |
+
+The last was not built: it fits the cache to a mix of sizes, for a hundredth of a node's time.
+
 ## Huge pages
 
-On the machines that we could get, a miss in the processor's L2 cache cost 190 to 310 ns, and huge pages cut the worst
-case to 250. With them turned on in the allocator, `game` made 641,000 a second against 608,000, one run each and within
-the noise, and only 32 MB stayed huge, since giving memory back splits them. They also make resident size harder to
-steer, so they stay off.
+Tried three times, because the profile keeps pointing at them: prefetch instructions themselves stall, as they do on a page walk.
+
+| trial | result |
+| --- | --- |
+| turned on in the allocator, 12 machines | 641,000 a second against 608,000, within the noise; only 32 MB stayed huge, since giving memory back splits them |
+| one machine, closed loop | 474,000 against 480,000 |
+| 12 machines at a million a second; purging off, and 210 MB of each running node's heap collapsed into huge pages | the loop's user time was 0.35 of a core before and 0.35 after |
+
+Presumably the hosts back their guests with small pages. They also make resident size harder to steer, so they stay off.

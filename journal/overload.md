@@ -33,6 +33,16 @@ That was wrong, and it took 300 machines to show it. Below the top of the relay 
 whenever any one node had a slow disk, all the deep ones held their writes for the full second: write p99 was 1.1 s. We
 blamed the tree first. Busy now means a megabyte of entries waiting on the node itself.
 
+**A node can also fall behind with nothing queued.** On other machines a bulk load twice dropped nodes off the log. Their
+streams were slower than the load, so they had no backlog and never signalled; and the nodes being loaded were not busy, so
+they would not have heeded it. Lag is now the age of the newest entry when nothing is queued, and a node that takes writes in
+bulk counts as busy (b47e661). The same load then took 125 s and lost no lease.
+
+## A node that returns
+
+It served as soon as it had a lease, which it may get while 1.8 s behind. Its clients' first writes then waited 262 ms for the rest.
+It now first closes in on the log's end, for a second at most (3e4397e).
+
 ## Apply's share of the loop
 
 Apply first ran in slices of 400 µs between looks at the sockets, to keep reads quick. At 50,000 requests a second a turn of

@@ -55,6 +55,14 @@ server's memory budget; with helpers the loop still says how much each socket ma
 | 32 events a turn, not 512 | 507k to 595k on eight cores, and p99 from 416 to 320 µs: helpers start while the loop still reads | yes |
 | helpers spin 30 µs before they sleep | 507k against 495k, inside the noise | no |
 
+On 12 machines a struggling node's loop was 97% busy and its helper 68%, so we tried to move more across. The settings took turns
+each second of one closed-loop run of `game`, which cancels the machines' drift. None was kept: at saturation both threads
+are already over 90% busy, and the idle third was a node that was not saturated all the time.
+
+| as shipped | helper spins 100 µs | apply while the helper receives | wake the helper for receives | send before apply | the best two combinations |
+| --- | --- | --- | --- | --- | --- |
+| 1,900k | 1,896k | 1,896k | 1,877k | 1,912k | 1,923k, 1,918k |
+
 ## Against Valkey 9.1
 
 Hot GET of 400 bytes by `valkey-benchmark`, 128 connections, a real node before profile-guided optimisation. Median and
@@ -67,9 +75,9 @@ range of three two-second runs on the same idle machine.
 | eight cores | | 312 (296-348) | 529 (429-546) |
 | eight cores, 16 pipelined | | 1,317 (1,276-1,369) | 834 (747-911) |
 
-The last row is a miss. Sockets are not its limit: the loop takes 1.2 µs to parse and run a GET, whatever the cores.
-A profile put over a third of the loop's time in cache misses on the key's record and its value. Pipelines have since
-learnt to prefetch their keys, and the build to use a profile; this table was not measured again.
+The last row was a miss, and we wrote that sockets were not its limit, since a third of the loop's time was cache misses on keys.
+That was wrong. A reply over 2 KB made its connection watch the drain, and such sends were always made on the loop. With helpers
+sending them (9bc7a6e), the row went from 1.03 to 2.63 million a second on another machine, where Valkey made 1.85.
 
 ## What went wrong on the way
 

@@ -104,7 +104,12 @@ Disk bandwidth is scarcer than a hundredth of a core, so values are compressed.
 up to 0.9 s in the same work. Where we timed a slow batch, it had 25 ms of CPU and waited 124 ms for a core. It now runs
 at normal priority, as do merges once they fall behind.
 
-**Removing files** waits for the disk's TRIM on this file system, and batches queued behind it. It has its own thread.
+**Removing files** waits for the disk's TRIM on this file system, and batches queued behind it. We gave it its own thread,
+which was not enough: it stalls the whole disk. [stalls.md](stalls.md) has the cure, and the present pace of merges.
+
+**Lookups** are 4% of a node at the goal's rate. Keeping each run's Bloom filters beside its search keys, so that a lookup
+passes a run without touching its segment, changed nothing that we could see: 10 to 12% of user time either way, on three nodes
+each, side by side. It is not in the code.
 
 ## On a real node
 

@@ -1,0 +1,34 @@
+# A second way for the stream
+
+## The problem
+
+On 12 machines at only 600,000 operations a second, single nodes had spikes of 100 to 200 ms while their processors and disks
+were idle. A trace of each entry's age on arrival showed the stream from the parent slowing to about 12 KB a round trip, for
+200 ms, once in 10 s, on each path at its own time. That looks like BBR's ProbeRTT in the tunnel between the machines, which we
+could neither see nor set. A lost packet, or a follower's slow sync, does the same on any network. It is 2% of the time, so it
+sets the p99.
+
+## Options
+
+| | cost | |
+| --- | --- | --- |
+| Two connections to the parent | none | No help: the path is what slows |
+| Every node takes the stream from two replicas | twice the replicas' traffic, always | not built |
+| Change parents | a new connection and a resend, for a fault that is over by then | the tree already does this for lasting faults |
+| **Ask another replica only while the stream is late** | at most an eighth more traffic | built, c69bfbf |
+
+The first three were rejected by reasoning, not measured.
+
+The node needs no new message: it uses the request by which it reads history. Committed entries are the same everywhere, so
+it takes each from whichever comes first.
+
+**Late** is judged as TCP judges a timeout: the mean age of the newest entry plus four deviations, at least 3 ms. The mean
+includes the difference between the clocks, so they need not agree. Errors are clipped, or one episode would soon pass for the
+usual. A credit of an eighth of the stream keeps detours from feeding a congestion that is everywhere.
+
+| | without | with |
+| --- | --- | --- |
+| simulator, a path stalled for 200 ms: the slowest write | 335 to 384 ms | 27 to 34 ms |
+| 12 machines at 600,000 a second (different machines) | spikes of 100 to 200 ms | the slowest of 18 million took 23 ms |
+
+Proposals have no such cure. A node's own are a twelfth of the stream, which fitted through the slowed path.
