@@ -7,7 +7,7 @@ constexpr Duration kPressedAfter = 100us;  // without rest
 // Waking a thread costs about as much as a send, so calls gather until there are this many, or one is this old.
 constexpr size_t kCallsPerWaking = 8;
 constexpr Duration kGatherLimit = 100us;
-constexpr Duration kOverdue = 500us;         // then the helpers are behind, and even a busy loop joins in
+constexpr Duration kOverdue = 100us;         // then the helpers are behind, and even a busy loop joins in
 constexpr Duration kReceivePatience = 20us;  // a receive that takes longer is on a thread that has lost its core
 constexpr int kCallsBetweenLooks = 2;
 constexpr size_t kReceiveBytes = 2 * kKiB;  // the loop reads the rest of a larger request itself
