@@ -2,7 +2,7 @@
 """One machine's part in a stand-in that spans many. Give every machine the same command, with its own --index.
 
 Its place in --hosts gives a machine its role: the log replicas come first, then the data nodes, and the rest generate
-load. A machine on which a command has nothing to do exits at once. Members run with --no-auth: use a closed network.
+load. A machine on which a command has nothing to do exits at once. Without --secret-file, use a closed network.
 
   tools/machine.py --dir DIR --hosts a,b,c,d,e,f,g,h --nodes 3 --index I serve &
   tools/machine.py --dir DIR --hosts a,b,c,d,e,f,g,h --nodes 3 --index I bench -- load --name load1
@@ -33,6 +33,7 @@ def parse() -> argparse.Namespace:
     add("--nodes", type=int, default=12, help="data nodes")
     add("--cores", type=core_list, default=[], help="pin the member to these, such as 0-1")
     add("--beside", type=core_list, default=[], help="each node's machine makes its own load, on these cores")
+    add("--secret-file", help="the members' secret; give clients' passwords and TLS in --server-args and to the bench")
     add("command", choices=("serve", "bench"))
     add("bench", nargs="*", help=argparse.SUPPRESS)
     options = parser.parse_intermixed_args()
@@ -43,6 +44,10 @@ def parse() -> argparse.Namespace:
 
 def replica_addresses(options: argparse.Namespace) -> list[str]:
     return [f"{host}:{options.port + 2}" for host in options.hosts[: options.replicas]]
+
+
+def secret_flags(options: argparse.Namespace) -> list[str]:
+    return ["--secret-file", options.secret_file] if options.secret_file else ["--no-auth"]
 
 
 def make_member(options: argparse.Namespace, *flags: str) -> Member:
