@@ -1,17 +1,13 @@
 #include "log/inspect.h"
 
-#include <absl/time/time.h>
 #include <fmt/ranges.h>
 
+#include "base/logging.h"
 #include "feed/runs.h"
 #include "log/scan.h"
 
 namespace lockstep::log {
 namespace {
-
-Bytes time_text(UnixMs time) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time), absl::UTCTimeZone());
-}
 
 Bytes contents_text(const raft::Record& record) {
   const auto control = deserialize<raft::Control>(record.control);
@@ -43,7 +39,7 @@ Bytes contents_text(const raft::Record& record) {
 Result<Description> inspect(io::Disk& disk, View directory, bool each_file, Visitor<void(View)> each_entry) {
   const auto contents = scan(disk, directory, [&](const raft::Record& record) {
     each_entry(fmt::format("{} {}.{} {} {}", record.position(), record.stamp.term.epoch, record.stamp.term.round,
-                           time_text(record.time), contents_text(record)));
+                           format_time(record.time), contents_text(record)));
   });
   if (!contents.ok()) return contents.status();
   if (contents->root.cluster == 0) {
@@ -57,7 +53,7 @@ Result<Description> inspect(io::Disk& disk, View directory, bool each_file, Visi
       "{}\nreplicas {}\n",
       contents->root.cluster, contents->root.version, ballot.term.epoch, ballot.term.round,
       ballot.lost ? ", still catching up" : "", log.base().stamp.position + 1, log.last().position,
-      log.last().term.epoch, log.last().term.round, time_text(log.latest_time()),
+      log.last().term.epoch, log.last().term.round, format_time(log.latest_time()),
       fmt::join(log.latest().replicas, ","));
   for (const auto& [address, seat] : log.latest().seats) {
     text += fmt::format("data node {}, started at position {}{}\n", address, seat.incarnation,
