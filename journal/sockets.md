@@ -63,6 +63,9 @@ are already over 90% busy, and the idle third was a node that was not saturated 
 | --- | --- | --- | --- | --- | --- |
 | 1,900k | 1,896k | 1,896k | 1,877k | 1,912k | 1,923k, 1,918k |
 
+The loop used to join in with sends that were 500 µs old. Behind a slow disk, writes are answered in bursts, and a hot read's
+reply then waited that long. At 100 µs its p99 fell from 1.5-1.8 to 0.7 ms, and a closed loop lost nothing (118k against 113k).
+
 ## Against Valkey 9.1
 
 Hot GET of 400 bytes by `valkey-benchmark`, 128 connections, a real node before profile-guided optimisation. Median and

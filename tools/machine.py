@@ -59,7 +59,7 @@ def make_member(options: argparse.Namespace, *flags: str) -> Member:
         directory, memory_mb = options.directory / f"node{options.index - options.replicas}", options.memory_mb
         command = node_command(options.binary, directory, f"0.0.0.0:{port}", f"0.0.0.0:{port + 1}", replicas, memory_mb)
         command += options.server_args
-    command += ["--advertise", options.hosts[options.index], "--no-auth", *flags]
+    command += ["--advertise", options.hosts[options.index], *secret_flags(options), *flags]
     return Member(directory, command, options.cores, memory_mb if options.capped else 0)
 
 
@@ -67,7 +67,7 @@ def form(options: argparse.Namespace) -> None:
     """The other machines may start later than this one."""
     for _ in range(FORM_TRIES):
         try:
-            return form_once(options.binary, options.directory, replica_addresses(options), ["--no-auth"])
+            return form_once(options.binary, options.directory, replica_addresses(options), secret_flags(options))
         except RigError as error:
             print(f"not formed: {error}", flush=True)
 
