@@ -55,10 +55,11 @@ Record Txn::find(Space space, View name, size_t expected_bytes) { return open(sp
 
 Record Txn::fresh(Space space, View name) { return open(space, name, true, 0); }
 
-void Txn::read_ahead(Space space, View name) {
+bool Txn::read_ahead(Space space, View name) {
   const store::Key key = store::Key::of(space, name);
-  if (cache_.find(key) != nullptr || cache_.admit(cache_.space(space), key, false)->loading == 0) return;
+  if (cache_.find(key) != nullptr || cache_.admit(cache_.space(space), key, false)->loading == 0) return false;
   cache_.trickle_.issue(cache_.loads_.find(key)->second);
+  return true;
 }
 
 Record Txn::open(Space space, View name, bool known_absent, size_t expected_bytes) {

@@ -80,8 +80,9 @@ class Txn {
   void suspend_with(Suspend suspend) { suspend_ = std::move(suspend); }
 
   Record find(Space space, View name, size_t expected_bytes = Table::kUsualBytes);  // a hint at how much will be read
-  Record fresh(Space space, View name);     // for a name that the caller knows to be absent: never cold
-  void read_ahead(Space space, View name);  // for a later transaction. It is not charged, and leaves this one warm
+  Record fresh(Space space, View name);  // for a name that the caller knows to be absent: never cold
+  // For a later transaction: it is not charged, and leaves this one warm. Returns whether a read began.
+  bool read_ahead(Space space, View name);
   bool cold() const { return cold_; }
   size_t misses() const { return missed_.size(); }     // distinct cold records met so far
   size_t records_met() const { return records_met_; }  // that were there before it, or are cold. Lasts until `begin`

@@ -332,14 +332,15 @@ void Applier::scout(keyspace::Version version) {
   running_spot = queued.spot;
   const Request& request = operation_.request;
   const uint16_t kind = queued.kind.emplace(Depths::kind_of(request));
-  const auto dry_run = [&] {
+  const auto dry_run = [&] {  // returns whether it found anything new to read
     ++counters_.dry_runs;
-    return execute(queued, version, Runner::Purpose::kScout);
+    const uint64_t misses = cache_.counters().misses;
+    return execute(queued, version, Runner::Purpose::kScout) == Runner::End::kCold && cache_.counters().misses > misses;
   };
   if (operation_.kind == Kind::kSweep) {
     dry_run();
   } else if (runner_.load_keys(request, [&]() -> cache::Hold& { return hold_of(queued, version); }) &&
-             depths_.spend(kind) && dry_run() == Runner::End::kCold) {
+             depths_.spend(kind) && dry_run()) {
     depths_.went_deep(kind);
   }
   running_spot = {};

@@ -8,7 +8,10 @@ namespace lockstep::tree {
 namespace {
 
 constexpr uint64_t kLeavesFreedAtOnce = 32;
-constexpr uint32_t kPagesReadAhead = 16;
+// Looking costs a lookup for each page, so most looks are short.
+constexpr uint32_t kShortReadAhead = 4;
+constexpr uint32_t kLongReadAhead = 64;
+constexpr uint32_t kPagesPerLongReadAhead = 16;
 constexpr uint64_t kUnitsPerPageRewritten = 2;
 
 class Pages {
@@ -85,9 +88,11 @@ class Pages {
 
   // A tree that loses pages at one end is likely a queue, and its next pages have been idle for longest.
   void read_inward(Inner inner, bool from_first) {
-    for (uint32_t step = 1; step <= kPagesReadAhead && step < inner.size(); ++step) {
+    uint32_t reach = inner.size() % kPagesPerLongReadAhead == 0 ? kLongReadAhead : kShortReadAhead;
+    for (uint32_t step = 1; step <= reach && step < inner.size(); ++step) {
       const uint32_t child = from_first ? step : inner.size() - 1 - step;
-      if (inner.count(child) > 1) home_.txn().read_ahead(home_.space(), inner.name(child));  // else it may be huge
+      if (inner.count(child) == 1) continue;  // it may be huge
+      if (home_.txn().read_ahead(home_.space(), inner.name(child))) reach = kLongReadAhead;
     }
   }
 
