@@ -102,6 +102,7 @@ def _uncache(directory: Path) -> None:
     """Pages that another process cached are not charged to the member, and would be memory beyond its cap."""
     for path in filter(Path.is_file, directory.rglob("*")):
         with path.open("rb") as file:
+            os.fdatasync(file)  # dirty pages would stay
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 

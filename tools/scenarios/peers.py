@@ -3,10 +3,10 @@
 from . import GAME, NOTHING, Arm, Data, Place
 
 SAVES = Data("saves", ("load --players 40000 --save-min 8kb",))
-WARMING = "run --seconds 10 --warm-up 0 --no-ranks --verify nothing"
+WARMING = "run --warm-up 0 --no-ranks --verify nothing --seconds"
 
-ONE = Place("lockstep", GAME, warming=WARMING)
-KVROCKS = Place("kvrocks", GAME, "kvrocks", warming=WARMING)
+ONE = Place("lockstep", GAME, warming=f"{WARMING} 10")
+KVROCKS = Place("kvrocks", GAME, "kvrocks", warming=f"{WARMING} 40")
 VALKEY = Place("valkey", GAME, "valkey", server_args="--io-threads 2")
 THREE = Place("lockstep, 3 nodes", NOTHING, nodes=3)
 CROWD = Place("lockstep, 3 nodes", Data("crowd", ("load --players 50000",)), nodes=3)
@@ -27,9 +27,10 @@ HOT_WRITES = "--cold-share 0 --active 10000 --turnover 0 --pipeline 8"
 
 
 def _game() -> list[Arm]:
-    arms = [Arm("game", place, "", searchable=True) for place in (ONE, VALKEY, KVROCKS)]
+    # First, since the scans by which Kvrocks finds a rank would undo its warming.
+    arms = [Arm("game without ranks", place, "--no-ranks", searchable=True) for place in (ONE, VALKEY, KVROCKS)]
+    arms += [Arm("game", place, "", searchable=True) for place in (ONE, VALKEY, KVROCKS)]
     arms.append(Arm("game", Place("valkey, no I/O threads", GAME, "valkey"), "", searchable=True))
-    arms += [Arm("game without ranks", place, "--no-ranks", searchable=True) for place in (ONE, VALKEY, KVROCKS)]
     arms += [Arm(row, place, args, searchable=True) for row, args in MIXES.items() for place in (ONE, VALKEY)]
     # With I/O threads, Valkey 9.1.0 garbles pipelined replies that hold large values.
     for place in (Place("lockstep", SAVES), Place("valkey", SAVES, "valkey")):
