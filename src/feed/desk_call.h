@@ -1,4 +1,4 @@
-// A connection to one replica's desk.
+// A connection to one replica's desk, or to a node's RingDesk.
 #pragma once
 
 #include "feed/channel.h"
@@ -16,11 +16,12 @@ class DeskCall final : private Channel::Handler {
     virtual void on_hung_up(DeskCall& call, const Status& cause) = 0;
   };
 
-  DeskCall(io::Loop& loop, wire::Endpoint& endpoint, Address replica, Listener& listener)
+  DeskCall(io::Loop& loop, wire::Endpoint& endpoint, Address replica, Listener& listener,
+           wire::Service service = wire::Service::kDesk)
       : loop_(loop),
         replica_(std::move(replica)),
         listener_(listener),
-        channel_(endpoint.connect(replica_, wire::Service::kDesk), *this),
+        channel_(endpoint.connect(replica_, service), *this),
         heard_(loop.now()) {}
 
   const Address& replica() const { return replica_; }

@@ -11,6 +11,8 @@ constexpr Duration kKeepOpenInterval = 1s;  // a desk drops a silent caller
 constexpr int64_t kStreamBytesPerCredit = 8;
 constexpr int64_t kCreditBytesMax = 16 * kMiB;
 
+Instant time_of(const raft::Record& record) { return Instant(std::chrono::milliseconds(record.time)); }
+
 }  // namespace
 
 Detour::Detour(Identity& self, const raft::Tail& ring, Callback<void(uint32_t, raft::Records)> take)
@@ -21,32 +23,44 @@ Detour::Detour(Identity& self, const raft::Tail& ring, Callback<void(uint32_t, r
       credit_bytes_(kCreditBytesMax),
       deviation_(kPatienceMax) {}
 
-void Detour::aim(const Address& parent) {
-  parent_ = parent;
-  parent.empty() ? lines_.clear() : void(lines_.erase(parent));
+void Detour::aim(uint32_t depth, const Address& parent, const Address& top) {
+  if (std::exchange(depth_, depth) != depth) deviation_ = kPatienceMax;
+  sources_.clear();
+  if (depth == 1) sources_ = self_.replicas;
+  if (depth == 2) sources_ = self_.nearby;
+  if (depth > 2 && !top.empty()) sources_ = {top};
+  std::erase(sources_, parent);
+  std::erase_if(lines_, [&](const auto& line) { return std::ranges::count(sources_, line.first) == 0; });
 }
 
 Duration Detour::patience() const { return std::max(4 * deviation_, kPatienceMin); }
 
-void Detour::on_entries(size_t stream_bytes) {
-  credit_bytes_ =
-      std::min(credit_bytes_ + (static_cast<int64_t>(stream_bytes) / kStreamBytesPerCredit), kCreditBytesMax);
+bool Detour::stream_is_late() const { return self_.loop.now() >= streamed_time_ + age_ + patience(); }
+
+void Detour::on_streamed(const raft::Records& records) {
+  int64_t bytes = 0;
+  for (const raft::Record& record : records) bytes += static_cast<int64_t>(record.size());
+  credit_bytes_ = std::min(credit_bytes_ + (bytes / kStreamBytesPerCredit), kCreditBytesMax);
+  streamed_time_ = time_of(records.back());
+}
+
+void Detour::on_entries(bool streamed) {
   if (ring_.empty() || newest_ == ring_.end() - 1) return;
   newest_ = ring_.end() - 1;
   const Instant now = self_.loop.now();
-  const Instant time{std::chrono::milliseconds(ring_.at(newest_).time)};
+  const Instant time = time_of(ring_.at(newest_));
   const Duration error = now - std::exchange(newest_time_, time) - age_;
   if (std::chrono::abs(error) > kClockStep) {
     age_ = now - time;
     deviation_ = kPatienceMax;
-  } else {
+  } else if (streamed || depth_ == 1) {
     // An episode of lateness must not soon pass for the usual.
     const Duration bounded = std::min(error, patience());
     age_ += bounded / 32;
     deviation_ += (std::chrono::abs(bounded) - deviation_) / 32;
   }
 
-  if (parent_.empty() || patience() > kPatienceMax) return overdue_->cancel();
+  if (sources_.empty() || patience() > kPatienceMax) return overdue_->cancel();
   if (now >= opened_at_ + kKeepOpenInterval) keep_lines_open(now);
   retry_ = patience();
   const Instant due = time + age_ + patience();
@@ -56,8 +70,7 @@ void Detour::on_entries(size_t stream_bytes) {
 
 void Detour::keep_lines_open(Instant now) {
   opened_at_ = now;
-  for (const Address& replica : self_.replicas) {
-    if (replica == parent_) continue;
+  for (const Address& replica : sources_) {
     Line& line = lines_[replica];
     if (line.call && line.call->quiet() > 2 * kKeepOpenInterval) line = {};
     if (!line.waiting) ask(replica, line, ring_.end());
@@ -75,8 +88,8 @@ void Detour::on_overdue() {
 
 void Detour::ask(const Address& replica, Line& line, Position from) {
   if (!line.call) {
-    line.call =
-        std::make_unique<DeskCall>(self_.loop, self_.endpoint, replica, static_cast<DeskCall::Listener&>(*this));
+    line.call = std::make_unique<DeskCall>(self_.loop, self_.endpoint, replica, static_cast<DeskCall::Listener&>(*this),
+                                           depth_ > 2 ? wire::Service::kRing : wire::Service::kDesk);
   }
   line.call->send(Read{self_.caller, from});
   line.asked_at = self_.loop.now();
@@ -94,7 +107,8 @@ void Detour::on_reply(DeskCall& call, FromDesk reply, Slice bulk) {
   auto records = raft::parse_records(bulk);
   if (history == nullptr || !records || records->empty()) return;
   if (records->front().position() > ring_.end() || records->back().position() < ring_.end()) return;
-  if (credit_bytes_ > 0) ask(call.replica(), line, records->back().position() + 1);
+  // Below the top a detour has fewer hops than the stream, so it would bring news for ever.
+  if (credit_bytes_ > 0 && (depth_ == 1 || stream_is_late())) ask(call.replica(), line, records->back().position() + 1);
   take_(history->epoch, std::move(*records));
 }
 

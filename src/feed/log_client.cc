@@ -7,6 +7,7 @@
 #include "feed/inbox.h"
 #include "feed/outbox.h"
 #include "feed/placer.h"
+#include "feed/ring_desk.h"
 #include "feed/shortcut.h"
 
 namespace lockstep::feed {
@@ -47,8 +48,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
         inbox_(self_, listener, [this](Status cause) { end(std::move(cause)); }),
         detour_(self_, inbox_.ring(),
                 [this](uint32_t epoch, raft::Records records) {
-                  if (!ended_ && epoch == inbox_.epoch() && inbox_.receive(epoch, std::move(records))) pass_on(0);
+                  if (!ended_ && epoch == inbox_.epoch() && inbox_.receive(epoch, std::move(records))) pass_on(false);
                 }),
+        ring_desk_(env.loop, endpoint, inbox_),
         outbox_(env.loop),
         branches_(env.loop, endpoint, options.self.zone, inbox_.ring(), kStrandedAfter),
         lobby_(self_, serialize(options.self), *this),
@@ -114,7 +116,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   void finish() {
     placer_.stop();
-    detour_.aim({});
+    detour_.aim(0, {}, {});
     detach();
     branches_.dismiss_all();
     if (ended_->ok()) return listener_.on_expelled();
@@ -147,7 +149,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   void on_route(Uplink& uplink) override {
     if (placer_.seeking()) placer_.stop();
     self_.vitals.depth = uplink.depth();
-    detour_.aim(uplink.depth() == 1 ? uplink.parent() : Address());
+    detour_.aim(uplink.depth(), uplink.parent(), {});
     routed_at_ = self_.loop.now();
     if (uplink.depth() > 1) branches_.dismiss_up_only();
     branches_.reroute(&uplink, uplink.depth(), kNodeFanout);
@@ -188,14 +190,13 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   void on_entries(uint32_t epoch, raft::Records&& records) override {
     if (ended_) return;
-    size_t bytes = 0;
-    for (const raft::Record& record : records) bytes += record.size();
+    detour_.on_streamed(records);
     if (!inbox_.receive(epoch, std::move(records))) return on_lost(*uplink_, {});
-    pass_on(bytes);
+    pass_on(true);
   }
 
-  void pass_on(size_t stream_bytes) {
-    detour_.on_entries(stream_bytes);
+  void pass_on(bool streamed) {
+    detour_.on_entries(streamed);
     branches_.publish(inbox_.epoch(), inbox_.ring().end() - 1);
     branches_.send_now();
     inbox_.deliver();
@@ -240,6 +241,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     want_checkpoint(outlook_.checkpoint_wanted);
     take_answer(answer, false);
     shortcut_.aim(shortcut_target());
+    detour_.aim(uplink_->depth(), uplink_->parent(), shortcut_target());
   }
 
   void take_answer(const Answer& answer, bool by_shortcut) {
@@ -327,6 +329,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   DonorSearch donors_;
   Inbox inbox_;
   Detour detour_;
+  RingDesk ring_desk_;
   Outbox outbox_;
   Branches branches_;
   Lobby lobby_;

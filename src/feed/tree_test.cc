@@ -93,6 +93,23 @@ TEST(Tree, AStreamThatStallsIsTakenFromAnotherReplica) {
   EXPECT_LT(tree.leader_fanout_in(1s), 6.5) << "the detours have ended";
 }
 
+TEST(Tree, ADeepNodeGoesRoundARelayWhoseStreamStalls) {
+  Tree tree({.nodes = 120});
+  tree.load(5'000, 200);
+  tree.world.run_for(2s);
+  for (const uint32_t depth : {2, 3}) {
+    const std::vector<Bytes> children = tree.machines_at(depth);
+    ASSERT_GE(children.size(), 20);
+    tree.take_slowest_write();
+    for (const Bytes& parent : tree.machines_at(depth - 1)) {
+      for (const Bytes& child : children) tree.world.network().stall(parent, child, 200ms);
+    }
+    tree.world.run_for(2s);
+    EXPECT_LT(tree.take_slowest_write(), 60ms) << depth;
+  }
+  EXPECT_LT(tree.leader_fanout_in(1s), 6.5) << "the detours have ended";
+}
+
 TEST(Tree, TheReplicasFeedASmallClusterAndTakeItBackAfterAFailover) {
   Tree tree({.nodes = 12});
   tree.world.run_for(3s);
