@@ -42,8 +42,17 @@ def parse() -> argparse.Namespace:
     return options
 
 
+def port_of(options: argparse.Namespace, index: int) -> int:
+    """The first of a member's three ports. A host that is named again runs another member, on the next three."""
+    return int(options.port + 3 * options.hosts[:index].count(options.hosts[index]))
+
+
+def address_of(options: argparse.Namespace, index: int, offset: int = 0) -> str:
+    return f"{options.hosts[index]}:{port_of(options, index) + offset}"
+
+
 def replica_addresses(options: argparse.Namespace) -> list[str]:
-    return [f"{host}:{options.port + 2}" for host in options.hosts[: options.replicas]]
+    return [address_of(options, index, 2) for index in range(options.replicas)]
 
 
 def secret_flags(options: argparse.Namespace) -> list[str]:
@@ -51,7 +60,7 @@ def secret_flags(options: argparse.Namespace) -> list[str]:
 
 
 def make_member(options: argparse.Namespace, *flags: str) -> Member:
-    replicas, port = replica_addresses(options), options.port
+    replicas, port = replica_addresses(options), port_of(options, options.index)
     if options.index < options.replicas:
         directory, memory_mb = options.directory / f"log{options.index}", 256
         command = replica_command(options.binary, directory, f"0.0.0.0:{port + 2}", replicas, options.retain)
@@ -92,7 +101,7 @@ def serve(options: argparse.Namespace) -> int:
 
 def bench(options: argparse.Namespace) -> int:
     members = options.replicas + options.nodes
-    nodes = ",".join(f"{host}:{options.port}" for host in options.hosts[options.replicas : members])
+    nodes = ",".join(address_of(options, index) for index in range(options.replicas, members))
     verb, *args = options.bench or ["run"]
     part, parts = options.index - members, len(options.hosts) - members
     if options.beside:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Grows a cluster in steps, one member a machine, and measures each size. Give every machine the same command.
+"""Grows a cluster in steps, and measures each size. Run the same command once for each name in --hosts, on that host.
 
   tools/scale.py --dir DIR --hosts LIST --index I --start UNIX_TIME --sizes 12,13,113,300 --out result.json
   tools/scale.py --summary RESULT...     also writes scale-SIZE.json, for `tools/plot.py scaling`
@@ -23,7 +23,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from machine import form, make_member, replica_addresses
+from machine import address_of, form, make_member, port_of, replica_addresses
 from rig.options import add_member_flags, core_list, run_main
 
 WRITE = "SET k{any:1000000} {bytes:64}"
@@ -60,11 +60,12 @@ class Machine:
         self.place: int = options.index - options.replicas  # among the nodes
         self.watches = options.index == len(options.hosts) - 1
         self.member = make_member(options, *(["--zone", f"z{options.index % options.zones}"] if options.zones else []))
-        self.report: Path = options.directory / "report.json"
+        self.port = port_of(options, options.index)
+        self.report: Path = options.directory / f"report{options.index}.json"
 
     def ask(self, command: str) -> str:
         try:
-            with socket.create_connection(("127.0.0.1", self.options.port), timeout=30) as connection:
+            with socket.create_connection(("127.0.0.1", self.port), timeout=30) as connection:
                 connection.sendall(command.encode() + b"\r\n")
                 return connection.recv(1 << 16).decode()
         except OSError as error:
@@ -84,9 +85,8 @@ class Machine:
             time.sleep(0.05)
         return None
 
-    def bench(self, hosts: list[str], seconds: int, *flags: str) -> subprocess.Popen[bytes]:
+    def bench(self, nodes: str, seconds: int, *flags: str) -> subprocess.Popen[bytes]:
         self.report.unlink(missing_ok=True)
-        nodes = ",".join(f"{host}:{self.options.port}" for host in hosts)
         command = [str(self.options.binary), "bench", "run", "--nodes", nodes, "--threads", "1", "--only", "custom"]
         command += ["--verify", "nothing", "--no-digests", "--patience", "5", "--seconds", str(seconds)]
         return subprocess.Popen(
@@ -99,7 +99,7 @@ class Machine:
 
     def write(self, size: int) -> subprocess.Popen[bytes]:
         flags = ["--write", WRITE, "--warm-up", str(WARM_UP_S), "--rate", str(self.options.rate / size)]
-        return self.bench(["127.0.0.1"], WRITE_S, *flags, "--connections", str(max(16, 2400 // size)))
+        return self.bench(f"127.0.0.1:{self.port}", WRITE_S, *flags, "--connections", str(max(16, 2400 // size)))
 
     def sent_bytes(self) -> int:
         sockets = subprocess.run(["ss", "-tinpH"], capture_output=True, text=True).stdout.replace("\n\t", " ")
@@ -124,13 +124,13 @@ class Machine:
             return found
         sleep_until(loaded)
         if self.watches:
-            nodes = self.options.hosts[self.options.replicas :][:size]
+            nodes = ",".join(address_of(self.options, self.options.replicas + place) for place in range(size))
             flags = ["--write", WRITE, "--warm-up", str(WARM_UP_S), "--rate", "20", "--connections", "1"]
             found["visibility"] = self.result(self.bench(nodes, WRITE_S - 3, *flags)).get("visibility")
             asked = time.time()
             status = self.status()
             found["status_s"], found["leader"] = time.time() - asked, status.get("leader")
-            found["depths"] = {node["address"].rpartition(":")[0]: node["depth"] for node in status.get("nodes", [])}
+            found["depths"] = {node["address"]: node["depth"] for node in status.get("nodes", [])}
             found["term"] = f"{status.get('epoch')}.{status.get('round')}"
         elif self.place < 0:
             found = self.measure(loaded)
@@ -138,7 +138,8 @@ class Machine:
             bench = self.write(size)
             found |= self.measure(loaded) | {"writes": self.result(bench)}
             sleep_until(loaded + WARM_UP_S + WRITE_S + SLACK_S)
-            reads = self.bench(["127.0.0.1"], READ_S, "--read", READ, "--warm-up", "0", "--connections", "32")
+            flags = ["--read", READ, "--warm-up", "0", "--connections", "32"]
+            reads = self.bench(f"127.0.0.1:{self.port}", READ_S, *flags)
             found["reads"] = self.result(reads)
             found["leases_lost"] = int(self.ask("INFO lockstep").partition("leases_lost:")[2].split("\r")[0] or -1)
         return found
@@ -190,7 +191,7 @@ class Machine:
             self.member.start()
         if options.index == 0:
             form(options)
-        found |= {"host": options.hosts[options.index], "is_node": self.place >= 0 and not self.watches}
+        found |= {"host": address_of(options, options.index, 1), "is_node": self.place >= 0 and not self.watches}
         began = options.start
         for before, size in zip([0, *options.sizes], options.sizes):
             sleep_until(began)
