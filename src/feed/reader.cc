@@ -22,12 +22,8 @@ void Reader::read_from(Position next) {
   poll_->this_turn();
 }
 
-void Reader::pause(bool paused) {
-  if (std::exchange(paused_, paused) && !paused) poll_->this_turn();
-}
-
 void Reader::fetch() {
-  if (next_ != 0 && !paused_) backfill_.fetch(next_);
+  if (next_ != 0) backfill_.fetch(next_);
 }
 
 void Reader::on_dismissed(const Dismissed& /*dismissed*/) {

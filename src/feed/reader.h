@@ -21,7 +21,6 @@ class Reader final : private Backfill::Listener {
   Reader(io::Loop& loop, wire::Endpoint& endpoint, std::vector<Bytes> replicas, Listener& listener);
 
   void read_from(Position next);
-  void pause(bool paused);  // the rest of a batch, a few megabytes, still arrives
   void find_donors(Callback<void(std::vector<Bytes>)> done) { donors_.find(std::move(done)); }
 
   // Both are 0 until a replica has answered a read.
@@ -43,7 +42,6 @@ class Reader final : private Backfill::Listener {
   DonorSearch donors_;
   std::unique_ptr<io::Alarm> poll_;
   Position next_ = 0;
-  bool paused_ = false;
   ClusterId cluster_ = 0;
   Position commit_ = 0;
 };
