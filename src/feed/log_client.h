@@ -29,7 +29,7 @@ struct Barrier {
   uint64_t number = 0;  // rising; an answer also stands for all lower numbers
   Instant asked;
   Position commit = 0;
-  UnixMs time = 0;  // what the leader would have stamped on an entry then
+  UnixMs time = 0;  // what the leader would have stamped on an entry then, or did on the oldest in flight
 };
 
 class LogClient {

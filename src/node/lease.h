@@ -5,6 +5,8 @@
 // newer.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <deque>
 
 #include "feed/log_client.h"
@@ -20,7 +22,13 @@ class Lease {
   void on_barrier(const feed::Barrier& barrier, Instant now) {
     last_contact_ = barrier.asked;
     clock_origin_ = Duration(std::chrono::milliseconds(barrier.time)) - now.time_since_epoch();
-    round_trip_ = now - barrier.asked;
+    if (barrier.time >= origins_since_ + kOriginsKeptMs) {
+      origins_since_ = barrier.time;
+      latest_origins_ = {latest_origins_[1], *clock_origin_};
+    }
+    latest_origins_[1] = std::max(latest_origins_[1], *clock_origin_);
+    // A barrier gives the time of the oldest entry in flight, if any. Earlier barriers show how old that is.
+    doubt_ = (now - barrier.asked) + (std::ranges::max(latest_origins_) - *clock_origin_);
     if (barrier.asked < valid_from_) return;
     // A later barrier stands for an earlier one that asks no less, as one from before a recovery may.
     while (!unapplied_.empty() && unapplied_.back().commit >= barrier.commit) unapplied_.pop_back();
@@ -65,13 +73,14 @@ class Lease {
     return std::chrono::duration_cast<std::chrono::milliseconds>(*clock_origin_ + now.time_since_epoch()).count();
   }
   // By at most this. Another node may show a key as expired that much sooner, and it must not come back here.
-  int64_t log_time_doubt_ms() const { return round_trip_ / 1ms + kRoundingAndDriftMs; }
+  int64_t log_time_doubt_ms() const { return doubt_ / 1ms + kRoundingAndDriftMs; }
 
  private:
   // A copy that is catching up could serve while still most of a lease behind, but its clients' writes would then wait
   // that long. So it first closes in on the log's end, if it can.
   static constexpr Duration kClosingInMax = 1s;
   static constexpr int64_t kRoundingAndDriftMs = 5;
+  static constexpr int64_t kOriginsKeptMs = 10'000;  // not for ever, since log time may be slowed
   static constexpr size_t kUnappliedMax = 4096;
 
   std::deque<feed::Barrier> unapplied_;
@@ -81,7 +90,9 @@ class Lease {
   bool begun_ = false;
   Instant begin_by_ = Instant::max();
   std::optional<Duration> clock_origin_;
-  Duration round_trip_{0};
+  std::array<Duration, 2> latest_origins_{Duration::min(), Duration::min()};  // in the last period, and in this one
+  UnixMs origins_since_ = 0;
+  Duration doubt_{0};
 };
 
 }  // namespace lockstep::node

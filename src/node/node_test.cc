@@ -74,6 +74,26 @@ class ThreeNodes : public ::testing::Test {
   sim::Cluster cluster{world};
 };
 
+// While an entry waits for the replicas' disks, barriers give its time and not the present.
+TEST_F(ThreeNodes, AKeyThatExpiresDuringASlowSyncDoesNotComeBack) {
+  const auto set_sync = [&](Duration time) {
+    for (sim::Member& replica : cluster.replicas()) replica.machine.disk().timing().sync = {time, time};
+  };
+  ASSERT_EQ(ask(1, {"SET", "session", "x", "PX", "1000"}), "OK");
+  sim::Connection writer(cluster, verdict, 1);
+  set_sync(1400ms);
+  writer.send({"INCR", "other"});
+  world.run_for(1100ms);
+  set_sync(1ms);
+  sim::Connection later_writer(cluster, verdict, 2);
+  later_writer.send({"INCR", "other"});
+  world.run_for(250ms);
+  for (sim::Member& member : cluster.replicas()) world.network().stall(member.machine.name(), "node0", 500ms);
+  world.run_for(150ms);
+  ASSERT_EQ(ask(1, {"GET", "session"}), "");
+  EXPECT_EQ(ask(0, {"GET", "session"}), "");
+}
+
 TEST_F(ThreeNodes, ARestartedOneGivesNoPositionFromBeforeAWriteThatItAcknowledged) {
   ask(0, {"SET", "key", "value"});
   const int64_t written = std::stoll(ask(0, {"LOCKSTEP", "POSITION"}));
