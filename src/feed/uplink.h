@@ -94,7 +94,7 @@ class Uplink final : public Upward, private Channel::Handler {
   Instant asked_at_;
   uint64_t timed_ask_ = 0;
   Instant timed_from_;
-  Duration ask_time_{0};  // of the last one timed
+  Duration ask_time_{0};   // of the last one timed
   uint8_t slow_hops_ = 0;  // a bit for each of the last eight
   bool sluggish_ = false;
 };
