@@ -103,6 +103,7 @@ class Txn {
     count_bytes(bytes);
     if (bytes_ > kQuietBytes) cache_.expect_growth(bytes);
   }
+  uint64_t units() const { return units_; }  // charged so far. Lasts until `begin`
   const WorkLimit& limit() const { return limit_; }
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
   void restart_limit(const WorkLimit& limit) {

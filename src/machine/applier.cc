@@ -17,6 +17,7 @@ constexpr size_t kBehindOperations = 4096;  // then always the longest, or the n
 constexpr Duration kLongWait = 500us;
 constexpr Duration kSlicePerLateReply = 20us;
 constexpr int kOperationsPerClockReading = 8;
+constexpr uint64_t kUnitsOfLongOperation = 10'000;  // more than any slice, so the clock need not be read to end it
 constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
@@ -93,6 +94,10 @@ void Applier::pump() {
       break;
     }
     if (state_.version == entries_.front().last_version) end_entry();
+    if (std::exchange(ran_long_, false)) {
+      more = true;
+      break;
+    }
     if (steps % kOperationsPerClockReading != 0) continue;
     const Instant now = env_.loop.now();
     if (now + (behind ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
@@ -172,6 +177,7 @@ bool Applier::apply(Queued& queued) {
         if (!fiber_) note_stall();
         return false;
       }
+      ran_long_ = runner_.txn().units() > kUnitsOfLongOperation;
     }
     running_spot = {};
     if (operation_.kind == Kind::kUpgrade) upgrade(state_);

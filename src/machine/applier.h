@@ -131,6 +131,7 @@ class Applier {
   bool rehearsal_due_ = false;
 
   Instant rested_at_;
+  bool ran_long_ = false;                 // the operation just applied
   std::optional<Instant> waiting_since_;  // for the disk, by the first operation
   keyspace::Version late_until_ = 0;      // the last operation that was queued behind a long wait
   int late_replies_ = 0;                  // in this slice

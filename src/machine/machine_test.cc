@@ -84,6 +84,22 @@ TEST(Machine, WritesThatWaitedForTheDiskAreAnsweredOverManyTurns) {
   EXPECT_GT(turns, 30);
 }
 
+TEST(Machine, TheLoopGetsATurnAfterEachLongOperation) {
+  WrittenLog log;
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.on_proposal = [&](Bytes payload) { log.propose(std::move(payload)); };
+  int turns = 0;
+  const auto turn_ends = rig.env.loop.alarm([&] { ++turns; });
+  rig.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) { turn_ends->this_turn(); };
+  const testing::Parsed script({{"EVAL", "for i = 1, 20000 do redis.call('INCR', 'n') end", "0"}});
+  for (uint64_t ticket = 1; ticket <= 4; ++ticket) rig.outbox.add(script.request, ticket);
+  world.run_for(1ms);
+  rig.play(log);
+  world.run_for(1ms);
+  EXPECT_EQ(turns, 4);
+}
+
 TEST(Machine, AColdQueueIsReadAheadOfItsPops) {
   for (const Bytes pop : {"LPOP", "RPOP"}) {
     WrittenLog log;
