@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures, on this machine, what grows with the data: the index, the disk, a restart, a new node and a catch-up.
 
-A copy takes 2.8 KB a player and what merges need. There are two, unless --alone is given. The donor plays the game
-all the while. Give a node memory in step with the players:
+A copy takes 2.8 KB a player and what merges need. Each donor has one, and the new node another. The donors play the
+game while they give. Give a node memory in step with the players:
 
   tools/sizing.py --dir data/sizing --players 10000000 --memory-mb 2560 --server-args '--disk 80gb'
 """
@@ -66,14 +66,14 @@ def copy(deployment: Deployment, newcomer: Member, port: int) -> str:
             during.append(play(deployment))
     return (
         f"{started.result()}, {megabytes(port, 'snapshot_bytes_received')}; "
-        f"the donor's read/write p99 in ms was {before}, and then {' '.join(during)}"
+        f"the donors' read/write p99 in ms was {before}, and then {' '.join(during)}"
     )
 
 
 def grow(deployment: Deployment, players: int, alone: bool) -> None:
     setup, first = deployment.setup, deployment.nodes[0]
-    replicas = [f"{HOST}:{setup.port + 2 + i}" for i in range(setup.replicas)]
-    port = setup.port + 2 + setup.replicas
+    replicas = [f"{HOST}:{setup.port + 2 * setup.nodes + i}" for i in range(setup.replicas)]
+    port = setup.port + 2 * setup.nodes + setup.replicas
     peer, directory = f"{HOST}:{port + 1}", deployment.directory / "newcomer"
     command = node_command(setup.binary, directory, f"{HOST}:{port}", peer, replicas, setup.memory_mb)
     newcomer = Member(directory, command + setup.server_args, [], setup.memory_mb if setup.capped else 0)
@@ -106,7 +106,8 @@ def main() -> int:
     add_machine_flags(parser)
     parser.add_argument("--players", type=int, default=1_000_000)
     parser.add_argument("--alone", action="store_true", help="leave out the new node and the catch-up")
-    parser.set_defaults(nodes=1, fresh=True)
+    parser.add_argument("--donors", dest="nodes", type=int, default=1, help="nodes that hold the data from the start")
+    parser.set_defaults(fresh=True)
     options = parser.parse_args()
     with Deployment(setup_from(options)) as deployment:
         grow(deployment, options.players, options.alone)
