@@ -43,6 +43,6 @@ All were found by simulators, not by thought.
    sample's round trip would close that. And while no majority agree, log time is not slowed until it passes the latest clock.
 4. *A barrier's time is behind by at most its round trip.* Not while an entry is in flight: it is then behind by that entry's
    age too. On a busy disk one node showed a key 15 ms after others had shown it gone; the [recorded check](fault-checks.md)
-   saw that once. A node now also doubts its clock by as much as any barrier of the last 10 to 20 s was ahead of the newest. That leaves a gap of
-   one commit's length, if commits were slow all that time and then become quick. Sending both times would close it, but 0.1.0 could not read
-   such a barrier.
+   saw that once. The first cure compared the newest barrier with those of the last 10 s (5478958), and left a gap if commits had been
+   slow all that time. Barriers now carry both times. 0.1.0 cannot read a longer message, but ignores an answer numbered 0, so the
+   second time travels as one.

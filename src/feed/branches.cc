@@ -186,7 +186,9 @@ void Branches::answer(const Answer& answer) {
       // Time spent unread, behind a full log, is not this hop's fault either.
       own.held_us = now - child.resumed_at < kLivelyFor ? UINT32_MAX : (now - child.asks.front().at).count();
     }
-    if (own.ask != 0) child.channel.send(ToChild(own));
+    if (own.ask == 0) continue;
+    if (own.present > own.time) child.channel.send(ToChild(Answer{.time = own.present}));
+    child.channel.send(ToChild(own));
   }
 }
 

@@ -256,7 +256,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     commit_ = answer.commit;
     self_.reckoning.hear(answer.time, self_.loop.now());
     self_.caller.time = std::max(self_.caller.time, answer.time);
-    listener_.on_barrier({latest.number, latest.at, answer.commit, answer.time});
+    listener_.on_barrier({latest.number, latest.at, answer.commit, answer.time, answer.present});
   }
 
   void watch() {

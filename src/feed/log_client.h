@@ -29,7 +29,8 @@ struct Barrier {
   uint64_t number = 0;  // rising; an answer also stands for all lower numbers
   Instant asked;
   Position commit = 0;
-  UnixMs time = 0;  // what the leader would have stamped on an entry then, or did on the oldest in flight
+  UnixMs time = 0;     // no entry after `commit` is earlier
+  UnixMs present = 0;  // what the leader would have stamped on a new entry then
 };
 
 class LogClient {

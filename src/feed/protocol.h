@@ -73,6 +73,7 @@ struct Answer {
   UnixMs time = 0;
   Outlook outlook;
   uint64_t held_us = 0;  // of the child's wait, this much was not spent between it and its parent
+  UnixMs present = 0;    // if later than `time`, it travels just ahead, as the time of an answer numbered 0
   FIELDS(ask, commit, time, outlook, held_us)
 };
 // Sent while a child waits, so that only the child of a failed parent looks for another.

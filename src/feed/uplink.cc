@@ -136,7 +136,8 @@ void Uplink::on_message(View head, Slice bulk) {
                    listener_->on_route(*this);
                  },
                  [&](const Redirect& redirect) { listener_->on_lost(*this, redirect.address); },
-                 [&](const Answer& answer) {
+                 [&](Answer answer) {
+                   answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
                    if (answer.ask <= answered_ || answer.ask > asked_) return;
                    answered_ = answer.ask;
                    if (answer.ask == timed_ask_) time_hop(answer);

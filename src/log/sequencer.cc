@@ -91,7 +91,11 @@ void Sequencer::yield_if_disk_is_slow() {
 std::optional<feed::Answer> Sequencer::take_answer() {
   const raft::Confirmation& confirmed = leader()->confirmed();
   if (std::exchange(answered_, confirmed.round) == confirmed.round) return std::nullopt;
-  return feed::Answer{confirmed.round, confirmed.commit, confirmed.time, steward_.outlook()};
+  return feed::Answer{.ask = confirmed.round,
+                      .commit = confirmed.commit,
+                      .time = confirmed.time,
+                      .outlook = steward_.outlook(),
+                      .present = confirmed.present};
 }
 
 }  // namespace lockstep::log

@@ -5,8 +5,6 @@
 // newer.
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <deque>
 
 #include "feed/log_client.h"
@@ -22,13 +20,7 @@ class Lease {
   void on_barrier(const feed::Barrier& barrier, Instant now) {
     last_contact_ = barrier.asked;
     clock_origin_ = Duration(std::chrono::milliseconds(barrier.time)) - now.time_since_epoch();
-    if (barrier.time >= origins_since_ + kOriginsKeptMs) {
-      origins_since_ = barrier.time;
-      latest_origins_ = {latest_origins_[1], *clock_origin_};
-    }
-    latest_origins_[1] = std::max(latest_origins_[1], *clock_origin_);
-    // A barrier gives the time of the oldest entry in flight, if any. Earlier barriers show how old that is.
-    doubt_ = (now - barrier.asked) + (std::ranges::max(latest_origins_) - *clock_origin_);
+    doubt_ = now - barrier.asked + std::chrono::milliseconds(std::max<UnixMs>(barrier.present - barrier.time, 0));
     if (barrier.asked < valid_from_) return;
     // A later barrier stands for an earlier one that asks no less, as one from before a recovery may.
     while (!unapplied_.empty() && unapplied_.back().commit >= barrier.commit) unapplied_.pop_back();
@@ -80,7 +72,6 @@ class Lease {
   // that long. So it first closes in on the log's end, if it can.
   static constexpr Duration kClosingInMax = 1s;
   static constexpr int64_t kRoundingAndDriftMs = 5;
-  static constexpr int64_t kOriginsKeptMs = 10'000;  // not for ever, since log time may be slowed
   static constexpr size_t kUnappliedMax = 4096;
 
   std::deque<feed::Barrier> unapplied_;
@@ -90,8 +81,6 @@ class Lease {
   bool begun_ = false;
   Instant begin_by_ = Instant::max();
   std::optional<Duration> clock_origin_;
-  std::array<Duration, 2> latest_origins_{Duration::min(), Duration::min()};  // in the last period, and in this one
-  UnixMs origins_since_ = 0;
   Duration doubt_{0};
 };
 

@@ -71,14 +71,11 @@ TEST(Lease, LogTimeGoesOnFromTheLastBarrier) {
   EXPECT_GT(lease.log_time_doubt_ms(), 10);  // the answer may have been given at any time in its round trip
 }
 
-TEST(Lease, DoubtCoversAnEntryThatHoldsTheTimeBackButNotATimeThatWasSlowed) {
+TEST(Lease, DoubtCoversAnEntryThatHoldsTheTimeBack) {
   Lease lease(kStart);
-  lease.on_barrier({.asked = kStart, .time = 100'000}, kStart);
-  lease.on_barrier({.asked = kStart + 60s, .time = 100'000}, kStart + 60s);
-  EXPECT_GE(lease.log_time(kStart + 60s) + lease.log_time_doubt_ms(), 160'000);
-  for (const int second : {70, 80}) {
-    lease.on_barrier({.asked = kStart + (second * 1s), .time = 99'000 + (second * 1000)}, kStart + (second * 1s));
-  }
+  lease.on_barrier({.asked = kStart, .time = 100'000, .present = 160'000}, kStart);
+  EXPECT_GE(lease.log_time(kStart) + lease.log_time_doubt_ms(), 160'000);
+  lease.on_barrier({.asked = kStart + 1s, .time = 161'000, .present = 161'000}, kStart + 1s);
   EXPECT_LT(lease.log_time_doubt_ms(), 10);
 }
 

@@ -231,7 +231,7 @@ void Leader::advance() {
   }
   const uint64_t round = reached_by_majority(round_, &Peer::round);
   for (; !rounds_.empty() && rounds_.front().number <= round && confirms(rounds_.front()); rounds_.pop_front()) {
-    confirmed_ = {rounds_.front().number, log.commit(), rounds_.front().time};
+    confirmed_ = {rounds_.front().number, log.commit(), rounds_.front().time, rounds_.front().time};
     // An entry in flight could revive a key that a later time would show as expired.
     if (log.tail().has(log.commit() + 1))
       confirmed_.time = std::min(confirmed_.time, log.tail().at(log.commit() + 1).time);

@@ -10,7 +10,8 @@ namespace lockstep::raft {
 struct Confirmation {
   uint64_t round = 0;
   Position commit = 0;
-  UnixMs time = 0;
+  UnixMs time = 0;     // no entry after `commit` is earlier
+  UnixMs present = 0;  // when the round began, which is later while an entry is in flight
 };
 
 class Leader {
