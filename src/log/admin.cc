@@ -51,6 +51,29 @@ std::vector<raft::Address> named_in(const Survey& survey) {
   return followed;
 }
 
+// Fails if the request is to remove something that the leader does not know.
+Status find_subject(const AdminRequest& request, const Standing& leader) {
+  const auto* removal = std::get_if<RemoveNode>(&request);
+  const auto is_it = [&](const NodeStanding& node) { return node.member.peer_address == removal->address; };
+  if (removal != nullptr && std::ranges::none_of(leader.nodes, is_it)) {
+    return failure("no member has the peer address {}; see `lockstep status`", removal->address);
+  }
+  const auto* change = std::get_if<ChangeReplica>(&request);
+  if (change != nullptr && !change->add && std::ranges::count(leader.replicas, change->address) == 0) {
+    return failure("{} is not one of the replicas, which are {}", change->address, fmt::join(leader.replicas, ","));
+  }
+  return {};
+}
+
+// Or it may have been deposed without knowing, and know nothing of the members that were added since.
+bool is_followed(const Standing& leader, const Survey& survey) {
+  const size_t in_its_term = std::ranges::count_if(survey, [&](const auto& answer) {
+    const auto& [address, standing] = answer;
+    return standing.ok() && standing->term == leader.term && std::ranges::count(leader.replicas, standing->address) > 0;
+  });
+  return in_its_term >= raft::majority_of(leader.replicas.size());
+}
+
 }  // namespace
 
 const Standing* leader_in(const Survey& survey) {
@@ -190,17 +213,13 @@ void Admin::command(AdminRequest request, Callback<void(View)> progress, Callbac
         const Standing* leader = leader_in(survey);
         if (leader == nullptr)
           return judge(errand, absl::UnavailableError("there is no leader; see `lockstep status`"));
-        const auto* removal = std::get_if<RemoveNode>(&errand->request);
-        const auto is_it = [&](const NodeStanding& node) { return node.member.peer_address == removal->address; };
-        if (removal != nullptr && !std::exchange(errand->begun, true) && std::ranges::none_of(leader->nodes, is_it)) {
-          return judge(errand, failure("no member has the peer address {}; see `lockstep status`", removal->address));
+        const Status found = errand->begun ? Status() : find_subject(errand->request, *leader);
+        if (!found.ok()) {
+          const Status unsure =
+              absl::UnavailableError("most replicas do not confirm the leader; see `lockstep status`");
+          return judge(errand, is_followed(*leader, survey) ? found : unsure);
         }
-        const auto* change = std::get_if<ChangeReplica>(&errand->request);
-        if (change != nullptr && !change->add && !std::exchange(errand->begun, true) &&
-            std::ranges::count(leader->replicas, change->address) == 0) {
-          return judge(errand, failure("{} is not one of the replicas, which are {}", change->address,
-                                       fmt::join(leader->replicas, ",")));
-        }
+        errand->begun = true;
         errand->admin.order(leader->address, errand->request,
                             [errand](const Status& status) { judge(errand, status); });
       });

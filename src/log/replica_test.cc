@@ -222,6 +222,15 @@ TEST_P(Story, ADiskFromWhenAReplicaWasAloneDoesNotTakeOver) {
   EXPECT_TRUE(cluster().settles_within(5s));
 }
 
+TEST_P(Story, OnlyALeaderThatIsFollowedIsBelievedThatAReplicaIsNoMember) {
+  begin();
+  const ChangeReplica removal{"log9:7000", false};
+  EXPECT_THAT(message_of(cluster().command(removal)), HasSubstr("not one of the replicas"));
+  const size_t alone = leader();
+  for (const size_t i : {1, 2}) replica(alone + i).kill();
+  EXPECT_TRUE(absl::IsUnavailable(cluster().command(removal)));
+}
+
 TEST_P(Story, AllLosePowerAndComeBack) {
   begin();
   cluster().load(1ms, 500);
