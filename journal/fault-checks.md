@@ -154,6 +154,10 @@ crashed them there, it would have again at each restart, and the report named no
 
 0.1.0 also opened, with equal digests, stores whose files had been written over and whose nodes were then killed (four times, at 135 MB).
 
+The test of operations at the work limit lost a lease on a machine with three runnable threads a core: 3 of 8 runs for 0.1.0, and 3 of 16 since.
+A node read the clock only every eighth operation, so it could run several of the longest without hearing from the log. It now stops after each
+(9924bcf), and 8 of 8 passed. That is too few to prove the cause, and a node with too little processor time still falls behind.
+
 ## Not covered
 
 Wrong clocks, which only the simulator has; power loss, beyond the two runs above; removing data nodes, which only the simulator

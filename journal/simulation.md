@@ -90,3 +90,19 @@ before. That bug was real too (b6620f2), but only its direct test has ever shown
 
 For the lost job, the plain fix is for the state machine to remember a timeout. That changes what an entry does, and would have left the hole open until
 every node was upgraded. The server instead makes a last try as a transaction, in which a pop does not block and so is remembered already.
+
+## Seeds 3,000,001 to 3,053,000
+
+They ran on five builds between c6a7610 and 9924bcf. Four failed, none by a node that was too slow.
+
+| seeds | what happened | now |
+| --- | --- | --- |
+| 3015651 | **Data was lost.** All lost power before the leader had logged that two of three new nodes served. The third came back alone, the log was trimmed by its checkpoint, and then a bit flipped in it | Until the first trim every admitted node counts (bde4715) |
+| 3052558 | A deposed leader told `replica remove` that a new replica was none. Its machine was retired, and the next recovery waited for it | Such an answer needs a majority in the leader's term |
+| 3005731, 3019107 | A check that had just been narrowed blamed a removed replica for its exit in the round before | The check was wrong, and is mended |
+
+Both bugs were in 0.1.0, and each has a direct test that fails without its fix. For the first we could have counted every member always,
+but then nodes that are fetching a copy would fill the log. A log that was restored or rebuilt may not start at 1, and so keeps that
+window of 0.1 s.
+
+Also passed: 9,000 fresh seeds of the log's own fault test, 3,000 of the store's crash test, and 200 of the test that one log gives one state.
