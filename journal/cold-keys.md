@@ -37,7 +37,20 @@ miss as many records as it found in memory, up to 32,768, where it had stopped a
 and 0.6 s of apply. It still lost the lease: its 100,000 reads took 3 to 6 s on the shared disk, at load averages of 80 to 140.
 
 A true chain, where each name is in the record before, cannot be overlapped at all. The work limit cannot count cold
-reads, since they differ from node to node, so it does not protect the lease from either. The docs say so.
+reads, since they differ from node to node, so it does not protect the lease from either.
+
+### Reading before logging
+
+So a large write's reads were taken out of the log's order (0ad8f6c). No request says how much it will touch, and running
+all dry would double their cost, so each kind of request may spend a fiftieth of the time on dry runs: a nightly job is
+always tried, a frequent script is sampled. A write that proves large is announced through the log, every node reads
+for it, and it is logged when they have. Reading only on its own node would have left the stall on all the others.
+
+Such reads *trickle*: more are let out only while they come back about as quickly as the quickest. Sweeps read first too.
+A script on 100,000 cold keys now holds up other clients only while it runs in memory, and no lease is lost.
+
+A tighter trickle (0.5 ms of queueing allowed for 2, and at least 32 reads for 64) was tried and dropped. In the simulated
+cluster with 50 ms disks, a bystander's write then waited 407 ms behind a mass expiry, where the test allows 100.
 
 ## What to read ahead
 
@@ -118,29 +131,44 @@ read, so the p99 hardly moved. And a hot key that is written more often than onc
 queued, never gets free: each new write queues behind the last. The hottest keys are then the ones whose reads wait, which
 breaks the limit of 1 ms. In order, a read simply sees the state of a moment earlier. **Apply stays in order.**
 
-## On a real node
+## Draining a cold queue
 
-One node with `--read-delay-ms 5`, 300,000 players, 50,000 writes and 10,000 hot reads a second, at load averages near 50,
-one run of 8 s each. The runs shared a seed, so the later ones met fewer cold keys than intended.
+Timing every command family found `LPUSH` with `RPOP` on a long cold list at 31,000 a second, a thirtieth of Valkey, with the loop
+fully busy and only 800 disk reads a second. A dry run cannot see which leaf the pops ahead of it will reach, so each leaf was a stall,
+and each stall had the whole queue of operations scouted again. Three changes:
 
-| writes, 4,096 connections | operations a second | write p50, p99 in ms | read p50, p99 |
-| --- | --- | --- | --- |
-| plain | 59,900 | 17, 41 | 0.5, 19 |
-| `MULTI` | 58,900 | 69, 274 | 12, 209 |
-| scripts | 58,400 | 28, 520 | 2.9, 422 |
+- A tree that loses a page at one end reads up to 64 pages inward. It is not charged as work, so it changes no outcome. Pages
+  of one item are left out, since they may be huge; rehearsals cover those.
+- A second pass of scouting skips kinds that have no credit.
+- A dry run earns credit only if it starts a read. Pops that all waited for one leaf had renewed each other's: 2.6 million
+  dry runs for 2 million pops. From cold, `cold_bench`'s plain writes went from 0.66 dry runs each to 0.43, at the same p99.
 
-So the rate about held and **the latency limits were missed.** The generator fell behind in the last two, and how much of
-the miss is the machine's is not known. With 1,024 connections, which carry this rate only while a write takes under 20 ms,
-most runs from a cold cache did not work off their backlog.
+## Hot reads beside a slow disk
 
-On a quiet machine, with a million players, 2,048 connections and 30 s of warm-up, the limits were still missed in all nine runs
-([the figures](../docs/performance.md#large-and-cold-data)). The node was at 1.5 to 2.0 of its 2 cores, and two other benchmarks shared the disk.
+On a real node the writes met their limit once checkpoints were paced ([stalls.md](stalls.md)), but hot reads had a p99 of 1.0 to 1.7 ms
+against a goal of 1. We blamed the length of apply's slices and of rehearsals, and shortening those did little. The cause was
+*replies*. When a write needs two reads in a row, some 250 pile up behind it. Applying them takes under a millisecond, but sending their
+replies takes longer, and a read's reply joins the back of that queue.
+
+Plain writes, 14 s after a restart, one run each on the shared machine at load averages of 15 to 20:
+
+| after a stall | read p99, ms | write p99 |
+| --- | --- | --- |
+| as it was | 3.2 | 16 |
+| 16 writes a turn | 1.8 | 14 |
+| 16 writes and then a pause of 0.3 ms | 2.2 | 16 |
+| 4 writes a turn | 1.5 | 14 |
+| 8 writes a turn, and the loop helps to send after 0.1 ms, not 0.5 | 0.7 | 13 |
+
+A fixed count would starve apply when clients' turns are long ([overload.md](overload.md)). What ships charges each such reply 20 µs
+against the slice, which grows with those turns. Closed loops of `game` did not change: 64, 66 and 68 thousand a second with it, and
+62, 62 and 68 without. [The manual](../docs/tiering.md#measured) has the results.
 
 ## Still short
 
-- The simulated latencies are not confirmed on a quiet machine, nor is the 1 ms limit for hot reads, which never wait for the disk
-  but do wait for a slice of apply (0.4 to 4 ms) or a rehearsal (0.8 ms).
-- When every session expires at once and all are cold, a sweep reads its keys in three waves and the p99 is 25 ms on the
-  5 ms disk. The waves bound memory ([expiry.md](expiry.md)). Proposing a sweep only once its keys have been read would
-  hide them; it was not tried.
-- Scripts that declare no keys cost about twice the processor time of plain writes while the disk is slow.
+- The 5 ms row needs 1.0 to 1.4 cores on a fast machine, over half of that in the kernel. On cores half as fast, `MULTI` and scripts
+  fall behind, and so does the board of 40 million.
+- Scripts that declare no keys cost over twice the processor time of plain writes in apply while the disk is slow.
+- A sweep of 1,024 keys is one operation, and is run dry first. On slow cores that puts the read p99 at 6.7 ms during a mass expiry.
+  Smaller sweeps would change what the state machine computes, and were not tried.
+- `RANDOMKEY` in a script that may write must give every node the same key, so it lists cold keys afresh: 1,000 a second.

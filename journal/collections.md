@@ -53,7 +53,8 @@ sets and sorted sets, and a `ZSCAN` or `HGETALL` that does not cost a read for e
 
 Neither run on 40 million says anything about the goal of a 2 ms p99. The shared disk and cores were saturated, an open
 loop at 40,000 operations a second fell behind with both, and the closed loop gave pages 32,000 a second at a read p99
-of 7 ms. The goal's rate needs about 26,000 disk reads a second, 36 MB/s of writes and 1.2 cores.
+of 7 ms. The goal's rate needs about 30,000 disk reads a second, 25 MB/s of writes and 1.2 cores;
+[later runs](../docs/tiering.md#measured) met it on fast cores and missed it on slow ones.
 
 ## The size of a leaf
 
@@ -96,6 +97,9 @@ turns among them every 3,000 operations, and read 32 KB of other memory between 
 | with inner pages of 2 KB and leaves of 512 bytes | 3,847 | 1,187 | 2,208 |
 
 Smaller pages touch fewer lines but add a level, and a level costs more.
+
+An increment now also asks for the leaf that its member will move to while it opens the old one; that gain was not measured alone.
+Half of a search's samples on a real node are still on three loads: the table's cell, the page's address and its header.
 
 ## From 10,000 elements to 10 million
 

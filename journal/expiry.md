@@ -42,8 +42,7 @@ has no size until it is read, so a thousand saved games of 300 KB with one deadl
 That was found by reading, not by a crash. Cold keys are now asked for in waves of 16, 144 and the rest, and a wave is cut
 short by the mean size so far.
 
-## Measured
+## Reading first
 
-One node and one replica on 4 shared cores of a machine at load average 42, `--memory 256mb`; a million keys of about
-150 bytes with deadlines spread over one second. The last was gone 3.9 s after the last deadline. A client that wrote
-meanwhile saw 31 ms at worst, as the mean of two writes. That was before the waves.
+On a slow disk each of those waves held up every write. A sweep is now run dry before it is proposed, so its keys are in memory
+by its turn ([cold-keys.md](cold-keys.md#reading-before-logging)). [The manual](../docs/tiering.md#measured) has what a mass expiry costs other traffic.
