@@ -33,14 +33,16 @@ EXAMPLES, EVIDENCE_LINES = 3, 12
 
 def violations(history: History) -> list[Violation]:
     found = [violation for check in CHECKS for violation in check(history)]
-    if not history.answered("append") or not history.answered("read"):
-        found.append(Violation("progress", "no write, or no read, was ever answered"))
+    for kind in ("append", "read", "listen"):
+        if not history.answered(kind):
+            found.append(Violation("progress", f"no {kind} was ever answered"))
     return found
 
 
 def _print_summary(history: History) -> None:
     for kind, calls in grouped(history.calls, lambda call: call.kind).items():
         print(f"{kind}: {dict(Counter(call.code for call in calls).most_common())}")
+    print(f"answered, by form: {dict(Counter(call.form for call in history.calls if call.outcome == OK))}")
     doubtful = [calls[0] for calls in history.attempts.values() if all(call.in_doubt for call in calls)]
     print(f"writes left in doubt: {len(doubtful)}, of which {sum(map(history.took_effect, doubtful))} took effect")
     resent = sum(sum(call.outcome == OK for call in calls) > 1 for calls in history.attempts.values())

@@ -17,6 +17,10 @@ class ErrorReply(str):
     pass
 
 
+class Push(list[Any]):
+    pass
+
+
 @dataclass
 class Request:
     """One command, or MULTI to EXEC. `decode` turns the last reply into the call's values."""
@@ -30,11 +34,12 @@ Send = Callable[[list[Request]], Awaitable[None]]  # as one pipeline, to any nod
 
 
 class Connection:
-    _numbers = itertools.count(1)
+    numbers = itertools.count(1)
 
     def __init__(self, node: str, opened: float, reader: asyncio.StreamReader, writer: asyncio.StreamWriter):
         self.node = node
-        self.number = next(self._numbers)
+        self.number = next(self.numbers)
+        self.pushes: list[Push] = []  # in RESP3, those that came ahead of the replies read so far
         self._opened = opened
         self._reader = reader
         self._writer = writer
@@ -57,7 +62,7 @@ class Connection:
 
     async def ask(self, commands: Sequence[Command], seconds: float = PATIENCE_S) -> list[Any]:
         """Not recorded. Raises OSError, and then the connection is closed."""
-        self._send(commands)
+        self.send(commands)
         try:
             async with asyncio.timeout(seconds):
                 return [await self.read() for _ in commands]
@@ -68,7 +73,7 @@ class Connection:
     async def run(self, record: Writer, requests: Sequence[Request], abandon: bool = False) -> None:
         """Sends the requests as one pipeline, and fills in and records their calls."""
         sent = now()
-        self._send([command for request in requests for command in request.commands])
+        self.send([command for request in requests for command in request.commands])
         failure = ABANDONED if abandon else ""
         for request in requests:
             call = request.call
@@ -85,7 +90,7 @@ class Connection:
         for request in requests:
             record.add(request.call)
 
-    def _send(self, commands: Sequence[Command]) -> None:
+    def send(self, commands: Sequence[Command]) -> None:
         parts = []
         for command in commands:
             words = [str(word).encode() for word in command]
@@ -93,17 +98,23 @@ class Connection:
         self._writer.write(b"".join(parts))
 
     async def read(self) -> Any:
+        while isinstance(reply := await self._read_any(), Push):
+            self.pushes.append(reply)
+        return reply
+
+    async def _read_any(self) -> Any:
         try:
             line = (await self._reader.readuntil(b"\r\n")).decode(errors="replace")
             kind, rest = line[0], line[1:-2]
-            if kind in "$*" and rest == "-1":
+            if kind == "_" or (kind in "$*" and rest == "-1"):
                 return None
-            if kind == "$":
+            if kind in "$=":
                 return (await self._reader.readexactly(int(rest) + 2))[:-2].decode(errors="replace")
         except asyncio.IncompleteReadError as error:
             raise ConnectionError("closed by the node") from error
-        if kind == "*":
-            return [await self.read() for _ in range(int(rest))]
+        if kind in "*%>":
+            items = [await self._read_any() for _ in range(int(rest) * (2 if kind == "%" else 1))]
+            return Push(items) if kind == ">" else items
         return {"+": str, "-": ErrorReply, ":": int}[kind](rest)
 
 

@@ -3,13 +3,14 @@
 import asyncio
 import itertools
 import random
+import re
 import uuid
 from contextlib import closing, suppress
 from dataclasses import replace
 from typing import Any, Optional
 
 from .connection import Command, Connection, Request, Send
-from .events import OK, Call, Writer, now
+from .events import COPIED, OK, Call, Writer, now
 
 # Pops of the first two are resent under ONCE until they are answered, so those queues may lose nothing at all.
 QUEUES = ("list", "stream", "bare list")
@@ -20,6 +21,12 @@ ADD_SCRIPT = "redis.pcall('XGROUP','CREATE',KEYS[1],'g',0,'MKSTREAM') redis.call
 def _job_in(reply: Any) -> list[Any]:
     """The last string of the reply, however deep."""
     return _job_in(reply[-1]) if isinstance(reply, list) else [reply] if reply else []
+
+
+async def _copies_installed(connection: Connection) -> Optional[str]:
+    """None if the next reply is the refusal of an earlier command."""
+    found = re.search(r"snapshots_installed:\d+", (await connection.ask([("INFO", "lockstep")], 120))[0])
+    return found[0] if found else None
 
 
 class Deliveries:
@@ -57,14 +64,24 @@ class Deliveries:
             with suppress(OSError), closing(await Connection.open(node, password)) as connection:
                 call = Call("listen", [], node=node, connection=connection.number, sent=now(), received=now())
                 try:
-                    if isinstance((await connection.ask([("SUBSCRIBE", f"{self._run}:news")]))[0], list):
-                        call.outcome = OK
-                        while True:
-                            call.values.append(int((await connection.read())[2]))
+                    await self._hear(connection, call)
                 finally:
                     if call.outcome:
                         record.add(call)
             await asyncio.sleep(0.1)
+
+    async def _hear(self, connection: Connection, call: Call) -> None:
+        await connection.ask([("HELLO", 3)])
+        copies = await _copies_installed(connection)
+        connection.send([("SUBSCRIBE", f"{self._run}:news")])
+        while (copies_now := await _copies_installed(connection)) is not None:
+            call.outcome, mark = OK, [COPIED] * (copies_now != copies)
+            for push in connection.pushes:
+                call.values += [*mark, int(push[2])] if push[0] == "message" else []
+            call.values += mark
+            connection.pushes.clear()
+            copies = copies_now
+            await asyncio.sleep(0.05)
 
     async def _take(self, queue: str, timeout_ms: int) -> Optional[list[Any]]:
         """The job, or no job, if an answer came."""

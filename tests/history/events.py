@@ -14,6 +14,7 @@ RESENDABLE = ("LOADING", "CLUSTERDOWN", "TRYAGAIN")
 REFUSALS = (*RESENDABLE, "NOTRUN")
 # Outcomes other than an error's text. A call is CLOSED by the other side, and ABANDONED by the recorder on purpose.
 OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED = "ok", "conflict", "closed", "timeout", "abandoned"
+COPIED = "copied"
 
 _EPOCH = time.time() - time.monotonic()
 
@@ -36,15 +37,17 @@ class Call:
     put     (adds the job `basis` to a queue)
     take    the job that a blocking pop got, if it got one
     publish (sends subscribers the next number)
-    listen  the numbers that one subscription got
+    listen  the numbers that one subscription got, and COPIED wherever its node may have copied a peer
+    glance  (a read of no key in particular, or PING)
+    wait    how many other nodes have applied the connection's writes
     other   (a command of which only the deadline and the error matter)
     """
 
     kind: str
     keys: list[str]
     token: str = ""
-    form: str = "plain"  # or multi, script, watch, await
-    # For watch: the last token read under WATCH. For await: a token whose position was awaited.
+    form: str = "plain"  # or multi, script, large, watch, await, cached
+    # For watch: the last token read under WATCH. For await: a token that the node is said to have applied.
     basis: str = ""
     once_id: str = ""
     once_seq: int = 0

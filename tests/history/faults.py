@@ -33,7 +33,7 @@ class Faults:
             [self.pause_node, self.pause_past_retention, self.stutter],
             [self.kill_in_checkpoint, self.kill_node, self.stop_cleanly],
             [self.kill_donor, self.kill_receiver],
-            [self.kill_majority, self.pause_majority],
+            [self.kill_majority, self.pause_majority, self.lose_log],
             [self.kill_everything],
             [self.replica_forgets, self.leader_forgets_beside_laggard],
             [self.node_forgets],
@@ -130,6 +130,26 @@ class Faults:
             self._bed.pause(log)
         with self._bed.cut_off(self._bed.nodes):
             time.sleep(HOLD_S)
+
+    def lose_log(self) -> None:
+        """Every replica that has the last writes loses its disk, and an operator rebuilds the log."""
+        bed = self._bed
+        for node in self._flawed.intersection(bed.nodes):
+            self._empty(node)
+        bed.heal()
+        bed.await_recovery()
+        laggards = self._replicas(self._chance.randint(0, len(bed.logs) // 2))
+        bed.kill(*laggards)
+        bed.await_recovery()
+        bed.kill(*bed.logs)
+        for log in bed.logs:
+            self._copies.pop(log, None)
+            if log not in laggards:
+                self._empty(log)
+        with bed.cut_off(bed.nodes):
+            bed.heal()
+            time.sleep(HOLD_S)
+        bed.rebuild()
 
     def kill_everything(self) -> None:
         members = self._bed.members

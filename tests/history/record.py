@@ -33,9 +33,11 @@ class Recorder:
         loop.call_later(self._options.seconds, stop.set)
         for number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(number, stop.set)
+        await self._workload.load_script()
         async with asyncio.TaskGroup() as group:
             watchers = [self._pulse(), self._sample_digests(), *map(self._witness, self._nodes)]
             watchers += [self._workload.deliveries.listen(node, self._password, self._record) for node in self._nodes]
+            watchers += map(self._workload.keep_cache, self._nodes)
             tasks = [group.create_task(watcher) for watcher in watchers]
             print("recording", flush=True)
             await self._play(stop)

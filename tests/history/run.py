@@ -57,6 +57,7 @@ def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:
     assert verdict.returncode == 0, f"the benchmark's data is wrong: {verdict.stdout}{verdict.stderr}"
     bed.check_alive()
     bed.check_repairs()
+    bed.check_disk_use()
 
 
 def main() -> None:
@@ -68,6 +69,7 @@ def main() -> None:
     parser.add_argument("--logs", type=int, default=3)
     parser.add_argument("--nodes", type=int, default=3, help="over 16 makes relays")
     parser.add_argument("--node-flags", type=str.split, default="--memory 32mb")
+    parser.add_argument("--cgroup-mb", type=int, help="runs each node in a memory cgroup of this size")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")
     parser.add_argument("--players", type=int, default=15000, help="about 3 KB each")
     parser.add_argument("--load", type=int, default=2000, help="the benchmark's operations a second")
@@ -85,6 +87,8 @@ def main() -> None:
             closing(Testbed(options.dir, cuts, options.logs, options.nodes, options.node_flags, options.tls))
         )
         try:
+            if options.cgroup_mb:
+                bed.confine_nodes(options.cgroup_mb << 20)
             bed.form()
             _strike_under_load(options, bed)
         finally:

@@ -5,6 +5,7 @@ import json
 import re
 import secrets
 import shutil
+import subprocess
 import threading
 import time
 from contextlib import contextmanager, suppress
@@ -12,13 +13,14 @@ from pathlib import Path
 from typing import Any, Callable, Iterator, Optional, Sequence
 
 from harness import PROGRAM, Process, free_port, lockstep, wait_until
+from harness.cgroup import MemoryCgroup
 
 from .connection import ask_anew
 from .events import Span, now
 from .network import Network
 
 GIVE_UP_S = 60
-STARVATION_SAMPLE_S = 0.02
+STARVATION_SAMPLE_S, DISK_SAMPLE_S = 0.02, 0.5
 
 
 class Member(Process):
@@ -30,6 +32,7 @@ class Member(Process):
         self.peer_address = f"{self.host}:{free_port()}"
         self.paused_since: Optional[float] = None
         self.ever_damaged = False
+        self.most_disk_bytes = 0
         self.program = [*enter, PROGRAM]
         super().__init__(self.program, directory.with_suffix(".log"))
 
@@ -49,7 +52,9 @@ class Testbed:
         if tls:
             (directory / "secret").write_text(secrets.token_hex(16))
             self._security += ["--secret-file", directory / "secret"]
+        self._cgroups: list[MemoryCgroup] = []
         self._closing = threading.Event()
+        threading.Thread(target=self._note_disk_use, daemon=True).start()
         threading.Thread(target=self._note_starvation, daemon=True).start()
 
     @property
@@ -59,6 +64,11 @@ class Testbed:
     @property
     def _flags(self) -> list[object]:
         return [*self._security, "--log", ",".join(log.address for log in self.logs)]
+
+    def confine_nodes(self, memory_bytes: int) -> None:
+        for node in self.nodes:
+            self._cgroups.append(MemoryCgroup(memory_bytes))
+            node.program[:0] = self._cgroups[-1].wrapper()
 
     def form(self) -> None:
         for member in self.members:
@@ -70,6 +80,8 @@ class Testbed:
         self._closing.set()
         for member in self.members:
             member.kill()
+        for cgroup in self._cgroups:
+            cgroup.remove()
         for entry in self.logs[0].directory.parent.iterdir():
             if entry.is_dir():
                 shutil.rmtree(entry)
@@ -98,6 +110,9 @@ class Testbed:
         lockstep("replica", "remove", log.address, *self._flags, check=True)
         self.kill(log)
         self.logs.remove(log)
+
+    def rebuild(self) -> None:
+        lockstep("rebuild", "--yes", *self._flags, check=True)
 
     def kill(self, *members: Member) -> None:
         self.check_alive()
@@ -145,6 +160,12 @@ class Testbed:
             for cause in re.findall("copy of the data is wrong.*", node.output()):
                 assert node.ever_damaged and "damaged" in cause, f"{node.name}'s {cause}"
 
+    def check_disk_use(self) -> None:
+        info = asyncio.run(ask_anew(self.nodes[0].address, None, [("INFO", "lockstep")], GIVE_UP_S))[0]
+        limit, most = int(re.findall(r"disk_limit_bytes:(\d+)", info)[0]), max(n.most_disk_bytes for n in self.nodes)
+        print(f"the fullest node's directory held {most >> 20} MB, of {limit >> 20} allowed")
+        assert 0 < most <= limit
+
     @contextmanager
     def cut_off(self, nodes: Sequence[Member]) -> Iterator[None]:
         """Declares that no majority of replicas can get word to these nodes while the block runs."""
@@ -177,6 +198,13 @@ class Testbed:
         if member.paused_since is not None:
             self.spans.append(Span("paused", member.paused_since, now(), [member.address], member.name))
         member.paused_since = None
+
+    def _note_disk_use(self) -> None:
+        nodes = {str(node.directory): node for node in self.nodes}
+        while not self._closing.wait(DISK_SAMPLE_S):
+            for line in subprocess.run(["du", "-sb", *nodes], capture_output=True, text=True).stdout.splitlines():
+                size, path = line.split("\t")
+                nodes[path].most_disk_bytes = max(nodes[path].most_disk_bytes, int(size))
 
     def _note_starvation(self) -> None:
         """A busy machine pauses nodes too. The kernel counts how long each was ready to run and not let."""

@@ -30,7 +30,7 @@ def _running_seconds(call: Call, stops: list[Span]) -> float:
 
 def replies_come_in_time(history: History) -> Iterator[Violation]:
     stops = _in_order(history, "stalled", "paused" if history.faults_known else "silent")
-    for call in (call for call in history.calls if call.kind != "take"):
+    for call in (call for call in history.calls if call.kind not in ("take", "wait")):
         limit = WRITE_DEADLINE_S if call.writes else OTHER_DEADLINE_S
         if call.received - call.sent >= limit and (seconds := _running_seconds(call, stops)) >= limit:
             yield Violation("deadlines", f"no reply for {seconds:.3f} s", (call,))
@@ -65,7 +65,7 @@ def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
 
 
 def cut_off_nodes_fall_silent(history: History) -> Iterator[Violation]:
-    answered = [call for call in history.calls if call.outcome == OK and call.kind not in ("other", "listen")]
+    answered = [call for call in history.calls if call.outcome == OK and call.kind not in ("other", "listen", "wait")]
     answered = [call for call in answered if not call.once_id]
     for cut in history.spans.get("cut_off", []):
         for call in answered:

@@ -1,13 +1,15 @@
 """What the recorder's clients do. Each public coroutine is one short story, and many run at once."""
 
 import asyncio
+import hashlib
 import itertools
 import random
 import uuid
+from contextlib import closing, suppress
 from dataclasses import replace
 from typing import Any, Awaitable, Callable, Optional
 
-from .connection import Command, Connection, Pool, Request
+from .connection import Command, Connection, Pool, Request, ask_anew
 from .deliveries import Deliveries
 from .events import OK, Call, Writer, now
 
@@ -15,6 +17,12 @@ TOKEN_BYTES = 9
 LEDGERS, HOT_LEDGERS, HOT_FOR_S = 3000, 6, 2
 # Short, so that a pipeline fits in one packet and the node has received all of it when it refuses a part.
 APPEND_SCRIPT = "local c=redis.call return{c(ARGV[1],KEYS[1],ARGV[3]),c(ARGV[2],KEYS[2],ARGV[3])}"
+# It keeps the ledger's length in so many cold keys too that the nodes read them before it is logged.
+LARGE_SCRIPT = """local n=redis.call('RPUSH',KEYS[1],ARGV[1]) local torn
+for i=1,2100 do torn=redis.call('INCR',KEYS[1]..':'..i)~=n or torn end
+return torn and redis.error_reply('TORN') or n"""
+LARGE_LEDGERS, LARGE_SHARE = 10, 0.006
+CACHED_KEYS, CACHE_EVERY_S = 10, 0.05
 
 
 def is_list(key: str) -> bool:
@@ -38,8 +46,12 @@ def _request(call: Call) -> Request:
         commands = [("RPUSH" if is_list(key) else "APPEND", key, call.token) for key in call.keys]
     else:
         commands = [("LINDEX", key, -1) if is_list(key) else ("GETRANGE", key, -TOKEN_BYTES, -1) for key in call.keys]
-    if call.form == "script":
+    if call.form == "script" and not call.writes:
+        commands = [("EVAL_RO", "return redis.call(unpack(ARGV))", 1, *call.keys, *commands[0])]
+    elif call.form == "script":
         commands = [("EVAL", APPEND_SCRIPT, 2, *call.keys, commands[0][0], commands[1][0], call.token)]
+    elif call.form == "large":
+        commands = [("EVALSHA", hashlib.sha1(LARGE_SCRIPT.encode()).hexdigest(), 1, *call.keys, call.token)]
     elif call.form in ("multi", "watch"):
         commands = [("MULTI",), *commands, ("EXEC",)]
     prefix = ("ONCE", call.once_id, call.once_seq) if call.once_id else ("STRICT",) if call.strict else ()
@@ -58,6 +70,7 @@ class Workload:
     def __init__(self, nodes: list[str], password: Optional[str], record: Writer, seed: int):
         self.written: set[str] = set()
         self._nodes = nodes
+        self._password = password
         self._record = record
         self._chance = random.Random(seed)
         self._run = uuid.uuid4().hex[:6]
@@ -76,12 +89,28 @@ class Workload:
             self.once: 6,
             self.once_much_later: 1,
             self.carry_position: 2,
+            self.wait_for_all: 0.5,
+            self.glance: 3,
             self.hang_up: 0.5,
             self.lease: 1,
             self.deliveries.put: 2,
             self.deliveries.take: 2.5,
             self.deliveries.publish: 2,
         }
+
+    async def load_script(self) -> None:
+        """Only this once, so it must outlast every fault."""
+        for node in self._nodes:
+            while not await ask_anew(node, self._password, [("SCRIPT", "LOAD", LARGE_SCRIPT)], 5):
+                await asyncio.sleep(0.2)
+
+    async def keep_cache(self, node: str) -> None:
+        """Until it is cancelled. What it holds, and has not been told to forget, is recorded as read from the node."""
+        while True:
+            with suppress(OSError), closing(await Connection.open(node, self._password)) as connection:
+                if (await connection.ask([("HELLO", 3), ("CLIENT", "TRACKING", "ON")]))[1] == "OK":
+                    await self._cache_reads(connection)
+            await asyncio.sleep(0.1)
 
     async def any_story(self) -> None:
         await self._chance.choices(list(self._weights), list(self._weights.values()))[0]()
@@ -140,6 +169,17 @@ class Workload:
                 read = Call("read", write.keys[:1], form="await", basis=write.token)
                 await self._send([_request(read)], wait.node, reading=True)
 
+    async def wait_for_all(self) -> None:
+        write, wait, others = self._append(), Call("wait", []), len(self._nodes) - 1
+        await self._send([_request(write), Request(wait, [("WAIT", others, 300)])])
+        if write.outcome == OK and wait.outcome == OK and wait.values[0] >= others:
+            reads = {node: Call("read", write.keys[:1], form="await", basis=write.token) for node in self._nodes}
+            await asyncio.gather(*(self._send([_request(read)], node, reading=True) for node, read in reads.items()))
+
+    async def glance(self) -> None:
+        command = self._chance.choice([("PING",), ("DBSIZE",), ("RANDOMKEY",), ("SCAN", 0, "COUNT", 1)])
+        await self._send([Request(Call("glance", []), [command], lambda _: [])], reading=True)
+
     async def hang_up(self) -> None:
         await self._send([_request(self._append()) for _ in range(3)], abandon=True)
 
@@ -179,6 +219,22 @@ class Workload:
         write = Call("append", keys, next(self._tokens), "watch", basis=read.values[0])
         await connection.run(self._record, [_request(write)])
 
+    async def _cache_reads(self, connection: Connection) -> None:
+        cache: dict[str, Call] = {}
+        while not connection.closed:
+            read = Call("read", self._keys(1))
+            await connection.run(self._record, [_request(read)])
+            for _, keys in connection.pushes:
+                cache = {key: call for key, call in cache.items() if keys and key not in keys}
+            connection.pushes.clear()
+            if cache and not read.in_doubt:
+                held = self._chance.choice(list(cache.values()))
+                hit = replace(held, form="cached", sent=read.sent, received=read.received)
+                self._record.add(replace(hit, connection=next(Connection.numbers)))
+            if read.outcome == OK:
+                cache = dict([*cache.items(), (read.keys[0], read)][-CACHED_KEYS:])
+            await asyncio.sleep(CACHE_EVERY_S)
+
     async def _send(
         self, requests: list[Request], node: Optional[str] = None, reading: bool = False, abandon: bool = False
     ) -> None:
@@ -197,12 +253,14 @@ class Workload:
     def _append(self) -> Call:
         form = self._chance.choice(["plain", "plain", "multi", "script"])
         keys = self._keys(1 if form == "plain" else 2)
+        if self._chance.random() < LARGE_SHARE:
+            form, keys = "large", [f"{self._run}:list-large{self._chance.randrange(LARGE_LEDGERS)}"]
         self.written.update(keys)
         return Call("append", keys, next(self._tokens), form)
 
     def _read(self, strict: bool) -> Call:
         if strict or self._chance.random() < 0.7:
-            return Call("read", self._keys(1), strict=strict)
+            return Call("read", self._keys(1), form=self._chance.choice(["plain"] * 4 + ["script"]), strict=strict)
         return Call("read", self._keys(2), form="multi")
 
     def _any_call(self) -> Call:
