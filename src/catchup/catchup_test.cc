@@ -38,7 +38,8 @@ class CatchUp : public ::testing::Test {
                        done(MemoryStore(machine.env().loop, {}, image ? image : test.original).snapshot());
                      },
                  .time = [this] { return time; },
-                 .zone = "east"},
+                 .zone = "east",
+                 .stored_bytes = [&test] { return test.stored_bytes; }},
                 20 * kMiB) {
       EXPECT_TRUE(endpoint->listen(address).ok());
       for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
@@ -72,6 +73,14 @@ class CatchUp : public ::testing::Test {
     fetch.emplace(receiver_.loop, std::move(links), opener(into, wants_checkpoints),
                   AskShare{{5}, kTime, std::move(zone)}, [this](const Status& status) { result = status; });
   }
+  void keep_donor_busy_for_a_second() {
+    for (int turn = 0; turn < 250; ++turn) {
+      givers[0].machine.pause();
+      world.run_for(3900us);
+      givers[0].machine.resume();
+      world.run_for(100us);
+    }
+  }
   Status finish() {
     EXPECT_TRUE(world.run_until([&] { return result.has_value(); }, 60s));
     return result.value_or(failure("no result"));
@@ -86,6 +95,7 @@ class CatchUp : public ::testing::Test {
   sim::World world{1};
   std::shared_ptr<MemoryImage> original = image_of(60'000, "new");
   Position applied = 5;
+  uint64_t stored_bytes = UINT64_MAX;  // as the donors see it
   std::optional<Status> result;
 
   std::deque<Giver> givers;
@@ -178,15 +188,16 @@ TEST_F(CatchUp, DonorsShareTheWork) {
   for (const Giver& giver : givers) EXPECT_NEAR(giver.donor.bytes_sent(), fetch->bytes_received() / 4.0, 2 * kMiB);
 }
 
+TEST_F(CatchUp, ABusyDonorGivesSmallDataAtFullSpeed) {
+  stored_bytes = 20 * kMiB;
+  start(image_of(0, ""));
+  keep_donor_busy_for_a_second();
+  EXPECT_GT(fetch->bytes_received(), 12 * kMiB);
+}
+
 TEST_F(CatchUp, ABusyDonorGivesLess) {
-  const auto copy = image_of(0, "");
-  start(copy);
-  for (int turn = 0; turn < 250; ++turn) {
-    givers[0].machine.pause();
-    world.run_for(3900us);
-    givers[0].machine.resume();
-    world.run_for(100us);
-  }
+  start(image_of(0, ""));
+  keep_donor_busy_for_a_second();
   EXPECT_GT(fetch->bytes_received(), kMiB);
   EXPECT_LT(fetch->bytes_received(), 12 * kMiB);  // of the 20 that it may
 }

@@ -16,6 +16,8 @@ constexpr Duration kIdleAfter = 150ms;  // if no entry of the time asked for has
 // for this many times that.
 constexpr int kRestPerLateness = 8;
 constexpr Duration kLatenessMax = 5ms;
+// Less is given without rests: it disturbs clients only briefly, and with them a recovery would miss its 15 seconds.
+constexpr uint64_t kRestfulBytesMin = 512 * kMiB;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ class Donor::Gift final : public Conversation, public std::enable_shared_from_th
   Gift(Donor& donor, std::unique_ptr<wire::Link> link)
       : Conversation(donor.loop_, std::move(link)),
         donor_(donor),
+        rests_(donor.source_.stored_bytes() >= kRestfulBytesMin),
         poll_(donor.loop_.alarm([this] { checkpoint_if_due(); })),
         rest_(donor.loop_.alarm([this] { read_chunk(); })) {}
 
@@ -130,7 +133,7 @@ class Donor::Gift final : public Conversation, public std::enable_shared_from_th
                           // It also rests for as long as it read, which leaves the disk to the clients for half the
                           // time.
                           const Instant ended = self->now();
-                          const Duration rest = ended - began + kRestPerLateness * lateness;
+                          const Duration rest = self->rests_ ? ended - began + kRestPerLateness * lateness : 0us;
                           self->rested_at_ =
                               ended + rest * std::min(chunk->bytes(), Chunk::kBytesEnough) / Chunk::kBytesEnough;
                           self->offer(chunk);
@@ -153,6 +156,7 @@ class Donor::Gift final : public Conversation, public std::enable_shared_from_th
   }
 
   Donor& donor_;
+  const bool rests_;
   std::optional<Ask> ask_;
   std::optional<AskShare> share_;
   Instant asked_at_;

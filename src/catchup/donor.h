@@ -16,9 +16,10 @@ class Donor {
     Callback<void(const Status&)> on_damage;
     Callback<UnixMs()> time;  // of the last entry applied. This and the zone are needed only for Service::kShare
     Bytes zone;
+    Callback<uint64_t()> stored_bytes;
   };
 
-  // `bytes_per_second` is the most that one receiver gets. The busier this node is, the less it gives.
+  // `bytes_per_second` is the most that one receiver gets. Of large data, a busier node gives less.
   Donor(io::Loop& loop, Source source, uint64_t bytes_per_second);
   ~Donor();
 

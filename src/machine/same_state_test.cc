@@ -19,7 +19,8 @@ void fetch_snapshot(MachineRig& giver, MachineRig& receiver) {
   const auto calling = wire::make_endpoint(receiver.env.loop, receiver.env.network);
   catchup::Donor donor(giver.env.loop,
                        {.applied = [&] { return giver.machine->state().position; },
-                        .checkpoint = [&](auto done) { giver.machine->checkpoint(std::move(done)); }},
+                        .checkpoint = [&](auto done) { giver.machine->checkpoint(std::move(done)); },
+                        .stored_bytes = [&] { return giver.machine->cache().stored_bytes(); }},
                        kGiB);
   const Bytes address = fmt::format("node1:{}", 1 + giver.machine->checkpoints());
   ASSERT_TRUE(listening->listen(address).ok());

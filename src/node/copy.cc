@@ -37,7 +37,8 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
       env.loop,
       catchup::Donor::Source{[self] { return self->machine_->state().position; },
                              [self](auto done) { self->machine_->checkpoint(std::move(done)); }, damaged,
-                             [self] { return self->machine_->state().time; }, options.self.zone},
+                             [self] { return self->machine_->state().time; }, options.self.zone,
+                             [self] { return self->machine_->cache().stored_bytes(); }},
       std::max(options.memory_bytes / 2, kGiftBytesPerSecondMin));
   self->sweeper_ = std::make_unique<Sweeper>(
       self->machine_->ground(), [&owner] { return owner.log_time(); },
