@@ -267,8 +267,15 @@ void Workload::set_lifetime(Connection& connection) {
 void Workload::check_lifetime(Connection& connection) {
   if (lifetimes_.empty()) return;
   Lifetime& lifetime = lifetimes_[lifetimes_.size() - 1 - rng_.below(std::min<size_t>(lifetimes_.size(), 60))];
-  connection.send({"STRICT", "EXISTS", lifetime.key}, [this, &lifetime](const Answer& answer) {
+  look_at(connection, lifetime, false);
+  look_at(connection, lifetime, true);
+}
+
+void Workload::look_at(Connection& connection, Lifetime& lifetime, bool strict) {
+  const Words words = strict ? Words{"STRICT", "EXISTS", lifetime.key} : Words{"EXISTS", lifetime.key};
+  connection.send(words, [this, &lifetime, strict](const Answer& answer) {
     if (!answer.is(Type::kInteger)) return;
+    if (!strict && answer.value.number == 0) return;  // the node may not have it yet
     if (answer.value.number == 0) {
       verdict_.require(now() >= lifetime.earliest_end, "{} expired {} ms too early", lifetime.key,
                        (lifetime.earliest_end - now()) / 1ms);

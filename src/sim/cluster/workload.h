@@ -56,6 +56,7 @@ class Workload {
   void claim_number(Connection& connection);
   void set_lifetime(Connection& connection);
   void check_lifetime(Connection& connection);
+  void look_at(Connection& connection, Lifetime& lifetime, bool strict);
   void make_noise(Connection& connection);
 
   void saw_tokens(Ledger& ledger, int64_t from, const resp::Value& items);
