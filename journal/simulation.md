@@ -107,7 +107,8 @@ window of 0.1 s.
 
 Also passed: 9,000 fresh seeds of the log's own fault test, 3,000 of the store's crash test, and 200 of the test that one log gives one state.
 
-**Open: a recovery that waits for good.** Of the next 1,000 seeds, at ca8dd3c, 3053009 did not recover. It lost no data. A leader restarted
+**A recovery that waited for good.** Of the next 1,000 seeds, at ca8dd3c, 3053009 did not recover. It lost no data. A leader restarted
 just after it alone had stored the removal of one replica of four. By its own list the two trusted replicas were a majority, so it began no
 recovery. By theirs they were not, and without its vote they needed the nodes as witnesses, which had restarted. That rule (`Canvasser::plan`) is
-as in 0.1.0. Letting the best log recover after a wait would end it, but the safety of that across two lists has not been worked out.
+as in 0.1.0. The best log now recovers anyway after 2 s. That adds no new case for safety: the rule only avoided a needless recovery.
+Voters in a recovery never asked who was trusted, and the same recovery already took place if one of the two had restarted too.

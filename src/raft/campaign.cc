@@ -11,6 +11,8 @@ constexpr Duration kAskAgainLatest = 100ms;
 constexpr Duration kDeferToBetterFor = 200ms;  // a better-placed replica gets this long to stand first
 // A recovery without some replica waits this long, since that replica may be trusted and only slow to answer.
 constexpr Duration kWitnessesAfter = 700ms;
+// Replicas that lack the latest change of the list may not see themselves as a majority, and so hold no election.
+constexpr Duration kStalemateAfter = 2s;
 constexpr Duration kCloseVotersAfter = 300ms;
 
 // The members that have not testified. A witness whose entry this log lacks does not count.
@@ -103,7 +105,8 @@ std::optional<Canvasser::Plan> Canvasser::plan() const {
     if (outranked_by_trusted && waited < kDeferToBetterFor) return std::nullopt;
     return Plan{{term.epoch, term.round + 1}, trusted_willing};
   }
-  if (leader_heard || trusted >= state_.majority() || willing < state_.majority()) return std::nullopt;
+  const bool election_likely = trusted >= state_.majority() && (outranked || waited < kStalemateAfter);
+  if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
   const auto lacks = [&](const auto& witness) { return !state_.log.holds(witness.second.seen); };
   if (!state_.log.latest().seats.empty() && std::ranges::any_of(state_.in_touch, lacks)) return std::nullopt;
   const Duration deference = outranked ? kWitnessesAfter : 0us;

@@ -244,6 +244,19 @@ TEST_F(Script, ARecoveryWithoutOneReplicaWaitsForEveryMember) {
 
 // The next four each broke an earlier draft of the rule.
 
+// By its own list the other two are a trusted majority, and by theirs they are not.
+TEST_F(Script, ALeaderThatAloneStoredARemovalRecoversAfterARestart) {
+  form();
+  core(kA).leader()->append(SetReplicas{{"a", "b", "c", "d"}});
+  run(20ms, {kA, kB, kC});
+  const Position removal = core(kA).leader()->append(SetReplicas{{"a", "b", "c"}});
+  run(20ms, {kA});
+  start(kA, disks_[kA]);
+  run(5s, {kA, kB, kC});
+  ASSERT_TRUE(leads(kA));
+  EXPECT_GT(core(kA).log().commit(), removal);
+}
+
 TEST_F(Script, ACandidateThatWentBackInTimeIsNotGivenTheSameVotesAgain) {
   form();
   restart_all();
