@@ -46,7 +46,7 @@ def parse() -> argparse.Namespace:
     add("--rate", type=int, default=50_000, help="writes a second, from all nodes")
     add("--zones", type=int, default=0, help="the machines are in so many zones, in turn")
     add("--out", type=Path, required=True)
-    parser.set_defaults(cores=[])
+    parser.set_defaults(cores=[], secret_file=None)
     return parser.parse_args()
 
 
@@ -102,6 +102,8 @@ class Machine:
         return self.bench(f"127.0.0.1:{self.port}", WRITE_S, *flags, "--connections", str(max(16, 2400 // size)))
 
     def sent_bytes(self) -> int:
+        if self.place >= 0:  # asking costs too much where many nodes share a machine
+            return 0
         sockets = subprocess.run(["ss", "-tinpH"], capture_output=True, text=True).stdout.replace("\n\t", " ")
         own = [line for line in sockets.splitlines() if f"pid={self.member.pid}," in line]
         return sum(int(word.split(":")[1]) for line in own for word in line.split() if word.startswith("bytes_sent:"))
