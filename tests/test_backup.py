@@ -9,6 +9,8 @@ import pytest
 
 from datasets import contents, fill
 from harness import PROGRAM, Process, RedisServer, lockstep, wait_until
+from harness.counting import Counting
+from harness.faults import kill_leader_and_each_node
 
 
 @pytest.fixture
@@ -83,6 +85,23 @@ def test_going_back_to_just_before_a_mistake(cluster, restore, tmp_path):
     assert steps("--time", moment) == [b"by position", b"by time"]
     assert steps("--position", position) == [b"by position"]
     assert steps() == [b"too late"]
+
+
+def test_following_misses_nothing_while_members_die(cluster, restore, tmp_path):
+    with following(cluster, tmp_path / "backup") as follower:
+        with Counting(lambda thread: cluster.client(thread % 3)) as load:
+            wait_until(lambda: "following" in follower.output())
+            kill_leader_and_each_node(cluster, 0.1)
+            for member in cluster.members:
+                member.kill()
+            for member in cluster.members:
+                member.start()
+            load.wait_for_progress()
+        digest = cluster.agreed_digest()
+        assert follower.stop() == 0, follower.output()
+    restored = restore(tmp_path / "backup")
+    assert restored.agreed_digest() == digest
+    load.check(restored.client())
 
 
 def test_following_outlasts_what_the_log_retains(make_cluster, tmp_path):
