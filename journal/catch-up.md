@@ -11,12 +11,11 @@ damaged, and a copy that was interrupted. At 3 TB a full copy takes 40 minutes, 
 | --- | --- | --- |
 | Ship the store's files | everything | ties the protocol to one store, and is a second mechanism beside the difference |
 | Send records changed since a position | the changes | every page would need a version, deletions need tombstones kept for ever, and it trusts the old copy, so it cannot repair |
-| Sums of groups of 16, then of records in the groups that differ | about 2 bytes a record, plus the changes | five messages a chunk, and both sides scan twice |
+| **Sums of groups of 10, then marks for the groups that differ** | about 1 byte a record, plus the changes | five messages a chunk, so only where records average under 160 bytes |
 | **A 4-byte mark for every record** | 4 bytes a record, plus the changes | chosen |
 
-Only the last was built; the others' figures are arithmetic. With 350-byte records and 1% changed it moves 2.1% of the
-data, and `catchup_test` holds it under 5%. **It misses 5% when records average under 100 bytes.** The grouped form
-would reach about 50 bytes, and is the next step if that matters.
+The first two were not built. Marks alone missed the goal of 5% when records averaged under 100 bytes, so groups were
+added. `catchup_test` holds both under 5% with 1% changed, on values of 350 and of 24 bytes.
 
 Four bytes collide: with 4,096 records a chunk, all changed, one chunk in 250 holds a false match. So the receiver also
 returns the sum of the full hashes of what it kept, and on a mismatch the donor sends the chunk whole.
@@ -40,11 +39,18 @@ disk, and only then asks for a checkpoint that is no older than the first of the
 The first encoding of that tail left out each entry's term, which had been added to the replicated state the same hour.
 Nodes built from a snapshot would have had different checkpoints. It was found by reading, while backups were being written.
 
-## Measured
+## Pacing and several donors
 
-On 12 machines of 2 cores in the middle of a bulk load, five nodes fell off the log at once. Each fetched from a peer in
-11 to 21 s, with about 2 GB stored; the one whose counters we read moved 611 MB. A donor spent 0.2 of a core on it.
-[scaling.md](../docs/scaling.md) has crowds.
+At first only the bytes sent were paced, so a donor spent most of a core on a catch-up however little it sent. It now
+rests after each chunk, for as long as it read and longer when its loop runs late. That slowed a new node with 3.5 GB from
+34 s to about 100 s on a busy machine. To win the time back, up to eight donors make a checkpoint at the same entry and
+take slices in turn.
+
+The rests were wrong for small data. On an overloaded machine a recovery with 270 MB took 15 to 17 s, where 15 are
+promised, and nearly all of that was the donor resting. A donor with under 512 MB does not rest.
+
+[scaling.md](../docs/scaling.md#sizing-3-tb-on-12-nodes-of-256-gb) has the times, and what a donor's clients see. We had
+extrapolated an hour for a new node at 3 TB from the network's speed. The measured rate says that the donors set it.
 
 ## Drift
 

@@ -7,7 +7,7 @@ also asks for a barrier and reports four times a second. The leader can serve a 
 
 ## Options
 
-Only the last of each group was built.
+Those in bold were built first.
 
 | who decides the shape | verdict |
 | --- | --- |
@@ -23,7 +23,8 @@ Only the last of each group was built.
 | proposals | verdict |
 | --- | --- |
 | Straight to the leader | A thousand connections, and a message for each write. |
-| **Up the same connection** | Each hop joins what it has. The leader has six connections at any size, and a follower forwarding for a cut-off node is no special case. A write pays the depth twice, which small clusters now avoid ([failover.md](failover.md#hops)). |
+| **Up the same connection** | Each hop joins what it has. The leader has six connections at any size, and a follower forwarding for a cut-off node is no special case. A write paid the depth twice, which small clusters avoid ([failover.md](failover.md#hops)). |
+| Up to the ancestor at the top, and from there to the leader | Added later, with the way through the parent kept for when it fails. Two hops from any depth, and the leader has a connection for each of the 16 nodes at the top. |
 
 Any loss on the way up is followed by one message down, `Route`, on which each node sends its unsettled proposals again.
 The roster drops the repeats. A parent that owes an answer says every 100 ms that it is alive, so when a relay dies only
@@ -31,19 +32,38 @@ its own children look for another, not its whole subtree.
 
 ## Figures
 
-From `src/feed/tree_test.cc`, on the simulator, which charges nothing for CPU or bandwidth:
+[scaling.md](../docs/scaling.md) has the latencies. In the simulator, 1,000 nodes that start together end up 16, 64, 249
+and 671 at each depth.
 
-| what | figure |
+## Stalls below the top
+
+On the virtual machines that we had, each path is throttled for about 200 ms in 10 s. That is 2% of the time for each
+hop, so one hop is enough to set the p99. Nodes at the top already asked another replica while their stream was late.
+
+| for the nodes below | verdict |
 | --- | --- |
-| nodes at each depth, after 1,000 start together | 16, 64, 245, 665, 10 |
-| what the leader sends, with 12 nodes and with 1,000 | 6.12 bytes for each byte logged, at both sizes |
-| the slowest write when the leader and a tenth of the nodes die at once, half of them silently | 369 ms |
-| the slowest write when a relay at the top is paused | 309 to 383 ms |
-| the slowest write, with zones 30 ms apart | 62 ms |
+| Move to another parent | A stall is over before a move pays, and each move pushes a subtree deeper. |
+| Two parents | Doubles every relay's traffic, to cure 2% of the time. |
+| All ask the replicas | The replicas' work would grow with the cluster. |
+| **Depth 2 asks the followers; deeper nodes ask their ancestor at the top** | Both addresses are known already, and neither is the leader. |
+
+Only the last was built. Below the top a detour has fewer hops than the stream, so it always brings news. It therefore
+ends when the stream is on time again, and what it brings does not count toward the usual delay.
+
+| simulator | without | with |
+| --- | --- | --- |
+| `relay_bench --stalls`: write p99 at 100, 300 and 1,000 nodes | 132, 222, 285 ms | 7.9, 8.5, 9.7 ms |
+| 300 nodes, a quiet network: p99; MB sent in 4 s by replicas, and by nodes | 7.9 ms; 114, 1,773 | 7.9 ms; 118, 1,809 |
+| the same, with hops of 0.5 to 2 ms and one in 100 up to 20 ms | 29 ms; 148, 1,795 | 24 ms; 248, 2,183 |
+
+The last row spends credit saved at the start; over time a node's detours are held to an eighth of its stream. With two
+clusters of 50 real processes side by side on one busy machine, where no path stalls, it cost 3% more processor time, and
+the write p99 was a little worse in both runs: 11.0 ms against 9.6, and 8.5 against 8.2. It has not run on separate machines.
+A node of depth 2 whose zone has no follower has no detour.
 
 ## On 300 machines
 
-`tools/scale.py`, 50,000 writes a second, on one-core machines 2 to 4 ms apart that also ran the load generator. The
+Before 0.1.0. `tools/scale.py`, 50,000 writes a second, on one-core machines 2 to 4 ms apart that also ran the load generator. The
 leader sent 25 MB/s and used 0.2 to 0.3 of a core, with 12 nodes and with 300. There was no election and the digests
 agreed. But nodes below the top level stalled for 1.18 s again and again, and even 12 nodes took 20 ms a write.
 
