@@ -164,6 +164,9 @@ A fixed count would starve apply when clients' turns are long ([overload.md](ove
 against the slice, which grows with those turns. Closed loops of `game` did not change: 64, 66 and 68 thousand a second with it, and
 62, 62 and 68 without. [The manual](../docs/tiering.md#measured) has the results.
 
+Breakpoints confirmed that the same-log test reaches read-ahead, rehearsals, musters, the trickle and suspension. The cluster simulator
+reaches those too, and the dry runs before logging and before sweeps.
+
 ## Still short
 
 - The 5 ms row needs 1.0 to 1.4 cores on a fast machine, over half of that in the kernel. On cores half as fast, `MULTI` and scripts
