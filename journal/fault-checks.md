@@ -27,7 +27,7 @@ widens a call's interval. Reply deadlines are the exception, so the recorder not
 
 ## Does it find anything?
 
-`tests/test_history.py` doctors an honest record in 54 ways. Five bugs were also put into the real program, one at a time:
+`tests/test_history.py` doctors an honest record in 57 ways. Five bugs were also put into the real program, one at a time:
 
 | bug | the short run, seed 1 |
 | --- | --- |

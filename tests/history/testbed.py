@@ -152,7 +152,8 @@ class Testbed:
 
     def check_alive(self) -> None:
         for member in self.members:
-            assert member.unseen_exit is None, f"{member.name} ended by itself: {member.output()[-1500:]}"
+            status = member.unseen_exit
+            assert status is None, f"{member.name} ended by itself, with status {status}: {member.output()[-1500:]}"
 
     def check_repairs(self) -> None:
         """A node that drifts repairs itself, perhaps before a client notices. Only a flipped bit may cause that."""
