@@ -158,7 +158,51 @@ The test of operations at the work limit lost a lease on a machine with three ru
 A node read the clock only every eighth operation, so it could run several of the longest without hearing from the log. It now stops after each
 (9924bcf), and 8 of 8 passed. That is too few to prove the cause, and a node with too little processor time still falls behind.
 
+## The promises, listed again for 0.2.0
+
+A fresh list, made from the manual by someone who wrote none of the code, had these beyond what the recorder checked.
+
+| promise | now | a bug put in to try it |
+| --- | --- | --- |
+| A large cold write is whole, and a loaded script stays loaded | one append in 170 is an `EVALSHA` that also counts in 2,100 keys | |
+| A tracking client is told | what it still holds is judged as a read from its node | nothing is said when the node stops serving: caught |
+| `WAIT` | then every node must show the write | it returns what was asked for: caught |
+| A cut-off node refuses `PING`, `SCAN`, `DBSIZE` and `EVAL_RO` too | sent like any read | `PING` always answers: caught |
+| A subscriber misses messages only while its node copies | any other gap is a violation | one in 100 is dropped: caught |
+| A rebuild loses nothing that a running node has | the fault `lose_log` | |
+| `--disk` and `--memory` | the directories are measured; `--cgroup-mb` | |
+| A following backup misses nothing | `test_backup.py`, while every member dies | |
+
+The first pass, at 966e1a9 and 5478958, broke two promises.
+
+1. **An expired key came back** on another node, once in 145,000 calls, with 26 nodes. The cause was in 0.1.0 too
+   ([log-time.md](log-time.md#wrong-guesses), 4). The simulator had looked at expiring keys only with strict reads, and now does with both.
+2. **Three recoveries took 15.4 to 18.8 s**, with 50 and 270 MB of data, on a machine with two runnable threads a core. A donor rested longer the
+   later its loop ran, whatever made it late, down to 6 MB a second. Under 512 MB it now does not rest (f0bcca6). In the slowest case 10 s
+   went on applying the log afterwards, with 5 ms reads; nothing was changed for that.
+
+| three recoveries with 270 MB, side by side | seconds | 0.1.0 beside it |
+| --- | --- | --- |
+| as it was | 11 to over 15 | 2 to 6 |
+| lateness counts up to 1 ms, not 5 | 5 to 12 | 2 to 6 |
+| **no rests** | 3 to 8 | 3 to 5 |
+
+The second pass, at cb1fe85, broke none. A round is all 28 faults. Nodes installed 133 copies and repaired 7, and 119 fetches had several donors.
+
+| flags of `history.run` | calls | slowest recovery |
+| --- | --- | --- |
+| `--rounds 3 --seed 211 --nodes 4 --load 8000 --players 40000 --node-flags "--memory 48mb --disk 400mb"` | 216,043 | 6.8 s |
+| `--rounds 2 --seed 212 --load 20000 --players 80000 --cgroup-mb 128 --node-flags "--memory 128mb --disk 700mb"` | 151,186 | 6.6 s |
+| `--rounds 2 --seed 213 --logs 5 --nodes 5 --node-flags "--memory 32mb --read-delay-ms 5"` | 135,298 | 1.5 s |
+| `--rounds 3 --seed 214 --nodes 26 --players 3000 --load 500` (relays) | 413,123 | 7.3 s |
+
+The two seeds with slow recoveries now take at most 6.3 and 1.7 s, though the machine's load is never the same twice. Seed 214 was run twice: the first
+run broke off, unjudged, when a paused replica died without a word. The shell that had started it ended at that moment, which we found sends SIGHUP to paused processes.
+
+To see that the new paths run, a build with counters had a minute of the first row's load. In one node's life, checkpoints were split
+101 times, 367 of 493 tables went over spares, and detours and musters both ran.
+
 ## Not covered
 
-Wrong clocks, which only the simulator has; power loss, beyond the two runs above; removing data nodes, which only the simulator
+Wrong clocks, which only the simulator has; power loss, beyond the two runs above, which came before the store wrote over its files and deferred its syncs; removing data nodes, which only the simulator
 does; TLS for clients. A kill "in a checkpoint" comes as a new table appears, which may also be a merge.
