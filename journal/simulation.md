@@ -112,3 +112,7 @@ just after it alone had stored the removal of one replica of four. By its own li
 recovery. By theirs they were not, and without its vote they needed the nodes as witnesses, which had restarted. That rule (`Canvasser::plan`) is
 as in 0.1.0. The best log now recovers anyway after 2 s. That adds no new case for safety: the rule only avoided a needless recovery.
 Voters in a recovery never asked who was trusted, and the same recovery already took place if one of the two had restarted too.
+
+## Seeds 9,000,001 to 9,059,000
+
+At cb1fe85 all passed, with plain reads of expiring keys now judged too. So did 1,500 fresh seeds of the log's own fault test.
