@@ -31,4 +31,8 @@ usual. A credit of an eighth of the stream keeps detours from feeding a congesti
 | simulator, a path stalled for 200 ms: the slowest write | 335 to 384 ms | 27 to 34 ms |
 | 12 machines at 600,000 a second (different machines) | spikes of 100 to 200 ms | the slowest of 18 million took 23 ms |
 
-Proposals have no such cure. A node's own are a twelfth of the stream, which fitted through the slowed path.
+**Proposals have no such cure,** and that is the next thing to build. We reasoned that a node's own are a twelfth of the stream, and
+fit through a slowed path. But later machines had paths that stopped altogether. In 10 minutes at 600,000 a second, groups of nodes
+stalled for 0.1 to 0.8 s some twenty times, which broke the limit on p99.9. In the next run, with probes beside each node, each
+such stall showed on bare TCP connections to one replica, presumably the leader, and none on the disks or processors. Proposals are numbered, so a copy sent
+through a follower would be harmless.

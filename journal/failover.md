@@ -67,6 +67,7 @@ came to wait for the same one, and the node stood idle. One node, closed loop, s
 | thousand operations a second | 158 | 118 | **127** | 116 | 128 | 121 |
 
 The node now waits a third of a barrier's round trip, between 0.1 and 1 ms, so a slow network gets no more messages than before.
+On a slower, quiet machine, runs of 5 s could not show the gain: 71, 75 and 90% of the plain rate, against 78, 75 and 78% for 0.1.0.
 
 ## Slow disks
 

@@ -10,8 +10,8 @@ two sets of machines cannot be compared,** and gains are claimed only from runs 
 
 | | for 0.1.0 | for 0.2.0 |
 | --- | --- | --- |
-| a round trip | 2 to 4 ms, p99 10 | 0.6 to 1.8 ms |
-| a lone write's p99 | 13 to 17 ms, which nearly used up the limit | under 5 ms |
+| a round trip | 2 to 4 ms, p99 10 | about 1 ms |
+| a lone write's p99 | 13 to 17 ms, which nearly used up the limit | not measured; 4.5 to 7 ms under load |
 | a load from a 4 MB array | 190 to 310 ns | 12 ns on most, and up to 194 on a few |
 
 With generators on machines of their own, the cluster stopped at 304,000 a second, and was slow at 200,000. Each request
@@ -88,6 +88,6 @@ Tried for those nodes, with no gain: [huge pages](memory.md#huge-pages), [four w
 
 ## Next
 
-What is left is spread thin: registered files and buffers for disk reads, and calls that skip the C library's cancellation, are
+A [second way for proposals](detour.md) would take most of the p99.9. What is left of the processor's time is spread thin: registered files and buffers for disk reads, and calls that skip the C library's cancellation, are
 about 1% each. A node in a slow phase is short by 10 to 20%. It could put off merges, which is up to 5%, and look up several
 operations' tree pages together.

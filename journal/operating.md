@@ -2,7 +2,7 @@
 
 The package, the services and the alert rules had tests that read their files, and those passed. They were then used:
 the README on a bare Debian 12 as an ordinary user, the package in a virtual machine under systemd, and the rules in
-Prometheus 2.42. Neither Debian nor conda-forge has Grafana, so the dashboard's queries have run and its file has been
+Prometheus 2.42. Debian has no Grafana, so the dashboard's queries have run and its file has been
 checked against the types in `@grafana/schema` 13.2, but its layout has not been seen. The manual's steps for many machines
 were followed on 15 network namespaces, from the package.
 

@@ -36,7 +36,9 @@ blamed the tree first. Busy now means a megabyte of entries waiting on the node 
 **A node can also fall behind with nothing queued.** On other machines a bulk load twice dropped nodes off the log. Their
 streams were slower than the load, so they had no backlog and never signalled; and the nodes being loaded were not busy, so
 they would not have heeded it. Lag is now the age of the newest entry when nothing is queued, and a node that takes writes in
-bulk counts as busy (b47e661). The same load then took 125 s and lost no lease.
+bulk counts as busy (b47e661). The same load then took 125 s and lost no lease. On later machines one node still lost its
+lease again and again, and stayed behind until the load ended: a node that is not serving holds nobody back, by design. We did not
+find out why it was slow.
 
 ## A node that returns
 
