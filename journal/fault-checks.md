@@ -202,7 +202,17 @@ run broke off, unjudged, when a paused replica died without a word. The shell th
 To see that the new paths run, a build with counters had a minute of the first row's load. In one node's life, checkpoints were split
 101 times, 367 of 493 tables went over spares, and detours and musters both ran.
 
+## Power loss and partitions again, at cb1fe85
+
+Three replicas and 12 nodes on separate machines, for 320 s under 20,000 operations a second: 14 power losses, five of them of every
+member at once, five partitions and a wiped node. The bench found nothing wrong, and the digests agreed.
+
+**The checker objected to 4 of 353,857 calls,** all reads that lacked a write after a `WAIT`. The run was set up wrongly: the recorder
+was told of only five nodes, so it took `WAIT`'s answer of 4 or more to mean all of them. Each of those `WAIT`s had answered under 11.
+The same record, with that one check kept to the 855 reads after an answer of 11, has no violation. Five calls got no reply, from nodes
+that were just losing power. The machines keep direct writes through a power loss, so only the simulated disk tests the deferred syncs.
+
 ## Not covered
 
-Wrong clocks, which only the simulator has; power loss, beyond the two runs above, which came before the store wrote over its files and deferred its syncs; removing data nodes, which only the simulator
+Wrong clocks, which only the simulator has; power loss, beyond the runs above; removing data nodes, which only the simulator
 does; TLS for clients. A kill "in a checkpoint" comes as a new table appears, which may also be a merge.

@@ -23,6 +23,10 @@ The largest was not on our list.
 | 250,000, after | 1.04 ms | 3.5 ms |
 | 300,000, after | failed: the backlog of the cold start never cleared | |
 
+That machine's cores were the quickest that we had. On a slower, quiet one, three alternating runs of a minute at 140,000 gave a read
+p99 of 1.3 to 1.5 ms against 5.4 to 18 for 0.1.0. The rate at which it saturates did not rise, and past that rate the new build's
+backlog was no shorter.
+
 Spares cost disk: up to a minute's writes, and never past 1.75 times the live data. They are removed when writes stop.
 
 ## What failed
