@@ -20,6 +20,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -273,11 +274,11 @@ def main() -> int:
         return summarize(sys.argv[2:])
     machine = Machine(parse())
     found: Json = {}
-    try:
-        machine.run(found)
-    finally:
-        machine.options.out.write_text(json.dumps(found))
-        machine.member.close()
+    with closing(machine.member):
+        try:
+            machine.run(found)
+        finally:
+            machine.options.out.write_text(json.dumps(found))
     return 0
 
 
