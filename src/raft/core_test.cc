@@ -242,8 +242,6 @@ TEST_F(Script, ARecoveryWithoutOneReplicaWaitsForEveryMember) {
   EXPECT_EQ(core(kA).awaited()->replicas, std::vector<Address>{"c"});
 }
 
-// The next four each broke an earlier draft of the rule.
-
 // By its own list the other two are a trusted majority, and by theirs they are not.
 TEST_F(Script, ALeaderThatAloneStoredARemovalRecoversAfterARestart) {
   form();
@@ -256,6 +254,8 @@ TEST_F(Script, ALeaderThatAloneStoredARemovalRecoversAfterARestart) {
   ASSERT_TRUE(leads(kA));
   EXPECT_GT(core(kA).log().commit(), removal);
 }
+
+// The next four each broke an earlier draft of the rule.
 
 TEST_F(Script, ACandidateThatWentBackInTimeIsNotGivenTheSameVotesAgain) {
   form();
