@@ -82,6 +82,8 @@ was on its way as the log stopped: a window of 50 ms, where it was the 1.2 s tha
 
 ### A write that a full cluster turns down
 
+All of this section was deleted in 0.3.0: see [refusals.md](refusals.md).
+
 Whether the cluster is full is decided when an entry is applied, so the same holds: nothing may be sent behind a write that could
 be turned down. Here the refusal can be seen coming, so near the limit a write waits for the reply to such a write. Deletes
 do not wait for each other, since they are never turned down, and nor do growing writes that share an entry, since they are turned

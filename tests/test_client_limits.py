@@ -50,14 +50,15 @@ def test_sizes_just_under_and_just_over(node):
 
 
 def test_many_clients_move_the_largest_values_at_once(node):
-    def patiently(client, *command):
-        while isinstance(reply := client.ask(*command), Error):
+    def patiently(*command):
+        while True:
+            with node.client() as client:
+                if not isinstance(reply := client.ask(*command), Error):
+                    return reply
             assert reply.prefix == "TRYAGAIN"
-        return reply
 
     def work(_):
-        with node.client() as client:
-            return patiently(client, "SET", "big", VALUE) == "OK" and patiently(client, "GET", "big") == VALUE
+        return patiently("SET", "big", VALUE) == "OK" and patiently("GET", "big") == VALUE
 
     with ThreadPoolExecutor(20) as pool:
         assert all(pool.map(work, range(40)))

@@ -94,7 +94,7 @@ TEST_P(Stories, LimitsHoldJustUnderAndJustOver) {
 TEST_P(Stories, AFullClusterStillDeletes) {
   redis("MSET a 1 b 2");
   redis.full = true;
-  EXPECT_THAT(redis("SET c 3"), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(redis("SET c 3"), StartsWith("-OOM"));
   EXPECT_EQ(redis("DEL a"), "1");
   EXPECT_EQ(redis("FLUSHALL"), "OK");
 }

@@ -43,7 +43,7 @@ struct Context {
   // A dry run of a lone command, which only has to meet its records: nothing will see its writes, so it may skip them.
   bool scouting = false;
   bool full = false;      // the cluster is at its limit of stored data: commands that can add data are refused
-  bool met_full = false;  // one was, so the whole operation is undone: its TRYAGAIN promises no effect
+  bool met_full = false;  // one was, so the whole operation is undone: its OOM promises no effect
   // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
   // the log.
   bool needs_time = false;

@@ -70,13 +70,9 @@ class Backend {
 
   // Why a new write must be refused now, if it must.
   virtual std::optional<Refusal> refusal() = 0;
-  // Whether the cluster is full, or might be by the time that a write submitted now is applied.
-  virtual bool nearly_full() const = 0;
   // For a write that is not refused: whether to submit it now. Else its records are being read, and `wake` will tell
   // when to ask again. That goes on for a while without the waiter, so the same write sent again finds them read.
   virtual bool prepare(const Request& /*request*/, Waiter& /*waiter*/) { return true; }
-  // Requests that are submitted while this stays the same share an entry, so it is full for all or none. Never 0.
-  virtual uint64_t open_batch() const = 0;
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. A request
   // without writes takes a place too but runs only here, strictly: that is how a read sits between a pipeline's writes.
   virtual void submit(const Request& request, uint64_t ticket) = 0;

@@ -46,7 +46,7 @@ void Outbox::added(Submission submission, size_t payload_before) {
 
 void Outbox::seal() {
   if (open_.submissions.empty()) return;
-  sealed_ = open_.sequence = log_.propose(std::exchange(payload_, {}));
+  open_.sequence = log_.propose(std::exchange(payload_, {}));
   sent_.push_back(std::exchange(open_, {}));
 }
 

@@ -29,7 +29,6 @@ class Outbox {
   void settle(uint64_t next_sequence, Visitor<void(uint64_t ticket)> lost);
   void abandon(Visitor<void(uint64_t ticket)> lost);  // all of them, sent or not
 
-  uint64_t sealed() const { return sealed_; }  // proposals so far
   size_t bytes() const { return bytes_; }
   size_t operations() const { return operations_; }
 
@@ -49,7 +48,6 @@ class Outbox {
   Bytes payload_;
   Batch open_;
   std::deque<Batch> sent_;
-  uint64_t sealed_ = 0;
   size_t bytes_ = 0;
   size_t operations_ = 0;
   std::unique_ptr<io::Alarm> sealer_;

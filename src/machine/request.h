@@ -37,7 +37,7 @@ struct Outcome {
   std::span<const uint32_t> step_ends;  // where each step's reply ends, if a transaction ran; else empty
   int database = 0;                     // selected at its end
   std::optional<commands::Blocked> blocked;
-  bool refused_as_full = false;   // no effect: the reply is TRYAGAIN, which the server may have to turn into NOTRUN
+  bool refused_as_full = false;   // no effect: the reply is OOM
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
   std::optional<Once> once;  // the request's

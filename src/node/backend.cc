@@ -8,7 +8,6 @@ namespace {
 // Of this node's operations that are on their way through the log. Beyond either, new writes wait and are then refused.
 constexpr size_t kOutboxBytesMax = 4 * kMiB;
 constexpr size_t kOutboxOperationsMax = 8192;
-constexpr size_t kOthersWritesBytes = 8 * kOutboxBytesMax;  // allowed for, as on their way from other nodes
 
 }  // namespace
 
@@ -54,13 +53,6 @@ std::optional<machine::Refusal> Node::refusal() {
   if (crowded || copy_->holds_writes(now_) || intake == feed::LogClient::Intake::kFull)
     return machine::Refusal::kTryAgain;
   return std::nullopt;
-}
-
-bool Node::nearly_full() const {
-  if (!copy_ || !outbox_) return false;
-  const uint64_t capacity = copy_->machine().applier().capacity_bytes();
-  const uint64_t coming = 2 * outbox_->bytes() + std::min<uint64_t>(capacity / 16, kOthersWritesBytes);
-  return copy_->machine().cache().stored_bytes() + coming > capacity;
 }
 
 bool Node::prepare(const machine::Request& request, Waiter& waiter) {

@@ -25,9 +25,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void prefetch(const machine::Request& request) override;
   void expect_keys(int database, std::span<const uint64_t> hashes) override;
   std::optional<machine::Refusal> refusal() override;
-  bool nearly_full() const override;
   bool prepare(const machine::Request& request, Waiter& waiter) override;
-  uint64_t open_batch() const override { return outbox_ ? outbox_->sealed() + 1 : 1; }
   void submit(const machine::Request& request, uint64_t ticket) override;
   uint64_t request_barrier() override;
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }

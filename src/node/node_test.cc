@@ -106,6 +106,7 @@ TEST_F(ThreeNodes, ARestartedOneGivesNoPositionFromBeforeAWriteThatItAcknowledge
 }
 
 TEST_F(ThreeNodes, OneThatMissedAWriteIsFoundAndRepaired) {
+  world.run_for(100ms);  // so that no node's proposal to upgrade takes the place that is skipped
   ask(1, {"SET", "gold", "old"});
   get(0, "gold");
   Node& node = *cluster.node(0).node();

@@ -113,7 +113,7 @@ TEST_P(Eval, HasItsCallersPrivilege) {
 TEST_P(Eval, AFullClusterUndoesAScriptThatAddsData) {
   redis("SET old 1");
   redis.full = true;
-  EXPECT_THAT(eval("redis.call('DEL', 'old') pcall(redis.call, 'SET', 'new', 1)"), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(eval("redis.call('DEL', 'old') pcall(redis.call, 'SET', 'new', 1)"), StartsWith("-OOM"));
   EXPECT_EQ(eval("return redis.call('DEL', 'old')"), "1");
 }
 

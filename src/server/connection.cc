@@ -39,7 +39,9 @@ void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
   clients_.counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
-  begin_chunk(bytes.size());
+  refusals_.on_input(inbox_.received(), bytes.size(), in_flight_ == 0 && inbox_.rest().empty(),
+                     bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite(),
+                     [this] { return clients_.loop.now(); });
   inbox_.add(bytes, parser_.awaited_bytes());
   if (wait_ == Wait::kInput) inbox_.restart_clock();
   if (wait_ != Wait::kTurn) return advance();

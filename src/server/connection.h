@@ -1,6 +1,6 @@
 // One client. Its requests are started strictly in order: the first one in the inbox either gets going or stays there,
 // and is dispatched again when what it waits for has changed. connection.cc moves the bytes; pipeline.cc holds the
-// rules on what may run when, and on refusals.
+// rules on what may run when.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -9,6 +9,7 @@
 #include "machine/backend.h"
 #include "server/inbox.h"
 #include "server/limits.h"
+#include "server/refusals.h"
 #include "server/session.h"
 
 namespace lockstep::server {
@@ -157,10 +158,10 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void abandon_upload();
 
   // pipeline.cc
-  void begin_chunk(size_t bytes);
   Flow read(const machine::Request& request, const Intent& intent);
   bool admit_reply(Bytes& out, size_t start);
   Flow submit(const machine::Request& request, const Intent& intent);
+  Flow turn_away();
   void submit_tracked(machine::Request request, uint64_t ticket);
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);
@@ -182,36 +183,32 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool first_try_ = true;
   bool hung_up_ = false;
   bool paused_ = false;
-  bool serving_ = false;     // the backend has said so during this advance
-  bool chunk_full_ = false;  // so more of the same pipeline is probably in the socket
-  bool asking_ = false;      // the request is for `ask`
+  bool serving_ = false;  // the backend has said so during this advance
+  bool asking_ = false;   // the request is for `ask`
   bool doubted_ = false;
-  machine::Refusal refusal_ = machine::Refusal::kTryAgain;
   uint16_t cold_rounds_ = 0;
   uint16_t prefetched_ = 0;     // requests behind the first
   uint32_t request_bytes_ = 0;  // the first one's length
   uint32_t in_flight_ = 0;
-  uint32_t burst_writes_ = 0;   // since the connection was last idle
-  uint64_t refused_until_ = 0;  // an offset in the inbox, like the other "until"s
   size_t held_back_bytes_ = 0;  // replies that wait behind those of requests in flight
   size_t charged_bytes_ = 0;
   size_t needed_bytes_ = 0;
   std::unique_ptr<Job> job_;
   std::unique_ptr<Answer> answer_;
   machine::Backend::Waiter waiter_;
+  Refusals refusals_;
   Session session_;
 
   Bytes late_pushes_;  // to follow the reply that is made from `answer_`
   uint64_t first_ticket_ = 0;
   uint64_t last_ticket_ = 0;
   uint64_t barrier_ = 0;
-  uint64_t barrier_until_ = 0;
+  uint64_t barrier_until_ = 0;           // an offset in the inbox, like the other "until"s
   uint64_t refused_through_ticket_ = 0;  // reads up to here were in the log behind a refusal
   uint64_t warmed_until_ = 0;
   uint64_t prefetched_until_ = 0;
   uint64_t searched_until_ = 0;  // for a write
   uint64_t write_until_ = 0;     // the end of the last one found
-  Instant refused_at_;
   Instant moved_at_;
   uint64_t moved_received_ = 0;
   size_t moved_unsent_ = 0;

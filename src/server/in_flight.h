@@ -12,14 +12,11 @@ class Connection;
 struct InFlight {
   Connection* connection = nullptr;  // null once it is answered, or its client has gone
   uint64_t next_ticket = 0;          // of the same connection
-  // The batch of the first write, of those in flight up to this one, that a full cluster could turn down; or 0.
-  uint64_t risky_batch = 0;
   Tally* tally = nullptr;
   Instant arrival;
   Instant deadline;
   std::optional<uint32_t> receivers;
   bool writes = false;
-  bool turned_down = false;  // by a full cluster, or a read behind such a write; its reply is not yet worded
   bool asked = false;
   bool muted = false;
   uint32_t counted_bytes = 0;  // of `held_back`

@@ -5,8 +5,7 @@
 // read that waits for the disk or a barrier.
 //
 // What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
-// where a refusal before it is foreseeable: behind a read while the log is silent, and behind a write that a nearly
-// full cluster may turn down.
+// behind a read while the log is silent, since that read would have to be refused.
 #include "commands/arguments.h"
 #include "server/clients.h"
 #include "server/connection.h"
@@ -21,30 +20,13 @@ constexpr size_t kWarmedTogether = 16;
 constexpr uint16_t kPrefetchedMax = 64;
 // A read that has gone to the disk this often is of a huge collection, and may take as long as it makes headway.
 constexpr uint16_t kColdRoundsOfHugeRead = 4;
-// How long after a refusal the rest of the same pipeline is still expected from the socket.
-constexpr Duration kRefusalSpan = 250ms;
 constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
 constexpr size_t kLargeRequestBytes = 16 * kKiB;
 constexpr View kStillCold = "the data that this write needs is still being read from disk; send it again";
 
-struct Wording {
-  View prefix;
-  View text;
-};
-
-Wording wording_of(Refusal cause) {
-  switch (cause) {
-    case Refusal::kLoading:
-      return {"LOADING", "this node is catching up with the log"};
-    case Refusal::kClusterDown:
-      return {"CLUSTERDOWN", "this node cannot reach a majority of the log replicas"};
-    case Refusal::kTryAgain:
-      break;
-  }
-  return {"TRYAGAIN", "the cluster is overloaded or out of disk"};
-}
+constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 
 Bytes error_reply(View text) {
   Bytes out;
@@ -52,15 +34,11 @@ Bytes error_reply(View text) {
   return out;
 }
 
-bool grows(const machine::Step& step) { return step.command->has(commands::kGrows); }
-
-bool may_grow(const machine::Step& step) { return grows(step) || runs_script(*step.command); }
-
 // Whether a write that is in the log behind this request has run, or may yet.
 bool is_followed_by_write(InFlightTable& table, const InFlight& request) {
   for (uint64_t ticket = request.next_ticket; ticket != InFlightTable::kNoTicket;) {
     const InFlight& later = table.at(ticket);
-    if (later.writes && !later.turned_down) return true;
+    if (later.writes) return true;
     ticket = later.next_ticket;
   }
   return false;
@@ -68,18 +46,8 @@ bool is_followed_by_write(InFlightTable& table, const InFlight& request) {
 
 }  // namespace
 
-// A burst is what a client may regard as one pipeline: it ends when the connection is idle between two requests.
-void Connection::begin_chunk(size_t bytes) {
-  if (in_flight_ == 0 && inbox_.rest().empty() && !chunk_full_) {
-    burst_writes_ = 0;
-  } else if (refused_until_ == inbox_.received() && clients_.loop.now() - refused_at_ < kRefusalSpan) {
-    refused_until_ += bytes;
-  }
-  chunk_full_ = bytes >= Budget::kLeastBytes / 4 && bytes == appetite();
-}
-
 Flow Connection::execute(const machine::Request& request, const Intent& intent) {
-  if (inbox_.offset() < refused_until_) return refuse(refusal_);
+  if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) return submit(request, intent);
   if (in_flight_ == 0) return read(request, intent);
   if (inbox_.arrival() < clients_.in_flight.last_applied + kLogSilence && write_follows())
@@ -101,7 +69,7 @@ std::optional<Answer> Connection::ask(const machine::Request& request, const Int
 }
 
 std::optional<Refusal> Connection::read_refusal() {
-  if (inbox_.offset() < refused_until_) return refusal_;
+  if (const auto cause = refusals_.covering(inbox_.offset())) return cause;
   if (paused_ && blocked()) return Refusal::kTryAgain;  // it could not tell whether its client is still there
   if (serving_) return std::nullopt;
   const std::optional<Refusal> cause = clients_.read_refusal();
@@ -170,26 +138,18 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   if (in_flight_ >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
+  if (intent.writes && refusals_.bars_writes()) return turn_away();
   const Instant arrival = inbox_.arrival();
   if (clients_.coarse_now() - arrival >= kWriteWaitMax) {
     return refuse(Refusal::kTryAgain, intent.writes && waiter_.hold ? kStillCold : View());
   }
   if (cause) return wait(Wait::kRoom);
-  uint64_t risky_batch = in_flight_ > 0 ? clients_.in_flight.at(last_ticket_).risky_batch : 0;
-  if (intent.writes && risky_batch != 0 && clients_.backend.nearly_full()) {
-    const bool shares_its_fate =
-        risky_batch == clients_.backend.open_batch() && !request.once && std::ranges::any_of(request.steps, grows);
-    if (!shares_its_fate) return wait(Wait::kReplies);
-  }
-  if (intent.writes && risky_batch == 0 && std::ranges::any_of(request.steps, may_grow))
-    risky_batch = clients_.backend.open_batch();
   // The small writes of a pipeline must not wait for the disk one after another.
   const bool may_wait = intent.writes && !asking_ && (in_flight_ == 0 || request_bytes_ >= kLargeRequestBytes);
   if (may_wait && !clients_.backend.prepare(request, waiter_)) return wait(Wait::kDisk);
 
   count_held_back();
   const uint64_t ticket = clients_.in_flight.add({.connection = this,
-                                                  .risky_batch = risky_batch,
                                                   .tally = session_.tally,
                                                   .arrival = arrival,
                                                   .deadline = arrival + intent.patience,
@@ -200,9 +160,15 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
                                                   .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   (in_flight_++ == 0 ? first_ticket_ : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
   last_ticket_ = ticket;
-  burst_writes_ += intent.writes ? 1 : 0;
+  if (intent.writes) refusals_.on_write_logged(arrival);
   session_.tracking ? submit_tracked(request, ticket) : clients_.backend.submit(request, ticket);
   return Flow::kDone;
+}
+
+Flow Connection::turn_away() {
+  if (!refusals_.may_close(clients_.loop.now())) return refuse(Refusal::kTryAgain, kBarred);
+  close();
+  return Flow::kLater;
 }
 
 // Its keys are remembered now, in case the request itself changes them, and again once it has run.
@@ -240,23 +206,14 @@ Flow Connection::refuse(Refusal cause, View text) {
   return Flow::kDone;
 }
 
-// Libraries resend a whole pipeline when one reply has a prefix that they know. That is safe only if no write of it has
-// gone to the log, and none that was already received will.
 Bytes Connection::refusal_reply(Refusal cause, View text) {
-  if (inbox_.offset() >= refused_until_) refused_at_ = clients_.loop.now();
-  refused_until_ = inbox_.received();
-  refusal_ = cause;
   ++clients_.counters.refused;
-  const Wording wording = wording_of(cause);
-  if (text.empty()) text = wording.text;
-  if (burst_writes_ > 0) return error_reply(fmt::format("NOTRUN {}; other writes of this pipeline may have run", text));
-  return error_reply(fmt::format("{} {}", wording.prefix, text));
+  return error_reply(refusals_.refuse(cause, text, inbox_.offset(), inbox_.received(), clients_.loop.now()));
 }
 
 // A refusal says that nothing behind it runs either. Where something may, this is an ordinary error, as in Redis.
 Bytes Connection::late_refusal(const InFlight& request, View text) {
-  if (first_ticket_ > refused_through_ticket_ && is_followed_by_write(clients_.in_flight, request))
-    return error_reply(fmt::format("OOM {}", text));
+  if (is_followed_by_write(clients_.in_flight, request)) return error_reply(fmt::format("OOM {}", text));
   refused_through_ticket_ = last_ticket_;
   return refusal_reply(Refusal::kTryAgain, text);
 }
@@ -270,11 +227,7 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
     counters.write_wait_us += waited.count();
     counters.slow_writes += waited > kSlowWrite ? 1 : 0;
   }
-  if (request.writes && (outcome.refused_as_full || (request.asked && outcome.blocked))) --burst_writes_;  // no effect
-  request.turned_down = request.writes ? outcome.refused_as_full : clients_.in_flight.at(first_ticket_).turned_down;
-  // The wording depends on what becomes of the writes behind it.
-  if (request.turned_down) return is_followed_by_write(clients_.in_flight, request) ? void() : on_lost(request);
-
+  if (request.writes && request.asked && outcome.blocked) refusals_.on_write_without_effect();
   while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
   if (!request.writes && first_ticket_ <= refused_through_ticket_) {
     complete(request, refusal_reply(Refusal::kTryAgain, {}), {});
@@ -293,17 +246,12 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
 // Ends the request, and those before it, without the command's own reply.
 void Connection::on_lost(InFlight& request) {
   while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
-  if (request.turned_down)
-    return complete(request, late_refusal(request, commands::kFullError.substr(commands::kFullError.find(' ') + 1)),
-                    {});
   const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
   if (!request.writes && !is_followed_by_write(clients_.in_flight, request))
     return complete(request, refusal_reply(cause, {}), {});
   if (!request.writes)
     return complete(request, error_reply("INDOUBT this read lies between writes whose fate is unknown"), {});
-  // What was received behind it cannot be placed before or after it any more.
-  refusal_ = cause;
-  refused_until_ = inbox_.received();
+  refusals_.on_write_in_doubt(cause, inbox_.received());
   doubted_ = true;
   ++clients_.counters.in_doubt;
   complete(
@@ -330,7 +278,7 @@ void Connection::complete(InFlight& request, View reply, const machine::Outcome&
   if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
   if (request.tracked_keys) clients_.tracker.remember(session_.id, *std::exchange(request.tracked_keys, nullptr));
   if (reply.size() > Budget::kLeastBytes) account();
-  if (wait_ == Wait::kReplies || wait_ == Wait::kInput || inbox_.offset() < refused_until_) wake();
+  if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
 }
 
 void Connection::follow_scripts(const machine::Outcome& outcome, bool cached) {

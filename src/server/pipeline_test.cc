@@ -139,41 +139,39 @@ TEST_F(Pipeline, OverloadDelaysWritesBeforeItRefusesThemAndAllBehindThem) {
   EXPECT_EQ(codes("GET n"), R"("1")");
 }
 
-TEST_F(Pipeline, AFullClusterRefusesWhatIsBehindARefusedWrite) {
-  client_("MSET a 0 b 0 c 0");
-  node_.short_of_room = front_.data.full = true;
-  EXPECT_EQ(codes("SET a 1"), "TRYAGAIN");
-  EXPECT_EQ(codes("SET a 1; GET a; DEL b"), "TRYAGAIN TRYAGAIN TRYAGAIN");
-  EXPECT_EQ(codes("EVAL redis.call('SET','a',1) 0; DEL b"), "TRYAGAIN TRYAGAIN");
-  EXPECT_EQ(codes("DEL a; SET a 1; DEL b"), "1 NOTRUN NOTRUN");
-  front_.stall_log();
-  const uint64_t submitted = node_.submitted;
-  EXPECT_EQ(codes("DEL b; DEL c", 10ms), "");
-  EXPECT_EQ(node_.submitted, submitted + 2) << "deletes do not wait for each other";
-  front_.stall_log(false);
-  EXPECT_EQ(codes(2), "1 1");
-}
-
-TEST_F(Pipeline, NearTheLimitWritesGoTogetherOnlyIfTheyWouldBeTurnedDownTogether) {
-  node_.short_of_room = true;
-  front_.stall_log();
-  EXPECT_EQ(codes("SET a 1; INCR n; MULTI; DEL a; INCR n; EXEC; ONCE me 1 INCR n; INCR n", 10ms), "");
-  EXPECT_EQ(node_.submitted, 3) << "a ONCE may be a repeat, which is answered however full the cluster is";
-  front_.stall_log(false);
-  EXPECT_EQ(codes(8), "OK 1 OK QUEUED QUEUED [1, 2] 3 4");
-}
-
-TEST_F(Pipeline, AClusterThatFillsWithoutWarningInvitesNoResendOfAWriteThatRan) {
-  client_("SET b 0");
+TEST_F(Pipeline, AFullClusterAnswersAsRedisDoesAndRunsWhatIsBehind) {
+  client_("MSET a 0 b 0");
   front_.data.full = true;
-  EXPECT_EQ(codes("SET a 1; GET a; SET b 1; GET b"), "TRYAGAIN TRYAGAIN TRYAGAIN TRYAGAIN");
-  EXPECT_EQ(codes("SET a 1; DEL b; SET a 1"), "OOM 1 NOTRUN");
+  EXPECT_EQ(codes("SET a 1; GET a; DEL b; SET b 1; GET b"), R"(OOM "0" 1 OOM nil)");
+  EXPECT_EQ(codes("EVAL redis.call('SET','a',1) 0; DEL a"), "OOM 1");
+  front_.data.full = false;
+  EXPECT_EQ(codes("SET a 1"), "OK");
 }
 
-TEST_F(Pipeline, AWriteIsNotCalledRefusedIfRoomCameInTimeForTheNext) {
-  front_.data.full = true;
-  front_.after_each_request = [&] { front_.data.full = false; };
-  EXPECT_EQ(codes("SET a 1; SET b 1"), "OOM OK");
+TEST_F(Pipeline, NoWriteRunsBehindAReplyThatInvitesAResendHoweverLateItComes) {
+  for (const Duration delay : {0ms, 1ms, 300ms, 60'000ms}) {
+    auto& client = front_.connect();
+    node_.condition = NodeState::kCutOff;
+    EXPECT_THAT(client("INCR n"), StartsWith("-CLUSTERDOWN"));
+    node_.condition = NodeState::kServing;
+    front_.world.run_for(delay);
+    EXPECT_EQ(client("GET n"), "nil");
+    EXPECT_EQ(client("GET n; INCR n; GET n"), "nil");
+    EXPECT_TRUE(client.closed);
+  }
+  EXPECT_EQ(codes("INCR n"), "1");
+}
+
+TEST_F(Pipeline, AConnectionIsNotClosedWhileAWriteThatRanMayBelongToThePipeline) {
+  EXPECT_EQ(codes("INCR n"), "1");
+  node_.condition = NodeState::kCatchingUp;
+  EXPECT_EQ(codes("INCR n"), "LOADING");
+  node_.condition = NodeState::kServing;
+  EXPECT_EQ(codes("INCR n"), "TRYAGAIN");
+  front_.world.run_for(2s);
+  EXPECT_EQ(codes("INCR n"), "");
+  EXPECT_TRUE(client_.closed);
+  EXPECT_EQ(front_.connect()("GET n"), R"("1")");
 }
 
 TEST_F(Pipeline, HandshakesAndInfoWorkInEveryState) {
@@ -192,8 +190,8 @@ TEST_F(Pipeline, AwaitEndsWithThePositionOrInTime) {
   EXPECT_EQ(codes("LOCKSTEP AWAIT 2; GET a", 1s), "");
   front_.connect()("SET a 1");
   EXPECT_EQ(codes(2), R"(OK "1")");
-  EXPECT_EQ(codes("LOCKSTEP AWAIT 99; GET a", 4990ms), "TRYAGAIN TRYAGAIN");
   EXPECT_EQ(codes("SET a 2; LOCKSTEP POSITION; LOCKSTEP DIGEST AT 7"), R"(OK 3 [7, "00"])");
+  EXPECT_EQ(codes("LOCKSTEP AWAIT 99; GET a", 4990ms), "TRYAGAIN TRYAGAIN");
 }
 
 TEST_F(Pipeline, OnceWrapsCommandsAndTransactions) {

@@ -27,8 +27,6 @@ class Front {
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
     void prefetch(const machine::Request& request) override { prefetched.emplace_back(request.steps[0].args[1]); }
     std::optional<machine::Refusal> refusal() override;
-    bool nearly_full() const override { return short_of_room; }
-    uint64_t open_batch() const override { return front_.position_; }
     void submit(const machine::Request& request, uint64_t ticket) override;
     uint64_t request_barrier() override;
     Position applied() const override { return front_.position_; }
@@ -48,7 +46,6 @@ class Front {
 
     feed::NodeState condition = feed::NodeState::kServing;
     bool overloaded = false;
-    bool short_of_room = false;
     std::set<Bytes, std::less<>> cold;
     std::vector<Bytes> prefetched;
     uint64_t submitted = 0;

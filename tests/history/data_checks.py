@@ -7,7 +7,7 @@ from graphlib import CycleError, TopologicalSorter
 from itertools import pairwise
 from typing import Iterator, Optional, Union
 
-from .events import CONFLICT, OK, REFUSALS, RESENDABLE, Call
+from .events import CONFLICT, OK, REFUSALS, RESENDABLE, WITHOUT_EFFECT, Call
 from .model import Acknowledgements, History, Violation, grouped
 
 STALENESS_S = 2
@@ -52,7 +52,7 @@ def writes_did_as_they_replied(history: History) -> Iterator[Violation]:
                 yield Violation("durability", f"{token} was acknowledged and is gone", (call,))
             elif call.outcome == OK and call.values != versions:
                 yield Violation("true replies", f"{token} is at {versions}", (call,))
-        if versions and all(call.code in (*REFUSALS, CONFLICT, "STALESEQ") for call in attempts):
+        if versions and all(call.code in (*WITHOUT_EFFECT, CONFLICT, "STALESEQ") for call in attempts):
             yield Violation("refusals", f"{token} was refused and took effect", evidence)
         if versions and first.form == "watch" and history.version(first.keys[0], first.basis) != versions[0] - 1:
             yield Violation("watch", f"{token} ran although its watched key had changed", evidence)

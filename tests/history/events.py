@@ -12,6 +12,7 @@ from typing import Any, Iterable, Optional, Union
 
 RESENDABLE = ("LOADING", "CLUSTERDOWN", "TRYAGAIN")
 REFUSALS = (*RESENDABLE, "NOTRUN")
+WITHOUT_EFFECT = (*REFUSALS, "OOM")
 # Outcomes other than an error's text. A call is CLOSED by the other side, and ABANDONED by the recorder on purpose.
 OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED = "ok", "conflict", "closed", "timeout", "abandoned"
 COPIED = "copied"

@@ -4,7 +4,7 @@ from dataclasses import replace
 from typing import Iterator
 
 from .data_checks import STALENESS_S
-from .events import ABANDONED, CLOSED, CONFLICT, OK, REFUSALS, TIMEOUT, Call, Span
+from .events import ABANDONED, CLOSED, CONFLICT, OK, REFUSALS, RESENDABLE, TIMEOUT, WITHOUT_EFFECT, Call, Span
 from .model import History, Violation, grouped
 
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
@@ -53,12 +53,20 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
             allowed = [OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED, *REFUSALS]
             allowed += ["INDOUBT"] * (call.writes or _may_share_doubt(history, call, pipeline[index + 1 :]))
             allowed += ["STALESEQ"] * bool(call.once_id) + ["ERR"] * (call.kind == "reuse")
+            allowed += ["OOM"] * (call.writes and "out of disk" in call.outcome)
             if call.code not in allowed:
                 yield Violation("true replies", "a reply that this command cannot have", (call,))
 
 
 def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
+    """But a node may close a connection that it has invited to resend, if no write of it can run any more."""
+    invited: dict[int, float] = {}
+    for call in (call for call in history.calls if call.code in RESENDABLE):
+        invited[call.connection] = min(call.sent, invited.get(call.connection, call.sent))
     for call in (call for call in history.calls if call.outcome == CLOSED):
+        alone = len(history.attempts.get(call.token, [])) <= 1
+        if invited.get(call.connection, call.sent + 1) <= call.sent and not (alone and history.took_effect(call)):
+            continue
         for alive in history.spans.get("alive", []):
             if alive.covers(call.node) and alive.start < call.opened and call.received < alive.end:
                 yield Violation("no closing", "a living node closed in place of answering", (call, alive))
@@ -86,7 +94,7 @@ def keys_expire_on_time(history: History) -> Iterator[Violation]:
     for lease, *others in grouped(calls, lambda call: call.keys[0]).values():
         answered = [call for call in others if call.outcome == OK]
         present = [call for call in answered if call.values[0]]
-        if lease.code in REFUSALS and present:
+        if lease.code in WITHOUT_EFFECT and present:
             yield Violation("refusals", "a refused key exists", (lease, present[0]))
         if lease.outcome != OK:
             continue

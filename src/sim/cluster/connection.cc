@@ -26,15 +26,17 @@ void Connection::send(const Words& words, Then then) {
   resp::encode_request(args, socket_->output());
 }
 
-void Connection::close() {
+void Connection::end(Answer::Kind fate) {
   socket_.reset();
   for (Waiting& waiting : std::exchange(waiting_, {})) {
-    if (waiting.then) waiting.then({.sent = waiting.sent});
+    if (waiting.then) waiting.then({.kind = fate, .sent = waiting.sent});
   }
 }
 
 void Connection::on_closed(const Status& /*cause*/) {
-  verdict_.require(cluster_.node(node_).disturbed_since(opened_), "node {} closed a connection", node_);
+  const bool disturbed = cluster_.node(node_).disturbed_since(opened_);
+  verdict_.require(disturbed || told_to_resend_, "node {} closed a connection", node_);
+  if (told_to_resend_) return end(Answer::Kind::kRefused);  // none of its writes may run any more
   close();
 }
 
@@ -56,6 +58,7 @@ void Connection::on_reply(View reply) {
   for (const View prefix : {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN"}) {
     if (reply.starts_with(prefix)) answer.kind = Answer::Kind::kRefused;
   }
+  told_to_resend_ = told_to_resend_ || (answer.kind == Answer::Kind::kRefused && !reply.starts_with("-NOTRUN"));
   if (reply.starts_with("-INDOUBT")) answer.kind = Answer::Kind::kUnknown;
   was_refused_ = was_refused_ || answer.kind != Answer::Kind::kReply;
   resp::parse_value(reply, answer.value);

@@ -27,7 +27,7 @@ class Connection final : private io::Socket::Handler {
   Connection(Cluster& cluster, Verdict& verdict, size_t node);
 
   void send(const Words& words, Then then = nullptr);
-  void close();  // what is unanswered becomes unknown
+  void close() { end(Answer::Kind::kUnknown); }  // what is unanswered becomes unknown
 
   size_t node() const { return node_; }
   bool closed() const { return socket_ == nullptr; }
@@ -52,6 +52,7 @@ class Connection final : private io::Socket::Handler {
   void on_data(View bytes) override;
   void on_closed(const Status& cause) override;
   void on_reply(View reply);
+  void end(Answer::Kind fate);  // of what is unanswered
 
   Cluster& cluster_;
   Verdict& verdict_;
@@ -61,6 +62,7 @@ class Connection final : private io::Socket::Handler {
   resp::ReplyParser parser_;
   std::deque<Waiting> waiting_;
   bool was_refused_ = false;
+  bool told_to_resend_ = false;
 };
 
 }  // namespace lockstep::sim
