@@ -9,13 +9,14 @@ namespace {
 
 constexpr Duration kReconnectPause = 100ms;
 
+// A node runs no further write on a connection to which it has said one of these.
+bool invites_resend(View error) { return says_down(error) || error.starts_with("TRYAGAIN"); }
+
 }  // namespace
 
 bool says_down(View error) { return error.starts_with("LOADING") || error.starts_with("CLUSTERDOWN"); }
 
-bool says_refused(View error) {
-  return says_down(error) || error.starts_with("TRYAGAIN") || error.starts_with("NOTRUN");
-}
+bool says_refused(View error) { return invites_resend(error) || error.starts_with("NOTRUN"); }
 
 bool says_transient(View error) { return says_refused(error) || error.starts_with("INDOUBT"); }
 
@@ -56,8 +57,7 @@ void Connection::fail(View cause, bool lasting) {
 }
 
 void Connection::retire(Duration pause) {
-  state_ = State::kRetiring;
-  pause_ = pause;
+  pause_ = std::exchange(state_, State::kRetiring) == State::kRetiring ? std::max(pause_, pause) : pause;
 }
 
 void Connection::check_timeout(Instant now) {
@@ -96,6 +96,10 @@ void Connection::on_data(View bytes) {
     Op op = flights_.front().op;
     flights_.pop_front();
     if (state_ != State::kLoggingIn) {
+      const auto bars_writes = [](const resp::Token& token) {
+        return token.type == resp::Type::kError && invites_resend(token.text);
+      };
+      if (replies.error != nullptr && std::ranges::any_of(replies.tokens, bars_writes)) retire(0us);
       owner_.on_replies(*this, op, replies);
     } else if (replies.error != nullptr) {
       return fail(replies.error->text, !says_transient(replies.error->text));
