@@ -13,6 +13,9 @@ const CONNECTION_STATE = /^(auth|consistency|discard|exec|hello|monitor|multi|qu
 const WINDOW = 512; // half of the server's
 const REPLY_MS = 6000; // a node that is alive answers sooner
 
+// A cluster remembers each id for good, so all clients of this process that name the same nodes share theirs.
+const idsByCluster = new Map();
+
 /** No node answered in time. A write has taken effect once or not at all. */
 class GaveUp extends Error {}
 
@@ -120,12 +123,15 @@ class Lockstep extends Commands {
   #patience;
   #options;
   #link = null;
-  #ids = [];
+  #ids;
   #closed = false;
 
   constructor(nodes, { patience = 30000, ...options } = {}) {
     super();
     this.#nodes = nodes;
+    const cluster = [...nodes].sort().join();
+    if (!idsByCluster.has(cluster)) idsByCluster.set(cluster, []);
+    this.#ids = idsByCluster.get(cluster);
     this.#next = randomInt(nodes.length);
     this.#patience = patience;
     this.#options = options;

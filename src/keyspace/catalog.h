@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "cache/txn.h"
 #include "keyspace/assign.h"
+#include "keyspace/capacity.h"
 #include "keyspace/removals.h"
 #include "keyspace/settings.h"
 
@@ -15,7 +16,7 @@ namespace lockstep::keyspace {
 using store::Space;
 
 constexpr int kDatabases = 16;
-constexpr Space kOnceSpace = 1;  // outlives every FLUSHALL
+constexpr Space kOnceSpace = 1;  // ONCE's records of behaviour 1
 constexpr UnixMs kNever = INT64_MAX;
 
 // What FLUSHDB replaces and SWAPDB swaps.
@@ -35,6 +36,20 @@ struct Upheavals {
   FIELDS(swap, unlisted_removal)
 };
 
+// Where ONCE keeps its records (machine/once.h). A space is 0 until it is first needed.
+struct OnceSpaces {
+  struct Shelf {
+    Space newer = 0;
+    Space older = 0;
+    FIELDS(newer, older)
+  };
+  Space ids = 0;
+  Shelf small_replies;
+  Shelf large_replies;
+  std::optional<uint64_t> converted_to;  // the hash in kOnceSpace from which sweeps go on, while they have to
+  FIELDS(ids, small_replies, large_replies, converted_to)
+};
+
 // Whoever changes it inside a transaction does so with `assign`.
 struct Catalog {
   Catalog();
@@ -49,6 +64,14 @@ struct Catalog {
   Removals removals;
   FIELDS(last_space, last_id, databases, upheavals, scripts, functions, settings, removals)
   uint32_t behaviour = 1;  // the version in force (machine/behaviour.h); a checkpoint keeps it as its format
+
+  // Stays as it is, and is not encoded, until behaviour 2.
+  struct Since2 {
+    OnceSpaces once;
+    FIELDS(once)
+  } since2;
+
+  Capacity capacity;  // not encoded: the applier derives it
 
   Space new_space(cache::Txn& txn);
 

@@ -113,9 +113,9 @@ void Applier::pump() {
 }
 
 void Applier::measure_capacity() {
-  capacity_bytes_ = UINT64_MAX;
+  keyspace::Capacity& capacity = state_.catalog.capacity = {};
   for (const auto& [incarnation, seat] : state_.roster.seats()) {
-    capacity_bytes_ = std::min(capacity_bytes_, seat.member.disk_bytes / 100 * kCapacityPercent);
+    capacity.stored_bytes = std::min(capacity.stored_bytes, seat.member.disk_bytes / 100 * kCapacityPercent);
   }
 }
 
@@ -124,7 +124,7 @@ void Applier::begin_entry() {
   begun_ = true;
   state_.time = entry.time;
   if (state_.roster.observe(entry)) measure_capacity();
-  full_ = cache_.stored_bytes() > capacity_bytes_;
+  full_ = cache_.stored_bytes() > capacity_bytes();
 }
 
 void Applier::end_entry() {
@@ -180,7 +180,7 @@ bool Applier::apply(Queued& queued) {
       ran_long_ = runner_.txn().units() > kUnitsOfLongOperation;
     }
     running_spot = {};
-    if (operation_.kind == Kind::kUpgrade) upgrade(state_);
+    if (operation_.kind == Kind::kUpgrade) upgrade(state_, cache_.sizes());
     deliver(queued);
   }
   ++state_.version;
@@ -228,7 +228,6 @@ Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version,
           .version = version,
           .seed = queued.seed,
           .full = full_,
-          .capacity_bytes = capacity_bytes_,
           .hold = queued.hold.get()};
 }
 

@@ -64,7 +64,7 @@ class Applier {
     return entries_.empty() ? std::nullopt : std::optional(entries_.front().entry.time);
   }
   size_t backlog_bytes() const { return entry_bytes_ + operations_.size() * sizeof(Queued); }
-  uint64_t capacity_bytes() const { return capacity_bytes_; }
+  uint64_t capacity_bytes() const { return state_.catalog.capacity.stored_bytes; }
   const Counters& counters() const { return counters_; }
 
   // What is being applied, for a report of a crash. Position 0: nothing is.
@@ -122,7 +122,6 @@ class Applier {
 
   bool begun_ = false;  // the first entry
   bool full_ = false;
-  uint64_t capacity_bytes_ = 0;
   keyspace::Version scouted_ = 0;
   keyspace::Version warmed_ = 0;
   std::deque<keyspace::Version> to_scout_again_;

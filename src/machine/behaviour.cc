@@ -16,13 +16,14 @@ uint32_t known_to_all(const feed::Roster& roster) {
 
 bool can_upgrade(const Checkpoint& state) { return known_to_all(state.roster) > state.catalog.behaviour; }
 
-void upgrade(Checkpoint& state) {
+void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes) {
   if (!can_upgrade(state)) return;
   const uint32_t version = known_to_all(state.roster);
   if (version > kBehaviourVersion) {
     DIE(fmt::format("the cluster has gone on to behaviour version {}, and this program knows {}: upgrade it", version,
                     kBehaviourVersion));
   }
+  if (sizes.contains(keyspace::kOnceSpace)) state.catalog.since2.once.converted_to = 0;
   state.catalog.behaviour = version;
   log_info("every node knows behaviour version {}, so it is in force from position {}", version, state.position + 1);
 }

@@ -13,6 +13,6 @@ constexpr uint32_t kBehaviourVersion = 2;
 
 bool can_upgrade(const Checkpoint& state);
 // Does nothing if an older node has joined since it was proposed. Ends the process if this program is the older one.
-void upgrade(Checkpoint& state);
+void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes = {});
 
 }  // namespace lockstep::machine

@@ -1,34 +1,43 @@
 // What ONCE remembers, as records that go cold like any other and outlive FLUSHALL.
 //
-// Each client has one record for good: the lowest number that it may still send, and for each number from there on
-// whether it ran and where its reply is. Replies of all clients lie in one run of chunks, whose oldest are dropped
-// when the run is too long, so a client that went away keeps no replies for ever.
+// Each id has one small record for good (once_id.h), which also holds its latest small reply. Other replies lie on two
+// *shelves*, one for small and one for large replies, so that the large cannot push out the small. A shelf is two
+// spaces: when the newer is full the older is dropped whole, which reads nothing. Ids and shelves each have a share of
+// the cluster's capacity, so they never leave it without room for data.
 #pragma once
 
+#include "machine/old_once.h"
 #include "machine/request.h"
 
 namespace lockstep::machine {
 
 class OnceLedger {
  public:
-  static constexpr uint64_t kWindow = 1024;
+  static constexpr size_t kSmallReplyBytesMax = kKiB;
   static constexpr size_t kReplyBytesMax = kMiB;  // a larger reply is given once and then forgotten
   static constexpr View kReusedError = "ERR this ONCE id and number were already used for another command";
 
-  OnceLedger(cache::Txn& txn, const Request& request, const Once& once);
+  OnceLedger(keyspace::Context& context, const Request& request, const Once& once);
 
   // If the number has been used, writes the first reply or the error that stands for it, and returns true.
   bool replay(resp::Reply& reply);
-  void remember(View resp2, View resp3, uint64_t kept_bytes_max);
+  // Both throw CommandError if the ids' share has no room. The caller then undoes the operation.
+  void admit() const;
+  void remember(View resp2, View resp3);
 
  private:
-  uint64_t append_reply(View resp2, View resp3, uint64_t kept_bytes_max);
-  cache::Record chunk(uint64_t number);
+  std::optional<View> find();
 
-  cache::Txn& txn_;
+  keyspace::Context& context_;
   uint64_t sequence_;
   uint64_t fingerprint_;
-  cache::Record client_;
+  OnceName name_;
+  std::optional<OldOnceLedger> old_;
+  std::optional<cache::Record> record_;
+  OnceId id_;
 };
+
+// Behaviour 1 spent up to 8 KB on an id. While its records take more than their share, each sweep converts some.
+void convert_old_once_ids(keyspace::Context& context);
 
 }  // namespace lockstep::machine

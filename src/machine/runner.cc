@@ -7,8 +7,6 @@ namespace {
 
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
-constexpr uint64_t kOnceShare = 16;  // ONCE replies take one part in this many of the cluster's capacity
-constexpr uint64_t kOnceBytesMax = 16 * kGiB;
 
 Bytes over_limit_error(const cache::WorkLimit& limit) {
   return fmt::format(
@@ -89,10 +87,11 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     txn_.lift_limit();  // a sweep bounds itself, and a low limit must not stop expiry
     try {
       keyspace::sweep(context);
+      convert_old_once_ids(context);
     } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run
     }
   } else {
-    run_request(*request, how, context, reply, outcome);
+    run_request(*request, context, reply, outcome);
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
   }
@@ -126,25 +125,26 @@ void Runner::rehearse(Visitor<const Request*(Run&)> next) {
     keyspace::Context context = context_for(how);
     resp::Reply unwritten(nullptr, nullptr);
     Outcome outcome;
-    run_request(*request, how, context, unwritten, outcome);
+    run_request(*request, context, unwritten, outcome);
   }
   txn_.abort();
 }
 
-void Runner::run_request(const Request& request, const Run& how, keyspace::Context& context, resp::Reply& reply,
-                         Outcome& outcome) {
-  if (request.once) return run_once(request, *request.once, how, context, reply, outcome);
+void Runner::run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
+  if (request.once) return run_once(request, *request.once, context, reply, outcome);
   run_bounded(request, context, reply, outcome);
 }
 
-void Runner::run_once(const Request& request, const Once& once, const Run& how, keyspace::Context& context,
-                      resp::Reply& reply, Outcome& outcome) {
+void Runner::run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
+                      Outcome& outcome) {
   const cache::WorkLimit limit = txn_.limit();
+  const cache::Txn::Savepoint start = txn_.mark();
   outcome.database = request.database;
   try {
     txn_.lift_limit();
-    OnceLedger ledger(txn_, request, once);
+    OnceLedger ledger(context, request, once);
     if (ledger.replay(reply)) return;
+    ledger.admit();
     txn_.restart_limit(limit);
 
     Bytes resp2;
@@ -153,14 +153,28 @@ void Runner::run_once(const Request& request, const Once& once, const Run& how, 
     const size_t writes_before = txn_.mark().undo;
     run_bounded(request, context, both, outcome);
     outcome.step_ends = {};
-    reply.raw(resp2, resp3);
 
     const bool no_script = resp2.starts_with("-NOSCRIPT") && txn_.mark().undo == writes_before;
-    if (no_script || outcome.refused_as_full || outcome.blocked) return;
-    txn_.lift_limit();
-    ledger.remember(resp2, resp3, std::min(how.capacity_bytes / kOnceShare, kOnceBytesMax));
+    if (!no_script && !outcome.refused_as_full && !outcome.blocked) {
+      txn_.lift_limit();
+      ledger.remember(resp2, resp3);
+    }
+    reply.raw(resp2, resp3);
+  } catch (const CommandError& error) {
+    undo(request, start, context, outcome);
+    reply.error(error.text);
   } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): with the limit lifted, the run is cold
   }
+}
+
+void Runner::undo(const Request& request, cache::Txn::Savepoint to, keyspace::Context& context, Outcome& outcome) {
+  ran_through_ = false;
+  txn_.rollback(to);
+  if (context.events != nullptr) context.events->clear();
+  outcome = {.database = request.database,
+             .refused_as_full = context.met_full,
+             .version = outcome.version,
+             .time = outcome.time};
 }
 
 void Runner::run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
@@ -178,14 +192,8 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   reply.limit_weight(UINT64_MAX);
   if (!over_limit && !context.met_full) return;
 
-  ran_through_ = false;
-  txn_.rollback(savepoint);
+  undo(request, savepoint, context, outcome);
   reply.rewind(start);
-  if (context.events != nullptr) context.events->clear();
-  outcome = {.database = request.database,
-             .refused_as_full = context.met_full,
-             .version = outcome.version,
-             .time = outcome.time};
   reply.error(context.met_full ? commands::kFullError : View(over_limit_error(txn_.limit())));
 }
 

@@ -23,7 +23,6 @@ class Runner {
     keyspace::Version version = 0;
     uint64_t seed = 0;
     bool full = false;
-    uint64_t capacity_bytes = UINT64_MAX;
     cache::Hold* hold = nullptr;  // of an earlier cold run
     std::vector<keyspace::Event>* events = nullptr;
     bool traced = false;
@@ -59,10 +58,10 @@ class Runner {
 
  private:
   keyspace::Context context_for(const Run& how);
-  void run_request(const Request& request, const Run& how, keyspace::Context& context, resp::Reply& reply,
-                   Outcome& outcome);
-  void run_once(const Request& request, const Once& once, const Run& how, keyspace::Context& context,
-                resp::Reply& reply, Outcome& outcome);
+  void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
+  void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
+                Outcome& outcome);
+  void undo(const Request& request, cache::Txn::Savepoint to, keyspace::Context& context, Outcome& outcome);
   void run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
 

@@ -21,7 +21,22 @@ import redis.retry
 __all__ = ["GaveUp", "Lockstep", "Transaction"]
 
 _PASSING = ("CLUSTERDOWN", "TRYAGAIN", "NOTRUN", "INDOUBT")
-_CONNECTION_STATE = {"auth", "consistency", "discard", "exec", "hello", "multi", "reset", "select", "unwatch", "watch"}
+_CONNECTION_STATE = {
+    "auth",
+    "consistency",
+    "discard",
+    "exec",
+    "hello",
+    "multi",
+    "reset",
+    "select",
+    "unwatch",
+    "watch",
+}
+
+# Ids with no write under way, each with its last number. A cluster remembers an id for good, so all clients of this
+# process that name the same nodes share theirs. A forked child must not use its parent's numbers.
+_idle_ids: dict[tuple[int, frozenset[str]], list[tuple[str, int]]] = {}
 
 
 class GaveUp(redis.RedisError):  # type: ignore[misc]
@@ -59,19 +74,24 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
 
     def __init__(self, nodes: Sequence[str], patience: float = 30, **options: Any):
         options = {"socket_timeout": 6, "socket_connect_timeout": 2, **options}
-        places = [{"host": host.strip("[]"), "port": int(port)} for host, port in (n.rsplit(":", 1) for n in nodes)]
+        places = [
+            {"host": host.strip("[]"), "port": int(port)}
+            for host, port in (n.rsplit(":", 1) for n in nodes)
+        ]
         random.shuffle(places)
         super().__init__(**places[0], **options)
         self._nodes = [self._raw_client(**place, **options) for place in places]
-        self._blocking_nodes = [self._raw_client(**place, **{**options, "socket_timeout": None}) for place in places]
+        self._blocking_nodes = [
+            self._raw_client(**place, **{**options, "socket_timeout": None})
+            for place in places
+        ]
         self._patience = patience
         self._lock = threading.Lock()
         self._current = 0
         self._moves = 0  # counts the times that this client may have seen more than the current node has applied
         self._moves_caught_up = 0
         self._flags: dict[str, set[str]] = {}
-        self._idle_ids: list[tuple[str, int]] = []
-        self._process = os.getpid()
+        self._cluster = frozenset(nodes)
 
     def execute_command(self, *args: Any, **options: Any) -> Any:
         return self._run(args, options, strict=False)
@@ -82,29 +102,50 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
 
     def close(self) -> None:
         super().close()
-        for node in [*getattr(self, "_nodes", []), *getattr(self, "_blocking_nodes", [])]:
+        for node in [
+            *getattr(self, "_nodes", []),
+            *getattr(self, "_blocking_nodes", []),
+        ]:
             node.connection_pool.disconnect()
 
     @staticmethod
     def _raw_client(**options: Any) -> Any:
-        client = redis.Redis(**{**options, "retry": redis.retry.Retry(redis.backoff.NoBackoff(), 0)})
+        client = redis.Redis(
+            **{**options, "retry": redis.retry.Retry(redis.backoff.NoBackoff(), 0)}
+        )
         client.response_callbacks = {}
         return client
 
     def _run(self, args: Sequence[Any], options: dict[str, Any], strict: bool) -> Any:
         words = _words(args)
         if words[0].lower() in _CONNECTION_STATE:
-            raise redis.DataError(f"{words[0]} would not follow the client to another node; use options or pipeline()")
+            raise redis.DataError(
+                f"{words[0]} would not follow the client to another node; use options or pipeline()"
+            )
         flags = self._flags_of(words)
         nodes = self._blocking_nodes if "blocking" in flags else self._nodes
         if "write" in flags:
             with self._number() as once:
-                reply = self._retry(nodes, lambda node: node.execute_command(*once, *words, **options))
+                reply = self._retry(
+                    nodes, lambda node: node.execute_command(*once, *words, **options)
+                )
         else:
-            reply = self._retry(nodes, lambda node: self._read(node, words, options, strict, "readonly" in flags))
+            reply = self._retry(
+                nodes,
+                lambda node: self._read(
+                    node, words, options, strict, "readonly" in flags
+                ),
+            )
         return self._convert(args[0], reply, options)
 
-    def _read(self, node: Any, words: list[Any], options: dict[str, Any], strict: bool, reads_data: bool) -> Any:
+    def _read(
+        self,
+        node: Any,
+        words: list[Any],
+        options: dict[str, Any],
+        strict: bool,
+        reads_data: bool,
+    ) -> Any:
         moves = self._moves
         if not strict and moves == self._moves_caught_up:
             return node.execute_command(*words, **options)
@@ -117,30 +158,42 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         convert = self.response_callbacks.get(name)
         if convert is None or isinstance(reply, Exception):
             return reply
-        return convert(reply, **{key: value for key, value in options.items() if key not in ("keys", "NEVER_DECODE")})
+        return convert(
+            reply,
+            **{
+                key: value
+                for key, value in options.items()
+                if key not in ("keys", "NEVER_DECODE")
+            },
+        )
 
     def _flags_of(self, words: list[Any]) -> set[str]:
         if not self._flags:
-            table = self._retry(self._nodes, lambda node: node.execute_command("COMMAND"))
+            table = self._retry(
+                self._nodes, lambda node: node.execute_command("COMMAND")
+            )
             rows = [row for command in table for row in [command, *command[9]]]
             self._flags = {_text(row[0]): set(map(_text, row[2])) for row in rows}
         name = _text(words[0]).lower()
         if name == "strict" and len(words) > 1:
             return self._flags_of(words[1:])
-        subcommand = f"{name}|{_text(words[1])[:32].lower()}" if len(words) > 1 else name
+        subcommand = (
+            f"{name}|{_text(words[1])[:32].lower()}" if len(words) > 1 else name
+        )
         return self._flags.get(subcommand, self._flags.get(name, set()))
 
     @contextmanager
     def _number(self) -> Iterator[tuple[str, str, int]]:
         """An id has one write under way at a time, so a slow one never falls out of the server's window."""
-        with self._lock:
-            if self._process != os.getpid():  # a forked child must not use its parent's numbers
-                self._process, self._idle_ids = os.getpid(), []
-            name, last = self._idle_ids.pop() if self._idle_ids else (uuid.uuid4().hex, 0)
+        idle = _idle_ids.setdefault((os.getpid(), self._cluster), [])
+        try:
+            name, last = idle.pop()
+        except IndexError:
+            name, last = uuid.uuid4().hex, 0
         try:
             yield "ONCE", name, last + 1
         finally:
-            self._idle_ids.append((name, last + 1))
+            idle.append((name, last + 1))
 
     def _retry(self, nodes: list[Any], attempt: Callable[[Any], Any]) -> Any:
         deadline = None
@@ -154,7 +207,9 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
                     raise
                 deadline = deadline or time.monotonic() + self._patience
                 if time.monotonic() >= deadline:
-                    raise GaveUp(f"no node answered within {self._patience} s") from error
+                    raise GaveUp(
+                        f"no node answered within {self._patience} s"
+                    ) from error
                 with self._lock:
                     if index == self._current:
                         self._moves += 1
@@ -199,13 +254,23 @@ class Transaction(redis.commands.CoreCommands):  # type: ignore[misc]
         watches, queued = self._watches, self._queued
         self.reset()
         with self._client._number() as once:
-            replies = self._send([*watches, ["MULTI"], *(_words(args) for args, _ in queued), [*once, "EXEC"]])[-1]
+            replies = self._send(
+                [
+                    *watches,
+                    ["MULTI"],
+                    *(_words(args) for args, _ in queued),
+                    [*once, "EXEC"],
+                ]
+            )[-1]
         if replies is None:
             raise redis.WatchError("Watched variable changed.")
         errors = [reply for reply in replies if isinstance(reply, Exception)]
         if errors and raise_on_error:
             raise errors[0]
-        return [self._client._convert(args[0], reply, options) for (args, options), reply in zip(queued, replies)]
+        return [
+            self._client._convert(args[0], reply, options)
+            for (args, options), reply in zip(queued, replies)
+        ]
 
     def _send(self, commands: list[list[Any]]) -> Any:
         def attempt(node: Any) -> list[Any]:
