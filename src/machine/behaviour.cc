@@ -25,7 +25,7 @@ void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes) {
   }
   if (sizes.contains(keyspace::kOnceSpace)) state.catalog.since2.once.converted_to = 0;
   state.catalog.behaviour = version;
-  log_info("every node knows behaviour version {}, so it is in force from position {}", version, state.position + 1);
+  log_info("every node knows behaviour version {}, so it applies from position {}", version, state.position + 1);
 }
 
 }  // namespace lockstep::machine
