@@ -35,6 +35,8 @@ def loaded(redis_server):
         ("--rate", 2000),
         ("--pipeline", 8, "--write-share", 0.5, "--write-as", "multi"),
         ("--write-share", 0.5, "--write-as", "script", "--after-write", "PING"),
+        ("--multiplexed", "--rate", 5000, "--jump", 0.3, "--write-share", 0.4),
+        ("--multiplexed", "--only", "trade_watch", "--pipeline", 16),
         ("--churn", 5, "--logins", 50, "--rate", 1000),
         ("--only", "trade_multi,trade_watch,trade_script", "--traders", 4, "--pipeline", 4),
         ("--lifetime", 1, "--write-share", 0.5, "--seconds", 3),
@@ -143,6 +145,28 @@ def test_a_stall_counts_against_every_operation_that_was_due(tmp_path):
         made = report(server, tmp_path, "--only", "custom", "--read", "DEBUG SLEEP 0.01", "--rate", 200)
     assert made["result"]["reads"]["p90_ms"] > 300  # each one alone takes 10 ms
     assert not made["result"]["passed"]
+
+
+def test_multiplexed_requests_share_all_the_connections_and_no_more(loaded, tmp_path):
+    only = ("--only", "custom", "--write", "EVAL return(1) 0 ; CLIENT SETNAME used", "--verify", "nothing")
+    client = loaded.client()
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(report, loaded, tmp_path, "--multiplexed", "--rate", 500, "--seconds", 3, *only)
+        most = 0
+        while not running.done():
+            most = max(most, client("CLIENT", "LIST").count(b"name=used"))
+    assert most == 8
+    assert running.result()["result"]["failed"] == 0
+
+
+def test_one_node_of_many_gets_its_own_operations_and_the_others_writes(cluster, tmp_path):
+    first, second = (node.address for node in cluster.nodes[:2])
+    bench("load", first, "--players", 1000, check=True)
+    flags = ("--one-of", 5, "--rate", 1000, "--write-share", 0.25, "--operations", 4000, "--seconds", 60)
+    result = report(f"{first},{second}", tmp_path, *flags, "--seed", 1)["result"]
+    counts = [result["nodes"][node][side]["count"] for node in (first, second) for side in ("reads", "writes")]
+    assert counts == pytest.approx([1500, 500, 0, 2000], rel=0.2)
+    assert result["writes"]["count"] == counts[1]
 
 
 def test_passwords(tmp_path):

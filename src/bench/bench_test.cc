@@ -3,6 +3,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "bench/report.h"
 #include "bench/search.h"
@@ -168,6 +169,22 @@ TEST(Chooser, ThreadsTogetherMakeTheWorkloadAndWriteOnlyTheirOwnPlayers) {
   EXPECT_NEAR(sessions / (all - writes), 0.25, 0.002);
   const double top = std::ranges::max_element(written, {}, [](const auto& each) { return each.second; })->second;
   EXPECT_NEAR(top / (0.925 * writes), 0.9 / 12.0, 0.005);  // Zipf 0.99 over 50,000 sums to 12.0
+}
+
+TEST(Chooser, AJumpReplacesAllTheActivePlayersAtOnce) {
+  const Mix mix =
+      Mix::make({.active = 20, .cold_share = 0, .turnover_s = 0, .jump_s = 10, .only = {"get_save"}}).value();
+  Chooser chooser(mix, {}, {}, 1);
+  const auto active_at = [&](Duration elapsed) {
+    std::set<Player> players;
+    Op op;
+    for (int i = 0; i < 5000 && chooser.draw(elapsed, op); ++i) players.insert(op.player);
+    return players;
+  };
+  const std::set<Player> before = active_at(0s);
+  EXPECT_EQ(before.size(), 20);
+  EXPECT_EQ(active_at(9999ms), before);
+  for (const Player player : active_at(10s)) EXPECT_FALSE(before.contains(player));
 }
 
 RC_GTEST_PROP(Histogram, APercentileIsNeverLowAndAtMostTwoPercentHigh, (uint32_t us)) {

@@ -16,7 +16,9 @@ bool invites_resend(View error) { return says_down(error) || error.starts_with("
 
 bool says_down(View error) { return error.starts_with("LOADING") || error.starts_with("CLUSTERDOWN"); }
 
-bool says_refused(View error) { return invites_resend(error) || error.starts_with("NOTRUN"); }
+bool says_refused(View error) {
+  return invites_resend(error) || error.starts_with("NOTRUN") || error.starts_with("OOM");
+}
 
 bool says_transient(View error) { return says_refused(error) || error.starts_with("INDOUBT"); }
 

@@ -70,7 +70,9 @@ class Connection final : io::Socket::Handler {
   void retire(Duration pause);            // takes no more, and connects anew once it is idle
   void check_timeout(Instant now);
 
-  bool listed = false;  // for the owner
+  // For the owner.
+  bool listed = false;
+  bool for_watching = false;
 
  private:
   enum class State : uint8_t { kClosed, kLoggingIn, kOpen, kRetiring };

@@ -7,13 +7,13 @@
 namespace lockstep::bench {
 namespace {
 
-constexpr Duration kTickMin = 50us;  // operations due closer together than this share a wake-up
 constexpr Duration kTickMax = 1ms;
 constexpr Duration kWatchPeriod = 50ms;
 constexpr Duration kSliceMin = 100ms;
 constexpr int64_t kSlicesMax = 6000;
 constexpr Duration kSendingGrace = 2s;  // after the end, for what is still waiting
 constexpr Duration kPauseWhenDown = 100ms;
+constexpr uint64_t kWatchingPerMultiplexed = 4;  // connections
 
 constexpr double kProbesPerSecond = 200;
 constexpr View kProbePrefix = "bench:probe:";
@@ -43,7 +43,8 @@ Generator::Generator(io::Env& env, const Parts& parts, const Phase& phase, Progr
       watch_(loop_.alarm([this] { watch(); })) {
   for (uint32_t node = 0; node < nodes_.size(); ++node) {
     const std::optional<uint32_t> home = parts.traffic.home;
-    connect(node, parts.traffic.connections * (!home ? 1 : node == *home ? nodes_.size() : 0));
+    const uint64_t each = is_background(node) ? Traffic::kMultiplexedConnections : parts.traffic.connections;
+    connect(node, each * (!home ? 1 : node == *home ? nodes_.size() : 0));
   }
   tick_->after(std::max(phase.start - loop_.now(), 0us));
   watch_->after(kWatchPeriod);
@@ -52,9 +53,14 @@ Generator::Generator(io::Env& env, const Parts& parts, const Phase& phase, Progr
 // This thread's share of `count`, and at least one.
 void Generator::connect(uint32_t node, uint64_t count) {
   const Share turn{(parts_.share.index + node) % parts_.share.count, parts_.share.count};
-  for (uint64_t i = 0; i < std::max<uint64_t>(turn.size(count), 1); ++i) {
-    connections_.emplace_back(env_, parts_.target, node, parts_.traffic.pipeline, static_cast<Owner&>(*this));
-  }
+  const auto add = [&](uint64_t wanted, uint32_t depth, bool for_watching) {
+    for (uint64_t i = 0; i < std::max<uint64_t>(wanted, 1); ++i) {
+      connections_.emplace_back(env_, parts_.target, node, depth, static_cast<Owner&>(*this));
+      connections_.back().for_watching = for_watching;
+    }
+  };
+  add(turn.size(count), is_background(node) ? Traffic::kMultiplexedPipeline : parts_.traffic.pipeline, false);
+  if (is_multiplexed(node)) add(turn.size(count * kWatchingPerMultiplexed), 1, true);
 }
 
 // The clients of a node that is down connect to the others. Those are further away, so it takes twice the connections.
@@ -72,7 +78,8 @@ void Generator::tick() {
   log_in(now);
   probe(now);
   if (parts_.traffic.spin) return tick_->next_turn();
-  tick_->after(may_start(next_draw_) ? std::clamp(next_draw_ - now, kTickMin, kTickMax) : kTickMax);
+  const Duration least(parts_.traffic.tick_us);
+  tick_->after(may_start(next_draw_) ? std::max(std::min(next_draw_ - now, kTickMax), least) : kTickMax);
 }
 
 // Independent clients make a Poisson process. `rate` is that of all threads together.
@@ -84,14 +91,17 @@ Instant Generator::next_arrival(Instant last, double rate, double& carry_us) {
 }
 
 void Generator::arrive(Instant now) {
-  const double rate = phase_.rate * parts_.chooser.draws_per_op();
+  const uint32_t one_of = parts_.traffic.one_of;
+  const double rate = phase_.rate * one_of * parts_.chooser.draws_per_op();
   for (; next_draw_ <= now && may_start(next_draw_); next_draw_ = next_arrival(next_draw_, rate, draw_carry_us_)) {
     Op op{.due = next_draw_};
     if (!parts_.chooser.draw(op.due - parts_.clock.origin, op)) continue;
+    const bool elsewhere = one_of > 1 && parts_.chooser.rng().below(one_of) != 0;
+    if (elsewhere && !parts_.mix.of(op.kind).writes) continue;
     if (op.due >= phase_.measured_from()) stats_.lag.add(now - op.due);
     --left_;
     ++open_;
-    dispatch(op, pick_node(), now);
+    dispatch(op, elsewhere ? pick_node(0) : pick_node(), now);
   }
 }
 
@@ -150,6 +160,7 @@ void Generator::on_probe(Connection& connection, Op& op, const Replies& replies,
 uint32_t Generator::pick_node(uint32_t except) {
   Rng& rng = parts_.chooser.rng();
   if (const auto home = parts_.traffic.home; home && *home != except && nodes_[*home].up) return *home;
+  if (parts_.traffic.one_of > 1 && except != 0) return 0;
   if (up_.empty()) return rng.below(nodes_.size());
   uint32_t node = up_[rng.below(up_.size())];
   while (node == except && up_.size() > 1) node = up_[rng.below(up_.size())];
@@ -157,7 +168,8 @@ uint32_t Generator::pick_node(uint32_t except) {
 }
 
 void Generator::dispatch(Op& op, uint32_t node, Instant now) {
-  std::deque<Connection*>& roomy = nodes_[node].roomy;
+  Pool& pool = Game::is_watching(op) && is_multiplexed(node) ? nodes_[node].watching : nodes_[node].common;
+  std::deque<Connection*>& roomy = pool.roomy;
   while (!roomy.empty()) {
     Connection& connection = *roomy.front();
     const bool had_room = connection.has_room();
@@ -165,12 +177,28 @@ void Generator::dispatch(Op& op, uint32_t node, Instant now) {
     if (!connection.has_room()) {
       connection.listed = false;
       roomy.pop_front();
+    } else if (parts_.traffic.multiplexed) {
+      roomy.pop_front();
+      roomy.push_back(&connection);
     }
     if (had_room) return;
   }
   if (waiting_ >= kWaitingMax) return finish(op, node, Outcome::kUnsent, now);
   ++waiting_;
-  nodes_[node].waiting.push_back(op);
+  pool.waiting.push_back(op);
+}
+
+// A closed loop. It also stops drawing while watched trades pile up, since their connections are few.
+void Generator::keep_busy(uint32_t node) {
+  const Instant now = loop_.now();
+  const Node& busy = nodes_[node];
+  while (!busy.common.roomy.empty() && busy.watching.waiting.size() < parts_.traffic.pipeline && may_start(now)) {
+    Op op{.due = now};
+    if (!parts_.chooser.draw(now - parts_.clock.origin, op)) continue;
+    --left_;
+    ++open_;
+    dispatch(op, node, now);
+  }
 }
 
 void Generator::send(Connection& connection, Op& op, Instant now) {
@@ -188,20 +216,15 @@ void Generator::on_room(Connection& connection) {
   if (!connection.has_room()) return;
   Node& node = nodes_[connection.node()];
   if (!std::exchange(node.up, true)) up_.push_back(connection.node());
-  const bool closed_loop =
-      phase_.rate == 0 && started_ && parts_.traffic.home.value_or(connection.node()) == connection.node();
-  const Instant now = closed_loop || !node.waiting.empty() ? loop_.now() : Instant();
-  for (; connection.has_room() && !node.waiting.empty(); --waiting_, node.waiting.pop_front()) {
-    send(connection, node.waiting.front(), now);
+  Pool& pool = connection.for_watching ? node.watching : node.common;
+  const Instant now = pool.waiting.empty() ? Instant() : loop_.now();
+  for (; connection.has_room() && !pool.waiting.empty(); --waiting_, pool.waiting.pop_front()) {
+    send(connection, pool.waiting.front(), now);
   }
-  while (closed_loop && connection.has_room() && may_start(now)) {
-    Op op{.due = now};
-    if (!parts_.chooser.draw(now - parts_.clock.origin, op)) continue;
-    --left_;
-    ++open_;
-    send(connection, op, now);
+  if (connection.has_room() && !std::exchange(connection.listed, true)) pool.roomy.push_back(&connection);
+  if (phase_.rate == 0 && started_ && parts_.traffic.home.value_or(connection.node()) == connection.node()) {
+    keep_busy(connection.node());
   }
-  if (connection.has_room() && !std::exchange(connection.listed, true)) node.roomy.push_back(&connection);
 }
 
 void Generator::on_replies(Connection& connection, Op& op, const Replies& replies) {
@@ -238,6 +261,8 @@ void Generator::finish(const Op& op, uint32_t node, Outcome outcome, Instant now
   if (is_probe(op.kind)) return;
   const bool write = parts_.mix.of(op.kind).writes;
   const Duration latency = now - op.due;
+  if (op.due >= phase_.measured_from()) stats_.nodes[node].add(write, outcome, latency);
+  if (is_background(node) && succeeded(outcome)) return;
   second_.add(write, outcome, latency);
   if (succeeded(outcome) && now >= phase_.measured_from() && now < phase_.end()) {
     ++stats_.finished_in_time;
@@ -249,9 +274,19 @@ void Generator::finish(const Op& op, uint32_t node, Outcome outcome, Instant now
   const auto slice = static_cast<size_t>((op.due - phase_.measured_from()) / slice_);
   if (slice >= stats_.series.size()) stats_.series.resize(slice + 1);
   stats_.series[slice].add(write, outcome, latency);
-  if (!succeeded(outcome)) return;
-  stats_.kinds[index_of(op.kind)].add(latency);
-  stats_.nodes[node].add(latency);
+  if (succeeded(outcome)) stats_.kinds[index_of(op.kind)].add(latency);
+}
+
+// What has waited too long fails, and what waits for a node that is down goes to another.
+void Generator::give_up_waiting(Pool& pool, uint32_t node, Instant now) {
+  const Instant too_old = now > phase_.end() + kSendingGrace ? now : now - parts_.target.timeout;
+  const bool moves = !nodes_[node].up && !up_.empty() && parts_.traffic.one_of == 1;
+  while (!pool.waiting.empty() && (pool.waiting.front().due < too_old || moves)) {
+    Op op = pool.waiting.front();
+    pool.waiting.pop_front();
+    --waiting_;
+    op.due < too_old ? finish(op, node, Outcome::kUnsent, now) : dispatch(op, pick_node(), now);
+  }
 }
 
 // Everything that needs no precise timing: time-outs, moving on from a dead node, progress and the end.
@@ -261,15 +296,8 @@ void Generator::watch() {
   for (Connection& connection : connections_) connection.check_timeout(now);
   if (const auto home = parts_.traffic.home; home && !left_home_ && now > phase_.start && !nodes_[*home].up)
     leave_home();
-  const Instant too_old = now > phase_.end() + kSendingGrace ? now : now - parts_.target.timeout;
-  for (uint32_t index = 0; index < nodes_.size(); ++index) {
-    std::deque<Op>& waiting = nodes_[index].waiting;
-    while (!waiting.empty() && (waiting.front().due < too_old || (!nodes_[index].up && !up_.empty()))) {
-      Op op = waiting.front();
-      waiting.pop_front();
-      --waiting_;
-      op.due < too_old ? finish(op, index, Outcome::kUnsent, now) : dispatch(op, pick_node(), now);
-    }
+  for (uint32_t node = 0; node < nodes_.size(); ++node) {
+    for (Pool* pool : {&nodes_[node].common, &nodes_[node].watching}) give_up_waiting(*pool, node, now);
   }
   for (; now >= phase_.start + std::chrono::seconds(seconds_reported_ + 1); ++seconds_reported_) {
     progress_(seconds_reported_, std::exchange(second_, {}));

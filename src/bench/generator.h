@@ -21,8 +21,17 @@ struct Phase {
 };
 
 struct Traffic {
+  static constexpr uint32_t kMultiplexedConnections = 4;
+  static constexpr uint32_t kMultiplexedPipeline = 1024;
+  static constexpr uint32_t kMultiplexedTickUs = 200;
+
   uint32_t connections = 128;  // to each node, from all threads together
   uint32_t pipeline = 1;
+  // Operations take the connections in turn. Watched trades get connections of their own, as client libraries demand.
+  bool multiplexed = false;
+  uint32_t tick_us = 50;  // operations due closer together than this share a wake-up, and on one connection a packet
+  // The first node stands for one of so many: it gets the whole rate, and the others' writes go to the rest, untimed.
+  uint32_t one_of = 1;
   uint32_t churn = 0;   // a connection is replaced after so many round trips
   uint32_t logins = 0;  // cold players who log in during the first second of each `login_period_s`
   uint32_t login_period_s = 10;
@@ -61,10 +70,15 @@ class Generator final : Connection::Owner {
   // What waits for a connection; beyond this, or the time-out, an operation fails as unsent.
   static constexpr size_t kWaitingMax = 1'000'000;
 
-  struct Node {
-    bool up = false;
+  // Connections that carry the same kinds of operation.
+  struct Pool {
     std::deque<Connection*> roomy;
     std::deque<Op> waiting;
+  };
+  struct Node {
+    bool up = false;
+    Pool common;
+    Pool watching;  // used only if the common ones are multiplexed
   };
   struct Poll {
     Instant at;
@@ -73,6 +87,8 @@ class Generator final : Connection::Owner {
   };
 
   void connect(uint32_t node, uint64_t count);
+  bool is_background(uint32_t node) const { return parts_.traffic.one_of > 1 && node > 0; }
+  bool is_multiplexed(uint32_t node) const { return parts_.traffic.multiplexed || is_background(node); }
   void leave_home();
   void tick();
   void watch();
@@ -84,6 +100,8 @@ class Generator final : Connection::Owner {
 
   uint32_t pick_node(uint32_t except = UINT32_MAX);
   void dispatch(Op& op, uint32_t node, Instant now);
+  void keep_busy(uint32_t node);
+  void give_up_waiting(Pool& pool, uint32_t node, Instant now);
   void send(Connection& connection, Op& op, Instant now);
   void finish(const Op& op, uint32_t node, Outcome outcome, Instant now);
   void on_probe(Connection& connection, Op& op, const Replies& replies, Instant now);

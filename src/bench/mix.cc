@@ -112,10 +112,12 @@ bool Chooser::is_partitioned(Kind kind) const {
 Player Chooser::anyone(uint32_t among, double cold_share, Duration elapsed) {
   if (rng_.chance(cold_share)) return rng_.below(among);
   Rng holder(seed_ ^ (uint64_t{mix_.ranks_(rng_)} << 32));
-  const double turnover_s = mix_.options().turnover_s;
-  const double turns = turnover_s == 0 ? 0 : std::chrono::duration<double>(elapsed).count() / turnover_s;
-  const auto generation = static_cast<uint64_t>(turns + holder.fraction());
-  return Rng(holder() + generation).below(among);
+  const auto periods = [&](double period_s) {
+    return period_s == 0 ? 0 : std::chrono::duration<double>(elapsed).count() / period_s;
+  };
+  const auto generation = static_cast<uint64_t>(periods(mix_.options().turnover_s) + holder.fraction());
+  const auto jumps = static_cast<uint64_t>(periods(mix_.options().jump_s));
+  return Rng(holder() + generation + (jumps << 32)).below(among);
 }
 
 Player Chooser::partner(Player player, Duration elapsed) {

@@ -20,6 +20,7 @@ struct MixOptions {
   double cold_share = 0.1;
   std::optional<double> cold_write_share;
   double turnover_s = 180;  // 0: the active players stay
+  double jump_s = 0;        // unless 0, all of them are also replaced at once, so often
   uint32_t counters = kCounters;
   uint32_t traders = 0;  // trades are among the first so many players; 0 for all
   uint32_t lifetime_s = 86'400;

@@ -16,6 +16,23 @@ constexpr double kLagP99MaxMs = 1;
 double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 int64_t write_pause_ms(const Trial& trial) { return trial.stats.longest_write_pause(trial.phase.length) / 1ms; }
 
+void hold(std::vector<Bytes>& misses, View name, const Latencies& times, double percent, double limit_ms) {
+  const double ms = times.percentile_ms(percent);
+  if (ms > limit_ms) misses.push_back(fmt::format("{} p{} is {:.1f} ms, over {}", name, percent, ms, limit_ms));
+}
+
+void hold(std::vector<Bytes>& misses, const Portion<Latencies>& portion, const Limits& limits) {
+  const uint64_t total = portion.reads.count() + portion.writes.count() + portion.failed;
+  if (total == 0) misses.emplace_back("no operation was made");
+  if (static_cast<double>(portion.failed) > limits.failed_share * static_cast<double>(total)) {
+    misses.push_back(fmt::format("{} of {} operations failed", portion.failed, total));
+  }
+  hold(misses, "read", portion.reads, 99, limits.read_p99_ms);
+  hold(misses, "write", portion.writes, 99, limits.write_p99_ms);
+  hold(misses, "read", portion.reads, 99.9, kTailFactor * limits.read_p99_ms);
+  hold(misses, "write", portion.writes, 99.9, kTailFactor * limits.write_p99_ms);
+}
+
 Bytes row(View name, const Latencies& times) {
   if (times.count() == 0) return {};
   return fmt::format("{:<18}{:>11}{:>10.2f}{:>10.2f}{:>10.2f}{:>10.2f}\n", name, times.count(), times.percentile_ms(50),
@@ -87,6 +104,18 @@ Json series(const Trial& trial) {
   return columns;
 }
 
+Json node_json(const Trial& trial, size_t node) {
+  const auto& [reads, writes, failed] = trial.stats.nodes[node];
+  Latencies both = reads;
+  both.merge(writes);
+  Json json = to_json(both);
+  json.update({{"reads", to_json(reads)},
+               {"writes", to_json(writes)},
+               {"failed", failed},
+               {"misses", trial.node_misses[node]}});
+  return json;
+}
+
 Json detail(const Trial& trial, const Mix& mix, const Target& target) {
   const Stats& stats = trial.stats;
   Json json = outline(trial);
@@ -95,7 +124,7 @@ Json detail(const Trial& trial, const Mix& mix, const Target& target) {
   for (size_t i = 0; i < mix.classes().size(); ++i) {
     if (stats.kinds[i].count() > 0) json["classes"][mix.classes()[i].name] = to_json(stats.kinds[i]);
   }
-  for (size_t i = 0; i < target.endpoints.size(); ++i) json["nodes"][target.endpoints[i]] = to_json(stats.nodes[i]);
+  for (size_t i = 0; i < target.endpoints.size(); ++i) json["nodes"][target.endpoints[i]] = node_json(trial, i);
   json["errors"] = to_json(stats.errors);
   json["series"] = series(trial);
   return json;
@@ -105,24 +134,14 @@ Json detail(const Trial& trial, const Mix& mix, const Target& target) {
 
 Trial::Trial(const Phase& phase, Stats measured, const Mix& mix, const Limits& limits)
     : phase(phase), stats(std::move(measured)) {
-  const auto hold = [this](View name, const Latencies& times, double percent, double limit_ms) {
-    const double ms = times.percentile_ms(percent);
-    if (ms > limit_ms) misses.push_back(fmt::format("{} p{} is {:.1f} ms, over {}", name, percent, ms, limit_ms));
-  };
   const std::vector<Class>& classes = mix.classes();
   for (size_t i = 0; i < classes.size(); ++i) (classes[i].writes ? writes : reads).merge(stats.kinds[i]);
   if (stats.wrong.count > 0) misses.push_back(fmt::format("{} wrong answers", stats.wrong.count));
-  if (stats.total() == 0) misses.emplace_back("no operation was made");
-  if (static_cast<double>(stats.failed()) > limits.failed_share * static_cast<double>(stats.total())) {
-    misses.push_back(fmt::format("{} of {} operations failed", stats.failed(), stats.total()));
-  }
-  hold("read", reads, 99, limits.read_p99_ms);
-  hold("write", writes, 99, limits.write_p99_ms);
-  hold("read", reads, 99.9, kTailFactor * limits.read_p99_ms);
-  hold("write", writes, 99.9, kTailFactor * limits.write_p99_ms);
-  hold("visibility", stats.visibility, 99, limits.visible_p99_ms);
+  hold(misses, {reads, writes, stats.failed()}, limits);
+  for (const Portion<Latencies>& node : stats.nodes) hold(node_misses.emplace_back(), node, limits);
+  hold(misses, "visibility", stats.visibility, 99, limits.visible_p99_ms);
   for (size_t i = 0; i < classes.size(); ++i) {
-    hold(classes[i].name, stats.kinds[i], 99,
+    hold(misses, classes[i].name, stats.kinds[i], 99,
          kClassFactor * (classes[i].writes ? limits.write_p99_ms : limits.read_p99_ms));
   }
 }

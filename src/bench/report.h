@@ -8,6 +8,8 @@ namespace lockstep::bench {
 
 // No class may be over 4 times its limit at p99, nor reads or writes over 10 times at p99.9.
 struct Limits {
+  static constexpr double kMultiplexedReadP99Ms = 20;  // replies come in order, so a read waits for the write before it
+
   double read_p99_ms = 5;
   double write_p99_ms = 20;
   double visible_p99_ms = 100;
@@ -27,7 +29,8 @@ struct Trial {
   Stats stats;
   Latencies reads;
   Latencies writes;
-  std::vector<Bytes> misses;  // each limit that it broke, in words
+  std::vector<Bytes> misses;                    // each limit that it broke, in words
+  std::vector<std::vector<Bytes>> node_misses;  // the same for each node, of the limits on all reads and all writes
 };
 
 struct Report {

@@ -64,6 +64,9 @@ class Run {
 
   Result<Trial> trial(double rate, Duration warm_up, Duration length) {
     if (options_.traffic.home >= target_.endpoints.size()) return failure("--home is past the end of --nodes");
+    if (options_.traffic.one_of > 1 && (target_.endpoints.size() < 2 || rate == 0 || options_.traffic.home)) {
+      return failure("--one-of needs a --rate and a second node, and does not go with --home");
+    }
     const Duration lead = kConnectingTime + (crew_.alone() ? 0s : kMeetingTime) +
                           kConnectingTimeEach * options_.traffic.connections * target_.endpoints.size();
     const Result<std::vector<Stamp>> starts = crew_.gather<Stamp>(clock_.stamp(now() + lead));
@@ -158,9 +161,10 @@ Result<Report> run(const Target& target, const CrewOptions& crew_options, const 
   const Dataset shape = data.value_or(Dataset());
   Crew crew(target, crew_options);
   RETURN_IF_ERROR(check_fit(shape, mix, crew.share(0)));
-  Report report{fmt::format("rate {}{}, {} s after {} s, {} nodes, {} connections each, pipeline {}, {:.1f}% writes",
+  Report report{fmt::format("rate {}{}, {} s after {} s, {} nodes, {} {}connections each, pipeline {}, {:.1f}% writes",
                             options.rate, options.search ? " and search" : "", options.seconds, options.warm_up_s,
-                            target.endpoints.size(), options.traffic.connections, options.traffic.pipeline,
+                            target.endpoints.size(), options.traffic.connections,
+                            options.traffic.multiplexed ? "multiplexed " : "", options.traffic.pipeline,
                             100 * mix.write_share())};
   RETURN_IF_ERROR(crew.assemble(report.job));
   Run run(target, crew, shape, mix, options);

@@ -24,20 +24,6 @@ void Findings::merge(const Findings& other) {
   count += other.count - other.examples.size();
 }
 
-void Slice::add(bool write, Outcome outcome, Duration latency) {
-  if (succeeded(outcome)) {
-    (write ? writes : reads).add(latency);
-  } else {
-    ++failed;
-  }
-}
-
-void Slice::merge(const Slice& other) {
-  reads.merge(other.reads);
-  writes.merge(other.writes);
-  failed += other.failed;
-}
-
 Stats Stats::sized(size_t kinds, size_t nodes) {
   Stats stats;
   stats.kinds.resize(kinds);
@@ -48,7 +34,7 @@ Stats Stats::sized(size_t kinds, size_t nodes) {
 
 void Stats::merge(const Stats& other) {
   merge_each(kinds, other.kinds, &Latencies::merge);
-  merge_each(nodes, other.nodes, &Latencies::merge);
+  merge_each(nodes, other.nodes, &Portion<Latencies>::merge);
   merge_each(series, other.series, &Slice::merge);
   merge_each(outcomes, other.outcomes, [](uint64_t& sum, uint64_t more) { sum += more; });
   merge_each(write_beat, other.write_beat, [](uint64_t& bits, uint64_t more) { bits |= more; });

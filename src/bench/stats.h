@@ -72,20 +72,32 @@ struct Findings {
   FIELDS(count, examples)
 };
 
-// A short stretch of a run.
-struct Slice {
-  Histogram<3> reads;
-  Histogram<3> writes;
+// Some of a run's operations: those of one node, or of a short stretch of time.
+template <typename Times>
+struct Portion {
+  Times reads;
+  Times writes;
   uint64_t failed = 0;
 
-  void add(bool write, Outcome outcome, Duration latency);
-  void merge(const Slice& other);
+  void add(bool write, Outcome outcome, Duration latency) {
+    if (succeeded(outcome)) {
+      (write ? writes : reads).add(latency);
+    } else {
+      ++failed;
+    }
+  }
+  void merge(const Portion& other) {
+    reads.merge(other.reads);
+    writes.merge(other.writes);
+    failed += other.failed;
+  }
   FIELDS(reads, writes, failed)
 };
+using Slice = Portion<Histogram<3>>;
 
 struct Stats {
   std::vector<Latencies> kinds;  // of operations that succeeded, from when they were due
-  std::vector<Latencies> nodes;
+  std::vector<Portion<Latencies>> nodes;
   std::vector<uint64_t> outcomes;
   uint64_t finished_in_time = 0;     // succeeded inside the measured period
   int64_t busy_us = 0;               // from its start until the last of those

@@ -137,17 +137,26 @@ class Run final : public Reporting {
     flags.real("--step", run_.step_s, "Seconds for each step of a search.", 0.1, kSecondsMax);
     flags.integer("--operations", run_.operations, "Stop after so many, with no warm-up; 0 for no limit.");
     flags.integer("--seed", run_.seed, "Decides the operations and the active players; 0 draws a new one.");
-    flags.integer("--connections", run_.traffic.connections, "To each node, from all parts.", 1, 1'000'000);
+    flags.toggle("--multiplexed", run_.traffic.multiplexed,
+                 "Share a few connections among all requests. The defaults become --connections 4 --pipeline 1024 "
+                 "--tick-us 200 --read-p99 20.");
+    connections_ =
+        flags.integer("--connections", run_.traffic.connections, "To each node, from all parts.", 1, 1'000'000);
+    tick_ = flags.integer("--tick-us", run_.traffic.tick_us, "Operations due within this time are sent together.", 1,
+                          100'000);
+    flags.integer("--one-of", run_.traffic.one_of,
+                  "Load the first node as one of so many: --rate is its own, and the others' writes go to the rest.", 1,
+                  10'000);
     flags.toggle("--spin", run_.traffic.spin, "Poll and never sleep. Each thread needs a core of its own.");
     flags.custom("--home", "N", "", "Send this part's operations to node N alone, for one part beside each node.",
                  [this](View text) {
                    const bool valid = absl::SimpleAtoi(to_absl(text), &run_.traffic.home.emplace());
                    return valid ? Status() : failure("give a place in --nodes, from 0");
                  });
-    flags.integer("--pipeline", run_.traffic.pipeline, "Operations in flight on a connection.", 1, 10'000);
+    pipeline_ = flags.integer("--pipeline", run_.traffic.pipeline, "Operations in flight on a connection.", 1, 10'000);
     flags.integer("--churn", run_.traffic.churn, "Replace a connection after so many requests; 0 for never.");
     flags.toggle("--strict", target_.strict, "Make every read strict, and check that it is.");
-    flags.real("--read-p99", run_.limits.read_p99_ms, "The limit for reads, in milliseconds.");
+    read_limit_ = flags.real("--read-p99", run_.limits.read_p99_ms, "The limit for reads, in milliseconds.");
     flags.real("--write-p99", run_.limits.write_p99_ms, "The limit for writes, in milliseconds.");
   }
 
@@ -157,6 +166,7 @@ class Run final : public Reporting {
     flags.integer("--active", mix_.active, "Players in the active group.", 1, 100'000'000);
     flags.real("--skew", mix_.skew, "The Zipf exponent within the active group.", 0, 10);
     flags.real("--turnover", mix_.turnover_s, "Seconds in which the active group is replaced; 0 for never.");
+    flags.real("--jump", mix_.jump_s, "Replace the whole active group at once, every so many seconds; 0 for never.");
     flags.real("--cold-share", mix_.cold_share, "Of operations, those that go to anyone at all.", 0, 1);
     cold_writes_ = flags.real("--cold-write-share", cold_write_share_, "The same, for writes alone.", 0, 1);
     flags.integer("--counters", mix_.counters, "Global counters in use.", 1, bench::kCounters);
@@ -177,7 +187,15 @@ class Run final : public Reporting {
     declare_list(flags, "--write", "COMMAND", " | ", mix_.writes, "The same, for writes: 'SET key:{next} {bytes:64}'.");
   }
 
+  void default_to_multiplexing() {
+    if (!connections_.given()) run_.traffic.connections = bench::Traffic::kMultiplexedConnections;
+    if (!pipeline_.given()) run_.traffic.pipeline = bench::Traffic::kMultiplexedPipeline;
+    if (!tick_.given()) run_.traffic.tick_us = bench::Traffic::kMultiplexedTickUs;
+    if (!read_limit_.given()) run_.limits.read_p99_ms = bench::Limits::kMultiplexedReadP99Ms;
+  }
+
   Result<int> work() override {
+    if (run_.traffic.multiplexed) default_to_multiplexing();
     if (run_.search && run_.operations != 0) return failure("a search cannot be limited by --operations");
     if (run_.rate > 0 && run_.rate < 1) return failure("--rate must be 0, or at least 1");
     if (cold_writes_.given()) mix_.cold_write_share = cold_write_share_;
@@ -188,7 +206,7 @@ class Run final : public Reporting {
   bench::RunOptions run_;
   bench::MixOptions mix_;
   double cold_write_share_ = mix_.cold_share;
-  Flag cold_writes_;
+  Flag cold_writes_, connections_, pipeline_, tick_, read_limit_;
   bool no_ranks_ = false;
 };
 
