@@ -15,6 +15,7 @@ import argparse
 import os
 import subprocess
 import time
+from collections.abc import Callable
 
 from rig.member import Member
 from rig.options import add_member_flags, core_list, run_main
@@ -24,8 +25,8 @@ USAGE_PERIOD_S = 10
 FORM_TRIES = 10
 
 
-def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def make_parser(description: str, commands: tuple[str, ...]) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     add_member_flags(parser)
     add = parser.add_argument
     add("--hosts", type=lambda text: text.replace(",", " ").split(), required=True, help="all the machines' names")
@@ -34,8 +35,12 @@ def parse() -> argparse.Namespace:
     add("--cores", type=core_list, default=[], help="pin the member to these, such as 0-1")
     add("--beside", type=core_list, default=[], help="each node's machine makes its own load, on these cores")
     add("--secret-file", help="the members' secret; give clients' passwords and TLS in --server-args and to the bench")
-    add("command", choices=("serve", "bench"))
+    add("command", choices=commands)
     add("bench", nargs="*", help=argparse.SUPPRESS)
+    return parser
+
+
+def parse(parser: argparse.ArgumentParser) -> argparse.Namespace:
     options = parser.parse_intermixed_args()
     if not 0 <= options.index < len(options.hosts) or options.replicas + options.nodes > len(options.hosts):
         parser.error("--hosts is too short for --index, or for --replicas and --nodes")
@@ -81,10 +86,10 @@ def form(options: argparse.Namespace) -> None:
             print(f"not formed: {error}", flush=True)
 
 
-def serve(options: argparse.Namespace) -> int:
-    member = make_member(options)
+def supervise(options: argparse.Namespace, member: Member, on_start: Callable[[], object] = lambda: None) -> int:
     try:
         member.start()
+        on_start()
         print(f"{member.name} is process {member.pid}, and logs to {member.log}", flush=True)
         if options.index == 0:
             form(options)
@@ -114,10 +119,10 @@ def bench(options: argparse.Namespace) -> int:
 
 
 def main() -> int:
-    options = parse()
+    options = parse(make_parser(__doc__, ("serve", "bench")))
     is_member = options.index < options.replicas + options.nodes
     if options.command == "serve":
-        return serve(options) if is_member else 0
+        return supervise(options, make_member(options)) if is_member else 0
     generates = is_member and options.index >= options.replicas if options.beside else not is_member
     return bench(options) if generates else 0
 

@@ -6,6 +6,7 @@ What follows `--` goes to `lockstep bench run`. The last line printed is the fig
   tools/standin.py --dir data/standin --cores 0-15 --players 100000 -- --search
   tools/standin.py --dir data/standin --cores 0-15 --at 20:kill-leader -- --rate 100000 --seconds 40
   tools/standin.py --dir data/standin --cores 0-5 --system kvrocks -- --no-ranks
+  tools/standin.py --dir data/standin --cores 0-5 --replica-cores 0 --one-of 12 -- --rate 50000 --multiplexed
 """
 
 import argparse
@@ -14,6 +15,7 @@ import shlex
 import time
 from pathlib import Path
 
+from rig import lines
 from rig.measure import FOUND_WRONG, Event, measure, prepare
 from rig.options import add_machine_flags, run_main, setup_from
 from rig.systems import SYSTEMS, Deployment, Setup
@@ -25,6 +27,13 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("--system", choices=SYSTEMS, default=Setup.system)
     add("--nodes", type=int, default=Setup.nodes, help="Lockstep's data nodes")
+    add(
+        "--one-of",
+        type=int,
+        default=1,
+        metavar="N",
+        help="measure one node of N: a second, on one core and with memory to spare, takes the others' writes",
+    )
     add("--players", type=int, default=1_000_000, help="to load, unless they are there already; 0 for none")
     add("--load-args", type=shlex.split, default=[], metavar="'FLAGS'", help="more flags for `lockstep bench load`")
     add("--fresh", action="store_true", help="discard the kept data first")
@@ -41,7 +50,11 @@ def parse() -> argparse.Namespace:
     add("--quiet", action="store_true", help="no progress")
     add("--serve", action="store_true", help="run no bench: load, print the addresses and wait for Ctrl-C")
     add("bench", nargs="*", help=argparse.SUPPRESS)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.one_of > 1:
+        options.nodes = 2
+        options.bench += ["--one-of", str(options.one_of)]
+    return options
 
 
 def main() -> int:
@@ -59,6 +72,11 @@ def main() -> int:
         options.json.write_text(json.dumps(outcome.as_json()))
     print(outcome.text, end="")
     print(*outcome.events, *outcome.usage, f"the first node keeps {outcome.disk_mb:.0f} MB on disk", sep="\n")
+    result = outcome.report["result"]
+    rate = result["achieved_rate"] / (1 if options.one_of > 1 else len(result["nodes"]))
+    print(
+        f"the first node: {lines.latency(next(iter(result['nodes'].values())))}; {lines.cost(outcome.usage[0], rate)}"
+    )
     print(f"figure: {outcome.figure:.0f} ops/s")
     return 0 if outcome.right else FOUND_WRONG
 

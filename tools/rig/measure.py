@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict, dataclass
+from pathlib import Path
 from typing import Any
 
 from .member import Meter, Usage, pinned
@@ -83,14 +84,18 @@ def _fault(deployment: Deployment, action: str, down_s: float) -> str:
     return f"{how} {names} for {down_s:g} s; all nodes served {time.monotonic() - began:.2f} s after that"
 
 
+def profile(pid: int, path: Path) -> str:
+    """Time by thread and function. The samples stay in `path`, with their call chains."""
+    subprocess.run(["perf", "record", "-qg", "-o", str(path), "-p", str(pid), "sleep", str(PROFILE_S)], check=True)
+    command = ["perf", "report", "-q", "-i", str(path), "--no-children", "-g", "none", "--sort", "comm,sym"]
+    return subprocess.run(command, capture_output=True, text=True).stdout
+
+
 def _act(deployment: Deployment, event: Event, down_s: float) -> str:
     began = time.monotonic()
     if event.action == "profile":
         path = deployment.directory / "perf.data"
-        command = ["perf", "record", "-q", "-o", str(path), "-p", str(deployment.nodes[0].pid), "sleep", str(PROFILE_S)]
-        subprocess.run(command, check=True)
-        command = ["perf", "report", "-q", "-i", str(path), "--sort", "comm,sym"]
-        lines = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()[:PROFILE_LINES]
+        lines = profile(deployment.nodes[0].pid, path).splitlines()[:PROFILE_LINES]
         news = "\n".join([f"the first node's profile, from {path}:", *(line.rstrip()[:150] for line in lines)])
     elif event.action == "scan":
         keys = subprocess.check_output(["redis-cli", "-p", str(deployment.ports[0]), "--scan"]).count(b"\n")

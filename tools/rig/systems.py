@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,6 +16,7 @@ from .member import Member
 TOOLS = Path(__file__).resolve().parent.parent
 HOST = "127.0.0.1"
 START_LIMIT_S = 600
+BACKGROUND_MEMORY_MB = 4096
 SYSTEMS = ("lockstep", "kvrocks", "valkey", "valkey-aof")
 
 
@@ -39,17 +41,32 @@ class Setup:
     retain: str = "512mb"
     server_args: list[str] = field(default_factory=list)
     fresh: bool = False
+    one_of: int = 1  # above 1, the first node stands for one of so many, and a second one for all the others
 
     @property
     def bench(self) -> str:
         return str(self.generator or self.binary)
 
 
-def send(port: int, command: str, timeout_s: float = 5) -> str:
+def send(port: int, command: str, timeout_s: float = 5, host: str = HOST) -> str:
     """The beginning of the reply to one inline command."""
-    with socket.create_connection((HOST, port), timeout_s) as connection:
+    with socket.create_connection((host, port), timeout_s) as connection:
         connection.sendall(command.encode() + b"\r\n")
         return connection.recv(1 << 16).decode(errors="replace")
+
+
+def await_reply(address: str, command: str, wanted: str, check_alive: Callable[[], None]) -> None:
+    host, _, port = address.rpartition(":")
+    deadline = time.monotonic() + START_LIMIT_S
+    while time.monotonic() < deadline:
+        check_alive()
+        try:
+            if wanted in send(int(port), command, host=host):
+                return
+        except OSError:
+            pass  # not listening yet
+        time.sleep(0.05)
+    raise RigError(f"{address} is not serving after {START_LIMIT_S} s; see its log in --dir")
 
 
 def replica_command(binary: Path, directory: Path, listen: str, replicas: list[str], retain: str) -> list[str]:
@@ -76,6 +93,10 @@ def _program(name: str) -> str:
     if not path:
         raise RigError(f"{name} is not on PATH; conda-forge has it")
     return path
+
+
+def valkey_command() -> list[str]:
+    return [_program("valkey-server"), "--save", "", "--repl-diskless-sync-delay", "0"]
 
 
 class Deployment:
@@ -127,16 +148,20 @@ class Deployment:
 
     def _lockstep(self) -> None:
         setup, replicas = self.setup, self._replica_addresses
-        node_cores = [self._take_cores(setup.node_cores) for _ in range(setup.nodes)]
+        if setup.one_of > 1:
+            shapes = [(setup.node_cores, setup.memory_mb), (1, BACKGROUND_MEMORY_MB)]
+        else:
+            shapes = [(setup.node_cores, setup.memory_mb)] * setup.nodes
+        nodes = [(self._take_cores(cores), memory_mb) for cores, memory_mb in shapes]
         for i, address in enumerate(replicas):
             command = replica_command(setup.binary, self.directory / f"log{i}", address, replicas, setup.retain)
             self.replicas.append(self._start(f"log{i}", command, self._take_cores(setup.replica_cores), 256))
         form_once(setup.binary, self.directory, replicas, [])
-        for i, cores in enumerate(node_cores):
+        for i, (cores, memory_mb) in enumerate(nodes):
             self.ports.append(setup.port + i)
             listen, peer = f"{HOST}:{setup.port + i}", f"{HOST}:{setup.port + setup.nodes + i}"
-            command = node_command(setup.binary, self.directory / f"node{i}", listen, peer, replicas, setup.memory_mb)
-            self.nodes.append(self._start(f"node{i}", command + setup.server_args, cores, setup.memory_mb))
+            command = node_command(setup.binary, self.directory / f"node{i}", listen, peer, replicas, memory_mb)
+            self.nodes.append(self._start(f"node{i}", command + setup.server_args, cores, memory_mb))
 
     def _peer(self, name: str, command: list[str], offset: int, cores: int, memory_mb: int) -> Member:
         place = ["--port", str(self.setup.port + offset), "--bind", HOST, "--dir", str(self.directory / name)]
@@ -151,7 +176,7 @@ class Deployment:
         """It gets all the memory that it wants. `valkey-aof` is a primary and two replicas that sync every write."""
         setup = self.setup
         durable = setup.system == "valkey-aof"
-        command = [_program("valkey-server"), "--save", "", "--repl-diskless-sync-delay", "0"]
+        command = valkey_command()
         command += ["--appendonly", "yes", "--appendfsync", "always"] if durable else []
         self.nodes.append(self._peer("node0", command, 0, setup.node_cores, 0))
         self.ports.append(setup.port)
@@ -161,16 +186,7 @@ class Deployment:
             self._await(setup.port + i, "INFO replication", "master_link_status:up")
 
     def _await(self, port: int, command: str, wanted: str) -> None:
-        deadline = time.monotonic() + START_LIMIT_S
-        while time.monotonic() < deadline:
-            self.check_alive()
-            try:
-                if wanted in send(port, command):
-                    return
-            except OSError:
-                pass  # not listening yet
-            time.sleep(0.02)
-        raise RigError(f"port {port} is not serving after {START_LIMIT_S} s; see the logs in {self.directory}")
+        await_reply(f"{HOST}:{port}", command, wanted, self.check_alive)
 
     def await_serving(self) -> None:
         for port in self.ports:
