@@ -48,6 +48,23 @@ nothing there. The oldest write in flight on the whole thread is a few milliseco
   hardly ever wins its race, and the class's p99 would measure the retry policy. Conflicts are counted and shown.
 - Parts meet through keys in the database under test. That needs no second port or secret, and works against peers.
 
+## Multiplexing
+
+`--pipeline` with few connections looked like enough, and was not. It filled one connection before it used the next, so an open
+loop ran on a single one; and a watched trade held its connection for a round trip, with everything else waiting. Operations now
+take the connections in turn, and watched trades have their own, as in node-redis. Dropping those trades would have been simpler,
+but would have left `WATCH` out of the runs that reorder most.
+
+How many requests share a packet decides much of a server's cost, and real clients differ. The generator sends every 0.2 ms, about
+one turn of a busy application's event loop, and that wait counts as latency. At 200,000 a second one thread used half a core
+(one run of 5 s, against Valkey on loopback).
+
+## One node of twelve
+
+Three nodes with a third of the operations as writes give each the apply load of twelve, but four times the share of its own
+writes, and need 18 cores. `--one-of` draws the whole cluster's operations, drops the other nodes' reads and sends their writes to a
+second node on multiplexed connections. That node needed half a core for 46,000 writes a second, so five cores do.
+
 ## What the generator costs
 
 On the shared 32-core virtual machine, against Valkey over loopback: pipelined 16 deep, one thread made 446,000 checked

@@ -228,7 +228,9 @@ class Machine:
         with ThreadPoolExecutor(len(places) + 1) as pool:
             parts = [pool.submit(self.generate, place) for place in places]
             watched = [pool.submit(self.watch)] if self.is_member else []
-            print(*(each.result() for each in parts + watched), sep="; " if watched else "\n")
+            results = [each.result() for each in parts + watched]
+        if results:
+            print(*results, sep="; " if watched else "\n")
 
 
 def last_lines(path: Path, count: int) -> str:
