@@ -14,6 +14,7 @@ import pytest
 
 from harness import ROOT, Client, Process, free_port, lockstep, wait_until
 from harness.counting import Counting
+from harness.faults import read_beside_a_write
 
 MONITORING = ROOT / "packaging/monitoring"
 
@@ -157,25 +158,45 @@ def test_replicas_restart_in_turn_and_no_client_notices(watched):
     counting.check(watched.client())
 
 
-def test_nodes_restart_and_die_behind_haproxy(watched, tmp_path):
+@pytest.fixture
+def haproxy_port(watched, tmp_path):
+    """Runs the shipped configuration, with each port of the shipped node settings replaced by the cluster's own."""
     port = free_port()
+    settings = (ROOT / "packaging/lockstep.conf").read_text().split("[node]")[1]
+    shipped = dict(re.findall(r"^(\S*listen) = \S+:(\d+)", settings, re.MULTILINE))
     config = (ROOT / "packaging/haproxy.cfg").read_text().replace("127.0.0.1:6380", f"127.0.0.1:{port}")
     for index, node in enumerate(watched.nodes):
-        config = config.replace(f"10.0.0.1{index}:6379 port 7101", f"{node.address} port {node.http_port}")
+        for name, own in ("listen", node.port), ("strict-listen", node.strict_port):
+            line = f"10.0.0.1{index}:{shipped.get(name)} port {shipped['http-listen']}"
+            config = config.replace(line, f"127.0.0.1:{own} port {node.http_port}")
     assert "10.0.0." not in config
     (tmp_path / "haproxy.cfg").write_text(config.replace("maxconn 8000", "maxconn 100"))
-
     with Process(["/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"], tmp_path / "haproxy.log"):
-        with Counting(lambda _: Client(port)) as counting:
-            assert all(metrics(node)["lockstep_node_connected_clients"] > 0 for node in watched.nodes)
-            for node in watched.nodes:
-                restart_when_safe(node)
-                counting.wait_for_progress()
-            watched.nodes[0].kill()
+        yield port
+
+
+def test_nodes_restart_and_die_behind_haproxy(watched, haproxy_port):
+    with Counting(lambda _: Client(haproxy_port)) as counting:
+        assert all(metrics(node)["lockstep_node_connected_clients"] > 0 for node in watched.nodes)
+        for node in watched.nodes:
+            restart_when_safe(node)
             counting.wait_for_progress()
-        assert "INDOUBT" not in counting.errors
-        counting.check(Client(port))
+        watched.nodes[0].kill()
+        counting.wait_for_progress()
+    assert "INDOUBT" not in counting.errors
+    counting.check(Client(haproxy_port))
     watched.agreed_digest()
+
+
+def test_a_pool_behind_haproxy_sees_its_own_writes(watched, haproxy_port):
+    nodes = {node.client()("CLUSTER", "MYID"): node for node in watched.nodes}
+    pool = {}
+    while len(pool) < 2:
+        client = wait_until(lambda: Client(haproxy_port))
+        pool[nodes[client("CLUSTER", "MYID")]] = client
+    (_, writer), (readers_node, reader) = pool.items()
+    for number in range(20):
+        assert read_beside_a_write(writer, reader, readers_node, f"session:{number}") == b"written"
 
 
 def test_nodes_are_added_and_all_the_first_ones_removed_under_load(make_cluster):

@@ -70,7 +70,10 @@ class Node final : public Verb {
     const Result<Bytes> client = process_.client_address(serving_.listen);
     RETURN_IF_ERROR(peer.status());
     RETURN_IF_ERROR(client.status());
-    if (!serving_.strict_listen.empty()) RETURN_IF_ERROR(process_.client_address(serving_.strict_listen).status());
+    const Result<Bytes> strict =
+        serving_.strict_listen.empty() ? Bytes() : process_.client_address(serving_.strict_listen);
+    RETURN_IF_ERROR(strict.status());
+    serving_.strict_address = *strict;
     options_.self.peer_address = *peer;
     options_.self.client_address = *client;
     options_.replicas = process_.replicas();

@@ -96,6 +96,7 @@ class Backend {
   virtual feed::Incarnation incarnation() const = 0;
   virtual ClusterId cluster() const = 0;
   virtual std::vector<feed::Member> members() const = 0;
+  virtual size_t member_count() const { return members().size(); }
   virtual const keyspace::Settings& settings() const = 0;
   virtual DatabaseSize database_size(int database) const = 0;
   virtual std::vector<Figure> figures() const = 0;

@@ -36,6 +36,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   feed::Incarnation incarnation() const override { return incarnation_; }
   ClusterId cluster() const override { return identity_.cluster; }
   std::vector<feed::Member> members() const override;
+  size_t member_count() const override { return copy_ ? copy_->machine().state().roster.seats().size() : 0; }
   const keyspace::Settings& settings() const override;
   machine::DatabaseSize database_size(int database) const override;
   std::vector<machine::Figure> figures() const override;

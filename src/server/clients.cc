@@ -5,6 +5,9 @@ namespace {
 
 using machine::Refusal;
 
+// Each start numbers its connections from a random place, so that an id which is carried to another node names nobody
+// there. JavaScript's numbers hold these exactly.
+constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
 constexpr Duration kIdleSweepPeriod = 1s;
 constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with long pipelines together
 // While draining, connections that never fall idle are refused from the first time on, and closed at the second.
@@ -21,11 +24,15 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       run_id(loop.entropy()),
       memory(*this),
       users(environment, options.password_file, [this] { review_logins(); }),
-      pubsub(options.buffer_bytes / 3),
+      pubsub([this](TopicKind kind, View topic) { census.on_local_change(kind, topic); }),
+      delivery(loop, pubsub, options.buffer_bytes / 2),
       tracker(options.buffer_bytes / 3, [this](uint64_t id) { return find(id); }),
       announcer(loop, backend),
       waiters(loop, backend, announcer),
-      roll_call(loop, backend, announcer),
+      census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
+      slot_map(loop, backend, announcer, options.strict_address),
+      pings(loop, backend, [this](Position ping) { announcer.post(Pong{ping}); }),
+      named_clients(*this),
       diagnostics(loop),
       pause(loop,
             [this] {
@@ -36,7 +43,8 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       yielded_alarm_(loop.alarm([this] { run_yielded(); })),
       sweep_alarm_(loop.alarm([this] { sweep(); })),
       coarse_now_(started),
-      rate_since_(started) {}
+      rate_since_(started),
+      last_id_(run_id % kFirstIdMax) {}
 
 Clients::~Clients() = default;
 
@@ -206,6 +214,7 @@ void Clients::on_barrier(uint64_t number) {
 void Clients::on_progress() {
   diagnostics.end_batch();
   waiters.on_progress();
+  census.on_progress();
   if (tracker.any()) tracker.set_serving(!read_refusal());
   if (awaiting_progress_.empty() && awaiting_room_.empty()) return;
   woken_.splice(woken_.end(), awaiting_progress_);
@@ -213,7 +222,7 @@ void Clients::on_progress() {
 }
 
 void Clients::on_events(std::span<const keyspace::Event> events) {
-  if (pubsub.any()) pubsub.deliver(events, backend.settings().notified_events);
+  if (pubsub.any()) delivery.on_events(events, backend.settings().notified_events);
   if (tracker.any()) tracker.on_events(events);
   if (waiters.any()) waiters.on_events(events);
 }
@@ -225,8 +234,15 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
       Cases{[&](const Attempt& attempt) { waiters.on_attempt(origin, attempt, outcome); },
             [&](const Departure& departure) { waiters.on_departure(origin, departure); },
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
-            [&](const Summons&) { roll_call.on_summons(origin); },
-            [&](const Presence& presence) { roll_call.on_presence(origin, presence); }},
+            [&](const Summons&) { slot_map.on_summons(origin); },
+            [&](const Presence& presence) { slot_map.roll_call.on_answer(origin, presence.summons); },
+            [&](const Standing& standing) { slot_map.on_standing(origin, standing); },
+            [&](const Ping&) { pings.on_question(origin); },
+            [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },
+            [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },
+            [&](const Names& names) { named_clients.on_names(origin, names); },
+            [&](const Subscriptions& counts) { census.on_subscriptions(origin, counts, outcome.time); },
+            [&](const ListWanted& wanted) { census.on_list_wanted(origin, wanted, outcome.time); }},
       *parsed);
 }
 

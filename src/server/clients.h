@@ -4,15 +4,18 @@
 #include <map>
 
 #include "io/env.h"
+#include "server/census.h"
 #include "server/client_memory.h"
 #include "server/commands/hot_keys.h"
 #include "server/connection.h"
+#include "server/delivery.h"
 #include "server/in_flight.h"
+#include "server/named_clients.h"
 #include "server/options.h"
 #include "server/pause.h"
 #include "server/pubsub.h"
-#include "server/roll_call.h"
 #include "server/routes.h"
+#include "server/slot_map.h"
 #include "server/tracker.h"
 #include "server/users.h"
 #include "server/waiters.h"
@@ -54,10 +57,14 @@ class Clients final : private machine::Submitter, private machine::Observer {
   InFlightTable in_flight;
   Users users;
   PubSub pubsub;
+  Delivery delivery;
   Tracker tracker;
   Announcer announcer;
   Waiters waiters;
-  RollCall roll_call;
+  Census census;
+  SlotMap slot_map;
+  RollCall pings;  // for WAIT
+  NamedClients named_clients;
   Diagnostics diagnostics;
   Pause pause;
   HotKeys hot_keys;
@@ -137,7 +144,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Task drained_;
 
   uint64_t closed_output_bytes_ = 0;
-  uint64_t last_id_ = 0;
+  uint64_t last_id_;
   std::map<uint64_t, Connection> connections_;
 };
 

@@ -84,11 +84,6 @@ Flow route(Call& call) {
   if (!handler.exists()) return call.pass_on();
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);
   if (handler.stepwise != nullptr) return handler.stepwise(call);
-  if (handler.has(kCurrent)) {
-    const std::optional<Answer> answer = call.connection.ask(call.request(), {.strict = true});
-    if (!answer) return Flow::kLater;
-    if (answer->failed()) return call.forward(*answer);
-  }
   Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, route.tally, call.command->has(commands::kFast));
   handler.at_once(call);
   stopwatch.stop(call, handler.has(kSecret));
@@ -124,6 +119,7 @@ void consistency(Call& call) {
 
 Flow dispatch(Connection& connection, resp::Args args) {
   Call call{connection, connection.clients(), connection.session(), args};
+  call.strict = call.clients.slot_map.changing_hands();
   try {
     return route(call);
   } catch (const CommandError& error) {

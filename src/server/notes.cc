@@ -4,24 +4,19 @@
 
 namespace lockstep::server {
 
+bool Announcer::post(const Note& note) {
+  if (backend_.refusal().value_or(machine::Refusal::kTryAgain) != machine::Refusal::kTryAgain) return false;
+  post_while_loading(note);
+  return true;
+}
+
+void Announcer::post_while_loading(const Note& note) {
+  backend_.submit({.note = serialize(note)}, InFlightTable::kNoTicket);
+}
+
 void Announcer::depart(uint64_t waiter) {
   departure_.waiters.push_back(waiter);
   alarm_->this_turn();
-}
-
-void Announcer::answer(Position summons) {
-  presence_.summons = summons;
-  alarm_->this_turn();
-}
-
-void Announcer::send() {
-  const auto submit = [&](const Note& note) {
-    // Overload does not hold these back: each follows from a request that the log has already taken.
-    if (backend_.refusal().value_or(machine::Refusal::kTryAgain) != machine::Refusal::kTryAgain) return;
-    backend_.submit({.note = serialize(note)}, InFlightTable::kNoTicket);
-  };
-  if (!departure_.waiters.empty()) submit(std::exchange(departure_, {}));
-  if (presence_.summons != 0) submit(std::exchange(presence_, {}));
 }
 
 }  // namespace lockstep::server

@@ -1,6 +1,8 @@
-// What the servers of a cluster tell each other through the log. Notes change no data and are only advice: a node that
-// misses some is slower or less fair for a moment, never wrong. The format is in docs/formats/notes.md.
+// What the servers of a cluster tell each other through the log. Notes change no data, and a node may miss some: it is
+// then less fair for a moment, or asks again. The format is in docs/formats/notes.md.
 #pragma once
+
+#include <array>
 
 #include "base/serial.h"
 #include "io/loop.h"
@@ -22,8 +24,9 @@ struct Departure {
   FIELDS(waiters)
 };
 
-struct Summons {};  // every serving node answers with a Presence
+struct Summons {};  // a client wants the cluster map: every serving node answers with its Standing
 
+// The answer to a Summons that 0.2.0 knows. It is sent only while such a node is a member.
 struct Presence {
   Position summons = 0;  // the latest one that the node has applied
   FIELDS(summons)
@@ -35,23 +38,86 @@ struct Author {
   FIELDS(client)
 };
 
-using Note = std::variant<Attempt, Departure, Summons, Presence, Author>;
+struct Standing {
+  Position summons = 0;
+  Bytes strict_address;  // empty if it has none
+  FIELDS(summons, strict_address)
+};
 
-// Sends the notes that go with no client's request, at most one of each kind a turn.
+struct Ping {};  // for WAIT: every serving node answers with a Pong
+
+struct Pong {
+  Position ping = 0;
+  FIELDS(ping)
+};
+
+struct NamesWanted {};  // for CLIENT LIST: every serving node answers with its Names
+
+// A connection that has a name.
+struct NamedClient {
+  uint64_t id = 0;
+  Bytes address;
+  Bytes local_address;
+  Bytes name;
+  Bytes user;
+  Bytes flags;
+  int database = 0;
+  int64_t age_s = 0;
+  int64_t idle_s = 0;
+  FIELDS(id, address, local_address, name, user, flags, database, age_s, idle_s)
+};
+
+struct Names {
+  Position wanted = 0;
+  std::optional<std::vector<NamedClient>> clients;  // if absent, those that it sent a moment ago
+  FIELDS(wanted, clients)
+};
+
+enum class TopicKind : uint8_t { kChannel, kPattern, kShardChannel };
+constexpr std::array kTopicKinds{TopicKind::kChannel, TopicKind::kPattern, TopicKind::kShardChannel};
+
+// How many subscribers the sender has now, for some topics. With none, it says that the sender is still there.
+struct Subscriptions {
+  struct Count {
+    TopicKind kind = TopicKind::kChannel;
+    Bytes topic;
+    uint32_t subscribers = 0;
+    FIELDS(kind, topic, subscribers)
+  };
+  uint64_t number = 0;       // one more than the sender's last
+  bool begins_list = false;  // this note and the next ones name all the sender's topics
+  bool crowded = false;      // the sender has no room to count more
+  std::vector<Count> counts;
+  FIELDS(number, begins_list, crowded, counts)
+};
+
+// These nodes, or all if none is named, are to list their subscriptions again.
+struct ListWanted {
+  std::vector<feed::Incarnation> nodes;
+  FIELDS(nodes)
+};
+
+using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,
+                          Subscriptions, ListWanted>;
+
+// Whether the member's program knows the notes from Standing on.
+inline bool knows_all_notes(const feed::Member& member) { return member.behaviour_version >= 2; }
+
+// Sends the notes that go with no client's request.
 class Announcer {
  public:
-  Announcer(io::Loop& loop, machine::Backend& backend) : backend_(backend), alarm_(loop.alarm([this] { send(); })) {}
+  Announcer(io::Loop& loop, machine::Backend& backend)
+      : backend_(backend), alarm_(loop.alarm([this] { post(std::exchange(departure_, {})); })) {}
 
-  void depart(uint64_t waiter);
-  void answer(Position summons);
+  // Unless the node is not serving. Overload does not hold a note back, so the caller bounds how many it sends.
+  bool post(const Note& note);
+  void post_while_loading(const Note& note);
+  void depart(uint64_t waiter);  // those of one turn share a note
 
  private:
-  void send();
-
   machine::Backend& backend_;
   std::unique_ptr<io::Alarm> alarm_;
   Departure departure_;
-  Presence presence_;
 };
 
 }  // namespace lockstep::server

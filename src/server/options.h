@@ -8,7 +8,8 @@ namespace lockstep::server {
 
 struct Options {
   Bytes listen;
-  Bytes strict_listen;  // may be empty
+  Bytes strict_listen;   // may be empty
+  Bytes strict_address;  // by which clients reach that
   // One user a line (see users.h), read again while the node runs. If empty, everyone is an administrator.
   Bytes password_file;
   size_t memory_bytes = 256 * kMiB;  // the whole process's, as INFO and CONFIG GET report it

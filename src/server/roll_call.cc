@@ -1,30 +1,28 @@
 #include "server/roll_call.h"
 
 namespace lockstep::server {
-namespace {
 
-constexpr size_t kAnswersMax = 8192;  // well above the largest cluster; the longest silent are forgotten
-
-}  // namespace
+RollCall::RollCall(io::Loop& loop, machine::Backend& backend, Callback<void(Position)> answer)
+    : loop_(loop),
+      backend_(backend),
+      alarm_(loop.alarm([this, answer = std::move(answer)]() mutable { answer(latest_.position); })) {}
 
 bool RollCall::answered(feed::Incarnation node, const Round& round) const {
   const auto found = answers_.find(node);
   return node == backend_.incarnation() || (found != answers_.end() && found->second >= round.position);
 }
 
-void RollCall::on_summons(feed::Incarnation origin) {
+void RollCall::on_question(feed::Incarnation origin) {
   const Round round{backend_.shown(), loop_.now()};
   if (origin == backend_.incarnation()) latest_own_ = round;
   if (backend_.state() != feed::NodeState::kServing) return;
   latest_ = round;
-  announcer_.answer(latest_.position);
+  alarm_->this_turn();
 }
 
-void RollCall::on_presence(feed::Incarnation origin, const Presence& presence) {
-  answers_[origin] = presence.summons;
-  if (answers_.size() > kAnswersMax) {
-    answers_.erase(std::ranges::min_element(answers_, {}, [](const auto& answer) { return answer.second; }));
-  }
+void RollCall::on_answer(feed::Incarnation origin, Position question) {
+  answers_[origin] = question;
+  forget_former_members(answers_, backend_);
 }
 
 }  // namespace lockstep::server

@@ -1,5 +1,5 @@
-// Finds out which nodes are serving, and how far they have applied, by asking through the log. It costs nothing until a
-// client wants to know.
+// One question that a node puts to all others through the log, and who has answered it. An answer also shows that its
+// node is serving and has applied the log as far as the question. It costs nothing until a client wants to know.
 #pragma once
 
 #include <map>
@@ -10,28 +10,37 @@ namespace lockstep::server {
 
 class RollCall {
  public:
-  RollCall(io::Loop& loop, machine::Backend& backend, Announcer& announcer)
-      : loop_(loop), backend_(backend), announcer_(announcer) {}
+  // `answer` is to post this node's answer to the question at that position. Those of one turn get one.
+  RollCall(io::Loop& loop, machine::Backend& backend, Callback<void(Position)> answer);
 
   struct Round {
-    Position position = 0;  // of its Summons; 0 if there has been none
+    Position position = 0;  // of its question; 0 if there has been none
     Instant began;
   };
   const Round& latest() const { return latest_; }
   const Round& latest_own() const { return latest_own_; }
-  // This node, and those that have applied the log as far as that round.
-  bool answered(feed::Incarnation node, const Round& round) const;
+  bool answered(feed::Incarnation node, const Round& round) const;  // this node always has
 
-  void on_summons(feed::Incarnation origin);
-  void on_presence(feed::Incarnation origin, const Presence& presence);
+  void on_question(feed::Incarnation origin);
+  void on_answer(feed::Incarnation origin, Position question);
 
  private:
   io::Loop& loop_;
   machine::Backend& backend_;
-  Announcer& announcer_;
+  std::unique_ptr<io::Alarm> alarm_;
   Round latest_;
   Round latest_own_;
   std::map<feed::Incarnation, Position> answers_;
 };
+
+// Forgets the starts that are no longer members, once there are a few of them.
+template <typename T>
+void forget_former_members(std::map<feed::Incarnation, T>& by_node, const machine::Backend& backend) {
+  const size_t members = backend.member_count();
+  if (by_node.size() <= members + members / 4) return;
+  std::map<feed::Incarnation, T> current;
+  for (const feed::Member& member : backend.members()) current.insert(by_node.extract(member.incarnation));
+  by_node = std::move(current);
+}
 
 }  // namespace lockstep::server

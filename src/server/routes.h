@@ -15,7 +15,7 @@ struct Call {
   resp::Args args;
   const commands::Command* command = nullptr;
   std::optional<machine::Once> once;
-  bool strict = false;  // by the STRICT prefix
+  bool strict = false;  // by the STRICT prefix, or while slots change hands
   bool monitored = false;
   Bytes* inside = nullptr;  // in a transaction: where the reply goes
 
@@ -52,8 +52,7 @@ enum Trait : uint8_t {
   kAnonymous = 1 << 2,   // allowed before login
   kSubscribed = 1 << 3,  // allowed to a RESP2 subscriber
   kTakesOnce = 1 << 4,
-  kSecret = 1 << 5,   // its arguments are never shown
-  kCurrent = 1 << 6,  // first waits until the node has applied every write that was acknowledged before it
+  kSecret = 1 << 5,  // its arguments are never shown
 };
 
 struct Handler {

@@ -186,7 +186,7 @@ TEST_F(ThreeNodes, MessagesAndNotificationsReachEveryNode) {
             R"(["subscribe", "news", 1]; ["psubscribe", "__key*", 2]; ["pong", ""])");
   EXPECT_THAT(old("GET k"), StartsWith("-ERR Can't execute 'get'"));
   modern("HELLO 3; SSUBSCRIBE news");
-  EXPECT_EQ(other_("PUBLISH news a; SPUBLISH news b; MULTI; SPUBLISH news c; EXEC"), "0; 1; OK; QUEUED; [1]");
+  EXPECT_EQ(other_("PUBLISH news a; SPUBLISH news b; MULTI; SPUBLISH news c; EXEC"), "1; 1; OK; QUEUED; [1]");
   EXPECT_EQ(old.receive(2, kAtOnce), R"(["message", "news", "a"])");
   EXPECT_EQ(modern.receive(3, kAtOnce), R"(>["smessage", "news", "b"]; >["smessage", "news", "c"])");
   EXPECT_EQ(other_("SET k v; CONFIG SET notify-keyspace-events Kg; SET k v; DEL k"), "OK; OK; OK; 1");

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "machine/behaviour.h"
 #include "machine/operation.h"
 
 namespace lockstep::testing {
@@ -34,7 +35,7 @@ class Front::Node::Hold final : public machine::ReadHold {
 
 Front::Node::Node(Front& front, size_t index, server::Options options) : front_(front), index_(index) {
   options.listen = address_of(index, false);
-  options.strict_listen = address_of(index, true);
+  options.strict_listen = options.strict_address = address_of(index, true);
   server_ = std::make_unique<server::Server>(front.servers_, *this, std::move(options));
   CHECK(server_->start().ok());
 }
@@ -90,7 +91,10 @@ std::vector<feed::Member> Front::Node::members() const {
   std::vector<feed::Member> members;
   for (const Node& node : front_.nodes_) {
     const Bytes address = address_of(node.index_, false);
-    members.push_back({.peer_address = address, .client_address = address, .incarnation = node.incarnation()});
+    members.push_back({.peer_address = address,
+                       .client_address = address,
+                       .behaviour_version = machine::kBehaviourVersion,
+                       .incarnation = node.incarnation()});
   }
   return members;
 }
@@ -138,6 +142,10 @@ Front::Front(size_t nodes, server::Options options, View passwords)
     options.password_file = kPasswordFile;
   }
   while (nodes_.size() < nodes) nodes_.emplace_back(*this, nodes_.size(), options);
+  // Tests count from after the note that each node sends as it joins.
+  world.run_until([&] { return position_ > nodes; }, 1s);
+  position_ = 1;
+  for (Node& node : nodes_) node.submitted = 0;
 }
 
 Front::Client& Front::connect(size_t node, bool strict) {

@@ -3,6 +3,7 @@
 
 const assert = require("node:assert/strict");
 const { once } = require("node:events");
+const { Queue, Worker } = require("bullmq");
 const { RedisStore } = require("connect-redis");
 const { Cluster, Redis } = require("ioredis");
 const { RateLimiterRedis } = require("rate-limiter-flexible");
@@ -49,6 +50,12 @@ async function rateLimiter() {
   assert.equal(tries.filter(({ status }) => status === "fulfilled").length, 25);
 }
 
+async function workersOfAllNodes() {
+  const at = (port) => ({ connection: { host: "127.0.0.1", port } });
+  await Promise.all(ports.map((port) => new Worker("mail", async () => {}, at(port)).waitUntilReady()));
+  assert.equal((await new Queue("mail", at(ports[0])).getWorkers()).length, ports.length);
+}
+
 main(async () => {
-  for (const test of [ioredis, nodeRedis, clusterMode, rateLimiter]) await test();
+  for (const test of [ioredis, nodeRedis, clusterMode, rateLimiter, workersOfAllNodes]) await test();
 });

@@ -1,4 +1,4 @@
-// CLIENT. It sees the connections of this node alone.
+// CLIENT. It acts on this node's connections; CLIENT LIST also shows those of other nodes that have a name.
 #include <absl/strings/ascii.h>
 
 #include <functional>
@@ -6,6 +6,7 @@
 #include "commands/arguments.h"
 #include "server/clients.h"
 #include "server/commands/info.h"
+#include "server/commands/roll_job.h"
 
 namespace lockstep::server {
 namespace {
@@ -13,68 +14,115 @@ namespace {
 using commands::is_word;
 using Filter = std::function<bool(const Connection&)>;
 
-Bytes flags_of(const Connection& connection) {
-  const Session& session = connection.session();
-  Bytes flags;
-  if (session.monitoring) flags += 'O';
-  if (session.subscribed) flags += 'P';
-  if (session.in_multi()) flags += 'x';
-  if (connection.blocked()) flags += 'b';
-  if (session.tracking) flags += 't';
-  return flags.empty() ? "N" : flags;
+// What only a connection's own node knows of it.
+struct Details {
+  size_t channels = 0;
+  size_t patterns = 0;
+  size_t shard_channels = 0;
+  int64_t queued = -1;
+  size_t watched = 0;
+  size_t input_bytes = 0;
+  size_t output_bytes = 0;
+  size_t memory_bytes = 0;
+  View command = "NULL";
+  int64_t redirect = -1;
+  int protocol = 2;
+  View library;
+  View library_version;
+};
+
+void describe(const NamedClient& client, const Details& details, Bytes& out) {
+  fmt::format_to(std::back_inserter(out),
+                 "id={} addr={} laddr={} fd=-1 name={} age={} idle={} flags={} db={} sub={} psub={} ssub={} multi={} "
+                 "watch={} qbuf={} qbuf-free=0 argv-mem=0 multi-mem=0 rbs=0 rbp=0 obl=0 oll=0 omem={} tot-mem={} "
+                 "events=r cmd={} user={} redir={} resp={} lib-name={} lib-ver={}",
+                 client.id, client.address, client.local_address, client.name, client.age_s, client.idle_s,
+                 client.flags, client.database, details.channels, details.patterns, details.shard_channels,
+                 details.queued, details.watched, details.input_bytes, details.output_bytes, details.memory_bytes,
+                 details.command, client.user, details.redirect, details.protocol, details.library,
+                 details.library_version);
 }
 
 void describe(Clients& clients, const Connection& connection, Bytes& out) {
   const Session& session = connection.session();
-  const auto topics = [&](PubSub::Kind kind) { return clients.pubsub.topics_of(session.id, kind).size(); };
+  const auto topics = [&](TopicKind kind) { return clients.pubsub.topics_of(session.id, kind).size(); };
   const Tracker::Client* tracking = clients.tracker.find(session.id);
-  fmt::format_to(
-      std::back_inserter(out),
-      "id={} addr={} laddr={} fd=-1 name={} age={} idle={} flags={} db={} sub={} psub={} ssub={} multi={} watch={} "
-      "qbuf={} "
-      "qbuf-free=0 argv-mem=0 multi-mem=0 rbs=0 rbp=0 obl=0 oll=0 omem={} tot-mem={} events=r cmd={} user={} redir={} "
-      "resp={} lib-name={} lib-ver={}",
-      session.id, connection.socket().peer_address(), connection.socket().local_address(), session.name,
-      (clients.coarse_now() - session.created) / 1s, (clients.coarse_now() - session.last_active) / 1s,
-      flags_of(connection), session.database, topics(PubSub::kChannel), topics(PubSub::kPattern),
-      topics(PubSub::kShardChannel), session.in_multi() ? std::ssize(*session.transaction) : -1,
-      session.transaction ? session.transaction->watched() : 0, connection.input_bytes(), connection.output_bytes(),
-      sizeof(Connection) + connection.held_bytes(),
-      session.last_command != nullptr ? session.last_command->name : "NULL", session.user,
-      tracking != nullptr ? static_cast<int64_t>(tracking->redirect) : -1, static_cast<int>(session.protocol),
-      session.library, session.library_version);
+  describe(summary_of(connection, clients.coarse_now()),
+           {.channels = topics(TopicKind::kChannel),
+            .patterns = topics(TopicKind::kPattern),
+            .shard_channels = topics(TopicKind::kShardChannel),
+            .queued = session.in_multi() ? std::ssize(*session.transaction) : -1,
+            .watched = session.transaction ? session.transaction->watched() : 0,
+            .input_bytes = connection.input_bytes(),
+            .output_bytes = connection.output_bytes(),
+            .memory_bytes = sizeof(Connection) + connection.held_bytes(),
+            .command = session.last_command != nullptr ? session.last_command->name : "NULL",
+            .redirect = tracking != nullptr ? static_cast<int64_t>(tracking->redirect) : -1,
+            .protocol = static_cast<int>(session.protocol),
+            .library = session.library,
+            .library_version = session.library_version},
+           out);
 }
 
-Filter of_type(View type) {
+using TypeFilter = std::function<bool(bool subscribed)>;
+
+TypeFilter of_type(View type) {
   const bool pubsub = is_word(type, "pubsub");
-  if (pubsub || is_word(type, "normal"))
-    return [pubsub](const Connection& c) { return c.session().subscribed == pubsub; };
-  if (is_word(type, "master") || is_word(type, "replica") || is_word(type, "slave"))
-    return [](const Connection&) { return false; };
+  if (pubsub || is_word(type, "normal")) return [pubsub](bool subscribed) { return subscribed == pubsub; };
+  if (is_word(type, "master") || is_word(type, "replica") || is_word(type, "slave")) return [](bool) { return false; };
   refuse(fmt::format("ERR Unknown client type '{:.128}'", type));
 }
 
-void list(Call& call) {
-  Filter wanted = [](const Connection&) { return true; };
+void list_with(Call& call, std::span<const feed::Member> others) {
+  TypeFilter type = [](bool) { return true; };
+  std::set<uint64_t> ids;
   commands::Options options(call.args, 2);
   if (options.take("type", 1)) {
-    wanted = of_type(options.next());
+    type = of_type(options.next());
   } else if (options.take("id", 1)) {
-    std::set<uint64_t> ids;
     while (options.more()) ids.insert(commands::to_integer(options.next(), "ERR Invalid client ID"));
-    wanted = [ids](const Connection& c) { return ids.contains(c.session().id); };
   }
   if (options.more()) refuse(commands::kSyntaxError);
+  const auto wanted = [&](uint64_t id, bool subscribed) {
+    return type(subscribed) && (ids.empty() || ids.contains(id));
+  };
+  // Valkey's totals. CLIENT INFO lacks them, since go-redis refuses a field there that it does not know.
+  constexpr View kTotals = " tot-net-in={} tot-net-out={} tot-cmds={}\n";
   Bytes text;
   for (const auto& [id, connection] : call.clients.connections()) {
-    if (!wanted(connection)) continue;
+    if (!wanted(id, connection.session().subscribed)) continue;
     describe(call.clients, connection, text);
-    // Valkey's totals. CLIENT INFO lacks them, since go-redis refuses a field there that it does not know.
-    text += fmt::format(" tot-net-in={} tot-net-out={} tot-cmds={}\n", connection.received_bytes(),
-                        connection.socket().sent(), connection.session().commands);
+    text +=
+        fmt::format(kTotals, connection.received_bytes(), connection.socket().sent(), connection.session().commands);
+  }
+  for (const feed::Member& member : others) {
+    for (const NamedClient& client : call.clients.named_clients.of(member.incarnation)) {
+      if (!wanted(client.id, client.flags.find('P') != Bytes::npos)) continue;
+      describe(client, {}, text);
+      text += fmt::format(kTotals, 0, 0, 0);
+    }
   }
   if (!call.clients.memory.budget().fits(text.size())) refuse(fmt::format("ERR {}", kNoMemory));
   call.reply().verbatim(text);
+}
+
+void list_own(Call& call) { list_with(call, {}); }
+
+// An operator needs this command most when the node is in trouble, so it then lists what the node knows by itself.
+Flow list_with_other_nodes(Call& call) {
+  Clients& clients = call.clients;
+  if (!call.connection.has_job() && (clients.write_refusal() || clients.backend.member_count() < 2)) {
+    list_own(call);
+    return Flow::kDone;
+  }
+  const auto plan = [&] {
+    std::vector<feed::Member> members = clients.backend.members();
+    std::erase_if(members, std::not_fn(knows_all_notes));
+    return RollJob::Plan{clients.named_clients.roll_call, NamesWanted{}, std::move(members)};
+  };
+  Flow flow{};
+  if (const auto present = RollJob::of(call, plan).gather(call, flow)) list_with(call, *present);
+  return flow;
 }
 
 void info(Call& call) {
@@ -87,7 +135,8 @@ void info(Call& call) {
 Filter kill_filter(Call& call, View name, View value) {
   if (is_word(name, "addr")) return [value](const Connection& c) { return c.socket().peer_address() == value; };
   if (is_word(name, "laddr")) return [value](const Connection& c) { return c.socket().local_address() == value; };
-  if (is_word(name, "type")) return of_type(value);
+  if (is_word(name, "type"))
+    return [type = of_type(value)](const Connection& c) { return type(c.session().subscribed); };
   if (is_word(name, "user")) {
     if (!call.clients.users.privilege_of(value)) refuse(fmt::format("ERR No such user '{:.128}'", value));
     return [value](const Connection& c) { return c.session().user == value; };
@@ -189,9 +238,11 @@ View checked_name(View name, View what) {
 }
 
 std::vector<Handler> client_handlers() {
+  Handler list("client|list", list_own);
+  list.stepwise = list_with_other_nodes;
   return {{"client|id", id, kEager},
           {"client|info", info},
-          {"client|list", list},
+          list,
           {"client|kill", kill},
           {"client|unblock", unblock},
           {"client|getname", get_name, kEager},

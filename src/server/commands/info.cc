@@ -176,7 +176,7 @@ void last_save(Call& call) { call.reply().integer(call.clients.loop.wall_ms() / 
 std::vector<machine::Figure> figures_of(Clients& clients) {
   const Counters& counters = clients.counters;
   const auto uptime = static_cast<uint64_t>((clients.loop.now() - clients.started) / 1s);
-  const auto topics = [&](PubSub::Kind kind) { return clients.pubsub.topics(kind).size(); };
+  const auto topics = [&](TopicKind kind) { return clients.pubsub.topics(kind).size(); };
   return {{"server", "uptime_in_seconds", uptime},
           {"server", "uptime_in_days", uptime / (24h / 1s)},
           {"clients", "connected_clients", clients.connections().size()},
@@ -207,9 +207,9 @@ std::vector<machine::Figure> figures_of(Clients& clients) {
           {"stats", "tracking_total_keys", clients.tracker.keys()},
           {"stats", "tracking_total_items", clients.tracker.items()},
           {"stats", "tracking_total_prefixes", clients.tracker.prefixes()},
-          {"stats", "pubsub_channels", topics(PubSub::kChannel)},
-          {"stats", "pubsub_patterns", topics(PubSub::kPattern)},
-          {"stats", "pubsubshard_channels", topics(PubSub::kShardChannel)}};
+          {"stats", "pubsub_channels", topics(TopicKind::kChannel)},
+          {"stats", "pubsub_patterns", topics(TopicKind::kPattern)},
+          {"stats", "pubsubshard_channels", topics(TopicKind::kShardChannel)}};
 }
 
 Bytes hex_id(uint64_t seed) {

@@ -99,6 +99,7 @@ void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer
   resp::Reply(merged, call.session.protocol).array(steps.size());
   size_t start = answer.reply.find('\n') + 1;
   auto end = answer.step_ends.begin();
+  uint64_t match_steps = 0;
   for (const Step& step : steps) {
     Call inner{call.connection, call.clients, call.session, step.args, step.command};
     inner.inside = &merged;
@@ -113,7 +114,7 @@ void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer
     const View reply = View(answer.reply).substr(start, *end - start);
     start = *end++;
     if (publishes(step) && reply.starts_with(':')) {
-      inner.reply().integer(call.clients.pubsub.receivers(step));
+      inner.reply().integer(call.clients.census.receivers(step, match_steps));
     } else {
       merged.append(reply);
     }

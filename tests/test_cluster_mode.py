@@ -1,0 +1,65 @@
+"""What clients in cluster mode, and subscribers, learn of the other nodes."""
+
+import re
+
+from harness import Client, wait_until
+from harness.faults import read_beside_a_write
+
+
+def ports_in_maps(client: Client) -> list[set[int]]:
+    shards = [dict(zip(shard[::2], shard[1::2])) for shard in client("CLUSTER", "SHARDS")]
+    return [
+        {entry[2][1] for entry in client("CLUSTER", "SLOTS")},
+        {int(port) for port in re.findall(rb":(\d+)@", client("CLUSTER", "NODES"))},
+        {node[node.index(b"port") + 1] for shard in shards for node in shard[b"nodes"]},
+    ]
+
+
+def test_a_strict_port_names_only_strict_ports(make_cluster):
+    cluster = make_cluster(form=False)
+    plain_only = cluster.nodes[2]
+    flag = plain_only.command.index("--strict-listen")
+    del plain_only.command[flag], plain_only.command[flag]
+    cluster.form()
+    plain, strict = cluster.client(), cluster.client(strict=True)
+    wait_until(lambda: ports_in_maps(plain) == [{node.port for node in cluster.nodes}] * 3)
+    wait_until(lambda: ports_in_maps(strict) == [{node.strict_port for node in cluster.nodes[:2]}] * 3)
+    assert [entry[:2] for entry in strict("CLUSTER", "SLOTS")] == [[0, 8191], [8192, 16383]]
+
+
+def test_a_client_that_takes_a_new_map_sees_what_it_wrote_by_the_old_one(make_cluster):
+    cluster = make_cluster(nodes=1)
+    old, new = cluster.client(), cluster.add_node()
+    assert len(old("CLUSTER", "SLOTS")) == 1
+    new.start()
+    new.wait_for("serving")
+    reader = new.client()
+    for number in range(20):
+        slots = wait_until(lambda: [entry for entry in old("CLUSTER", "SLOTS") if entry[2][1] == new.port])
+        keys = (f"key:{number}:{i}" for i in range(1000))
+        key = next(key for key in keys if slots[0][0] <= old("CLUSTER", "KEYSLOT", key) <= slots[0][1])
+        assert read_beside_a_write(old, reader, new, key) == b"written"
+
+
+def test_subscribers_are_counted_as_nodes_join_restart_and_die(make_cluster):
+    cluster = make_cluster(nodes=2)
+    subscribers = [cluster.client(node) for node in (0, 0, 1)]
+    for subscriber in subscribers:
+        subscriber("SUBSCRIBE", "room")
+    subscribers[0]("PSUBSCRIBE", "r*")
+    assert cluster.client(1)("PUBSUB", "NUMSUB", "room") == [b"room", 3]
+
+    late = cluster.add_node()
+    late.start()
+    late.wait_for("serving")
+    asker = late.client()
+    wait_until(lambda: asker("PUBLISH", "room", "hello") == 4)
+
+    cluster.nodes[1].kill()
+    cluster.nodes[1].start()
+    cluster.nodes[1].wait_for("serving")
+    for client in asker, cluster.client(1):
+        wait_until(lambda: client("PUBLISH", "room", "hello") == 3)
+
+    cluster.nodes[0].kill()
+    wait_until(lambda: asker("PUBSUB", "CHANNELS") == [] and asker("PUBSUB", "NUMPAT") == 0)
