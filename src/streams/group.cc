@@ -31,21 +31,34 @@ void Group::destroy() {
   stream_.remove(key_);
 }
 
+bool Group::counts_passed_gaps() const { return stream_.db_.context().catalog.behaviour >= 2; }
+
+std::optional<uint64_t> Group::read_up_to(Id id) const {
+  const Totals totals = stream_.totals();
+  if (counts_passed_gaps() && totals.length > 0 && id != kLeastId && id < totals.greatest_deleted) return std::nullopt;
+  return totals.added_up_to(id);
+}
+
 void Group::advance(Progress& progress, Id delivered) const {
-  if (progress.entries_read != Progress::kUnknown && !stream_.totals().has_gaps_from(delivered)) {
+  // Counting on is right only if no entry has gone between the last one delivered and this one.
+  const Totals totals = stream_.totals();
+  const bool next_in_line = counts_passed_gaps() ? progress.last_delivered >= totals.first &&
+                                                       !totals.has_gaps_from(progress.last_delivered, true)
+                                                 : !totals.has_gaps_from(delivered, false);
+  if (progress.entries_read != Progress::kUnknown && next_in_line) {
     if (progress.entries_read < INT64_MAX) ++progress.entries_read;
   } else {
-    progress.entries_read = static_cast<int64_t>(stream_.totals().added_up_to(delivered).value_or(Progress::kUnknown));
+    progress.entries_read = static_cast<int64_t>(read_up_to(delivered).value_or(Progress::kUnknown));
   }
   progress.last_delivered = delivered;
 }
 
 std::optional<int64_t> Group::lag(const Progress& progress) const {
-  const uint64_t added = stream_.totals().entries_added;
-  const bool counted = added > 0 && progress.entries_read != Progress::kUnknown &&
-                       !stream_.totals().has_gaps_from(progress.last_delivered);
-  const std::optional<uint64_t> read =
-      counted ? progress.entries_read : stream_.totals().added_up_to(progress.last_delivered);
+  const Totals totals = stream_.totals();
+  const uint64_t added = totals.entries_added;
+  const bool gaps = totals.has_gaps_from(progress.last_delivered, counts_passed_gaps());
+  const bool counted = added > 0 && progress.entries_read != Progress::kUnknown && !gaps;
+  const std::optional<uint64_t> read = counted ? progress.entries_read : read_up_to(progress.last_delivered);
   if (!read) return std::nullopt;
   return static_cast<int64_t>(added - *read);
 }

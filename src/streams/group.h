@@ -51,6 +51,8 @@ class Group {
   bool erase_pending(Id id);
 
  private:
+  bool counts_passed_gaps() const;
+  std::optional<uint64_t> read_up_to(Id id) const;  // what a group there has read, told from the totals alone
   ItemKey pending_prefix(std::optional<View> consumer = {}) const;
 
   Stream& stream_;

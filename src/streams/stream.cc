@@ -21,8 +21,9 @@ std::optional<uint64_t> Totals::added_up_to(Id id) const {
   return entries_added - length + (id == first ? 1 : 0);
 }
 
-bool Totals::has_gaps_from(Id id) const {
-  return length > 0 && greatest_deleted != kLeastId && greatest_deleted >= std::max(id, first);
+bool Totals::has_gaps_from(Id id, bool before_first_too) const {
+  return length > 0 && greatest_deleted != kLeastId &&
+         greatest_deleted >= (before_first_too ? id : std::max(id, first));
 }
 
 size_t Entry::strings() const {

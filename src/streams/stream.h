@@ -21,7 +21,8 @@ struct Totals {
 
   // How many entries had ever been added up to this id, if that can be told.
   std::optional<uint64_t> added_up_to(Id id) const;
-  bool has_gaps_from(Id id) const;  // whether an entry at or past it may have been deleted
+  // Whether an entry at or past it may have been deleted.
+  bool has_gaps_from(Id id, bool before_first_too) const;
 };
 
 struct Entry {

@@ -19,6 +19,7 @@ CLOCK_UNITS_PER_SECOND = {"TTL": 1, "EXPIRETIME": 1, "PTTL": 1000, "PEXPIRETIME"
 CLOCK_SLACK_SECONDS = 5
 # Of XINFO: times, and the layout in memory.
 UNCOMPARED_FIELDS = {b"radix-tree-keys", b"radix-tree-nodes", b"idle", b"seen-time", b"inactive", b"active-time"}
+READ_COUNTS = (b"entries-read", b"lag")
 
 
 def _pairs(reply: Any) -> list[Any]:
@@ -33,6 +34,16 @@ def _stream_info(reply: Any) -> dict[bytes, Any]:
     if isinstance(fields.get(b"pending"), list):
         fields[b"pending"] = [[*entry[:-2], entry[-1]] for entry in fields[b"pending"]]
     return fields
+
+
+def _without_read_counts(reply: Any) -> Any:
+    """Redis 7.0 miscounts what a group has read once it passes deleted entries; Valkey 9 does not."""
+    if isinstance(reply, dict):
+        return {name: _without_read_counts(value) for name, value in reply.items() if name not in READ_COUNTS}
+    if isinstance(reply, list):
+        named = zip([None, *reply], reply)
+        return [None if name in READ_COUNTS else _without_read_counts(value) for name, value in named]
+    return reply
 
 
 def _is_unsorted_search(command: Command) -> bool:
@@ -141,6 +152,8 @@ class Comparison:
         if command[0].startswith(("Z", "BZ", "EXEC", "EVAL")) and _same_but_for_scores(lockstep.last_raw, wanted):
             return None
         ordered = command[0] in IN_ORDER_WHEN_SMALL and self._reference("OBJECT", "ENCODING", command[1]) == b"listpack"
+        if self._old and command[0] == "XINFO":
+            ours, theirs = _without_read_counts(ours), _without_read_counts(theirs)
         if not ordered and _agree(command, ours, theirs):
             return None
         start = max(len(os.path.commonprefix([lockstep.last_raw, wanted])) - 200, 0)
