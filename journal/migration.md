@@ -8,8 +8,23 @@ a snapshot loads. A session refreshed by `HSET` and `EXPIRE` would expire here f
 Shifting all deadlines far ahead until the cut-over would be sound, but shows wrong TTLs meanwhile, needs a pass over
 every key at the end, and leaves them shifted after a crash. It was not built. Instead a change of deadline that finds
 none puts the key in doubt; it is fetched by `DUMP` in one transaction with the source's offset, and replaced when the
-stream reaches that offset. The same repair then covered failed, unknown and oversized commands. Two narrow cases
-remain, listed in docs/migration.md.
+stream reaches that offset. The same repair then covered failed, unknown and oversized commands. 
+Two cases got past that: an expired input of `SUNIONSTORE`, and a write that made an expired key anew. A `SCAN` of the
+whole source at the cut-over would find the second, but adds a minute of downtime at 40 million keys. Instead each round
+asks the source for the `PTTL` of the keys written in it, and doubts those that are gone or nearly so. That replaced the
+scan at the start. Results of commands with many inputs are always doubted; it costs a `DUMP` a round.
+
+## Keys that were left out
+
+A skipped hash arrived as `{gold: 5}` after an `HINCRBY`, because only commands that *failed* raised a doubt. The import now
+remembers the skipped names, runs no command that names one, and doubts all of that command's keys. Merely dropping such
+commands was rejected: `LMOVE` and `SINTERSTORE` would leave their other keys wrong, and a key that sheds its
+unsupported part would never arrive.
+
+Reading for the same kind of fault found three more. Commands sent while a database past 15 was selected were dropped,
+though `FLUSHALL` and `MOVE` reach beyond it. A replica's stream begins with no `SELECT`; the snapshot's `repl-stream-db`
+says where. And "fetching an argument that is no key does no harm" was wrong: with `--replace` it deleted the cluster's own
+key of that name. The source is now asked which arguments are keys.
 
 ## Load speed
 

@@ -2,6 +2,7 @@
 
 import filecmp
 import os
+import re
 import shutil
 import signal
 import socket
@@ -33,8 +34,8 @@ def target(shared_cluster, client):
     return shared_cluster
 
 
-def start_following(redis_server, cluster, tmp_path):
-    command = [PROGRAM, "import", "--from", redis_server.address, "--to", addresses(cluster), "--follow"]
+def start_following(redis_server, cluster, tmp_path, *flags):
+    command = [PROGRAM, "import", "--from", redis_server.address, "--to", addresses(cluster), "--follow", *flags]
     redis_server.client()("CONFIG", "SET", "repl-diskless-sync-delay", 0)
     return Process([*command, "--scratch-dir", tmp_path], tmp_path / "import.log")
 
@@ -170,6 +171,66 @@ def test_a_key_prolonged_while_the_import_lags_is_not_lost(redis_server, target,
         cut_over(importer)
     assert held(target) == contents(source)
     assert source("HLEN", "session") == 2
+
+
+def test_a_key_that_expires_before_its_write_arrives_leaves_nothing_wrong(redis_server, target, tmp_path):
+    source = redis_server.client()
+    with start_following(redis_server, target, tmp_path) as importer:
+        wait_until(lambda: "following" in importer.output())
+        source.pipeline([("SADD", "brief", "a"), ("SADD", "lasting", "b"), ("RPUSH", "jobs", 1), ("SET", "hits", 5)])
+        source.pipeline([("PEXPIRE", key, 1500) for key in ("brief", "jobs", "hits")])
+        assert source("WAIT", 1, 20_000) == 1
+        importer.pause()
+        source.pipeline([("SUNIONSTORE", "both", "brief", "lasting"), ("INCR", "hits"), ("RPUSH", "jobs", 2)])
+        source("LMOVE", "jobs", "done", "LEFT", "LEFT")
+        wait_until(lambda: not target.client(strict=True)("EXISTS", "brief", "jobs", "hits"))
+        importer.resume()
+        cut_over(importer)
+    assert held(target) == contents(source)
+    assert (source("SCARD", "both"), source("LRANGE", "done", 0, -1)) == (2, [b"1"])
+
+
+def test_following_a_replica_begins_in_the_selected_database(redis_server, target, tmp_path):
+    primary = redis_server.client()
+    primary("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    with RedisServer(tmp_path / "replica", ["--replicaof", "127.0.0.1", redis_server.port]) as replica:
+        wait_until(lambda: replica.client().info("replication")["master_link_status"] == "up")
+        primary.pipeline([("SET", "balance", 7), ("SELECT", 9), ("SET", "balance", 100), ("WAIT", 1, 20_000)])
+        with start_following(replica, target, tmp_path) as importer:
+            wait_until(lambda: "following" in importer.output())
+            primary.pipeline([("FLUSHDB",), ("SET", "new", 1), ("WAIT", 1, 20_000)])
+            cut_over(importer)
+    assert held(target) == contents(redis_server.client())
+    assert set(held(target)) >= {(0, b"balance"), (9, b"new")}
+
+
+def test_a_key_that_was_left_out_arrives_whole_or_not_at_all(target, client, tmp_path):
+    huge = b"x" * ((10 << 20) + 1)
+    client("SET", "string", "from an earlier import")
+    with RedisServer(tmp_path / "source", ["--databases", 20]) as server:
+        source = server.client()
+        source.pipeline([("SET", "string", huge), ("SET", "renamed", huge), ("SADD", "set", huge, "a")])
+        source.pipeline([("HSET", key, "gold", 100, "blob", huge) for key in ("hash", "mended", "swapped")])
+        source.pipeline([("RPUSH", "list", 1, 2, huge), ("ZADD", "board", 1, "a", 2, huge), ("SET", "copy", "old")])
+        source.pipeline([("XADD", "stream", "1-1", "f", huge), ("SADD", "ids", "hash"), ("SADD", "plain", "a", "b")])
+        with start_following(server, target, tmp_path, "--skip-unsupported", "--replace") as importer:
+            wait_until(lambda: "following" in importer.output())
+            assert client("STRICT", "EXISTS", "string") == 0
+            for command in (
+                "APPEND string y; HINCRBY hash gold 5; SADD set b c; ZINCRBY board 1 a; XADD stream 2-1 f v;"
+                "RPUSH list 3; LMOVE list taken LEFT LEFT; SINTERSTORE common set plain; RENAME renamed moved;"
+                "APPEND moved y; COPY string copy REPLACE; APPEND copy y; SORT ids BY nosort GET *->gold STORE sorted;"
+                "HDEL mended blob; HINCRBY mended gold 5; SWAPDB 0 1; SELECT 1; HINCRBY swapped gold 1; SWAPDB 0 1;"
+                "SELECT 17; SET far 1; MOVE far 0"
+            ).split(";"):
+                source(*command.split())
+            cut_over(importer)
+        left_out = {"string", "hash", "set", "board", "stream", "list", "moved", "copy", "swapped"}
+        assert set(re.findall(r'left out of database 0: "(\w+)"', importer.output())) == left_out
+        source("SELECT", 0)
+        source("DEL", *left_out)
+        assert held(target) == contents(source)
+    assert (client("HGET", "mended", "gold"), client("LINDEX", "sorted", 0)) == (b"105", b"105")
 
 
 def test_a_write_too_large_for_one_command_arrives_in_pieces(redis_server, target, client, tmp_path):

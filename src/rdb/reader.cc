@@ -227,9 +227,6 @@ bool skip_hint(Input& in, Code code, Bytes& scratch) {
     case Code::kFrequency:
       in.raw(1);
       return true;
-    case Code::kProperty:
-      in.string(scratch), in.string(scratch);
-      return true;
     case Code::kSlotImport:
       in.string(scratch);
       for (uint64_t ranges = in.length(); ranges > 0; --ranges) skip_lengths(in, 2);
@@ -256,6 +253,9 @@ void read_file(Input& in, FileSink& sink) {
       key.deadline = UnixMs{in.fixed<int32_t>()} * 1000;
     } else if (code == Code::kLibrary) {
       sink.library(in.string(text));
+    } else if (code == Code::kProperty) {
+      const Bytes name(in.string(text));
+      sink.property(name, in.string(text));
     } else if (code == Code::kModuleData) {
       sink.unsupported("data of " + values.skip_module_data(), false);
     } else if (code == Code::kSlotImport && version != kValkeyVersion) {

@@ -48,6 +48,7 @@ class FileSink {
   // Follows `key` in place of the value, or stands alone (`of_key` is false) for something that is no key.
   virtual void unsupported(View what, bool of_key) = 0;
   virtual void library(View source) = 0;
+  virtual void property(View /*name*/, View /*value*/) {}  // of the file, such as the release that wrote it
 };
 
 // Takes a value and does nothing with it.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/logging.h"
+#include "base/numbers.h"
 #include "base/size.h"
 #include "io/address.h"
 #include "rdb/reader.h"
@@ -51,10 +52,10 @@ class Pass {
 
 class Loader final : public rdb::FileSink {
  public:
-  Loader(Errand& errand, const Destination& destination, Pass& pass, const Inspector& inspector)
-      : inspector_(inspector) {
+  Loader(Errand& errand, const ImportOptions& options, Pass& pass, const Inspector& inspector)
+      : options_(options), inspector_(inspector) {
     while (lanes_.size() < kLanes)
-      lanes_.emplace_back(errand, destination, [this, &pass] { pass.show("loading", keys); });
+      lanes_.emplace_back(errand, options.destination, [this, &pass] { pass.show("loading", keys); });
   }
 
   void finish() {
@@ -62,7 +63,7 @@ class Loader final : public rdb::FileSink {
   }
 
   rdb::ValueSink& key(const rdb::Key& key) override {
-    if (inspector_.rejects(number_++)) return discard_;
+    if (inspector_.rejects(number_++)) return leave_out(key);
     Pieces& pieces = lanes_[keys++ % kLanes].pieces;
     pieces.key(key);
     return pieces;
@@ -75,8 +76,13 @@ class Loader final : public rdb::FileSink {
     finish();  // a library that does not load is told before the keys go in
   }
 
+  void property(View name, View value) override {
+    if (name == "repl-stream-db") handover.database = std::max(0, static_cast<int>(parse_integer(value).value_or(0)));
+  }
+
   uint64_t keys = 0;
   uint64_t libraries = 0;
+  Handover handover;
 
  private:
   // Keys do not depend on each other, so several transactions can wait for the log at once.
@@ -88,6 +94,17 @@ class Loader final : public rdb::FileSink {
     Pieces pieces;
   };
 
+  // An older value of the key does not stay in its place.
+  rdb::ValueSink& leave_out(const rdb::Key& key) {
+    if (key.database >= keyspace::kDatabases) return discard_;
+    if (options_.follow) handover.left_out[key.database].emplace(key.name);
+    if (options_.replace && key.name.size() <= keyspace::kKeyBytesMax) {
+      lanes_[0].uploader.add(static_cast<int>(key.database), {"DEL", key.name});
+    }
+    return discard_;
+  }
+
+  const ImportOptions& options_;
   const Inspector& inspector_;
   std::deque<Lane> lanes_;
   rdb::Discard discard_;
@@ -103,12 +120,15 @@ void judge(const Inspector& inspector, const ImportOptions& options) {
   fail("nothing was imported, because a cluster cannot take these; --skip-unsupported leaves them out:{}", list);
 }
 
-void copy(Errand& errand, io::File& file, View name, Uploader* uploader, const ImportOptions& options) {
+Handover copy(Errand& errand, io::File& file, View name, Uploader* uploader, const ImportOptions& options) {
   Pass check(errand, file, name);
   Inspector inspector([&] { check.show("checking", inspector.keys()); });
   check.run(inspector);
   judge(inspector, options);
-  if (uploader == nullptr) return fmt::print("{} is sound, and has {} keys\n", name, inspector.keys());
+  if (uploader == nullptr) {
+    fmt::print("{} is sound, and has {} keys\n", name, inspector.keys());
+    return {};
+  }
 
   const Instant start = errand.now();
   if (options.flush) {
@@ -117,12 +137,13 @@ void copy(Errand& errand, io::File& file, View name, Uploader* uploader, const I
     uploader->finish();
   }
   Pass load(errand, file, name);
-  Loader loader(errand, options.destination, load, inspector);
+  Loader loader(errand, options, load, inspector);
   load.run(loader);
   loader.finish();
   fmt::print("imported {} keys and {} libraries in {:.1f} s\n", loader.keys, loader.libraries,
              std::chrono::duration<double>(errand.now() - start).count());
   std::fflush(stdout);
+  return std::move(loader.handover);
 }
 
 }  // namespace
@@ -143,13 +164,17 @@ void run_import(Errand& errand, const ImportOptions& options) {
         "--replace overwrites those that the source has too, and keeps the others",
         keys);
   }
-  if (!live) return copy(errand, **file, options.source, uploader ? &*uploader : nullptr, options);
+  if (!live) {
+    copy(errand, **file, options.source, uploader ? &*uploader : nullptr, options);
+    return;
+  }
 
   ReplicaLink link(errand, options.source, options.source_login, options.scratch_directory);
   if (!options.follow) link.hang_up();
-  copy(errand, link.snapshot(), "the snapshot of " + options.source, uploader ? &*uploader : nullptr, options);
+  Handover handover =
+      copy(errand, link.snapshot(), "the snapshot of " + options.source, uploader ? &*uploader : nullptr, options);
   link.drop_snapshot();
-  if (options.follow) mirror(errand, link, *uploader, options);
+  if (options.follow) mirror(errand, link, *uploader, options, std::move(handover));
 }
 
 }  // namespace lockstep::transfer

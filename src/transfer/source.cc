@@ -1,7 +1,7 @@
 #include "transfer/source.h"
 
+#include "base/logging.h"
 #include "base/numbers.h"
-#include "keyspace/catalog.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -49,20 +49,48 @@ Source::Values Source::fetch(int database, const std::vector<Bytes>& keys) {
   return fetched;
 }
 
-bool Source::expire_some() {
-  if (scanned_database_ == keyspace::kDatabases) return true;
-  const auto has_deadlines = [&] {
-    const Bytes info = in_database(selected_).ask({"INFO", "keyspace"});
-    const View counts = info_field(info, fmt::format("db{}", scanned_database_));
-    return !counts.empty() && counts.find(",expires=0") == View::npos;
-  };
-  if (cursor_ != "0" || has_deadlines()) {
-    const Bytes bytes = in_database(scanned_database_).ask({"SCAN", cursor_, "COUNT", "1000"});
-    const resp::Value reply = parse(bytes);
-    cursor_ = reply.items.empty() ? "0" : reply.items[0].text;
+std::vector<int64_t> Source::times_to_live(int database, const std::vector<View>& keys) {
+  Client& client = in_database(database);
+  Bytes out;
+  for (const View key : keys) resp::encode_request({"PTTL", key}, out);
+  client.send(out);
+  std::vector<int64_t> times;
+  while (times.size() < keys.size()) {
+    const Bytes bytes = must(client.receive());
+    if (bytes.starts_with('-')) fail("{} refused PTTL: {}", address_, parse(bytes).text);
+    times.push_back(parse(bytes).number);
   }
-  if (cursor_ == "0") ++scanned_database_;
-  return false;
+  return times;
+}
+
+std::vector<Bytes> Source::keys_of(resp::Args args) {
+  const auto [known, is_new] = key_places_.try_emplace(Bytes(args[0]));
+  KeyPlaces& places = known->second;
+  if (is_new) {
+    const Bytes bytes = in_database(selected_).ask({"COMMAND", "INFO", args[0]});
+    const resp::Value reply = parse(bytes);
+    if (reply.items.empty() || reply.items[0].items.size() < 6) {
+      fail("{} does not say which keys {} writes", address_, quoted(args[0]));
+    }
+    const std::vector<resp::Value>& facts = reply.items[0].items;
+    places = {std::ranges::count(facts[2].items, "movablekeys", &resp::Value::text) > 0, facts[3].number,
+              facts[4].number, facts[5].number};
+  }
+  std::vector<Bytes> keys;
+  if (places.movable) {
+    std::vector<View> question = {"COMMAND", "GETKEYS"};
+    question.insert(question.end(), args.begin(), args.end());
+    Bytes out;
+    resp::encode_request(question, out);
+    Client& client = in_database(selected_);
+    client.send(out);
+    const Bytes bytes = must(client.receive());
+    for (const resp::Value& key : parse(bytes).items) keys.emplace_back(key.text);
+  } else if (places.first > 0 && places.step > 0) {
+    const int64_t last = places.last < 0 ? std::ssize(args) + places.last : std::min(places.last, std::ssize(args) - 1);
+    for (int64_t at = places.first; at <= last; at += places.step) keys.emplace_back(args[at]);
+  }
+  return keys;
 }
 
 }  // namespace lockstep::transfer

@@ -1,6 +1,8 @@
 // Questions to the server that is being followed, on a connection beside the replica's link.
 #pragma once
 
+#include <map>
+
 #include "transfer/client.h"
 
 namespace lockstep::transfer {
@@ -24,9 +26,10 @@ class Source {
   };
   Values fetch(int database, const std::vector<Bytes>& keys);
 
-  // Redis deletes an expired key when it next looks at it. Each call makes it look at some more, and returns whether
-  // it has now seen all.
-  bool expire_some();
+  // PTTL of each. Redis deletes an expired key when it is asked.
+  std::vector<int64_t> times_to_live(int database, const std::vector<View>& keys);
+
+  std::vector<Bytes> keys_of(resp::Args args);  // for a command that only the source knows
 
  private:
   Client& in_database(int database);
@@ -37,8 +40,13 @@ class Source {
   std::optional<Client> client_;
   int selected_ = 0;
   bool has_expiretime_ = true;
-  int scanned_database_ = 0;
-  Bytes cursor_ = "0";
+  struct KeyPlaces {
+    bool movable = false;
+    int64_t first = 0;
+    int64_t last = 0;  // from the end if negative
+    int64_t step = 0;
+  };
+  std::map<Bytes, KeyPlaces, std::less<>> key_places_;  // by command
 };
 
 }  // namespace lockstep::transfer
