@@ -22,3 +22,11 @@ network, which splits records anywhere.
 
 **A mismatch is the commonest mistake,** and OpenSSL's "wrong version number" does not say which side lacks the flag. Each
 side therefore recognises the other's first bytes, and answers in a form that the other can name.
+
+## Stray lines
+
+Any one-word line of the password file was an administrator's password, `[users]` included. Beside named users, no rule on
+a word's shape can tell `users2024` from a password, so that mix is refused, though 0.2.0 allowed it. Allowing only one bare
+line would be as simple, but breaks the rotation of a bare password and of the secret. So several bare lines pass if none
+looks like text (`may_be_stray`). That is a guess, and it errs toward refusing, since `default admin` or `literal` before a
+line settles it.

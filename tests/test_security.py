@@ -1,15 +1,17 @@
 """Who may connect: the rules for listening, the members' secret, and TLS for clients."""
 
+import os
 import secrets
 import socket
 import ssl
 import subprocess
+import threading
 import time
 
 import pytest
 
 from datasets import contents, fill
-from harness import Client, Error, RedisServer, free_port, lockstep, wait_until
+from harness import PROGRAM, Client, Error, RedisServer, free_port, lockstep, wait_until
 from harness.counting import Counting
 
 
@@ -69,13 +71,38 @@ def test_a_comment_is_not_a_secret(make_cluster, secret_file, tmp_path):
     assert "holds no secret" in lockstep("status", "--log", cluster.log_list, "--secret-file", tmp_path / "note").stderr
 
 
+@pytest.mark.parametrize("stray", ["-" * 20, "[the-cluster-secret]", "Secret of the cluster", "\u00a0" * 16])
+def test_a_stray_line_is_not_a_secret(secret_file, stray):
+    secret = secret_file.read_text()
+    secret_file.write_text(f"{secret}{stray}\n", encoding="utf-8")
+    refusal = lockstep("status", "--log", f"127.0.0.1:{free_port()}", "--secret-file", secret_file).stderr
+    assert "line 2 " in refusal and secret.strip() not in refusal
+
+
+def test_files_may_come_through_pipes(make_cluster, secret_file, tmp_path):
+    os.mkfifo(tmp_path / "passwords")
+    threading.Thread(target=(tmp_path / "passwords").write_text, args=["open-sesame\n"], daemon=True).start()
+    cluster = make_cluster(
+        logs=1,
+        nodes=1,
+        flags=["--secret-file", secret_file],
+        node_flags=["--password-file", tmp_path / "passwords"],
+        client_options={"password": "open-sesame"},
+    )
+    assert cluster.client()("PING") == "PONG"
+    command = f"{PROGRAM} status --config <(echo log = {cluster.log_list}) --secret-file <(cat {secret_file})"
+    subprocess.run(["bash", "-c", command], check=True)
+
+
 def test_the_secret_rotates_under_load(make_cluster, secret_file, tmp_path):
     cluster = make_cluster(flags=["--secret-file", secret_file])
     old, new = secret_file.read_text(), secrets.token_hex(32) + "\r\n"
     with Counting(lambda thread: cluster.client(thread % 3)) as counting:
         for step, text in enumerate([old + new, new + old, new], 1):
             secret_file.write_text(text)
-            wait_until(lambda: all(member.output().count("is in force") == step for member in cluster.members))
+            wait_until(
+                lambda: all(member.output().count("has changed, and is in force") == step for member in cluster.members)
+            )
             time.sleep(0.5)
             counting.wait_for_progress()
     assert (counting.errors, counting.lost_connections) == ([], 0)

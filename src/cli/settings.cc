@@ -65,8 +65,11 @@ Result<std::vector<Bytes>> read_settings(View path, View verb, const FlagNames& 
   const Result<Bytes> text = io::read_file(io::make_system()->env().disk, path, kMiB);
   RETURN_IF_ERROR(text.status());
 
+  const Result<std::vector<Line>> lines = lines_of(*text);
+  if (!lines.ok()) return failure("{}, {}", path, message_of(lines.status()));
+
   Reader reader(verb, known);
-  for (const auto& [number, line] : lines_of(*text)) {
+  for (const auto& [number, line] : *lines) {
     const Status status = reader.take(line);
     if (!status.ok()) return failure("{}, line {}: {}", path, number, message_of(status));
   }

@@ -34,6 +34,7 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
+  // A small pipe opens as a file that holds what it gave, as often as asked.
   virtual Result<std::unique_ptr<File>> open(View path, Access access) = 0;    // NotFound if it is missing
   virtual Result<std::unique_ptr<File>> create(View path, Access access) = 0;  // empty, whatever was there
   virtual Status rename(View from, View to) = 0;                               // of a file

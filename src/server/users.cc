@@ -1,5 +1,8 @@
 #include "server/users.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
@@ -32,6 +35,23 @@ std::optional<Privilege> privilege_named(View name) {
   return std::nullopt;
 }
 
+Credential credential_in(const Line& line) {
+  View rest = line.text;
+  const View name = take_word(rest);
+  const std::optional<Privilege> privilege = privilege_named(take_word(rest));
+  return privilege ? Credential{line.number, name, *privilege, rest}
+                   : Credential{.line_number = line.number, .password = line.text};
+}
+
+// Whether it is more likely a user's line, misspelt or wrongly separated, than an administrator's pass phrase.
+bool mentions_kind(View line) {
+  const std::vector<absl::string_view> words = absl::StrSplit(to_absl(line), absl::ByAnyChar(" \t,;:"));
+  return words.size() > 1 && std::ranges::any_of(words, [](absl::string_view word) {
+           const Bytes plain = absl::StrReplaceAll(absl::AsciiStrToLower(word), {{"-", ""}, {"_", ""}});
+           return plain == "readonly" || plain == "readwrite" || plain == "admin";
+         });
+}
+
 }  // namespace
 
 View name_of(Privilege privilege) {
@@ -39,24 +59,27 @@ View name_of(Privilege privilege) {
 }
 
 Result<std::vector<Credential>> parse_credentials(View text) {
-  std::vector<Line> lines = lines_of(text);
+  Result<std::vector<Line>> read = lines_of(text);
+  RETURN_IF_ERROR(read.status());
+  std::vector<Line>& lines = *read;
   // A file of one word is a password, whatever it starts with.
   const View whole = trimmed(text);
-  if (lines.empty() && whole.size() > 1 && whole.starts_with('#') && whole.find_first_of(" \t\n") == View::npos) {
+  if (lines.empty() && whole.starts_with('#') && whole.find_first_of(" \t\n") == View::npos) {
     lines.push_back({1, whole});
   }
   if (lines.empty()) return failure("it holds no password");
+
   std::vector<Credential> credentials;
-  for (const auto& [number, line] : lines) {
-    View rest = line;
-    const View name = take_word(rest);
-    const std::optional<Privilege> privilege = privilege_named(take_word(rest));
-    // Among other lines, this is more likely a misspelt kind than an administrator's password with spaces.
-    if (!privilege && name != line && lines.size() > 1) {
-      return failure("line {} is not NAME KIND PASSWORD with a KIND of read-only, read-write or admin", number);
+  std::ranges::transform(lines, std::back_inserter(credentials), credential_in);
+  const bool names_users = std::ranges::any_of(credentials, [](const Credential& one) { return one.user.has_value(); });
+  for (const Credential& one : credentials) {
+    if (one.user || !(names_users || mentions_kind(one.password) || may_be_stray(one.password, lines.size() == 1))) {
+      continue;
     }
-    credentials.push_back(privilege ? Credential{number, name, *privilege, rest}
-                                    : Credential{.line_number = number, .password = line});
+    return failure(
+        "line {} is not NAME KIND PASSWORD with a KIND of read-only, read-write or admin. Put `# ` before a comment, "
+        "and `default admin ` before an administrator's password",
+        one.line_number);
   }
   return credentials;
 }

@@ -1,6 +1,6 @@
-// Who may log in. Each line of the password file is either `NAME KIND PASSWORD`, where KIND is read-only, read-write or
-// admin, or just a password, which is that of the administrator "default". A user may have several lines, so that a
-// new password can be added before the old one is withdrawn. Lines that start with `#` are comments.
+// Who may log in. Every line of the password file is `NAME KIND PASSWORD`, where KIND is read-only, read-write or
+// admin; or else every line is just a password, of the administrator "default". A user may have several lines, so that
+// a new password can be added before the old one is withdrawn. Lines that start with `#` are comments.
 #pragma once
 
 #include <array>

@@ -8,13 +8,14 @@
 namespace lockstep::server {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::HasSubstr;
 using ::testing::MatchesRegex;
 using ::testing::Not;
 using ::testing::StartsWith;
 
 constexpr View kFile =
-    "# staff\r\nroot-secret\r\ngame read-write two words\r\ngame read-write w\r\nboard read-only r\r\n";
+    "# staff\r\ndefault admin root-secret\r\ngame read-write two words\r\ngame read-write w\r\nboard read-only r\r\n";
 
 TEST(Users, ABadFileIsRefusedWithoutQuotingIt) {
   for (const View text :
@@ -24,6 +25,30 @@ TEST(Users, ABadFileIsRefusedWithoutQuotingIt) {
     EXPECT_THAT(Bytes(message_of(table.status())), Not(HasSubstr("hunter2")));
   }
   EXPECT_TRUE(Users::parse("a pass phrase alone\n")->contains("default"));
+}
+
+TEST(Users, AStrayLineIsNamedAndIsNoPassword) {
+  for (const View stray : {"[users]", "---", "\u00a0", "\xa0", "users", "Passwords:", "password", "; our users",
+                           "//retired-2024", "name kind password", "\u200b", "<passwords>"}) {
+    for (const View sound : {"default admin hunter2-9f2c", "game read-only hunter2-9f2c", "hunter2-9f2c"}) {
+      const auto table = Users::parse(fmt::format("{}\r\n\r\n{}\r\n", sound, stray));
+      ASSERT_FALSE(table.ok()) << stray;
+      EXPECT_THAT(Bytes(message_of(table.status())), AllOf(StartsWith("line 3 "), Not(HasSubstr("hunter2"))));
+    }
+  }
+  for (const View alone : {"[users]\n# bob admin x\n", "---", "#####", "\u00a0\n", "bob Read_Only x", "bob,admin,x"}) {
+    EXPECT_FALSE(Users::parse(alone).ok()) << alone;
+  }
+  EXPECT_FALSE(Users::parse("9f2c61d0\ngame read-write 71be03aa\n").ok());
+  EXPECT_THAT(Bytes(message_of(Users::parse(View("\xff\xfex\0\n\0", 6)).status())), HasSubstr("UTF-16"));
+  EXPECT_FALSE(Users::parse("# users\rbob admin x\r").ok());
+}
+
+TEST(Users, BarePasswordsRotate) {
+  testing::Front front(1, {},
+                       "\xef\xbb\xbf"
+                       "9f2c61d0\r\n# since May\r\nnew-secret");
+  EXPECT_EQ(front.connect()("AUTH 9f2c61d0; AUTH new-secret"), "OK; OK");
 }
 
 TEST(Users, ACommentIsNeitherAPasswordNorAUser) {

@@ -44,8 +44,17 @@ struct Secret {
 
 Result<std::vector<Secret>> parse_secrets(View text, View path) {
   constexpr View kAdvice = "make one with `openssl rand -hex 32`";
+  constexpr View kLiteral = "literal ";
+  const Result<std::vector<Line>> lines = lines_of(text);
+  if (!lines.ok()) return failure("{}, {}", path, message_of(lines.status()));
   std::vector<Secret> secrets;
-  for (const auto& [line_number, secret] : lines_of(text)) {
+  for (auto [line_number, secret] : *lines) {
+    if (secret.starts_with(kLiteral)) {
+      secret = trimmed(secret.substr(kLiteral.size()));
+    } else if (secret.size() >= kSecretBytesLeast && may_be_stray(secret, lines->size() == 1)) {
+      return failure("{}, line {} does not look like a secret. Put `# ` before a comment, and `{}` before a secret",
+                     path, line_number, kLiteral);
+    }
     if (secret.size() < kSecretBytesLeast) {
       return failure("{}, line {}: a secret needs {} characters or more; {}", path, line_number, kSecretBytesLeast,
                      kAdvice);

@@ -13,8 +13,8 @@ using ::testing::HasSubstr;
 using testing::LinkRecorder;
 using testing::SocketRecorder;
 
-const Bytes kOld = "the old secret, long enough";
-const Bytes kNew = "the new secret, long enough";
+const Bytes kOld = "the-old-secret-is-long-enough";
+const Bytes kNew = "literal the new secret, long enough";
 
 void write_secrets(sim::Machine& machine, View text) {
   CHECK((*machine.disk().create("secret", io::Access::kBuffered))->write(0, text).ok());

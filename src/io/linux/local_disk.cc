@@ -2,12 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <map>
 
 #include "base/check.h"
+#include "base/size.h"
 
 namespace lockstep::io {
 namespace {
@@ -16,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr mode_t kFileMode = 0640;
 constexpr mode_t kDirectoryMode = 0750;
+constexpr size_t kPipeBytesMax = kMiB;
 
 Status outcome(int returned, View action, View path) {
   return returned == 0 ? absl::OkStatus() : system_error(action, path);
@@ -29,6 +34,18 @@ size_t bypass_page_cache(int descriptor) {
   statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts);
   if ((facts.stx_mask & STATX_DIOALIGN) == 0 || facts.stx_dio_offset_align == 0) return kBlockBytes;
   return std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align);
+}
+
+Result<Descriptor> drain(View pipe) {
+  std::ifstream in(Bytes(pipe), std::ios::binary);
+  if (!in) return system_error("open", pipe);
+  Bytes bytes(kPipeBytesMax + 1, '\0');
+  const std::streamsize length = in.read(bytes.data(), std::ssize(bytes)).gcount();
+  if (in.bad()) return system_error("read", pipe);
+  if (length == std::ssize(bytes)) return failure("{} is a pipe with over 1 MB in it; save that to a file first", pipe);
+  Descriptor copy(memfd_create("pipe", MFD_CLOEXEC));
+  if (!copy || ::write(*copy, bytes.data(), length) != length) return system_error("keep a copy of", pipe);
+  return copy;
 }
 
 class LocalFile final : public File {
@@ -83,6 +100,10 @@ class LocalDisk final : public Disk {
   explicit LocalDisk(AsyncReader& reader) : reader_(reader) {}
 
   Result<std::unique_ptr<File>> open(View path, Access access) override {
+    struct stat facts{};
+    if (stat(Bytes(path).c_str(), &facts) == 0 && (S_ISFIFO(facts.st_mode) || S_ISCHR(facts.st_mode))) {
+      return open_pipe(path);
+    }
     auto file = open_with(O_RDWR, path, access);
     return absl::IsPermissionDenied(file.status()) ? open_with(O_RDONLY, path, access) : std::move(file);
   }
@@ -150,8 +171,23 @@ class LocalDisk final : public Disk {
     return std::make_unique<LocalFile>(reader_, std::move(descriptor), path, access);
   }
 
+  // A pipe gives its bytes once, so they are kept in a file in memory for each later opening.
+  Result<std::unique_ptr<File>> open_pipe(View path) {
+    const std::lock_guard lock(mutex_);
+    Descriptor& copy = pipes_[Bytes(path)];
+    if (!copy) {
+      Result<Descriptor> drained = drain(path);
+      RETURN_IF_ERROR(drained.status());
+      copy = *std::move(drained);
+    }
+    Descriptor again(fcntl(*copy, F_DUPFD_CLOEXEC, 0));
+    if (!again) return system_error("open", path);
+    return std::make_unique<LocalFile>(reader_, std::move(again), path, Access::kBuffered);
+  }
+
   AsyncReader& reader_;
   std::mutex mutex_;
+  std::map<Bytes, Descriptor> pipes_;
   std::vector<std::pair<Bytes, Descriptor>> locks_;
 };
 
