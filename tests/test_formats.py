@@ -3,28 +3,27 @@
 import hashlib
 import re
 import shutil
-import socket
 import tarfile
 
 import pytest
 
 from datasets import contents
 from harness import ROOT, Client, RedisServer, lockstep, wait_until
-from samples.make import PORT, SCRIPT, up
+from samples.make import PORT, SCRIPT, await_newest_behaviour, its_ports, store, up
 
 
-@pytest.fixture(params=sorted(path.name.removesuffix(".tar.xz") for path in (ROOT / "tests/samples").glob("*.tar.xz")))
+STORED = sorted(path.name.removesuffix(".tar.xz") for path in (ROOT / "tests/samples").glob("*.tar.xz"))
+
+
+@pytest.fixture(params=STORED)
 def sample(request, tmp_path):
-    with tarfile.open(ROOT / f"tests/samples/{request.param}.tar.xz") as archive:
-        archive.extractall(tmp_path)
-    return tmp_path
+    return unpack(ROOT / f"tests/samples/{request.param}.tar.xz", tmp_path)
 
 
-@pytest.fixture
-def its_ports():
-    with socket.socket(socket.AF_UNIX) as claim:
-        wait_until(lambda: claim.bind("\0lockstep-test-sample-ports") is None, "another test's turn to end", 300)
-        yield
+def unpack(path, directory):
+    with tarfile.open(path) as archive:
+        archive.extractall(directory)
+    return directory
 
 
 def check_everything(client, sample):
@@ -42,13 +41,14 @@ def fingerprint(directory):
 
 
 @pytest.mark.parametrize("from_the_log", [False, True])
-def test_a_stopped_cluster_resumes(sample, its_ports, from_the_log):
+def test_a_stopped_cluster_resumes(sample, from_the_log):
     lockstep("inspect", "--dir", sample / "cluster/log0", check=True)
     if from_the_log:
         shutil.rmtree(sample / "cluster/node0")
-    with up(sample) as cluster:
+    with its_ports(), up(sample) as cluster:
         wait_until(lambda: "ready" in cluster.output() or not cluster.running)
         assert cluster.running, cluster.output()
+        await_newest_behaviour(Client(PORT))
         check_everything(Client(PORT), sample)
         assert ("copy as of position 0" in (sample / "cluster/node0.log").read_text()) == from_the_log
         assert cluster.stop() == 0
@@ -68,3 +68,15 @@ def test_a_restored_directory_starts_a_cluster(sample, make_cluster):
     lockstep("init", *cluster.admin_flags, "--from", sample / "restored", check=True)
     cluster.wait_until_serving()
     check_everything(cluster.client(), sample)
+
+
+def test_every_earlier_release_has_a_sample():
+    _, *earlier = re.findall(r"^## (\d+\.\d+\.\d+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)
+    assert earlier and set(earlier) <= set(STORED)
+
+
+def test_a_sample_of_this_program_passes(tmp_path):
+    store(tmp_path / "new.tar.xz")
+    test_a_backup_gives_the_very_records_that_its_cluster_had(unpack(tmp_path / "new.tar.xz", tmp_path / "a"))
+    for from_the_log in (False, True):
+        test_a_stopped_cluster_resumes(unpack(tmp_path / "new.tar.xz", tmp_path / f"{from_the_log}"), from_the_log)
