@@ -7,10 +7,14 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kDiscardsPerTurn = 256;
+constexpr size_t kSpacesKept = 256;
 constexpr int kCheckpointHalvings = 3;
 constexpr size_t kBudgetBytesPerChange = 4 * kKiB;  // fewer changes than that are not worth another run in the store
 constexpr size_t kHalvedChangesMin = 1024;
 constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of those that they evict
+constexpr size_t kBytesPerLoad = 256;      // besides its placeholder: the cache's, the store's and a hold's notes of it
+
+size_t bytes_of(const Load& load) { return kBytesPerLoad + load.item->allocation(); }
 
 }  // namespace
 
@@ -22,7 +26,7 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
       discarder_(env.loop.alarm([this] { discard_some(); })),
       trickle_(env.loop, store, [this](Load& load) { return forget(load); }),
       waker_(env.loop.alarm([this] { wake_holds(); })) {
-  for (const auto& [id, size] : sizes) space(id).size = size;
+  for (const auto& [id, size] : sizes) total_.add(space(id).size = size);
   set_budget(kMiB);
   store_.start(*this);
 }
@@ -48,7 +52,9 @@ SpaceState& Cache::space(Space id) {
 // Its items stay in their queues, and are the first to go when their turns come.
 void Cache::drop(Space id) {
   table_bytes_ -= space(id).table.memory_bytes();
+  total_.subtract(space(id).size);
   spaces_.erase(id);
+  if (spaces_.capacity() > kSpacesKept + (8 * spaces_.size())) spaces_.rehash(0);
   dropped_.push_back(id);
 }
 
@@ -62,9 +68,7 @@ SpaceSizes Cache::sizes() const {
 
 uint64_t Cache::stored_bytes() const {
   constexpr uint64_t kFramingBytes = 16;
-  uint64_t bytes = 0;
-  for (const auto& [id, state] : spaces_) bytes += state->size.bytes + state->size.records * kFramingBytes;
-  return bytes;
+  return total_.bytes + (total_.records * kFramingBytes);
 }
 
 Item* Cache::find(const store::Key& key) const {
@@ -108,7 +112,9 @@ Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) 
   }
   ++counters_.misses;
   item->loading = 1;
-  loads_[item->key()].item = item;
+  Load& load = loads_[item->key()];
+  load.item = item;
+  load_bytes_ += bytes_of(load);
   pin(key.hash);  // so that whatever takes its place outlasts the read, and no second read of the record begins
   return item;
 }
@@ -116,8 +122,8 @@ Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) 
 bool Cache::forget(Load& load) {
   Item* item = load.item;
   if (item->slot != 0 || find(item->key()) != item) return false;
+  end_load(load);
   loads_.erase(item->key());
-  unpin(item->hash);
   Table& table = space(item->space).table;
   table_bytes_ -= table.memory_bytes();
   table.erase(item);
@@ -173,9 +179,15 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
     };
   }
   for (const Load::Waiter& waiter : load.waiters) waiter.hold->arrived(load, bytes);
-  unpin(key.hash);
+  end_load(load);
   Item::destroy(load.item);
+  check_growth();
   shrink();
+}
+
+void Cache::end_load(const Load& load) {
+  load_bytes_ -= bytes_of(load);
+  unpin(load.item->hash);
 }
 
 void Cache::unpin(uint64_t hash) {
@@ -200,7 +212,7 @@ void Cache::wake_holds() {
 
 bool Cache::wants_write() const {
   // Without spills every write is a checkpoint, which rewrites the hot records too, so it is put off longer.
-  return unwritten_bytes_ > std::min(budget_bytes_ / 24, 64 * kMiB);
+  return unwritten_bytes_ > std::min(budget_bytes_ / 24, 64 * kMiB) || unsaved_bytes() > unsaved_bytes_max() / 2;
 }
 
 void Cache::write(std::optional<Bytes> checkpoint, Task done) {
@@ -220,13 +232,18 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
   }
   std::swap(batch->changes.leaving, changed_.leaving);
   if (checkpoint) std::swap(batch->changes.staying, changed_.staying);
+  // The records that changed last for the first time are the least likely to change again.
+  const size_t staying_max = unsaved_bytes_max() / 16 * 7;
+  if (const size_t size = changed_.staying.items().size(); changed_.total_bytes() > staying_max) {
+    batch->changes.staying = changed_.staying.split(size / 2);
+  }
   batch->dropped = std::exchange(dropped_, {});
   const bool idle = batches_.empty();
   const auto first = batches_.insert(batches_.end(), std::move(batch)) - batches_.begin();
   // A frozen record that changes is held twice until its batch is done. Those that were first to change after the last
   // checkpoint will be the first again, so they go ahead, as small spills.
   ChangeList& staying = batches_.back()->changes.staying;
-  for (int halvings = 0; halvings < kCheckpointHalvings; ++halvings) {
+  for (int halvings = 0; checkpoint && halvings < kCheckpointHalvings; ++halvings) {
     const size_t size = staying.items().size();
     if (size < std::max(budget_bytes_ / kBudgetBytesPerChange, kHalvedChangesMin) &&
         (size == 0 || !chaos_.sometimes("a small checkpoint is written in parts"))) {
@@ -237,7 +254,10 @@ void Cache::write(std::optional<Bytes> checkpoint, Task done) {
   }
   batches_.back()->checkpoint = std::move(checkpoint);
   batches_.back()->done = std::move(done);
-  for (const auto& part : std::span(batches_).subspan(first)) batch_bytes_ += part->changes.memory_bytes();
+  for (const auto& part : std::span(batches_).subspan(first)) {
+    batch_bytes_ += part->changes.memory_bytes();
+    frozen_bytes_ += part->changes.total_bytes();
+  }
   if (idle) write_first_batch();
 }
 
@@ -247,6 +267,8 @@ void Cache::write_first_batch() {
     written_ += batch.leaving;
     unwritten_bytes_ -= batch.leaving_bytes;
     batch_bytes_ -= batch.changes.memory_bytes();
+    frozen_bytes_ -= batch.changes.total_bytes();
+    stuck_bytes_ = 0;
     discarded_.insert(discarded_.end(), batch.superseded.begin(), batch.superseded.end());
     discard_some();
     Task done = std::move(batch.done);

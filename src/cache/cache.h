@@ -24,6 +24,9 @@ namespace lockstep::cache {
 struct SpaceSize {
   uint64_t records = 0;
   uint64_t bytes = 0;  // of names and values
+
+  void add(SpaceSize other) { *this = {records + other.records, bytes + other.bytes}; }
+  void subtract(SpaceSize other) { *this = {records - other.records, bytes - other.bytes}; }
 };
 using SpaceSizes = std::map<Space, SpaceSize>;
 
@@ -51,10 +54,14 @@ class Cache final : private store::Store::Reader {
   void set_budget(size_t bytes);
   size_t memory_bytes() const;
 
-  // One operation can take tens of megabytes between two turns of the loop. Every few megabytes, `listener` is told
-  // what is about to be taken, and may lower the budget, also inside a transaction.
-  void on_growth(Callback<void(size_t bytes)> listener) { on_growth_ = std::move(listener); }
+  // One operation can take tens of megabytes between two turns of the loop. `listener` is told before a large
+  // allocation, and with 0 whenever `allocated_much` says so. It may lower the budget, also inside a transaction.
+  void on_growth(Callback<void(size_t coming_bytes)> listener) { on_growth_ = std::move(listener); }
+  void watch_allocations(bool (*allocated_much)()) { allocated_much_ = allocated_much; }
   void expect_growth(size_t bytes);
+  void check_growth() {
+    if (allocated_much_ != nullptr && allocated_much_()) on_growth_(0);
+  }
 
   // A spill writes the changed records that are due to leave, and a checkpoint all of them, as they are at the call.
   // Not inside a transaction. Writes queue up, each holding its records' memory, so keep them few.
@@ -62,16 +69,14 @@ class Cache final : private store::Store::Reader {
   bool wants_write() const;
   // Change no more until a write is done. Each write costs a sync, so however small the budget it waits for a fair
   // amount.
-  bool congested() const { return unwritten_bytes_ > unwritten_bytes_max(); }
-  bool nearly_congested() const { return unwritten_bytes_ > unwritten_bytes_max() / 4 * 3; }
+  bool congested() const { return is_crowded(8); }
+  bool nearly_congested() const { return is_crowded(6); }
   // Whether the write under way keeps so much memory waiting that it had better end soon.
-  bool write_is_late() const {
-    return unwritten_bytes_ > unwritten_bytes_max() / 8 * 5 || batch_bytes_ > budget_bytes_ / 3;
-  }
+  bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3; }
   void write(std::optional<Bytes> checkpoint, Task done);
 
   // Whether holds keep so much that what is read ahead now might be gone before its turn.
-  bool much_is_held() const { return held_bytes_ > held_bytes_max() / 2; }
+  bool much_is_held() const { return held_bytes_ > held_bytes_max() / 2 || load_bytes_ > load_bytes_max() / 2; }
 
   // The record as this cache knows it, without counting as a use. Null if it is cold.
   const Item* peek(const store::Key& key) const;
@@ -81,6 +86,7 @@ class Cache final : private store::Store::Reader {
   void visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
 
   SpaceSizes sizes() const;
+  SpaceSize total() const { return total_; }  // of all spaces, with the running transaction's writes
   uint64_t stored_bytes() const;
   const Counters& counters() const { return counters_; }
 
@@ -115,12 +121,22 @@ class Cache final : private store::Store::Reader {
     return nullptr;
   }
   bool frozen(const Item* item) const { return frozen_in(item) != nullptr; }
+  void end_load(const Load& load);
   void write_first_batch();
   void discard_some();
   void on_read(const store::Key& key, std::optional<View> value) override;
   void on_damage(const Status& cause) override { on_damage_(cause); }
 
   size_t unwritten_bytes_max() const { return std::max(budget_bytes_ / 4, 512 * kKiB); }
+  // Changed records cannot be dropped, so their share leaves the largest operation its room at any moment.
+  size_t unsaved_bytes() const { return changed_.total_bytes() + frozen_bytes_; }
+  size_t unsaved_bytes_max() const;
+  bool is_crowded(size_t eighths) const {
+    return unwritten_bytes_ > unwritten_bytes_max() / 8 * eighths ||
+           unsaved_bytes() > unsaved_bytes_max() / 8 * eighths;
+  }
+  bool has_room_to_hold(size_t bytes) const;
+  size_t load_bytes_max() const { return std::max(budget_bytes_ / 8, 8 * kMiB); }
   size_t held_bytes_max() const { return std::max(budget_bytes_ / 6, 2 * kMiB); }
   void pin(uint64_t hash) { ++pins_[hash]; }
   void unpin(uint64_t hash);
@@ -140,9 +156,11 @@ class Cache final : private store::Store::Reader {
   Task late_read_;
   size_t budget_bytes_ = 0;
   Callback<void(size_t)> on_growth_;
+  bool (*allocated_much_)() = nullptr;
   size_t grown_bytes_ = 0;
 
   absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> spaces_;
+  SpaceSize total_;
   size_t table_bytes_ = 0;
   std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
   Ghosts ghosts_;
@@ -153,13 +171,16 @@ class Cache final : private store::Store::Reader {
   std::vector<Item*> discarded_;  // superseded in batches that are done
   std::unique_ptr<io::Alarm> discarder_;
   size_t batch_bytes_ = 0;      // that those and the batches take besides cached items
+  size_t frozen_bytes_ = 0;     // of the batches, with their items
   size_t written_ = 0;          // items at the front of the leaving queue that a finished write has covered
   size_t unwritten_bytes_ = 0;  // of those behind them
 
   absl::node_hash_map<store::Key, Load, KeyHash> loads_;
+  size_t load_bytes_ = 0;
   Trickle trickle_;
   absl::flat_hash_map<uint64_t, uint32_t> pins_;  // by hash, since an item moves when it changes
   size_t held_bytes_ = 0;
+  size_t held_apart_bytes_ = 0;
   size_t stuck_bytes_ = 0;  // what was left, and pinned, if the last shrinking fell short
   size_t stuck_pins_ = 0;
   Hold* favoured_ = nullptr;

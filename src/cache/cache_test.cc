@@ -253,6 +253,43 @@ TEST(Cache, ADroppedSpaceLeavesTheStoreUnlessTheDropIsUndone) {
   EXPECT_EQ(rig.cache.stored_bytes(), 0);
 }
 
+TEST(Cache, SavedWordsGoBackToAnySavepointThatIsNotReleased) {
+  Rig rig(1, kMiB);
+  std::array<uint64_t, 3> state{};
+  const auto churn = [&] {
+    for (uint64_t step = 0; step < 5000; ++step) {
+      const Txn::Savepoint savepoint = rig.txn.mark();
+      rig.txn.save(std::as_writable_bytes(std::span(state).first(1 + (step % 3))));
+      ++state[step % 3];
+      rig.txn.release(savepoint);
+    }
+  };
+  rig.txn.begin({});
+  churn();
+  const auto midway = state;
+  const Txn::Savepoint savepoint = rig.txn.mark();
+  churn();
+  EXPECT_LT(rig.txn.mark().words, 4000);
+  rig.txn.rollback(savepoint);
+  EXPECT_EQ(state, midway);
+  rig.txn.abort();
+  EXPECT_EQ(state, (std::array<uint64_t, 3>{}));
+}
+
+TEST(Cache, ChangedRecordsNeverTakeSoMuchThatItCannotShrink) {
+  for (const size_t value_bytes : {1, 100'000}) {
+    Rig rig(1, 8 * kMiB);
+    for (size_t number = 0; number < 20 * kMiB / (value_bytes + 100); ++number) {
+      rig.put(std::to_string(number), Bytes(value_bytes, 'v'));
+      ASSERT_FALSE(rig.cache.congested());
+      if (number % 97 != 0 || rig.cache.memory_bytes() < 7 * kMiB) continue;
+      rig.cache.set_budget(3 * kMiB);
+      ASSERT_LT(rig.cache.memory_bytes(), 3200 * kKiB);
+      rig.cache.set_budget(8 * kMiB);
+    }
+  }
+}
+
 TEST(Cache, ATransactionFarOverItsLimitDoesNotReadAllThatItNames) {
   Rig rig(1, kMiB);
   for (int key = 0; key < 4000; ++key) rig.put(std::to_string(key), Bytes(10 * kKiB, 'v'));
@@ -270,7 +307,9 @@ TEST(Cache, ATransactionFarOverItsLimitDoesNotReadAllThatItNames) {
 TEST(Cache, ACheckpointLetsGoOfItsBusiestRecordsFirst) {
   Rig rig(1, 16 * kMiB);
   const auto put = [&](int from, int to, char fill) {
-    for (int number = from; number < to; ++number) rig.put(std::to_string(number), Bytes(400, fill));
+    for (int number = from; number < to; ++number) {  // with no spills
+      rig.transact([&] { rig.txn.find(kSpace, std::to_string(number)).assign(Bytes(400, fill)); });
+    }
   };
   put(0, 20'000, 'a');
   bool done = false;

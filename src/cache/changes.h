@@ -1,6 +1,8 @@
 // The items that are newer than the store, as a list that can be handed to it whole in constant time.
 #pragma once
 
+#include <numeric>
+#include <utility>
 #include <vector>
 
 #include "cache/item.h"
@@ -20,14 +22,21 @@ class ChangeList {
   void add(Item* item) {
     item->change_place = static_cast<uint32_t>(items_.size());
     items_.push_back(item);
+    sizes_.push_back(static_cast<uint32_t>(item->allocation()));
+    item_bytes_ += sizes_.back();
   }
   void remove(const Item* item) {
-    replace(item, items_.back());
+    item_bytes_ -= std::exchange(sizes_[item->change_place], sizes_.back());
+    items_[item->change_place] = items_.back();
+    items_.back()->change_place = item->change_place;
     items_.pop_back();
+    sizes_.pop_back();
   }
   void replace(const Item* old, Item* item) {
     items_[old->change_place] = item;
     item->change_place = old->change_place;
+    item_bytes_ += item->allocation();
+    item_bytes_ -= std::exchange(sizes_[item->change_place], static_cast<uint32_t>(item->allocation()));
   }
 
   // Takes those from `index` on. Nothing may be added to, or removed from, the list that it returns.
@@ -35,15 +44,24 @@ class ChangeList {
     ChangeList rest;
     rest.first_place_ = static_cast<uint32_t>(index);
     rest.items_.assign(items_.begin() + static_cast<ptrdiff_t>(index), items_.end());
+    rest.item_bytes_ = std::reduce(sizes_.begin() + static_cast<ptrdiff_t>(index), sizes_.end(), size_t{0});
+    item_bytes_ -= rest.item_bytes_;
     items_.resize(index);
+    sizes_.resize(index);
     return rest;
   }
 
   const std::vector<Item*>& items() const { return items_; }
-  size_t memory_bytes() const { return items_.capacity() * sizeof(Item*); }
+  // Besides the items: this list as it grows, and the store's notes while it writes them.
+  size_t memory_bytes() const { return items_.size() * kBytesPerChange; }
+  size_t item_bytes() const { return item_bytes_; }
 
  private:
+  static constexpr size_t kBytesPerChange = 40;
+
   std::vector<Item*> items_;  // roughly in the order of their first changes
+  std::vector<uint32_t> sizes_;
+  size_t item_bytes_ = 0;
   uint32_t first_place_ = 0;
 };
 
@@ -57,6 +75,7 @@ struct Changes {
     if (holds(old)) (staying.holds(old) ? staying : leaving).replace(old, item);
   }
   size_t memory_bytes() const { return staying.memory_bytes() + leaving.memory_bytes(); }
+  size_t total_bytes() const { return memory_bytes() + staying.item_bytes() + leaving.item_bytes(); }
 };
 
 class ChangeBatch final : public store::Batch {

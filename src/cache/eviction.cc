@@ -10,7 +10,9 @@ constexpr size_t kStepsAtLeisure = 12;
 constexpr size_t kFewPins = 256;
 constexpr size_t kOverdraftShare = 32;
 constexpr size_t kSpareBytesMax = 64 * kMiB;
-constexpr size_t kBytesBetweenWarnings = 4 * kMiB;
+constexpr size_t kBytesBetweenWarnings = kMiB;
+// What an operation at the default work limit can take, beyond the headroom that the node leaves for it.
+constexpr size_t kOperationBytes = 64 * kMiB;
 constexpr size_t kBudgetBytesPerGhost = 1024;
 
 size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSpareShare, kSpareBytesMax); }
@@ -25,7 +27,16 @@ void Cache::set_budget(size_t bytes) {
 
 size_t Cache::memory_bytes() const {
   return queues_[kProbation].bytes() + queues_[kMain].bytes() + queues_[kLeaving].bytes() + queues_[kSpare].bytes() +
-         batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes();
+         batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes() + load_bytes_;
+}
+
+size_t Cache::unsaved_bytes_max() const {
+  const size_t kept = kOperationBytes + held_bytes_ + held_apart_bytes_ + load_bytes_;
+  return std::max(budget_bytes_ - std::min(kept, budget_bytes_), std::max(budget_bytes_ / 4, kMiB));
+}
+
+bool Cache::has_room_to_hold(size_t bytes) const {
+  return held_bytes_ + held_apart_bytes_ + bytes + unsaved_bytes() <= std::max(budget_bytes_ / 3 * 2, kOperationBytes);
 }
 
 void Cache::enqueue(Item* item) { queues_[ghosts_.holds(item->hash) ? kMain : kProbation].push(item); }

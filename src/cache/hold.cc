@@ -17,7 +17,7 @@ void Hold::let_go() {
   loads_.clear();
   for (const uint64_t hash : pins_) cache_.unpin(hash);
   pins_.clear();
-  if (!apart_) cache_.held_bytes_ -= bytes_;
+  total_bytes() -= bytes_;
   bytes_ = arrived_bytes_ = 0;
 }
 
@@ -34,11 +34,14 @@ void Hold::keep(uint64_t hash, size_t bytes) {
     if (cache_.favoured_ == nullptr) cache_.favoured_ = this;
     if (cache_.favoured_ != this) return;
   }
+  if ((!urgent_ || apart_) && !pins_.empty() && !cache_.has_room_to_hold(bytes)) return;
   cache_.pin(hash);
   pins_.push_back(hash);
   bytes_ += bytes;
-  if (!apart_) cache_.held_bytes_ += bytes;
+  total_bytes() += bytes;
 }
+
+size_t& Hold::total_bytes() const { return apart_ ? cache_.held_apart_bytes_ : cache_.held_bytes_; }
 
 void Hold::await(Load& load) {
   if (missing_ == 0) loads_.clear();  // a suspended transaction waits again and again, each time for a first miss

@@ -42,6 +42,7 @@ class Hold {
   void let_go();
   void forsake(Load*& load);
   void keep(uint64_t hash, size_t bytes);
+  size_t& total_bytes() const;  // of the holds of its kind
   void await(Load& load);
   void await_listing(Space space, uint64_t from, size_t count);
   void arrived(const Load& load, size_t bytes);

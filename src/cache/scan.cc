@@ -72,11 +72,12 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
 
     for (const Found& record : found) {
       if (chosen.size() >= count && record.hash != next - 1) break;
-      charge(1);
+      ++units_;
       count_bytes(kBytesPerRecordListed + record.name.size());
       chosen.emplace_back(record.name, record.head);
       next = record.hash + 1;
     }
+    charge(0);  // not before, since it may evict what `found` points to
     if (end == kLastHash) break;
   }
   for (const auto& [name, head] : chosen) visit(name, head);

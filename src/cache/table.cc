@@ -6,6 +6,7 @@ namespace lockstep::cache {
 namespace {
 
 constexpr uint32_t kCellsMin = 8;
+constexpr uint32_t kUnsplitItemsMax = 512;
 
 }  // namespace
 
@@ -36,7 +37,17 @@ void Table::resize(Part& part, uint32_t size) {
   part = std::move(resized);
 }
 
+void Table::split() {
+  const Part whole = std::move(parts_.front());
+  parts_ = std::vector<Part>(size_t{1} << kPartBits);
+  cells_ = 0;
+  for (const uint64_t cell : std::span(whole.cells.get(), whole.size)) {
+    if (cell != 0) insert(item_of(cell));
+  }
+}
+
 void Table::insert(Item* item) {
+  if (parts_.size() == 1 && parts_.front().count == kUnsplitItemsMax) split();
   Part& part = part_of(item);
   if (uint64_t{++part.count} * 4 > uint64_t{part.size} * 3) resize(part, std::max(kCellsMin, part.size * 3 / 2));
   part.put(cell_of(item));
@@ -61,7 +72,7 @@ void Table::erase(const Item* item) {
 }
 
 void Table::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
-  const Part& part = parts_[from >> (64 - kPartBits)];
+  const Part& part = parts_[place_of_part(from)];
   for (uint32_t at = 0; at < part.size; ++at) {
     const uint64_t cell = part.cells[at];
     const uint64_t tag = cell >> kPointerBits;

@@ -1,10 +1,11 @@
 // Finds one space's items by name, and walks them by ranges of hash.
 //
 // The top bits of a hash pick one of many small open-addressing parts, so growing never moves more than one part. A
-// cell packs the next bits with the pointer, so probing, growing and closing gaps touch no other item.
+// cell packs the next bits with the pointer, so probing, growing and closing gaps touch no other item. A table
+// starts as one part, since a script can make spaces by the hundred thousand.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "cache/item.h"
 
@@ -17,7 +18,7 @@ class Table {
 
   // The first `expected_bytes` of the item come from memory side by side with its header, not after it.
   Item* find(uint64_t hash, View name, size_t expected_bytes = kUsualBytes) const {
-    const Part& part = parts_[hash >> (64 - kPartBits)];
+    const Part& part = parts_[place_of_part(hash)];
     if (part.count == 0) return nullptr;
     const uint64_t tag = tag_of(hash);
     for (uint32_t at = part.home(tag); part.cells[at] != 0; at = part.after(at)) {
@@ -31,13 +32,13 @@ class Table {
 
   // A lookup is three cache misses, each waiting for the one before. Taking many lookups through these steps in turn
   // lets their misses overlap.
-  void fetch_part(uint64_t hash) const { __builtin_prefetch(&parts_[hash >> (64 - kPartBits)]); }
+  void fetch_part(uint64_t hash) const { __builtin_prefetch(&parts_[place_of_part(hash)]); }
   void fetch_cell(uint64_t hash) const {
-    const Part& part = parts_[hash >> (64 - kPartBits)];
+    const Part& part = parts_[place_of_part(hash)];
     if (part.count > 0) __builtin_prefetch(&part.cells[part.home(tag_of(hash))]);
   }
   void fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {
-    const Part& part = parts_[hash >> (64 - kPartBits)];
+    const Part& part = parts_[place_of_part(hash)];
     if (part.count == 0) return;
     for (uint32_t at = part.home(tag_of(hash)); part.cells[at] != 0; at = part.after(at)) {
       if (part.cells[at] >> kPointerBits == tag_of(hash)) return fetch_start_of(item_of(part.cells[at]), bytes);
@@ -53,7 +54,7 @@ class Table {
   // In no order. Both ends are included, and lie in one part.
   void visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
 
-  size_t memory_bytes() const { return sizeof *this + cells_ * sizeof(uint64_t); }
+  size_t memory_bytes() const { return (parts_.size() * sizeof(Part)) + cells_ * sizeof(uint64_t); }
 
  private:
   static constexpr int kPointerBits = 44;  // user addresses are below 2^47, and items are 8-byte aligned
@@ -79,10 +80,12 @@ class Table {
     constexpr size_t kLineBytes = 64;
     for (size_t at = 0; at < bytes; at += kLineBytes) __builtin_prefetch(reinterpret_cast<const char*>(item) + at);
   }
-  Part& part_of(const Item* item) { return parts_[item->hash >> (64 - kPartBits)]; }
+  size_t place_of_part(uint64_t hash) const { return (hash >> (64 - kPartBits)) & (parts_.size() - 1); }
+  Part& part_of(const Item* item) { return parts_[place_of_part(item->hash)]; }
   void resize(Part& part, uint32_t size);
+  void split();
 
-  std::array<Part, size_t{1} << kPartBits> parts_;
+  std::vector<Part> parts_{1};
   size_t cells_ = 0;
 };
 

@@ -43,10 +43,10 @@ void Record::erase() {
 
 void Txn::begin(const WorkLimit& limit, Hold* hold) {
   CHECK(slot_count_ == 0);
-  set_limit(limit);
   hold_ = hold;
   fingerprint_ = nullptr;
-  units_ = bytes_ = units_until_cold_ = 0;
+  restart_limit(limit);
+  units_until_cold_ = 0;
   records_met_ = 0;
   cold_ = false;
 }
@@ -57,7 +57,9 @@ Record Txn::fresh(Space space, View name) { return open(space, name, true, 0); }
 
 bool Txn::read_ahead(Space space, View name) {
   const store::Key key = store::Key::of(space, name);
-  if (cache_.find(key) != nullptr || cache_.admit(cache_.space(space), key, false)->loading == 0) return false;
+  if (cache_.much_is_held() || cache_.find(key) != nullptr ||
+      cache_.admit(cache_.space(space), key, false)->loading == 0)
+    return false;
   cache_.trickle_.issue(cache_.loads_.find(key)->second);
   return true;
 }
@@ -90,19 +92,29 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
   if (item->loading != 0 && !known_absent) {
     turn_cold();
     missed_.push_back(item);
-    const size_t allowed = std::clamp(kMissesPerRecordFound * (slot_count_ - missed_.size()), kMissesAlwaysAllowed,
-                                      std::max(cache_.budget_bytes_ / kBudgetBytesPerMiss, kMissesMaxAtLeast));
-    if (missed_.size() > kMissesAlwaysAllowed) cache_.expect_growth(kBudgetBytesPerMiss / 4);
-    if (missed_.size() >= allowed) throw OverWorkLimit{};  // enough for this run; the next finds more
+    if (missed_.size() >= misses_max()) throw OverWorkLimit{};  // enough for this run; the next finds more
   }
   count_bytes(kBytesPerRecordTouched + name.size() + item->value_bytes);
   return {this, &slot};
 }
 
+size_t Txn::misses_max() const {
+  const bool urgent = hold_ != nullptr && hold_->urgent_;
+  if (cache_.load_bytes_ > cache_.load_bytes_max() * (urgent ? 2 : 1)) return 1;
+  return std::clamp(kMissesPerRecordFound * (slot_count_ - missed_.size()), kMissesAlwaysAllowed,
+                    std::max(cache_.budget_bytes_ / kBudgetBytesPerMiss, kMissesMaxAtLeast));
+}
+
+void Txn::look_up_from_work() {
+  if (units_ > units_max_) throw OverWorkLimit{};
+  set_units_max(units_max_);
+  cache_.check_growth();
+}
+
 void Txn::turn_cold() {
   if (std::exchange(cold_, true)) return;
   units_until_cold_ = units_;
-  units_max_ = limit_.units;
+  set_units_max(limit_.units);
 }
 
 void Txn::suspend() {
@@ -122,6 +134,8 @@ void Txn::write(Slot& slot, size_t offset, size_t removed, View head, View tail,
   // To keep a large value for an undo, it is cheaper to leave it where it is.
   const bool moves = (slot.item == slot.cached && removed == item.value_bytes && removed > kCopiedBytesMax) ||
                      must_move(slot, item.value_bytes + inserted - removed);
+  if (moves && item.value_bytes + inserted - removed > kQuietBytes)
+    cache_.expect_growth(item.value_bytes + inserted - removed);
   prepare_undo(slot, offset, removed, inserted, moves);
   if (fingerprint_ != nullptr) {
     const uint64_t contents = hash64(head) + (tail.empty() ? 0 : hash64(tail) * 3);
@@ -191,9 +205,10 @@ void Txn::edit(Slot& slot, size_t offset, size_t removed, View head, View tail, 
 // For the slot's record, which is about to change so.
 void Txn::recount(Slot& slot, size_t size, bool present) {
   const Item& item = *slot.item;
-  SpaceSize& total = slot.space->size;
-  if (item.present != 0) total = {total.records - 1, total.bytes - item.name_bytes - item.value_bytes};
-  if (present) total = {total.records + 1, total.bytes + item.name_bytes + size};
+  for (SpaceSize* total : {&slot.space->size, &cache_.total_}) {
+    if (item.present != 0) total->subtract({1, item.name().size() + item.value_bytes});
+    if (present) total->add({1, item.name_bytes + size});
+  }
   slot.space->cached_records = slot.space->cached_records + (present ? 1 : 0) - item.present;
 }
 
@@ -212,25 +227,14 @@ SpaceSize Txn::size(Space space) const {
   return state != nullptr ? state->size : SpaceSize{};
 }
 
-void Txn::drop(Space space) {
-  dropped_.push_back(space);
-  on_rollback([this] { dropped_.pop_back(); });
-}
-
-void Txn::on_rollback(Task undo) {
-  undo_.emplace_back();
-  undo_tasks_.push_back(std::move(undo));
-}
+void Txn::drop(Space space) { dropped_.push_back(space); }
 
 void Txn::rollback(Savepoint savepoint) {
   ++stretch_;
-  for (; undo_.size() > savepoint.undo; undo_.pop_back()) {
+  words_.restore_to(marked_words_ = savepoint.words);
+  dropped_.resize(savepoint.drops);
+  for (; undo_.size() > savepoint.records; undo_.pop_back()) {
     const Undo& undo = undo_.back();
-    if (undo.slot == nullptr) {
-      undo_tasks_.back()();
-      undo_tasks_.pop_back();
-      continue;
-    }
     Slot& slot = *undo.slot;
     --slot.writes;
     if (undo.moved) {
@@ -294,12 +298,14 @@ void Txn::end(bool committed) {
   wanted_.clear();
   undo_.clear();
   undo_bytes_.clear();
-  undo_tasks_.clear();
-  if (was_large || undo_bytes_.capacity() > kMiB || undo_.capacity() > 64 * kSlotsKept) {
+  words_.clear();
+  marked_words_ = 0;
+  if (was_large || undo_bytes_.capacity() > kMiB) {
     slots_ = {};
-    undo_ = std::vector<Undo>();
+    missed_ = std::vector<Item*>();
     Bytes().swap(undo_bytes_);
   }
+  cache_.check_growth();
   cache_.shrink();
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cache/cache.h"
+#include "cache/saved_words.h"
 
 namespace lockstep::cache {
 
@@ -93,45 +94,56 @@ class Txn {
   uint64_t scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit);
   const Table& table_of(Space space) { return cache_.space(space).table; }  // only to prefetch from
   SpaceSize size(Space space) const;
+  SpaceSize total() const { return cache_.total(); }
   void drop(Space space);  // in constant time. The caller never uses the space again
 
   void charge(uint64_t units) {
     units_ += units;
-    if (units_ > units_max_) throw OverWorkLimit{};
+    if (units_ > next_look_) look_up_from_work();
   }
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
     count_bytes(bytes);
-    if (bytes_ > kQuietBytes) cache_.expect_growth(bytes);
+    if (bytes > kQuietBytes) cache_.expect_growth(bytes);
+    if (bytes_ > kQuietBytes) cache_.check_growth();
   }
   uint64_t units() const { return units_; }  // charged so far. Lasts until `begin`
   const WorkLimit& limit() const { return limit_; }
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
   void restart_limit(const WorkLimit& limit) {
-    set_limit(limit);
     units_ = bytes_ = 0;
+    set_limit(limit);
   }
 
   // Gives up after this many units unless it is cold by then: for a run that is only made to find cold records.
-  void limit_while_warm(uint64_t units) { units_max_ = std::min(limit_.units, units); }
+  void limit_while_warm(uint64_t units) { set_units_max(std::min(limit_.units, units)); }
   uint64_t units_until_cold() const { return units_until_cold_; }  // lasts until `begin`
 
   // Folds each write from here to the end of the transaction into `sum`, by which nodes compare what they did.
   void fingerprint_into(uint64_t& sum) { fingerprint_ = &sum; }
 
   struct Savepoint {
-    size_t undo = 0;
+    size_t undo = 0;  // grows with every write of any kind
+    size_t records = 0;
+    size_t words = 0;
+    size_t drops = 0;
+    size_t outer_words = 0;  // of the savepoint before it
   };
   Savepoint mark() {
     ++stretch_;
-    return {undo_.size()};
+    return {undo_.size() + words_.size() + dropped_.size(), undo_.size(), words_.size(), dropped_.size(),
+            std::exchange(marked_words_, words_.size())};
   }
   void rollback(Savepoint savepoint);
-  void on_rollback(Task undo);  // for replicated state that is not in records
+  // Promises no rollback to it, or to a later one, which may save memory.
+  void release(Savepoint savepoint) { words_.forget_repeats_after(marked_words_ = savepoint.outer_words); }
+  void save(std::span<std::byte> part) {
+    words_.save(part);
+  }  // replicated state that is not in records, for a rollback
 
  private:
   friend class Record;
 
-  // Puts `removed` bytes from the end of `undo_bytes_` in place of `inserted` bytes. Without a slot, runs a task.
+  // Puts `removed` bytes from the end of `undo_bytes_` in place of `inserted` bytes.
   struct Undo {
     static constexpr uint32_t kAll = UINT32_MAX;
     Slot* slot = nullptr;
@@ -148,11 +160,18 @@ class Txn {
   };
 
   static constexpr size_t kQuietBytes = 256 * kKiB;
+  static constexpr uint64_t kUnitsBetweenLooks = 512;
 
   void set_limit(const WorkLimit& limit) {
     limit_ = limit;
-    units_max_ = limit.units;
+    set_units_max(limit.units);
   }
+  void set_units_max(uint64_t units) {
+    units_max_ = units;
+    next_look_ = std::min(units_max_, units_ + kUnitsBetweenLooks);
+  }
+  void look_up_from_work();
+  size_t misses_max() const;
   void count_bytes(uint64_t bytes) {  // unlike `charge_bytes`, it evicts nothing
     bytes_ += bytes;
     if (bytes_ > limit_.bytes) throw OverWorkLimit{};
@@ -161,7 +180,7 @@ class Txn {
   void write(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present);
   void prepare_undo(Slot& slot, size_t offset, size_t removed, size_t inserted, bool moves);
   bool must_move(const Slot& slot, size_t size) const;
-  static void recount(Slot& slot, size_t size, bool present);
+  void recount(Slot& slot, size_t size, bool present);
   void edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present, bool moves);
   static void move_to(Slot& slot, size_t room_bytes, size_t kept_bytes);
   const Window* window_at(Space space, uint64_t hash) const;
@@ -178,6 +197,7 @@ class Txn {
   uint64_t units_ = 0;
   uint64_t units_until_cold_ = 0;
   uint64_t units_max_ = 0;
+  uint64_t next_look_ = 0;  // in units
   uint64_t bytes_ = 0;
   bool cold_ = false;
 
@@ -187,9 +207,10 @@ class Txn {
   uint32_t stretch_ = 0;
   std::vector<Item*> missed_;
   std::vector<WantedListing> wanted_;
-  std::vector<Undo> undo_;
+  std::deque<Undo> undo_;
   Bytes undo_bytes_;
-  std::vector<Task> undo_tasks_;
+  SavedWords words_;
+  size_t marked_words_ = 0;  // at the latest savepoint that has not been released
   std::vector<Space> dropped_;
 };
 

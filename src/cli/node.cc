@@ -79,6 +79,7 @@ class Node final : public Verb {
     options_.replicas = process_.replicas();
     options_.read_delay = std::chrono::milliseconds(read_delay_ms_);
     options_.memory_in_use = io::resident_bytes;
+    options_.allocated_much = io::allocated_much;
     serving_.cpu_time = io::cpu_time;
     serving_.password_file = process_.password_file();
     serving_.memory_bytes = options_.memory_bytes;

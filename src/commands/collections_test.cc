@@ -16,7 +16,7 @@ class Collections : public ::testing::TestWithParam<bool> {
   std::vector<Bytes> events_of(View command) {
     redis(command);
     std::vector<Bytes> events;
-    for (const keyspace::Event& event : redis.events) events.push_back(event.text + " " + event.subject);
+    for (const keyspace::Event& event : redis.events) events.push_back(fmt::format("{} {}", event.text, event.subject));
     return events;
   }
 

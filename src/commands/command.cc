@@ -151,10 +151,12 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     context.txn.charge(1);
     Call call{args, scope, keyspace::Database(context, scope.database), reply};
     command.run(call);
+    context.txn.release(savepoint);
     return true;
   } catch (const CommandError& error) {
     context.txn.rollback(savepoint);
-    if (context.events != nullptr) context.events->resize(events_before);
+    context.txn.release(savepoint);
+    if (context.events != nullptr) context.events->truncate(events_before);
     reply.rewind(reply_start);
     reply.error(error.text);
     return false;

@@ -8,4 +8,7 @@ namespace lockstep::io {
 // `wanted_bytes`, the allocator first gives back its free pages.
 size_t resident_bytes(size_t wanted_bytes);
 
+// True once for each megabyte or so that this thread allocates, whatever for. It costs a few instructions.
+bool allocated_much();
+
 }  // namespace lockstep::io

@@ -3,16 +3,9 @@
 
 #include "base/random.h"
 #include "keyspace/catalog.h"
+#include "keyspace/events.h"
 
 namespace lockstep::keyspace {
-
-// What an operation tells the node's clients besides its reply. Delivered only if it takes effect.
-struct Event {
-  EventClass kind;
-  int database = 0;
-  Bytes subject;  // the key or channel
-  Bytes text;     // the event's name, or the message
-};
 
 // For INFO. Hits and misses are counted only in reads.
 struct KeyCounts {
@@ -49,12 +42,12 @@ struct Context {
   bool needs_time = false;
   // Set by a local DBSIZE that has too many overdue keys to discount one by one. It is run again after a later sweep.
   bool needs_sweep = false;
-  std::vector<Event>* events = nullptr;  // null when nobody here listens
+  Events* events = nullptr;    // null when nobody here listens
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
   KeyCounts counts;
 
   void emit(EventClass kind, int database, View subject, View text) const {
-    if (events != nullptr) events->push_back({kind, database, Bytes(subject), Bytes(text)});
+    if (events != nullptr) events->add({kind, database, subject, text});
   }
 };
 

@@ -22,7 +22,6 @@ constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
 constexpr size_t kWarmedTogether = 24;
-constexpr size_t kEventsKept = 256;
 
 // The store needs room for compaction and for a snapshot's sake beside the data.
 constexpr uint64_t kCapacityPercent = 50;
@@ -273,10 +272,9 @@ void Applier::deliver(Queued& queued) {
   }
   if (Observer* observer = operation_.request.note.empty() && events_.empty() ? nullptr : listener_.observer()) {
     if (!operation_.request.note.empty()) observer->on_note(queued.origin, operation_.request.note, outcome_);
-    if (!events_.empty()) observer->on_events(events_);
+    events_.visit_in_parts([&](std::span<const keyspace::Event> part) { observer->on_events(part); });
   }
   events_.clear();
-  if (events_.capacity() > kEventsKept) events_.shrink_to_fit();
   if (queued.own == nullptr) return;
   late_replies_ += state_.version < late_until_ ? 1 : 0;
   if (const auto ticket = std::exchange(queued.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);

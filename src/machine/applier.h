@@ -141,7 +141,7 @@ class Applier {
   Operation operation_;
   Bytes reply_;
   Outcome outcome_;
-  std::vector<keyspace::Event> events_;
+  keyspace::Events events_;
   std::unique_ptr<Fiber> fiber_;
   bool giving_up_ = false;
 

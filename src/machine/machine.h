@@ -25,6 +25,7 @@ class Machine final : private Applier::Listener {
   void set_cluster(ClusterId cluster) { state_.cluster = cluster; }
   void set_audited_to(uint64_t hash) { state_.audited_to = hash; }
   void set_memory(size_t bytes);  // for the cache and the store together
+  void watch_allocations(bool (*allocated_much)()) { cache_.watch_allocations(allocated_much); }
   void write_if_due();
 
   // As on Backend. `clock` is the node's estimate of log time.

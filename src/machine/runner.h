@@ -24,7 +24,7 @@ class Runner {
     uint64_t seed = 0;
     bool full = false;
     cache::Hold* hold = nullptr;  // of an earlier cold run
-    std::vector<keyspace::Event>* events = nullptr;
+    keyspace::Events* events = nullptr;
     bool traced = false;
     uint64_t warm_units_max = UINT64_MAX;  // see cache::Txn::limit_while_warm
   };

@@ -19,6 +19,7 @@ struct Options {
 
   // All the memory that the process is charged for. Without it, `memory_bytes` bounds just the cache and the store.
   std::function<size_t(size_t wanted_bytes)> memory_in_use;
+  bool (*allocated_much)() = nullptr;  // says when to measure again
 };
 
 }  // namespace lockstep::node

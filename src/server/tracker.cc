@@ -116,7 +116,7 @@ void Tracker::on_events(std::span<const keyspace::Event> events) {
     if (const auto key = readers_.find(event.subject); key != readers_.end()) invalidate(key, author_);
   }
   broadcast(events);
-  author_ = 0;
+  if (events.empty() || !events.back().more_parts) author_ = 0;
 }
 
 void Tracker::set_serving(bool serving) {

@@ -58,12 +58,13 @@ Bytes Session::run(const machine::Request* request) {
                   .seed = hash64(bytes_of(++commands_), options.seed),
                   .full = full,
                   .hold = &hold,
-                  .events = &events};
+                  .events = &emitted_};
   how.purpose = writes ? Runner::Purpose::kApply : Runner::Purpose::kRead;
   Bytes out;
   resp::Reply reply(out, options.protocol);
   for (;; ++restarts) {
     const Runner::End end = runner_.run(request, how, reply, outcome, [&]() -> cache::Hold& { return hold; });
+    list_events();
     if (end == Runner::End::kDone) return out;
     if (end == Runner::End::kCold) {
       await(hold);
@@ -90,7 +91,7 @@ void Session::transact(Visitor<void(keyspace::Context&)> body) {
                               .version = version,
                               .rng = Rng(seed),
                               .writable = true,
-                              .events = &events};
+                              .events = &emitted_};
     try {
       body(context);
     } catch (...) {
@@ -99,6 +100,7 @@ void Session::transact(Visitor<void(keyspace::Context&)> body) {
         throw;
       }
     }
+    list_events();
     if (!txn.cold()) return txn.commit();
     txn.abort_and_wait(hold);
     await(hold);
@@ -106,17 +108,24 @@ void Session::transact(Visitor<void(keyspace::Context&)> body) {
 }
 
 void Session::sweep() {
-  std::vector<keyspace::Event> all;
+  keyspace::Events all;
   while (keyspace::next_sweep(catalog).value_or(now + 1) <= now) {
     run(nullptr);
-    all.insert(all.end(), events.begin(), events.end());
+    for (const keyspace::Event& event : events) all.add(event);
   }
-  events = std::move(all);
+  emitted_ = std::move(all);
+  list_events();
+}
+
+void Session::list_events() {
+  events.clear();
+  for (size_t index = 0; index < emitted_.size(); ++index) events.push_back(emitted_.at(index));
 }
 
 void Session::before_command() {
   restarts = 0;
   events.clear();
+  emitted_.clear();
   if (options.all_cold) go_cold();
   if (cache_.wants_write()) write(std::nullopt);
 }

@@ -53,6 +53,9 @@ class Session {
   int restarts = 0;
 
  private:
+  void list_events();
+
+  keyspace::Events emitted_;
   Bytes run(const machine::Request* request);
   void before_command();
   void write(std::optional<Bytes> checkpoint);

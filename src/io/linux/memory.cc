@@ -36,14 +36,16 @@ size_t measure() {
 
 #if __has_feature(address_sanitizer)
 size_t resident_bytes(size_t /*wanted_bytes*/) { return std::min(measure(), size_t{64} << 20); }  // mostly shadow
+bool allocated_much() { return false; }
 #else
 namespace {
 
-size_t allocator_figure(const char* name) {
-  size_t bytes = 0;
-  size_t size = sizeof bytes;
-  CHECK(mallctl(name, &bytes, &size, nullptr, 0) == 0);
-  return bytes;
+template <typename T = size_t>
+T allocator_figure(const char* name) {
+  T figure{};
+  size_t size = sizeof(T);
+  CHECK(mallctl(name, static_cast<void*>(&figure), &size, nullptr, 0) == 0);
+  return figure;
 }
 
 // Free places in the allocator's pages, beyond the share that it always has.
@@ -61,12 +63,22 @@ size_t resident_bytes(size_t wanted_bytes) {
   // Purging takes milliseconds, and the pages must be faulted in again, so a small excess is left to the allocator.
   const size_t slack = wanted_bytes / 64;
   size_t resident = measure();
+  if (resident + slack < wanted_bytes) return resident;
   if (resident > wanted_bytes + (2 * slack)) {
     mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // MALLCTL_ARENAS_ALL
     resident = measure();
   }
   // Evicting leaves holes and frees few pages. If those counted in full, the cache would never grow back into them.
   return resident - std::min({hole_bytes() / 4, slack, resident});
+}
+
+bool allocated_much() {
+  constexpr uint64_t kMuchBytes = uint64_t{1} << 20;
+  thread_local const auto* allocated = allocator_figure<const uint64_t*>("thread.allocatedp");
+  thread_local uint64_t reported = 0;
+  if (*allocated - reported < kMuchBytes) return false;
+  reported = *allocated;
+  return true;
 }
 #endif
 
