@@ -117,12 +117,27 @@ TEST_P(Stories, RandomKeyReachesEveryKey) {
 }
 
 TEST_P(Stories, ARoughTrimTakesWholeHundreds) {
+  redis.catalog.behaviour = 2;
   for (int i = 0; i < 350; ++i) redis("XADD s * a b");
   EXPECT_EQ(redis("XTRIM s MAXLEN ~ 251"), "0");
   EXPECT_EQ(redis("XTRIM s MAXLEN ~ 10 LIMIT 199"), "100");
   EXPECT_EQ(redis("XTRIM s MAXLEN 240"), "10");
   EXPECT_EQ(redis("XTRIM s MAXLEN ~ 10"), "190");
   EXPECT_EQ(redis("XTRIM s MAXLEN ~ 0"), "50");
+}
+
+TEST_P(Stories, ARoughTrimSparesFewBytes) {
+  const Bytes large(20'000, 'f');
+  redis.catalog.behaviour = 2;
+  for (int i = 0; i < 90; ++i) redis("XADD frames MAXLEN ~ 5 * image " + large);
+  EXPECT_EQ(redis("XLEN frames"), "5");
+  for (int i = 1; i <= 60; ++i) redis(fmt::format("XADD mixed {} a {}", i, i == 30 ? large : "b"));
+  EXPECT_EQ(redis("XTRIM mixed MINID ~ 30"), "0");
+  EXPECT_EQ(redis("XTRIM mixed MINID ~ 40"), "39");
+
+  redis.catalog.behaviour = 1;
+  for (int i = 0; i < 10; ++i) redis("XADD frames MAXLEN ~ 5 * image " + large);
+  EXPECT_EQ(redis("XLEN frames"), "15");
 }
 
 TEST_P(Stories, IdleTimesDecideClaims) {

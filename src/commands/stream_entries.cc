@@ -41,7 +41,7 @@ class Trimming {
     if (limit_ && !roughly_) refuse("ERR syntax error, LIMIT cannot be used without the special ~ option");
   }
 
-  uint64_t apply(Stream& stream) const {
+  uint64_t apply(Stream& stream, const keyspace::Context& context) const {
     const uint64_t length = stream.totals().length;
     uint64_t excess = length_ ? length - std::min<uint64_t>(length, *length_) : 0;
     if (least_ && *least_ > stream.totals().first) excess = length - stream.locate({.first = *least_}).count;
@@ -49,7 +49,9 @@ class Trimming {
       const uint64_t limit = limit_.value_or(kDefaultLimit);
       if (limit > 0) excess = std::min(excess, limit);
       const uint64_t gone = stream.totals().entries_added - length;
-      if (excess < length) excess -= std::min(excess, (gone + excess) % kRoughStep);
+      const uint64_t spared = excess < length ? std::min(excess, (gone + excess) % kRoughStep) : 0;
+      if (context.catalog.behaviour < 2 || spared == 0 || stream.is_within({excess - spared, spared}, kSparedBytesMax))
+        excess -= spared;
     }
     if (excess == 0) return 0;
     stream.erase_first(excess);
@@ -59,8 +61,9 @@ class Trimming {
 
  private:
   // With `~`, entries go in the hundreds in which they came, so the far end of a capped stream is touched once in this
-  // many additions.
+  // many additions. But large ones are not left waiting for that, since a cap is there to bound the bytes.
   static constexpr uint64_t kRoughStep = 100;
+  static constexpr size_t kSparedBytesMax = 8 * kKiB;
   static constexpr int64_t kDefaultLimit = 10'000;
 
   bool wanted() const { return length_ || least_; }
@@ -118,7 +121,7 @@ void xadd(Call& call) {
   call.txn().charge(options.rest().size() / 2);
   stream.append(id, options.rest());
   stream.notify("xadd");
-  trimming.apply(stream);
+  trimming.apply(stream, call.context());
   reply_id(call.reply, id);
 }
 
@@ -129,7 +132,7 @@ void xtrim(Call& call) {
   }
   trimming.check(true);
   Stream stream(call.db, call.args[1]);
-  call.reply.integer(stream ? static_cast<int64_t>(trimming.apply(stream)) : 0);
+  call.reply.integer(stream ? static_cast<int64_t>(trimming.apply(stream, call.context())) : 0);
 }
 
 void xdel(Call& call) {

@@ -107,6 +107,13 @@ void Stream::each(Range located, Direction direction, Visitor<void(const Entry&)
   });
 }
 
+bool Stream::is_within(Range entries, size_t bytes) const {
+  size_t seen = 0;
+  entries.first += tree_.size() - totals().length;
+  tree_.search(entries, Direction::kForward, [&](View item) { return (seen += item.size()) <= bytes; });
+  return seen <= bytes;
+}
+
 Id Stream::last_entry() const {
   Id last;
   if (totals().length > 0)

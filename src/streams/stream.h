@@ -56,6 +56,8 @@ class Stream {
   bool find(Id id, Visitor<void(const Entry&)> visit) const;
   Range locate(Interval interval, uint64_t limit = UINT64_MAX, Direction direction = Direction::kForward) const;
   void each(Range located, Direction direction, Visitor<void(const Entry&)> visit) const;
+  // Whether these entries, counted from the first, take no more than `bytes`. It reads little more than that.
+  bool is_within(Range entries, size_t bytes) const;
   Id last_entry() const;  // zero if there is none
 
   std::vector<Bytes> group_names() const;
