@@ -11,7 +11,7 @@ import pytest
 
 from harness import ROOT, Process, wait_until
 from history.check import check_files, violations
-from history.events import CLOSED, CONFLICT, COPIED, OK, Call, Digest, Final, Span
+from history.events import CLOSED, CONFLICT, OK, Call, Digest, Final, Span
 from history.model import History
 
 # HISTORY_FLAGS="--rounds 3 --seed 7" makes the run long; see `python3 -m history.run --help`.
@@ -88,7 +88,7 @@ def honest():
         "pop": call("take", "q", 108.3, ["j"], once_id="p", once_seq=1, took=6),
         "its copy": call("take", "q", 108.4, ["j"], once_id="p", once_seq=1),
         "pop in doubt": call("take", "q", 108.5, outcome="INDOUBT"),
-        "subscription": call("listen", "", 109, [1, 2, COPIED, 5]),
+        "subscription": call("listen", "", 109, [4, 5, 6]),
         "recovery": Span("recovery", 110, 124.9),
         "voting": Span("voting", 130, 131.9),
         "digest A": Digest("A", 7, "aa"),
@@ -141,8 +141,8 @@ def test_the_checker_accepts_an_honest_history():
         ("delivery", {"pop in doubt": dict(once_id="p", once_seq=1)}),
         ("delivery", {"pop in doubt": dict(outcome=OK, values=["l"])}),
         ("messages", {"subscription": dict(values=[1, 2, 2])}),
-        ("messages", {"subscription": dict(values=[1, 2, COPIED, 2])}),
-        ("messages", {"subscription": dict(values=[1, COPIED, 3, 5])}),
+        ("messages", {"subscription": dict(values=[2, 1])}),
+        ("messages", {"subscription": dict(values=[1, 2, 4])}),
         ("watch", {"watched": dict(basis="m")}),
         ("never stale", {"lagging": dict(sent=12.02, received=12.03)}),
         ("own writes", {"own": dict(values=[""])}),

@@ -26,6 +26,7 @@ class Submitter {
   virtual void on_lost(uint64_t ticket) = 0;
   // Call the waiters of `request_barrier` up to this number.
   virtual void on_barrier(uint64_t number) = 0;
+  virtual void on_gap() = 0;       // the node has skipped operations, so their events will never come
   virtual void on_progress() = 0;  // the applied position or the state has changed
 };
 

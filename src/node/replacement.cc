@@ -119,6 +119,7 @@ void Node::finish_replacement() {
   if (repaired) remember(Identity::Health::kSound);
   if (const Status opened = open_copy(); !opened.ok()) return on_fatal_(opened);
   if (!copy_) return soon(&Node::replace_copy);
+  if (submitter_ != nullptr && copy_->machine().state().version > observed_) submitter_->on_gap();
   repairs_ += repaired ? 1 : 0;
   log_info("{} the data as of position {}", repaired ? "repaired" : "installed", applied());
   copy_->machine().set_cluster(identity_.cluster);

@@ -1,5 +1,5 @@
 // The memory that all clients' buffers share, and the rules for taking more of it. A large request that arrives while
-// large replies are leaving can take it a quarter over for that long.
+// large replies are leaving can take it a quarter over for that long, and so can the replies to writes.
 #pragma once
 
 #include <algorithm>
@@ -31,6 +31,8 @@ class Budget {
   }
   // For what cannot: the reply to a request that has been applied, or a published message.
   bool fits(size_t bytes) const { return bytes <= kLeastBytes || calm() || used_ + bytes <= total_; }
+  // For a write's reply, which cannot be asked for again.
+  bool may_overdraw(size_t bytes) const { return used_ + bytes <= total_ + (total_ / 4); }
 
   bool calm() const { return used_ <= total_ / 4; }
   bool crowded(size_t more_bytes = 0) const { return used_ + more_bytes > total_ / 4 * 3; }

@@ -121,6 +121,42 @@ TEST_F(Memory, ASubscriberThatNeverReadsIsClosed) {
   EXPECT_EQ(publisher("PUBSUB NUMSUB news"), R"(["news", 1])");
 }
 
+TEST_F(Memory, ALargeMessageReachesEverySubscriber) {
+  std::vector<Client*> subscribers = crowd(40, "SUBSCRIBE map");
+  expect_all_get(subscribers, R"(["subscribe", "map", 1])");
+  front_.connect()("PUBLISH map " + large_);
+  expect_all_get(subscribers, fmt::format(R"(["message", "map", "{}"])", large_));
+  run_for(10ms);
+  EXPECT_EQ(front_.node().figure("mem_clients_normal"), 0);
+}
+
+TEST_F(Memory, ABurstReachesEverySubscriberInOrderWithItsReplies) {
+  std::vector<Client*> subscribers = crowd(20, "SUBSCRIBE news");
+  expect_all_get(subscribers, R"(["subscribe", "news", 1])");
+  for (Client* subscriber : subscribers) subscriber->stop_reading();
+  Client& publisher = front_.connect();
+  Bytes expected;
+  for (int i = 0; i < 100; ++i) {
+    const Bytes text = std::to_string(i) + large_.substr(0, 200 * i);
+    publisher("PUBLISH news " + text);
+    expected += fmt::format(R"({}["message", "news", "{}"])", i == 0 ? "" : "; ", text);
+  }
+  for (Client* subscriber : subscribers) {
+    subscriber->send("PING");
+    subscriber->stop_reading(false);
+  }
+  for (Client* subscriber : subscribers) ASSERT_TRUE(subscriber->receive(101) == expected + R"(; ["pong", ""])");
+}
+
+TEST_F(Memory, ClientsThatNeverReadCostNobodyAPoppedElement) {
+  front_.data({"SET", "big", large_.substr(0, 15 * kKiB)});
+  for (const size_t bytes : {2 * kKiB, 15 * kKiB, 400 * kKiB}) front_.data({"RPUSH", "jobs", large_.substr(0, bytes)});
+  for (Client* hog : crowd(600, repeated("GET big", 20))) hog->stop_reading();
+  ASSERT_TRUE(run_until([&] { return front_.node().figure("mem_clients_normal") >= kBudgetBytes; }, 500ms));
+  Client& worker = front_.connect();
+  for (const size_t bytes : {2 * kKiB, 15 * kKiB, 400 * kKiB}) EXPECT_EQ(worker("LPOP jobs").size(), bytes + 2);
+}
+
 TEST_F(Memory, TransactionsThatAreLeftOpenGiveWay) {
   const std::vector<Client*> idlers = crowd(1, "MULTI; SET a " + large_ + "; SET b 1");
   front_.data({"SET", "big", large_});

@@ -211,6 +211,13 @@ void Clients::on_barrier(uint64_t number) {
   }
 }
 
+// As with Redis, a subscriber then knows that it misses messages only while it is not connected.
+void Clients::on_gap() {
+  for (auto& [id, connection] : connections_) {
+    if (connection.session().subscribed) connection.close();
+  }
+}
+
 void Clients::on_progress() {
   diagnostics.end_batch();
   waiters.on_progress();

@@ -104,6 +104,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
   void on_lost(uint64_t ticket) override;
   void on_barrier(uint64_t number) override;
+  void on_gap() override;
   void on_progress() override;
   bool wants_events() const override { return pubsub.any() || tracker.any() || waiters.any(); }
   void on_events(std::span<const keyspace::Event> events) override;

@@ -94,9 +94,9 @@ bool Connection::may_produce() {
   if (output_bytes() <= Budget::kLeastBytes || answer_) return true;
   const size_t usual =
       session_.logged_in ? std::min(kUnsentBytes, clients_.memory.budget().allowance()) : Budget::kLeastBytes;
-  if (output_bytes() > usual) socket_->flush();
+  if (output_bytes() > usual) flush();
   if (output_bytes() <= std::max(usual, inbox_.rest().size())) return true;
-  wait(socket_->unsent() > 0 ? Wait::kDrain : Wait::kReplies);
+  wait(unsent() > 0 ? Wait::kDrain : Wait::kReplies);
   return false;
 }
 
@@ -159,9 +159,7 @@ void Connection::count_held_back() {
   held_back_bytes_ += last.held_back.size() - std::exchange(last.counted_bytes, last.held_back.size());
 }
 
-Bytes& Connection::stream() {
-  return in_flight_ == 0 ? socket_->output() : clients_.in_flight.at(last_ticket_).held_back;
-}
+Bytes& Connection::stream() { return in_flight_ == 0 ? outgoing() : clients_.in_flight.at(last_ticket_).held_back; }
 
 Bytes& Connection::out() {
   if (session_.reply_mode == ReplyMode::kOn) return stream();
@@ -169,19 +167,45 @@ Bytes& Connection::out() {
   return clients_.discarded;
 }
 
-void Connection::push(View message) {
-  if (phase_ != Phase::kOpen) return;
+void Connection::flush() {
+  if (!queue_) return socket_->flush();
+  queue_->send(*socket_, std::min(Budget::kSmallBytes, clients_.memory.budget().allowance()));
+  if (queue_->empty()) queue_.reset();
+}
+
+// Closes it if not. `charged`: the message's memory has been counted already.
+bool Connection::takes_push(size_t bytes, bool charged) {
+  if (phase_ != Phase::kOpen) return false;
   const Budget& budget = clients_.memory.budget();
-  if (output_bytes() > kUnsentBytes) socket_->flush();
+  if (output_bytes() > kUnsentBytes) flush();
   const size_t behind = output_bytes();
-  if (behind + message.size() > budget.total() / 2 || !budget.fits(std::max(behind, message.size()))) {
-    ++clients_.counters.evicted;
-    phase_ = Phase::kDead;
-    return wake();
-  }
-  (answer_ ? late_pushes_ : stream()).append(message);
+  if (behind + bytes <= budget.total() / 2 && (charged || budget.fits(std::max(behind, bytes)))) return true;
+  ++clients_.counters.evicted;
+  phase_ = Phase::kDead;
+  wake();
+  return false;
+}
+
+void Connection::append_push(char first, View rest) {
+  ((answer_ ? late_pushes_ : stream()) += first) += rest;
   count_held_back();
-  if (behind + message.size() > kUncountedBytes) account();
+  if (output_bytes() > kUncountedBytes) account();
+}
+
+void Connection::push(View message) {
+  if (takes_push(message.size(), false)) append_push(message.front(), message.substr(1));
+}
+
+void Connection::push(Broadcast& message) {
+  const size_t bytes = 1 + message.text().size();
+  const char first = session_.protocol == resp::Protocol::kResp2 ? '*' : '>';
+  const bool shares = in_flight_ == 0 && !answer_ && output_bytes() + bytes > Budget::kSmallBytes;
+  if (!takes_push(bytes, shares && message.kept())) return;
+  if (!shares) return append_push(first, message.text());
+  outgoing() += first;
+  if (!queue_) queue_ = std::make_unique<PushQueue>();
+  queue_->add(message.keep(clients_.memory));
+  account();
 }
 
 Flow Connection::wait(Wait reason) {
@@ -200,17 +224,19 @@ void Connection::close() {
 bool Connection::finished() const {
   if (phase_ == Phase::kDead) return true;
   if (phase_ == Phase::kOpen && !hung_up_ && !clients_.draining()) return false;
-  if (in_flight_ > 0 || socket_->unsent() > 0) return false;
+  if (in_flight_ > 0 || unsent() > 0) return false;
   if (phase_ == Phase::kClosing) return true;
   return hung_up_ ? wait_ == Wait::kInput : inbox_.rest().empty() && !session_.in_multi();
 }
 
 void Connection::account() {
   size_t output = output_bytes();
-  if (output > Budget::kSmallBytes) {
-    socket_->flush();
+  if (output > Budget::kSmallBytes || queue_) {
+    flush();
     output = output_bytes();
   }
+  // Shared messages are charged once, elsewhere. Whoever waits for one counts as holding memory all the same.
+  if (queue_) output = output - queue_->bytes() + queue_->held_bytes() + kUncountedBytes;
   const size_t held = inbox_.held_bytes() + (output > kUncountedBytes ? output : 0) + (job_ ? job_->held_bytes() : 0) +
                       (answer_ ? answer_->reply.size() : 0) +
                       (session_.transaction ? session_.transaction->held_bytes() : 0);
@@ -219,8 +245,7 @@ void Connection::account() {
     clients_.memory.charge(std::exchange(charged_bytes_, held), held);
   }
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
-  if ((output > kUncountedBytes || wait_ == Wait::kDrain || ending) &&
-      (socket_->unsent() > 0 || wait_ == Wait::kDrain)) {
+  if ((output > kUncountedBytes || wait_ == Wait::kDrain || ending) && (unsent() > 0 || wait_ == Wait::kDrain)) {
     socket_->watch_drain();
   }
   if (const bool pause = !may_read(); pause != paused_) socket_->pause_reading(paused_ = pause);
@@ -242,7 +267,7 @@ bool Connection::may_read() {
   if (backlog + output_bytes() < clients_.memory.budget().allowance()) {
     UploadHook::unlink();
     // A blocked connection reads on, or it would not learn that its client has gone.
-    return uploading || backlog < kBacklogBytes || blocked() || socket_->unsent() > Budget::kSmallBytes;
+    return uploading || backlog < kBacklogBytes || blocked() || unsent() > Budget::kSmallBytes;
   }
   return uploading && clients_.memory.may_upload(*this);
 }
@@ -251,7 +276,7 @@ void Connection::sweep(Instant now, bool serving) {
   while (in_flight_ > 0 && clients_.in_flight.at(first_ticket_).deadline <= now) {
     on_lost(clients_.in_flight.at(first_ticket_));
   }
-  const size_t unsent = socket_->unsent();
+  const size_t unsent = this->unsent();
   const bool held_up = unsent == 0 && (paused_ || wait_ != Wait::kInput);  // by the node, so it is not to blame
   if (held_up || inbox_.received() >= moved_received_ + Inbox::kChunkBytes ||
       unsent + Budget::kSmallBytes <= moved_unsent_) {
@@ -288,7 +313,7 @@ void Connection::abandon_upload() {
 }
 
 void Connection::shed() {
-  if (socket_->unsent() > kUncountedBytes) {
+  if (unsent() > kUncountedBytes || queue_) {
     ++clients_.counters.evicted;
     phase_ = Phase::kDead;
   } else if (wait_ == Wait::kInput) {

@@ -9,6 +9,7 @@
 #include "machine/backend.h"
 #include "server/inbox.h"
 #include "server/limits.h"
+#include "server/push_queue.h"
 #include "server/refusals.h"
 #include "server/session.h"
 
@@ -115,12 +116,13 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
 
   void wake();
   void push(View message);  // closes the connection instead, if it is too far behind
-  void close();             // once what is in flight has been answered
+  void push(Broadcast& message);
+  void close();  // once what is in flight has been answered
   bool blocked() const { return wait_ == Wait::kPause || (job_ && job_->blocks()); }
   bool unblock(bool with_error) { return job_ && job_->unblock(with_error); }
   uint64_t received_bytes() const { return inbox_.received(); }
   size_t input_bytes() const { return inbox_.rest().size(); }
-  size_t output_bytes() const { return socket_->unsent() + held_back_bytes_ + late_pushes_.size(); }
+  size_t output_bytes() const { return unsent() + held_back_bytes_ + late_pushes_.size(); }
   size_t held_bytes() const { return charged_bytes_; }
 
   // For Clients.
@@ -146,6 +148,11 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   size_t appetite() const override;
 
   // connection.cc
+  Bytes& outgoing() { return queue_ ? queue_->tail() : socket_->output(); }
+  size_t unsent() const { return socket_->unsent() + (queue_ ? queue_->bytes() : 0); }
+  void flush();
+  bool takes_push(size_t bytes, bool charged);
+  void append_push(char first, View rest);
   void run_requests();
   bool may_produce();
   bool next_request();
@@ -162,6 +169,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool admit_reply(Bytes& out, size_t start);
   Flow submit(const machine::Request& request, const Intent& intent);
   Flow turn_away();
+  bool keeps_reply(const InFlight& request, size_t bytes);
   void submit_tracked(machine::Request request, uint64_t ticket);
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);
@@ -199,7 +207,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Refusals refusals_;
   Session session_;
 
-  Bytes late_pushes_;  // to follow the reply that is made from `answer_`
+  std::unique_ptr<PushQueue> queue_;  // never empty; it goes out behind the socket's output
+  Bytes late_pushes_;                 // to follow the reply that is made from `answer_`
   uint64_t first_ticket_ = 0;
   uint64_t last_ticket_ = 0;
   uint64_t barrier_ = 0;

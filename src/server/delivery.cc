@@ -76,11 +76,9 @@ void Delivery::push(const Message& message, TopicKind kind, View topic) {
   writer.bulk(message.channel);
   writer.bulk(message.text);
   steps_ += subscribers.size() * (kPushSteps + bytes.size() / kBytesPerStep);
+  Broadcast broadcast(std::move(bytes));
   for (const auto& [id, subscriber] : subscribers) {
-    if (message.number < subscriber.first_message) continue;
-    const bool resp2 = subscriber.connection->session().protocol == resp::Protocol::kResp2;
-    bytes.front() = resp2 ? '*' : '>';  // they differ in no more
-    subscriber.connection->push(bytes);
+    if (message.number >= subscriber.first_message) subscriber.connection->push(broadcast);
   }
 }
 

@@ -218,6 +218,17 @@ Bytes Connection::late_refusal(const InFlight& request, View text) {
   return refusal_reply(Refusal::kTryAgain, text);
 }
 
+// A write's reply may be all that is left of what it popped, so a client that reads must not lose it to those that
+// don't.
+bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
+  const Budget& budget = clients_.memory.budget();
+  if (budget.fits(bytes)) return true;
+  if (!request.writes) return false;
+  flush();
+  return (bytes <= Budget::kSmallBytes && unsent() == 0) ||
+         (unsent() <= budget.total() / 8 && budget.may_overdraw(bytes));
+}
+
 void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
   const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
   clients_.in_flight.last_applied = request.arrival + waited;
@@ -231,7 +242,7 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
   if (!request.writes && first_ticket_ <= refused_through_ticket_) {
     complete(request, refusal_reply(Refusal::kTryAgain, {}), {});
-  } else if (!clients_.memory.budget().fits(reply.size())) {
+  } else if (!keeps_reply(request, reply.size())) {
     complete(request,
              request.writes ? error_reply(fmt::format("ERR the command ran, but its reply was dropped: {}", kNoMemory))
                             : late_refusal(request, kNoMemory),
@@ -268,10 +279,10 @@ void Connection::complete(InFlight& request, View reply, const machine::Outcome&
   if (request.asked) {
     keep_answer(Bytes(reply), outcome);
   } else if (!request.muted) {
-    socket_->output().append(reply);
+    outgoing().append(reply);
   }
   if (!request.held_back.empty()) {
-    (request.asked ? late_pushes_ : socket_->output()).append(request.held_back);
+    (request.asked ? late_pushes_ : outgoing()).append(request.held_back);
     held_back_bytes_ -= request.counted_bytes;
     Bytes().swap(request.held_back);
   }

@@ -3,14 +3,13 @@
 import asyncio
 import itertools
 import random
-import re
 import uuid
 from contextlib import closing, suppress
 from dataclasses import replace
 from typing import Any, Optional
 
 from .connection import Command, Connection, Request, Send
-from .events import COPIED, OK, Call, Writer, now
+from .events import OK, Call, Writer, now
 
 # Pops of the first two are resent under ONCE until they are answered, so those queues may lose nothing at all.
 QUEUES = ("list", "stream", "bare list")
@@ -21,12 +20,6 @@ ADD_SCRIPT = "redis.pcall('XGROUP','CREATE',KEYS[1],'g',0,'MKSTREAM') redis.call
 def _job_in(reply: Any) -> list[Any]:
     """The last string of the reply, however deep."""
     return _job_in(reply[-1]) if isinstance(reply, list) else [reply] if reply else []
-
-
-async def _copies_installed(connection: Connection) -> Optional[str]:
-    """None if the next reply is the refusal of an earlier command."""
-    found = re.search(r"snapshots_installed:\d+", (await connection.ask([("INFO", "lockstep")], 120))[0])
-    return found[0] if found else None
 
 
 class Deliveries:
@@ -72,15 +65,12 @@ class Deliveries:
 
     async def _hear(self, connection: Connection, call: Call) -> None:
         await connection.ask([("HELLO", 3)])
-        copies = await _copies_installed(connection)
         connection.send([("SUBSCRIBE", f"{self._run}:news")])
-        while (copies_now := await _copies_installed(connection)) is not None:
-            call.outcome, mark = OK, [COPIED] * (copies_now != copies)
-            for push in connection.pushes:
-                call.values += [*mark, int(push[2])] if push[0] == "message" else []
-            call.values += mark
+        # Any other reply is the refusal of SUBSCRIBE.
+        while await connection.ask([("ECHO", "listening")], 120) == ["listening"]:
+            call.outcome = OK
+            call.values += [int(push[2]) for push in connection.pushes if push[0] == "message"]
             connection.pushes.clear()
-            copies = copies_now
             await asyncio.sleep(0.05)
 
     async def _take(self, queue: str, timeout_ms: int) -> Optional[list[Any]]:

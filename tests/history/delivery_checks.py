@@ -3,7 +3,7 @@
 from itertools import pairwise
 from typing import Iterator
 
-from .events import COPIED, OK, WITHOUT_EFFECT
+from .events import OK, WITHOUT_EFFECT
 from .model import History, Violation, grouped
 
 
@@ -33,9 +33,8 @@ def jobs_are_delivered_once(history: History) -> Iterator[Violation]:
 
 def messages_come_once_and_in_order(history: History) -> Iterator[Violation]:
     for subscription in history.answered("listen"):
-        for earlier, later in pairwise(value for value in subscription.values if value != COPIED):
+        for earlier, later in pairwise(subscription.values):
             if later <= earlier:
                 yield Violation("messages", f"{subscription.node} published {later} after {earlier}")
-        for earlier, later in pairwise(subscription.values):
-            if COPIED not in (earlier, later) and later > earlier + 1:
+            elif later > earlier + 1:
                 yield Violation("messages", f"{subscription.node} published nothing between {earlier} and {later}")

@@ -15,7 +15,6 @@ REFUSALS = (*RESENDABLE, "NOTRUN")
 WITHOUT_EFFECT = (*REFUSALS, "OOM")
 # Outcomes other than an error's text. A call is CLOSED by the other side, and ABANDONED by the recorder on purpose.
 OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED = "ok", "conflict", "closed", "timeout", "abandoned"
-COPIED = "copied"
 
 _EPOCH = time.time() - time.monotonic()
 
@@ -38,7 +37,7 @@ class Call:
     put     (adds the job `basis` to a queue)
     take    the job that a blocking pop got, if it got one
     publish (sends subscribers the next number)
-    listen  the numbers that one subscription got, and COPIED wherever its node may have copied a peer
+    listen  the numbers that one subscription got
     glance  (a read of no key in particular, or PING)
     wait    how many other nodes have applied the connection's writes
     other   (a command of which only the deadline and the error matter)

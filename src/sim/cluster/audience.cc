@@ -25,14 +25,14 @@ Audience::Audience(Cluster& cluster, Verdict& verdict)
 
 void Audience::subscribe(Subscriber& subscriber, size_t node) {
   subscriber.last = 0;
-  subscriber.snapshots = cluster_.node(node).figure("snapshots_installed");
   subscriber.connection.emplace(cluster_, verdict_, node).send({"SUBSCRIBE", "news"});
+  const auto snapshots = [this, node] { return cluster_.node(node).figure("snapshots_installed"); };
+  subscriber.connection->may_be_closed = [snapshots, before = snapshots()] { return snapshots() > before; };
   subscriber.connection->on_push = [this, &subscriber, node](const resp::Value& message) {
     const int64_t number = parse_integer(message.items.at(2).text).value_or(0);
     const int64_t last = std::exchange(subscriber.last, number);
     const Member& member = cluster_.node(node);
-    const bool may_skip = last == 0 || member.figure("snapshots_installed") > subscriber.snapshots ||
-                          member.node() == nullptr || member.started >= subscriber.connection->opened();
+    const bool may_skip = last == 0 || member.node() == nullptr || member.started >= subscriber.connection->opened();
     verdict_.require(number == last + 1 || (may_skip && number > last), "node {} published {} after {}", node, number,
                      last);
   };

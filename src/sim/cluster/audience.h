@@ -1,5 +1,5 @@
-// A subscriber on each node, and a publisher of rising numbers. A subscriber gets each once and in order, and misses
-// some only if its node has taken over another's data meanwhile.
+// A subscriber on each node, and a publisher of rising numbers. A subscriber gets each once and in order, and is closed
+// only if its node has taken over another's data meanwhile.
 #pragma once
 
 #include "sim/cluster/connection.h"
@@ -16,7 +16,6 @@ class Audience {
   struct Subscriber {
     std::optional<Connection> connection;
     int64_t last = 0;
-    uint64_t snapshots = 0;  // that its node had installed when it subscribed
   };
 
   void subscribe(Subscriber& subscriber, size_t node);

@@ -35,7 +35,8 @@ void Connection::end(Answer::Kind fate) {
 
 void Connection::on_closed(const Status& /*cause*/) {
   const bool disturbed = cluster_.node(node_).disturbed_since(opened_);
-  verdict_.require(disturbed || told_to_resend_, "node {} closed a connection", node_);
+  verdict_.require(disturbed || told_to_resend_ || (may_be_closed && may_be_closed()), "node {} closed a connection",
+                   node_);
   if (told_to_resend_) return end(Answer::Kind::kRefused);  // none of its writes may run any more
   close();
 }

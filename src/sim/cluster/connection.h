@@ -40,6 +40,7 @@ class Connection final : private io::Socket::Handler {
 
   std::map<Bytes, int64_t> lengths_seen;       // by key
   Callback<void(const resp::Value&)> on_push;  // for what comes unasked
+  Callback<bool()> may_be_closed;              // by a node that runs undisturbed
 
  private:
   struct Waiting {
