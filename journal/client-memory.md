@@ -30,3 +30,21 @@ reads. So a connection with unsent replies goes on reading, within its allowance
   and their first kilobytes arrive faster than the node measures. The server now reports those, and room for large values, as
   they grow. With 150,000 players loaded, 10,000 half-sent requests and then those 20 clients, the cgroup's peak was 226-227 MB in
   five runs and 249 MB in the sixth.
+
+## What cannot be asked for again
+
+A read's reply can be made again. A published message and a write's reply cannot, and both were lost to the budget.
+
+**Messages.** Each subscriber got its own copy, so a message of 7 MB closed the fourth of six healthy subscribers. Raising the
+budget only moves the number. Making apply wait for subscribers would let one slow reader stop a node. A message is now kept
+once, and a connection that is over 16 KB behind holds pointers, from which it feeds its socket a piece at a time. A subscriber
+with a request of its own in the log still gets a copy, since the message must wait behind that reply.
+
+**Replies to writes.** Clients that never read could fill the budget, and a worker's `LPOP` of 2 KB then got an error in place of
+its job. Such a reply may now overdraw by a quarter, and a small one always goes to a client that reads. That is not the whole cure:
+several pops of megabytes at one moment can still pass the overdraft. A reply's size is known only once the write has run, so
+closing the gap needs the write to be undone on all nodes and sent again with room reserved.
+
+**Gaps.** A node that copied a peer went on with its subscribers, who never learned of what they had missed. Redis loses messages only
+with the connection, and applications resynchronise on that, so the node now closes them. The simulator and the history test
+had an excuse for such gaps; both lost it.

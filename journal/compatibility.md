@@ -76,6 +76,9 @@ cannot pass without pretending.
 
 - **Our own sine, cosine and arcsine** for distances. `GEOSEARCHSTORE ... STOREDIST` stores them, and glibc picks its code by
   processor. A search runs at about half of Valkey's rate.
+- **`MAXLEN ~` counts bytes too.** It trimmed in hundreds, so a stream capped at 5 entries of 20 KB held 90, where Redis, whose
+  nodes end at 4 KB, holds about 5. Judging by the first entry's size would be cheaper, but a small one may stand before 98 large ones.
+  So the entries that would be spared are read, up to 8 KB, and past that the trim is exact.
 - **A stream is one tree.** A tree for each group's pending list would have needed its own code for deleting, copying and
   hashing. With prefixes in one tree those come free, and counts are differences of ranks.
 - **PFCOUNT is a read,** so it cannot store its result as Redis does, and takes about 6 µs for a dense sketch: the worst
