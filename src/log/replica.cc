@@ -65,6 +65,8 @@ class LogReplica final : public Replica {
     return standing;
   }
 
+  const raft::State* consensus() const override { return driver_ ? &driver_->core().state() : nullptr; }
+
  private:
   struct Caller;
   using Serve = bool (LogReplica::*)(Caller&, View);  // false hangs up

@@ -22,6 +22,7 @@ bool World::run_until(Visitor<bool()> done, Duration limit) {
   const Duration end = now() + limit;
   while (!done()) {
     if (!timeline_.step(end)) return done();
+    if (observer_) observer_();
   }
   return true;
 }

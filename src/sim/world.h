@@ -31,6 +31,7 @@ class World {
   Duration between(Duration least, Duration most) { return timeline_.draw({least, most}); }
   void after(Duration delay, Task event) { timeline_.after(delay, std::move(event)); }  // outside every machine
 
+  void set_observer(Task observer) { observer_ = std::move(observer); }  // is called after every event
   void run_for(Duration length);
   // Asks `done` after every event. False if `limit` passes first.
   bool run_until(Visitor<bool()> done, Duration limit);
@@ -41,6 +42,7 @@ class World {
   Chaos chaos_;
   Network network_;
   std::deque<Machine> machines_;
+  Task observer_;
 };
 
 }  // namespace lockstep::sim

@@ -22,11 +22,20 @@ struct Member::ReplicaProcess {
 
 struct Member::NodeProcess {
   NodeProcess(Member& member, io::Env& env, const node::Options& options)
-      : endpoint(wire::make_endpoint(env.loop, env.network)),
+      : owner(member),
+        endpoint(wire::make_endpoint(env.loop, env.network)),
         node(env, *endpoint, options, [&member](const Status& cause) { member.give_up(cause); }),
         server(env, node, {.listen = options.self.client_address}) {}
-  ~NodeProcess() { node.detach(); }
+  ~NodeProcess() {
+    owner.last_checkpoint_ = checkpoint();
+    node.detach();
+  }
+  Position checkpoint() {
+    const bool sound = node.machine() != nullptr && node.state() != feed::NodeState::kDiverged;
+    return sound ? node.machine()->checkpointed() : 0;
+  }
 
+  Member& owner;
   std::unique_ptr<wire::Endpoint> endpoint;
   node::Node node;
   server::Server server;
@@ -73,6 +82,10 @@ node::Node* Member::node() const {
   return process != nullptr ? &process->node : nullptr;
 }
 
+Position Member::checkpoint() const {
+  return node() != nullptr ? machine.program<NodeProcess>()->checkpoint() : last_checkpoint_;
+}
+
 uint64_t Member::figure(View name) const {
   if (node() == nullptr) return 0;
   const std::vector<machine::Figure> figures = node()->figures();
@@ -103,6 +116,13 @@ void Member::crash(bool power_loss) {
   wanted = false;
   disturbed_ = world_.now();
   power_loss ? machine.power_off() : machine.kill();
+}
+
+void Member::lose_disk(bool power_loss, DiskImage instead) {
+  crash(power_loss);
+  machine.disk().restore(std::move(instead));
+  ++disks_lost;
+  last_checkpoint_ = 0;
 }
 
 void Member::retire() {

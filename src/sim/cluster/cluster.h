@@ -16,6 +16,7 @@ class Member {
   void start();
   void stop();  // cleanly
   void crash(bool power_loss);
+  void lose_disk(bool power_loss, DiskImage instead = {});
   void retire();  // it becomes the spare
   void pause();
   void resume();
@@ -24,8 +25,10 @@ class Member {
   }
 
   log::Replica* replica() const;  // null unless it is one, and runs
+  const raft::State* consensus() const { return replica() != nullptr ? replica()->consensus() : nullptr; }
   node::Node* node() const;
   uint64_t figure(View name) const;
+  Position checkpoint() const;  // what a node could start from, also while it is down; 0 if nothing
   bool found_wrong() const { return node()->state() == feed::NodeState::kDiverged || figure("repairs") > 0; }
 
   Machine& machine;
@@ -33,6 +36,7 @@ class Member {
   bool wanted = true;  // it is not meant to be down
   bool spare = false;  // no part of the cluster, so it cannot be started
   Duration started{0};
+  uint64_t disks_lost = 0;
   Bytes last_words;
 
  private:
@@ -43,6 +47,7 @@ class Member {
   World& world_;
   Duration disturbed_{0};
   bool stopping_ = false;
+  Position last_checkpoint_ = 0;  // of the last process
 };
 
 class Cluster {

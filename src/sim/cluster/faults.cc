@@ -27,6 +27,9 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
   kinds_.push_back(&Faults::crash);
+  if (!rng_.chance(0.25)) return;
+  for (size_t index = 1; index < cluster.nodes().size(); ++index) cluster.node(index).retire();
+  kinds_.insert(kinds_.end(), 1 + (kinds_.size() / 4), &Faults::grow);
 }
 
 void Faults::strike_for(Duration length) {
@@ -39,6 +42,7 @@ void Faults::strike_for(Duration length) {
                            [&](const Member* member) { return member->is_replica == group->front().is_replica; });
       continue;
     }
+    if (!group->front().is_replica && group->back().spare) continue;  // one node, until the cluster grows
     // One replica's machine may be spare, but a minority of 3 is also one of 4.
     const size_t minority = (group->size() - 1) / 2;
     for (size_t next = rng_.below(group->size()), count = 0; count < minority; ++next) {
@@ -66,6 +70,7 @@ void Faults::heal() {
   for (Member* member : cluster_.members()) {
     member->machine.disk().timing() = cluster_.disk_timing();
     mend(member->machine.disk());
+    member->spare &= member->is_replica;
     member->resume();
     member->start();
   }
@@ -202,6 +207,24 @@ void Faults::remove_node() {
   reshuffle_.remove_node(*member);
 }
 
+// The other nodes join the first. The worst moment to lose power is just as they begin to serve.
+void Faults::grow() {
+  std::deque<Member>& nodes = cluster_.nodes();
+  if (!nodes.back().spare) return;
+  for (Member& node : nodes) {
+    if (std::exchange(node.spare, false)) node.start();
+  }
+  if (rng_.chance(0.3)) return;
+  const auto serves = [](const Member& member) {
+    return member.node() != nullptr && member.node()->state() == feed::NodeState::kServing;
+  };
+  world_.run_until([&] { return std::ranges::all_of(nodes, serves); }, 2s);
+  for (Member* member : cluster_.members()) {
+    member->crash(true);
+    if (member->is_replica || member == &nodes.front()) member->start();
+  }
+}
+
 void Faults::keep_disk_copy() {
   if (Member* member = any_forgetful()) disk_copies_[member].push_back(member->machine.disk().copy());
 }
@@ -209,10 +232,9 @@ void Faults::keep_disk_copy() {
 void Faults::lose_disk() {
   Member* member = any_forgetful();
   if (member == nullptr) return;
-  member->crash(rng_.chance(0.5));
   const std::vector<DiskImage>& copies = disk_copies_[member];
   const size_t choice = rng_.below(copies.size() + 1);
-  member->machine.disk().restore(choice < copies.size() ? copies[choice] : DiskImage{});
+  member->lose_disk(rng_.chance(0.5), choice < copies.size() ? copies[choice] : DiskImage{});
   start_later(*member);
 }
 

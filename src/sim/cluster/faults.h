@@ -37,6 +37,7 @@ class Faults {
   void flip_bit();
   void change_replicas() { reshuffle_.change_replicas(); }
   void remove_node();
+  void grow();
   void fail_writes();
   void fail_reads();
 

@@ -2,6 +2,7 @@
 
 #include "sim/cluster/audience.h"
 #include "sim/cluster/faults.h"
+#include "sim/cluster/invariants.h"
 #include "sim/cluster/queue.h"
 #include "sim/cluster/workload.h"
 
@@ -18,6 +19,7 @@ class Run {
       : world_(world),
         verdict_(world),
         cluster_(world, world.rng().chance(0.2)),
+        invariants_(cluster_, verdict_),
         workload_(cluster_, verdict_),
         queue_(cluster_, verdict_),
         audience_(cluster_, verdict_),
@@ -115,6 +117,7 @@ class Run {
   World& world_;
   Verdict verdict_;
   Cluster cluster_;
+  Invariants invariants_;
   Workload workload_;
   Queue queue_;
   Audience audience_;

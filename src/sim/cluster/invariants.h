@@ -1,0 +1,37 @@
+// What must hold of a cluster after every event, whether or not a later fault would have made a client notice.
+#pragma once
+
+#include "sim/cluster/cluster.h"
+#include "sim/cluster/verdict.h"
+
+namespace lockstep::sim {
+
+class Invariants {
+ public:
+  Invariants(Cluster& cluster, Verdict& verdict);  // checks for as long as it lives
+  ~Invariants() { cluster_.world().set_observer(nullptr); }
+
+ private:
+  // What is known of a node's disk, also while the node is down.
+  struct Copy {
+    Bytes address;
+    Position checkpoint = 0;
+    uint64_t disks_lost = 0;
+    bool member = false;
+    bool served = false;  // since it became a member
+    bool lost = false;    // its data, and it has not served since
+  };
+
+  void check();
+  void observe_replicas();
+  void observe(const Member& node, Copy& copy);
+  void check_trimming();
+
+  Cluster& cluster_;
+  Verdict& verdict_;
+  std::vector<Copy> copies_;  // one a node
+  Position trimmed_ = 0;      // by any replica
+  Position members_as_of_ = 0;
+};
+
+}  // namespace lockstep::sim
