@@ -24,16 +24,19 @@ class ShowStatus final : public Verb {
     RETURN_IF_ERROR(process_.open());
     io::Loop& loop = process_.env().loop;
     log::Admin admin(loop, process_.endpoint(), process_.replicas());
-    std::unique_ptr<log::Overview> earlier;
-    Instant earlier_at;
+    std::unique_ptr<log::Overview> latest;
+    Instant latest_at;
     std::unique_ptr<io::Alarm> look = loop.alarm([&] {
       admin.survey([&, asked_at = loop.now()](log::Survey survey) {
         auto overview = std::make_unique<log::Overview>(std::move(survey));
-        if (earlier) overview->take_rates_from(*earlier, asked_at - earlier_at);
-        if (!print(*overview) || !watch_) return loop.stop(overview->has_leader() ? 0 : 1);
-        earlier = std::move(overview);
-        earlier_at = asked_at;
-        look->after(kWatchInterval);
+        if (latest) overview->take_rates_from(*latest, asked_at - latest_at);
+        latest = std::move(overview);
+        latest_at = asked_at;
+        admin.ask_room(latest->nodes_to_ask(), [&](std::optional<log::Room> room) {
+          latest->set_room(room);
+          if (!print(*latest) || !watch_) return loop.stop(latest->has_leader() ? 0 : 1);
+          look->after(kWatchInterval);
+        });
       });
     });
     look->next_turn();

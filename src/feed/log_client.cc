@@ -9,6 +9,7 @@
 #include "feed/placer.h"
 #include "feed/ring_desk.h"
 #include "feed/shortcut.h"
+#include "feed/trim_gate.h"
 
 namespace lockstep::feed {
 namespace {
@@ -64,7 +65,10 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     lobby_.set_open(true);
   }
 
-  void read_from(Position next) override { inbox_.read_from(next); }
+  void read_from(Position next) override {
+    checkpoint_wanted_ = 0;  // it may have been asked of an earlier copy
+    inbox_.read_from(next);
+  }
   void pause_entries(bool paused) override { inbox_.pause(paused); }
 
   Intake intake() const override {
@@ -77,9 +81,11 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   void report(const Report& report) override {
     const Report before = std::exchange(self_.vitals.report, report);
-    if (report.checkpointed < before.checkpointed) checkpoint_wanted_ = 0;
+    if (gate_.on_epoch(self_.caller.epoch) || report.checkpointed < before.checkpointed) checkpoint_wanted_ = 0;
+    gate_.on_checkpoint(report.checkpointed);
     if (uplink_ && (before.checkpointed != report.checkpointed || before.state != report.state)) ask_with_vitals();
   }
+  bool may_serve_with(Position checkpoint) const override { return gate_.admits(checkpoint); }
   void find_donors(Callback<void(std::vector<Bytes>)> done) override { donors_.find(std::move(done)); }
 
  private:
@@ -176,6 +182,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     resend_at_ = self_.loop.now();
     outbox_.reroute(quickest());
     asks_.clear();
+    gate_.on_asks_lost();
     ask_with_vitals();
     ask(true);
   }
@@ -222,6 +229,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   void ask_with_vitals() {
     uplink_->report(self_.vitals);
     ask(false);
+    if (gate_.has_news()) gate_.on_reported(uplink_->ask(true));
     reported_at_ = self_.loop.now();
   }
 
@@ -238,7 +246,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     branches_.answer(relayed);
     outlook_ = answer.outlook;
     window_bytes_ = std::clamp(kClusterWindowBytes / std::max(1U, outlook_.members), kWindowBytesMin, kWindowBytesMax);
-    want_checkpoint(outlook_.checkpoint_wanted);
+    gate_.on_answer(answer.ask, answer.commit);
+    want_checkpoint(std::max(outlook_.checkpoint_wanted, gate_.checkpoint_wanted(self_.caller.incarnation)));
     take_answer(answer, false);
     shortcut_.aim(shortcut_target());
     detour_.aim(uplink_->depth(), uplink_->parent(), shortcut_target());
@@ -345,6 +354,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Instant reported_at_;
   bool unreachable_ = true;
   Outlook outlook_;
+  TrimGate gate_;
   size_t window_bytes_ = kWindowBytesMax;
   Position checkpoint_wanted_ = 0;
   Position commit_ = 0;

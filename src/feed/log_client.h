@@ -46,7 +46,7 @@ class LogClient {
     virtual void on_barrier(const Barrier& barrier) = 0;
     // The next entry is gone, and delivery has stopped. Install a peer's snapshot, then `read_from` again.
     virtual void on_trimmed(Position first) = 0;
-    // The log is filling up, and can trim once this position is checkpointed.
+    // This position should be checkpointed: the log is filling up, or the node cannot serve until then.
     virtual void on_checkpoint_wanted(Position position) = 0;
     // This incarnation is over: it was dropped as absent, or its registration was lost. The client is dead, and its
     // unsettled proposals have unknown fates. Make a new one (not inside this call).
@@ -71,6 +71,9 @@ class LogClient {
   virtual uint64_t request_barrier() = 0;
 
   virtual void report(const Report& report) = 0;  // cheap: the latest one rides on the next barrier
+  // Whether trimming counts this node, and that durable checkpoint covers all that the log may trim without a new
+  // report from it. `on_checkpoint_wanted` leads there.
+  virtual bool may_serve_with(Position checkpoint) const = 0;
   // The peer addresses of serving members, the best donors of a snapshot first. Keeps asking until it has some.
   virtual void find_donors(Callback<void(std::vector<Bytes>)> done) = 0;
 };

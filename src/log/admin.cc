@@ -88,9 +88,17 @@ const Standing* leader_in(const Survey& survey) {
   return past >= raft::majority_of(leader->replicas.size()) ? nullptr : leader;
 }
 
-Admin::Call::Call(Admin& owner, const raft::Address& to, Callback<void(Result<AdminReply>)> then)
+void tell_room(std::unique_ptr<wire::Link> link, const Room& room) {
+  struct Deaf final : feed::Channel::Handler {
+    void on_message(View /*head*/, raft::Slice /*bulk*/) override {}
+    void on_closed(const Status& /*cause*/) override {}
+  } handler;
+  feed::Channel(std::move(link), handler).send(AdminReply(room));
+}
+
+Admin::Call::Call(Admin& owner, const raft::Address& to, wire::Service service, Callback<void(Result<AdminReply>)> then)
     : admin(owner),
-      channel(owner.endpoint_.connect(to, wire::Service::kAdmin), *this),
+      channel(owner.endpoint_.connect(to, service), *this),
       limit(owner.loop_.alarm([this] { finish(absl::UnavailableError("no reply in time")); })),
       done(std::move(then)) {}
 
@@ -118,7 +126,7 @@ void Admin::later(Task task) {
 
 void Admin::ask(const raft::Address& replica, const AdminRequest& request, Duration patience,
                 Callback<void(Result<AdminReply>)> done) {
-  Call& call = calls_.emplace_back(*this, replica, std::move(done));
+  Call& call = calls_.emplace_back(*this, replica, wire::Service::kAdmin, std::move(done));
   call.channel.send(request);
   call.limit->after(patience);
 }
@@ -160,6 +168,17 @@ void Admin::survey_until(Instant deadline, Judge judge) {
     if (judge(survey, loop_.now() >= deadline)) return;
     later([this, deadline, judge = std::move(judge)]() mutable { survey_until(deadline, std::move(judge)); });
   });
+}
+
+void Admin::ask_room(std::vector<raft::Address> nodes, Callback<void(std::optional<Room>)> done) {
+  if (nodes.empty()) return done(std::nullopt);
+  const raft::Address node = nodes.front();
+  nodes.erase(nodes.begin());
+  auto then = [this, nodes = std::move(nodes), done = std::move(done)](const Result<AdminReply>& reply) mutable {
+    const auto* room = reply.ok() ? std::get_if<Room>(&*reply) : nullptr;
+    room != nullptr ? done(*room) : ask_room(std::move(nodes), std::move(done));
+  };
+  calls_.emplace_back(*this, node, wire::Service::kRoom, std::move(then)).limit->after(kInquiryPatience);
 }
 
 void Admin::init(Callback<void(Result<ClusterId>)> done) {

@@ -15,6 +15,9 @@ using Survey = std::vector<std::pair<raft::Address, Result<Standing>>>;
 // The leader of the latest term, unless a majority has moved past it.
 const Standing* leader_in(const Survey& survey);
 
+// A data node's side of `Admin::ask_room`.
+void tell_room(std::unique_ptr<wire::Link> link, const Room& room);
+
 class Admin {
  public:
   Admin(io::Loop& loop, wire::Endpoint& endpoint, std::vector<raft::Address> replicas);
@@ -24,6 +27,8 @@ class Admin {
   // Surveys again and again until `judge` is satisfied, which it must be when told that the deadline has passed.
   using Judge = Callback<bool(const Survey&, bool last)>;
   void survey_until(Instant deadline, Judge judge);
+  // Asks these data nodes in turn, until one says.
+  void ask_room(std::vector<raft::Address> nodes, Callback<void(std::optional<Room>)> done);
   // Forms a cluster from empty replicas, and waits for its first leader.
   void init(Callback<void(Result<ClusterId>)> done);
   // As `init`, but the log begins after `base`, in a cluster that has data nodes already.
@@ -35,7 +40,7 @@ class Admin {
 
  private:
   struct Call final : feed::Channel::Handler {
-    Call(Admin& owner, const raft::Address& to, Callback<void(Result<AdminReply>)> then);
+    Call(Admin& owner, const raft::Address& to, wire::Service service, Callback<void(Result<AdminReply>)> then);
     void on_message(View head, raft::Slice bulk) override;
     void on_closed(const Status& cause) override { finish(cause); }
     void finish(Result<AdminReply> reply);

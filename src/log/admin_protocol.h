@@ -103,6 +103,12 @@ struct Outcome {
   Bytes message;
   FIELDS(code, message)
 };
-using AdminReply = std::variant<Standing, Outcome>;
+// What a data node says, unasked, on Service::kRoom. Past the limit, writes that add data are refused.
+struct Room {
+  uint64_t stored_bytes = 0;
+  uint64_t limit_bytes = 0;
+  FIELDS(stored_bytes, limit_bytes)
+};
+using AdminReply = std::variant<Standing, Outcome, Room>;
 
 }  // namespace lockstep::log

@@ -13,6 +13,7 @@ namespace lockstep::log {
 namespace {
 
 constexpr size_t kNamesMax = 5;
+constexpr size_t kNodesAskedMax = 3;
 constexpr UnixMs kClockErrorNoted = 2000;
 
 Bytes some_of(const std::vector<Bytes>& names) {
@@ -57,6 +58,17 @@ Overview::Overview(Survey survey) : survey_(std::move(survey)), leader_(leader_i
       if (!node->vitals || other.silent_ms < node->silent_ms) *node = other;
     }
   }
+}
+
+std::vector<raft::Address> Overview::nodes_to_ask() const {
+  std::vector<const feed::Member*> serving;
+  for (const NodeStanding& node : nodes_) {
+    if (state_of(node) == "serving") serving.push_back(&node.member);
+  }
+  std::ranges::sort(serving, std::greater{}, &feed::Member::behaviour_version);
+  std::vector<raft::Address> addresses(std::min(serving.size(), kNodesAskedMax));
+  for (size_t i = 0; i < addresses.size(); ++i) addresses[i] = serving[i]->peer_address;
+  return addresses;
 }
 
 void Overview::take_rates_from(const Overview& earlier, Duration elapsed) {
@@ -185,6 +197,13 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
         "Bring them back, or drop those that are gone with `lockstep remove-node`.",
         some_of(not_checkpointed)));
   }
+  if (room_ && room_->stored_bytes > room_->limit_bytes) {
+    problems.push_back(fmt::format(
+        "The cluster is full: it stores {} of the {} allowed, and refuses writes that add data. Delete keys, or "
+        "restart the smallest nodes with a larger --disk.",
+        rough_size(room_->stored_bytes), rough_size(room_->limit_bytes)));
+  }
+  if (leader_ != nullptr && nodes_.empty()) problems.emplace_back("There is no data node. Start one: `lockstep node`.");
   const auto note = [&](const std::vector<Bytes>& addresses, View what) {
     if (!addresses.empty()) problems.push_back(fmt::format("{}: {}", some_of(addresses), what));
   };
@@ -238,6 +257,7 @@ Bytes Overview::json() const {
                 {"epoch", best_->term.epoch},
                 {"round", best_->term.round}});
   }
+  if (room_) all.update({{"stored_bytes", room_->stored_bytes}, {"stored_limit_bytes", room_->limit_bytes}});
   if (rates_)
     all.update({{"writes_per_s", rates_->writes}, {"entries_per_s", rates_->entries}, {"bytes_per_s", rates_->bytes}});
   return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -250,6 +270,8 @@ Bytes Overview::text(size_t nodes_max) const {
                        leader_ != nullptr ? "led by " + leader_->address : "no leader", best_->term.epoch,
                        best_->term.round, best_->first, commit_, rough_size(best_->log_bytes),
                        rough_size(best_->retain_bytes));
+    if (room_)
+      text += fmt::format("data    {} of {}\n", rough_size(room_->stored_bytes), rough_size(room_->limit_bytes));
     if (rates_) {
       text += fmt::format("rates   {:.0f} writes/s in {:.0f} entries/s, {}/s\n", rates_->writes, rates_->entries,
                           rough_size(static_cast<uint64_t>(rates_->bytes)));

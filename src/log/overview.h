@@ -13,6 +13,9 @@ class Overview {
   Overview& operator=(const Overview&) = delete;
 
   bool has_leader() const { return leader_ != nullptr; }
+  // A few serving nodes, the newest release's first. All store the same, so any can say how much.
+  std::vector<raft::Address> nodes_to_ask() const;
+  void set_room(std::optional<Room> room) { room_ = room; }
   void take_rates_from(const Overview& earlier, Duration elapsed);
 
   Bytes json() const;
@@ -40,6 +43,7 @@ class Overview {
   Position commit_ = 0;
   std::vector<NodeStanding> nodes_;
   std::optional<Rates> rates_;
+  std::optional<Room> room_;
 };
 
 }  // namespace lockstep::log

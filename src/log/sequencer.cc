@@ -36,7 +36,7 @@ uint64_t Sequencer::ask(bool urgent) {
 }
 
 void Sequencer::report(const feed::Vitals& vitals) {
-  if (steward_.outlook().full) steward_.on_checkpoint();
+  if (leader() != nullptr) steward_.on_report(vitals);
   census_.hear(vitals, core_.state().now.steady);
 }
 
@@ -89,7 +89,7 @@ void Sequencer::yield_if_disk_is_slow() {
 }
 
 std::optional<feed::Answer> Sequencer::take_answer() {
-  const raft::Confirmation& confirmed = leader()->confirmed();
+  const raft::Confirmation confirmed = steward_.vouch_for(leader()->confirmed());
   if (std::exchange(answered_, confirmed.round) == confirmed.round) return std::nullopt;
   return feed::Answer{.ask = confirmed.round,
                       .commit = confirmed.commit,

@@ -29,7 +29,7 @@ const feed::Vitals* Steward::believed(const raft::Seat& seat) const {
 
 bool Steward::has_held_copy(const raft::Seat& seat) const {
   const feed::Vitals* vitals = seat.holder ? nullptr : believed(seat);
-  return seat.holder ||
+  return seat.holder || newcomers_.contains(seat.incarnation) ||
          (vitals != nullptr && (vitals->report.checkpointed > 0 || vitals->report.state == feed::NodeState::kServing));
 }
 
@@ -39,6 +39,24 @@ void Steward::enroll(const feed::Register& registration) {
   const bool admitted = seat != nullptr && seat->admitted;
   const Position position = leader().append(registration.join);
   if (!admitted) unadmitted_ = std::min(unadmitted_, position);
+}
+
+void Steward::on_report(const feed::Vitals& vitals) {
+  const bool newcomer = vitals.report.checkpointed > 0 && !holders_.contains(vitals.incarnation);
+  if (newcomer || outlook_.full) review_at_ = {};
+  if (!newcomer) return;
+  newcomers_.insert(vitals.incarnation);
+  if (!newcomers_round_) newcomers_round_ = leader().request_round(false);
+}
+
+raft::Confirmation Steward::vouch_for(raft::Confirmation confirmed) {
+  for (; !uncommitted_.empty() && uncommitted_.front().position <= core_.log().commit(); uncommitted_.pop_front()) {
+    counted_through_ = uncommitted_.front().position;
+  }
+  const std::optional<uint64_t> withheld = uncommitted_.empty() ? newcomers_round_ : uncommitted_.front().round;
+  if (withheld) confirmed.round = std::min(confirmed.round, *withheld - 1);
+  confirmed.commit = std::max(confirmed.commit, counted_through_);
+  return confirmed;
 }
 
 void Steward::work() {
@@ -67,13 +85,18 @@ void Steward::admit() {
 
 void Steward::note_holders() {
   raft::Hold hold;
+  holders_.clear();
   for (const auto& [address, seat] : core_.log().latest().seats) {
-    const feed::Vitals* vitals = believed(seat);
-    if (vitals == nullptr) continue;
-    core_.set_shown(vitals->seen.position);
-    if (!seat.holder && has_held_copy(seat)) hold.addresses.push_back(address);
+    if (const feed::Vitals* vitals = believed(seat)) core_.set_shown(vitals->seen.position);
+    if (!has_held_copy(seat)) continue;
+    holders_.insert(seat.incarnation);
+    if (!seat.holder) hold.addresses.push_back(address);
   }
-  if (!hold.addresses.empty()) leader().append(hold);
+  if (!hold.addresses.empty()) {
+    uncommitted_.push_back({newcomers_round_.value_or(leader().request_round(false)), leader().append(hold)});
+  }
+  newcomers_.clear();
+  newcomers_round_.reset();
 }
 
 void Steward::find_trimmable() {
@@ -109,15 +132,21 @@ Status Steward::check_removal(View address) const {
   if (leaving == nullptr) return absl::NotFoundError(fmt::format("no member has the peer address {}", quoted(address)));
   if (!has_held_copy(*leaving)) return {};
   const Position trimmed = std::max(core_.state().trimmable, core_.log().base().stamp.position);
+  // No minority of those that stay may have every copy. But the absent must be let go, however many they are.
+  const bool absent = census_.recent(*leaving, now()) == nullptr;
+  size_t staying = 0;
   size_t copies = 0;
   for (const auto& [other, seat] : core_.log().latest().seats) {
-    const feed::Vitals* vitals = other != address && has_held_copy(seat) ? census_.recent(seat, now()) : nullptr;
+    if (other == address || !has_held_copy(seat)) continue;
+    const feed::Vitals* vitals = census_.recent(seat, now());
+    staying += vitals != nullptr || !absent ? 1 : 0;
     copies += vitals != nullptr && vitals->report.checkpointed >= trimmed ? 1 : 0;
   }
-  if (copies >= kCopiesMin) return {};
+  const size_t needed = std::max(kCopiesMin, (staying + 1) / 2);
+  if (copies >= needed) return {};
   return absl::FailedPreconditionError(
       fmt::format("without {}, {} running node(s) would hold the data that the log has trimmed, and at least {} should",
-                  address, copies, kCopiesMin));
+                  address, copies, needed));
 }
 
 void Steward::drop_absent() {

@@ -2,6 +2,8 @@
 // checkpoints how far the log may be trimmed.
 #pragma once
 
+#include <set>
+
 #include "log/census.h"
 #include "log/options.h"
 #include "log/storage.h"
@@ -14,7 +16,10 @@ class Steward {
   Steward(raft::Core& core, const Storage& storage, const Census& census, const Options& options);
 
   void enroll(const feed::Register& registration);
-  void on_checkpoint() { review_at_ = {}; }
+  void on_report(const feed::Vitals& vitals);
+  // A node takes the answer to a barrier that carried its checkpoint to mean that it counts for trimming
+  // (feed/trim_gate.h). This cuts a confirmation down to the rounds of which that is true.
+  raft::Confirmation vouch_for(raft::Confirmation confirmed);
   void work();
   const feed::Outlook& outlook() const { return outlook_; }
 
@@ -42,6 +47,16 @@ class Steward {
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   std::map<feed::Incarnation, Instant> unheard_since_;
   feed::Outlook outlook_;
+
+  struct Counting {
+    uint64_t round;     // the first that may stand for a newcomer's report
+    Position position;  // of the Hold that counts it
+  };
+  std::set<feed::Incarnation> holders_;    // as of the last review
+  std::set<feed::Incarnation> newcomers_;  // have reported a checkpoint since, and were none of those
+  std::optional<uint64_t> newcomers_round_;
+  std::deque<Counting> uncommitted_;
+  Position counted_through_ = 0;
 };
 
 }  // namespace lockstep::log

@@ -43,6 +43,8 @@ class Lease {
     return number;
   }
 
+  void set_withheld(bool withheld) { withheld_ = withheld; }  // for a cause other than the copy's age
+
   // For a copy that is being replaced: only barriers asked from now on count, and those cover all that it has shown.
   void revoke(Instant now) {
     unapplied_.clear();
@@ -53,7 +55,7 @@ class Lease {
   }
 
   feed::NodeState state(Instant now) const {
-    if (begun_ && now < until_) return feed::NodeState::kServing;
+    if (begun_ && !withheld_ && now < until_) return feed::NodeState::kServing;
     return now < last_contact_ + kLength ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
   }
   bool awaits_entries() const { return !unapplied_.empty(); }
@@ -79,6 +81,7 @@ class Lease {
   Instant last_contact_;
   Instant until_;
   bool begun_ = false;
+  bool withheld_ = false;
   Instant begin_by_ = Instant::max();
   std::optional<Duration> clock_origin_;
   Duration doubt_{0};

@@ -2,6 +2,7 @@
 #include "node/node.h"
 
 #include "base/logging.h"
+#include "log/admin.h"
 #include "machine/behaviour.h"
 
 namespace lockstep::node {
@@ -51,6 +52,11 @@ Status Node::start() {
       if (state() == feed::NodeState::kServing) copy_->donor().accept(std::move(link));
     });
   }
+  endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
+    if (!usable()) return;
+    machine::Machine& machine = copy_->machine();
+    log::tell_room(std::move(link), {machine.cache().stored_bytes(), machine.applier().capacity_bytes()});
+  });
   join();
   tick();
   return {};
@@ -212,11 +218,13 @@ void Node::on_room() {
 }
 
 void Node::announce() {
+  const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
+  lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed));
   const feed::NodeState current = state();
   if (log_) {
     log_->report({.state = current,
                   .applied = applied(),
-                  .checkpointed = usable() ? copy_->machine().checkpointed() : 0,
+                  .checkpointed = checkpointed,
                   .memory_used = memory_in_use_,
                   .disk_used = disk_in_use_});
   }

@@ -91,6 +91,7 @@ class MachineRig final : private machine::Machine::Listener, private feed::LogCl
   uint64_t propose(Bytes payload) override;
   void settle(uint64_t /*sequence*/) override {}
   uint64_t request_barrier() override { return 0; }
+  bool may_serve_with(Position /*checkpoint*/) const override { return true; }
   void report(const feed::Report& /*report*/) override {}
   void find_donors(Callback<void(std::vector<Bytes>)> /*done*/) override {}
 
