@@ -437,6 +437,24 @@ TEST_P(Story, AnOperatorRemovesNodes) {
   EXPECT_TRUE(cluster().command(RemoveNode{"node1:7000", true}).ok());
 }
 
+TEST_P(Story, NoRemovalLeavesTheTrimmedEntriesWithAMinority) {
+  begin({.nodes = 7});
+  for (size_t i : {4, 5, 6}) cluster().node(i)->refuse_checkpoints(true);
+  write_megabytes(10);
+  ASSERT_TRUE(cluster().settles_within(2s));
+  EXPECT_TRUE(cluster().command(RemoveNode{"node0:7000"}).ok());
+  EXPECT_THAT(message_of(cluster().command(RemoveNode{"node1:7000"})), HasSubstr("at least 3"));
+}
+
+TEST_P(Story, StatusSaysWhenTheClusterIsFull) {
+  begin();
+  Overview overview(cluster().survey());
+  overview.set_room(Room{.stored_bytes = kGiB, .limit_bytes = kGiB});
+  EXPECT_THAT(overview.problems(), ::testing::Not(::testing::Contains(HasSubstr("full"))));
+  overview.set_room(Room{.stored_bytes = kGiB + 1, .limit_bytes = kGiB});
+  EXPECT_THAT(overview.problems(), ::testing::Contains(HasSubstr("The cluster is full")));
+}
+
 TEST_P(Story, ANodeOfAnotherClusterIsRefusedByName) {
   begin();
   cluster().node(0)->checkpoint();

@@ -127,7 +127,7 @@ void Steward::watch_space() {
   }
 }
 
-Status Steward::check_removal(View address) const {
+Status Steward::check_removal(View address) {
   const raft::Seat* leaving = core_.log().latest().find_seat(address);
   if (leaving == nullptr) return absl::NotFoundError(fmt::format("no member has the peer address {}", quoted(address)));
   if (!has_held_copy(*leaving)) return {};
@@ -135,16 +135,20 @@ Status Steward::check_removal(View address) const {
   // No minority of those that stay may have every copy. But the absent must be let go, however many they are.
   const bool absent = census_.recent(*leaving, now()) == nullptr;
   size_t staying = 0;
+  size_t running = 0;
   size_t copies = 0;
   for (const auto& [other, seat] : core_.log().latest().seats) {
     if (other == address || !has_held_copy(seat)) continue;
     const feed::Vitals* vitals = census_.recent(seat, now());
     staying += vitals != nullptr || !absent ? 1 : 0;
+    running += vitals != nullptr ? 1 : 0;
     copies += vitals != nullptr && vitals->report.checkpointed >= trimmed ? 1 : 0;
   }
   const size_t needed = std::max(kCopiesMin, (staying + 1) / 2);
   if (copies >= needed) return {};
-  return absl::FailedPreconditionError(
+  outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, trimmed);
+  return Status(
+      running >= needed ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
       fmt::format("without {}, {} running node(s) would hold the data that the log has trimmed, and at least {} should",
                   address, copies, needed));
 }

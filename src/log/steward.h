@@ -23,8 +23,9 @@ class Steward {
   void work();
   const feed::Outlook& outlook() const { return outlook_; }
 
-  // Why that member cannot go without leaving trimmed entries on fewer than two disks; OK if it can.
-  Status check_removal(View address) const;
+  // Why that member cannot go without leaving trimmed entries on too few disks; OK if it can.
+  // Unavailable: it can once the others have checkpointed, which they are now asked to.
+  Status check_removal(View address);
 
  private:
   raft::Leader& leader() { return *core_.leader(); }

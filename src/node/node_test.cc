@@ -105,6 +105,45 @@ TEST_F(ThreeNodes, ARestartedOneGivesNoPositionFromBeforeAWriteThatItAcknowledge
   EXPECT_THAT(ask(0, {"LOCKSTEP", "POSITION"}), ::testing::StartsWith("LOADING"));
 }
 
+TEST_F(ThreeNodes, OneThatLostItsDiskServesOnlyOnceItHasCheckpointedAsFarAsBefore) {
+  sim::Member& member = cluster.node(0);
+  for (const sim::DiskImage& disk : {member.machine.disk().copy(), sim::DiskImage()}) {
+    ask(0, {"INCR", "gold"});
+    const Position written = member.node()->applied();
+    ASSERT_TRUE(world.run_until([&] { return member.checkpoint() >= written; }, 5s));
+    world.run_for(300ms);  // for the log to hear of it
+    member.lose_disk(false, disk);
+    member.start();
+    ASSERT_TRUE(heals());
+    EXPECT_GE(member.checkpoint(), written);
+  }
+}
+
+TEST_F(ThreeNodes, ANewOneCountsForTrimmingBeforeItServes) {
+  write_past_the_logs_start();
+  sim::Member& member = cluster.node(2);
+  member.lose_disk(false);
+  std::optional<Status> removed;
+  cluster.admin().command(log::RemoveNode{"node2:7000"}, [](View) {}, [&](const Status& status) { removed = status; });
+  ASSERT_TRUE(world.run_until([&] { return removed.has_value(); }, 5s) && removed->ok());
+  for (sim::Member& replica : cluster.replicas()) replica.machine.disk().timing().sync = {300ms, 300ms};
+  member.start();
+  ASSERT_TRUE(heals());
+  const raft::State& leader = *cluster.leader()->consensus();
+  EXPECT_TRUE(leader.log.committed().find_seat("node2:7000")->holder);
+  EXPECT_GE(member.checkpoint(), leader.trimmable);
+}
+
+TEST_F(ThreeNodes, AnAdminLearnsHowMuchIsStoredFromTheFirstThatAnswers) {
+  ask(1, {"SET", "gold", "105"});
+  cluster.node(0).pause();
+  std::optional<log::Room> room;
+  cluster.admin().ask_room({"node0:7000", "node1:7000"}, [&](std::optional<log::Room> said) { room = said; });
+  ASSERT_TRUE(world.run_until([&] { return room.has_value(); }, 2s));
+  EXPECT_EQ(room->stored_bytes, cluster.node(1).figure("stored_bytes"));
+  EXPECT_EQ(room->limit_bytes, cluster.node(1).figure("stored_limit_bytes"));
+}
+
 TEST_F(ThreeNodes, OneThatMissedAWriteIsFoundAndRepaired) {
   world.run_for(100ms);  // so that no node's proposal to upgrade takes the place that is skipped
   ask(1, {"SET", "gold", "old"});
