@@ -66,11 +66,6 @@ SpaceSizes Cache::sizes() const {
   return sizes;
 }
 
-uint64_t Cache::stored_bytes() const {
-  constexpr uint64_t kFramingBytes = 16;
-  return total_.bytes + (total_.records * kFramingBytes);
-}
-
 Item* Cache::find(const store::Key& key) const {
   const SpaceState* state = find_space(key.space);
   return state != nullptr ? state->table.find(key.hash, key.name) : nullptr;
@@ -160,6 +155,11 @@ size_t Cache::install(const store::Key& key, std::optional<View> value) {
   state.cached_records = state.cached_records + item->present - old->present;
   replace(state, old, item);
   return item->allocation();
+}
+
+void Cache::erase(const store::Key& key) {
+  find(key) == nullptr ? void(admit(space(key.space), key, true)) : void(install(key, std::nullopt));
+  if (Item* item = find(key); !changed_.holds(item)) changed_.staying.add(item);
 }
 
 void Cache::on_read(const store::Key& key, std::optional<View> value) {

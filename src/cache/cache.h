@@ -25,6 +25,10 @@ struct SpaceSize {
   uint64_t records = 0;
   uint64_t bytes = 0;  // of names and values
 
+  // What they are taken to cost every node, whatever its own store happens to make of them.
+  uint64_t stored_bytes() const { return bytes + 16 * records; }
+  uint64_t index_bytes() const { return bytes / kKiB + 2 * records; }
+
   void add(SpaceSize other) { *this = {records + other.records, bytes + other.bytes}; }
   void subtract(SpaceSize other) { *this = {records - other.records, bytes - other.bytes}; }
 };
@@ -87,7 +91,7 @@ class Cache final : private store::Store::Reader {
 
   SpaceSizes sizes() const;
   SpaceSize total() const { return total_; }  // of all spaces, with the running transaction's writes
-  uint64_t stored_bytes() const;
+  uint64_t stored_bytes() const { return total_.stored_bytes(); }
   const Counters& counters() const { return counters_; }
 
   void evict_all();  // that can go; for tests of cold paths
@@ -112,6 +116,7 @@ class Cache final : private store::Store::Reader {
   Item* admit(SpaceState& space, const store::Key& key, bool known_absent);
   bool forget(Load& load);
   size_t install(const store::Key& key, std::optional<View> value);
+  void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
   void enqueue(Item* item);
   void replace(SpaceState& space, Item* old, Item* item);
   ChangeBatch* frozen_in(const Item* item) const {
@@ -150,6 +155,7 @@ class Cache final : private store::Store::Reader {
   void evict(Item* item);
 
   store::Store& store_;
+  const uint64_t batch_bytes_max_ = store_.batch_bytes_max();
   io::Chaos& chaos_;
   Callback<void(const Status&)> on_damage_;
   const bool late_reads_win_;  // a planted bug: each read lands a second time, after the next one

@@ -350,5 +350,26 @@ TEST(Cache, ColdRecordsInPassingLeaveNearlyAllOfItToThoseInUse) {
   EXPECT_LT(waits, 1000);
 }
 
+TEST(Cache, ErasesARecordWithoutReadingIt) {
+  Rig rig(1, kMiB);
+  for (const View name : {"cold", "loading", "hot", "touched", "kept"}) rig.put(name, "value");
+  rig.go_cold();
+  rig.get("hot");
+  rig.get("touched");
+  const int waits = rig.transact([&] {
+    rig.txn.read_ahead(kSpace, "loading");
+    rig.txn.find(kSpace, "touched");
+    for (const View name : {"cold", "loading", "hot", "touched"}) rig.txn.erase_unread(kSpace, name, 5);
+    const Txn::Savepoint savepoint = rig.txn.mark();
+    rig.txn.erase_unread(kSpace, "kept", 5);
+    rig.txn.rollback(savepoint);
+  });
+  EXPECT_EQ(waits, 0);
+  EXPECT_EQ(rig.cache.total().bytes, 9);
+  rig.go_cold();
+  EXPECT_EQ(rig.store.record_count(), 1);
+  EXPECT_EQ(rig.get("kept"), "value");
+}
+
 }  // namespace
 }  // namespace lockstep::cache

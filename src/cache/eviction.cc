@@ -32,7 +32,8 @@ size_t Cache::memory_bytes() const {
 
 size_t Cache::unsaved_bytes_max() const {
   const size_t kept = kOperationBytes + held_bytes_ + held_apart_bytes_ + load_bytes_;
-  return std::max(budget_bytes_ - std::min(kept, budget_bytes_), std::max(budget_bytes_ / 4, kMiB));
+  const size_t room = std::max(budget_bytes_ - std::min(kept, budget_bytes_), budget_bytes_ / 4);
+  return std::max(std::min<uint64_t>(room, batch_bytes_max_), kMiB);
 }
 
 bool Cache::has_room_to_hold(size_t bytes) const {

@@ -227,12 +227,39 @@ SpaceSize Txn::size(Space space) const {
   return state != nullptr ? state->size : SpaceSize{};
 }
 
+uint64_t Txn::changed_bytes() const {
+  uint64_t bytes = 0;
+  for (uint32_t index = 0; index < slot_count_; ++index) {
+    const Item& item = *slots_[index].item;
+    if (slots_[index].writes > 0 && item.present != 0) bytes += item.name_bytes + item.value_bytes;
+  }
+  return bytes;
+}
+
+void Txn::erase_unread(Space space, View name, size_t value_bytes) {
+  charge(1);
+  const store::Key key = store::Key::of(space, name);
+  if (const Item* item = cache_.find(key); item != nullptr && item->slot != 0) {
+    return Record(this, &slots_[item->slot - 1]).erase();
+  }
+  charge_bytes(kBytesPerRecordTouched + name.size());
+  if (fingerprint_ != nullptr) *fingerprint_ = Rng(*fingerprint_ + key.hash + value_bytes)();
+  const SpaceSize size{1, name.size() + value_bytes};
+  cache_.space(space).size.subtract(size);
+  cache_.total_.subtract(size);
+  unread_.push_back({space, Bytes(name), size});
+}
+
 void Txn::drop(Space space) { dropped_.push_back(space); }
 
 void Txn::rollback(Savepoint savepoint) {
   ++stretch_;
   words_.restore_to(marked_words_ = savepoint.words);
   dropped_.resize(savepoint.drops);
+  for (; unread_.size() > savepoint.erasures; unread_.pop_back()) {
+    cache_.space(unread_.back().space).size.add(unread_.back().size);
+    cache_.total_.add(unread_.back().size);
+  }
   for (; undo_.size() > savepoint.records; undo_.pop_back()) {
     const Undo& undo = undo_.back();
     Slot& slot = *undo.slot;
@@ -290,6 +317,7 @@ void Txn::end(bool committed) {
     if (slot.writes > 0 && !cache_.changed_.holds(slot.item)) cache_.changed_.staying.add(slot.item);
     if (committed && slot.item->uses < 3) ++slot.item->uses;
   }
+  for (const UnreadErasure& each : std::exchange(unread_, {})) cache_.erase(store::Key::of(each.space, each.name));
   for (const Space space : dropped_) cache_.drop(space);
   const bool was_large = slot_count_ > kSlotsKept || undo_bytes_.size() + undo_.size() * sizeof(Undo) > 256 * kKiB;
   slot_count_ = 0;

@@ -95,6 +95,9 @@ class Txn {
   const Table& table_of(Space space) { return cache_.space(space).table; }  // only to prefetch from
   SpaceSize size(Space space) const;
   SpaceSize total() const { return cache_.total(); }
+  uint64_t changed_bytes() const;  // of the records that it has written, as they are now
+  // For a record that exists, with a value of that length. It is never cold. The caller never uses the name again.
+  void erase_unread(Space space, View name, size_t value_bytes);
   void drop(Space space);  // in constant time. The caller never uses the space again
 
   void charge(uint64_t units) {
@@ -126,11 +129,16 @@ class Txn {
     size_t records = 0;
     size_t words = 0;
     size_t drops = 0;
+    size_t erasures = 0;
     size_t outer_words = 0;  // of the savepoint before it
   };
   Savepoint mark() {
     ++stretch_;
-    return {undo_.size() + words_.size() + dropped_.size(), undo_.size(), words_.size(), dropped_.size(),
+    return {undo_.size() + words_.size() + dropped_.size() + unread_.size(),
+            undo_.size(),
+            words_.size(),
+            dropped_.size(),
+            unread_.size(),
             std::exchange(marked_words_, words_.size())};
   }
   void rollback(Savepoint savepoint);
@@ -152,6 +160,11 @@ class Txn {
     uint32_t inserted = 0;
     bool was_present = false;
     bool moved = false;  // instead, the write left the cached item as it was, and the slot only has to go back to it
+  };
+  struct UnreadErasure {
+    Space space;
+    Bytes name;
+    SpaceSize size;
   };
   struct WantedListing {
     Space space;
@@ -212,6 +225,7 @@ class Txn {
   SavedWords words_;
   size_t marked_words_ = 0;  // at the latest savepoint that has not been released
   std::vector<Space> dropped_;
+  std::vector<UnreadErasure> unread_;  // counted as erased, and carried out by the commit
 };
 
 }  // namespace lockstep::cache

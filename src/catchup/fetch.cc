@@ -102,8 +102,9 @@ void Fetch::on_progress() {
     }
     complete &= !lane.job();
   }
-  if (!writing_ && (complete || gathering_->bytes() >= kBatchBytes)) write(complete);
-  if (gathering_->bytes() >= kBatchBytes) return;
+  const uint64_t batch_bytes = std::min<uint64_t>(kBatchBytes, store_->batch_bytes_max());
+  if (!writing_ && (complete || gathering_->bytes() >= batch_bytes)) write(complete);
+  if (gathering_->bytes() >= batch_bytes) return;
   for (Lane& lane : lanes_) lane.compare();
 }
 

@@ -68,12 +68,16 @@ struct Catalog {
   // Stays as it is, and is not encoded, until behaviour 2.
   struct Since2 {
     OnceSpaces once;
-    FIELDS(once)
+    std::map<Bytes, uint64_t> memory_bytes;  // of each member that has said, by its peer address
+    FIELDS(memory_bytes, once)
   } since2;
 
   Capacity capacity;  // not encoded: the applier derives it
 
   Space new_space(cache::Txn& txn);
+  bool exceeds(const cache::Txn& txn, Space space, Share share) const {
+    return behaviour >= 2 && !capacity.share(share).holds(txn.size(space));
+  }
 
   Bytes encode() const;
   static Result<Catalog> decode(View bytes);

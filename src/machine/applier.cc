@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "machine/behaviour.h"
+#include "machine/capacity.h"
 
 namespace lockstep::machine {
 namespace {
@@ -23,9 +24,6 @@ constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
 constexpr size_t kWarmedTogether = 24;
 
-// The store needs room for compaction and for a snapshot's sake beside the data.
-constexpr uint64_t kCapacityPercent = 50;
-
 thread_local Spot running_spot;
 
 }  // namespace
@@ -40,7 +38,7 @@ Applier::Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& 
       local_clock_expires_(env.chaos.planted("expire-by-local-clock")),
       received_roster_(state.roster),
       pump_(env.loop.alarm([this] { pump(); })) {
-  measure_capacity();
+  measure_capacity(state_);
 }
 
 Applier::~Applier() {
@@ -111,19 +109,12 @@ void Applier::pump() {
   listener_.on_rest();
 }
 
-void Applier::measure_capacity() {
-  keyspace::Capacity& capacity = state_.catalog.capacity = {};
-  for (const auto& [incarnation, seat] : state_.roster.seats()) {
-    capacity.stored_bytes = std::min(capacity.stored_bytes, seat.member.disk_bytes / 100 * kCapacityPercent);
-  }
-}
-
 void Applier::begin_entry() {
   const feed::Entry& entry = entries_.front().entry;
   begun_ = true;
   state_.time = entry.time;
-  if (state_.roster.observe(entry)) measure_capacity();
-  full_ = cache_.stored_bytes() > capacity_bytes();
+  if (state_.roster.observe(entry)) measure_capacity(state_);
+  full_ = full();
 }
 
 void Applier::end_entry() {
@@ -179,7 +170,10 @@ bool Applier::apply(Queued& queued) {
       ran_long_ = runner_.txn().units() > kUnitsOfLongOperation;
     }
     running_spot = {};
-    if (operation_.kind == Kind::kUpgrade) upgrade(state_, cache_.sizes());
+    if (operation_.kind == Kind::kUpgrade) {
+      upgrade(state_, cache_.sizes());
+      note_memory(state_, queued.origin, operation_.detail);
+    }
     deliver(queued);
   }
   ++state_.version;
@@ -226,7 +220,7 @@ Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version,
           .clock = now,
           .version = version,
           .seed = queued.seed,
-          .full = full_,
+          .full = state_.catalog.behaviour < 2 ? full_ : full(),
           .hold = queued.hold.get()};
 }
 

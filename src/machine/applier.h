@@ -64,7 +64,8 @@ class Applier {
     return entries_.empty() ? std::nullopt : std::optional(entries_.front().entry.time);
   }
   size_t backlog_bytes() const { return entry_bytes_ + operations_.size() * sizeof(Queued); }
-  uint64_t capacity_bytes() const { return state_.catalog.capacity.stored_bytes; }
+  uint64_t capacity_bytes() const { return state_.catalog.capacity.limit_bytes(cache_.total()); }
+  bool full() const { return !state_.catalog.capacity.holds(cache_.total()); }
   const Counters& counters() const { return counters_; }
 
   // What is being applied, for a report of a crash. Position 0: nothing is.
@@ -104,7 +105,6 @@ class Applier {
   void scout(keyspace::Version version);
   bool decode(const Queued& queued);
   cache::Hold& hold_of(Queued& queued, keyspace::Version version);
-  void measure_capacity();
 
   io::Env& env_;
   cache::Cache& cache_;
@@ -121,7 +121,7 @@ class Applier {
   std::set<Spot> skipped_;
 
   bool begun_ = false;  // the first entry
-  bool full_ = false;
+  bool full_ = false;   // as it began, which is what counts under behaviour 1
   keyspace::Version scouted_ = 0;
   keyspace::Version warmed_ = 0;
   std::deque<keyspace::Version> to_scout_again_;

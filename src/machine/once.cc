@@ -5,13 +5,9 @@ namespace {
 
 using keyspace::Context;
 using keyspace::kOnceSpace;
+using keyspace::Share;
 using keyspace::Space;
 
-// Shares of the cluster's capacity, in 32nds. Known ids may grow past the share that turns new ones away.
-constexpr uint64_t kNewIdsShare = 3;
-constexpr uint64_t kIdsShare = 4;
-constexpr uint64_t kShelfSpaceShare = 1;
-constexpr uint64_t kOldRecordsShare = 4;
 constexpr uint64_t kShelfSpaceBytesMax = 4 * kGiB;
 constexpr uint64_t kOldRepliesBytesMax = 16 * kGiB;
 constexpr size_t kConvertedPerSweep = 32;
@@ -33,10 +29,6 @@ uint64_t fingerprint_of(const Request& request) {
 bool is_small(View reply) {
   Decoder in(reply);
   return KeptReply::decode(in).resp2.size() <= OnceLedger::kSmallReplyBytesMax;
-}
-
-bool exceeds(const Context& context, Space space, uint64_t share) {
-  return !context.catalog.capacity.share(share).holds(context.txn.size(space));
 }
 
 // A record holds the replies of neighbouring numbers of one id, each behind its number. Names come round again once
@@ -64,7 +56,7 @@ class Shelf {
 
   void put(const OnceName& id, uint64_t number, View reply) {
     cache::Txn& txn = context_.txn;
-    keyspace::Capacity room = context_.catalog.capacity.share(kShelfSpaceShare);
+    keyspace::Capacity room = context_.catalog.capacity.share(Share::kOnceShelfSpace);
     room.stored_bytes = std::min(room.stored_bytes, kShelfSpaceBytesMax);
     if (reply.size() > room.stored_bytes) return;
     const cache::SpaceSize size = txn.size(spaces_.newer);
@@ -173,7 +165,8 @@ bool OnceLedger::replay(resp::Reply& reply) {
 
 void OnceLedger::admit() const {
   if (!record_ || record_->exists() || (old_ && old_->knows_client()) || context_.txn.cold()) return;
-  if (exceeds(context_, context_.catalog.since2.once.ids, kNewIdsShare)) refuse(kNoRoomError);
+  if (context_.catalog.exceeds(context_.txn, context_.catalog.since2.once.ids, Share::kNewOnceIds))
+    refuse(kNoRoomError);
 }
 
 void OnceLedger::remember(View resp2, View resp3) {
@@ -185,7 +178,8 @@ void OnceLedger::remember(View resp2, View resp3) {
   }
   note_run(context_, name_, id_, sequence_, reply);
   const Bytes changed = id_.encode();
-  if (changed.size() > record_->value().size() && exceeds(context_, context_.catalog.since2.once.ids, kIdsShare)) {
+  if (changed.size() > record_->value().size() &&
+      context_.catalog.exceeds(context_.txn, context_.catalog.since2.once.ids, Share::kOnceIds)) {
     refuse(kNoRoomError);
   }
   record_->assign(changed);
@@ -195,7 +189,8 @@ void convert_old_once_ids(Context& context) {
   std::optional<uint64_t>& cursor = context.catalog.since2.once.converted_to;
   if (!cursor) return;
   uint64_t next = 0;
-  if (exceeds(context, kOnceSpace, kOldRecordsShare) && context.catalog.last_space < kLastSpaceToConvert) {
+  if (context.catalog.exceeds(context.txn, kOnceSpace, Share::kOldOnceRecords) &&
+      context.catalog.last_space < kLastSpaceToConvert) {
     std::vector<Bytes> names;
     next = context.txn.scan(kOnceSpace, *cursor, kConvertedPerSweep,
                             [&](View name, View /*head*/) { names.emplace_back(name); });

@@ -33,7 +33,7 @@ INSTANTIATE_TEST_SUITE_P(EachBehaviour, OnceTest, ::testing::Combine(::testing::
 struct OnceShares : OnceFixture, ::testing::WithParamInterface<bool> {
   static constexpr uint64_t kCapacityBytes = 256 * kKiB;
   OnceShares() : OnceFixture(GetParam(), 2) { redis.catalog.capacity.stored_bytes = kCapacityBytes; }
-  uint64_t id_bytes() { return keyspace::stored_bytes_of(redis.cache().sizes()[redis.catalog.since2.once.ids]); }
+  uint64_t id_bytes() { return redis.cache().sizes()[redis.catalog.since2.once.ids].stored_bytes(); }
 };
 INSTANTIATE_TEST_SUITE_P(HotAndCold, OnceShares, ::testing::Bool());
 

@@ -16,6 +16,13 @@ Bytes over_limit_error(const cache::WorkLimit& limit) {
       limit.units, limit.bytes);
 }
 
+Bytes large_write_error(uint64_t bytes_max) {
+  return fmt::format(
+      "OOM one command, transaction or script may change at most {} bytes, an eighth of the smallest --disk, so it had "
+      "no effect. Split it, or raise --disk on every node",
+      bytes_max);
+}
+
 bool is_dry(Runner::Purpose purpose) {
   return purpose == Runner::Purpose::kScout || purpose == Runner::Purpose::kPrepare;
 }
@@ -139,6 +146,7 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
                       Outcome& outcome) {
   const cache::WorkLimit limit = txn_.limit();
   const cache::Txn::Savepoint start = txn_.mark();
+  const cache::SpaceSize before = txn_.total();
   outcome.database = request.database;
   try {
     txn_.lift_limit();
@@ -158,6 +166,7 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
     if (!no_script && !outcome.refused_as_full && !outcome.blocked) {
       txn_.lift_limit();
       ledger.remember(resp2, resp3);
+      if (const std::optional<Bytes> error = lack_of_room(before, context)) refuse(*error);
     }
     reply.raw(resp2, resp3);
   } catch (const CommandError& error) {
@@ -180,6 +189,7 @@ void Runner::undo(const Request& request, cache::Txn::Savepoint to, keyspace::Co
 void Runner::run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
   const cache::Txn::Savepoint savepoint = txn_.mark();
   const resp::Reply::Mark start = reply.mark();
+  const cache::SpaceSize before = txn_.total();
   bool over_limit = false;
   reply.limit_weight(txn_.limit().bytes / 2, &reply_grows_);
   try {
@@ -190,11 +200,24 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
     over_limit = true;
   }
   reply.limit_weight(UINT64_MAX);
-  if (!over_limit && !context.met_full) return;
+  std::optional<Bytes> error = lack_of_room(before, context);
+  if (over_limit && !context.met_full) error = over_limit_error(txn_.limit());
+  if (!error) return;
 
   undo(request, savepoint, context, outcome);
   reply.rewind(start);
-  reply.error(context.met_full ? commands::kFullError : View(over_limit_error(txn_.limit())));
+  reply.error(*error);
+}
+
+// It goes by what the operation has done, so no command can add to the data unnoticed.
+std::optional<Bytes> Runner::lack_of_room(cache::SpaceSize before, keyspace::Context& context) const {
+  if (context.met_full) return Bytes(commands::kFullError);
+  if (catalog_.behaviour < 2 || !context.writable || txn_.cold()) return std::nullopt;
+  const uint64_t bytes_max = catalog_.capacity.share(keyspace::Share::kOneWrite).stored_bytes;
+  const bool too_large = catalog_.settings.work.bytes > bytes_max && txn_.changed_bytes() > bytes_max;
+  if (!too_large && !catalog_.capacity.is_outgrown(before, txn_.total())) return std::nullopt;
+  context.met_full = true;
+  return too_large ? large_write_error(bytes_max) : Bytes(commands::kFullError);
 }
 
 void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {

@@ -63,6 +63,7 @@ class Runner {
                 Outcome& outcome);
   void undo(const Request& request, cache::Txn::Savepoint to, keyspace::Context& context, Outcome& outcome);
   void run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
+  std::optional<Bytes> lack_of_room(cache::SpaceSize before, keyspace::Context& context) const;  // the error
   void run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
 
   cache::Cache& cache_;

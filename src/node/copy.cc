@@ -2,6 +2,7 @@
 
 #include "catchup/fetch.h"
 #include "machine/behaviour.h"
+#include "machine/capacity.h"
 
 namespace lockstep::node {
 namespace {
@@ -51,6 +52,7 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
 Copy::Copy(io::Env& env, const Options& options, Owner& owner)
     : loop_(env.loop),
       owner_(owner),
+      memory_bytes_(options.memory_bytes),
       audit_interval_(options.audit_interval),
       audits_(env.loop, [this] { return propose(machine::Kind::kAudit); }),
       pace_(env.loop.alarm([this] { pace(); })) {}
@@ -74,6 +76,8 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
     upgrade_unchecked_ = upgrade_unchecked_ || own;
   } else if (kind == machine::Kind::kStrain) {
     if (!own) pacer_.on_strain(loop_.now());
+  } else if (kind == machine::Kind::kUpgrade) {
+    upgrade_unchecked_ = upgrade_unchecked_ || !own;
   } else if (kind == machine::Kind::kFinding) {
     auditor_->on_finding(origin, detail);
   }
@@ -110,7 +114,11 @@ void Copy::on_rest() {
   owner_.on_rest();
   if (upgrade_unchecked_) {
     upgrade_unchecked_ = owner_.outbox() == nullptr;
-    if (!upgrade_unchecked_ && machine::can_upgrade(machine_->state())) propose(machine::Kind::kUpgrade);
+    const machine::Checkpoint& state = machine_->state();
+    if (!upgrade_unchecked_ &&
+        (machine::can_upgrade(state) || machine::wants_memory(state, owner_.incarnation(), memory_bytes_))) {
+      propose(machine::Kind::kUpgrade, serialize(memory_bytes_));
+    }
   }
 }
 

@@ -64,6 +64,7 @@ class Copy final : private machine::Machine::Listener {
 
   io::Loop& loop_;
   Owner& owner_;
+  uint64_t memory_bytes_;
   Duration audit_interval_;
   std::unique_ptr<machine::Machine> machine_;
   std::unique_ptr<Auditor> auditor_;

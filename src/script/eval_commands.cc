@@ -15,6 +15,10 @@ cache::Record stored(Call& call, const Digest& digest) {
   return call.txn().find(call.context().catalog.scripts, digest.view());
 }
 
+bool scripts_exceed(Call& call, keyspace::Share share) {
+  return call.context().catalog.exceeds(call.txn(), call.context().catalog.scripts, share);
+}
+
 Digest digest_of(Call& call, View source) {
   check_value_size(source.size());
   call.txn().charge(source.size() / kHashedBytesPerUnit);
@@ -36,7 +40,8 @@ template <bool kReadOnly>
 void eval(Call& call) {
   script::Invocation invocation = script::parse_invocation(call.args, kNotInteger);
   const Digest digest = digest_of(call, call.args[1]);
-  const Program& program = load(call, digest, call.args[1], !kReadOnly && !call.context().full);
+  const bool keep = !kReadOnly && !call.context().full && !scripts_exceed(call, keyspace::Share::kEvaluatedScripts);
+  const Program& program = load(call, digest, call.args[1], keep);
   invocation.name = digest.view();
   run_with_flags(call, program, invocation, program.header.flags, kReadOnly);
 }
@@ -56,7 +61,11 @@ void evalsha(Call& call) {
 
 void script_load(Call& call) {
   const Digest digest = digest_of(call, call.args[2]);
+  const bool is_new = !stored(call, digest).exists();
   load(call, digest, call.args[2], true);
+  if (is_new && scripts_exceed(call, keyspace::Share::kScripts)) {
+    refuse("OOM scripts have used up their share of the cluster's capacity: SCRIPT FLUSH frees it");
+  }
   call.reply.bulk(digest.view());
 }
 

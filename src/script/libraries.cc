@@ -46,6 +46,10 @@ void Libraries::add(View source, bool replace) {
     ++pointer.index;
   }
   record(kLibrary, name).assign(serialize(Library{name, program.functions, Bytes(source)}));
+  const keyspace::Catalog& catalog = scope_.context.catalog;
+  if (catalog.exceeds(txn_, catalog.functions, keyspace::Share::kFunctions)) {
+    refuse("OOM functions have used up their share of the cluster's capacity: FUNCTION DELETE frees it");
+  }
 }
 
 bool Libraries::remove(View name) {

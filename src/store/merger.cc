@@ -27,10 +27,9 @@ constexpr double kSecondsToPayMax = 10;
 constexpr double kSecondsToPayMin = 1;
 constexpr uint64_t kTablesPerStore = 256;
 
-// Sizes follow the memory, as batches do, so the store has the same shape at any scale.
-uint64_t step_bytes(const Options& options) { return std::min(options.memory_bytes / 256, kMiB); }
-uint64_t table_bytes_min(const Options& options) { return std::min(options.memory_bytes / 32, 64 * kMiB); }
-uint64_t small_run_bytes(const Options& options) { return std::min(options.memory_bytes / 1024, kMiB); }
+uint64_t step_bytes(const Options& options) { return std::min(options.scale_bytes() / 256, kMiB); }
+uint64_t table_bytes_min(const Options& options) { return std::min(options.scale_bytes() / 32, 64 * kMiB); }
+uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
 
 }  // namespace
 

@@ -68,6 +68,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     writer_->run([&batch, bytes] { *bytes = plain_bytes(batch); }, [this, bytes] { offer_write(*bytes); });
   }
 
+  uint64_t batch_bytes_max() const override { return options_.disk_bytes / 16; }
+
   void hurry() override {
     if (write_ && !std::exchange(write_->hurried, true)) writer_->hurry();
   }
@@ -75,7 +77,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   bool wants_checkpoint() const override {
     if (stack_.has_spilled_drops()) return true;
     const uint64_t tolerated =
-        merger_.short_of_disk() ? 0 : std::max(options_.memory_bytes / 16, merger_.live_bytes() / 16);
+        merger_.short_of_disk() ? 0 : std::max(options_.scale_bytes() / 16, merger_.live_bytes() / 16);
     return stack_.spilled_bytes() > tolerated;
   }
 

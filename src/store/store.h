@@ -95,6 +95,8 @@ class Store {
 
   // One at a time. It takes longer while merges are behind or the disk is full; a failed sync stops the process.
   virtual void write(const Batch& batch, Task done) = 0;
+  // Larger batches might not fit on the disk beside the records that they replace.
+  virtual uint64_t batch_bytes_max() const { return UINT64_MAX; }
   virtual void hurry() {}  // the write under way goes gently, for the sake of clients, until this is called
   virtual bool wants_checkpoint() const = 0;  // one would let merges free the disk space of what spills replaced
 
@@ -108,6 +110,9 @@ struct Options {
   uint64_t memory_bytes = 256 * kMiB;  // the whole process's; the store takes as little as it can
   uint64_t disk_bytes = 10 * kGiB;
   Duration read_delay{0};
+
+  // The sizes of tables and steps follow this, as batches do, so the store has the same shape at any scale.
+  uint64_t scale_bytes() const { return std::min(memory_bytes, disk_bytes / 2); }
 };
 
 // Blocks. DataLoss: the files are damaged, and `destroy` followed by a new copy from a peer is the cure.
