@@ -6,6 +6,7 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 option(LOCKSTEP_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(LOCKSTEP_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)
 set(LOCKSTEP_PROFILE "" CACHE STRING "A profile to optimise by, if that file exists, or `generate`")
 
 # Fused multiply-add rounds differently, and every node must compute the same scores.
@@ -20,6 +21,11 @@ if(LOCKSTEP_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize=vptr -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
   add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)  # enough to steer the fuzzers
+elseif(LOCKSTEP_SANITIZE_THREADS)
+  add_compile_options(-fsanitize=thread)
+  add_link_options(-fsanitize=thread)
+  # Its functions are entered on one stack and left on another, which would unbalance the sanitizer's copies of them.
+  set_source_files_properties(src/machine/fiber.cc PROPERTIES COMPILE_OPTIONS "-fno-sanitize=thread;-DLOCKSTEP_TELL_TSAN")
 else()
   add_link_options(-static-libstdc++ -static-libgcc)
   set(ALLOCATOR -ljemalloc_pic)

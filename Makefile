@@ -15,7 +15,7 @@ each = printf '%s\n' $(1) | xargs -r
 configure = cmake --preset $(1) --log-level=WARNING >/dev/null
 compile = $(call configure,$(1)) && cmake --build build/$(1) -j $(JOBS) --target $(2)
 
-.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test fuzz system-test clean packages test-packages
+.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test thread-test fuzz system-test clean packages test-packages
 .NOTPARALLEL:
 
 run: quick-build
@@ -43,7 +43,7 @@ uninstall:
 deb: build
 	packaging/make-deb build/lockstep build
 
-test: unit-test simulate system-test sanitized-test fuzz lint
+test: unit-test simulate system-test sanitized-test thread-test fuzz lint
 	@echo "All tests passed."
 
 unit-test: test-packages
@@ -62,6 +62,13 @@ simulate: test-packages
 sanitized-test: test-packages
 	$(call compile,sanitize,tests)
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure
+
+# A data race ends the process, which fails its test.
+thread-test: export TSAN_OPTIONS = halt_on_error=1
+thread-test: test-packages
+	$(call compile,threads,io_test lockstep)
+	build/threads/io_test --gtest_brief=1
+	LOCKSTEP=$(CURDIR)/build/threads/lockstep $(PYTHON) -m pytest -n 4 tests/test_threads.py
 
 # FUZZ_PRESET=fuzz steers by comparisons too, which suits long runs and costs a build of its own.
 FUZZ_PRESET ?= sanitize

@@ -16,10 +16,11 @@ class Fiber {
   void yield();   // from inside
 
  private:
-  // AddressSanitizer has to be told of each change of stack.
+  // Sanitizers have to be told of each change of stack.
   struct Stack {
     const void* bottom = nullptr;
     size_t bytes = 0;
+    std::shared_ptr<void> tsan_fiber;
   };
 
   Task body_;

@@ -10,7 +10,9 @@
 
 #include "base/check.h"
 
-#if !__has_feature(address_sanitizer)
+#define SANITIZED (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
+
+#if !SANITIZED
 #include <jemalloc/jemalloc.h>
 
 // One arena, since records are made on one thread and freed memory should serve any other. Huge pages would make
@@ -34,7 +36,7 @@ size_t measure() {
 
 }  // namespace
 
-#if __has_feature(address_sanitizer)
+#if SANITIZED
 size_t resident_bytes(size_t /*wanted_bytes*/) { return std::min(measure(), size_t{64} << 20); }  // mostly shadow
 bool allocated_much() { return false; }
 #else

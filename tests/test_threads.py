@@ -1,0 +1,102 @@
+"""Client threads read beside everything that the loop does. `make thread-test` runs these under ThreadSanitizer."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from harness import lockstep
+
+
+@pytest.fixture
+def node(make_cluster):
+    return make_cluster(logs=1, nodes=1).nodes[0]
+
+
+def read_beside(node, write, check, rounds):
+    """Four connections check what they read, until `write` has been called with each number below `rounds`."""
+    done = threading.Event()
+
+    def read(_):
+        with node.client() as client:
+            reads = 0
+            while not done.is_set():
+                check(client)
+                reads += 1
+            return reads
+
+    with ThreadPoolExecutor(4) as pool, node.client() as client:
+        write(client, 0)
+        counts = pool.map(read, range(4))
+        try:
+            for number in range(1, rounds):
+                write(client, number)
+        finally:
+            done.set()
+        assert min(counts) > 0
+
+
+@pytest.mark.parametrize("flags", [(), ("--multiplexed",), ("--pipeline", 8, "--churn", 50)])
+def test_a_game_gets_right_answers(node, tmp_path, flags):
+    lockstep("bench", "load", "--nodes", node.address, "--players", 500, check=True)
+    brief = ("--seconds", 3, "--warm-up", 0, "--connections", 16, "--threads", 2, "--json", tmp_path / "report")
+    lockstep("bench", "run", "--nodes", node.address, *brief, *flags, check=True)
+    report = json.loads((tmp_path / "report").read_text())
+    assert report["result"]["failed"] == 0 and report["verification"]["passed"]
+
+
+def test_no_read_sees_half_of_a_write(node):
+    script = "redis.call('INCR', 'a') for i = 1, ARGV[1] do redis.call('SET', 'k' .. i, i) end redis.call('INCR', 'b')"
+
+    def write(client, number):
+        client("EVAL", script, 0, 3000 if number % 20 == 0 else 3)
+        if number % 50 == 49:
+            client("SWAPDB", 0, 1)
+            client("FLUSHDB")
+
+    def check(client):
+        first, second = client("MGET", "a", "b")
+        assert first == second
+
+    read_beside(node, write, check, 200)
+
+
+def test_replies_keep_their_order_whichever_thread_makes_them(node):
+    value = b"v" * 20_000
+
+    def write(client, number):
+        client("MSET", "small", "s", "large", value, "number", number)
+        client("CLIENT", "LIST")
+        client("INFO", "everything")
+
+    def check(client):
+        commands = [("GET", "small"), ("GET", "large")] * 40 + [("ECHO", "e"), ("STRLEN", "large")] * 100
+        assert client.pipeline(commands) == [b"s", value] * 40 + [b"e", len(value)] * 100
+
+    read_beside(node, write, check, 100)
+
+
+def test_connections_may_be_closed_while_they_read(node):
+    def write(client, _):
+        client("SET", "key", "value")
+        client("CLIENT", "KILL", "TYPE", "normal")
+
+    def check(_):
+        with suppress(ConnectionError), node.client() as client:
+            for _ in range(50):
+                assert client("GET", "key") == b"value"
+
+    read_beside(node, write, check, 200)
+
+
+def test_every_read_is_counted(node):
+    with node.client() as client:
+        client("SET", "key", "value")
+        client("CONFIG", "RESETSTAT")
+        hits = int(client.info("stats")["keyspace_hits"])
+        for _ in range(500):
+            client("GET", "key")
+        assert client.info("commandstats")["cmdstat_get"].startswith("calls=500,")
+        assert int(client.info("stats")["keyspace_hits"]) == hits + 500
