@@ -64,6 +64,11 @@ void Loop::set_drift(double rate) {
   plan_next_turn();
 }
 
+void Loop::step_clocks(Duration step) {
+  local_then_ += step;
+  plan_next_turn();
+}
+
 void Loop::set_wall_error(Duration error) { wall_offset_ = kWorldBegins + timeline_.now() + error - local_time(); }
 
 std::unique_ptr<io::Worker> Loop::worker(View /*name*/, io::Urgency /*urgency*/) {

@@ -26,7 +26,8 @@ class Loop final : public io::Loop {
   void stop(int status) override;
 
   Timing& timing() { return timing_; }
-  void set_drift(double rate);  // 0.01: both clocks gain 1%
+  void set_drift(double rate);      // 0.01: both clocks gain 1%
+  void step_clocks(Duration step);  // both; back only by as much as they have run during a pause
   void step_wall_clock(Duration step) { wall_offset_ += step; }
   void set_wall_error(Duration error);  // against true time, as of now
 

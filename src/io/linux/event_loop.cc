@@ -11,6 +11,11 @@
 #include "io/linux/thread_pool.h"
 
 namespace lockstep::io {
+namespace {
+
+std::atomic<Duration> clock_steps_back;  // in all
+
+}  // namespace
 
 EventLoop::Watch::~Watch() {
   if (!events_) return;
@@ -45,10 +50,17 @@ EventLoop::EventLoop()
   doorbell_watch_.set(EPOLLIN | EPOLLET);
 }
 
+// A hypervisor can set a guest's clock back, which would stop every timer and stretch every lease. So such steps are
+// taken out.
 Instant EventLoop::now() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000));
+  thread_local Instant latest;
+  for (Duration lost = clock_steps_back.load(std::memory_order_relaxed);;) {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    const Instant read(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000) + lost);
+    if (read >= latest) return latest = read;
+    if (clock_steps_back.compare_exchange_strong(lost, lost + (latest - read))) return latest;
+  }
 }
 
 UnixMs EventLoop::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
@@ -108,7 +120,8 @@ void EventLoop::arm_timer() {
   const std::optional<Instant> deadline = schedule_.first_deadline();
   if (!deadline || *deadline >= armed_for_) return;
   armed_for_ = *deadline;
-  const itimerspec when{.it_value = absl::ToTimespec(absl::FromChrono(deadline->time_since_epoch()))};
+  const Duration on_boot_clock = std::max(deadline->time_since_epoch() - clock_steps_back.load(), 1us);
+  const itimerspec when{.it_value = absl::ToTimespec(absl::FromChrono(on_boot_clock))};
   CHECK(timerfd_settime(*timer_, TFD_TIMER_ABSTIME, &when, nullptr) == 0);
 }
 
