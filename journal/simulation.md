@@ -116,3 +116,18 @@ Voters in a recovery never asked who was trusted, and the same recovery already 
 ## Seeds 9,000,001 to 9,059,000
 
 At cb1fe85 all passed, with plain reads of expiring keys now judged too. So did 1,500 fresh seeds of the log's own fault test.
+
+## Promises that were judged only by their outcome
+
+A client notices a broken promise only if it asks the right node at the right moment, and sometimes only after a second
+fault. That hid two ways to lose writes ([trimming.md](trimming.md)). These are now checked after every event:
+
+| promise | how it was judged before |
+| --- | --- |
+| the checkpoints and the log outlast any minority of the nodes' disks | only if those disks were then lost |
+| a term has one leader, and it has every entry that a node has applied | when a client read the lost write, or a node refused the log |
+| all nodes have made the same writes at each position | by an audit every 2 s, and by digests at the end, so a copy that was replaced in between got away |
+| a node that serves has all that any node applied 2 s ago | when a client read a key that had changed |
+
+They are the first to notice in the seeds that find four of the six planted bugs. `expire-by-local-clock` now shows within
+0.2 to 0.8 simulated seconds in four seeds of five.

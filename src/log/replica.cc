@@ -65,7 +65,7 @@ class LogReplica final : public Replica {
     return standing;
   }
 
-  const raft::State* consensus() const override { return driver_ ? &driver_->core().state() : nullptr; }
+  const raft::Core* consensus() const override { return driver_ ? &driver_->core() : nullptr; }
 
  private:
   struct Caller;

@@ -4,6 +4,7 @@
 #include "io/env.h"
 #include "log/admin_protocol.h"
 #include "log/options.h"
+#include "raft/core.h"
 #include "wire/link.h"
 
 namespace lockstep::log {
@@ -15,7 +16,7 @@ class Replica {
   // Hands over if it leads, and then stops the loop with status 0.
   virtual void stop() = 0;
   virtual Standing standing(bool with_nodes) = 0;
-  virtual const raft::State* consensus() const = 0;  // null while it is empty
+  virtual const raft::Core* consensus() const = 0;  // null while it is empty
 };
 
 // Reads the whole directory before it returns. The caller makes `endpoint` listen.

@@ -25,7 +25,10 @@ class Member {
   }
 
   log::Replica* replica() const;  // null unless it is one, and runs
-  const raft::State* consensus() const { return replica() != nullptr ? replica()->consensus() : nullptr; }
+  const raft::State* consensus() const {
+    const raft::Core* core = replica() != nullptr ? replica()->consensus() : nullptr;
+    return core != nullptr ? &core->state() : nullptr;
+  }
   node::Node* node() const;
   uint64_t figure(View name) const;
   Position checkpoint() const;  // what a node could start from, also while it is down; 0 if nothing

@@ -1,6 +1,11 @@
 #include "sim/cluster/invariants.h"
 
 namespace lockstep::sim {
+namespace {
+
+constexpr Duration kStaleMax = 2s;
+
+}  // namespace
 
 Invariants::Invariants(Cluster& cluster, Verdict& verdict) : cluster_(cluster), verdict_(verdict) {
   for (const Member& node : cluster.nodes()) copies_.push_back({Cluster::peer_address(node.machine.name())});
@@ -17,6 +22,7 @@ void Invariants::observe_replicas() {
   for (const Member& replica : cluster_.replicas()) {
     const raft::State* state = replica.consensus();
     if (state == nullptr) continue;
+    if (replica.replica()->consensus()->leader() != nullptr) check_leader(replica, *state);
     trimmed_ = std::max(trimmed_, state->log.base().stamp.position);
     if (state->log.commit() <= members_as_of_) continue;
     members_as_of_ = state->log.commit();
@@ -34,6 +40,34 @@ void Invariants::observe(const Member& node, Copy& copy) {
   const feed::NodeState state = node.node()->state();
   copy.lost = state == feed::NodeState::kDiverged || (copy.lost && state != feed::NodeState::kServing);
   copy.served |= copy.member && state == feed::NodeState::kServing;
+  if (state != feed::NodeState::kDiverged && node.node()->machine() != nullptr)
+    check_applied(node, *node.node()->machine());
+}
+
+// A term has one leader, whose log has every entry of that term or before that any node has applied.
+void Invariants::check_leader(const Member& replica, const raft::State& state) {
+  const Member* first = leaders_.try_emplace(state.term(), &replica).first->second;
+  verdict_.require(first == &replica, "{} and {} led in one term", first->machine.name(), replica.machine.name());
+  if (applied_.empty()) return;
+  const auto& [position, newest] = *applied_.rbegin();
+  verdict_.require(state.term() < newest.term || state.log.holds({newest.term, position}),
+                   "{} leads without position {}, which a node has applied", replica.machine.name(), position);
+}
+
+// All nodes make the same writes at a position, and one that serves has all that another had 2 s ago.
+void Invariants::check_applied(const Member& node, const machine::Machine& machine) {
+  const Duration now = cluster_.world().now();
+  const raft::Stamp stamp = machine.state().roster.bookmark().stamp;
+  if (machine.applier().between_entries()) {
+    const Applied& first = applied_.try_emplace(stamp.position, now, stamp.term, machine.fingerprint()).first->second;
+    verdict_.require(first.term == stamp.term && first.fingerprint == machine.fingerprint(),
+                     "{} differs from another node at position {}", node.machine.name(), stamp.position);
+  }
+  const auto next = applied_.upper_bound(stamp.position);
+  if (next == applied_.end() || now - next->second.first_at <= kStaleMax) return;
+  verdict_.require(node.node()->state() != feed::NodeState::kServing,
+                   "{} serves without position {}, which another node applied {} ms ago", node.machine.name(),
+                   next->first, (now - next->second.first_at) / 1ms);
 }
 
 // Take away any minority of the members that have served, which includes all that have lost their data. Some other

@@ -25,6 +25,8 @@ class Invariants {
   void check();
   void observe_replicas();
   void observe(const Member& node, Copy& copy);
+  void check_leader(const Member& replica, const raft::State& state);
+  void check_applied(const Member& node, const machine::Machine& machine);
   void check_trimming();
 
   Cluster& cluster_;
@@ -32,6 +34,14 @@ class Invariants {
   std::vector<Copy> copies_;  // one a node
   Position trimmed_ = 0;      // by any replica
   Position members_as_of_ = 0;
+
+  std::map<raft::Term, const Member*> leaders_;
+  struct Applied {
+    Duration first_at;
+    raft::Term term;
+    uint64_t fingerprint;
+  };
+  std::map<Position, Applied> applied_;  // by any node
 };
 
 }  // namespace lockstep::sim
