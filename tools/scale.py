@@ -20,17 +20,20 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
 
 from machine import address_of, form, make_member, port_of, replica_addresses
+from rig import probes
 from rig.options import add_member_flags, core_list, run_main
 
 WRITE = "SET k{any:1000000} {bytes:64}"
 READ = "GET k{any:1000000}"
 WARM_UP_S, WRITE_S, READ_S, SLACK_S = 4, 16, 4, 3
 KILL_AT_S = 10
+P99_GOAL_MS = 20
 COUNT_EVERY_S = 0.2
 Json = dict[str, Any]
 
@@ -46,9 +49,19 @@ def parse() -> argparse.Namespace:
     add("--join-seconds", type=int, default=30, help="allowed for each step's nodes to join")
     add("--rate", type=int, default=50_000, help="writes a second, from all nodes")
     add("--zones", type=int, default=0, help="the machines are in so many zones, in turn")
+    add("--writes-only", action="store_true", help="no reads, and nothing is killed")
     add("--out", type=Path, required=True)
     parser.set_defaults(cores=[], secret_file=None)
     return parser.parse_args()
+
+
+def machine_counts() -> dict[str, float]:
+    """Since this machine started."""
+    user, nice, system, _, _, interrupts, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
+    tcp = dict(zip(names, values))
+    busy, packets = user + nice + system + interrupts + soft, int(tcp["InSegs"]) + int(tcp["OutSegs"])
+    return {"machine_cores": busy / 100, "stolen_cores": stolen / 100, "packets_s": packets}
 
 
 def sleep_until(moment: float) -> None:
@@ -109,14 +122,38 @@ class Machine:
         own = [line for line in sockets.splitlines() if f"pid={self.member.pid}," in line]
         return sum(int(word.split(":")[1]) for line in own for word in line.split() if word.startswith("bytes_sent:"))
 
+    def echo_address(self, index: int) -> tuple[str, int]:
+        """Its port is the one of a machine's three that its member leaves free."""
+        return self.options.hosts[index], port_of(self.options, index) + (0 if index < self.options.replicas else 2)
+
+    def probe(self, seconds: float) -> Json:
+        """What this machine does by itself: sleeps of 1 ms, round trips to the one before, and a replica's fsyncs."""
+        with ExitStack() as stack:
+            before = self.echo_address(self.options.index - 1 if self.options.index else self.options.replicas - 1)
+            attempts = {"sleep": lambda: time.sleep(0.001)}
+            attempts["round_trip"] = probes.round_trips(stack.enter_context(socket.create_connection(before)))
+            if self.place < 0:
+                attempts["fsync"] = stack.enter_context(probes.fsyncs(self.options.directory))
+            with ThreadPoolExecutor(len(attempts)) as pool:
+                times = dict(zip(attempts, pool.map(lambda each: probes.times_ms(each, seconds), attempts.values())))
+        return {
+            f"{name}_ms": [each[len(each) // 2], each[len(each) * 99 // 100], each[-1]] for name, each in times.items()
+        }
+
     def measure(self, began: float) -> Json:
         sleep_until(began + WARM_UP_S + 1)
         self.member.meter.reset()
         self.member.meter.sample(self.member.pid)
-        sent, period = self.sent_bytes(), WRITE_S - 3
-        time.sleep(period)
+        sent, counts, period = self.sent_bytes(), machine_counts(), WRITE_S - 3
+        ends = time.time() + period
+        try:
+            found = self.probe(period)
+        except OSError:  # a lost neighbour must not end this machine's run too
+            found = {}
+        sleep_until(ends)
         self.member.meter.sample(self.member.pid)
-        return {"cores": self.member.usage().cores, "sent_mb_s": (self.sent_bytes() - sent) / period / 1e6}
+        found |= {name: (count - counts[name]) / period for name, count in machine_counts().items()}
+        return found | {"cores": self.member.usage().cores, "sent_mb_s": (self.sent_bytes() - sent) / period / 1e6}
 
     def step(self, before: int, size: int, began: float) -> Json:
         found: Json = {}
@@ -140,6 +177,8 @@ class Machine:
         elif self.place < size:
             bench = self.write(size)
             found |= self.measure(loaded) | {"writes": self.result(bench)}
+            if self.options.writes_only:
+                return found
             sleep_until(loaded + WARM_UP_S + WRITE_S + SLACK_S)
             flags = ["--read", READ, "--warm-up", "0", "--connections", "32"]
             reads = self.bench(f"127.0.0.1:{self.port}", READ_S, *flags)
@@ -200,6 +239,8 @@ class Machine:
             sleep_until(began)
             found[str(size)] = self.step(before, size, began)
             began += options.join_seconds + (0 if size == before + 1 else WARM_UP_S + WRITE_S + READ_S + 2 * SLACK_S)
+        if options.writes_only:
+            return sleep_until(began - READ_S - SLACK_S)
         found["failure"] = {} if self.watches else self.failure(options.sizes[-1], began)
 
 
@@ -247,17 +288,24 @@ def summarize(paths: list[str]) -> int:
             print(f"nodes that lost a write: {sum(node['counted'] < node.get('acknowledged', 0) for node in nodes)}")
             print(f"digests: {dict(Counter(node['digest'] for node in nodes))}")
             continue
-        print(f"node cores: {spread([node['cores'] for node in nodes])}")
-        reads = [node["reads"] for node in nodes if node["reads"]]
+        within = sum(each["writes"]["p99_ms"] <= P99_GOAL_MS for each in writes)
+        print(f"nodes with a p99 within {P99_GOAL_MS} ms: {within} of {len(writes)}")
+        for figure in ("cores", "machine_cores", "stolen_cores", "packets_s"):
+            print(f"a node's {figure}: {spread([node[figure] for node in nodes])}")
+        for figure in ("sleep_ms", "round_trip_ms"):
+            print(f"a node's bare {figure}, p99: {spread([node[figure][1] for node in nodes if figure in node])}")
+        slices = zip(*(each["series"]["write_max_ms"] for each in writes))
+        print("the median node's slowest write in each slice:", *(round(statistics.median(each)) for each in slices))
+        reads = [node["reads"] for node in nodes if node.get("reads")]
         reads_per_s = sum(each["achieved_rate"] for each in reads)
         print(f"reads/s: {reads_per_s:.0f}; a node's p99_ms: {spread([each['reads']['p99_ms'] for each in reads])}")
-        print(f"nodes that have lost a lease: {sum(node['leases_lost'] != 0 for node in nodes)}")
+        print(f"nodes that have lost a lease: {sum(node.get('leases_lost', 0) != 0 for node in nodes)}")
         others = {machine["host"]: machine[step] for machine in machines if not machine["is_node"]}
         depths = next(found.pop("depths") for found in others.values() if "depths" in found)
         for depth in sorted(set(depths.values())):
             print_level(depth, [machine[step] for machine in machines if depths.get(machine["host"]) == depth])
         for host, found in others.items():
-            print(host, json.dumps(found))
+            print(host, json.dumps(json.loads(json.dumps(found), parse_float=lambda text: round(float(text), 2))))
         result = {
             "nodes": list(range(len(nodes))),
             "achieved_rate": reads_per_s,
@@ -274,7 +322,7 @@ def main() -> int:
         return summarize(sys.argv[2:])
     machine = Machine(parse())
     found: Json = {}
-    with closing(machine.member):
+    with closing(machine.member), probes.echoing("0.0.0.0", machine.echo_address(machine.options.index)[1]):
         try:
             machine.run(found)
         finally:
