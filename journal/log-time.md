@@ -20,6 +20,34 @@ the wrong one. So time steps forward to what a majority has reached, and slows o
 ahead. Between the two it runs on the monotonic clock. With two clocks those are the earlier and the later, and neither
 wrong clock moves anything.
 
+**A clock is known only between two ends.** A message gives the least that its sender's clock can read now. An answer to a
+round also gives the most: that plus the round trip. Time steps forward by the first and is held back by the second, so a delay
+widens the bounds and moves nothing.
+
+**A leader doubts itself after a gap.** It wakes at least every 50 ms. If its monotonic clock shows over 100 ms since it last ran, it
+was paused or the clock jumped, and it cannot tell which. It then stamps no write and answers no barrier until a majority has
+answered a new round, which costs one round trip. A new leader starts in the same doubt, and its first entry's round ends it.
+
+| against a jump of the leader's clocks | verdict |
+| --- | --- |
+| Cap log time at the majority's last reading plus an allowance | Reasoned out, not built. Under a delay longer than the allowance time lags, and keys set then die early when it catches up. |
+| Followers refuse stamps from their future | Not built. The entry is in the leader's log by then, and a follower with a slow clock would refuse all. |
+| Never count more than 100 ms between two wakes | Not built. A real pause would then make time lag. |
+| **Wait for a round, and count as much of the gap as has passed for a majority** | A jump moves both ends of what is known of a peer's clock, and a change of delay only one. So it works with two replicas, even if the peer's wall clock is wrong, and for a jump shorter than the round trip. |
+
+A leader whose clocks stand still through a pause sees no gap. Its followers repeat their last answer every 50 ms while they hear
+nothing, so it finds the time in its sockets. A monotonic clock that is set back would stop every timer, so the loop takes such steps out.
+
+**A reckoning needs a second.** Any one voter's or node's reckoning used to count, as far as some wall clock agreed. A machine whose two
+clocks jumped together was then its own witness. Now a time counts when a majority of replicas has reached it by either
+clock, and the nodes' median is one more vote.
+
+## What cannot be decided
+
+Two clocks that run at different rates do not say which is right. So while one replica of three is down, drift or a standstill of
+the leader's clocks goes into log time. And a leader whose clocks lose time while its followers' answers are late cannot see the
+loss until it exceeds that delay. Each is two faults at once. Wall clocks from the nodes would settle the first, but need a new message.
+
 ## Wrong guesses
 
 All were found by simulators, not by thought.
@@ -39,10 +67,15 @@ All were found by simulators, not by thought.
    reads like a slow clock. With one that really was slow, the two capped a reckoning that was right, log time fell behind
    by up to 0.8 s, and keys set meanwhile died early when it stepped forward. Five of 100,200 seeds showed it. Now the middle
    clock is the cap only when a majority agree within 50 ms, and otherwise the latest is (d3d46f9). A leader that wakes also
-   no longer slows time for its whole pause. Two gaps remain. A late sample can match the slow clock by chance; timing each
-   sample's round trip would close that. And while no majority agree, log time is not slowed until it passes the latest clock.
+   no longer slows time for its whole pause. Wrong guess 5 replaced all this.
 4. *A barrier's time is behind by at most its round trip.* Not while an entry is in flight: it is then behind by that entry's
    age too. On a busy disk one node showed a key 15 ms after others had shown it gone; the [recorded check](fault-checks.md)
    saw that once. The first cure compared the newest barrier with those of the last 10 s (5478958), and left a gap if commits had been
    slow all that time. Barriers now carry both times. 0.1.0 cannot read a longer message, but ignores an answer numbered 0, so the
    second time travels as one.
+5. *A late sample only makes keys late.* With right clocks and both followers' answers 400 ms late, the samples read as a majority
+   of slow clocks. Time ran a tenth slow, and a lock set meanwhile died 0.35 s early when the delay ended.
+6. *The monotonic clock is always right.* A resumed virtual machine's can jump with its wall clock. One jump of an hour on the leader
+   expired every key with less to live. The simulator had missed both: it only ever set wall clocks, had no steady delays, and
+   saw an early expiry only if a client happened to look in time. It now judges every stamp that a stream of probes reads against the
+   worst lag before it. With that, and with jumps, drift, standstills and delays, the old clock failed 12 of the first 200 seeds.

@@ -66,8 +66,9 @@ void Desk::on_hello(Guest& guest, feed::Hello hello) {
   guest.checkpointed = hello.vitals.report.checkpointed;
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
+    host_.wake();
     core_.clock().raise_floor(guest.caller.time);
-    core_.clock().reckoning().raise(hello.time_reckoned, guest.heard);
+    core_.clock().hear_node(guest.caller.address, hello.time_reckoned);
     core_.witnesses_in_touch()[guest.caller.address] = {guest.caller.epoch, hello.vitals.seen};
   }
   offer(guest);

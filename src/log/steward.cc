@@ -62,6 +62,11 @@ raft::Confirmation Steward::vouch_for(raft::Confirmation confirmed) {
 void Steward::work() {
   if (!leader().established() || leader().handing_over()) return;
   if (now() >= review_at_) {
+    // Nobody was absent while this replica was paused, or its clock jumped.
+    if (now() - review_at_ > Census::kUnreachableAfter) {
+      began_ = now();
+      unheard_since_.clear();
+    }
     review_at_ = now() + kReviewInterval;
     note_holders();
     find_trimmable();

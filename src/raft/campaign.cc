@@ -150,7 +150,7 @@ Candidate::Candidate(State& state, Canvasser::Plan plan, Duration patience)
 void Candidate::on_vote(const Address& from, Life life, const Vote& vote) {
   if (!state_.log.latest().has_replica(from)) return;
   state_.clock.raise_floor(vote.time_floor);
-  state_.clock.reckoning().raise(vote.time_reckoned, state_.now.steady);
+  state_.clock.hear_voter(from, vote.time_reckoned);
   if (phase_ == Phase::kVotes) {
     if (!vote.confirming) voters_.try_emplace(from, Voter{life, vote.damaged});
   } else if (const auto voter = voters_.find(from); voter != voters_.end()) {

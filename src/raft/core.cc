@@ -93,15 +93,14 @@ void Core::on_vote_request(const Address& from, Life life, const VoteRequest& re
   }
   if (ballot.vote != life) return;
   heed();
-  state_.promise(from,
-                 Vote{request.confirming, ballot.lost > request.last, state_.clock.floor(),
-                      state_.clock.reckoning().read(state_.now.steady)},
-                 life);
+  const LogClock& clock = state_.clock;
+  state_.promise(from, Vote{request.confirming, ballot.lost > request.last, clock.floor(), clock.reckoned()}, life);
 }
 
 void Core::receive(const Address& from, Message message, Records records) {
   if (from == state_.self || (message.asker != 0 && message.asker != state_.life)) return;
   const Life life = message.sender;
+  state_.clock.hear_wall(from, message.wall);
   if (std::holds_alternative<Canvass>(message.body)) return on_canvass(from, life);
   if (message.term > state_.term()) {
     state_.enter(message.term);
@@ -114,7 +113,6 @@ void Core::receive(const Address& from, Message message, Records records) {
       return;
     }
   }
-  state_.clock.sample(from, message.wall, state_.now.steady);
   std::visit(Cases{
                  [](const Canvass&) {},
                  [&](const Opinion& opinion) {
@@ -190,8 +188,9 @@ Effects Core::flush() {
 
 Instant Core::deadline() const {
   if (leader_) return leader_->deadline();
-  if (candidate_) return candidate_->deadline();
-  return canvasser_ ? canvasser_->deadline() : canvass_at_;
+  const Instant tick = state_.now.steady + kBeatOverdueAfter;
+  if (candidate_) return std::min(tick, candidate_->deadline());
+  return std::min({tick, follower_ ? follower_->deadline() : tick, canvasser_ ? canvasser_->deadline() : canvass_at_});
 }
 
 void Core::set_trimmable(Position position) {

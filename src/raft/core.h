@@ -22,7 +22,10 @@ class Core {
   Core(const Core&) = delete;
   Core& operator=(const Core&) = delete;
 
-  void set_time(Now now) { state_.now = now; }
+  void set_time(Now now) {
+    state_.now = now;
+    state_.clock.tick(now);
+  }
   void receive(const Address& from, Message message, Records records);
   // Part of a long message has passed to or from that replica, so it is alive.
   void on_heard(const Address& from);

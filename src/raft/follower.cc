@@ -23,7 +23,8 @@ void Follower::on_beat(const Address& from, Life life, const Beat& beat) {
   heard_.synced = std::max(heard_.synced, beat.synced);
   heard_.trimmable = std::max(heard_.trimmable, beat.trimmable);
   heard_.shown = std::max(heard_.shown, beat.shown);
-  state_.clock.follow(beat.time, state_.now.steady);
+  state_.clock.follow(beat.time);
+  remind_at_ = state_.now.steady + kBeatOverdueAfter;
 }
 
 void Follower::on_append(const Address& from, Life life, const Append& append, Records records) {
@@ -84,6 +85,11 @@ void Follower::flush() {
   if (trusted_at_ != 0 && trusted_at_ <= stored && (!trust_needs_commit_ || trusted_at_ <= log.commit())) {
     trusted_at_ = 0;
     state_.trust();
+  }
+  // A leader whose clocks stand still while it is paused learns the time from these when it wakes.
+  if (state_.now.steady >= remind_at_) {
+    remind_at_ = state_.now.steady + kBeatInterval;
+    ack_due_ = true;
   }
   if (!state_.ballot_synced() || !(ack_due_ || stored != ack_.stored || state_.trusted != ack_.trusted)) return;
   ack_.trusted = state_.trusted;

@@ -18,6 +18,7 @@ class Follower {
   void on_append(const Address& from, Life life, const Append& append, Records records);
   void on_rebase(const Address& from, Life life, Base base);
   void flush();
+  Instant deadline() const { return remind_at_; }
 
  private:
   void store(Record record);
@@ -29,6 +30,7 @@ class Follower {
   Position matched_ = 0;  // the log is known to equal the leader's up to here
   Ack ack_;               // the last one sent
   bool ack_due_ = false;
+  Instant remind_at_ = Instant::max();
   Position chased_ = 0;  // a commit position, and when it was heard
   std::optional<Instant> chased_since_;
   bool late_ = true;         // for the one before

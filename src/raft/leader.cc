@@ -11,12 +11,14 @@ constexpr size_t kAppendBytes = 512 * kKiB;
 constexpr size_t kInFlightBytesMax = 8 * kMiB;  // to one follower; when full, entries wait in the log
 constexpr size_t kInFlightAppendsMax = 1024;
 constexpr size_t kRoundsMax = 256;
+constexpr size_t kRoundStartsMax = 4096;
 
 }  // namespace
 
 Leader::Leader(State& state, std::vector<Life> voters)
     : state_(state), voters_(std::move(voters)), backlog_after_(state.log.last().position) {
   state_.trust();
+  state_.clock.begin_leading();
   match_peers_to_replicas();
   for (Peer& peer : peers_) peer.streaming = true;  // most likely their logs match, and then the first entry fits
   first_ = append(Lead{voters_});
@@ -49,7 +51,7 @@ void Leader::set_learner(Address address) {
 
 Position Leader::append(View control, std::span<const Slice> body) {
   const Stamp stamp{state_.term(), state_.log.last().position + 1};
-  const UnixMs time = state_.clock.read(state_.now, state_.self, state_.replicas());
+  const UnixMs time = state_.clock.read(state_.self, state_.replicas());
   Record record = make_record(stamp, time, state_.rng(), control, body);
   backlog_bytes_ += record.size();
   state_.append(std::move(record));
@@ -104,12 +106,21 @@ Position Leader::admission_of(const Peer& peer) const {
   return std::ranges::count(voters_, peer.life) > 0 ? first_ : 0;
 }
 
+void Leader::time_answer(const Peer& peer, uint64_t round) {
+  if (round > round_ || round_ - round >= round_starts_.size()) return;
+  state_.clock.note_answer(peer.address, round_starts_[round_starts_.size() - 1 - (round_ - round)]);
+}
+
 void Leader::on_ack(const Address& from, Life life, const Ack& ack) {
   Peer* peer = find(from);
   const Position last = state_.log.last().position;
   if (peer == nullptr || ack.stored > last) return;
-  if (std::exchange(peer->life, life) != life) peer->stored = peer->counted = 0;
-  peer->heard = state_.now.steady;
+  const bool reborn = std::exchange(peer->life, life) != life;
+  if (reborn) peer->stored = peer->counted = 0;
+  if (reborn || ack.round > peer->last_ack.round) time_answer(*peer, ack.round);
+  // A follower repeats itself when it hears nothing, so that is no sign of a quorum.
+  if (reborn || ack != peer->last_ack) peer->heard = state_.now.steady;
+  peer->last_ack = ack;
   peer->trusted = ack.trusted;
   peer->stored = std::max(peer->stored, ack.stored);
   if (ack.trusted) {
@@ -198,10 +209,11 @@ uint64_t Leader::request_round(bool urgent) {
 }
 
 void Leader::start_round() {
-  round_started_ = state_.now.steady;
-  const UnixMs time = state_.clock.read(state_.now, state_.self, state_.replicas());
+  if (round_starts_.size() == kRoundStartsMax) round_starts_.pop_front();
+  round_starts_.push_back(state_.now.steady);
+  const UnixMs time = state_.clock.read(state_.self, state_.replicas());
   ++round_;
-  if (!established()) return;
+  if (!established() || !keeps_time()) return;
   demand_ = Demand::kNone;
   if (rounds_.size() == kRoundsMax) rounds_.pop_back();
   rounds_.push_back({round_, state_.synced, time});
@@ -216,12 +228,14 @@ bool Leader::confirms(const Round& round) const {
 }
 
 Instant Leader::deadline() const {
-  if (demand_ == Demand::kNone || !established()) return round_started_ + kBeatInterval;
-  if (demand_ == Demand::kPatient) return round_started_ + kPatientSpacing;
-  return round_started_ + (rounds_.empty() ? 0us : kUrgentSpacing);
+  const Instant started = round_starts_.back();
+  if (demand_ == Demand::kNone || !established() || !keeps_time()) return started + kBeatInterval;
+  if (demand_ == Demand::kPatient) return started + kPatientSpacing;
+  return started + (rounds_.empty() ? 0us : kUrgentSpacing);
 }
 
 void Leader::advance() {
+  state_.clock.settle_doubt(state_.self, state_.replicas());
   Log& log = state_.log;
   if (const Position position = reached_by_majority(state_.synced, &Peer::counted); position >= first_) {
     log.commit_through(position);

@@ -25,6 +25,7 @@ class Leader {
     Life rejoin_logged = 0;
     Position rejoin_position = 0;
     Instant heard;
+    Ack last_ack;
     Position next = 0;
     Position stored = 0;
     Position counted = 0;  // stored by it while trusted
@@ -42,6 +43,8 @@ class Leader {
 
   // Its first entry is committed, so its commit position is the log's.
   bool established() const { return state_.log.commit() >= first_; }
+  // It knows the time. Until then the caller appends only controls, whose stamps may lag.
+  bool keeps_time() const { return !state_.clock.in_doubt(); }
   bool handing_over() const { return state_.now.steady < handover_until_; }
   const std::vector<Peer>& peers() const { return peers_; }
   Position stored_everywhere() const;
@@ -74,6 +77,7 @@ class Leader {
   template <typename Value>
   uint64_t reached_by_majority(uint64_t own, Value value) const;
   void start_round();
+  void time_answer(const Peer& peer, uint64_t round);
   Position synced_for(const Peer& peer) const;
   Beat beat_for(Peer& peer);
   Position admission_of(const Peer& peer) const;
@@ -95,7 +99,7 @@ class Leader {
 
   enum class Demand : uint8_t { kNone, kPatient, kUrgent } demand_ = Demand::kNone;
   uint64_t round_ = 0;
-  Instant round_started_;
+  std::deque<Instant> round_starts_;  // of the newest rounds
   struct Round {
     uint64_t number;
     Position synced;  // no follower had committed more when it began

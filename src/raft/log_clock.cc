@@ -1,68 +1,180 @@
 #include "raft/log_clock.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <span>
 
 namespace lockstep::raft {
 namespace {
 
-using std::chrono::milliseconds;
+constexpr Duration kWordLife = 2s;
+constexpr Duration kAgreeWithin = 20ms;
+constexpr Duration kDisputeFrom = 100ms;
+constexpr Duration kDisputePatience = 300ms;
+// Log time that is ahead waits for the wall clocks. If that would make keys too late, it runs a tenth slow instead.
+constexpr Duration kStandStillMax = 1s;
+constexpr int kSlowDownDivisor = 10;
 
-constexpr Duration kSampleLife = 2s;
-constexpr Duration kLeadAllowed = 50ms;  // a sample is old by its trip, so log time may seem this far ahead
-constexpr int kSlowDownDivisor = 10;     // when further ahead, log time runs a tenth slow
-constexpr Duration kSlowedMax = 200ms;   // of the time between two readings: samples say nothing of a pause before them
-
-// How far a reckoning is believed. Where a majority of clocks agree, they decide. Otherwise the middle one may only be
-// a right clock whose sample was long on its way, and the latest clock is the limit.
-Duration ceiling_of(std::span<const Duration> walls, size_t majority) {
-  for (size_t last = majority - 1; last < walls.size(); ++last) {
-    if (walls[last] - walls[last + 1 - majority] <= kLeadAllowed) return walls[last];
-  }
-  return walls.back();
+// `rank` counts from 1.
+template <typename Order>
+Duration ranked(std::span<Duration> values, size_t rank, Order order) {
+  std::ranges::nth_element(values, values.begin() + static_cast<ptrdiff_t>(rank - 1), order);
+  return values[rank - 1];
 }
 
 }  // namespace
 
-void LogClock::follow(UnixMs leader_time, Instant now) {
+void LogClock::tick(Now now) {
+  const Duration step = now.steady - std::exchange(now_, now).steady;
+  if (step <= kGapMin) return;
+  if (doubt_ == Doubt::kNone) {
+    doubt_ = Doubt::kGap;
+    gaps_ = 0us;
+    before_gap_ = heard_;
+    std::erase_if(before_gap_, [](const auto& witness) { return !witness.second.wall_most; });
+  }
+  gaps_ += step;
+  steady_since_ = now.steady;
+  heard_.clear();
+  nodes_.clear();
+}
+
+// A leader in doubt may only repeat the floor, which says nothing of the present.
+void LogClock::follow(UnixMs leader_time) {
+  if (leader_time > floor_) reckoning_.hear(leader_time, now_.steady);
   raise_floor(leader_time);
-  reckoning_.hear(leader_time, now);
-  time_ = milliseconds(floor_);
-  read_at_ = now;
 }
 
-// Of recent samples, the one that shows the latest time was the least delayed.
-void LogClock::sample(const Address& replica, UnixMs wall, Instant now) {
-  const auto [kept, added] = samples_.try_emplace(replica, wall, now);
-  const Duration age = now - kept->second.taken;
-  if (age > kSampleLife / 4 || milliseconds(wall - kept->second.wall) >= age) kept->second = {wall, now};
+void LogClock::hear_wall(const Address& replica, UnixMs wall) {
+  Witness& witness = heard_[replica];
+  if (now_.steady - std::exchange(witness.heard, now_.steady) > kWordLife) witness.wall_most.reset();
+  if (now_.steady - witness.reckoned_at > kWordLife) witness.reckoned.reset();
+  witness.wall = offset_of(wall);
 }
 
-UnixMs LogClock::read(Now now, const Address& self, const std::vector<Address>& replicas) {
-  absl::InlinedVector<Duration, 8> walls;
+void LogClock::note_answer(const Address& replica, Instant asked) {
+  const auto found = heard_.find(replica);
+  if (found == heard_.end() || asked < steady_since_) return;
+  found->second.wall_most = found->second.wall + (now_.steady - asked);
+}
+
+void LogClock::hear_voter(const Address& replica, UnixMs reckoned) {
+  const auto found = heard_.find(replica);
+  if (found == heard_.end() || reckoned == 0) return;
+  found->second.reckoned = offset_of(reckoned);
+  found->second.reckoned_at = now_.steady;
+}
+
+void LogClock::hear_node(const Address& node, UnixMs reckoned) {
+  if (reckoned == 0) return;
+  nodes_[node] = {offset_of(reckoned), now_.steady};
+  nodes_median_.reset();
+  node_heard_ = now_.steady;
+}
+
+std::optional<LogClock::Offset> LogClock::nodes_reckoning() {
+  if (now_.steady - node_heard_ > kWordLife) nodes_.clear();
+  if (nodes_.empty()) return std::nullopt;
+  if (!nodes_median_) {
+    std::erase_if(nodes_, [&](const auto& node) { return now_.steady - node.second.second > kWordLife; });
+    Offsets all;
+    for (const auto& [address, word] : nodes_) all.push_back(word.first);
+    nodes_median_ = ranked(all, (all.size() + 1) / 2, std::greater{});
+  }
+  return nodes_median_;
+}
+
+LogClock::Witnesses LogClock::witnesses(const Address& self, const std::vector<Address>& replicas) const {
+  Witness own{.wall = offset_of(now_.wall), .wall_most = offset_of(now_.wall)};
+  if (reckoned() != 0) own.reckoned = offset_of(reckoned());
+  Witnesses all{{&self, own}};
   for (const Address& replica : replicas) {
-    if (replica == self) {
-      walls.emplace_back(milliseconds(now.wall));
-    } else if (const auto found = samples_.find(replica); found != samples_.end()) {
-      const Duration age = now.steady - found->second.taken;
-      if (age < kSampleLife) walls.push_back(milliseconds(found->second.wall) + age);
+    const auto found = heard_.find(replica);
+    if (found != heard_.end() && now_.steady - found->second.heard <= kWordLife)
+      all.emplace_back(&replica, found->second);
+  }
+  return all;
+}
+
+// The latest time that a majority has reached, each by one clock or the other: for certain, or else at most.
+LogClock::Offset LogClock::vouched_for(const Witnesses& witnesses, size_t majority, bool at_most) {
+  Offsets claims;
+  for (const auto& [address, witness] : witnesses)
+    claims.push_back(witness.latest() + (at_most ? witness.trip() : 0us));
+  if (const auto nodes = nodes_reckoning(); nodes && majority > 1) claims.push_back(*nodes);
+  return claims.size() < majority ? offset_of(floor_) : ranked(claims, majority, std::greater{});
+}
+
+void LogClock::begin_leading() {
+  doubt_ = Doubt::kElected;
+  read_at_ = now_.steady;
+  for (auto& [address, witness] : heard_) witness.wall_most.reset();
+}
+
+void LogClock::settle_doubt(const Address& self, const std::vector<Address>& replicas) {
+  if (!in_doubt()) return;
+  const Witnesses all = witnesses(self, replicas);
+  const size_t answered = std::ranges::count_if(all, [](const auto& one) { return one.second.wall_most.has_value(); });
+  const size_t majority = majority_of(replicas.size());
+  if (answered < majority) return;
+  if (doubt_ == Doubt::kGap) {
+    settle_gap(all, majority);
+  } else if (!settle_election(all, majority, answered == replicas.size())) {
+    return;
+  }
+  doubt_ = Doubt::kNone;
+  read_at_ = now_.steady;
+  reckoning_ = {};
+}
+
+// Only this replica's own clocks are read without a delay, so it takes the later of them that the others allow.
+bool LogClock::settle_election(const Witnesses& witnesses, size_t majority, bool all_answered) {
+  const Offset allowed = vouched_for(witnesses, majority, true) + kAgreeWithin;
+  time_ = std::max(offset_of(floor_), vouched_for(witnesses, majority, false));
+  for (const Offset own : {witnesses.front().second.earliest(), witnesses.front().second.latest()}) {
+    if (own <= allowed) time_ = std::max(time_, own);
+  }
+  // If a machine says that it is later, the next to answer may agree with it.
+  const bool disputed =
+      std::ranges::any_of(witnesses, [&](const auto& one) { return one.second.earliest() > time_ + kDisputeFrom; });
+  return !disputed || all_answered || now_.steady - read_at_ > kDisputePatience;
+}
+
+// Of the gap, as much counts as has passed for a majority. A change of delay moves only one end of what is known of a
+// clock, and a jump here moves both.
+void LogClock::settle_gap(const Witnesses& witnesses, size_t majority) {
+  Offsets jumps{0us};
+  for (const auto& [address, witness] : std::span(witnesses).subspan(1)) {
+    if (!witness.wall_most) continue;
+    Duration jump = time_ - *witness.wall_most;
+    if (const auto found = before_gap_.find(*address); found != before_gap_.end()) {
+      const Witness& before = found->second;
+      jump = std::min(before.wall - witness.wall, before.wall + before.trip() - *witness.wall_most);
     }
+    const bool went_back = jump > gaps_ + kAgreeWithin;  // then the fault is that clock's
+    jumps.push_back(jump > kAgreeWithin && !went_back ? jump : 0us);
   }
-  std::ranges::sort(walls);
-  const Duration elapsed = now.steady - read_at_;
-  read_at_ = now.steady;
-  time_ += elapsed;
-  if (const size_t majority = majority_of(replicas.size()); walls.size() >= majority) {
-    const Duration excess = time_ - (walls[majority - 1] + kLeadAllowed);  // a majority says that it is earlier
-    if (excess > 0us) time_ -= std::min(excess, std::min(elapsed, kSlowedMax) / kSlowDownDivisor);
-    time_ = std::max(time_, walls[walls.size() - majority]);  // a majority says that it is at least this late
-    time_ = std::max(time_, std::min<Duration>(milliseconds(reckoning_.read(now.steady)), ceiling_of(walls, majority)));
+  time_ -= ranked(jumps, majority, std::less{});
+}
+
+UnixMs LogClock::read(const Address& self, const std::vector<Address>& replicas) {
+  const Witnesses all = witnesses(self, replicas);
+  const size_t majority = majority_of(replicas.size());
+  Offset least = vouched_for(all, majority, false);
+  if (in_doubt()) return floor_ = std::max(floor_, time_at(least));
+  Offsets mosts;
+  for (const auto& [address, witness] : all) {
+    if (witness.wall_most) mosts.push_back(witness.wall + witness.trip());
   }
-  time_ = std::max<Duration>(time_, milliseconds(floor_));
-  floor_ = std::chrono::duration_cast<milliseconds>(time_).count();
-  reckoning_.hear(floor_, now.steady);
+  const Duration elapsed = now_.steady - std::exchange(read_at_, now_.steady);
+  if (mosts.size() >= majority) {
+    const Offset most = ranked(mosts, majority, std::less{});
+    least = std::min(least, most);
+    const Duration lead = time_ - (most + kAgreeWithin);
+    if (lead > 0us) time_ -= lead <= kStandStillMax ? lead : elapsed / kSlowDownDivisor;
+  }
+  time_ = std::max({time_, least, offset_of(floor_)});
+  floor_ = time_at(time_);
+  reckoning_.hear(floor_, now_.steady);
   return floor_;
 }
 

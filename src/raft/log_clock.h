@@ -1,59 +1,89 @@
-// Log time, by which keys expire. It never goes back. It advances by elapsed monotonic time, and is steered toward the
-// wall clock only as far as a majority of replicas agree, since one stamp from a wrong clock would expire keys for
-// good.
+// Log time, by which keys expire. It never goes back, and no one machine can move it: a stamp that is too late expires
+// keys for good, and one that is too early shortens the life of every key that it sets.
+//
+// It runs on the leader's monotonic clock, between bounds that a majority of the replicas' wall clocks set. A message
+// shows the least that its sender's clock can read now, and an answer also the most, so a delay only widens the bounds.
+// A new leader is in doubt until a majority has answered it. So is one that finds a gap in its own running, since it
+// cannot tell a pause from a jump of its clock.
 #pragma once
 
-#include "raft/types.h"
+#include <absl/container/inlined_vector.h>
+
+#include "raft/reckoning.h"
 
 namespace lockstep::raft {
 
-// What log time would be by now, from what a leader once said and this machine's monotonic clock.
-class Reckoning {
- public:
-  UnixMs read(Instant now) const { return time_ == 0us ? 0 : (time_ + (now - at_)) / 1ms; }
-  // A word may have been long on its way, so an earlier one pulls the reckoning back only by a hundredth of the time
-  // passed.
-  void hear(UnixMs time, Instant now) {
-    const Duration elapsed = time_ == 0us ? 0us : now - at_;
-    time_ = std::max<Duration>(std::chrono::milliseconds(time), time_ + elapsed - elapsed / 100);
-    at_ = now;
-  }
-  void raise(UnixMs time, Instant now) {
-    if (time > read(now)) hear(time, now);
-  }
-
- private:
-  Duration time_{};
-  Instant at_;
-};
-
 class LogClock {
  public:
-  LogClock(UnixMs floor, Instant now) : floor_(floor), time_(std::chrono::milliseconds(floor)), read_at_(now) {}
+  static constexpr Duration kGapMin = 100ms;  // a replica that runs must call `tick` more often
+
+  LogClock(UnixMs floor, Now now) : floor_(floor), now_(now), steady_since_(now.steady) {}
+
+  // Everything below happens at the time of the last tick.
+  void tick(Now now);
 
   // The latest log time that is known to have been used. A vote carries it, so that the next leader starts above it.
   UnixMs floor() const { return floor_; }
   void raise_floor(UnixMs time) { floor_ = std::max(floor_, time); }
-  void follow(UnixMs leader_time, Instant now);
-  // Decides between wall clocks that disagree. Without it, a slow clock among two would hide an outage from log time,
-  // and keys set meanwhile would expire early once the third replica had put it right.
-  Reckoning& reckoning() { return reckoning_; }
-  void sample(const Address& replica, UnixMs wall, Instant now);
+  void follow(UnixMs leader_time);
+  UnixMs reckoned() const { return reckoning_.read(now_.steady); }
 
-  // For a leader, whose own clock counts as one of `replicas`.
-  UnixMs read(Now now, const Address& self, const std::vector<Address>& replicas);
+  void hear_wall(const Address& replica, UnixMs wall);
+  // That replica read the wall clock last heard after `asked`.
+  void note_answer(const Address& replica, Instant asked);
+  // Reckonings decide between wall clocks that disagree, as two of three may when the third is down. All nodes together
+  // count as one machine. A time of 0 is no reckoning.
+  void hear_voter(const Address& replica, UnixMs reckoned);
+  void hear_node(const Address& node, UnixMs reckoned);
+
+  // The rest is for a leader. `replicas` includes `self`.
+  void begin_leading();
+  bool in_doubt() const { return doubt_ != Doubt::kNone; }
+  void settle_doubt(const Address& self, const std::vector<Address>& replicas);  // if enough has been heard
+  // While in doubt it may lag, which will do only for an entry that sets no deadline.
+  UnixMs read(const Address& self, const std::vector<Address>& replicas);
 
  private:
-  struct Sample {
-    UnixMs wall = 0;
-    Instant taken;
+  // A clock's reading less this machine's monotonic time, so it stays the same while both run right.
+  using Offset = Duration;
+  using Offsets = absl::InlinedVector<Offset, 8>;
+  enum class Doubt : uint8_t { kNone, kElected, kGap };
+
+  struct Witness {
+    Instant heard;
+    Offset wall{};  // at least
+    std::optional<Offset> wall_most;
+    std::optional<Offset> reckoned;
+    Instant reckoned_at;
+
+    Offset earliest() const { return std::min(wall, reckoned.value_or(wall)); }
+    Offset latest() const { return std::max(wall, reckoned.value_or(wall)); }
+    Duration trip() const { return std::max(wall_most.value_or(wall) - wall, 0us); }
   };
+  using Witnesses = absl::InlinedVector<std::pair<const Address*, Witness>, 8>;
+
+  Offset offset_of(UnixMs time) const { return std::chrono::milliseconds(time) - now_.steady.time_since_epoch(); }
+  UnixMs time_at(Offset offset) const { return (offset + now_.steady.time_since_epoch()) / 1ms; }
+  Witnesses witnesses(const Address& self, const std::vector<Address>& replicas) const;  // this replica is the first
+  std::optional<Offset> nodes_reckoning();
+  Offset vouched_for(const Witnesses& witnesses, size_t majority, bool at_most);
+  bool settle_election(const Witnesses& witnesses, size_t majority, bool all_answered);
+  void settle_gap(const Witnesses& witnesses, size_t majority);
 
   UnixMs floor_;
-  Duration time_;  // since 1970, as of `read_at_`
-  Instant read_at_;
+  Now now_;
+  Instant steady_since_;  // the end of the last gap
   Reckoning reckoning_;
-  std::map<Address, Sample> samples_;
+  std::map<Address, Witness> heard_;
+  std::map<Address, std::pair<Offset, Instant>> nodes_;
+  std::optional<Offset> nodes_median_;  // once worked out
+  Instant node_heard_;
+
+  Doubt doubt_ = Doubt::kElected;
+  Offset time_{};
+  Instant read_at_;
+  Duration gaps_{};                        // in this doubt
+  std::map<Address, Witness> before_gap_;  // those that had answered
 };
 
 }  // namespace lockstep::raft

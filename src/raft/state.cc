@@ -10,7 +10,7 @@ State::State(Address address, Ballot stored_ballot, Log stored_log, Now start, u
       log(std::move(stored_log)),
       now(start),
       rng(seed),
-      clock(log.latest_time(), start.steady),
+      clock(log.latest_time(), start),
       life(rng() | 1),
       synced(log.last().position) {
   if (ballot.term < log.last().term) ballot = {.term = log.last().term, .lost = ballot.lost};

@@ -8,7 +8,9 @@
 
 namespace lockstep::raft {
 
-constexpr Duration kBeatInterval = 100ms;
+constexpr Duration kBeatInterval = 50ms;
+constexpr Duration kBeatOverdueAfter = 75ms;
+static_assert(kBeatOverdueAfter < LogClock::kGapMin);
 constexpr Duration kLeaderHeardFor = 350ms;  // for this long after a beat, a follower will help no rival
 constexpr Duration kElectionAfter = 450ms;   // of silence, plus up to `kElectionJitter`
 constexpr Duration kElectionJitter = 100ms;

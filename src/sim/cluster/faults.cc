@@ -17,13 +17,17 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
       world_(cluster.world()),
       rng_(world_.rng()()),
       reshuffle_(cluster),
-      wrong_clocked_replica_(&cluster.replicas()[rng_.below(cluster.replicas().size())]) {
+      clocks_(cluster) {
+  if (clocks_.needs_every_replica()) {
+    kinds_ = {&Faults::wrong_clock, &Faults::wrong_clock, &Faults::slow_paths, &Faults::slow_disk};
+    return;
+  }
   // Each seed leaves some kinds out and leans on others, which finds more than an even mix does.
   for (const auto kind :
        {&Faults::crash, &Faults::stop_cleanly, &Faults::power_off_all, &Faults::pause, &Faults::pause_and_isolate,
         &Faults::isolate_any, &Faults::cut_one_way, &Faults::partition, &Faults::reset_connections,
-        &Faults::wrong_clock, &Faults::slow_disk, &Faults::lose_disk, &Faults::flip_bit, &Faults::change_replicas,
-        &Faults::remove_node, &Faults::fail_writes, &Faults::fail_reads}) {
+        &Faults::wrong_clock, &Faults::slow_paths, &Faults::slow_disk, &Faults::lose_disk, &Faults::flip_bit,
+        &Faults::change_replicas, &Faults::remove_node, &Faults::fail_writes, &Faults::fail_reads}) {
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
   kinds_.push_back(&Faults::crash);
@@ -66,6 +70,7 @@ void Faults::strike_for(Duration length) {
 
 void Faults::heal() {
   ++round_;
+  clocks_.heal();
   world_.network().heal();
   for (Member* member : cluster_.members()) {
     member->machine.disk().timing() = cluster_.disk_timing();
@@ -168,14 +173,6 @@ void Faults::reset_connections() {
   for (const Member* other : cluster_.members()) {
     if (other->machine.name() != name && rng_.chance(0.7)) world_.network().reset(name, other->machine.name());
   }
-}
-
-void Faults::wrong_clock() {
-  Member& member = any();
-  const Duration size = rng_.chance(0.5) ? Duration(5s) : Duration(100h);
-  (member.is_replica ? *wrong_clocked_replica_ : member)
-      .machine.loop()
-      .set_wall_error(world_.between(0us, 2 * size) - size);
 }
 
 void Faults::slow_disk() {

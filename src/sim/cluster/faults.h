@@ -1,7 +1,8 @@
 // Random faults, within what the promises assume: at most a minority of replicas, and of nodes, has lost data at once,
-// and only one replica's clock is wrong.
+// and clocks are wrong only as clock_faults.h says.
 #pragma once
 
+#include "sim/cluster/clock_faults.h"
 #include "sim/cluster/reshuffle.h"
 #include "sim/cluster/workload.h"
 
@@ -30,7 +31,8 @@ class Faults {
   void cut_one_way();
   void partition();
   void reset_connections();
-  void wrong_clock();
+  void wrong_clock() { clocks_.strike(); }
+  void slow_paths() { clocks_.slow_paths(); }
   void slow_disk();
   void keep_disk_copy();
   void lose_disk();
@@ -53,8 +55,8 @@ class Faults {
   World& world_;
   Rng rng_;
   Reshuffle reshuffle_;
+  ClockFaults clocks_;
   std::vector<void (Faults::*)()> kinds_;  // this seed's, some several times
-  Member* wrong_clocked_replica_;
   std::vector<Member*> forgetful_;
   std::map<const Member*, std::vector<DiskImage>> disk_copies_;
   std::set<const Member*> corrupted_;

@@ -4,6 +4,7 @@
 #include "sim/cluster/faults.h"
 #include "sim/cluster/invariants.h"
 #include "sim/cluster/queue.h"
+#include "sim/cluster/timekeeper.h"
 #include "sim/cluster/workload.h"
 
 namespace lockstep::sim {
@@ -23,6 +24,7 @@ class Run {
         workload_(cluster_, verdict_),
         queue_(cluster_, verdict_),
         audience_(cluster_, verdict_),
+        timekeeper_(cluster_, verdict_),
         faults_(cluster_, workload_) {}
 
   Trial run() {
@@ -31,11 +33,13 @@ class Run {
     for (int round = 0; round < kRounds && !verdict_.broken(); ++round) {
       workload_.set_running(true);
       queue_.set_running(true);
+      timekeeper_.set_running(true);
       faults_.strike_for(world_.between(1s, 6s));
       faults_.heal();
       recover();
       workload_.set_running(false);
       queue_.set_running(false);
+      timekeeper_.set_running(false);
       wait("the last replies", [&] { return workload_.at_rest(); });
       wait("every job to be delivered", [&] { return queue_.drained(); });
       compare_copies();
@@ -121,6 +125,7 @@ class Run {
   Workload workload_;
   Queue queue_;
   Audience audience_;
+  Timekeeper timekeeper_;
   Faults faults_;
   Trial trial_;
 };

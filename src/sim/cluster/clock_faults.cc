@@ -1,0 +1,91 @@
+#include "sim/cluster/clock_faults.h"
+
+namespace lockstep::sim {
+namespace {
+
+constexpr Duration kDelayMax = 450ms;
+constexpr int kDelaySteps = 10;
+constexpr double kDriftMax = 0.04;
+
+}  // namespace
+
+ClockFaults::ClockFaults(Cluster& cluster)
+    : cluster_(cluster),
+      world_(cluster.world()),
+      rng_(world_.rng()()),
+      kind_(rng_.chance(0.1)   ? Kind::kRates
+            : rng_.chance(0.5) ? Kind::kJumps
+                               : Kind::kWalls) {
+  std::deque<Member>& group = kind_ != Kind::kWalls && rng_.chance(0.2) ? cluster.nodes() : cluster.replicas();
+  wrong_ = &group[rng_.below(group.size())];
+}
+
+// Mostly near the promised bounds, where a fault is hardest to tell from a delay.
+Duration ClockFaults::any_size() { return world_.between(0us, rng_.chance(0.6) ? 1s : rng_.chance(0.5) ? 5s : 100h); }
+
+void ClockFaults::strike() {
+  if (kind_ == Kind::kWalls) {
+    return set_wall(rng_.chance(0.6) ? *wrong_ : cluster_.node(rng_.below(cluster_.nodes().size())));
+  }
+  if (kind_ == Kind::kRates && rng_.chance(0.6)) return rng_.chance(0.5) ? drift() : freeze();
+  rng_.chance(0.3) ? set_wall(*wrong_) : jump();
+}
+
+void ClockFaults::set_wall(Member& member) {
+  member.machine.loop().set_wall_error(rng_.chance(0.5) ? any_size() : -any_size());
+}
+
+void ClockFaults::jump() {
+  const Duration size = any_size();
+  wrong_->machine.loop().step_clocks(size);
+  if (rng_.chance(0.3)) wrong_->machine.loop().step_wall_clock(-size);
+}
+
+void ClockFaults::drift() { wrong_->machine.loop().set_drift((2 * rng_.fraction() - 1) * kDriftMax); }
+
+// A node's lease rests on its clock running through a pause, so only a replica's stands still.
+void ClockFaults::freeze() {
+  if (!wrong_->is_replica || !wrong_->machine.running() || wrong_->machine.paused()) return;
+  wrong_->pause();
+  const Instant frozen_at = wrong_->machine.loop().now();
+  const Duration length = world_.between(0us, rng_.chance(0.7) ? 600ms : 3s);
+  world_.run_for(length);
+  wrong_->machine.loop().step_clocks(frozen_at - wrong_->machine.loop().now());
+  wrong_->resume();
+}
+
+// The delay grows by steps, so that no connection is given up, and then ends at once.
+void ClockFaults::slow_paths() {
+  heal();
+  Member* leader = cluster_.leader();
+  const Member& centre =
+      leader != nullptr && rng_.chance(0.8) ? *leader : *cluster_.members()[rng_.below(cluster_.members().size())];
+  const bool inward = rng_.chance(0.6);
+  for (const Member& replica : cluster_.replicas()) {
+    if (&replica == &centre || rng_.chance(0.1)) continue;
+    auto& path = slow_paths_.emplace_back(centre.machine.name(), replica.machine.name());
+    if (inward) std::swap(path.first, path.second);
+  }
+  const Duration delay = world_.between(0us, kDelayMax);
+  const auto at = [this](Duration time, Duration value) {
+    world_.after(time, [this, value, slowing = slowings_] {
+      if (slowing == slowings_) set_delay(value);
+    });
+  };
+  for (int step = 1; step <= kDelaySteps; ++step) at(step * 50ms, delay * step / kDelaySteps);
+  at(world_.between(kDelaySteps * 50ms, 5s), 0us);
+}
+
+void ClockFaults::set_delay(Duration delay) {
+  const Delay usual = world_.network().timing().delay;
+  for (const auto& [from, to] : slow_paths_)
+    world_.network().set_delay(from, to, {usual.least + delay, usual.most + delay});
+}
+
+void ClockFaults::heal() {
+  ++slowings_;
+  set_delay(0us);
+  slow_paths_.clear();
+}
+
+}  // namespace lockstep::sim

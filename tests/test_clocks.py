@@ -1,0 +1,46 @@
+"""Keys expire on time while one replica's clocks jump, the wall clock and the monotonic one together."""
+
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import lockstep, wait_until
+
+HOUR_S = 3600
+
+
+@pytest.fixture(scope="module")
+def wrong_clocks(tmp_path_factory):
+    library = tmp_path_factory.mktemp("clocks") / "wrong_clocks.so"
+    source = Path(__file__).parent / "harness" / "wrong_clocks.cc"
+    subprocess.run(["g++", "-shared", "-fPIC", source, "-o", library], check=True)
+    return library
+
+
+def error_link(replica):
+    return replica.directory.with_suffix(".clocks")
+
+
+@pytest.mark.parametrize("error_s, followers", [(HOUR_S, 2), (HOUR_S, 1), (-30, 2)])
+def test_a_jump_of_the_leaders_clocks_moves_no_deadline(make_cluster, wrong_clocks, error_s, followers):
+    cluster = make_cluster(nodes=1, form=False)
+    for replica in cluster.logs:
+        replica.command[:0] = ["env", f"LD_PRELOAD={wrong_clocks}", f"CLOCK_ERROR_LINK={error_link(replica)}"]
+    cluster.form()
+    leader = cluster.leader()
+    for follower in [replica for replica in cluster.logs if replica is not leader][followers:]:
+        wait_until(lambda: all(log["state"] != "recovering" for log in cluster.status()["logs"]), "all to vote")
+        follower.kill()
+    with cluster.client() as client:
+        client("SET", "login", 1, "EX", HOUR_S // 2)
+        error_link(leader).symlink_to(str(error_s))
+        sent = time.time()
+        client("SET", "lock", 1, "PX", 1000)
+        acknowledged = time.time()
+        assert sent + 0.75 <= client("PEXPIRETIME", "lock") / 1000 <= acknowledged + 1.25
+        wait_until(lambda: client("EXISTS", "lock") == 0, "the lock to expire", 3)
+        assert time.time() >= sent + 0.75
+        assert HOUR_S // 2 - 30 < client("STRICT", "TTL", "login") < HOUR_S // 2
+    assert "The clock of " + leader.address in lockstep("status", *cluster.admin_flags).stdout
