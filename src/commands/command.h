@@ -100,7 +100,8 @@ std::span<const Command* const> subcommands(View container);
 
 void for_each_key(const Command& command, Args args, Visitor<void(size_t index)> visit);
 
-constexpr View kFullError = "OOM the cluster is out of disk: delete data, or raise --disk on every node";
+constexpr View kFullError =
+    "OOM the cluster is out of disk, or of memory to index it: delete data, or raise --disk or --memory on every node";
 
 // The NOPERM error, unless the privilege suffices for the command.
 std::optional<Bytes> forbidden(const Command& command, Privilege privilege);
