@@ -9,6 +9,7 @@ struct CpuTime {
   Duration system{};
 };
 
-CpuTime cpu_time();  // of all of this process's threads
+CpuTime cpu_time();     // of all of this process's threads
+size_t usable_cores();  // by this process's affinity, and the CPU quotas of its cgroups
 
 }  // namespace lockstep::io

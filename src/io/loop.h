@@ -1,5 +1,6 @@
-// A process's one thread of control. Every callback in the system runs on it, never from inside the call that
-// registered it. A turn is: wait for events, run their callbacks, run the deferred tasks, send what was written.
+// A process's one thread of control. Every callback but Socket::Handler::on_data_aside runs on it, never from inside
+// the call that registered it. A turn is: wait for events, run their callbacks, run the deferred tasks, send what was
+// written.
 #pragma once
 
 #include "base/bytes.h"
@@ -37,6 +38,8 @@ class Alarm {
   virtual bool pending() const = 0;
 };
 
+constexpr size_t kClientThreadsMax = 16;  // they are numbered from 0, which is the loop's own thread
+
 class Loop {
  public:
   virtual ~Loop() = default;
@@ -44,9 +47,14 @@ class Loop {
   virtual Instant now() = 0;  // read afresh on each call; keeps counting while the process or machine is paused
   virtual UnixMs wall_ms() = 0;
   virtual uint64_t entropy() = 0;
+  virtual Duration idle_time() const { return 0us; }  // in all
 
   virtual std::unique_ptr<Alarm> alarm(Task task) = 0;
   virtual std::unique_ptr<Worker> worker(View name, Urgency urgency) = 0;
+
+  // Client threads read the loop's state between its callbacks. A long callback lets them in here, whenever what they
+  // read is whole. It costs nothing if none is waiting.
+  virtual void let_threads_read() = 0;
 
   // Ends the process with this exit status at the end of this turn. The first call counts.
   virtual void stop(int status) = 0;

@@ -14,6 +14,11 @@ class Socket {
    public:
     virtual ~Handler() = default;
     virtual void on_data(View bytes) = 0;  // the view ends with the call
+    // A client's input is offered here first, on a client thread, while nothing is unsent. The loop stands still
+    // between two steps, but other threads do the same for other sockets: so this may read the loop's state, and change
+    // only what is this connection's or this thread's own. It must be brief, and is called again while it takes
+    // anything. Returns how many bytes it has answered in `replies`. The rest goes to `on_data`.
+    virtual size_t on_data_aside(View /*bytes*/, Bytes& /*replies*/, size_t /*thread*/) { return 0; }
     // How much the next `on_data` should bring at most; never 0. What was already received may exceed it.
     virtual size_t appetite() const { return SIZE_MAX; }
     virtual void on_drained() {}  // `unsent` is zero: once for each `watch_drain`
@@ -45,7 +50,7 @@ class Listener {
   virtual Bytes address() const = 0;  // with the port that was chosen, if 0 was asked for
 };
 
-// Other threads may make the system calls for clients' many small requests, and clients are the first to be turned
+// Client threads receive clients' many small requests, and clients are the first to be turned
 // away when descriptors run short.
 enum class Traffic : uint8_t { kMembers, kClients };
 

@@ -62,11 +62,13 @@ void Schedule::run_timers() {
       due_.push_back(entry);
     }
   }
-  while (!due_.empty()) due_.front().ring();
+  ring_all(due_);
 }
 
-void Schedule::run_deferred() {
-  while (!this_turn_.empty()) this_turn_.front().ring();
+void Schedule::run_deferred() { ring_all(this_turn_); }
+
+void Schedule::ring_all(Chain<Entry>& entries) {
+  for (; !entries.empty(); clock_.let_threads_read()) entries.front().ring();
 }
 
 void Schedule::clear() {

@@ -58,6 +58,8 @@ class Schedule {
     bool* destroyed_ = nullptr;  // set while the task runs
   };
 
+  void ring_all(Chain<Entry>& entries);
+
   Loop& clock_;
   Task changed_;
   boost::intrusive::multiset<Entry, boost::intrusive::constant_time_size<false>> timers_;  // ties in the order set

@@ -1,7 +1,7 @@
 // What sockets cost: a server that answers each small request after a set amount of work, and a load from a second
 // process. Prints requests a second, the server's CPU time for each, and latency.
 //
-//   socket_bench --server_cores=0,1 --load_cores=2,3,4,5 --helpers=1 --work_ns=4000 --rate=100000
+//   socket_bench --server_cores=0,1 --load_cores=2,3,4,5 --work_ns=4000 --rate=100000
 #include <absl/flags/flag.h>
 #include <absl/flags/parse.h>
 #include <sys/wait.h>
@@ -17,11 +17,11 @@
 ABSL_FLAG(std::vector<std::string>, server_cores, {"0"}, "where the server runs");
 ABSL_FLAG(std::vector<std::string>, load_cores, {"1"}, "where the load runs, a thread on each");
 ABSL_FLAG(int, port, 7379, "on 127.0.0.1");
-ABSL_FLAG(int, helpers, 0, "threads that share the server's system calls");
 ABSL_FLAG(int, connections, 128, "in all");
 ABSL_FLAG(int, pipeline, 1, "requests sent together");
 ABSL_FLAG(int, reply_bytes, 400, "of each reply");
-ABSL_FLAG(int, work_ns, 0, "that the loop spends on each request");
+ABSL_FLAG(int, work_ns, 0, "that each request takes");
+ABSL_FLAG(int, aside_percent, 0, "of requests, those that a client thread can answer");
 ABSL_FLAG(int, rate, 0, "requests a second, at random moments; 0 sends the next on each reply");
 ABSL_FLAG(bool, churn, false, "a new connection for each request");
 ABSL_FLAG(int, seconds, 2, "measured, after half a second");
@@ -62,9 +62,10 @@ class Server {
     const double all_before = cpu_us(CLOCK_PROCESS_CPUTIME_ID);
     const double loop_before = cpu_us(CLOCK_THREAD_CPUTIME_ID);
     run_for(std::chrono::seconds(GetFlag(FLAGS_seconds)));
-    fmt::print("{:8.0f} /s  cpu {:5.2f} us  on the loop {:5.2f} us", answered_ / GetFlag(FLAGS_seconds),
-               (cpu_us(CLOCK_PROCESS_CPUTIME_ID) - all_before) / answered_,
-               (cpu_us(CLOCK_THREAD_CPUTIME_ID) - loop_before) / answered_);
+    const auto answered = static_cast<double>(answered_.load());
+    fmt::print("{:8.0f} /s  cpu {:5.2f} us  on the loop {:5.2f} us", answered / GetFlag(FLAGS_seconds),
+               (cpu_us(CLOCK_PROCESS_CPUTIME_ID) - all_before) / answered,
+               (cpu_us(CLOCK_THREAD_CPUTIME_ID) - loop_before) / answered);
     std::ignore = std::fflush(stdout);
     run_for(kWarmUp);
   }
@@ -73,12 +74,18 @@ class Server {
   struct Peer final : Socket::Handler {
     Peer(Server& server, std::unique_ptr<Socket> socket) : server(server), socket(std::move(socket)) {}
 
-    void on_data(View bytes) override {
+    size_t on_data_aside(View bytes, Bytes& replies, size_t /*thread*/) override {
+      if (rng.below(100) >= server.aside_percent_) return 0;
+      answer(bytes, replies);
+      return bytes.size();
+    }
+    void on_data(View bytes) override { answer(bytes, socket->output()); }
+    void answer(View bytes, Bytes& replies) {
       for (received += bytes.size(); received >= kRequestBytes; received -= kRequestBytes) {
         if (server.work_ > 0ns) {
           for (const auto end = Clock::now() + server.work_; Clock::now() < end;) continue;
         }
-        socket->output() += server.reply_;
+        replies += server.reply_;
         ++server.answered_;
       }
     }
@@ -88,6 +95,7 @@ class Server {
     std::unique_ptr<Socket> socket;
     std::list<Peer>::iterator place;
     size_t received = 0;
+    Rng rng{server.peers_.size()};
   };
 
   void run_for(Duration length) {
@@ -98,10 +106,11 @@ class Server {
 
   const Bytes reply_ = Bytes(GetFlag(FLAGS_reply_bytes), 'r');
   const std::chrono::nanoseconds work_{GetFlag(FLAGS_work_ns)};
-  std::unique_ptr<System> system_ = make_system({.helpers = GetFlag(FLAGS_helpers)});
+  const uint64_t aside_percent_ = GetFlag(FLAGS_aside_percent);
+  std::unique_ptr<System> system_ = make_system();
   std::list<Peer> peers_;
   std::unique_ptr<Listener> listener_;
-  double answered_ = 0;
+  std::atomic<uint64_t> answered_ = 0;
 };
 
 // One thread's share of the load. It never sleeps, so that the server does not pay for waking it.

@@ -1,6 +1,7 @@
 // The real Env: Linux's clocks, threads, sockets and files. Whatever was made from it must be destroyed before it.
 #pragma once
 
+#include "io/cpu.h"
 #include "io/env.h"
 
 namespace lockstep::io {
@@ -16,11 +17,9 @@ class System {
   virtual void on_signal(int signal, Task task) = 0;
 };
 
-int usual_helpers();  // for the cores that this process may use
-
 struct SystemOptions {
-  bool io_uring = true;           // where the kernel allows it
-  int helpers = usual_helpers();  // share a busy loop's system calls, once it listens for Traffic::kClients
+  bool io_uring = true;             // where the kernel allows it
+  size_t threads = usable_cores();  // that serve Traffic::kClients, the loop's included; at most kClientThreadsMax
 };
 
 std::unique_ptr<System> make_system(const SystemOptions& options = {});

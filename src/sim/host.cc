@@ -6,6 +6,9 @@
 namespace lockstep::sim {
 namespace {
 
+constexpr size_t kClientThreads = 3;
+constexpr size_t kAsideBytes = 2 * kKiB;
+
 // Answers on the way back from `in`, if anyone is left there to hear.
 void send_reset(Pipe& in) {
   if (const std::shared_ptr<Pipe> back = in.back.lock()) back->send([&pipe = *back] { pipe.broken = true; });
@@ -15,8 +18,9 @@ void send_reset(Pipe& in) {
 
 class Host::Socket final : public io::Socket {
  public:
-  Socket(Host& host, std::shared_ptr<Pipe> in, std::shared_ptr<Pipe> out, uint16_t port, Bytes peer)
-      : host_(host), in_(std::move(in)), out_(std::move(out)), port_(port), peer_(std::move(peer)) {
+  Socket(Host& host, std::shared_ptr<Pipe> in, std::shared_ptr<Pipe> out, uint16_t port, Bytes peer,
+         io::Traffic traffic = io::Traffic::kMembers)
+      : host_(host), in_(std::move(in)), out_(std::move(out)), port_(port), peer_(std::move(peer)), traffic_(traffic) {
     if (!host_.loop_.running()) return;
     open_ = true;
     host_.sockets_[number_] = this;
@@ -124,18 +128,42 @@ class Host::Socket final : public io::Socket {
 
   void read_soon() {
     if (handler_ == nullptr || std::exchange(read_planned_, true)) return;
-    host_.loop_.post(if_open([this] {
+    Task on_loop = if_open([this] {
       read_planned_ = false;
       read();
-    }));
+    });
+    if (traffic_ != io::Traffic::kClients) return host_.loop_.post(std::move(on_loop));
+    host_.loop_.post_aside(
+        [&loop = host_.loop_, aside = if_open([this] { read_aside(); }), on_loop = std::move(on_loop)]() mutable {
+          aside();
+          loop.post(std::move(on_loop));
+        });
+  }
+
+  // A client thread has the first look, at any point where the loop lets one in.
+  void read_aside() {
+    while (!paused_ && !in_->broken && unsent() == 0 && !in_->received.empty()) {
+      Bytes replies;
+      const size_t thread = host_.network_.timeline_.rng().below(kClientThreads);
+      const size_t taken = handler_->on_data_aside(View(in_->received).substr(0, kAsideBytes), replies, thread);
+      if (taken == 0) break;
+      take(taken);
+      output() += replies;
+      flush();
+    }
+  }
+
+  Bytes take(size_t bytes_max) {
+    Bytes bytes = in_->received.substr(0, bytes_max);
+    in_->received.erase(0, bytes.size());
+    in_->unread_bytes -= bytes.size();
+    if (in_->wake_writer) in_->wake_writer();
+    return bytes;
   }
 
   void read() {
     if (!paused_ && !in_->received.empty()) {
-      const Bytes bytes = in_->received.substr(0, handler_->appetite());
-      in_->received.erase(0, bytes.size());
-      in_->unread_bytes -= bytes.size();
-      if (in_->wake_writer) in_->wake_writer();
+      const Bytes bytes = take(handler_->appetite());
       if (!in_->received.empty() || in_->finished || in_->broken) read_soon();
       handler_->on_data(bytes);
     } else if (in_->broken) {
@@ -153,6 +181,7 @@ class Host::Socket final : public io::Socket {
   const std::shared_ptr<Pipe> out_;
   const uint16_t port_;
   const Bytes peer_;
+  const io::Traffic traffic_;
   Handler* handler_ = nullptr;
   Bytes output_;
   uint64_t total_sent_ = 0;
@@ -167,8 +196,8 @@ class Host::Socket final : public io::Socket {
 
 class Host::Listener final : public io::Listener {
  public:
-  Listener(Host& host, uint16_t port, Accept accept)
-      : host_(host), port_(port), accept_(std::make_shared<Accept>(std::move(accept))) {
+  Listener(Host& host, uint16_t port, io::Traffic traffic, Accept accept)
+      : traffic(traffic), host_(host), port_(port), accept_(std::make_shared<Accept>(std::move(accept))) {
     host_.listeners_[port_] = this;
   }
   ~Listener() override {
@@ -182,6 +211,8 @@ class Host::Listener final : public io::Listener {
       if (const std::shared_ptr<Accept> alive = accept.lock()) (*alive)(std::move(socket));
     });
   }
+
+  const io::Traffic traffic;
 
  private:
   Host& host_;
@@ -202,14 +233,14 @@ uint16_t Host::free_port() {
   return last_port_;
 }
 
-Result<std::unique_ptr<io::Listener>> Host::listen(View address, io::Traffic /*traffic*/, Accept accept) {
+Result<std::unique_ptr<io::Listener>> Host::listen(View address, io::Traffic traffic, Accept accept) {
   const Result<io::Address> parsed = io::Address::parse(address);
   RETURN_IF_ERROR(parsed.status());
   if (parsed->host != name_ && !parsed->is_loopback() && !parsed->is_wildcard()) {
     return failure("cannot listen on {}: this machine is {}", address, name_);
   }
   if (listeners_.contains(parsed->port)) return failure("cannot listen on {}: Address already in use", address);
-  return std::make_unique<Listener>(*this, parsed->port == 0 ? free_port() : parsed->port, std::move(accept));
+  return std::make_unique<Listener>(*this, parsed->port == 0 ? free_port() : parsed->port, traffic, std::move(accept));
 }
 
 std::unique_ptr<io::Socket> Host::connect(View address) {
@@ -233,7 +264,8 @@ void Host::accept(Pipe& in, uint16_t port, const Bytes& peer) {
   const std::shared_ptr<Pipe> out = in.back.lock();
   if (listener == listeners_.end() || !out) return send_reset(in);
   out->send([&pipe = *out] { pipe.established = true; });
-  listener->second->offer(std::make_unique<Socket>(*this, in.shared_from_this(), out, port, peer));
+  listener->second->offer(
+      std::make_unique<Socket>(*this, in.shared_from_this(), out, port, peer, listener->second->traffic));
 }
 
 void Host::reset(const Host& peer) {

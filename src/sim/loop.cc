@@ -95,6 +95,7 @@ void Loop::end_life() {
   schedule_.clear();
   workers_.clear();
   events_.clear();
+  asides_.clear();
   sends_.clear();
 }
 
@@ -114,6 +115,24 @@ void Loop::post_after(Duration delay, Task event) {
   timeline_.after(delay, [this, life = life_, event = std::move(event)]() mutable {
     if (life == life_) post(std::move(event));
   });
+}
+
+void Loop::post_aside(Task step) {
+  if (!running_) return;
+  asides_.push_back(std::move(step));
+  wake();
+}
+
+void Loop::let_threads_read() {
+  while (!asides_.empty() && timeline_.rng().chance(0.25)) run_aside();
+}
+
+// Threads overtake each other.
+void Loop::run_aside() {
+  std::swap(asides_.front(), asides_[timeline_.rng().below(asides_.size())]);
+  Task step = std::move(asides_.front());
+  asides_.pop_front();
+  step();
 }
 
 void Loop::send_later(Task send) {
@@ -138,7 +157,7 @@ void Loop::wake() {
 
 void Loop::plan_next_turn() {
   if (turning_ || paused_ || !running_) return;
-  if (schedule_.busy() || !events_.empty() || !sends_.empty() || exit_status_) return wake();
+  if (schedule_.busy() || !events_.empty() || !asides_.empty() || !sends_.empty() || exit_status_) return wake();
   const std::optional<Instant> deadline = schedule_.first_deadline();
   if (!deadline) return;
   const double wait = std::ceil(static_cast<double>((*deadline - now()).count()) / (1 + drift_));
@@ -165,6 +184,7 @@ void Loop::turn() {
   run_batch(events_);
   schedule_.run_timers();
   schedule_.run_deferred();
+  while (!asides_.empty()) run_aside();
   run_batch(sends_);
   turning_ = false;
   if (exit_status_) return stopped_(*exit_status_);

@@ -23,6 +23,7 @@ class Loop final : public io::Loop {
   uint64_t entropy() override { return timeline_.rng()(); }
   std::unique_ptr<io::Alarm> alarm(Task task) override { return schedule_.alarm(std::move(task)); }
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
+  void let_threads_read() override;
   void stop(int status) override;
 
   Timing& timing() { return timing_; }
@@ -42,7 +43,8 @@ class Loop final : public io::Loop {
   bool turning() const { return turning_; }
   void post(Task event);  // runs in the next turn, unless the process ends first
   void post_after(Duration delay, Task event);
-  void send_later(Task send);                    // runs at the end of the turn
+  void post_aside(Task step);  // of a client thread: runs in this turn or the next, at any `let_threads_read`
+  void send_later(Task send);  // runs at the end of the turn
   void spend(Duration time) { spent_ += time; }  // a blocking call took this long, which delays its job's `done`
   void run_jobs_early();                         // gives some workers' next jobs the chance to be caught by a crash
 
@@ -68,6 +70,7 @@ class Loop final : public io::Loop {
   void wake();
   void plan_next_turn();
   void turn();
+  void run_aside();
   void run_batch(std::vector<Task>& tasks);
 
   Timeline& timeline_;
@@ -88,6 +91,7 @@ class Loop final : public io::Loop {
   std::optional<int> exit_status_;
   io::Schedule schedule_;
   std::vector<Task> events_;
+  std::deque<Task> asides_;
   std::vector<Task> sends_;
   std::vector<Task> batch_;
   io::Chain<Worker> workers_;

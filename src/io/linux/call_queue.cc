@@ -52,10 +52,6 @@ Instant CallQueue::waiting_since() const {
 }
 
 bool CallQueue::make(Call& call) const {
-  if (kind_ == Kind::kReceive) {
-    call.result_ = receive_some(call.descriptor_, call.bytes);
-    return true;
-  }
   call.result_ = kind_ == Kind::kSend ? send_some(call.descriptor_, call.bytes) : submit_all(call.descriptor_);
   return call.result_ >= std::ssize(call.bytes);
 }
@@ -76,13 +72,12 @@ bool CallQueue::make_one() {
   return true;
 }
 
-CallQueue::Call* CallQueue::collect() {
+void CallQueue::collect() {
   for (; collected_ < pushed_.load(std::memory_order_relaxed); ++collected_) {
     Call& call = at(collected_);
-    if (!call.done()) return &call;
+    if (!call.done()) return;
     hand_back(call);
   }
-  return nullptr;
 }
 
 void CallQueue::recall(Call& call) {
@@ -91,32 +86,25 @@ void CallQueue::recall(Call& call) {
   if (state == Call::State::kDone) hand_back(call);
 }
 
-void CallQueue::recall_all() {
-  recalled_ = std::max(recalled_, collected_);
-  while (recalled_ < pushed_.load(std::memory_order_relaxed)) recall(at(recalled_++));
-}
-
 void CallQueue::bequeath(Call& call, std::unique_ptr<Caller> heir) {
   call.caller_ = heir.get();
   call.heir_ = std::move(heir);
   recall(call);
 }
 
-void CallQueue::discard(Call& call) {
-  call.caller_ = nullptr;
-  while (!call.done()) {
-    if (!make_one()) std::this_thread::yield();
-  }
-}
-
 void CallQueue::discard_all() {
-  for (Call& call : *calls_) discard(call);
+  for (Call& call : *calls_) {
+    call.caller_ = nullptr;
+    while (!call.done()) {
+      if (!make_one()) std::this_thread::yield();
+    }
+  }
 }
 
 void CallQueue::hand_back(Call& call) {
   if (call.caller_ == nullptr || !call.done()) return;
   const std::unique_ptr<Caller> heir = std::move(call.heir_);
-  std::exchange(call.caller_, nullptr)->on_returned(kind_, call.bytes, call.result_);
+  std::exchange(call.caller_, nullptr)->on_returned(call.bytes, call.result_);
 }
 
 }  // namespace lockstep::io

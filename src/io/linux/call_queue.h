@@ -15,21 +15,20 @@ ssize_t submit_all(int ring);  // hands the kernel what was put on an io_uring
 // Only `waiting` and `make_one` are for other threads than the loop's.
 class CallQueue {
  public:
-  enum class Kind : uint8_t { kSend, kReceive, kSubmit };
+  enum class Kind : uint8_t { kSend, kSubmit };
 
   class Caller {
    public:
     virtual ~Caller() = default;
-    virtual void on_returned(Kind kind, Bytes& bytes, ssize_t result) = 0;
+    virtual void on_returned(Bytes& bytes, ssize_t result) = 0;
   };
 
   class alignas(64) Call {
    public:
     bool done() const { return state_.load(std::memory_order_acquire) == State::kDone; }
-    bool awaited() const { return state_.load(std::memory_order_relaxed) == State::kAwaited; }
     size_t unsent() const { return bytes.size() - (done() ? std::max<ssize_t>(result_, 0) : 0); }
 
-    Bytes bytes;  // to send, or to receive into
+    Bytes bytes;  // to send
 
    private:
     friend CallQueue;
@@ -54,12 +53,10 @@ class CallQueue {
   Instant waiting_since() const;  // the end of time, if none is
 
   // A call goes back to its caller through one of these, or by itself if it failed to send or submit everything.
-  Call* collect();          // those that are done, in order; returns the first that is not
-  void recall(Call& call);  // now if it is done, or else as soon as it is
-  void recall_all();
+  void collect();                                           // those that are done, in order
+  void recall(Call& call);                                  // now if it is done, or else as soon as it is
   void bequeath(Call& call, std::unique_ptr<Caller> heir);  // as `recall`, for a caller that is going away
-  void discard(Call& call);                                 // waits for it
-  void discard_all();
+  void discard_all();                                       // waits for them
 
  private:
   static constexpr size_t kCalls = 512;
@@ -76,7 +73,6 @@ class CallQueue {
   alignas(64) std::atomic<uint64_t> claimed_ = 0;
   alignas(64) std::atomic<uint64_t> pushed_ = 0;
   alignas(64) uint64_t collected_ = 0;
-  uint64_t recalled_ = 0;
 };
 
 }  // namespace lockstep::io

@@ -1,9 +1,8 @@
-// Threads that share a busy loop's system calls, which are nearly all that a small request costs. They know nothing of
-// connections or files: the loop still decides what is read and written, and when.
+// The client threads. They receive clients' input and answer what they can of it (inlets.h), and make the system calls
+// that a busy loop queues. The loop joins in whenever it has nothing else to do, so the cores share the work evenly.
 //
-// A loop with time to spare makes its own calls and wakes nobody. One that has had no rest for a while queues them. It
-// takes from the queues too, when it has nothing else to do or they grow old, so the cores share the work evenly and a
-// helper that gets no core delays only the call that it holds.
+// One thread waits in epoll, and the others are parked until it finds a queue there: a thread woken for each request
+// would cost more than the request.
 #pragma once
 
 #include <semaphore.h>
@@ -11,64 +10,58 @@
 #include <thread>
 
 #include "io/linux/call_queue.h"
+#include "io/linux/inlets.h"
 
 namespace lockstep::io {
 
-class Crew final : EventLoop::Sender, EventLoop::Assistant {
+class Crew final : EventLoop::Assistant {
  public:
-  Crew(EventLoop& loop, int helpers);
+  Crew(EventLoop& loop, size_t threads);  // counting the loop's
   ~Crew() override;
 
-  void enlist();                               // until then the loop makes every call
-  void send_later(EventLoop::Sender& sender);  // as on the loop
+  void enlist();  // until then the loop does everything
+  bool enlisted() const { return !threads_.empty(); }
+  void send_later(EventLoop::Sender& sender) { loop_.send_later(sender); }
 
-  // Each returns null if the caller had better make the call itself. A receive is for a socket's event, and comes back
-  // before this turn's deferred tasks. The others are for `send_gathered`.
-  CallQueue::Call* receive(CallQueue::Caller& caller, int descriptor, size_t bytes_max);
+  // For `send_gathered`. Each returns null if the caller has to make the call itself.
   CallQueue::Call* send(CallQueue::Caller& caller, int descriptor, Visitor<Bytes()> take_bytes);
   CallQueue::Call* submit(CallQueue::Caller& caller, int ring);
 
-  CallQueue& receives() { return receives_; }
+  Inlets& inlets() { return inlets_; }
   CallQueue& sends() { return sends_; }
   CallQueue& submissions() { return submissions_; }
 
  private:
-  bool holds_work() const override { return backlog() > 0; }
+  bool holds_work() const override { return backlog() > 0 || help_wanted_.load(); }
   void on_spare_time() override;
-  void before_deferred() override;
-  void send_gathered() override;
+  void before_sends() override;
   void after_sends() override;
 
-  size_t backlog() const { return sends_.waiting() + (2 * submissions_.waiting()); }  // in sends' worth of time
+  // In sends' worth of time.
+  size_t backlog() const { return sends_.waiting() + (2 * (submissions_.waiting() + inlets_.unfinished())); }
   Duration age() const;
   // The kernel finishes a read on the thread that submitted it, under a lock that the next submission holds. So the
-  // loop leaves those to a helper that is at work.
-  bool make_one_on_loop() {
-    return awake_.load(std::memory_order_relaxed) > 0 ? sends_.make_one() || submissions_.make_one() : make_one();
-  }
+  // loop leaves those to a thread that is at work.
+  bool make_one_on_loop() { return asleep_.load() ? make_one() : sends_.make_one() || submissions_.make_one(); }
   bool make_one() { return submissions_.make_one() || sends_.make_one(); }
-  void wake_another(int awake);
-  void help();
-  void leave_loops_core() const;
+  void work(size_t thread);
+  bool park();
+  bool unpark();
 
   EventLoop& loop_;
-  const int helpers_max_;
-  const pid_t loop_thread_ = gettid();
-  Chain<EventLoop::Sender> senders_;
-  size_t senders_count_ = 0;
-  size_t turn_calls_ = 0;
-  bool enlisted_ = false;
-  bool sharing_ = false;
+  const size_t threads_max_;  // besides the loop's
   Instant now_;
-  CallQueue receives_;
+  Inlets inlets_;
+  Inlets::Lane lane_;  // the loop's
   CallQueue sends_;
   CallQueue submissions_;
 
-  alignas(64) std::atomic<int> awake_ = 0;
-  std::atomic<int> loop_core_ = -1;
+  alignas(64) std::atomic<size_t> unparked_ = 1;
+  std::atomic<bool> asleep_ = false;       // the one unparked thread is, and nobody has rung yet
+  std::atomic<bool> help_wanted_ = false;  // of the loop: all threads are at work, and clients still queue
   std::atomic<bool> closing_ = false;
-  sem_t wakings_{};
-  std::vector<std::thread> helpers_;  // started when first needed
+  sem_t unparkings_{};
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace lockstep::io

@@ -1,4 +1,4 @@
-// Helper threads take part only under load, so this keeps many connections busy while they pause and close.
+// Keeps many connections busy on client threads and the loop in turn, while they pause and close.
 #include <gtest/gtest.h>
 
 #include <list>
@@ -11,9 +11,10 @@ namespace {
 
 class Storm {
  public:
-  explicit Storm(int helpers) : system_(make_system({.helpers = helpers})) {}
+  explicit Storm(size_t threads) : system_(make_system({.threads = threads})) {}
 
-  void run(int conversations) {
+  // Returns how many bytes were echoed aside.
+  size_t run(int conversations) {
     const auto listener = env_.network.listen("127.0.0.1:0", Traffic::kClients, [this](auto socket) {
       Echo& echo = echoes_.emplace_front(*this, std::move(socket));
       echo.place = echoes_.begin();
@@ -22,6 +23,7 @@ class Storm {
     std::list<Talker> talkers;
     for (int count = 0; count < 100; ++count) talkers.emplace_back(*this);
     EXPECT_TRUE(testing::run_until(*system_, [&] { return finished_ >= conversations; }, 300s));
+    return echoed_aside_;
   }
 
  private:
@@ -30,12 +32,22 @@ class Storm {
     Echo(Storm& storm, std::unique_ptr<Socket> made) : storm(storm), socket(std::move(made)) { socket->start(*this); }
 
     size_t appetite() const override { return limit; }
+    size_t on_data_aside(View bytes, Bytes& replies, size_t /*thread*/) override {
+      EXPECT_FALSE(resume->pending());
+      EXPECT_EQ(storm.steps_begun_, storm.steps_ended_);
+      const View taken = bytes.substr(0, std::min(bytes.find('.'), rng.chance(0.2) ? 0 : rng.below(3000)));
+      replies += taken;
+      storm.echoed_aside_ += taken.size();
+      return taken.size();
+    }
     void on_data(View bytes) override {
+      ++storm.steps_begun_;
       EXPECT_FALSE(resume->pending());
       EXPECT_LE(bytes.size(), limit);
       socket->output() += bytes;
       if (storm.rng_.chance(0.1)) storm.echoes_.front().pause();
       if (storm.rng_.chance(0.05)) socket->flush();
+      ++storm.steps_ended_;
       if (bytes.ends_with('.')) storm.echoes_.erase(place);
     }
     void on_closed(const Status& /*cause*/) override { storm.echoes_.erase(place); }
@@ -47,6 +59,7 @@ class Storm {
     Storm& storm;
     std::unique_ptr<Socket> socket;
     const size_t limit = 500 + storm.rng_.below(5000);
+    Rng rng{storm.rng_()};
     std::unique_ptr<Alarm> resume = storm.env_.loop.alarm([this] { socket->pause_reading(false); });
     std::list<Echo>::iterator place;
   };
@@ -88,10 +101,13 @@ class Storm {
   Bytes address_;
   std::list<Echo> echoes_;
   int finished_ = 0;
+  int steps_begun_ = 0;
+  int steps_ended_ = 0;
+  std::atomic<size_t> echoed_aside_ = 0;
 };
 
 TEST(Crew, EveryByteComesBackInOrder) {
-  for (const int helpers : {0, 1, 4}) Storm(helpers).run(2000);
+  for (const size_t threads : {1, 2, 5}) EXPECT_EQ(Storm(threads).run(2000) > 0, threads > 1);
 }
 
 }  // namespace

@@ -80,7 +80,9 @@ void EventLoop::stop(int status) {
 }
 
 int EventLoop::run() {
+  lock_.unlock();
   while (!exit_status_) turn();
+  lock_.lock();
   return *std::exchange(exit_status_, std::nullopt);
 }
 
@@ -110,7 +112,10 @@ void EventLoop::run_posted() {
     const std::lock_guard lock(mutex_);
     running_.swap(posted_);
   }
-  for (Task& task : running_) task();
+  for (Task& task : running_) {
+    task();
+    lock_.pass();
+  }
   running_.clear();
 }
 
@@ -138,7 +143,7 @@ int EventLoop::look_for_events() {
   if (may_sleep) {
     wake_up();
     const Instant ended = now();
-    slept_ += ended - began;
+    idle_ += ended - began;
     if (ended - began > kShortestSleep) last_rest_ = ended;
   } else if (free && assisting && count == 0) {
     assistant_->on_spare_time();
@@ -150,9 +155,9 @@ int EventLoop::look_for_events() {
 void EventLoop::weigh_load(Instant now) {
   constexpr Duration kPeriod = 10ms;
   if (now - weighed_at_ < kPeriod) return;
-  if (2 * slept_ < now - weighed_at_) busy_until_.store(now + (5 * kPeriod), std::memory_order_relaxed);
+  if (2 * (idle_ - idle_then_) < now - weighed_at_) busy_until_.store(now + (5 * kPeriod), std::memory_order_relaxed);
   weighed_at_ = now;
-  slept_ = 0us;
+  idle_then_ = idle_;
 }
 
 // A write passes through the members' sockets several times, and must not wait behind thousands of clients at each.
@@ -171,23 +176,27 @@ void EventLoop::turn() {
   const int count = look_for_events();
   if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
 
+  lock_.lock();
   schedule_.begin_turn();
   for (events_ = std::span(event_space_).first(count); !events_.empty();) {
     const epoll_event event = events_.front();
     events_ = events_.subspan(1);
     if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
+    lock_.pass();
   }
   run_posted();
   schedule_.run_timers();
-  if (assistant_ != nullptr) assistant_->before_deferred();
   schedule_.run_deferred();
-  send_all(senders_);
+  if (assistant_ != nullptr) assistant_->before_sends();
+  send_all();
+  lock_.unlock();
   if (assistant_ != nullptr) assistant_->after_sends();
 }
 
-void EventLoop::send_all(Chain<Sender>& senders) {
+// Those that join meanwhile are for the next turn.
+void EventLoop::send_all() {
   Chain<Sender> due;
-  due.swap(senders);
+  due.swap(senders_);
   while (!due.empty()) {
     Sender& sender = due.front();
     due.pop_front();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "io/linux/descriptor.h"
+#include "io/linux/phase_lock.h"
 #include "io/schedule.h"
 
 namespace lockstep::io {
@@ -51,9 +52,10 @@ class EventLoop final : public Loop {
    public:
     virtual ~Assistant() = default;
     virtual bool holds_work() const = 0;  // then the loop does not sleep, but offers its spare time
-    virtual void on_spare_time() = 0;
-    virtual void before_deferred() = 0;
+    virtual void before_sends() = 0;
+    // These two are called without the lock.
     virtual void after_sends() = 0;
+    virtual void on_spare_time() = 0;
   };
 
   EventLoop();
@@ -61,8 +63,10 @@ class EventLoop final : public Loop {
   Instant now() override;
   UnixMs wall_ms() override;
   uint64_t entropy() override;
+  Duration idle_time() const override { return idle_; }
   std::unique_ptr<Alarm> alarm(Task task) override { return schedule_.alarm(std::move(task)); }
   std::unique_ptr<Worker> worker(View name, Urgency urgency) override;
+  void let_threads_read() override { lock_.pass(); }
   void stop(int status) override;
 
   int run();
@@ -71,14 +75,15 @@ class EventLoop final : public Loop {
     if (!sender.is_linked()) senders_.push_back(sender);
   }
   void set_assistant(Assistant* assistant) { assistant_ = assistant; }
+  PhaseLock& lock() { return lock_; }               // held by the loop, except between its turns
   Instant last_rest() const { return last_rest_; }  // when it last had nothing to do
   bool busy(Instant now) const { return now < busy_until_.load(std::memory_order_relaxed); }  // from any thread
-  static void send_all(Chain<Sender>& senders);  // those that join meanwhile stay
 
  private:
-  static constexpr size_t kEventsPerTurn = 32;  // so replies leave, and helpers start, while others wait to be read
+  static constexpr size_t kEventsPerTurn = 32;  // so replies leave while others wait to be read
 
   void turn();
+  void send_all();
   void arm_timer();
   int look_for_events();
   void weigh_load(Instant now);
@@ -87,6 +92,7 @@ class EventLoop final : public Loop {
   void wake_up();
   void run_posted();
 
+  PhaseLock lock_;
   Descriptor epoll_;
   Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
   Descriptor timer_;
@@ -100,8 +106,9 @@ class EventLoop final : public Loop {
   Chain<Sender> senders_;
   Assistant* assistant_ = nullptr;
   Instant last_rest_;
+  Duration idle_{0};
   Instant weighed_at_ = now();
-  Duration slept_{0};  // since then
+  Duration idle_then_{0};
   std::atomic<Instant> busy_until_{};
   std::optional<int> exit_status_;
 

@@ -11,15 +11,15 @@ constexpr size_t kStreamingBytes = 32 * kKiB;
 // Keeps a closed socket's descriptor while another thread may use it, and then sends what was written behind.
 class LastWords final : public CallQueue::Caller {
  public:
-  LastWords(Descriptor descriptor, View rest) : descriptor_(std::move(descriptor)), rest_(rest) {}
+  LastWords(std::shared_ptr<Descriptor> descriptor, View rest) : descriptor_(std::move(descriptor)), rest_(rest) {}
 
-  void on_returned(CallQueue::Kind /*kind*/, Bytes& bytes, ssize_t result) override {
-    if (result == std::ssize(bytes) && !rest_.empty()) send_some(*descriptor_, rest_);
+  void on_returned(Bytes& bytes, ssize_t result) override {
+    if (result == std::ssize(bytes) && !rest_.empty()) send_some(**descriptor_, rest_);
     Bytes().swap(bytes);
   }
 
  private:
-  Descriptor descriptor_;
+  std::shared_ptr<Descriptor> descriptor_;
   Bytes rest_;
 };
 
@@ -32,14 +32,17 @@ PolledSocket::~PolledSocket() {
   handler_ = nullptr;
   flush();
   watch_.reset();
-  if (receiving_ != nullptr) shared_.crew.receives().discard(*receiving_);
+  if (inlet_ != nullptr) {
+    if (sending_ == nullptr) inlet_->last_words = output_.unsent();
+    shared_.crew.inlets().close(*inlet_, has_inlet_);
+  }
   if (sending_ != nullptr)
     shared_.crew.sends().bequeath(*sending_, std::make_unique<LastWords>(std::move(descriptor_), output_.unsent()));
 }
 
 void PolledSocket::attach(Result<Descriptor> connection) {
   if (connection.ok()) {
-    descriptor_ = std::move(*connection);
+    descriptor_ = std::make_shared<Descriptor>(std::move(*connection));
     update_watch();
   } else {
     unreported_ = connection.status();
@@ -54,6 +57,8 @@ std::weak_ptr<PolledSocket*> PolledSocket::weak() {
 
 void PolledSocket::start(Handler& handler) {
   handler_ = &handler;
+  if (traffic_ == Traffic::kClients && shared_.crew.enlisted() && inlet_ == nullptr)
+    inlet_ = &shared_.crew.inlets().open(*this, descriptor_);
   update_watch();
   send_later();
 }
@@ -70,29 +75,35 @@ void PolledSocket::watch_drain() {
 
 void PolledSocket::pause_reading(bool paused) {
   paused_ = paused;
-  if (!held_.empty()) send_later();
+  if (has_inlet_ && !paused) send_later();
   if (!paused) update_watch();  // a pause mostly ends before more arrives, so epoll hears of it only then
 }
 
-size_t PolledSocket::unsent() const { return output_.unsent().size() + (sending_ == nullptr ? 0 : sending_->unsent()); }
+size_t PolledSocket::unsent() const {
+  return output_.unsent().size() + (sending_ == nullptr ? 0 : sending_->unsent()) + answer_bytes();
+}
 
 void PolledSocket::send_later() { shared_.crew.send_later(*this); }
 
 bool PolledSocket::ready_to_send() {
   if (sending_ != nullptr) shared_.crew.sends().recall(*sending_);
   if (sending_ != nullptr) return false;
+  if (answer_bytes() > 0) {
+    if (!inlet_->take_or_call()) return false;
+    shared_.crew.inlets().give_back(*inlet_);  // the answer has just gone
+  }
   if (output_.unsent().empty() || failed_ || error_ != 0) output_.consume(output_.unsent().size());
   return !output_.unsent().empty() && !blocked_ && descriptor_;
 }
 
 void PolledSocket::flush() {
-  if (ready_to_send()) note_sent(send_some(*descriptor_, output_.unsent()), output_.unsent().size());
+  if (ready_to_send()) note_sent(send_some(descriptor(), output_.unsent()), output_.unsent().size());
 }
 
 void PolledSocket::note_sent(ssize_t result, size_t tried) {
   if (result < 0) {
     error_ = static_cast<int>(-result);
-    output_.consume(unsent());
+    output_.consume(output_.unsent().size());
     return send_later();
   }
   output_.consume(result);
@@ -101,11 +112,8 @@ void PolledSocket::note_sent(ssize_t result, size_t tried) {
   if (blocked_) update_watch();
 }
 
-void PolledSocket::on_returned(CallQueue::Kind kind, Bytes& bytes, ssize_t result) {
-  kind == CallQueue::Kind::kSend ? on_sent(std::exchange(bytes, {}), result) : on_received(bytes, result);
-}
-
-void PolledSocket::on_sent(Bytes bytes, ssize_t result) {
+void PolledSocket::on_returned(Bytes& returned, ssize_t result) {
+  Bytes bytes = std::exchange(returned, {});
   sending_ = nullptr;
   if (drain_watched_ || !output_.unsent().empty()) send_later();
   const size_t tried = bytes.size();
@@ -119,15 +127,16 @@ void PolledSocket::on_sent(Bytes bytes, ssize_t result) {
 
 void PolledSocket::send_gathered() {
   if (unsent() <= (drain_watched_ ? kStreamingBytes : kSharedSendBytesMax) && ready_to_send()) {
-    sending_ = shared_.crew.send(*this, *descriptor_, [this] { return output_.release(); });
-    if (sending_ != nullptr && held_.empty()) return drain_watched_ ? shared_.crew.sends().recall(*sending_) : void();
+    sending_ = shared_.crew.send(*this, descriptor(), [this] { return output_.release(); });
+    if (sending_ != nullptr && !(has_inlet_ && reading()))
+      return drain_watched_ ? shared_.crew.sends().recall(*sending_) : void();
   }
   flush();
   if (handler_ == nullptr || failed_) return;
   if (!unreported_.ok()) return fail(std::exchange(unreported_, {}));
-  if (reading() && !held_.empty()) {
+  if (reading() && has_inlet_) {
     send_later();
-    return receive();
+    return receive_from_inlet();
   }
   if (error_ != 0) {
     if (!reading()) fail(connection_error(peer_, error_));
@@ -143,7 +152,7 @@ void PolledSocket::on_ready(uint32_t events) {
   }
   if (events != EPOLLIN || !reading()) update_watch();
   if (events == EPOLLOUT) return;
-  if (reading()) return receive();
+  if (reading()) return inlet_ == nullptr ? receive() : void();
   if ((events & (EPOLLERR | EPOLLHUP)) != 0) fail(connection_error(peer_, ECONNRESET));
 }
 
@@ -152,27 +161,52 @@ size_t PolledSocket::appetite() const {
 }
 
 void PolledSocket::receive() {
-  if (receiving_ != nullptr) return;
-  if (!held_.empty()) return handler_->on_data(std::exchange(held_, {}));
-  const size_t wanted = appetite();
-  if (traffic_ == Traffic::kClients) receiving_ = shared_.crew.receive(*this, *descriptor_, wanted);
-  if (receiving_ != nullptr) return;
-  note_received(shared_.input.data(), receive_some(*descriptor_, {shared_.input.data(), wanted}));
+  note_received(shared_.input.data(), receive_some(descriptor(), {shared_.input.data(), appetite()}));
 }
 
-void PolledSocket::on_received(View buffer, ssize_t result) {
-  receiving_ = nullptr;
-  if (failed_) return;
-  if (paused_ && result >= 0) {
-    held_ = buffer.substr(0, result);
-    return;
+size_t PolledSocket::offer(View bytes, Bytes& replies, size_t thread) {
+  if (!reading() || failed_ || error_ != 0 || unsent() > replies.size()) return 0;
+  const size_t before = replies.size();
+  const size_t taken = handler_->on_data_aside(bytes, replies, thread);
+  sent_ += replies.size() - before;
+  return taken;
+}
+
+void PolledSocket::on_inlet() {
+  has_inlet_ = true;
+  inlet_->answer_bytes = 0;
+  if (!inlet_->unsent.empty()) {
+    sent_ -= inlet_->unsent.size();
+    output_.put_back(std::exchange(inlet_->unsent, {}));
   }
-  if (result != std::ssize(buffer) || appetite() <= buffer.size()) return note_received(buffer.data(), result);
-  char* const whole = shared_.input.data();
-  buffer.copy(whole, buffer.size());
-  const ssize_t more = receive_some(*descriptor_, {whole + result, appetite() - result});
-  if (more < 0 && more != -EAGAIN) error_ = static_cast<int>(-more);
-  note_received(whole, result + std::max<ssize_t>(more, 0));
+  if (inlet_->error != 0) {
+    error_ = std::exchange(inlet_->error, 0);
+    inlet_->more = true;  // to meet the end
+  }
+  if (error_ != 0 || drain_watched_ || !output_.unsent().empty()) send_later();
+  if (reading() && !failed_) return receive_from_inlet();
+  update_watch();
+}
+
+void PolledSocket::receive_from_inlet() {
+  const std::span<char> space(shared_.input.data(), appetite());
+  size_t size = inlet_->input.copy(space.data(), space.size());
+  if (!inlet_->input.erase(0, size).empty()) {
+    send_later();
+    return handler_->on_data({space.data(), size});
+  }
+  inlet_->input.shrink_to_fit();
+  if (inlet_->more && size < space.size()) {
+    const ssize_t result = receive_some(descriptor(), space.subspan(size));
+    if (size == 0 && result <= 0 && result != -EAGAIN) return note_received(nullptr, result);
+    if (result < 0 && result != -EAGAIN) error_ = static_cast<int>(-result);
+    size += std::max<ssize_t>(result, 0);
+    inlet_->more = result != -EAGAIN && (result <= 0 || size == space.size() || inlet_->ending);
+  }
+  has_inlet_ = false;
+  shared_.crew.inlets().give_back(*inlet_);
+  update_watch();
+  if (size > 0) handler_->on_data({space.data(), size});
 }
 
 void PolledSocket::note_received(const char* bytes, ssize_t result) {
@@ -194,13 +228,15 @@ void PolledSocket::fail(const Status& cause) {
 
 void PolledSocket::update_watch() {
   if (handler_ == nullptr || !descriptor_ || failed_) return;
+  // With an inlet, the loop only has to hear of room to write, and of errors while it is not reading.
+  if (inlet_ != nullptr && !blocked_ && (reading() || !has_inlet_)) return watch_.reset();
   using enum EventLoop::Watch::Rank;
   if (!watch_) {
     watch_.emplace(
-        shared_.loop, *descriptor_, [this](uint32_t events) { on_ready(events); },
+        shared_.loop, descriptor(), [this](uint32_t events) { on_ready(events); },
         traffic_ == Traffic::kClients ? kCrowd : kPrompt);
   }
-  watch_->set((reading() ? EPOLLIN : 0U) | (blocked_ ? EPOLLOUT : 0U));
+  watch_->set((reading() && inlet_ == nullptr ? EPOLLIN : 0U) | (blocked_ ? EPOLLOUT : 0U));
 }
 
 }  // namespace lockstep::io

@@ -67,7 +67,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
     if (crew_.submit(*this, ring_.ring_fd) == nullptr) note_submitted(submit_all(ring_.ring_fd));
   }
 
-  void on_returned(CallQueue::Kind /*kind*/, Bytes& /*bytes*/, ssize_t result) override { note_submitted(result); }
+  void on_returned(Bytes& /*bytes*/, ssize_t result) override { note_submitted(result); }
   void note_submitted(ssize_t result) {
     if (result < 0) crew_.send_later(*this);  // the kernel was short of memory
   }

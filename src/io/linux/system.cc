@@ -65,7 +65,7 @@ std::unique_ptr<AsyncReader> make_reader(EventLoop& loop, Crew& crew, const Syst
 class LinuxSystem final : public System {
  public:
   explicit LinuxSystem(const SystemOptions& options)
-      : crew_(loop_, options.helpers),
+      : crew_(loop_, std::min(options.threads, kClientThreadsMax)),
         reader_(make_reader(loop_, crew_, options)),
         network_(make_tcp_network(loop_, crew_)) {}
 
@@ -88,12 +88,6 @@ class LinuxSystem final : public System {
 };
 
 }  // namespace
-
-int usual_helpers() {
-  constexpr int kHelpersMax = 6;  // more than one loop can keep busy
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? std::min(CPU_COUNT(&cores) - 1, kHelpersMax) : kHelpersMax;
-}
 
 std::unique_ptr<System> make_system(const SystemOptions& options) { return std::make_unique<LinuxSystem>(options); }
 
