@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kDiscardsPerTurn = 256;
 constexpr size_t kSpacesKept = 256;
+constexpr size_t kHistoryShare = 4;
+constexpr size_t kHistoryBytesMin = 16 * kMiB;  // a largest value
 constexpr int kCheckpointHalvings = 3;
 constexpr size_t kBudgetBytesPerChange = 4 * kKiB;  // fewer changes than that are not worth another run in the store
 constexpr size_t kHalvedChangesMin = 1024;
@@ -144,6 +146,18 @@ void Cache::replace(SpaceState& space, Item* old, Item* item) {
   Item::destroy(old);
 }
 
+void Cache::keep_for_versions(Item* old, bool known_absent) {
+  if (!history_.is_seen(*old)) return;
+  if (old->loading == 0) {
+    old->shared = 1;
+  } else {
+    old = Item::make(old->key(), 0);
+    old->loading = known_absent ? 0 : 1;
+  }
+  history_.keep(old);
+  history_.limit_to(std::max(budget_bytes_ / kHistoryShare, kHistoryBytesMin));
+}
+
 size_t Cache::install(const store::Key& key, std::optional<View> value) {
   const View contents = value.value_or(View());
   Item* item = Item::make(key, contents.size());
@@ -158,6 +172,14 @@ size_t Cache::install(const store::Key& key, std::optional<View> value) {
 }
 
 void Cache::erase(const store::Key& key) {
+  if (Item* old = find(key)) {
+    keep_for_versions(old, false);
+  } else if (history_.in_use()) {
+    Item* unknown = Item::make(key, 0);
+    unknown->loading = 1;
+    keep_for_versions(unknown, false);
+    Item::destroy(unknown);
+  }
   find(key) == nullptr ? void(admit(space(key.space), key, true)) : void(install(key, std::nullopt));
   if (Item* item = find(key); !changed_.holds(item)) changed_.staying.add(item);
 }

@@ -10,29 +10,15 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
-#include <map>
-
 #include "cache/changes.h"
 #include "cache/ghosts.h"
 #include "cache/hold.h"
 #include "cache/queue.h"
 #include "cache/table.h"
 #include "cache/trickle.h"
+#include "cache/version.h"
 
 namespace lockstep::cache {
-
-struct SpaceSize {
-  uint64_t records = 0;
-  uint64_t bytes = 0;  // of names and values
-
-  // What they are taken to cost every node, whatever its own store happens to make of them.
-  uint64_t stored_bytes() const { return bytes + 16 * records; }
-  uint64_t index_bytes() const { return bytes / kKiB + 2 * records; }
-
-  void add(SpaceSize other) { *this = {records + other.records, bytes + other.bytes}; }
-  void subtract(SpaceSize other) { *this = {records - other.records, bytes - other.bytes}; }
-};
-using SpaceSizes = std::map<Space, SpaceSize>;
 
 struct SpaceState {
   SpaceSize size;
@@ -100,6 +86,7 @@ class Cache final : private store::Store::Reader {
   friend class Hold;
   friend class Record;
   friend class Txn;
+  friend class Version;
   static constexpr size_t kSlackShare = 48;  // of the budget: an excess that is worked off a little at a time
 
   enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
@@ -119,6 +106,7 @@ class Cache final : private store::Store::Reader {
   void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
   void enqueue(Item* item);
   void replace(SpaceState& space, Item* old, Item* item);
+  void keep_for_versions(Item* old, bool known_absent);  // before a write replaces it
   ChangeBatch* frozen_in(const Item* item) const {
     for (const auto& batch : batches_) {
       if (batch->changes.holds(item)) return batch.get();
@@ -171,6 +159,7 @@ class Cache final : private store::Store::Reader {
   std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
   Ghosts ghosts_;
 
+  History history_;
   Changes changed_;
   std::vector<std::unique_ptr<ChangeBatch>> batches_;  // the store is writing the first
   std::vector<Space> dropped_;

@@ -27,11 +27,12 @@ void Cache::set_budget(size_t bytes) {
 
 size_t Cache::memory_bytes() const {
   return queues_[kProbation].bytes() + queues_[kMain].bytes() + queues_[kLeaving].bytes() + queues_[kSpare].bytes() +
-         batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes() + load_bytes_;
+         batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes() + load_bytes_ +
+         history_.memory_bytes();
 }
 
 size_t Cache::unsaved_bytes_max() const {
-  const size_t kept = kOperationBytes + held_bytes_ + held_apart_bytes_ + load_bytes_;
+  const size_t kept = kOperationBytes + held_bytes_ + held_apart_bytes_ + load_bytes_ + history_.memory_bytes();
   const size_t room = std::max(budget_bytes_ - std::min(kept, budget_bytes_), budget_bytes_ / 4);
   return std::max(std::min<uint64_t>(room, batch_bytes_max_), kMiB);
 }

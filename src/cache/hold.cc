@@ -72,7 +72,12 @@ void Hold::arrived(const Load& load, size_t bytes) {
 }
 
 void Hold::one_less() {
-  if (--missing_ > 0 || queued_) return;
+  --missing_;
+  wake_unless_waiting();
+}
+
+void Hold::wake_unless_waiting() {
+  if (waiting()) return;
   queued_ = true;
   cache_.wake_later(this);
 }

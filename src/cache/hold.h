@@ -47,6 +47,7 @@ class Hold {
   void await_listing(Space space, uint64_t from, size_t count);
   void arrived(const Load& load, size_t bytes);
   void one_less();
+  void wake_unless_waiting();
 
   Cache& cache_;
   Task wake_;

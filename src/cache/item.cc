@@ -11,6 +11,9 @@ Item* Item::make(const store::Key& key, size_t room_bytes) {
   return new (memory) Item{.hash = key.hash, .space = key.space, .name_bytes = static_cast<uint32_t>(key.name.size())};
 }
 
-void Item::destroy(Item* item) { ::operator delete(item); }
+void Item::destroy(Item* item) {
+  if (item->shared == 0) return ::operator delete(item);
+  item->shared = 0;
+}
 
 }  // namespace lockstep::cache

@@ -1,6 +1,7 @@
 // One record in memory: a header, its name and its value in a single allocation.
 #pragma once
 
+#include <atomic>
 #include <bit>
 
 #include "store/store.h"
@@ -16,22 +17,31 @@ constexpr size_t size_class(size_t bytes) {
 }
 
 struct Item {
+  static constexpr uint8_t kUsesMax = 3;
+
   uint64_t hash;
   Space space;
-  uint32_t value_bytes;
-  uint32_t name_bytes : 31;
+  uint32_t value_bytes : 31;
   uint32_t present : 1;  // else it stands for the record's absence
-  uint32_t : 0;          // the store's threads read the fields above while the loop changes those below
+  uint32_t name_bytes : 24;
+  uint8_t uses;          // the store's threads read the fields above while others change this and those below
   uint32_t loading : 1;  // the store has been asked, and nothing is known yet
   uint32_t queue : 2;
-  uint32_t uses : 2;
-  uint32_t slot : 27;     // 1 + its place in the running transaction, or 0
+  uint32_t shared : 1;    // it has a second owner, so the first `destroy` only clears this
+  uint32_t slot : 28;     // 1 + its place in the main transaction, or 0
   uint32_t queue_place;   // where its queue holds it
   uint32_t change_place;  // where a list of changes holds it, if one does
 
   // An absent record with room for a value. `destroy` ends it.
   static Item* make(const store::Key& key, size_t room_bytes);
   static void destroy(Item* item);
+
+  // Readers on several threads may call this at once, and then lose a count.
+  void note_use() {
+    const std::atomic_ref count(uses);
+    const uint8_t before = count.load(std::memory_order_relaxed);
+    if (before < kUsesMax) count.store(before + 1, std::memory_order_relaxed);
+  }
 
   char* value_data() { return reinterpret_cast<char*>(this + 1) + name_bytes; }
   View name() const { return {reinterpret_cast<const char*>(this + 1), name_bytes}; }

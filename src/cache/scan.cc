@@ -25,21 +25,28 @@ const Window* Txn::window_at(Space space, uint64_t hash) const {
   return cache_.windows_.recent(space, hash);
 }
 
+// The record as this transaction sees it, given the cache's item, if there is one.
+const Item* Txn::seen(const store::Key& key, const Item* cached) const {
+  if (const Item* own = kind_ == Kind::kAside ? seen_aside(key) : nullptr) return own;
+  return cached != nullptr && cached->slot != 0 ? slots_[cached->slot - 1].item : cached;
+}
+
 uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit) {
   charge(Table::kPartBits);
-  const SpaceState* state = cache_.find_space(space);
-  if (state == nullptr || state->size.records == 0) return 0;
+  if (size(space).records == 0) return 0;
   count = std::max<size_t>(count, 1);
 
   static const Window kNothingMore;
-  const bool whole = state->cached_records == state->size.records && !cold_;
   // Where about twice `count` records should end. Looking no further at first spares sorting a whole part for a few.
-  const uint64_t stride = kLastHash / std::max<uint64_t>(state->size.records / (2 * count + 2), 1);
+  const uint64_t stride = kLastHash / std::max<uint64_t>(size(space).records / (2 * count + 2), 1);
 
   std::vector<Found> found;
   std::vector<std::pair<Bytes, Bytes>> chosen;  // copies, since the visitor may write
   uint64_t next = 0;
   for (uint64_t end = 0; chosen.size() < count; from = end + 1) {
+    const SpaceState* state = &cached_space(space);
+    const bool whole = state->cached_records == state->size.records && !cold_;
+    if (!whole && kind_ == Kind::kShared) give_up();
     const Window* window = whole ? &kNothingMore : window_at(space, from);
     if (window == nullptr) {
       // Asking for more each time gets quickly past a stretch of the store whose records have since been erased.
@@ -52,23 +59,30 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
       }
       hold_->await_listing(space, from, listed);
       suspend();
+      state = &cached_space(space);
       window = window_at(space, from);
     }
     end = std::min({Table::part_end(from), window->last, from + std::min(stride, kLastHash - from)});
 
     found.clear();
-    state->table.visit(from, end, [&](const Item& cached) {
-      const Item& item = cached.slot != 0 ? *slots_[cached.slot - 1].item : cached;
-      if (item.present != 0) found.push_back({item.hash, item.name(), Window::head_of(item)});
-    });
+    const auto add = [&](const Item* item) {
+      if (item->present != 0) found.push_back({item->hash, item->name(), Window::head_of(*item)});
+    };
+    state->table.visit(from, end, [&](const Item& cached) { add(seen(cached.key(), &cached)); });
+    if (kind_ == Kind::kAside) {
+      cache_.history_.visit(space, from, end, [&](const Item& old) {
+        if (const Item* item = seen_aside(old.key())) add(item);
+      });
+    }
     for (auto at = window->heads.lower_bound({from, {}}); at != window->heads.end() && at->first.first <= end; ++at) {
       const auto& [hash, name] = at->first;
-      const Item* cached = state->table.find(hash, name);
-      if (cached != nullptr && cached->slot != 0) cached = slots_[cached->slot - 1].item;
+      const Item* item = seen({space, hash, name}, state->table.find(hash, name));
       const std::optional<Bytes>& head = at->second;
-      if (head && (cached == nullptr || cached->loading != 0)) found.push_back({hash, name, *head});
+      if (head && (item == nullptr || item->loading != 0)) found.push_back({hash, name, *head});
     }
-    std::ranges::sort(found, {}, [](const Found& record) { return std::pair(record.hash, record.name); });
+    const auto order = [](const Found& record) { return std::pair(record.hash, record.name); };
+    std::ranges::sort(found, {}, order);
+    found.resize(found.size() - std::ranges::unique(found, {}, order).size());  // the history repeats some
 
     for (const Found& record : found) {
       if (chosen.size() >= count && record.hash != next - 1) break;

@@ -6,7 +6,6 @@
 namespace lockstep::cache {
 namespace {
 
-constexpr size_t kBytesPerRecordTouched = 128;  // its header and the transaction's notes of it
 constexpr size_t kBytesPerWrite = 24;
 constexpr size_t kPaidBytesBeforeSavingWhole = 192;
 constexpr size_t kSavedWholeBytesMax = 128 * kKiB;
@@ -45,10 +44,12 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   CHECK(slot_count_ == 0);
   hold_ = hold;
   fingerprint_ = nullptr;
+  patience_ = {UINT64_MAX, UINT64_MAX};
   restart_limit(limit);
   units_until_cold_ = 0;
   records_met_ = 0;
-  cold_ = false;
+  cold_ = gave_up_ = streams_ = false;
+  if (kind_ == Kind::kAside) own_total_ = version_->total_;
 }
 
 Record Txn::find(Space space, View name, size_t expected_bytes) { return open(space, name, false, expected_bytes); }
@@ -57,7 +58,8 @@ Record Txn::fresh(Space space, View name) { return open(space, name, true, 0); }
 
 bool Txn::read_ahead(Space space, View name) {
   const store::Key key = store::Key::of(space, name);
-  if (cache_.much_is_held() || cache_.find(key) != nullptr ||
+  if (kind_ == Kind::kShared || cache_.find_space(space) == nullptr) return false;
+  if ((cache_.much_is_held() && !streams_) || cache_.find(key) != nullptr ||
       cache_.admit(cache_.space(space), key, false)->loading == 0)
     return false;
   cache_.trickle_.issue(cache_.loads_.find(key)->second);
@@ -68,25 +70,47 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
   charge(1);
   // Nothing with so long a name is ever written, and copying it would be work that nobody pays for.
   if (name.size() > kValueBytesMax) throw OverWorkLimit{};
-  ++cache_.counters_.lookups;
   const store::Key key = store::Key::of(space, name);
+  if (kind_ == Kind::kShared) return open_shared(key, expected_bytes);
+  ++cache_.counters_.lookups;
+  if (kind_ == Kind::kAside) return open_aside(key, known_absent);
   SpaceState& state = cache_.space(space);
   Item* item = nullptr;
   for (;; suspend()) {
     item = state.table.find(key.hash, name, expected_bytes);
     if (item == nullptr) item = cache_.admit(state, key, known_absent);
-    if (item->loading == 0 || item->slot != 0) break;
-    Load& load = cache_.loads_.find(key)->second;
-    missed_.size() < Trickle::kMissesAtOnce ? cache_.trickle_.issue(load) : cache_.trickle_.add(load);
-    if (!may_suspend()) break;
-    hold_->await(load);
+    if (item->loading == 0 || item->slot != 0 || !await_load(key, known_absent)) break;
   }
   if (item->slot != 0) return {this, &slots_[item->slot - 1]};
+  Slot& slot = add_slot(item, &state);
+  item->slot = slot_count_;
+  return note_opened(slot, known_absent);
+}
 
-  if (slot_count_ == slots_.size()) slots_.emplace_back();
-  Slot& slot = slots_[slot_count_];
-  slot = {.item = item, .cached = item, .space = &state, .allocation = item->allocation()};
-  item->slot = ++slot_count_;
+// Starts the read, and returns whether to suspend for it.
+bool Txn::await_load(const store::Key& key, bool known_absent) {
+  Load& load = cache_.loads_.find(key)->second;
+  known_absent || missed_.size() < Trickle::kMissesAtOnce ? cache_.trickle_.issue(load) : cache_.trickle_.add(load);
+  if (known_absent || !may_suspend()) return false;
+  if (kind_ == Kind::kAside && !hold_->waiting()) hold_->let_go();  // the transaction pins what it has opened
+  hold_->await(load);
+  return true;
+}
+
+Slot& Txn::add_slot(Item* item, SpaceState* space) {
+  Slot* slot = nullptr;
+  if (free_slots_.empty()) [[likely]] {
+    if (slot_count_ == slots_.size()) slots_.emplace_back();
+    slot = &slots_[slot_count_++];
+  } else {
+    slot = free_slots_.back();
+    free_slots_.pop_back();
+  }
+  return *slot = {.item = item, .cached = item, .space = space, .allocation = item->allocation()};
+}
+
+Record Txn::note_opened(Slot& slot, bool known_absent) {
+  Item* item = slot.item;
   if (fingerprint_ != nullptr) cache_.changed_.staying.fetch_place_of(item);
   records_met_ += item->present | item->loading;
   if (item->loading != 0 && !known_absent) {
@@ -94,8 +118,26 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
     missed_.push_back(item);
     if (missed_.size() >= misses_max()) throw OverWorkLimit{};  // enough for this run; the next finds more
   }
-  count_bytes(kBytesPerRecordTouched + name.size() + item->value_bytes);
+  count_bytes(kBytesPerRecordTouched + item->name_bytes + item->value_bytes);
   return {this, &slot};
+}
+
+Slot* Txn::slot_of(const store::Key& key) {
+  if (kind_ == Kind::kAside) return own_slots_.contains(key) ? own_slots_.at(key) : nullptr;
+  const Item* item = cache_.find(key);
+  return item != nullptr && item->slot != 0 ? &slots_[item->slot - 1] : nullptr;
+}
+
+void Txn::visit_records(Visitor<void(const store::Key&, bool)> visit) const {
+  for (const Slot& slot : slots_ | std::views::take(slot_count_)) {
+    visit(slot.cached->key(), (slot.cached->present | slot.cached->loading) != 0);
+  }
+}
+
+const Table& Txn::table_of(Space space) const {
+  static const Table kEmpty;
+  const SpaceState* state = cache_.find_space(space);
+  return state != nullptr ? state->table : kEmpty;
 }
 
 size_t Txn::misses_max() const {
@@ -107,8 +149,36 @@ size_t Txn::misses_max() const {
 
 void Txn::look_up_from_work() {
   if (units_ > units_max_) throw OverWorkLimit{};
+  if (units_ > patience_.units) give_up();
   set_units_max(units_max_);
+  if (kind_ == Kind::kShared) return;
   cache_.check_growth();
+  pause();
+}
+
+void Txn::pause() {
+  if (pause_ && !gave_up_ && !pause_()) give_up();
+}
+
+void Txn::grow(size_t bytes) {
+  expect_growth(bytes > kQuietBytes ? bytes : 0);
+  pause();
+}
+
+void Txn::pass_bytes_max() {
+  if (bytes_ <= limit_.bytes) give_up();
+  throw OverWorkLimit{};
+}
+
+void Txn::expect_growth(size_t bytes) {
+  if (kind_ == Kind::kShared) give_up();
+  cache_.expect_growth(bytes);
+  cache_.check_growth();
+}
+
+void Txn::give_up() {
+  gave_up_ = cold_ = true;
+  throw OverWorkLimit{};
 }
 
 void Txn::turn_cold() {
@@ -118,12 +188,11 @@ void Txn::turn_cold() {
 }
 
 void Txn::suspend() {
-  if (suspend_()) return;
-  cold_ = true;
-  throw OverWorkLimit{};
+  if (!suspend_()) give_up();
 }
 
 void Txn::write(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present) {
+  CHECK(kind_ != Kind::kShared);
   const Item& item = *slot.item;
   if (overlaps(head, item) || overlaps(tail, item)) {
     write(slot, offset, removed, Bytes(head).append(tail), {}, present);
@@ -182,7 +251,8 @@ bool Txn::must_move(const Slot& slot, size_t size) const {
   const size_t allocation = slot.item->allocation_for(size);
   // A copy of the transaction's own never shrinks, so that a value which hovers at a class's edge is not copied again.
   if (slot.item != slot.cached) return allocation > slot.allocation;
-  return allocation != slot.allocation || slot.item->loading != 0 || cache_.frozen(slot.item);
+  return allocation != slot.allocation || slot.item->loading != 0 || cache_.frozen(slot.item) ||
+         kind_ == Kind::kAside || cache_.history_.is_seen(*slot.item);
 }
 
 void Txn::edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present, bool moves) {
@@ -205,7 +275,7 @@ void Txn::edit(Slot& slot, size_t offset, size_t removed, View head, View tail, 
 // For the slot's record, which is about to change so.
 void Txn::recount(Slot& slot, size_t size, bool present) {
   const Item& item = *slot.item;
-  for (SpaceSize* total : {&slot.space->size, &cache_.total_}) {
+  for (SpaceSize* total : {&slot.space->size, &counted_total()}) {
     if (item.present != 0) total->subtract({1, item.name().size() + item.value_bytes});
     if (present) total->add({1, item.name_bytes + size});
   }
@@ -222,7 +292,15 @@ void Txn::move_to(Slot& slot, size_t room_bytes, size_t kept_bytes) {
   slot.allocation = copy->allocation_for(room_bytes);
 }
 
+SpaceState& Txn::counted_space(Space space) {
+  if (kind_ != Kind::kAside) return cache_.space(space);
+  std::unique_ptr<SpaceState>& own = own_spaces_[space];
+  if (!own) own = std::make_unique<SpaceState>(SpaceState{.size = version_->size(space)});
+  return *own;
+}
+
 SpaceSize Txn::size(Space space) const {
+  if (kind_ == Kind::kAside) return own_spaces_.contains(space) ? own_spaces_.at(space)->size : version_->size(space);
   const SpaceState* state = cache_.find_space(space);
   return state != nullptr ? state->size : SpaceSize{};
 }
@@ -239,14 +317,12 @@ uint64_t Txn::changed_bytes() const {
 void Txn::erase_unread(Space space, View name, size_t value_bytes) {
   charge(1);
   const store::Key key = store::Key::of(space, name);
-  if (const Item* item = cache_.find(key); item != nullptr && item->slot != 0) {
-    return Record(this, &slots_[item->slot - 1]).erase();
-  }
+  if (Slot* slot = slot_of(key)) return Record(this, slot).erase();
   charge_bytes(kBytesPerRecordTouched + name.size());
   if (fingerprint_ != nullptr) *fingerprint_ = Rng(*fingerprint_ + key.hash + value_bytes)();
   const SpaceSize size{1, name.size() + value_bytes};
-  cache_.space(space).size.subtract(size);
-  cache_.total_.subtract(size);
+  counted_space(space).size.subtract(size);
+  counted_total().subtract(size);
   unread_.push_back({space, Bytes(name), size});
 }
 
@@ -257,8 +333,8 @@ void Txn::rollback(Savepoint savepoint) {
   words_.restore_to(marked_words_ = savepoint.words);
   dropped_.resize(savepoint.drops);
   for (; unread_.size() > savepoint.erasures; unread_.pop_back()) {
-    cache_.space(unread_.back().space).size.add(unread_.back().size);
-    cache_.total_.add(unread_.back().size);
+    counted_space(unread_.back().space).size.add(unread_.back().size);
+    counted_total().add(unread_.back().size);
   }
   for (; undo_.size() > savepoint.records; undo_.pop_back()) {
     const Undo& undo = undo_.back();
@@ -289,7 +365,7 @@ void Txn::abort() {
 }
 
 void Txn::abort_and_wait(Hold& hold) {
-  CHECK(cold_);
+  CHECK(cold_ && kind_ != Kind::kShared);
   rollback({});
   hold.let_go();
   hold.bytes_max_ = std::min(limit_.bytes, WorkLimit{}.bytes);  // a sweep has no limit of its own
@@ -299,23 +375,44 @@ void Txn::abort_and_wait(Hold& hold) {
     const Item& item = *slots_[index].item;
     if (slots_[index].cached->loading == 0) hold.keep(item.hash, item.allocation());
   }
-  for (const Item* item : missed_) hold.await(cache_.loads_.find(item->key())->second);
+  for (const Item* item : missed_) {
+    if (const auto load = cache_.loads_.find(item->key()); load != cache_.loads_.end()) {
+      hold.await(load->second);
+    } else if (const Item* arrived = cache_.find(item->key())) {  // during a pause
+      hold.keep(arrived->hash, arrived->allocation());
+    }
+  }
   for (const auto& [space, from, count] : wanted_) hold.await_listing(space, from, count);
+  hold.wake_unless_waiting();
   end(false);
 }
 
-void Txn::end(bool committed) {
-  for (uint32_t index = 0; index < slot_count_; ++index) {
-    Slot& slot = slots_[index];
+void Txn::install(Slot& slot, SpaceState& space, Item* cached) {
+  if (slot.allocation != slot.item->allocation()) move_to(slot, slot.item->value_bytes, slot.item->value_bytes);
+  cache_.keep_for_versions(cached, true);
+  cache_.replace(space, cached, slot.item);
+}
+
+void Txn::end_main(bool committed) {
+  for (Slot& slot : slots()) {
     slot.cached->slot = 0;
     if (slot.item != slot.cached && slot.writes == 0 && !slot.cached_was_changed) {
       Item::destroy(std::exchange(slot.item, slot.cached));
     } else if (slot.item != slot.cached) {
-      if (slot.allocation != slot.item->allocation()) move_to(slot, slot.item->value_bytes, slot.item->value_bytes);
-      cache_.replace(*slot.space, slot.cached, slot.item);
+      install(slot, *slot.space, slot.cached);
     }
     if (slot.writes > 0 && !cache_.changed_.holds(slot.item)) cache_.changed_.staying.add(slot.item);
-    if (committed && slot.item->uses < 3) ++slot.item->uses;
+    if (committed) slot.item->note_use();
+  }
+}
+
+void Txn::end(bool committed) {
+  if (kind_ == Kind::kMain) {
+    end_main(committed);
+  } else if (kind_ == Kind::kAside) {
+    end_aside(committed);
+  } else if (committed) {
+    for (const Slot& slot : slots()) slot.item->note_use();
   }
   for (const UnreadErasure& each : std::exchange(unread_, {})) cache_.erase(store::Key::of(each.space, each.name));
   for (const Space space : dropped_) cache_.drop(space);
@@ -333,6 +430,7 @@ void Txn::end(bool committed) {
     missed_ = std::vector<Item*>();
     Bytes().swap(undo_bytes_);
   }
+  if (kind_ == Kind::kShared) return;
   cache_.check_growth();
   cache_.shrink();
 }

@@ -4,9 +4,17 @@
 // on so that it meets its other cold records too, and then everything is undone and run again. So code on top must
 // not crash or loop for ever when a record that "must" exist does not: it stops that step and goes on. Every loop
 // charges work, and results from a cold transaction are never seen by anyone.
+//
+// Transactions come in three kinds, which charge and behave alike:
+// - The *main* one edits records in place, and runs to its end with nothing in between.
+// - One that runs *aside* reads a pinned version and writes to copies of its own, so it may pause at any charge while
+//   others run. It may commit writes only if nobody else has since the version was pinned.
+// - *Shared* ones only read what is in memory, and start no disk read. Several threads may each run one at once, while
+//   nothing else uses the cache.
 #pragma once
 
 #include <deque>
+#include <ranges>
 #include <vector>
 
 #include "cache/cache.h"
@@ -35,6 +43,8 @@ struct Slot {
   size_t allocation;  // of `item`
   uint32_t writes = 0;
   bool cached_was_changed = false;
+  bool pinned = false;  // these two are for transactions that run aside
+  uint32_t handles = 1;
   // Since the last savepoint or rollback, which `stretch` counts.
   bool saved_whole = false;  // one undo holds all of its value, so further writes need none
   uint32_t stretch = 0;
@@ -55,6 +65,8 @@ class Record {
   // nothing at all for those if the size stays. Prefer it to `assign`.
   void splice(size_t offset, size_t removed, View inserted);
   void erase();
+  // This handle, and every view from it, will not be used again. A read that streams gets its memory back.
+  void let_go();
 
  private:
   friend class Txn;
@@ -63,10 +75,13 @@ class Record {
   Slot* slot_ = nullptr;
 };
 
-// One serves a cache for its whole life, running one transaction at a time.
+// It runs one transaction at a time. A cache has one of the main kind.
 class Txn {
  public:
-  explicit Txn(Cache& cache) : cache_(cache) {}
+  enum class Kind : uint8_t { kMain, kAside, kShared };
+  explicit Txn(Cache& cache, Kind kind = Kind::kMain) : cache_(cache), kind_(kind) {}
+  Kind kind() const { return kind_; }
+  void read_from(Version* version) { version_ = version; }  // aside, before `begin`
 
   // `hold` is the one that an earlier, cold run of the same transaction waited with.
   void begin(const WorkLimit& limit, Hold* hold = nullptr);
@@ -76,9 +91,25 @@ class Txn {
   void abort_and_wait(Hold& hold);
 
   // While this is set, a miss makes the transaction's hold wait and calls it, in place of running on cold. It returns
-  // true once the hold is ready, or false to give up. Meanwhile nothing else may use the cache's records.
+  // true once the hold is ready, or false to give up.
   using Suspend = Callback<bool()>;
   void suspend_with(Suspend suspend) { suspend_ = std::move(suspend); }
+  // Aside, this is called every few hundred units, and may let others run. It returns false to give up.
+  void pause_with(Suspend pause) { pause_ = std::move(pause); }
+  // From here on it is a read of any size: it has no limit on units, and records that it lets go stop counting.
+  void stream() {
+    streams_ = true;
+    set_limit({UINT64_MAX, limit_.bytes});
+  }
+  bool streams() const { return streams_; }
+
+  // Past this much work, hot or cold, it gives up, whatever its limit. That lasts until `begin`.
+  void give_up_past(const WorkLimit& patience) {
+    patience_ = patience;
+    set_limit(limit_);
+  }
+  [[noreturn]] void give_up();  // throws OverWorkLimit; nothing that it has made means anything, and it must abort
+  bool gave_up() const { return gave_up_; }
 
   Record find(Space space, View name, size_t expected_bytes = Table::kUsualBytes);  // a hint at how much will be read
   Record fresh(Space space, View name);  // for a name that the caller knows to be absent: never cold
@@ -92,9 +123,11 @@ class Txn {
   // Visits the records with hashes from `from` on, in order, about `count` of them: which ones depends on the data
   // alone. `head` is the start of the value, store::Listing::kHeadBytes at most. Returns where to go on, 0 at the end.
   uint64_t scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit);
-  const Table& table_of(Space space) { return cache_.space(space).table; }  // only to prefetch from
+  const Table& table_of(Space space) const;  // only to prefetch from, until the next charge
   SpaceSize size(Space space) const;
-  SpaceSize total() const { return cache_.total(); }
+  SpaceSize total() const { return kind_ == Kind::kAside ? own_total_ : cache_.total(); }
+  // Those that it has touched, whether they were cold or not.
+  void visit_records(Visitor<void(const store::Key& key, bool present_or_cold)> visit) const;
   uint64_t changed_bytes() const;  // of the records that it has written, as they are now
   // For a record that exists, with a value of that length. It is never cold. The caller never uses the name again.
   void erase_unread(Space space, View name, size_t value_bytes);
@@ -106,9 +139,9 @@ class Txn {
   }
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
     count_bytes(bytes);
-    if (bytes > kQuietBytes) cache_.expect_growth(bytes);
-    if (bytes_ > kQuietBytes) cache_.check_growth();
+    if (bytes_ > kQuietBytes) grow(bytes);
   }
+  void expect_growth(size_t bytes);          // of memory that is not charged
   uint64_t units() const { return units_; }  // charged so far. Lasts until `begin`
   const WorkLimit& limit() const { return limit_; }
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
@@ -144,9 +177,8 @@ class Txn {
   void rollback(Savepoint savepoint);
   // Promises no rollback to it, or to a later one, which may save memory.
   void release(Savepoint savepoint) { words_.forget_repeats_after(marked_words_ = savepoint.outer_words); }
-  void save(std::span<std::byte> part) {
-    words_.save(part);
-  }  // replicated state that is not in records, for a rollback
+  // For replicated state that is not in records: a rollback restores it.
+  void save(std::span<std::byte> part) { words_.save(part); }
 
  private:
   friend class Record;
@@ -173,23 +205,35 @@ class Txn {
   };
 
   static constexpr size_t kQuietBytes = 256 * kKiB;
+  static constexpr size_t kBytesPerRecordTouched = 128;  // its header and the transaction's notes of it
   static constexpr uint64_t kUnitsBetweenLooks = 512;
 
   void set_limit(const WorkLimit& limit) {
     limit_ = limit;
+    bytes_max_ = std::min(limit.bytes, patience_.bytes);
     set_units_max(limit.units);
   }
   void set_units_max(uint64_t units) {
     units_max_ = units;
-    next_look_ = std::min(units_max_, units_ + kUnitsBetweenLooks);
+    next_look_ = std::min({units_max_, patience_.units, units_ + kUnitsBetweenLooks});
   }
   void look_up_from_work();
   size_t misses_max() const;
   void count_bytes(uint64_t bytes) {  // unlike `charge_bytes`, it evicts nothing
     bytes_ += bytes;
-    if (bytes_ > limit_.bytes) throw OverWorkLimit{};
+    if (bytes_ > bytes_max_) pass_bytes_max();
   }
+  [[noreturn]] void pass_bytes_max();
+  void grow(size_t bytes);
+  void pause();
   Record open(Space space, View name, bool known_absent, size_t expected_bytes);
+  bool await_load(const store::Key& key, bool known_absent);
+  Slot& add_slot(Item* item, SpaceState* space);
+  Record note_opened(Slot& slot, bool known_absent);
+  Slot* slot_of(const store::Key& key);
+  auto slots() { return slots_ | std::views::take(slot_count_); }
+  SpaceState& counted_space(Space space);
+  SpaceSize& counted_total() { return kind_ == Kind::kAside ? own_total_ : cache_.total_; }
   void write(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present);
   void prepare_undo(Slot& slot, size_t offset, size_t removed, size_t inserted, bool moves);
   bool must_move(const Slot& slot, size_t size) const;
@@ -201,18 +245,38 @@ class Txn {
   void suspend();
   void turn_cold();
   void end(bool committed);
+  void end_main(bool committed);
+  void install(Slot& slot, SpaceState& space, Item* cached);
+  const Item* seen(const store::Key& key, const Item* cached) const;
+
+  // In txn_aside.cc.
+  Record open_shared(const store::Key& key, size_t expected_bytes);
+  Record open_aside(const store::Key& key, bool known_absent);
+  void pin(Slot& slot);
+  void unpin(Slot& slot);
+  void let_go(Slot& slot);
+  SpaceState& cached_space(Space space);
+  [[noreturn]] void lose_version();
+  const Item* seen_aside(const store::Key& key) const;
+  void end_aside(bool committed);
 
   Cache& cache_;
+  const Kind kind_;
   Hold* hold_ = nullptr;
   uint64_t* fingerprint_ = nullptr;
   Suspend suspend_;
+  Suspend pause_;
   WorkLimit limit_;
+  WorkLimit patience_;
   uint64_t units_ = 0;
   uint64_t units_until_cold_ = 0;
   uint64_t units_max_ = 0;
   uint64_t next_look_ = 0;  // in units
   uint64_t bytes_ = 0;
+  uint64_t bytes_max_ = 0;
   bool cold_ = false;
+  bool gave_up_ = false;
+  bool streams_ = false;
 
   std::deque<Slot> slots_;  // a deque, since handles point into it; the first `slot_count_` are in use
   uint32_t slot_count_ = 0;
@@ -226,6 +290,14 @@ class Txn {
   size_t marked_words_ = 0;  // at the latest savepoint that has not been released
   std::vector<Space> dropped_;
   std::vector<UnreadErasure> unread_;  // counted as erased, and carried out by the commit
+
+  Version* version_ = nullptr;
+  absl::flat_hash_map<store::Key, Slot*, Cache::KeyHash> own_slots_;
+  absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> own_spaces_;  // for their sizes
+  SpaceSize own_total_;
+  std::vector<Item*> placeholders_;
+  std::vector<Slot*> free_slots_;
+  Item nothing_{};
 };
 
 }  // namespace lockstep::cache
