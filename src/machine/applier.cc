@@ -28,11 +28,13 @@ thread_local Spot running_spot;
 
 }  // namespace
 
-Applier::Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& state, Listener& listener)
+Applier::Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& state, Admission& admission,
+                 Listener& listener)
     : env_(env),
       cache_(cache),
       runner_(runner),
       state_(state),
+      admission_(admission),
       listener_(listener),
       repeats_count_(env.chaos.planted("no-deduplication")),
       local_clock_expires_(env.chaos.planted("expire-by-local-clock")),
@@ -113,7 +115,10 @@ void Applier::begin_entry() {
   const feed::Entry& entry = entries_.front().entry;
   begun_ = true;
   state_.time = entry.time;
-  if (state_.roster.observe(entry)) measure_capacity(state_);
+  if (state_.roster.observe(entry)) {
+    measure_capacity(state_);
+    state_.allowances.keep_members(state_.roster);
+  }
   full_ = full();
 }
 
@@ -154,32 +159,75 @@ bool Applier::apply(Queued& queued) {
   } else {
     running_spot = queued.spot;
     if (!fiber_ && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
-    if (operation_.kind == Kind::kRequest || operation_.kind == Kind::kSweep) {
-      const bool local = queued.own != nullptr && !queued.own->read.empty();
-      const Runner::Purpose purpose = local ? Runner::Purpose::kPlace : Runner::Purpose::kApply;
-      const bool stubborn =
-          queued.hold && (queued.hold->is_stubborn() || env_.chaos.sometimes("an operation is suspended"));
-      if (fiber_ || stubborn ? !execute_suspended(queued, purpose)
-                             : execute(queued, state_.version + 1, purpose) == Runner::End::kCold) {
-        running_spot = {};
-        ++counters_.stalls;
-        stalled_at_ = env_.loop.now();
-        if (!fiber_) note_stall();
-        return false;
-      }
-      ran_long_ = runner_.txn().units() > kUnitsOfLongOperation;
-    }
+    const bool voided = is_void(queued);
+    const bool runs = !voided && (operation_.kind == Kind::kRequest || operation_.kind == Kind::kSweep);
+    const bool done = !runs || run_in_turn(queued);
     running_spot = {};
+    if (!done) return false;
     if (operation_.kind == Kind::kUpgrade) {
       upgrade(state_, cache_.sizes());
       note_memory(state_, queued.origin, operation_.detail);
     }
-    deliver(queued);
+    if (operation_.kind == Kind::kAdmission) hear(queued.origin, operation_.detail);
+    if (operation_.request.terms && operation_.request.terms->heavy()) {
+      admission_.on_heavy(queued.origin, std::exchange(heavy_time_, 0us));
+    }
+    if (voided && queued.own != nullptr && queued.own->ticket) admission_.on_voided(*queued.own, queued.bytes);
+    if (!voided && (!runs || settle(queued))) deliver(queued);
   }
   ++state_.version;
   ++counters_.operations;
   operations_.pop_front();
   return true;
+}
+
+bool Applier::is_void(const Queued& queued) const {
+  if (const auto& terms = operation_.request.terms) return state_.allowances.voids(queued.origin, terms->connection);
+  return queued.own != nullptr && !queued.own->read.empty() &&
+         state_.allowances.voids(queued.origin, queued.own->connection);
+}
+
+// Returns whether it is done, or else waits for the disk.
+bool Applier::run_in_turn(Queued& queued) {
+  const bool local = queued.own != nullptr && !queued.own->read.empty();
+  const Runner::Purpose purpose = local ? Runner::Purpose::kPlace : Runner::Purpose::kApply;
+  const bool stubborn =
+      queued.hold && (queued.hold->is_stubborn() || env_.chaos.sometimes("an operation is suspended"));
+  const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
+  const Instant start = heavy ? env_.loop.now() : Instant();
+  const bool done = fiber_ || stubborn ? execute_suspended(queued, purpose)
+                                       : execute(queued, state_.version + 1, purpose) != Runner::End::kCold;
+  if (heavy) heavy_time_ += env_.loop.now() - start;
+  if (done) {
+    ran_long_ = runner_.txn().units() > kUnitsOfLongOperation;
+    return true;
+  }
+  ++counters_.stalls;
+  stalled_at_ = env_.loop.now();
+  if (!fiber_) note_stall();
+  return false;
+}
+
+// Accounts for the request that has just run, and returns whether it took effect.
+bool Applier::settle(Queued& queued) {
+  const bool owed = queued.own != nullptr && queued.own->ticket;
+  uint64_t units = runner_.txn().units();
+  if (const auto& terms = operation_.request.terms) {
+    units = std::min(units, state_.allowances.grant(*terms, queued.bytes.size()));
+    state_.allowances.spend(*terms, queued.bytes.size(), units);
+    if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
+  }
+  if (owed)
+    outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units) : admission_.on_ran(*queued.own, units);
+  return !outcome_.bounced;
+}
+
+void Applier::hear(feed::Incarnation origin, View detail) {
+  const std::optional<Word> word = deserialize<Word>(detail);
+  if (!word) DIE("the log holds an operation that this program does not know: upgrade it");
+  if (const auto* fence = std::get_if<Fence>(&*word))
+    state_.allowances.fence(origin, fence->connection, fence->bounced);
+  admission_.on_word(origin, *word);
 }
 
 // If its keys are all in memory it needs more than them, and so may others of its kind that were let through.
@@ -230,6 +278,9 @@ Runner::End Applier::execute(Queued& queued, keyspace::Version version, Runner::
   const Observer* observer = real ? listener_.observer() : nullptr;
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (fiber_ || observer->wants_events())) how.events = &events_;
+  if (const auto& terms = operation_.request.terms; terms && real) {
+    how.allowance = state_.allowances.grant(*terms, queued.bytes.size());
+  }
   const bool owed = real && queued.own != nullptr && queued.own->ticket;
   how.traced = owed && queued.own->traced;
   resp::Reply reply = owed ? resp::Reply(reply_, queued.own->protocol) : resp::Reply(nullptr, nullptr);

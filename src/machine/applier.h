@@ -11,6 +11,7 @@
 
 #include <set>
 
+#include "machine/admission.h"
 #include "machine/checkpoint.h"
 #include "machine/depths.h"
 #include "machine/fiber.h"
@@ -50,7 +51,8 @@ class Applier {
   };
 
   // `state` is kept current: whole at each boundary between entries, except for its `sizes` and `fingerprint`.
-  Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& state, Listener& listener);
+  Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& state, Admission& admission,
+          Listener& listener);
   ~Applier();
 
   void receive(feed::Entry entry, Outbox* outbox);
@@ -94,6 +96,10 @@ class Applier {
   void begin_entry();
   void end_entry();
   bool apply(Queued& queued);
+  bool is_void(const Queued& queued) const;
+  bool run_in_turn(Queued& queued);
+  bool settle(Queued& queued);
+  void hear(feed::Incarnation origin, View detail);
   Runner::End execute(Queued& queued, keyspace::Version version, Runner::Purpose purpose);
   bool execute_suspended(Queued& queued, Runner::Purpose purpose);
   void note_stall();
@@ -110,6 +116,7 @@ class Applier {
   cache::Cache& cache_;
   Runner& runner_;
   Checkpoint& state_;
+  Admission& admission_;
   Listener& listener_;
   const bool repeats_count_;  // planted bugs
   const bool local_clock_expires_;
@@ -130,6 +137,7 @@ class Applier {
   bool rehearsal_due_ = false;
 
   Instant rested_at_;
+  Duration heavy_time_{0};                // that the next operation has taken so far, if it is heavy
   bool ran_long_ = false;                 // the operation just applied
   std::optional<Instant> waiting_since_;  // for the disk, by the first operation
   keyspace::Version late_until_ = 0;      // the last operation that was queued behind a long wait

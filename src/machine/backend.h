@@ -20,7 +20,9 @@ class ReadHold {
 class Submitter {
  public:
   virtual ~Submitter() = default;
-  // In the order submitted. `reply` is in the request's protocol. May call `submit`, but not `read` or `prefetch`.
+  // In the order submitted, for each `Request::connection`. `reply` is in the request's protocol. May call `submit`,
+  // but not `read` or `prefetch`. If it has `bounced`, it never takes effect, nor does anything that its connection has
+  // submitted since.
   virtual void on_applied(uint64_t ticket, View reply, const Outcome& outcome) = 0;
   // Its fate will never be known here: INDOUBT, if it was a write. Timeouts are the server's own business.
   virtual void on_lost(uint64_t ticket) = 0;
@@ -71,6 +73,8 @@ class Backend {
 
   // Why a new write must be refused now, if it must.
   virtual std::optional<Refusal> refusal() = 0;
+  // Whether so much is on its way to the log that each connection should send only a little more.
+  virtual bool crowded() { return false; }
   // For a write that is not refused: whether to submit it now. Else its records are being read, and `wake` will tell
   // when to ask again. That goes on for a while without the waiter, so the same write sent again finds them read.
   virtual bool prepare(const Request& /*request*/, Waiter& /*waiter*/) { return true; }

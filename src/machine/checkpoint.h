@@ -4,6 +4,7 @@
 #include "cache/cache.h"
 #include "feed/roster.h"
 #include "keyspace/catalog.h"
+#include "machine/allowances.h"
 
 namespace lockstep::machine {
 
@@ -17,6 +18,7 @@ struct Checkpoint {
   feed::Roster roster;
   keyspace::Catalog catalog;
   cache::SpaceSizes sizes;
+  Allowances allowances;
 
   Bytes encode() const;
   static Result<Checkpoint> decode(View bytes);  // no bytes: the state before the first entry

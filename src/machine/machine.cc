@@ -22,20 +22,24 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
       store_(std::move(store)),
       cache_(env, *store_, state_.sizes, [this](const Status& cause) { listener_.on_damage(cause); }),
       runner_(cache_, state_.catalog),
+      admission_(env, state_, listener),
+      long_reads_(env.loop, [this] { release(awaiting_turn_); }),
       rng_(env.loop.entropy()),
       checkpointed_(state_.position),
       checkpoint_version_(state_.version) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
-  applier_.emplace(env, cache_, runner_, state_, static_cast<Applier::Listener&>(*this));
+  applier_.emplace(env, cache_, runner_, state_, admission_, static_cast<Applier::Listener&>(*this));
   preparer_.emplace(ground(), [this](View detail) { return listener_.say(detail); });
 }
 
 Machine::~Machine() {
+  admission_.abandon();
   applier_.reset();
   preparer_.reset();
   release(cold_reads_);
   release(awaiting_sweep_);
+  release(awaiting_turn_);
   store_.reset();
 }
 
@@ -51,27 +55,38 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   // In the log a read waits its turn behind a suspended operation, and can be suspended itself.
   if (applier_->suspended() || (hold != nullptr && hold->waits() > kReadWaitsMax)) return Backend::Read::kNeedsLog;
 
+  if (cold != nullptr && cold->is_long && long_reads_.paused()) return park(*cold, awaiting_turn_);
   const Runner::Run how{.now = state_.time,
                         .clock = std::max(clock, state_.time),
                         .clock_doubt_ms = clock_doubt_ms_,
                         .version = state_.version,
                         .seed = hold != nullptr ? cold->seed : rng_(),
                         .hold = hold,
-                        .traced = request.traced};
+                        .traced = request.traced,
+                        .allowance = long_reads_.paused() ? LongReads::kShortUnits : UINT64_MAX};
   const Runner::End end =
       runner_.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
+  if (!outcome.bounced) long_reads_.spend(runner_.txn().units());
   if (end == Runner::End::kCold) {
     if (runner_.has_keys(request)) read_depths_.went_deep(Depths::kind_of(request));
     return Backend::Read::kCold;
   }
   waiter.hold.reset();
+  if (outcome.bounced) {
+    ColdRead& waiting = cold_read(waiter, how.seed);
+    waiting.is_long = true;
+    return park(waiting, awaiting_turn_);
+  }
   if (end != Runner::End::kNeedsSweep) {
     return end == Runner::End::kDone ? Backend::Read::kDone : Backend::Read::kNeedsLog;
   }
-  ColdRead& parked = cold_read(waiter, how.seed);
-  parked.awaits_sweep = true;
-  parked.unlink();
-  awaiting_sweep_.push_back(parked);
+  return park(cold_read(waiter, how.seed), awaiting_sweep_);
+}
+
+Backend::Read Machine::park(ColdRead& read, ColdReads& among) {
+  read.parked = true;
+  read.unlink();
+  among.push_back(read);
   return Backend::Read::kCold;
 }
 
@@ -95,7 +110,7 @@ void Machine::release(ColdReads& reads) {
     taken.pop_front();
     const bool was_waiting = read.waiting();
     read.hold.reset();
-    read.awaits_sweep = false;
+    read.parked = false;
     if (was_waiting) read.wake(read.owner);
   }
 }

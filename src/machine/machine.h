@@ -3,13 +3,14 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "machine/long_reads.h"
 #include "machine/preparer.h"
 
 namespace lockstep::machine {
 
 class Machine final : private Applier::Listener {
  public:
-  class Listener : public Applier::Listener {
+  class Listener : public Applier::Listener, public Admission::Listener {
    public:
     virtual void on_damage(const Status& cause) = 0;     // the copy is unusable; destroy it, though not inside the call
     virtual void on_growth(size_t /*bytes*/) {}          // see cache::Cache::on_growth; it may only call `set_memory`
@@ -47,6 +48,7 @@ class Machine final : private Applier::Listener {
   const keyspace::KeyCounts& key_counts() const { return runner_.counts(); }
   Applier& applier() { return *applier_; }
   const Applier& applier() const { return *applier_; }
+  Admission& admission() { return admission_; }
   Preparer& preparer() { return *preparer_; }
   DryRun::Ground ground() { return {env_, cache_, runner_, *applier_, state_}; }
   const cache::Cache& cache() const { return cache_; }
@@ -57,11 +59,12 @@ class Machine final : private Applier::Listener {
   // The server owns these, and may keep one for longer than the machine lasts.
   struct ColdRead final : ReadHold,
                           boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    bool waiting() const override { return awaits_sweep || (hold && hold->waiting()); }
+    bool waiting() const override { return parked || (hold && hold->waiting()); }
 
     std::optional<cache::Hold> hold;
-    uint64_t seed = 0;  // each run must draw alike, or it would meet other cold records each time
-    bool awaits_sweep = false;
+    uint64_t seed = 0;     // each run must draw alike, or it would meet other cold records each time
+    bool parked = false;   // for a sweep, or its turn
+    bool is_long = false;  // see LongReads
     Backend::Wake wake = nullptr;
     void* owner = nullptr;
   };
@@ -79,6 +82,7 @@ class Machine final : private Applier::Listener {
   void on_rest() override;
 
   ColdRead& cold_read(Backend::Waiter& waiter, uint64_t seed);
+  static Backend::Read park(ColdRead& read, ColdReads& among);
   static void release(ColdReads& reads);
   void write_checkpoint();
 
@@ -88,6 +92,8 @@ class Machine final : private Applier::Listener {
   std::unique_ptr<store::Store> store_;
   cache::Cache cache_;
   Runner runner_;
+  Admission admission_;
+  LongReads long_reads_;
   std::optional<Applier> applier_;
   std::optional<Preparer> preparer_;
   Depths read_depths_;
@@ -95,6 +101,7 @@ class Machine final : private Applier::Listener {
   Rng rng_;
   ColdReads cold_reads_;
   ColdReads awaiting_sweep_;
+  ColdReads awaiting_turn_;
   bool swept_ = false;
 
   std::vector<Callback<void(SnapshotPtr)>> checkpoint_waiters_;

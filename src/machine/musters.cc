@@ -12,12 +12,6 @@ constexpr Duration kAnswerTime = 30ms;  // for a node to say that it is reading
 constexpr Duration kPatience = 2s;      // with a node that reads for more than twice as long as this one
 constexpr Duration kKept = 3s;          // for the write to come, perhaps sent again
 
-Bytes encoded(const Request& request) {
-  Bytes framed;
-  encode_request(request, framed);
-  return Bytes(Decoder(framed).string());
-}
-
 }  // namespace
 
 bool Musters::has_room(size_t bytes) const {
@@ -30,14 +24,14 @@ bool Musters::has_room(size_t bytes) const {
 }
 
 std::optional<Musters::Id> Musters::call(const Request& request) {
-  const Bytes operation = encoded(request);
+  const Bytes operation = operation_of(request);
   if (!has_room(operation.size()) || !owner_.say(Bytes(bytes_of(Word::kCall)).append(operation))) return std::nullopt;
   return hash64(operation);
 }
 
 std::optional<Musters::Found> Musters::find(const Request& request) const {
   if (musters_.empty() || !std::ranges::count(musters_, Depths::kind_of(request), &Muster::kind)) return std::nullopt;
-  const auto muster = std::ranges::find(musters_, hash64(encoded(request)), &Muster::id);
+  const auto muster = std::ranges::find(musters_, hash64(operation_of(request)), &Muster::id);
   return muster == musters_.end() ? std::nullopt : std::optional(Found{muster->id, muster->over_at.has_value()});
 }
 

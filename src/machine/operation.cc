@@ -10,7 +10,14 @@ constexpr uint8_t kIsTransaction = 0x08;
 constexpr uint8_t kHasOnce = 0x10;
 constexpr uint8_t kHasWatches = 0x20;
 constexpr uint8_t kHasNote = 0x40;
+constexpr uint8_t kHasTerms = 0x80;
 constexpr size_t kArgsKept = 4096;
+
+Terms decode_terms(Decoder& in) {
+  const Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
+  if (terms.scale > Terms::kUnlimitedScale) in.fail();
+  return terms;
+}
 
 }  // namespace
 
@@ -19,8 +26,10 @@ void encode_request(const Request& request, Bytes& out) {
   Encoder body(out);
   body.fixed<uint8_t>(0);  // the length, if it is short
   body.fixed<uint8_t>((request.transaction ? kIsTransaction : 0) | (request.once ? kHasOnce : 0) |
-                      (request.watches.empty() ? 0 : kHasWatches) | (request.note.empty() ? 0 : kHasNote));
+                      (request.watches.empty() ? 0 : kHasWatches) | (request.note.empty() ? 0 : kHasNote) |
+                      (request.terms ? kHasTerms : 0));
   body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4);
+  if (const auto& terms = request.terms) body.varint(terms->connection).fixed(terms->scale).fixed(terms->until);
   if (request.once) body.string(request.once->client).varint(request.once->sequence);
   if (!request.watches.empty()) body.varint(request.watches.size());
   for (const keyspace::Watch& watch : request.watches) {
@@ -36,6 +45,13 @@ void encode_request(const Request& request, Bytes& out) {
   out.replace(start, 1, length);
 }
 
+Bytes operation_of(const Request& request) {
+  Bytes framed;
+  encode_request(request, framed);
+  framed.erase(0, framed.size() - Decoder(framed).string().size());
+  return framed;
+}
+
 void encode_signal(Kind kind, View detail, Bytes& out) {
   Encoder(out).varint(1 + detail.size()).fixed(kind).raw(detail);
 }
@@ -47,8 +63,10 @@ bool writes(const Request& request) {
 
 std::optional<LikelyKey> likely_key(View operation) {
   Decoder in(operation);
-  const bool plain = (in.fixed<uint8_t>() & ~kIsTransaction) == 0;
+  const auto flags = in.fixed<uint8_t>();
+  const bool plain = (flags & ~(kIsTransaction | kHasTerms)) == 0;
   const int database = in.fixed<uint8_t>() & 0x0f;
+  if ((flags & kHasTerms) != 0) decode_terms(in);
   if (!plain || in.varint() < 2) return std::nullopt;
   in.string();
   return LikelyKey{database, in.string()};
@@ -60,7 +78,7 @@ bool Operation::decode(View bytes) {
   kind = static_cast<Kind>(flags & kKindMask);
   request = {};
   detail = in.rest();
-  if (kind != Kind::kRequest) return kind <= Kind::kUpgrade;
+  if (kind != Kind::kRequest) return true;
 
   if (args_.capacity() > kArgsKept) *this = {};
   args_.clear();
@@ -71,6 +89,7 @@ bool Operation::decode(View bytes) {
   request.database = who & 0x0f;
   request.privilege = static_cast<commands::Privilege>(who >> 4);
   request.transaction = (flags & kIsTransaction) != 0;
+  if ((flags & kHasTerms) != 0) request.terms = decode_terms(in);
   if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};
   for (size_t left = (flags & kHasWatches) != 0 ? in.count() : 0; left > 0 && in.ok(); --left) {
     const uint64_t database = in.varint();

@@ -9,15 +9,17 @@ namespace lockstep::machine {
 
 enum class Kind : uint8_t {
   kRequest,
-  kPlace,    // keeps a place in the order for a read that only its own node runs
-  kSweep,    // keyspace::sweep
-  kAudit,    // every node examines its copy as of the end of this entry
-  kFinding,  // and says what it found
-  kStrain,   // its node is falling behind; it changes nothing
-  kUpgrade,  // to the newest behaviour that every member knows: see machine/behaviour.h
+  kPlace,      // keeps a place in the order for a read that only its own node runs
+  kSweep,      // keyspace::sweep
+  kAudit,      // every node examines its copy as of the end of this entry
+  kFinding,    // and says what it found
+  kStrain,     // its node is falling behind; it changes nothing
+  kUpgrade,    // to the newest behaviour that every member knows: see machine/behaviour.h
+  kAdmission,  // a Word
 };
 
 void encode_request(const Request& request, Bytes& out);
+Bytes operation_of(const Request& request);  // the same without its length
 void encode_signal(Kind kind, View detail, Bytes& out);
 bool writes(const Request& request);  // whether other nodes have to run it
 

@@ -13,15 +13,19 @@ static_assert(kBatchBytes + kRequestBytesMax + kMiB <= feed::kProposalBytesMax);
 Outbox::Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation)
     : log_(log), incarnation_(incarnation), sealer_(loop.alarm([this] { seal(); })) {}
 
-void Outbox::add(const Request& request, uint64_t ticket) {
+Outbox::Submission Outbox::submission_of(const Request& request, uint64_t ticket) {
+  Submission submission{.ticket = ticket,
+                        .protocol = request.protocol,
+                        .traced = request.traced,
+                        .connection = request.connection,
+                        .expires = request.expires};
+  if (!writes(request)) encode_request(request, submission.read);
+  return submission;
+}
+
+void Outbox::add(const Request& request, Submission submission) {
   const size_t before = payload_.size();
-  Submission submission{ticket, request.protocol, request.traced};
-  if (writes(request)) {
-    encode_request(request, payload_);
-  } else {
-    encode_request(request, submission.read);
-    encode_signal(Kind::kPlace, {}, payload_);
-  }
+  submission.read.empty() ? encode_request(request, payload_) : encode_signal(Kind::kPlace, {}, payload_);
   added(std::move(submission), before);
 }
 

@@ -14,13 +14,23 @@ class Outbox {
     std::optional<uint64_t> ticket;  // none for the node's own signals, and once it has been answered
     resp::Protocol protocol = resp::Protocol::kResp2;
     bool traced = false;
+    // Admission's notes.
+    uint8_t scale = 0;       // that it has proved to need; 0 until it has bounced
+    uint8_t times_late = 0;  // for the allowance that it asked for
+    bool probe = false;      // sent out of turn, to learn whether it is heavy
+    uint32_t connection = 0;
+    uint32_t expected_units = 0;  // if it was sent from a lane
+    Instant expires;
+
     Bytes read;  // the operation that a place stands for
   };
+  static Submission submission_of(const Request& request, uint64_t ticket);
 
   // What is added in one turn of the loop becomes one proposal.
   Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation);
 
-  void add(const Request& request, uint64_t ticket);
+  void add(const Request& request, uint64_t ticket) { add(request, submission_of(request, ticket)); }
+  void add(const Request& request, Submission submission);  // a place needs only the submission
   void add_signal(Kind kind, View detail = {});
 
   // A proposal's submissions, in order, which stay where they are until it is settled. Empty if it is not this node's.

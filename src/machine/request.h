@@ -3,6 +3,7 @@
 
 #include "commands/command.h"
 #include "keyspace/upkeep.h"
+#include "machine/terms.h"
 
 namespace lockstep::machine {
 
@@ -29,7 +30,12 @@ struct Request {
   resp::Protocol protocol = resp::Protocol::kResp2;
   // If not empty, shown to every node's Observer in log order; it changes no data. A request may be just a note.
   View note;
-  bool traced = false;  // asks for `Outcome::trace`. It stays on this node
+  std::optional<Terms> terms;  // not the server's business: see Admission
+
+  // These stay on this node.
+  bool traced = false;      // asks for `Outcome::trace`
+  uint32_t connection = 0;  // requests with the same number, other than 0, keep their order
+  Instant expires;          // it may be refused from then on, if it has had no effect
 };
 
 // What became of a request, besides its reply. The views end with the call that passes it.
@@ -38,6 +44,7 @@ struct Outcome {
   int database = 0;                     // selected at its end
   std::optional<commands::Blocked> blocked;
   bool refused_as_full = false;   // no effect: the reply is OOM
+  bool bounced = false;           // no effect, and no reply: see Allowances
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
   std::optional<Once> once;  // the request's

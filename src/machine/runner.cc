@@ -78,7 +78,9 @@ keyspace::Context Runner::context_for(const Run& how) {
 
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
-  txn_.begin(how.purpose == Purpose::kScout ? kScoutingLimit : catalog_.settings.work, how.hold);
+  cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : catalog_.settings.work;
+  limit.units = std::min(limit.units, how.allowance);
+  txn_.begin(limit, how.hold);
   txn_.limit_while_warm(how.warm_units_max);
   ran_through_ = request != nullptr;
   uint64_t fingerprint = fingerprint_;
@@ -104,7 +106,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
-  if (!txn_.cold() && !too_early && !context.dry) {
+  if (!txn_.cold() && !too_early && !context.dry && !outcome.bounced) {
     txn_.commit();
     fingerprint_ = fingerprint;
     counts_.hits += context.counts.hits;
@@ -163,7 +165,7 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
     outcome.step_ends = {};
 
     const bool no_script = resp2.starts_with("-NOSCRIPT") && txn_.mark().undo == writes_before;
-    if (!no_script && !outcome.refused_as_full && !outcome.blocked) {
+    if (!no_script && !outcome.refused_as_full && !outcome.bounced && !outcome.blocked) {
       txn_.lift_limit();
       ledger.remember(resp2, resp3);
       if (const std::optional<Bytes> error = lack_of_room(before, context)) refuse(*error);
@@ -201,11 +203,12 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   }
   reply.limit_weight(UINT64_MAX);
   std::optional<Bytes> error = lack_of_room(before, context);
-  if (over_limit && !context.met_full) error = over_limit_error(txn_.limit());
+  if (over_limit && !context.met_full) error = over_limit_error(catalog_.settings.work);
   if (!error) return;
 
   undo(request, savepoint, context, outcome);
   reply.rewind(start);
+  outcome.bounced = txn_.units() > txn_.limit().units && txn_.limit().units < catalog_.settings.work.units;
   reply.error(*error);
 }
 

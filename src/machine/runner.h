@@ -26,6 +26,7 @@ class Runner {
     cache::Hold* hold = nullptr;  // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;
+    uint64_t allowance = UINT64_MAX;       // of units. If that is below the work limit and runs out, it bounces
     uint64_t warm_units_max = UINT64_MAX;  // see cache::Txn::limit_while_warm
   };
   enum class End : uint8_t {

@@ -5,9 +5,12 @@
 namespace lockstep::node {
 namespace {
 
-// Of this node's operations that are on their way through the log. Beyond either, new writes wait and are then refused.
+// Of this node's operations that are on their way through the log. Beyond either it is crowded.
 constexpr size_t kOutboxBytesMax = 4 * kMiB;
 constexpr size_t kOutboxOperationsMax = 8192;
+constexpr size_t kOutboxOperationsMin = 1024;
+constexpr size_t kOutgoingBytesMax = 16 * kMiB;  // past this even small writes wait, and are then refused
+constexpr size_t kClusterOperationsMax = 16384;  // shared out, since each may use all of its small allowance
 
 }  // namespace
 
@@ -49,10 +52,16 @@ std::optional<machine::Refusal> Node::refusal() {
   if (current != feed::NodeState::kServing) return machine::Refusal::kLoading;
   const feed::LogClient::Intake intake = log_->intake();
   if (intake == feed::LogClient::Intake::kUnreachable) return machine::Refusal::kClusterDown;
-  const bool crowded = outbox_->bytes() > kOutboxBytesMax || outbox_->operations() > kOutboxOperationsMax;
-  if (crowded || copy_->holds_writes(now_) || intake == feed::LogClient::Intake::kFull)
+  if (outgoing_bytes() > kOutgoingBytesMax || copy_->holds_writes(now_) || intake == feed::LogClient::Intake::kFull)
     return machine::Refusal::kTryAgain;
   return std::nullopt;
+}
+
+bool Node::crowded() {
+  machine::Machine& machine = copy_->machine();
+  const size_t share = kClusterOperationsMax / std::max<size_t>(machine.state().roster.seats().size(), 1);
+  return outgoing_bytes() > kOutboxBytesMax || outbox_->operations() + machine.admission().waiting_operations() >
+                                                   std::clamp(share, kOutboxOperationsMin, kOutboxOperationsMax);
 }
 
 bool Node::prepare(const machine::Request& request, Waiter& waiter) {
@@ -65,7 +74,7 @@ void Node::submit(const machine::Request& request, uint64_t ticket) {
     return ticker_->this_turn();
   }
   const size_t before = outbox_->bytes();
-  outbox_->add(request, ticket);
+  copy_ ? copy_->machine().admission().submit(request, ticket, *outbox_) : outbox_->add(request, ticket);
   if (outbox_->bytes() - before > kMiB) ticker_->this_turn();
 }
 
@@ -145,6 +154,8 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},
                      {"lockstep", "apply_stalls", applier.counters().stalls, true},
                      {"lockstep", "apply_suspensions", applier.counters().suspensions, true},
+                     {"lockstep", "bounced_writes", copy_->machine().admission().counters().bounces, true},
+                     {"lockstep", "heavy_writes", copy_->machine().admission().counters().heavy_writes, true},
                      {"lockstep", "musters", copy_->machine().preparer().musters_called(), true},
                      {"lockstep", "apply_busy_us", static_cast<uint64_t>(applier.counters().busy.count()), true},
                      {"lockstep", "apply_backlog_bytes", applier.backlog_bytes()},

@@ -19,6 +19,7 @@ class Copy final : private machine::Machine::Listener {
     virtual ~Owner() = default;
     virtual machine::Observer* observer() = 0;
     virtual void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) = 0;
+    virtual void lose(uint64_t ticket) = 0;
     virtual void on_entry_applied() = 0;
     virtual void on_rest() = 0;
     virtual void on_room() = 0;  // writes that were held back may be taken again
@@ -56,6 +57,10 @@ class Copy final : private machine::Machine::Listener {
   void on_rest() override;
   void on_damage(const Status& cause) override { owner_.on_damage(cause); }
   void on_growth(size_t bytes) override { owner_.on_growth(bytes); }
+  machine::Outbox* outbox() override { return owner_.outbox(); }
+  feed::Incarnation incarnation() const override { return owner_.incarnation(); }
+  void on_refused(uint64_t ticket) override { owner_.on_own(ticket, {}, {.bounced = true}); }
+  void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
   bool say(View detail) override { return propose(machine::Kind::kPlace, detail); }
 
   void pace();

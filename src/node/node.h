@@ -25,6 +25,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void prefetch(const machine::Request& request) override;
   void expect_keys(int database, std::span<const uint64_t> hashes) override;
   std::optional<machine::Refusal> refusal() override;
+  bool crowded() override;
   bool prepare(const machine::Request& request, Waiter& waiter) override;
   void submit(const machine::Request& request, uint64_t ticket) override;
   uint64_t request_barrier() override;
@@ -58,6 +59,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
 
   machine::Observer* observer() override;
   void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
+  void lose(uint64_t ticket) override;
   void on_entry_applied() override;
   void on_rest() override;
   void on_room() override;
@@ -68,6 +70,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   bool awaits_entries() const override { return lease_.awaits_entries(); }
 
   bool usable() const { return copy_ && !damaged_; }
+  size_t outgoing_bytes() { return outbox_->bytes() + copy_->machine().admission().waiting_bytes(); }
   store::Options store_options() const;
   Status open_copy();
   void close_copy();
@@ -95,7 +98,6 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void soon(void (Node::*step)());
 
   void settle();
-  void lose(uint64_t ticket);
   void announce();
   void tick();
   void fit_memory(size_t coming_bytes = 0);

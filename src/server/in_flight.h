@@ -30,24 +30,29 @@ class InFlightTable {
   static constexpr uint64_t kNoTicket = 0;
 
   uint64_t add(InFlight request) {
-    requests_.push_back(std::move(request));
+    requests_.push_back(std::make_unique<InFlight>(std::move(request)));
+    ++size_;
     return first_ticket_ + requests_.size() - 1;
   }
-  InFlight& at(uint64_t ticket) { return requests_[ticket - first_ticket_]; }
+  InFlight& at(uint64_t ticket) { return *requests_[ticket - first_ticket_]; }
   // Null unless a client still waits for it.
   InFlight* find(uint64_t ticket) {
-    return ticket >= first_ticket_ && at(ticket).connection != nullptr ? &at(ticket) : nullptr;
+    return ticket != kNoTicket && at(ticket).connection != nullptr ? &at(ticket) : nullptr;
   }
-  // The backend is done with this ticket.
+  // The backend is done with this ticket. Those of different connections come back in any order.
   void release(uint64_t ticket) {
-    for (; first_ticket_ <= ticket && requests_.front().connection == nullptr; ++first_ticket_) requests_.pop_front();
+    if (ticket == kNoTicket) return;
+    requests_[ticket - first_ticket_].reset();
+    --size_;
+    for (; !requests_.empty() && !requests_.front(); ++first_ticket_) requests_.pop_front();
   }
-  size_t size() const { return requests_.size(); }
+  size_t size() const { return size_; }
 
   Instant last_applied = Instant::min();
 
  private:
-  std::deque<InFlight> requests_;  // at most kInFlightMax
+  std::deque<std::unique_ptr<InFlight>> requests_;
+  size_t size_ = 0;  // at most kInFlightMax
   uint64_t first_ticket_ = kNoTicket + 1;
 };
 

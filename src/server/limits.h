@@ -15,6 +15,9 @@ constexpr uint64_t kMatchStepsMax = 1 << 22;  // for a pattern that the server m
 // Requests in the log and not yet applied. Further ones wait in their sockets.
 constexpr size_t kInFlightPerConnectionMax = 2048;
 constexpr size_t kInFlightMax = 16384;
+// While the node's way to the log is crowded, a connection may still send this much, so that none is shut out.
+constexpr size_t kInFlightWhileCrowded = 16;
+constexpr size_t kRequestBytesWhileCrowded = 4 * kKiB;
 
 // These run from a request's arrival, and are noticed up to one sweep late.
 constexpr Duration kSweepPeriod = 50ms;

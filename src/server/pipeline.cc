@@ -26,6 +26,8 @@ constexpr Duration kLogSilence = 50ms;
 constexpr size_t kLargeRequestBytes = 16 * kKiB;
 constexpr View kStillCold = "the data that this write needs is still being read from disk; send it again";
 
+constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
+constexpr View kNoTurn = "costly writes take turns, and this one's has not come in time; send it again";
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 
 Bytes error_reply(View text) {
@@ -144,6 +146,10 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
     return refuse(Refusal::kTryAgain, intent.writes && waiter_.hold ? kStillCold : View());
   }
   if (cause) return wait(Wait::kRoom);
+  if ((in_flight_ >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
+      clients_.backend.crowded()) {
+    return wait(in_flight_ > 0 ? Wait::kReplies : Wait::kProgress);
+  }
   // The small writes of a pipeline must not wait for the disk one after another.
   const bool may_wait = intent.writes && !asking_ && (in_flight_ == 0 || request_bytes_ >= kLargeRequestBytes);
   if (may_wait && !clients_.backend.prepare(request, waiter_)) return wait(Wait::kDisk);
@@ -161,7 +167,10 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   (in_flight_++ == 0 ? first_ticket_ : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
   last_ticket_ = ticket;
   if (intent.writes) refusals_.on_write_logged(arrival);
-  session_.tracking ? submit_tracked(request, ticket) : clients_.backend.submit(request, ticket);
+  machine::Request own = request;
+  own.connection = 1 + session_.id % kConnectionNumbers;
+  own.expires = arrival + kWriteWaitMax;
+  session_.tracking ? submit_tracked(own, ticket) : clients_.backend.submit(own, ticket);
   return Flow::kDone;
 }
 
@@ -230,6 +239,15 @@ bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
 }
 
 void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
+  if (outcome.bounced) {
+    for (uint64_t next = first_ticket_; next != InFlightTable::kNoTicket;
+         next = clients_.in_flight.at(next).next_ticket) {
+      if (clients_.in_flight.at(next).writes) refusals_.on_write_without_effect();
+    }
+    while (in_flight_ > 0)
+      complete(clients_.in_flight.at(first_ticket_), refusal_reply(Refusal::kTryAgain, kNoTurn), {});
+    return;
+  }
   const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
   clients_.in_flight.last_applied = request.arrival + waited;
   if (request.writes) {

@@ -1,0 +1,68 @@
+"""Costly work from one client or a hundred takes turns: it costs no lease, and other clients get no error."""
+
+import itertools
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from typing import Any
+
+import pytest
+
+from harness import Cluster, Error
+
+# Spins for ARGV[1] steps, then notes its number. A million steps are about 25,000 units.
+SPIN = "local x = 0 for i = 1, ARGV[1] do x = x + i % 7 end "
+NOTE = SPIN + "return redis.call('RPUSH', KEYS[1], ARGV[2])"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with closing(Cluster(tmp_path_factory.mktemp("cluster"), nodes=3)) as made:
+        made.form()
+        yield made
+
+
+def leases_lost(cluster: Cluster) -> list[str]:
+    return [node.client().info("lockstep")["leases_lost"] for node in cluster.nodes]
+
+
+def beside_bystanders(cluster: Cluster, pipelines: Sequence[Sequence[Any]]) -> list[list[Any]]:
+    """Sends each pipeline on a connection of its own, and returns their replies."""
+    before = leases_lost(cluster)
+    bystanders = [node.client() for node in cluster.nodes]
+    clients = [cluster.client(number % 3) for number in range(len(pipelines))]
+    with ThreadPoolExecutor(len(pipelines)) as pool:
+        loads = [pool.submit(client.pipeline, commands) for client, commands in zip(clients, pipelines)]
+        for bystander in itertools.cycle(bystanders):
+            bystander("INCR", "bystander")  # raises at any error
+            if all(load.done() for load in loads):
+                break
+            time.sleep(0.01)
+    cluster.agreed_digest()
+    assert leases_lost(cluster) == before
+    return [load.result() for load in loads]
+
+
+@pytest.mark.parametrize(
+    "clients, depth, steps", [(1, 300, 10_000_000), (100, 1, 10_000_000), (100, 50, 500_000), (30, 2000, 5000)]
+)
+def test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged(cluster, clients, depth, steps):
+    cluster.client()("FLUSHALL")
+    pipelines = [[("EVAL", NOTE, 1, f"ran:{c}", steps, n) for n in range(depth)] for c in range(clients)]
+    acknowledged = 0
+    for number, replies in enumerate(beside_bystanders(cluster, pipelines)):
+        done = list(itertools.takewhile(lambda reply: not isinstance(reply, Error), replies))
+        errors = [reply.prefix for reply in replies[len(done) :]]
+        ran = cluster.client(strict=True)("LRANGE", f"ran:{number}", 0, -1)
+        assert done == list(range(1, len(done) + 1))
+        assert set(errors) <= {"TRYAGAIN", "NOTRUN", "INDOUBT"}
+        assert ran == [b"%d" % n for n in range(len(ran))]
+        assert len(done) <= len(ran) <= len(done) + errors.count("INDOUBT")
+        acknowledged += len(done)
+    assert acknowledged > 0
+
+
+def test_long_reads_from_many_clients_are_all_answered(cluster):
+    pipelines = [[("EVAL_RO", SPIN + "return 1", 0, 10_000_000)] * 2] * 30
+    assert beside_bystanders(cluster, pipelines) == [[1, 1]] * 30
