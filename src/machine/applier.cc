@@ -60,12 +60,14 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
   for (const feed::Proposal& proposal : entry.proposals) {
     const bool accepted = received_roster_.accept(proposal);
     if (!accepted && !repeats_count_) continue;
-    std::span<Outbox::Submission> own;
-    if (outbox != nullptr && accepted) own = outbox->of(proposal);
-    for (Decoder in(proposal.payload); !in.empty(); own = own.subspan(own.empty() ? 0 : 1)) {
+    const Outbox::Own all = outbox != nullptr && accepted ? outbox->of(proposal) : Outbox::Own();
+    size_t number = 0;
+    for (Decoder in(proposal.payload); !in.empty();) {
+      const std::span<Outbox::Submission> own = all.up_to(number++);
       operations_.push_back({.bytes = in.string(),
                              .origin = proposal.origin,
-                             .own = own.empty() ? nullptr : own.data(),
+                             .own = own.empty() ? nullptr : &own.back(),
+                             .riders = own.first(own.empty() ? 0 : own.size() - 1),
                              .spot = {entry.position, index++},
                              .time = entry.time,
                              .seed = seeds()});
@@ -135,14 +137,37 @@ void Applier::end_entry() {
   listener_.on_entry_applied();
 }
 
-bool Applier::decode(const Queued& queued) {
-  if (!operation_.decode(queued.bytes)) return false;
-  if (operation_.kind != Kind::kPlace || queued.own == nullptr || !queued.own->ticket) return true;
-  CHECK(operation_.decode(Decoder(queued.own->read).string()));
+bool Applier::decode(const Queued& queued) { return operation_.decode(queued.bytes); }
+
+bool Applier::apply(Queued& queued) {
+  if (!ride(queued) || !step(queued)) return false;
+  ++state_.version;
+  ++counters_.operations;
+  operations_.pop_front();
+  env_.loop.let_threads_read();
   return true;
 }
 
-bool Applier::apply(Queued& queued) {
+bool Applier::ride(Queued& carrier) {
+  for (; !carrier.riders.empty(); carrier.riders = carrier.riders.subspan(1)) {
+    Outbox::Submission& read = carrier.riders.front();
+    if (!read.ticket) continue;  // an earlier copy has answered it
+    if (!rider_) {
+      rider_ = {.bytes = Decoder(read.read).string(),
+                .origin = carrier.origin,
+                .own = &read,
+                .time = carrier.time,
+                .seed = carrier.seed + carrier.riders.size()};
+    }
+    if (!step(*rider_)) return false;
+    rider_.reset();
+    ++counters_.riders;
+  }
+  return true;
+}
+
+// Returns whether it is done, or else waits for the disk.
+bool Applier::step(Queued& queued) {
   if (queued.hold) queued.hold->make_urgent();
   if (queued.hold && queued.hold->waiting()) return false;
   if (const auto since = std::exchange(waiting_since_, std::nullopt); since && env_.loop.now() - *since > kLongWait) {
@@ -172,12 +197,10 @@ bool Applier::apply(Queued& queued) {
     if (operation_.request.terms && operation_.request.terms->heavy()) {
       admission_.on_heavy(queued.origin, std::exchange(heavy_time_, 0us));
     }
-    if (voided && queued.own != nullptr && queued.own->ticket) admission_.on_voided(*queued.own, queued.bytes);
+    if (voided && queued.own != nullptr && queued.own->ticket)
+      admission_.on_voided(*queued.own, rider_ ? View() : queued.bytes);
     if (!voided && (!runs || settle(queued))) deliver(queued);
   }
-  ++state_.version;
-  ++counters_.operations;
-  operations_.pop_front();
   return true;
 }
 
@@ -240,7 +263,7 @@ void Applier::note_stall() {
 // One script may do many things, so only those that reach about as far as the stalled one count as like it.
 void Applier::rehearse() {
   ++counters_.rehearsals;
-  const Queued& stalled = operations_.front();
+  const Queued& stalled = rider_ ? *rider_ : operations_.front();
   const Instant deadline = env_.loop.now() + kRehearsalMax;
   const size_t end = std::min<size_t>(operations_.size(), kScoutedAheadMax);
   size_t left = std::min(depths_.dry_runs_per_stall(), kRehearsedMax);
@@ -266,7 +289,7 @@ Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version,
   return {.purpose = purpose,
           .now = now,
           .clock = now,
-          .version = version,
+          .version = purpose == Runner::Purpose::kPlace ? version - 1 : version,
           .seed = queued.seed,
           .full = state_.catalog.behaviour < 2 ? full_ : full(),
           .hold = queued.hold.get()};

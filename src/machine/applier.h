@@ -42,6 +42,7 @@ class Applier {
   };
   struct Counters {
     uint64_t operations = 0;
+    uint64_t riders = 0;
     uint64_t scouted = 0;
     uint64_t dry_runs = 0;
     uint64_t rehearsals = 0;
@@ -80,6 +81,7 @@ class Applier {
     View bytes;
     feed::Incarnation origin = 0;
     Outbox::Submission* own = nullptr;
+    std::span<Outbox::Submission> riders;  // this node's reads that have yet to run before it
     Spot spot;
     UnixMs time = 0;
     uint64_t seed = 0;
@@ -96,6 +98,8 @@ class Applier {
   void begin_entry();
   void end_entry();
   bool apply(Queued& queued);
+  bool ride(Queued& carrier);
+  bool step(Queued& queued);
   bool is_void(const Queued& queued) const;
   bool run_in_turn(Queued& queued);
   bool settle(Queued& queued);
@@ -146,6 +150,7 @@ class Applier {
   std::optional<Instant> stalled_at_;
   Duration stall_{0};  // a moving mean
 
+  std::optional<Queued> rider_;  // the read that is running, or waits for the disk
   Operation operation_;
   Bytes reply_;
   Outcome outcome_;

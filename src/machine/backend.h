@@ -66,9 +66,14 @@ class Backend {
     std::unique_ptr<ReadHold> hold;
   };
   virtual Read read(const Request& request, resp::Reply& reply, Waiter& waiter, Outcome& outcome) = 0;
+  // The same on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.
+  // Returns false unless the node serves and the read is hot and short.
+  virtual bool read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/) {
+    return false;
+  }
   // Starts the disk reads for a read further down a pipeline. It waits for nothing and holds nothing.
   virtual void prefetch(const Request& request) = 0;
-  // Keys with these hashes are about to be looked up: lets the processor fetch them side by side.
+  // Keys with these hashes are about to be looked up: lets the processor fetch them side by side. Any thread.
   virtual void expect_keys(int /*database*/, std::span<const uint64_t> /*hashes*/) {}
 
   // Why a new write must be refused now, if it must.
@@ -79,7 +84,7 @@ class Backend {
   // when to ask again. That goes on for a while without the waiter, so the same write sent again finds them read.
   virtual bool prepare(const Request& /*request*/, Waiter& /*waiter*/) { return true; }
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. A request
-  // without writes takes a place too but runs only here, strictly: that is how a read sits between a pipeline's writes.
+  // without writes runs only here, strictly, just before the next one: that is how it sits between a pipeline's writes.
   virtual void submit(const Request& request, uint64_t ticket) = 0;
 
   // Once `on_barrier` reaches this number, reads reflect every write acknowledged before this call.

@@ -1,10 +1,13 @@
 #include "machine/machine.h"
 
+#include "base/check.h"
+
 namespace lockstep::machine {
 namespace {
 
 constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;  // bounds what a restart has to apply again
 constexpr int kReadWaitsMax = 16;
+constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
 }  // namespace
@@ -88,6 +91,32 @@ Backend::Read Machine::park(ColdRead& read, ColdReads& among) {
   read.unlink();
   among.push_back(read);
   return Backend::Read::kCold;
+}
+
+bool Machine::read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply,
+                         size_t thread) {
+  if (applier_->suspended()) return false;
+  std::unique_ptr<ClientThread>& own = client_threads_[thread];
+  if (!own) own.reset(new ClientThread{{cache_, state_.catalog, cache::Txn::Kind::kShared}, Rng(env_.loop.entropy())});
+  const Runner::Run how{.now = state_.time,
+                        .clock = std::max(clock, state_.time),
+                        .clock_doubt_ms = clock_doubt_ms,
+                        .version = state_.version,
+                        .seed = own->rng(),
+                        .patience = kPatienceAside};
+  Outcome outcome;
+  return own->runner.run(&request, how, reply, outcome, []() -> cache::Hold& { DIE("a client thread cannot wait"); }) ==
+         Runner::End::kDone;
+}
+
+keyspace::KeyCounts Machine::key_counts() const {
+  keyspace::KeyCounts counts = runner_.counts();
+  for (const std::unique_ptr<ClientThread>& thread : client_threads_) {
+    if (!thread) continue;
+    counts.hits += thread->runner.counts().hits;
+    counts.misses += thread->runner.counts().misses;
+  }
+  return counts;
 }
 
 Machine::ColdRead& Machine::cold_read(Backend::Waiter& waiter, uint64_t seed) {

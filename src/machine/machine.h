@@ -32,6 +32,7 @@ class Machine final : private Applier::Listener {
   // As on Backend. `clock` is the node's estimate of log time.
   Backend::Read read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                      Outcome& outcome);
+  bool read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
   void prefetch(const Request& request);
 
@@ -45,7 +46,7 @@ class Machine final : private Applier::Listener {
 
   const Checkpoint& state() const { return state_; }
   uint64_t fingerprint() const { return runner_.fingerprint(); }
-  const keyspace::KeyCounts& key_counts() const { return runner_.counts(); }
+  keyspace::KeyCounts key_counts() const;
   Applier& applier() { return *applier_; }
   const Applier& applier() const { return *applier_; }
   Admission& admission() { return admission_; }
@@ -67,6 +68,11 @@ class Machine final : private Applier::Listener {
     bool is_long = false;  // see LongReads
     Backend::Wake wake = nullptr;
     void* owner = nullptr;
+  };
+
+  struct alignas(64) ClientThread {
+    Runner runner;
+    Rng rng;
   };
 
   using ColdReads = boost::intrusive::list<ColdRead, boost::intrusive::constant_time_size<false>>;
@@ -92,6 +98,7 @@ class Machine final : private Applier::Listener {
   std::unique_ptr<store::Store> store_;
   cache::Cache cache_;
   Runner runner_;
+  std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
   Admission admission_;
   LongReads long_reads_;
   std::optional<Applier> applier_;

@@ -9,7 +9,7 @@ namespace lockstep::machine {
 
 enum class Kind : uint8_t {
   kRequest,
-  kPlace,      // keeps a place in the order for a read that only its own node runs
+  kPlace,      // changes nothing; for reads that have no write to ride on
   kSweep,      // keyspace::sweep
   kAudit,      // every node examines its copy as of the end of this entry
   kFinding,    // and says what it found

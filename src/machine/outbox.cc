@@ -25,7 +25,7 @@ Outbox::Submission Outbox::submission_of(const Request& request, uint64_t ticket
 
 void Outbox::add(const Request& request, Submission submission) {
   const size_t before = payload_.size();
-  submission.read.empty() ? encode_request(request, payload_) : encode_signal(Kind::kPlace, {}, payload_);
+  if (submission.read.empty()) encode_request(request, payload_);
   added(std::move(submission), before);
 }
 
@@ -35,12 +35,17 @@ void Outbox::add_signal(Kind kind, View detail) {
   added({}, before);
 }
 
-void Outbox::added(Submission submission, size_t payload_before) {
+void Outbox::keep(Submission submission, size_t payload_before) {
   const size_t bytes = payload_.size() - payload_before + sizeof submission + submission.read.size();
   open_.bytes += bytes;
   bytes_ += bytes;
   ++operations_;
+  if (submission.read.empty()) open_.places.push_back(open_.submissions.size());
   open_.submissions.push_back(std::move(submission));
+}
+
+void Outbox::added(Submission submission, size_t payload_before) {
+  keep(std::move(submission), payload_before);
   if (open_.bytes >= kBatchBytes) {
     seal();
   } else {
@@ -50,14 +55,19 @@ void Outbox::added(Submission submission, size_t payload_before) {
 
 void Outbox::seal() {
   if (open_.submissions.empty()) return;
+  if (!open_.submissions.back().read.empty()) {
+    const size_t before = payload_.size();
+    encode_signal(Kind::kPlace, {}, payload_);
+    keep({}, before);
+  }
   open_.sequence = log_.propose(std::exchange(payload_, {}));
   sent_.push_back(std::exchange(open_, {}));
 }
 
-std::span<Outbox::Submission> Outbox::of(const feed::Proposal& proposal) {
+Outbox::Own Outbox::of(const feed::Proposal& proposal) {
   if (proposal.origin != incarnation_ || sent_.empty()) return {};
   const uint64_t index = proposal.sequence - sent_.front().sequence;
-  return index < sent_.size() ? sent_[index].submissions : std::span<Submission>();
+  return index < sent_.size() ? Own{sent_[index].submissions, sent_[index].places} : Own();
 }
 
 void Outbox::forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost) {

@@ -1,4 +1,7 @@
 // This node's own operations, from their submission until they come back from the log.
+//
+// A read is not sent. It *rides* on the next operation of its proposal, and runs on this node just before that one. So
+// it follows all that was submitted before it, and all that had been acknowledged anywhere when it arrived.
 #pragma once
 
 #include <deque>
@@ -22,7 +25,7 @@ class Outbox {
     uint32_t expected_units = 0;  // if it was sent from a lane
     Instant expires;
 
-    Bytes read;  // the operation that a place stands for
+    Bytes read;  // the operation itself, if it is a read
   };
   static Submission submission_of(const Request& request, uint64_t ticket);
 
@@ -30,11 +33,21 @@ class Outbox {
   Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation);
 
   void add(const Request& request, uint64_t ticket) { add(request, submission_of(request, ticket)); }
-  void add(const Request& request, Submission submission);  // a place needs only the submission
+  void add(const Request& request, Submission submission);  // a read needs only the submission
   void add_signal(Kind kind, View detail = {});
 
-  // A proposal's submissions, in order, which stay where they are until it is settled. Empty if it is not this node's.
-  std::span<Submission> of(const feed::Proposal& proposal);
+  // A proposal's submissions, which stay where they are until it is settled.
+  struct Own {
+    std::span<Submission> submissions;
+    std::span<const uint32_t> places;  // of its operations among them
+
+    // The last of these is the operation's own, and the others ride on it. None, if the proposal is another node's.
+    std::span<Submission> up_to(size_t operation) const {
+      if (operation >= places.size()) return {};
+      return submissions.first(places[operation] + 1).subspan(operation == 0 ? 0 : places[operation - 1] + 1);
+    }
+  };
+  Own of(const feed::Proposal& proposal);
   // Forgets the proposals below `next_sequence`, and passes on the tickets of any that were never answered.
   void settle(uint64_t next_sequence, Visitor<void(uint64_t ticket)> lost);
   void abandon(Visitor<void(uint64_t ticket)> lost);  // all of them, sent or not
@@ -47,9 +60,11 @@ class Outbox {
     uint64_t sequence = 0;
     size_t bytes = 0;
     std::vector<Submission> submissions;
+    std::vector<uint32_t> places;
   };
 
   void added(Submission submission, size_t payload_before);
+  void keep(Submission submission, size_t payload_before);
   void seal();
   void forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost);
 

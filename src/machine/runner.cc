@@ -5,6 +5,7 @@
 namespace lockstep::machine {
 namespace {
 
+constexpr size_t kSharedReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
 
@@ -82,6 +83,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   limit.units = std::min(limit.units, how.allowance);
   txn_.begin(limit, how.hold);
   txn_.limit_while_warm(how.warm_units_max);
+  txn_.give_up_past(how.patience);
   ran_through_ = request != nullptr;
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
@@ -106,7 +108,8 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
-  if (!txn_.cold() && !too_early && !context.dry && !outcome.bounced) {
+  const bool gave_up = txn_.gave_up() || (txn_.cold() && txn_.kind() == cache::Txn::Kind::kShared);
+  if (!txn_.cold() && !gave_up && !too_early && !context.dry && !outcome.bounced) {
     txn_.commit();
     fingerprint_ = fingerprint;
     counts_.hits += context.counts.hits;
@@ -116,11 +119,12 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   }
   reply.rewind(start);
   if (how.events != nullptr) how.events->clear();
-  if (txn_.cold()) {
+  if (txn_.cold() && !gave_up) {
     txn_.abort_and_wait(make_hold());
     return End::kCold;
   }
   txn_.abort();
+  if (gave_up) return End::kGaveUp;
   if (!too_early) return End::kDone;
   return context.needs_sweep ? End::kNeedsSweep : End::kNeedsTime;
 }
@@ -193,7 +197,9 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   const resp::Reply::Mark start = reply.mark();
   const cache::SpaceSize before = txn_.total();
   bool over_limit = false;
-  reply.limit_weight(txn_.limit().bytes / 2, &reply_grows_);
+  const bool shared = txn_.kind() == cache::Txn::Kind::kShared;
+  reply.limit_weight(std::min<uint64_t>(shared ? kSharedReplyBytesMax : UINT64_MAX, txn_.limit().bytes / 2),
+                     &reply_grows_);
   try {
     run_steps(request, context, reply, outcome);
   } catch (const cache::OverWorkLimit&) {

@@ -10,7 +10,7 @@ class Runner {
  public:
   enum class Purpose : uint8_t {
     kRead,     // changes nothing
-    kPlace,    // a read at its place in the log, whose time is exact
+    kPlace,    // a read just before an operation of the log, whose time is exact
     kApply,    // the operation's turn in the log
     kScout,    // a short dry run ahead of that, only to find what is cold
     kPrepare,  // a whole dry run, before the operation is in the log
@@ -26,17 +26,20 @@ class Runner {
     cache::Hold* hold = nullptr;  // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;
-    uint64_t allowance = UINT64_MAX;       // of units. If that is below the work limit and runs out, it bounces
-    uint64_t warm_units_max = UINT64_MAX;  // see cache::Txn::limit_while_warm
+    uint64_t allowance = UINT64_MAX;  // of units. If that is below the work limit and runs out, it bounces
+    cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::Txn::give_up_past
+    uint64_t warm_units_max = UINT64_MAX;               // see cache::Txn::limit_while_warm
   };
   enum class End : uint8_t {
     kDone,
     kCold,        // undone; the hold that `make_hold` gave is now waiting
+    kGaveUp,      // undone; it ran out of patience, or was cold on a client thread
     kNeedsTime,   // undone; a read met a deadline that log time may have passed
     kNeedsSweep,  // undone; a read can be answered only once more overdue keys are gone
   };
 
-  Runner(cache::Cache& cache, keyspace::Catalog& catalog) : cache_(cache), txn_(cache), catalog_(catalog) {}
+  Runner(cache::Cache& cache, keyspace::Catalog& catalog, cache::Txn::Kind kind = cache::Txn::Kind::kMain)
+      : cache_(cache), txn_(cache, kind), catalog_(catalog) {}
 
   // A null request is a sweep.
   End run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,

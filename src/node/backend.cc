@@ -38,6 +38,11 @@ Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waite
   return result;
 }
 
+bool Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) {
+  return !damaged_ && lease_.state(now) == feed::NodeState::kServing &&
+         copy_->machine().read_aside(request, lease_.log_time(now), lease_.log_time_doubt_ms(), reply, thread);
+}
+
 void Node::prefetch(const machine::Request& request) {
   if (usable()) copy_->machine().prefetch(request);
 }
@@ -73,6 +78,7 @@ void Node::submit(const machine::Request& request, uint64_t ticket) {
     lost_.push_back(ticket);
     return ticker_->this_turn();
   }
+  if (!machine::writes(request)) prefetch(request);  // while the write that it rides on travels
   const size_t before = outbox_->bytes();
   copy_ ? copy_->machine().admission().submit(request, ticket, *outbox_) : outbox_->add(request, ticket);
   if (outbox_->bytes() - before > kMiB) ticker_->this_turn();
@@ -149,6 +155,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "snapshot_bytes_sent", copy_->donor().bytes_sent(), true},
                      {"lockstep", "audits_agreed", copy_->audits_agreed(), true},
                      {"lockstep", "applied_operations", applier.counters().operations, true},
+                     {"lockstep", "riding_reads", applier.counters().riders, true},
                      {"lockstep", "scouted_operations", applier.counters().scouted, true},
                      {"lockstep", "dry_runs", applier.counters().dry_runs, true},
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},

@@ -22,6 +22,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void attach(machine::Submitter& submitter, machine::Observer& observer) override;
   feed::NodeState state() override;
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
+  bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
   void prefetch(const machine::Request& request) override;
   void expect_keys(int database, std::span<const uint64_t> hashes) override;
   std::optional<machine::Refusal> refusal() override;

@@ -261,6 +261,7 @@ void Clients::start_following(Connection& connection) {
 // One timer keeps every connection's deadlines, so that a request sets none.
 void Clients::sweep() {
   coarse_now_ = loop.now();
+  hot_reads.collect();
   if (coarse_now_ - rate_since_ >= 1s) {
     const uint64_t commands = counters.commands - std::min(counters.commands, rate_commands_);
     commands_per_second_ = commands * Duration(1s) / (coarse_now_ - rate_since_);

@@ -9,6 +9,7 @@
 #include "server/commands/hot_keys.h"
 #include "server/connection.h"
 #include "server/delivery.h"
+#include "server/hot_reads.h"
 #include "server/in_flight.h"
 #include "server/named_clients.h"
 #include "server/options.h"
@@ -68,6 +69,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Diagnostics diagnostics;
   Pause pause;
   HotKeys hot_keys;
+  HotReads hot_reads{*this};
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
 
   // Scratch space, which only the connection that is running uses.

@@ -49,6 +49,15 @@ void Connection::on_data(View bytes) {
   account();
 }
 
+size_t Connection::on_data_aside(View bytes, Bytes& replies, size_t thread) {
+  const bool idle =
+      phase_ == Phase::kOpen && in_flight_ == 0 && inbox_.rest().empty() && !parser_.skipping() && !queue_;
+  if (!idle || refusals_.in_pipeline()) return 0;
+  const size_t taken = clients_.hot_reads.answer(session_, bytes, replies, thread);
+  inbox_.pass(taken);
+  return taken;
+}
+
 void Connection::on_closed(const Status& cause) {
   hung_up_ = true;
   if (!cause.ok()) phase_ = Phase::kDead;

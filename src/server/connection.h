@@ -143,6 +143,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   static constexpr size_t kUncountedBytes = 2 * kKiB;  // so little is not worth following
 
   void on_data(View bytes) override;
+  size_t on_data_aside(View bytes, Bytes& replies, size_t thread) override;
   void on_drained() override { advance(); }
   void on_closed(const Status& cause) override;
   size_t appetite() const override;

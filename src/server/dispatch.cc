@@ -83,6 +83,7 @@ Flow route(Call& call) {
   if (!call.command->has(commands::kLocal) && would_overtake_waiter(call)) return call.connection.wait(Wait::kProgress);
   if (!handler.exists()) return call.pass_on();
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);
+  if (!handler.has(kControl)) call.clients.hot_reads.collect();  // it may show figures, or reset them
   if (handler.stepwise != nullptr) return handler.stepwise(call);
   Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, route.tally, call.command->has(commands::kFast));
   handler.at_once(call);

@@ -24,6 +24,7 @@ class Inbox {
       append(chunk, awaited_bytes);
     }
   }
+  void pass(size_t bytes) { received_ += bytes; }  // that were dealt with elsewhere, while it was empty
   void keep() {
     if (!rest_.empty() || !buffer_.empty()) store();
   }

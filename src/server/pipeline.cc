@@ -1,8 +1,8 @@
 // What a connection may run when, and what it says when it cannot.
 //
 // Writes go to the log without waiting for each other. A read behind them waits for their replies and then runs here,
-// unless a write follows it: then it takes a place in the log too, so that the write need not wait. Nothing passes a
-// read that waits for the disk or a barrier.
+// unless a write follows it: then it rides on that write (machine/outbox.h), so that the write need not wait. Nothing
+// passes a read that waits for the disk or a barrier.
 //
 // What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
 // behind a read while the log is silent, since that read would have to be refused.

@@ -23,6 +23,7 @@ class Refusals {
     return offset < refused_until_ ? std::optional(cause_) : std::nullopt;
   }
 
+  bool in_pipeline() const { return more_expected_; }
   bool bars_writes() const { return invited_resend_; }
   // Then closing is how a client is moved to a connection that can write. But libraries resend on that as well, so it
   // has to wait while a write that ran may belong to the pipeline that is still arriving.

@@ -28,6 +28,16 @@ struct Tally {
     buckets[std::min<size_t>(std::bit_width(std::max<uint64_t>(micros, 1) - 1), kBuckets - 1)] += weight;
   }
 
+  Tally& operator+=(const Tally& other) {
+    calls += other.calls;
+    rejected += other.rejected;
+    failed += other.failed;
+    timed += other.timed;
+    total_us += other.total_us;
+    std::ranges::transform(buckets, other.buckets, buckets.begin(), std::plus());
+    return *this;
+  }
+
   // Takes the times in a bucket to be evenly spread.
   double quantile_us(double share) const {
     double rank = share * static_cast<double>(timed);

@@ -26,18 +26,20 @@ Flow object_frequency(Call& call) {
 
 }  // namespace
 
-void HotKeys::sample(const commands::Command& command, resp::Args args, int database) {
+void HotKeys::Sampler::pick(const commands::Command& command, resp::Args args, int database,
+                            Visitor<void(uint64_t key)> picked) {
   until_sample_ = 1 + rng_.below((2 * kMeanGap) - 1);
   if (command.name == "object|freq") return;
-  commands::for_each_key(command, args, [&](size_t index) {
-    const uint64_t hash = hash64(args[index], database);
-    Slot& slot = slots_[hash % kSlots];
-    if (slot.count == 0) slot.tag = hash >> kTagShift;
-    slot.count += slot.tag == hash >> kTagShift ? 1 : -1;
-    if (++counted_ < kHalfLife) return;
-    counted_ = 0;
-    for (Slot& each : slots_) each.count /= 2;
-  });
+  commands::for_each_key(command, args, [&](size_t index) { picked(hash64(args[index], database)); });
+}
+
+void HotKeys::count(uint64_t key) {
+  Slot& slot = slots_[key % kSlots];
+  if (slot.count == 0) slot.tag = key >> kTagShift;
+  slot.count += slot.tag == key >> kTagShift ? 1 : -1;
+  if (++counted_ < kHalfLife) return;
+  counted_ = 0;
+  for (Slot& each : slots_) each.count /= 2;
 }
 
 int HotKeys::frequency(int database, View key) const {

@@ -13,9 +13,24 @@ namespace lockstep::server {
 
 class HotKeys {
  public:
+  // Picks the sample, for one thread.
+  class Sampler {
+   public:
+    void note(const commands::Command& command, resp::Args args, int database, Visitor<void(uint64_t key)> picked) {
+      if (--until_sample_ == 0) pick(command, args, database, picked);
+    }
+
+   private:
+    void pick(const commands::Command& command, resp::Args args, int database, Visitor<void(uint64_t key)> picked);
+
+    uint64_t until_sample_ = 1;
+    Rng rng_{0};
+  };
+
   void note(const commands::Command& command, resp::Args args, int database) {
-    if (--until_sample_ == 0) sample(command, args, database);
+    sampler_.note(command, args, database, [this](uint64_t key) { count(key); });
   }
+  void count(uint64_t key);
   int frequency(int database, View key) const;  // from 0 to 255, and 16 more for twice the uses
 
  private:
@@ -25,11 +40,8 @@ class HotKeys {
     uint64_t count : 16;
   };
 
-  void sample(const commands::Command& command, resp::Args args, int database);
-
-  uint64_t until_sample_ = 1;
+  Sampler sampler_;
   uint32_t counted_ = 0;
-  Rng rng_{0};
   std::array<Slot, kSlots> slots_{};
 };
 
