@@ -1,13 +1,43 @@
 #include "cache/hold.h"
 
-#include "cache/cache.h"
+#include "cache/txn.h"
 
 namespace lockstep::cache {
+namespace {
+
+constexpr int kFetchedAtOnce = 4096;  // about a millisecond of lookups
+
+}  // namespace
 
 Hold::~Hold() {
   let_go();
   if (queued_) std::ranges::replace(cache_.woken_, this, nullptr);
   if (cache_.favoured_ == this) cache_.favoured_ = nullptr;
+}
+
+View Hold::fetch(View footprint) {
+  bytes_max_ = SIZE_MAX / 2;  // whoever made the list was held to a limit
+  const auto on_record = [&](const store::Key& key) {
+    SpaceState* space = cache_.find_space(key.space);
+    if (space == nullptr) return;
+    Item* item = space->table.find(key.hash, key.name);
+    if (item == nullptr) item = cache_.admit(*space, key, false);
+    if (item->loading == 0) return keep(item->hash, item->allocation());
+    Load& load = cache_.loads_.find(key)->second;
+    if (std::ranges::count(load.waiters, this, &Load::Waiter::hold) > 0) return;
+    missing_ < int{Trickle::kMissesAtOnce} ? cache_.trickle_.issue(load) : cache_.trickle_.add(load);
+    await(load);
+  };
+  const auto on_range = [&](const Footprint::Range& range) {
+    const SpaceState* space = cache_.find_space(range.space);
+    if (space == nullptr || space->cached_records == space->size.records) return;
+    await_listing(range.space, range.from, range.records + range.records / 8 + 32);  // the store may have more
+  };
+  for (int left = kFetchedAtOnce; left > 0 && !footprint.empty(); --left) {
+    footprint = Footprint::read(footprint, on_record, on_range);
+    if (missing_ > 0 && cache_.load_bytes_ > cache_.load_bytes_max()) break;
+  }
+  return footprint;
 }
 
 void Hold::let_go() {

@@ -23,6 +23,10 @@ class Hold {
   Hold& operator=(const Hold&) = delete;
   ~Hold();
 
+  // Reads and keeps the first things in a Footprint's bytes, outside any transaction. Returns the rest, for after the
+  // wait.
+  View fetch(View footprint);
+
   bool waiting() const { return missing_ > 0 || queued_; }
   int waits() const { return waits_; }
   // Whether its transaction finds so few misses in each run that running it again for them is quadratic.

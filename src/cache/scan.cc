@@ -5,6 +5,7 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kBytesPerRecordListed = 96;
+constexpr size_t kListedPerRecordMet = 32;  // about as many as one disk read brings
 constexpr size_t kListedMin = 32;
 constexpr uint64_t kLastHash = ~uint64_t{0};
 
@@ -15,15 +16,6 @@ struct Found {
 };
 
 }  // namespace
-
-const Window* Txn::window_at(Space space, uint64_t hash) const {
-  if (hold_ != nullptr) {
-    for (size_t index = hold_->windows_.size(); index-- > 0;) {
-      if (hold_->windows_[index]->shows(space, hash)) return hold_->windows_[index].get();
-    }
-  }
-  return cache_.windows_.recent(space, hash);
-}
 
 // The record as this transaction sees it, given the cache's item, if there is one.
 const Item* Txn::seen(const store::Key& key, const Item* cached) const {
@@ -43,11 +35,12 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
   std::vector<Found> found;
   std::vector<std::pair<Bytes, Bytes>> chosen;  // copies, since the visitor may write
   uint64_t next = 0;
+  const uint64_t start = from;
   for (uint64_t end = 0; chosen.size() < count; from = end + 1) {
     const SpaceState* state = &cached_space(space);
     const bool whole = state->cached_records == state->size.records && !cold_;
     if (!whole && kind_ == Kind::kShared) give_up();
-    const Window* window = whole ? &kNothingMore : window_at(space, from);
+    const Window* window = whole ? &kNothingMore : cache_.windows_.showing(space, from);
     if (window == nullptr) {
       // Asking for more each time gets quickly past a stretch of the store whose records have since been erased.
       const size_t windows = hold_ != nullptr ? hold_->windows_.size() : 0;
@@ -60,7 +53,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
       hold_->await_listing(space, from, listed);
       suspend();
       state = &cached_space(space);
-      window = window_at(space, from);
+      window = cache_.windows_.showing(space, from);
     }
     end = std::min({Table::part_end(from), window->last, from + std::min(stride, kLastHash - from)});
 
@@ -94,6 +87,9 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
     charge(0);  // not before, since it may evict what `found` points to
     if (end == kLastHash) break;
   }
+  if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
+  records_met_ += 1 + chosen.size() / kListedPerRecordMet;
+  if (records_met_ > limit_.records) throw OverWorkLimit{};
   for (const auto& [name, head] : chosen) visit(name, head);
   return chosen.size() < count ? 0 : next;
 }

@@ -47,7 +47,7 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   patience_ = {UINT64_MAX, UINT64_MAX};
   restart_limit(limit);
   units_until_cold_ = 0;
-  records_met_ = 0;
+  footprint_ = nullptr;
   cold_ = gave_up_ = streams_ = false;
   if (kind_ == Kind::kAside) own_total_ = version_->total_;
 }
@@ -68,6 +68,7 @@ bool Txn::read_ahead(Space space, View name) {
 
 Record Txn::open(Space space, View name, bool known_absent, size_t expected_bytes) {
   charge(1);
+  charge_pass(name.size());
   // Nothing with so long a name is ever written, and copying it would be work that nobody pays for.
   if (name.size() > kValueBytesMax) throw OverWorkLimit{};
   const store::Key key = store::Key::of(space, name);
@@ -112,12 +113,14 @@ Slot& Txn::add_slot(Item* item, SpaceState* space) {
 Record Txn::note_opened(Slot& slot, bool known_absent) {
   Item* item = slot.item;
   if (fingerprint_ != nullptr) cache_.changed_.staying.fetch_place_of(item);
-  records_met_ += item->present | item->loading;
+  const bool met = (item->present | item->loading) != 0 && !known_absent;
+  if (met && footprint_ != nullptr) footprint_->add(item->key());
   if (item->loading != 0 && !known_absent) {
     turn_cold();
     missed_.push_back(item);
     if (missed_.size() >= misses_max()) throw OverWorkLimit{};  // enough for this run; the next finds more
   }
+  if (met && ++records_met_ > limit_.records) throw OverWorkLimit{};
   count_bytes(kBytesPerRecordTouched + item->name_bytes + item->value_bytes);
   return {this, &slot};
 }
@@ -200,6 +203,7 @@ void Txn::write(Slot& slot, size_t offset, size_t removed, View head, View tail,
   }
   const size_t inserted = head.size() + tail.size();
   charge((inserted + (inserted != removed ? item.value_bytes - offset - removed : 0)) / kBytesMovedPerUnit);
+  charge_pass(inserted);
   // To keep a large value for an undo, it is cheaper to leave it where it is.
   const bool moves = (slot.item == slot.cached && removed == item.value_bytes && removed > kCopiedBytesMax) ||
                      must_move(slot, item.value_bytes + inserted - removed);

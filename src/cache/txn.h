@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "cache/cache.h"
+#include "cache/footprint.h"
 #include "cache/saved_words.h"
 
 namespace lockstep::cache {
@@ -31,7 +32,8 @@ constexpr size_t kValueBytesMax = 10 * kMiB;  // of one string or element; a rec
 // the same point on every node. A unit is about half a microsecond: an element handled, or a record looked up.
 struct WorkLimit {
   uint64_t units = 1'000'000;
-  uint64_t bytes = 32 * kMiB;  // of the distinct records touched, plus those written
+  uint64_t bytes = 32 * kMiB;     // of the distinct records touched, plus those written
+  uint64_t records = UINT64_MAX;  // see Txn::records_met
 };
 struct OverWorkLimit {};  // thrown; only the outermost runner catches it
 
@@ -116,9 +118,11 @@ class Txn {
   // For a later transaction: it is not charged, and leaves this one warm. Returns whether a read began.
   bool read_ahead(Space space, View name);
   bool cold() const { return cold_; }
-  size_t misses() const { return missed_.size(); }     // distinct cold records met so far
-  size_t records_met() const { return records_met_; }  // that were there before it, or are cold. Lasts until `begin`
-  bool is_rerun() const { return hold_ != nullptr; }   // an earlier run was cold
+  size_t misses() const { return missed_.size(); }  // distinct cold records met so far
+  // That were there before it, or are cold; one that a scan only lists counts for a fraction. Lasts until `begin`.
+  uint64_t records_met() const { return records_met_; }
+  void note_into(Footprint& footprint) { footprint_ = &footprint; }  // what it meets from here to its end
+  bool is_rerun() const { return hold_ != nullptr; }                 // an earlier run was cold
 
   // Visits the records with hashes from `from` on, in order, about `count` of them: which ones depends on the data
   // alone. `head` is the start of the value, store::Listing::kHeadBytes at most. Returns where to go on, 0 at the end.
@@ -137,16 +141,22 @@ class Txn {
     units_ += units;
     if (units_ > next_look_) look_up_from_work();
   }
+  // For copying, hashing or comparing so many bytes. Older behaviour versions do that for nothing.
+  void charge_pass(uint64_t bytes) {
+    if (bytes >= kBytesPassedPerUnit && passes_cost_) charge(bytes / kBytesPassedPerUnit);
+  }
+  void set_passes_cost(bool cost) { passes_cost_ = cost; }
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
     count_bytes(bytes);
     if (bytes_ > kQuietBytes) grow(bytes);
   }
   void expect_growth(size_t bytes);          // of memory that is not charged
   uint64_t units() const { return units_; }  // charged so far. Lasts until `begin`
+  uint64_t bytes() const { return bytes_; }
   const WorkLimit& limit() const { return limit_; }
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
   void restart_limit(const WorkLimit& limit) {
-    units_ = bytes_ = 0;
+    units_ = bytes_ = records_met_ = 0;
     set_limit(limit);
   }
 
@@ -206,6 +216,7 @@ class Txn {
 
   static constexpr size_t kQuietBytes = 256 * kKiB;
   static constexpr size_t kBytesPerRecordTouched = 128;  // its header and the transaction's notes of it
+  static constexpr uint64_t kBytesPassedPerUnit = kKiB;
   static constexpr uint64_t kUnitsBetweenLooks = 512;
 
   void set_limit(const WorkLimit& limit) {
@@ -240,7 +251,6 @@ class Txn {
   void recount(Slot& slot, size_t size, bool present);
   void edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present, bool moves);
   static void move_to(Slot& slot, size_t room_bytes, size_t kept_bytes);
-  const Window* window_at(Space space, uint64_t hash) const;
   bool may_suspend() const { return suspend_ && !cold_; }
   void suspend();
   void turn_cold();
@@ -264,6 +274,7 @@ class Txn {
   const Kind kind_;
   Hold* hold_ = nullptr;
   uint64_t* fingerprint_ = nullptr;
+  Footprint* footprint_ = nullptr;
   Suspend suspend_;
   Suspend pause_;
   WorkLimit limit_;
@@ -274,13 +285,14 @@ class Txn {
   uint64_t next_look_ = 0;  // in units
   uint64_t bytes_ = 0;
   uint64_t bytes_max_ = 0;
+  uint64_t records_met_ = 0;
   bool cold_ = false;
   bool gave_up_ = false;
   bool streams_ = false;
+  bool passes_cost_ = true;
 
   std::deque<Slot> slots_;  // a deque, since handles point into it; the first `slot_count_` are in use
   uint32_t slot_count_ = 0;
-  uint32_t records_met_ = 0;
   uint32_t stretch_ = 0;
   std::vector<Item*> missed_;
   std::vector<WantedListing> wanted_;

@@ -13,7 +13,7 @@ constexpr size_t kNamesAhead = 1024;                // for a scan that goes on w
 }  // namespace
 
 std::shared_ptr<Window> Windows::open(Space space, uint64_t from, size_t count, Task on_ready) {
-  const Window* before = from > 0 ? recent(space, from - 1) : nullptr;
+  const Window* before = from > 0 ? showing(space, from - 1) : nullptr;
   auto window = std::make_shared<Window>(Window{.space = space,
                                                 .from = from,
                                                 .count = before != nullptr ? std::max(count, kNamesAhead) : count,
@@ -23,9 +23,11 @@ std::shared_ptr<Window> Windows::open(Space space, uint64_t from, size_t count, 
   return window;
 }
 
-const Window* Windows::recent(Space space, uint64_t hash) const {
-  const auto found = std::ranges::find_if(recent_, [&](const auto& window) { return window->covers(space, hash); });
-  return found == recent_.end() ? nullptr : found->get();
+const Window* Windows::showing(Space space, uint64_t hash) const {
+  for (size_t index = current_.size(); index-- > 0;) {
+    if (const auto window = current_[index].lock(); window && window->shows(space, hash)) return window.get();
+  }
+  return nullptr;
 }
 
 void Windows::list_more() {

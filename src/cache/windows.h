@@ -33,7 +33,7 @@ class Windows {
 
   // `on_ready` is called only while the caller still has the window.
   std::shared_ptr<Window> open(Space space, uint64_t from, size_t count, Task on_ready);
-  const Window* recent(Space space, uint64_t hash) const;
+  const Window* showing(Space space, uint64_t hash) const;  // whoever opened it
 
   // An item that leaves the cache may be newer than a listing, so its windows keep it, and the listing gives way.
   void keep(const Item& item) {

@@ -10,6 +10,8 @@
 namespace lockstep::commands {
 namespace {
 
+constexpr size_t kBytesPerArgument = 64;  // looking at one takes as long as passing over that many
+
 // Finds a top-level name in about one probe, without copying it.
 class Table {
  public:
@@ -149,8 +151,13 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
       refuse(kFullError);
     }
     context.txn.charge(1);
+    size_t bytes = 0;
+    for (const View arg : args) bytes += kBytesPerArgument + arg.size();
+    context.txn.charge_pass(bytes);
+    const uint64_t room = reply.room();
     Call call{args, scope, keyspace::Database(context, scope.database), reply};
     command.run(call);
+    context.txn.charge_pass(room - std::min(room, reply.room()));
     context.txn.release(savepoint);
     return true;
   } catch (const CommandError& error) {

@@ -82,6 +82,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : catalog_.settings.work;
   limit.units = std::min(limit.units, how.allowance);
   txn_.begin(limit, how.hold);
+  txn_.set_passes_cost(catalog_.behaviour >= 2);
   txn_.limit_while_warm(how.warm_units_max);
   txn_.give_up_past(how.patience);
   ran_through_ = request != nullptr;

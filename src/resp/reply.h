@@ -68,6 +68,7 @@ class Reply {
   struct TooHeavy {};
   // `growing`, if given, is told of each addition to a reply that is written and already large.
   using Growing = Callback<void(size_t bytes)>;
+  uint64_t room() const { return room_; }
   void limit_weight(uint64_t bytes, Growing* growing = nullptr) {
     constexpr uint64_t kQuietBytes = 256 * kKiB;
     room_ = bytes;

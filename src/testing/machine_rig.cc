@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/check.h"
+#include "machine/behaviour.h"
 #include "raft/membership.h"
 #include "resp/reply_parser.h"
 #include "values/digest.h"
@@ -25,8 +26,8 @@ Parsed::Parsed(std::vector<Words> commands, bool transaction) : commands_(std::m
 }
 
 WrittenLog::WrittenLog(uint64_t disk_bytes) {
-  feed::Entry& join =
-      add(serialize(raft::Control(raft::Join{"node", 1, serialize(feed::Member{.disk_bytes = disk_bytes})})));
+  feed::Entry& join = add(serialize(raft::Control(raft::Join{
+      "node", 1, serialize(feed::Member{.disk_bytes = disk_bytes, .behaviour_version = machine::kBehaviourVersion})})));
   join.control = *join.storage;
 }
 
@@ -47,6 +48,12 @@ void WrittenLog::propose(Bytes payload) {
 void WrittenLog::write(const std::vector<Words>& commands) {
   Bytes payload;
   for (const Words& words : commands) machine::encode_request(Parsed({words}).request, payload);
+  propose(std::move(payload));
+}
+
+void WrittenLog::upgrade() {
+  Bytes payload;
+  machine::encode_signal(machine::Kind::kUpgrade, {}, payload);
   propose(std::move(payload));
 }
 

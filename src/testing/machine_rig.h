@@ -34,6 +34,7 @@ class WrittenLog {
   // Each adds one entry, a millisecond after the last.
   void propose(Bytes payload);
   void write(const std::vector<Words>& commands);
+  void upgrade();  // to the newest behaviour version
   void repeat_last();
 
   std::vector<feed::Entry> entries;
