@@ -1,4 +1,4 @@
-// The relay tree's latency on simulated machines, which charge nothing for processors or bandwidth.
+// The latency of writes through the log and the relay tree, on simulated machines.
 #include <CLI/CLI.hpp>
 
 #include "testing/log_cluster.h"
@@ -15,6 +15,11 @@ struct Options {
   size_t write_bytes = 1000;
   int zone_round_trip_ms = 0;
   bool stalls = false;
+  bool costs = false;
+  double quota_cores = 1;
+  Bytes limping;
+  bool lose_leader = false;
+  int seconds = 4;
   uint64_t seed = 1;
 };
 
@@ -22,6 +27,18 @@ constexpr size_t kZones = 3;
 constexpr Duration kStall = 200ms;
 constexpr Duration kStallEvery = 10s;
 constexpr Duration kStep = 1ms;
+constexpr Duration kLimpStall = 30ms;
+constexpr Duration kLimpEvery = 100ms;
+constexpr Duration kLimpSettlesIn = 5s;
+// Of small virtual machines whose packets pass through a tunnel (journal/relay-tree.md).
+constexpr sim::Processor::Costs kCosts{.turn = 5us, .send = 10us, .packet = 35us, .byte_ns = 3};
+constexpr Duration kApplyCost = 4us;
+constexpr double kSlowestSpeed = 0.65;  // and the fastest twice that
+
+double percentile_ms(std::vector<Duration> times, size_t percent) {
+  std::ranges::sort(times);
+  return times.empty() ? 0 : static_cast<double>(times[(times.size() - 1) * percent / 100].count()) / 1e3;
+}
 
 class Trial {
  public:
@@ -35,30 +52,36 @@ class Trial {
     CHECK(cluster_.init().ok() && cluster_.settles_within(3s));
     world_.run_for(4s);
     lay_wires();
-    cluster_.load(Duration(1s) * options.nodes / options.writes_per_s, options.write_bytes);
-    world_.run_for(1s);
+    if (options.costs) charge_costs();
+    keep_writing();
+    world_.run_for(2s);
+    if (!options.limping.empty()) limp();
   }
 
   void run() {
     const size_t leader = cluster_.leader().value();
-    const auto sent = [&] { return static_cast<double>(world_.network().bytes_sent(machines_[leader]->name())); };
-    const double sent_before = sent();
-    const std::vector<double> steady = write_ms_in(4s);
-    fmt::print("write p50 {:.1f} ms, p99 {:.1f} ms; the leader sends {:.1f} MB/s; ", steady[steady.size() / 2],
-               steady[steady.size() * 99 / 100], (sent() - sent_before) / 4e6);
-    if (options_.zone_round_trip_ms > 0) {
-      for (size_t i = leader; i < machines_.size(); i += kZones) machines_[i]->power_off();
-    } else {
-      machines_[leader]->kill();
-      for (size_t i = 8; i < machines_.size(); i += 10) i % 20 == 8 ? machines_[i]->kill() : machines_[i]->power_off();
-    }
-    fmt::print("after the loss, the slowest takes {:.0f} ms\n", write_ms_in(3s).back());
+    const sim::Processor& processor = machines_[leader]->loop().processor();
+    const auto counts = [&] {
+      return std::array{world_.network().bytes_sent(machines_[leader]->name()), processor.packets(),
+                        static_cast<uint64_t>(processor.used().count()),
+                        cluster_.standing(leader)->counters.bytes_written};
+    };
+    const auto before = counts();
+    print_latency(write_times_in(options_.seconds * 1s));
+    const auto rate = [&](size_t i) { return static_cast<double>(counts().at(i) - before.at(i)) / options_.seconds; };
+    fmt::print("the leader logs {:.1f} MB/s, sends {:.1f}, and has {:.0f} packets a second and {:.2f} cores\n",
+               rate(3) / 1e6, rate(0) / 1e6, rate(1), rate(2) / 1e6);
+    if (options_.lose_leader) lose(leader);
+    writing_ = false;
     CHECK(cluster_.settles_within(2s) && cluster_.ledger().violations.empty());
   }
 
  private:
+  using Times = std::vector<std::vector<Duration>>;  // of each node
+
   void lay_wires() {
     world_.network().timing().delay = {500us, 1ms};
+    world_.network().timing().split_chance = 0;
     const Duration crossing = options_.zone_round_trip_ms * 500us;
     for (size_t from = 0; from < machines_.size() && crossing > 0us; ++from) {
       for (size_t to = 0; to < machines_.size(); ++to) {
@@ -73,29 +96,84 @@ class Trial {
     }
   }
 
-  // Only paths that lead down the tree stall, since a throttled path still has room for proposals.
+  void charge_costs() {
+    cluster_.ledger().apply_cost = kApplyCost;
+    for (sim::Machine* machine : machines_) {
+      sim::Processor::Costs costs = kCosts;
+      costs.speed = kSlowestSpeed * (1 + world_.rng().fraction());
+      costs.quota_cores = options_.quota_cores;
+      machine->loop().processor().set_costs(costs);
+    }
+  }
+
+  void keep_writing() {
+    const Duration gap = Duration(1s) / options_.writes_per_s;
+    world_.after(world_.between(0us, 2 * gap), [this] {
+      const size_t index = world_.rng().below(options_.nodes);
+      if (testing::ToyNode* node = cluster_.node(index)) node->write(options_.write_bytes);
+      if (writing_) keep_writing();
+    });
+  }
+
+  void limp() {
+    const size_t leader = cluster_.leader().value();
+    const auto top = std::ranges::find(depths_, 1U, &decltype(depths_)::value_type::second);
+    const std::map<Bytes, std::vector<sim::Machine*>> choices{{"leader", {machines_[leader]}},
+                                                              {"follower", {machines_[(leader + 1) % kZones]}},
+                                                              {"relay", {&world_.machine(top->first)}},
+                                                              {"all", machines_}};
+    for (sim::Machine* machine : choices.at(options_.limping)) machine->loop().processor().limp(kLimpStall, kLimpEvery);
+    world_.run_for(kLimpSettlesIn);
+  }
+
+  void lose(size_t leader) {
+    if (options_.zone_round_trip_ms > 0) {
+      for (size_t i = leader; i < machines_.size(); i += kZones) machines_[i]->power_off();
+    } else {
+      machines_[leader]->kill();
+      for (size_t i = 8; i < machines_.size(); i += 10) i % 20 == 8 ? machines_[i]->kill() : machines_[i]->power_off();
+    }
+    double slowest = 0;
+    for (const auto& times : write_times_in(3s)) slowest = std::max(slowest, percentile_ms(times, 100));
+    fmt::print("after the loss, the slowest write takes {:.0f} ms\n", slowest);
+  }
+
   void stall_some() {
     const auto paths = std::ssize(machines_) * std::ssize(machines_);
     for (due_ += paths * kStep; due_ >= kStallEvery; due_ -= kStallEvery) {
       const Bytes from(machines_[world_.rng().below(machines_.size())]->name());
       const Bytes to(machines_[world_.rng().below(machines_.size())]->name());
-      if (depths_[from] < depths_[to]) world_.network().stall(from, to, kStall);
+      if (depths_[from] != depths_[to]) world_.network().stall(from, to, kStall);
     }
   }
 
-  // Sorted. Of a node's writes that end in one step, it takes the slowest.
-  std::vector<double> write_ms_in(Duration length) {
-    std::vector<double> times;
+  Times take_write_times() {
+    Times times;
+    for (size_t i = 0; i < cluster_.nodes(); ++i) {
+      if (cluster_.node(i) != nullptr) times.push_back(cluster_.node(i)->take_write_times());
+    }
+    return times;
+  }
+
+  Times write_times_in(Duration length) {
+    take_write_times();
     for (Duration passed{}; passed < length; passed += kStep) {
       if (options_.stalls) stall_some();
       world_.run_for(kStep);
-      for (size_t i = 0; i < cluster_.nodes(); ++i) {
-        const Duration time = cluster_.node(i) == nullptr ? 0us : cluster_.node(i)->take_slowest_write();
-        if (time > 0us && passed > 0us) times.push_back(static_cast<double>(time.count()) / 1e3);
-      }
     }
-    std::ranges::sort(times);
-    return times;
+    return take_write_times();
+  }
+
+  static void print_latency(const Times& times) {
+    std::vector<Duration> all;
+    std::vector<Duration> tails;
+    for (const auto& each : times) {
+      all.insert(all.end(), each.begin(), each.end());
+      tails.emplace_back(static_cast<int64_t>(percentile_ms(each, 99) * 1e3));
+    }
+    fmt::print("{} writes: p50 {:.1f} ms, p99 {:.1f}; a node's p99: median {:.1f}, 99th in 100 {:.1f}, worst {:.1f}\n",
+               all.size(), percentile_ms(all, 50), percentile_ms(all, 99), percentile_ms(tails, 50),
+               percentile_ms(tails, 99), percentile_ms(tails, 100));
   }
 
   Options options_;
@@ -104,6 +182,7 @@ class Trial {
   std::vector<sim::Machine*> machines_;  // the replicas first; they go round the zones
   std::map<Bytes, uint32_t> depths_;
   Duration due_{};
+  bool writing_ = true;
 };
 
 }  // namespace
@@ -111,12 +190,18 @@ class Trial {
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): std::terminate names it
   lockstep::feed::Options options;
-  CLI::App app("Measures writes through the relay tree, and then loses the leader with a tenth of the nodes.");
+  CLI::App app("Measures writes through the log and the relay tree, on simulated machines.");
   app.add_option("--nodes", options.nodes)->check(CLI::PositiveNumber);
-  app.add_option("--rate", options.writes_per_s, "Writes a second, from all nodes.")->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.writes_per_s, "Writes a second, from all nodes.")->check(CLI::Range(1, 200'000));
   app.add_option("--bytes", options.write_bytes);
-  app.add_option("--zones-ms", options.zone_round_trip_ms, "Three zones, so far apart. The leader's is lost.");
-  app.add_flag("--stalls", options.stalls, "Each path down the tree stands still for 200 ms in 10 s.");
+  app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
+  app.add_option("--zones-ms", options.zone_round_trip_ms, "Three zones, so far apart.");
+  app.add_flag("--stalls", options.stalls, "Each path between levels stands still for 200 ms in 10 s.");
+  app.add_flag("--costs", options.costs, "Packets, bytes and applying take time, on machines of unequal speed.");
+  app.add_option("--quota", options.quota_cores, "With --costs, each machine's cores; 0 for no quota.");
+  app.add_option("--limp", options.limping, "What freezes for 30 ms in every 100, from 5 s before the measurement.")
+      ->check(CLI::IsMember({"leader", "follower", "relay", "all"}));
+  app.add_flag("--lose-leader", options.lose_leader, "Then lose it with its zone, or else with a tenth of the nodes.");
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, argc, argv);
   lockstep::testing::quiet_logs();

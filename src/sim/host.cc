@@ -109,10 +109,12 @@ class Host::Socket final : public io::Socket {
     host_.network_.timeline_.record(bytes);
     host_.bytes_sent_ += bytes.size();
     out_->unread_bytes += bytes.size();
-    out_->send([&pipe = *out_, bytes = std::move(bytes)] {
+    const size_t size = bytes.size();
+    Task arrive = [&pipe = *out_, bytes = std::move(bytes)] {
       if (pipe.abandoned) return send_reset(pipe);
       if (!pipe.broken) pipe.received += bytes;
-    });
+    };
+    out_->send(std::move(arrive), size);
   }
 
   void send_soon() {

@@ -149,7 +149,7 @@ void Loop::run_jobs_early() {
 
 void Loop::wake() {
   if (turning_ || paused_ || std::exchange(turn_planned_, true)) return;
-  timeline_.after(timeline_.draw(timing_.turn), [this] {
+  timeline_.at(processor_.free_at() + timeline_.draw(timing_.turn), [this] {
     turn_planned_ = false;
     turn();
   });
@@ -179,6 +179,8 @@ void Loop::run_batch(std::vector<Task>& tasks) {
 
 void Loop::turn() {
   if (paused_ || !running_) return;
+  if (processor_.free_at() > timeline_.now()) return wake();
+  processor_.work(processor_.costs().turn);
   turning_ = true;
   schedule_.begin_turn();
   run_batch(events_);

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "io/schedule.h"
-#include "sim/timeline.h"
+#include "sim/processor.h"
 
 namespace lockstep::sim {
 
@@ -27,6 +27,7 @@ class Loop final : public io::Loop {
   void stop(int status) override;
 
   Timing& timing() { return timing_; }
+  Processor& processor() { return processor_; }
   void set_drift(double rate);      // 0.01: both clocks gain 1%
   void step_clocks(Duration step);  // both; back only by as much as they have run during a pause
   void step_wall_clock(Duration step) { wall_offset_ += step; }
@@ -76,6 +77,7 @@ class Loop final : public io::Loop {
   Timeline& timeline_;
   Callback<void(int)> stopped_;
   Timing timing_;
+  Processor processor_{timeline_};
   Duration drift_since_{0};  // true time
   Duration local_then_;
   double drift_ = 0;

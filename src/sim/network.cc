@@ -5,9 +5,12 @@
 
 namespace lockstep::sim {
 
-void Pipe::send(Task arrive) {
+void Pipe::send(Task arrive, size_t bytes) {
   Network& network = from.network_;
-  on_the_way_.emplace_back(network.timeline_.now() + network.draw_delay(from, to), std::move(arrive));
+  Processor& sender = from.loop_.processor();
+  sender.work(sender.costs().send);
+  const Duration carried = sender.carry(bytes) + to.loop_.processor().carry(bytes);
+  on_the_way_.emplace_back(network.timeline_.now() + carried + network.draw_delay(from, to), std::move(arrive));
   if (on_the_way_.size() == 1) advance_at(on_the_way_.front().first);
 }
 

@@ -11,7 +11,7 @@ struct Pipe : std::enable_shared_from_this<Pipe> {
   Pipe(Host& from, Host& to) : from(from), to(to) {}
 
   // Runs `arrive` at the far end, after all that was sent before it, once the way is clear.
-  void send(Task arrive);
+  void send(Task arrive, size_t bytes = 0);
   void advance();
 
   Host& from;

@@ -105,6 +105,7 @@ void ToyNode::on_entry(feed::Entry entry) {
   for (const feed::Proposal& proposal : entry.proposals) {
     if (roster_.accept(proposal)) state_.hash = hash64(proposal.payload, state_.hash);
   }
+  static_cast<sim::Loop&>(env_.loop).processor().work(ledger_.apply_cost * entry.proposals.size());
   record(entry);
   advance();
 }
@@ -134,7 +135,8 @@ void ToyNode::advance() {
   }
   if (const auto seat = roster_.seats().find(incarnation_); seat != roster_.seats().end()) {
     for (; settled_ + 1 < seat->second.next_sequence; ++settled_, ++acknowledged_, unsettled_.pop_front()) {
-      slowest_write_ = std::max(slowest_write_, ledger_.world.now() - unsettled_.front());
+      const Duration replied_at = static_cast<sim::Loop&>(env_.loop).processor().free_at();
+      slowest_write_ = std::max(slowest_write_, write_times_.emplace_back(replied_at - unsettled_.front()));
     }
     client_->settle(settled_);
   }

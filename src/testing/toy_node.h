@@ -25,6 +25,7 @@ struct Ledger {
   std::map<Position, UnixMs> promised;  // by barriers: no entry after the position has an earlier time
   std::map<Bytes, ToyNode*, std::less<>> nodes;
   std::vector<Bytes> violations;
+  Duration apply_cost{};  // of each proposal, to each node's processor
   UnixMs wall_at_start = 0;
   UnixMs time_lead_max = 0;  // of log time over true time
   uint64_t snapshots = 0;
@@ -50,6 +51,7 @@ class ToyNode final : private feed::LogClient::Listener {
   UnixMs barrier_time() const { return barrier_time_; }
   const Status& refusal() const { return refusal_; }
   feed::LogClient& client() { return *client_; }
+  std::vector<Duration> take_write_times() { return std::exchange(write_times_, {}); }
   Duration take_slowest_write() { return std::exchange(slowest_write_, {}); }
 
  private:
@@ -94,6 +96,7 @@ class ToyNode final : private feed::LogClient::Listener {
   uint64_t settled_ = 0;
   uint64_t acknowledged_ = 0;
   Duration slowest_write_{};
+  std::vector<Duration> write_times_;
   std::deque<std::pair<uint64_t, Position>> strict_reads_;  // a barrier's number, and what any node had seen by then
   std::deque<feed::Barrier> barriers_;
   std::optional<Instant> lease_from_;
