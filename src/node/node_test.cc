@@ -243,6 +243,19 @@ TEST_F(ThreeNodes, EntriesThatAreAppliedAgainAreNotPublishedAgain) {
   EXPECT_EQ(subscriber.received.find("first"), subscriber.received.rfind("first"));
 }
 
+TEST_F(ThreeNodes, OneThatSkipsEntriesClosesItsSubscribers) {
+  testing::SocketRecorder subscriber(cluster.clients().network.connect(cluster.client_address(0)));
+  subscriber.socket->output() += "SUBSCRIBE news\r\n";
+  world.run_for(10ms);
+  cluster.node(0).pause();
+  write_past_the_logs_start();
+  write_past_the_logs_start();
+  cluster.node(0).resume();
+  ASSERT_TRUE(heals());
+  ASSERT_EQ(cluster.node(0).figure("snapshots_installed"), 1);
+  EXPECT_EQ(subscriber.closings.size(), 1);
+}
+
 TEST_F(ThreeNodes, DigestsOfPositionsFarAheadDoNotKeepOthersOut) {
   for (Position ahead = 1'000'000; ahead < 1'000'100; ++ahead) cluster.node(0).node()->digest(ahead, [](auto) {});
   EXPECT_EQ(ask(0, {"LOCKSTEP", "DIGEST"}), ask(1, {"LOCKSTEP", "DIGEST"}));
