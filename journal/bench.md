@@ -91,3 +91,25 @@ operations a second in 0.6 of a core. Unpipelined, one thread tops out near 70,0
 With load averages of 50 and more, searches passed and failed with the neighbours, and raising our priority did not cure it. Closed
 loops still varied up to fourfold. The figures that mattered were taken again on a quiet machine, and even there in seconds,
 not minutes: only the baseline has had a 10-minute run on one machine.
+
+## The stand-in on twelve machines, in steps
+
+`tools/fleet.py` exists because a cluster-wide p99 hid what decides the figure: which nodes miss, and whether their machine or the
+program is to blame. Its first use was on 0.2.0, on virtual machines of 6 cores (AMD EPYC, family 26, round trips of 1 to 2 ms), so
+that no member came near a CPU quota. Each cell is one run of 10 to 20 s and counts the nodes, of 12, within the limits.
+
+| a second on each node | 50,000 pooled | 75,000 pooled | 33,000 multiplexed | 200,000 multiplexed |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 11, at 18 to 27 µs of CPU an operation | 4 | 9, at 15 to 30 µs | |
+| a lone Valkey without I/O threads | 10, at 11 to 18 µs | 5 | | 5, at 3 to 4 µs |
+
+Loading took 82 s, and the digests agreed. At 75,000 every node under 1.25 cores passed, and every node over 1.4 missed. Bare fsyncs
+took at most 3 ms and round trips 13 ms, so the stalls of 25 ms seen on smaller machines were absent. A node that passed at 75,000 spent
+its 16 µs like this:
+
+| `send` | the loop's own code | submitting disk reads | checkpoints and merges | `epoll_wait` | the helper's sleeping | the loop's `recv` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32% | 29% | 15% | 9% | 5% | 4% | 4% |
+
+An unoptimised build of 874f6e7, restarted on a copy of that data, had 7 and then 11 nodes within the limits at 50,000. Writes
+stalled for about 40 ms on several nodes in the same seconds, with clean fsyncs beside them. The cause was not found.
