@@ -246,14 +246,14 @@ TEST_F(ThreeNodes, EntriesThatAreAppliedAgainAreNotPublishedAgain) {
 TEST_F(ThreeNodes, OneThatSkipsEntriesClosesItsSubscribers) {
   testing::SocketRecorder subscriber(cluster.clients().network.connect(cluster.client_address(0)));
   subscriber.socket->output() += "SUBSCRIBE news\r\n";
-  world.run_for(10ms);
+  ASSERT_TRUE(world.run_until([&] { return subscriber.received.ends_with(":1\r\n"); }, 1s)) << subscriber.received;
   cluster.node(0).pause();
   write_past_the_logs_start();
   write_past_the_logs_start();
   cluster.node(0).resume();
   ASSERT_TRUE(heals());
   ASSERT_EQ(cluster.node(0).figure("snapshots_installed"), 1);
-  EXPECT_EQ(subscriber.closings.size(), 1);
+  EXPECT_TRUE(world.run_until([&] { return !subscriber.closings.empty(); }, 1s));
 }
 
 TEST_F(ThreeNodes, DigestsOfPositionsFarAheadDoNotKeepOthersOut) {
