@@ -24,7 +24,7 @@ def test_a_strict_port_names_only_strict_ports(make_cluster):
     plain, strict = cluster.client(), cluster.client(strict=True)
     wait_until(lambda: ports_in_maps(plain) == [{node.port for node in cluster.nodes}] * 3)
     wait_until(lambda: ports_in_maps(strict) == [{node.strict_port for node in cluster.nodes[:2]}] * 3)
-    assert [entry[:2] for entry in strict("CLUSTER", "SLOTS")] == [[0, 8191], [8192, 16383]]
+    assert [slot for first, last, _ in strict("CLUSTER", "SLOTS") for slot in range(first, last + 1)] == [*range(16384)]
 
 
 def test_a_client_that_takes_a_new_map_sees_what_it_wrote_by_the_old_one(make_cluster):

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import ROOT
+from harness import ROOT, wait_until
 from harness.faults import kill_leader_and_each_node
 
 SCRIPTS = ROOT / "tests/node"
@@ -43,3 +43,20 @@ def test_clients_and_libraries(cluster, run_script):
 def test_through_a_failover_and_the_death_of_nodes(cluster, run_script, script):
     run_script(script, cluster, kill_leader_and_each_node)
     cluster.agreed_digest()
+
+
+def test_cluster_mode_leaves_a_node_that_is_away_and_returns_to_it(cluster, run_script):
+    def connections_by_library(node):
+        lines = node.client()("CLIENT", "LIST").decode().splitlines()
+        return {line.split("lib-name=")[1].split()[0] for line in lines if " cmd=exists " in line}
+
+    def replace_a_node_and_kill_another(cluster):
+        replaced, killed = cluster.nodes[1:]
+        replaced.kill()
+        wait_until(lambda: b":%d@" % replaced.port not in cluster.client()("CLUSTER", "NODES"))
+        replaced.wipe()
+        replaced.start()
+        killed.kill()
+        wait_until(lambda: connections_by_library(replaced) == {"ioredis", "node-redis"})
+
+    run_script("cluster_mode.js", cluster, replace_a_node_and_kill_another)

@@ -30,7 +30,8 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       announcer(loop, backend),
       waiters(loop, backend, announcer),
       census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
-      slot_map(loop, backend, announcer, options.strict_address),
+      slot_map(loop, backend, announcer, options),
+      surveyor(*this),
       pings(loop, backend, [this](Position ping) { announcer.post(Pong{ping}); }),
       named_clients(*this),
       diagnostics(loop),
@@ -243,7 +244,15 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
             [&](const Summons&) { slot_map.on_summons(origin); },
             [&](const Presence& presence) { slot_map.roll_call.on_answer(origin, presence.summons); },
-            [&](const Standing& standing) { slot_map.on_standing(origin, standing); },
+            [&](const Standing& standing) {
+              slot_map.on_standing(origin, standing);
+              if (origin == backend.incarnation()) surveyor.on_own_standing(standing, outcome.time);
+            },
+            [&](const Survey&) { surveyor.on_survey(origin); },
+            [&](const Deal& deal) {
+              slot_map.on_deal(origin, deal);
+              surveyor.on_deal();
+            },
             [&](const Ping&) { pings.on_question(origin); },
             [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },
             [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },

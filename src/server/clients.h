@@ -16,7 +16,7 @@
 #include "server/pause.h"
 #include "server/pubsub.h"
 #include "server/routes.h"
-#include "server/slot_map.h"
+#include "server/surveyor.h"
 #include "server/tracker.h"
 #include "server/users.h"
 #include "server/waiters.h"
@@ -64,6 +64,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Waiters waiters;
   Census census;
   SlotMap slot_map;
+  Surveyor surveyor;
   RollCall pings;  // for WAIT
   NamedClients named_clients;
   Diagnostics diagnostics;

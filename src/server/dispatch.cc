@@ -1,6 +1,7 @@
 #include "server/dispatch.h"
 
 #include "commands/arguments.h"
+#include "io/address.h"
 #include "server/clients.h"
 
 namespace lockstep::server {
@@ -61,6 +62,20 @@ Flow sit_out_pause(Call& call) {
   return Flow::kLater;
 }
 
+// A library that is told MOVED asks for the whole map again. The address is this node's own, so that no slot changes
+// hands but by a map.
+bool send_for_new_map(Call& call) {
+  SlotUse& use = *call.session.slot_use;
+  const bool plain_read = call.command->has(commands::kRead) && !call.command->has(commands::kWrite) &&
+                          !call.command->has(commands::kBlocking) && !call.once && !call.session.transaction;
+  if (!use.may_answer_moved(!plain_read, !call.more_has_arrived()) || !use.routed_by) return false;
+  use.on_told(call.clients.slot_map.deal_number(), call.clients.coarse_now());
+  const io::Address own =
+      io::Address::parse(call.clients.slot_map.own_address(call.session.strict_port)).value_or(io::Address{});
+  reject(call.connection, fmt::format("MOVED {} {}:{}", *use.routed_by, own.host, own.port));
+  return true;
+}
+
 Flow route(Call& call) {
   call.command = commands::lookup(call.args);
   if (call.command == nullptr) return reject_unknown(call);
@@ -71,7 +86,11 @@ Flow route(Call& call) {
     return reject(call.connection, *error);
   }
   call.monitored = call.clients.diagnostics.monitored();
+  call.strict =
+      call.clients.slot_map.note_keys(call.session, *call.command, call.args, call.clients.coarse_now()) || call.strict;
   if (call.connection.first_try()) {
+    if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now()) && send_for_new_map(call))
+      return Flow::kDone;
     if (call.clients.pause.active() && call.clients.pause.holds(call)) return sit_out_pause(call);
     ++route.tally.calls;
     call.clients.hot_keys.note(*call.command, call.args, call.session.database);
@@ -120,7 +139,6 @@ void consistency(Call& call) {
 
 Flow dispatch(Connection& connection, resp::Args args) {
   Call call{connection, connection.clients(), connection.session(), args};
-  call.strict = call.clients.slot_map.changing_hands();
   try {
     return route(call);
   } catch (const CommandError& error) {

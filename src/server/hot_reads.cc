@@ -24,7 +24,11 @@ size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thr
   const Instant now = clients_.loop.now();  // after the requests arrived, as the lease requires
   size_t taken = 0;
   for (const Parsed& parsed : std::span(own.parsed).first(count)) {
-    if (!run(session, parsed, now, replies, thread)) break;
+    const SlotMap& slots = clients_.slot_map;
+    if (slots.note_keys(session, *parsed.command, parsed.arguments.views, clients_.coarse_now()) ||
+        slots.has_old_map(session, clients_.coarse_now()) || !run(session, parsed, now, replies, thread)) {
+      break;
+    }
     taken += parsed.bytes;
     ++own.commands;
     ++session.commands;
@@ -42,8 +46,7 @@ bool HotReads::allowed(const Session& session) const {
                      !session.tracking && session.reply_mode == ReplyMode::kOn;
   const bool watched = clients_.diagnostics.monitored() || clients_.diagnostics.notes_fast_commands();
   const bool held = clients_.pause.active() || clients_.waiters.handing_over(clients_.coarse_now());
-  return plain && !clients_.slot_map.changing_hands() && !watched && !held && !clients_.draining() &&
-         !clients_.memory.budget().crowded();
+  return plain && !watched && !held && !clients_.draining() && !clients_.memory.budget().crowded();
 }
 
 bool HotReads::parse(View input, Parsed& parsed) const {

@@ -38,10 +38,31 @@ struct Author {
   FIELDS(client)
 };
 
+// The answer to a Summons, a Survey or a Deal.
 struct Standing {
-  Position summons = 0;
+  Position question = 0;
   Bytes strict_address;  // empty if it has none
-  FIELDS(summons, strict_address)
+  uint64_t deal = 0;     // a hash of the hands of the latest that it knows
+  uint8_t weight = 0;    // the share of the slots that it asks for
+  uint8_t busy_percent = 0;
+  bool has_cluster_clients = false;
+  FIELDS(question, strict_address, deal, weight, busy_percent, has_cluster_clients)
+};
+
+struct Survey {};  // as a Summons, but no map is given
+
+// From which the cluster map follows: see deal.h.
+struct Deal {
+  struct Hand {
+    feed::Incarnation node = 0;
+    uint8_t weight = 0;  // 0 while it is away
+    bool has_strict_port = false;
+    FIELDS(node, weight, has_strict_port)
+    bool operator==(const Hand&) const = default;
+  };
+  uint64_t replaces = 0;    // as Standing::deal
+  std::vector<Hand> hands;  // of all members, by peer address
+  FIELDS(replaces, hands)
 };
 
 struct Ping {};  // for WAIT: every serving node answers with a Pong
@@ -98,7 +119,7 @@ struct ListWanted {
 };
 
 using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,
-                          Subscriptions, ListWanted>;
+                          Subscriptions, ListWanted, Survey, Deal>;
 
 // Whether the member's program knows the notes from Standing on.
 inline bool knows_all_notes(const feed::Member& member) { return member.behaviour_version >= 2; }

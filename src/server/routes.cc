@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "commands/arguments.h"
+#include "resp/reply_parser.h"
 
 namespace lockstep::server {
 namespace {
@@ -21,6 +22,12 @@ Handler usual_handler(const commands::Command& command) {
 }
 
 }  // namespace
+
+bool Call::more_has_arrived() const {
+  Bytes request;
+  resp::encode_request(args, request);
+  return connection.input_bytes() > request.size();
+}
 
 void run_unsupported(Call& call) {
   refuse(fmt::format("ERR '{}' is not supported. {}", call.command->name, call.command->summary));

@@ -29,6 +29,7 @@ struct Call {
             .traced = session.tracking || monitored};
   }
   Intent intent(bool writes = false) const { return {.writes = writes || once, .strict = strict || session.strict}; }
+  bool more_has_arrived() const;  // than this request
   Flow forward(const Answer& answer) const {
     connection.out().append(answer.reply);
     return Flow::kDone;

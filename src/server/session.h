@@ -1,6 +1,7 @@
 // What a client has chosen for its connection.
 #pragma once
 
+#include "server/slot_use.h"
 #include "server/tally.h"
 #include "server/transaction.h"
 
@@ -21,6 +22,7 @@ struct Session {
   bool rdb_only = false;  // so it is no replica, and may SYNC
   int database = 0;
   std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
+  std::unique_ptr<SlotUse> slot_use;         // once anyone has asked for the cluster map
   const commands::Command* last_command = nullptr;
   Tally* tally = nullptr;  // of that command
   Instant last_active;

@@ -196,13 +196,13 @@ TEST_F(ThreeNodes, MessagesAndNotificationsReachEveryNode) {
 }
 
 TEST_F(ThreeNodes, SlotsAndWaitCountOnlyNodesThatAnswer) {
-  EXPECT_THAT(other_("CLUSTER SLOTS"), HasSubstr(R"([10922, 16383, ["servers", 6002)"));
+  EXPECT_THAT(other_("CLUSTER SLOTS"), HasSubstr(R"([10912, 16383, ["servers", 6002)"));
   EXPECT_EQ(other_("SET a 1; WAIT 2 0"), "OK; 2");
   front_.node(0).kill();
   EXPECT_EQ(other_("SET a 2; WAIT 1 0; WAIT 2 1500"), "OK; 1; 1");
   const Bytes slots = other_("CLUSTER SLOTS");
-  EXPECT_THAT(slots, StartsWith(R"([[0, 8191, ["servers", 6001)"));
-  EXPECT_THAT(slots, HasSubstr(R"([8192, 16383, ["servers", 6002)"));
+  EXPECT_THAT(slots, StartsWith(R"([[0, 2735, ["servers", 6001)"));
+  EXPECT_THAT(slots, HasSubstr(R"([10912, 16383, ["servers", 6002)"));
   EXPECT_EQ(other_("CLUSTER KEYSLOT foo; CLUSTER KEYSLOT x{foo}y; CLUSTER KEYSLOT 123456789"), "12182; 12182; 12739");
 }
 

@@ -16,7 +16,7 @@ Flow wait_for_nodes(Call& call) {
     const Duration limit = commands::to_timeout_from_ms(call.args[2], clients.loop.wall_ms());
     std::vector<feed::Member> members = clients.backend.members();
     const bool ping = std::ranges::all_of(members, knows_all_notes);
-    return RollJob::Plan{.roll_call = ping ? clients.pings : clients.slot_map.roll_call,
+    return RollJob::Plan{.roll_call = ping ? &clients.pings : &clients.slot_map.roll_call,
                          .question = ping ? Note(Ping{}) : Note(Summons{}),
                          .asked = std::move(members),
                          .limit = limit,
@@ -30,48 +30,87 @@ Flow wait_for_nodes(Call& call) {
   return flow;
 }
 
+struct SlotRange {
+  int64_t first = 0;
+  int64_t last = 0;
+};
+
 struct Shard {
   Bytes id;
   io::Address address;
-  int64_t first_slot = 0;
-  int64_t last_slot = 0;
   bool own = false;
+  std::vector<SlotRange> ranges;
 };
 
 Bytes id_of(const feed::Member& member) { return hex_id(hash64(member.peer_address)); }
 
+// On a strict port they name strict ports, and the nodes that have none are left out.
+std::vector<Shard> shards_of(Call& call, const Deal& deal, std::span<const feed::Member> present) {
+  const bool strict = call.session.strict_port;
+  std::map<feed::Incarnation, std::vector<SlotRange>> ranges;
+  for (const BucketRange& range : ranges_of(deal, strict)) {
+    ranges[deal.hands[range.hand].node].push_back(
+        {static_cast<int64_t>(range.first * kBucketSlots), static_cast<int64_t>(range.end * kBucketSlots) - 1});
+  }
+  std::vector<Shard> shards;
+  for (const feed::Member& member : present) {
+    const auto own = ranges.find(member.incarnation);
+    if (own == ranges.end()) continue;
+    const View address =
+        strict ? call.clients.slot_map.standing_of(member.incarnation).strict_address : member.client_address;
+    shards.push_back({id_of(member), io::Address::parse(address).value_or(io::Address{}),
+                      member.incarnation == call.clients.backend.incarnation(), std::move(own->second)});
+  }
+  std::ranges::sort(shards, {}, [](const Shard& shard) { return shard.ranges.front().first; });
+  return shards;
+}
+
 template <void (*Describe)(Call&, const std::vector<Shard>&)>
 Flow with_shards(Call& call) {
-  Clients& clients = call.clients;
-  const auto plan = [&] {
-    return RollJob::Plan{.roll_call = clients.slot_map.roll_call,
+  constexpr int kRoundsMax = 6;
+  SlotMap& map = call.clients.slot_map;
+  RollJob& job = RollJob::of(call, [&] {
+    return RollJob::Plan{.roll_call = &map.roll_call,
                          .question = Summons{},
-                         .asked = clients.backend.members(),
-                         .reuse = SlotMap::kRoundLife};
-  };
-  Flow flow{};
-  const auto present = RollJob::of(call, plan).gather(call, flow);
-  if (!present) return flow;
-  std::vector<Shard> shards;
-  for (const SlotMap::Shard& shard : clients.slot_map.deal(*present, call.session.strict_port)) {
-    shards.push_back({id_of(shard.member), io::Address::parse(shard.address).value_or(io::Address{}), shard.first_slot,
-                      shard.last_slot, shard.member.incarnation == clients.backend.incarnation()});
+                         .asked = map.members_to_await(),
+                         .reuse = map.recent_round()};
+  });
+  for (;;) {
+    Flow flow{};
+    auto present = job.gather(call, flow);
+    if (!present) return flow;
+    if (map.is_agreed(*present)) {
+      Describe(call, shards_of(call, map.deal(), *present));
+      return flow;
+    }
+    std::set<feed::Incarnation> nodes;
+    for (const feed::Member& member : *present) nodes.insert(member.incarnation);
+    const Deal deal = map.propose([&](feed::Incarnation node) { return nodes.contains(node); });
+    if (!std::ranges::all_of(call.clients.backend.members(), knows_all_notes)) {
+      Describe(call, shards_of(call, deal, *present));
+      return flow;
+    }
+    if (job.rounds() == kRoundsMax) return call.connection.refuse(machine::Refusal::kTryAgain, "nodes come and go");
+    job.ask_again({.roll_call = &map.roll_call, .question = deal, .asked = *std::move(present)});
   }
-  Describe(call, shards);
-  return flow;
 }
 
 void describe_slots(Call& call, const std::vector<Shard>& shards) {
-  resp::Reply reply = call.reply();
-  reply.array(shards.size());
+  std::map<int64_t, std::pair<int64_t, const Shard*>> by_first_slot;
   for (const Shard& shard : shards) {
+    for (const SlotRange& range : shard.ranges) by_first_slot[range.first] = {range.last, &shard};
+  }
+  resp::Reply reply = call.reply();
+  reply.array(by_first_slot.size());
+  for (const auto& [first, rest] : by_first_slot) {
+    const auto& [last, shard] = rest;
     reply.array(3);
-    reply.integer(shard.first_slot);
-    reply.integer(shard.last_slot);
+    reply.integer(first);
+    reply.integer(last);
     reply.array(4);
-    reply.bulk(shard.address.host);
-    reply.integer(shard.address.port);
-    reply.bulk(shard.id);
+    reply.bulk(shard->address.host);
+    reply.integer(shard->address.port);
+    reply.bulk(shard->id);
     reply.map(0);
   }
 }
@@ -81,9 +120,11 @@ void describe_shards(Call& call, const std::vector<Shard>& shards) {
   reply.array(shards.size());
   for (const Shard& shard : shards) {
     Fields fields(reply, 2);
-    fields.named("slots").array(2);
-    reply.integer(shard.first_slot);
-    reply.integer(shard.last_slot);
+    fields.named("slots").array(2 * shard.ranges.size());
+    for (const SlotRange& range : shard.ranges) {
+      reply.integer(range.first);
+      reply.integer(range.last);
+    }
     fields.named("nodes").array(1);
     Fields(reply, 7)
         .text("id", shard.id)
@@ -99,9 +140,10 @@ void describe_shards(Call& call, const std::vector<Shard>& shards) {
 void describe_nodes(Call& call, const std::vector<Shard>& shards) {
   Bytes text;
   for (const Shard& shard : shards) {
-    text +=
-        fmt::format("{} {}:{}@0 {}master - 0 0 {} connected {}-{}\n", shard.id, shard.address.host, shard.address.port,
-                    shard.own ? "myself," : "", &shard - shards.data() + 1, shard.first_slot, shard.last_slot);
+    text += fmt::format("{} {}:{}@0 {}master - 0 0 {} connected", shard.id, shard.address.host, shard.address.port,
+                        shard.own ? "myself," : "", &shard - shards.data() + 1);
+    for (const SlotRange& range : shard.ranges) text += fmt::format(" {}-{}", range.first, range.last);
+    text += '\n';
   }
   call.reply().verbatim(text);
 }

@@ -1,6 +1,5 @@
 #include "base/glob.h"
 #include "commands/arguments.h"
-#include "resp/reply_parser.h"
 #include "server/clients.h"
 
 namespace lockstep::server {
@@ -46,21 +45,14 @@ void subscribe(Call& call) {
   }
 }
 
-// Whether more than this request has arrived: a pipeline must not wait for the log once a command.
-bool is_in_pipeline(const Call& call) {
-  Bytes request;
-  resp::encode_request(call.args, request);
-  return call.connection.input_bytes() > request.size();
-}
-
 // The other nodes count the subscriber before it is told that it is one. And a node that lags, or replays the log after
-// a restart, must not show it old messages.
+// a restart, must not show it old messages. A pipeline does not wait for the log once a command.
 template <Kind Which>
 Flow announce_and_subscribe(Call& call) {
   if (call.connection.has_job()) return run_when_current<subscribe<Which>>(call, call.connection.job<CensusJob>(false));
   const resp::Args topics = call.args.subspan(1);
   call.clients.census.check_room(topics);
-  auto& job = call.connection.job<CensusJob>(!is_in_pipeline(call) && !call.clients.write_refusal());
+  auto& job = call.connection.job<CensusJob>(!call.more_has_arrived() && !call.clients.write_refusal());
   if (job.logged) {
     const std::set<View>& held = call.clients.pubsub.topics_of(call.session.id, Which);
     std::vector<Bytes> added;

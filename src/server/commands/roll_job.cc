@@ -5,8 +5,13 @@
 namespace lockstep::server {
 
 RollJob::RollJob(Call& call, Visitor<Plan()> plan)
-    : plan_(plan()), alarm_(call.clients.loop.alarm([&c = call.connection] { c.wake(); })) {
-  std::ranges::sort(plan_.asked, {}, &feed::Member::peer_address);
+    : plan_(plan()), alarm_(call.clients.loop.alarm([&c = call.connection] { c.wake(); })) {}
+
+void RollJob::ask_again(Plan plan) {
+  plan_ = std::move(plan);
+  round_.reset();
+  alarm_->cancel();
+  ++rounds_;
 }
 
 bool RollJob::unblock(bool /*with_error*/) {
@@ -23,7 +28,7 @@ std::optional<std::vector<feed::Member>> RollJob::gather(Call& call, Flow& flow)
     return std::nullopt;
   }
   const auto silent = [&](const feed::Member& member) {
-    return !plan_.roll_call.answered(member.incarnation, *round_);
+    return !plan_.roll_call->answered(member.incarnation, *round_);
   };
   const auto missing = static_cast<size_t>(std::ranges::count_if(plan_.asked, silent));
   if (missing > 0 && plan_.asked.size() - missing <= plan_.enough && alarm_->pending() && !call.connection.hung_up()) {
@@ -38,16 +43,13 @@ std::optional<std::vector<feed::Member>> RollJob::gather(Call& call, Flow& flow)
 
 bool RollJob::begin(Call& call, Flow& flow) {
   io::Loop& loop = call.clients.loop;
-  const RollCall::Round& latest = plan_.roll_call.latest();
-  const Duration reuse = std::exchange(plan_.reuse, Duration::zero());  // once it has asked, it waits for its own
-  if (latest.position != 0 && loop.now() - latest.began < reuse) {
-    round_ = latest;
-  } else {
+  round_ = plan_.reuse;
+  if (!round_) {
     const Bytes note = serialize(plan_.question);
     const std::optional<Answer> answer = call.connection.ask({.note = note}, {.logged = true});
     if (answer && answer->failed()) flow = call.forward(*answer);
     if (!answer || answer->failed()) return false;
-    round_ = plan_.roll_call.latest_own();
+    round_ = plan_.roll_call->latest_own();
   }
   const Duration limit = plan_.limit == Duration::zero() ? kForever : std::min(plan_.limit, kForever);
   if (const Duration left = limit - (loop.now() - round_->began); left > Duration::zero()) alarm_->after(left);
