@@ -33,5 +33,12 @@ The data's size is not enough, since a changed record lies on disk twice until a
 The limit has to be the same on every node, so it cannot be the measured size, which depends on merges. It is a formula, fitted
 above what was measured: 1.3 bytes a tiny record, 1.8 for the game's, 2.5 or so where each record has a block to itself.
 
+Loading keys of 4 bytes with empty values until the cluster refused, in a memory cgroup, one run each:
+
+| `--memory` | keys taken | the store's memory, buffers included | peak resident |
+| --- | --- | --- | --- |
+| 64 MB | 10.4 million | 21 MB | 50 MB |
+| 256 MB | 60.5 million | 91 MB | 237 MB |
+
 A node's memory could not go into its registration: 0.2.0 refuses a member record with more fields, and would in a rolling upgrade.
 We thought of hiding it in the low bits of the disk size, which would have needed no operation, and preferred a plain one.

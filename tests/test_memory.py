@@ -26,13 +26,17 @@ def full_node(make_cluster):
 
 def test_deleting_many_large_cold_values(make_cluster):
     client = make_cluster(nodes=1, logs=1, cgroup_bytes=256 << 20).client()
-    names = [f"large{key}" for key in range(600)]
+    names = [f"large{key}" for key in range(2000)]
     for name in names:
+        client("SET", name, os.urandom(30_000))  # short enough to be one record, which deleting reads
+    longer = [f"longer{key}" for key in range(600)]
+    for name in longer:
         client("SET", name, os.urandom(100_000))
     for first in range(0, 1_500_000, 1000):
         client("MSET", *(word for key in range(first, first + 1000) for word in (b"%d" % key, b"v" * 100)))
     assert "too much work" in str(client.ask("UNLINK", *names))
-    assert client("UNLINK", *names[:300]) == 300
+    assert client("UNLINK", *names[:1000]) == 1000
+    assert client("UNLINK", *longer) == 600
 
 
 def test_the_largest_operations_on_a_cache_full_of_unwritten_records(full_node):

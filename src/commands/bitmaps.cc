@@ -8,8 +8,6 @@
 namespace lockstep::commands {
 namespace {
 
-using keyspace::Object;
-using keyspace::Type;
 using Wide = __int128_t;  // holds any field's value plus any increment
 
 constexpr View kBadOffset = "ERR bit offset is not an integer or out of range";
@@ -29,26 +27,34 @@ struct Field {
   Wide least() const { return most() - mask(); }
   Wide wrap(Wide value) const { return ((value - least()) & mask()) + least(); }
 
-  Wide bytes_around(View string) const {
-    Wide bytes = 0;
-    for (uint64_t at = first_byte(); at < end_byte(); ++at) {
-      bytes = bytes << 8 | (at < string.size() ? static_cast<uint8_t>(string[at]) : 0);
+  uint64_t bytes() const { return end_byte() - first_byte(); }
+  Wide number_of(View around) const {
+    Wide number = 0;
+    for (uint64_t at = 0; at < bytes(); ++at) {
+      number = number << 8 | (at < around.size() ? static_cast<uint8_t>(around[at]) : 0);
     }
-    return bytes;
+    return number;
   }
-  int64_t read(View string) const { return static_cast<int64_t>(wrap(bytes_around(string) >> bits_behind())); }
+  int64_t value_in(View around) const { return static_cast<int64_t>(wrap(number_of(around) >> bits_behind())); }
+  int64_t read(View string) const { return value_in(string.substr(std::min<uint64_t>(first_byte(), string.size()))); }
+  int64_t read(String& string) const { return value_in(string.read(first_byte(), bytes())); }
 
   // The string is long enough. Returns whether it changed.
-  bool write(Object& object, Wide value) const {
-    const Wide before = bytes_around(object.body());
+  bool write(String& string, Wide value) const {
+    const Wide before = number_of(string.read(first_byte(), bytes()));
     Wide after = (before & ~(mask() << bits_behind())) | (value & mask()) << bits_behind();
     if (after == before) return false;
-    Bytes bytes(end_byte() - first_byte(), '\0');
-    for (auto byte = bytes.rbegin(); byte != bytes.rend(); ++byte, after >>= 8) *byte = static_cast<char>(after);
-    object.splice(first_byte(), bytes.size(), bytes);
+    Bytes around(bytes(), '\0');
+    for (auto byte = around.rbegin(); byte != around.rend(); ++byte, after >>= 8) *byte = static_cast<char>(after);
+    string.overwrite(first_byte(), around);
     return true;
   }
 };
+
+bool pad(String& string, uint64_t bytes) {
+  check_value_size(bytes);
+  return string.pad(bytes);
+}
 
 Field to_bit(View argument) {
   return {.offset = static_cast<uint64_t>(to_integer_in(argument, 0, kOffsetMax, kBadOffset))};
@@ -56,17 +62,18 @@ Field to_bit(View argument) {
 
 void getbit(Call& call) {
   const Field bit = to_bit(call.args[2]);
-  call.reply.integer(bit.read(read_string(call, call.args[1])));
+  String string(call.db, call.args[1]);
+  call.reply.integer(bit.read(string));
 }
 
 void setbit(Call& call) {
   const View key = call.args[1];
   const Field bit = to_bit(call.args[2]);
   const int64_t value = to_integer_in(call.args[3], 0, 1, "ERR bit is not an integer or out of range");
-  Object object = call.db.find(key, Type::kString);
-  const bool grew = pad_string(call, object, key, bit.end_byte());
-  call.reply.integer(bit.read(object.body()));
-  if (bit.write(object, value) || grew) call.db.notify(keyspace::kString, "setbit", key);
+  String string(call.db, key);
+  const bool grew = pad(string, bit.end_byte());
+  call.reply.integer(bit.read(string));
+  if (bit.write(string, value) || grew) call.db.notify(keyspace::kString, "setbit", key);
 }
 
 // "[start [end [BYTE | BIT]]]"
@@ -85,7 +92,7 @@ struct Bounds {
     return bounds;
   }
 
-  Extent bits_of(View string) const {
+  Extent bits_of(const String& string) const {
     const uint64_t scale = in_bits ? 1 : 8;
     const Extent extent = clamp_extent(first, last.value_or(-1), string.size() * 8 / scale);
     return {extent.first * scale, extent.count * scale};
@@ -124,16 +131,37 @@ uint64_t find_bit(View string, Extent bits, bool wanted) {
   return bits.first + bits.count;
 }
 
-void bitcount(Call& call) {
-  const Bounds bounds = Bounds::parse(call.args.subspan(2));
-  const View string = read_string(call, call.args[1]);
-  if (bounds.first < 0 && bounds.first > bounds.last.value_or(-1)) return call.reply.integer(0);
-  const Extent bits = bounds.bits_of(string);
-  charge_pass(call, bits.count / 8);
+int64_t count_ones(View string, Extent bits) {
   const Split split(bits);
   int64_t ones = 0;
   for (const Field& field : {split.head, split.tail}) ones += std::popcount(static_cast<uint64_t>(field.read(string)));
   for (uint64_t word = 0; word < split.words; ++word) ones += std::popcount(split.word(string, word));
+  return ones;
+}
+
+// Visits each part of the string that holds some of those bits, with their place in it, until `visit` returns false.
+void each_part(String& string, Extent bits, Visitor<bool(View part, Extent within)> visit) {
+  if (bits.count == 0) return;
+  uint64_t skipped = bits.first % 8;
+  for (const View part : string.read_parts(bits.first / 8, (skipped + bits.count + 7) / 8)) {
+    const Extent within{skipped, std::min(bits.count, part.size() * 8 - skipped)};
+    if (!visit(part, within)) return;
+    bits.count -= within.count;
+    skipped = 0;
+  }
+}
+
+void bitcount(Call& call) {
+  const Bounds bounds = Bounds::parse(call.args.subspan(2));
+  String string(call.db, call.args[1]);
+  if (bounds.first < 0 && bounds.first > bounds.last.value_or(-1)) return call.reply.integer(0);
+  const Extent bits = bounds.bits_of(string);
+  charge_pass(call, bits.count / 8);
+  int64_t ones = 0;
+  each_part(string, bits, [&](View part, Extent within) {
+    ones += count_ones(part, within);
+    return true;
+  });
   call.reply.integer(ones);
 }
 
@@ -141,19 +169,25 @@ void bitpos(Call& call) {
   const int64_t wanted = to_integer(call.args[2]);
   if (wanted != 0 && wanted != 1) refuse("ERR The bit argument must be 1 or 0.");
   const Bounds bounds = Bounds::parse(call.args.subspan(3));
-  const Object object = call.db.find(call.args[1], Type::kString);
-  if (!object) return call.reply.integer(wanted == 1 ? -1 : 0);
-  const Extent bits = bounds.bits_of(object.body());
+  String string(call.db, call.args[1]);
+  if (!string) return call.reply.integer(wanted == 1 ? -1 : 0);
+  const Extent bits = bounds.bits_of(string);
   const bool may_lie_past_end = wanted == 0 && !bounds.last && bits.count > 0;
-  const uint64_t position = find_bit(object.body(), bits, wanted == 1);
-  charge_pass(call, (position - bits.first) / 8);
-  call.reply.integer(position < bits.first + bits.count || may_lie_past_end ? static_cast<int64_t>(position) : -1);
+  uint64_t passed = 0;
+  each_part(string, bits, [&](View part, Extent within) {
+    const uint64_t unwanted = find_bit(part, within, wanted == 1) - within.first;
+    passed += unwanted;
+    return unwanted == within.count;
+  });
+  charge_pass(call, passed / 8);
+  call.reply.integer(passed < bits.count || may_lie_past_end ? static_cast<int64_t>(bits.first + passed) : -1);
 }
 
 template <typename Operator>
-void combine(Bytes& result, View operand) {
+void combine(Bytes& result, String operand) {
   result.resize(std::max(result.size(), operand.size()));
-  const auto rest = std::ranges::transform(operand, result, result.begin(), Operator()).out;
+  auto rest = result.begin();
+  for (const View part : operand.read_parts()) rest = std::transform(part.begin(), part.end(), rest, rest, Operator());
   std::transform(rest, result.end(), rest, [](char byte) { return Operator()(byte, '\0'); });
 }
 
@@ -162,23 +196,24 @@ void bitop(Call& call) {
   const View destination = call.args[2];
   const Args sources = call.args.subspan(3);
   const bool negate = is_word(name, "not");
-  void (*operation)(Bytes&, View) = nullptr;
+  void (*operation)(Bytes&, String) = nullptr;
   if (is_word(name, "and")) operation = combine<std::bit_and<char>>;
   if (is_word(name, "or")) operation = combine<std::bit_or<char>>;
   if (is_word(name, "xor")) operation = combine<std::bit_xor<char>>;
   if (operation == nullptr && !negate) refuse(kSyntaxError);
   if (negate && sources.size() > 1) refuse("ERR BITOP NOT must be called with a single source key.");
 
-  Bytes result(read_string(call, sources[0]));
+  Bytes result;
+  combine<std::bit_or<char>>(result, {call.db, sources[0]});
   if (negate) std::ranges::transform(result, result.begin(), std::bit_not<char>());
   for (size_t i = 1; operation != nullptr && i < sources.size(); ++i) {
-    operation(result, read_string(call, sources[i]));
+    operation(result, {call.db, sources[i]});
     charge_pass(call, result.size() / 4);
   }
   if (result.empty()) {
     delete_key(call, destination);
   } else {
-    call.db.create(destination, Type::kString, result);
+    String::put(call.db, destination, result);
     call.db.notify(keyspace::kString, "set", destination);
   }
   call.reply.integer(std::ssize(result));
@@ -256,17 +291,17 @@ void bitfield(Call& call) {
     if (step.action != Action::kGet) written_end = std::max(written_end, step.field.end_byte());
   }
   if (written_end > 0 && !kMayWrite) refuse("ERR BITFIELD_RO only supports the GET subcommand");
-  Object object = call.db.find(key, Type::kString);
-  const bool grew = written_end > 0 && pad_string(call, object, key, written_end);
+  String string(call.db, key);
+  const bool grew = written_end > 0 && pad(string, written_end);
   bool changed = false;
 
   call.reply.array(steps.size());
   for (const FieldStep& step : steps) {
-    const int64_t before = step.field.read(object ? object.body() : View());
+    const int64_t before = step.field.read(string);
     if (step.action == Action::kGet) {
       call.reply.integer(before);
     } else if (const std::optional<Wide> after = step.result(before)) {
-      changed |= step.field.write(object, *after) || grew;
+      changed |= step.field.write(string, *after) || grew;
       call.reply.integer(step.action == Action::kSet ? before : static_cast<int64_t>(*after));
     } else {
       call.reply.null();

@@ -13,7 +13,9 @@ constexpr uint64_t kUnitsPerSketchRead = 16;
 
 Object find_sketch(Call& call, View key) {
   const Object object = call.db.find(key, keyspace::Type::kString);
-  if (object && !hll::has_header(object.body())) refuse("WRONGTYPE Key is not a valid HyperLogLog string value.");
+  if (object && (object.paged() || !hll::has_header(object.body()))) {  // a sketch is too short to be in pieces
+    refuse("WRONGTYPE Key is not a valid HyperLogLog string value.");
+  }
   return object;
 }
 
@@ -39,7 +41,7 @@ void pfadd(Call& call) {
   const View key = call.args[1];
   Object object = find_sketch(call, key);
   const bool created = !object;
-  if (created) store_string(call, object, key, hll::empty_sketch());
+  if (created) object = String::put(call.db, key, hll::empty_sketch());
   std::vector<hll::Register> registers;
   registers.reserve(call.args.size());
   for (const View element : call.args.subspan(2)) {
@@ -79,8 +81,7 @@ void pfmerge(Call& call) {
   const View key = call.args[1];
   hll::Registers registers{};
   const bool dense = merge_all(call, registers);
-  Object object = find_sketch(call, key);
-  store_string(call, object, key, hll::encode(registers, dense));
+  String(call.db, key, find_sketch(call, key)).assign(hll::encode(registers, dense));
   call.db.notify(keyspace::kString, "pfadd", key);
   call.reply.ok();
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "commands/arguments.h"
+#include "keyspace/string.h"
 
 namespace lockstep::commands {
 namespace {
@@ -45,11 +46,10 @@ std::vector<Run> common_runs(cache::Txn& txn, View left, View right) {
   return runs;
 }
 
-View operand(Call& call, View key) {
+keyspace::String operand(Call& call, View key) {
   const keyspace::Object object = call.db.find(key);
-  if (!object) return {};
-  if (object.type() != keyspace::Type::kString) refuse("ERR The specified keys must contain string values");
-  return object.body();
+  if (object && object.type() != keyspace::Type::kString) refuse("ERR The specified keys must contain string values");
+  return {call.db, key, object};
 }
 
 void reply_runs(resp::Reply& reply, std::span<const Run> runs, bool with_lengths) {
@@ -68,8 +68,10 @@ void reply_runs(resp::Reply& reply, std::span<const Run> runs, bool with_lengths
 }  // namespace
 
 void lcs(Call& call) {
-  const View left = operand(call, call.args[1]);
-  const View right = operand(call, call.args[2]);
+  keyspace::String left_string = operand(call, call.args[1]);
+  keyspace::String right_string = operand(call, call.args[2]);
+  const View left = left_string.read();
+  const View right = right_string.read();
   bool indexes = false;
   bool length_only = false;
   bool with_lengths = false;

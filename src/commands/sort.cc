@@ -2,6 +2,7 @@
 
 #include "commands/collections.h"
 #include "commands/families.h"
+#include "keyspace/string.h"
 #include "types/hash.h"
 #include "types/list.h"
 #include "types/set.h"
@@ -66,7 +67,7 @@ std::optional<Bytes> look_up(Call& call, View pattern, View element) {
   const Bytes key = Bytes(pattern.substr(0, names_field ? arrow : View::npos)).replace(star, 1, element);
   const Object object = call.db.find(key);
   if (!object || object.type() != (names_field ? Type::kHash : Type::kString)) return std::nullopt;
-  if (!names_field) return keep(call.txn(), object.body());
+  if (!names_field) return keep(call.txn(), keyspace::String(call.db, key, object).read());
   const std::optional<View> value = types::Hash(call.db, key).get(pattern.substr(arrow + 2));
   return value ? std::optional(keep(call.txn(), *value)) : std::nullopt;
 }

@@ -2,15 +2,11 @@
 #pragma once
 
 #include "commands/command.h"
+#include "keyspace/string.h"
 
 namespace lockstep::commands {
 
-// Throws WRONGTYPE. An absent key reads as no bytes.
-View read_string(Call& call, View key);
-
-// `object` is what `find` gave for the key. Each creates it if it is absent, and otherwise keeps its deadline.
-void store_string(Call& call, keyspace::Object& object, View key, View value);
-bool pad_string(Call& call, keyspace::Object& object, View key, uint64_t bytes);  // with zeros; whether it changed
+using keyspace::String;
 
 // Bytes or bits from `first` to `last`, which count from the end if negative. Unlike a list's, a `last` that lies
 // before the start means the first one.

@@ -13,9 +13,9 @@ using keyspace::kNoDeadline;
 using keyspace::Object;
 using keyspace::Type;
 
-void reply_value(Call& call, const Object& object) {
-  if (object) {
-    call.reply.bulk(object.body());
+void reply_value(Call& call, String string) {
+  if (string) {
+    call.reply.bulk(string.read());
   } else {
     call.reply.null();
   }
@@ -23,7 +23,7 @@ void reply_value(Call& call, const Object& object) {
 
 void put(Call& call, View key, View value, UnixMs deadline = kNoDeadline) {
   check_value_size(value.size());
-  call.db.create(key, Type::kString, value, deadline);
+  String::put(call.db, key, value, deadline);
   call.db.notify(keyspace::kString, "set", key);
 }
 
@@ -91,7 +91,7 @@ void set(Call& call) {
   UnixMs deadline = lifetime.deadline(call);
   if (if_absent || if_present || get || lifetime.plain()) {
     const Object old = get ? call.db.find(key, Type::kString) : call.db.find(key);
-    if (get) reply_value(call, old);
+    if (get) reply_value(call, {call.db, key, old});
     if (old ? if_absent : if_present) return get ? void() : call.reply.null();
     if (old && lifetime.plain()) deadline = old.deadline();
   }
@@ -105,7 +105,7 @@ void setex(Call& call) {
   call.reply.ok();
 }
 
-void get(Call& call) { reply_value(call, call.db.find(call.args[1], Type::kString)); }
+void get(Call& call) { reply_value(call, {call.db, call.args[1]}); }
 
 void getset(Call& call) {
   get(call);
@@ -123,7 +123,7 @@ void getex(Call& call) {
     if (!lifetime.take(options, "persist")) refuse(kSyntaxError);
   }
   Object object = call.db.find(call.args[1], Type::kString);
-  reply_value(call, object);
+  reply_value(call, {call.db, call.args[1], object});
   if (object && lifetime.timed()) expire_at(call, object, call.args[1], lifetime.deadline(call));
   if (object && lifetime.plain()) persist(call, object, call.args[1]);
 }
@@ -132,7 +132,7 @@ void mget(Call& call) {
   call.reply.array(call.args.size() - 1);
   for (const View key : call.args.subspan(1)) {
     const Object object = call.db.find(key);
-    reply_value(call, object && object.type() == Type::kString ? object : Object());
+    reply_value(call, {call.db, key, object && object.type() == Type::kString ? object : Object()});
   }
 }
 
@@ -157,9 +157,9 @@ void msetnx(Call& call) {
 
 void add(Call& call, int64_t increment) {
   const View key = call.args[1];
-  Object object = call.db.find(key, Type::kString);
-  const int64_t sum = checked_sum(object ? to_integer(object.body()) : 0, increment);
-  store_string(call, object, key, IntegerText(sum).view());
+  String string(call.db, key);
+  const int64_t sum = checked_sum(string ? to_integer(string.read()) : 0, increment);
+  string.assign(IntegerText(sum).view());
   call.db.notify(keyspace::kString, "incrby", key);
   call.reply.integer(sum);
 }
@@ -176,28 +176,28 @@ void decrby(Call& call) {
 
 void incrbyfloat(Call& call) {
   const View key = call.args[1];
-  Object object = call.db.find(key, Type::kString);
-  const long double sum = (object ? to_long_double(object.body()) : 0) + to_long_double(call.args[2]);
+  String string(call.db, key);
+  const long double sum = (string ? to_long_double(string.read()) : 0) + to_long_double(call.args[2]);
   if (!std::isfinite(sum)) refuse(kNotFinite);
   const Bytes text = format_long_double(sum);
   call.txn().charge(text.size() / 4);
-  store_string(call, object, key, text);
+  string.assign(text);
   call.db.notify(keyspace::kString, "incrbyfloat", key);
   call.reply.bulk(text);
 }
 
-void reply_length(Call& call, View value) { call.reply.integer(static_cast<int64_t>(value.size())); }
+void reply_length(Call& call, const String& string) { call.reply.integer(static_cast<int64_t>(string.size())); }
 
-void strlen(Call& call) { reply_length(call, read_string(call, call.args[1])); }
+void strlen(Call& call) { reply_length(call, {call.db, call.args[1]}); }
 
 void append(Call& call) {
   const View key = call.args[1];
-  Object object = call.db.find(key, Type::kString);
-  pad_string(call, object, key, 0);
-  check_value_size(object.body().size() + call.args[2].size());
-  object.splice(object.body().size(), 0, call.args[2]);
+  String string(call.db, key);
+  string.pad(0);
+  check_value_size(string.size() + call.args[2].size());
+  string.append(call.args[2]);
   call.db.notify(keyspace::kString, "append", key);
-  reply_length(call, object.body());
+  reply_length(call, string);
 }
 
 void setrange(Call& call) {
@@ -205,22 +205,23 @@ void setrange(Call& call) {
   const View patch = call.args[3];
   const int64_t offset = to_integer(call.args[2]);
   if (offset < 0) refuse("ERR offset is out of range");
-  Object object = call.db.find(key, Type::kString);
+  String string(call.db, key);
   if (!patch.empty()) {
-    pad_string(call, object, key, offset + patch.size());
-    object.splice(offset, patch.size(), patch);
+    check_value_size(offset + patch.size());
+    string.pad(offset + patch.size());
+    string.overwrite(offset, patch);
     call.db.notify(keyspace::kString, "setrange", key);
   }
-  reply_length(call, object ? object.body() : View());
+  reply_length(call, string);
 }
 
 void getrange(Call& call) {
   const int64_t first = to_integer(call.args[2]);
   const int64_t last = to_integer(call.args[3]);
-  const View value = read_string(call, call.args[1]);
-  const Extent extent = clamp_extent(first, last, value.size());
+  String string(call.db, call.args[1]);
+  const Extent extent = clamp_extent(first, last, string.size());
   const bool reversed = first < 0 && last < 0 && first > last;
-  call.reply.bulk(reversed ? View() : value.substr(extent.first, extent.count));
+  call.reply.bulk(string.read(extent.first, reversed ? 0 : extent.count));
 }
 
 constexpr KeySpec kPairs{1, -1, 2};

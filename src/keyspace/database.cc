@@ -2,6 +2,7 @@
 
 #include "keyspace/expiry_index.h"
 #include "keyspace/remains.h"
+#include "keyspace/string.h"
 
 namespace lockstep::keyspace {
 namespace {
@@ -10,8 +11,13 @@ constexpr uint64_t kKeysNotedSinglyMax = 256;
 constexpr uint64_t kDueKeysCheckedMax = 2048;
 constexpr UnixMs kCountedAfterDeadlineMs = 1000;
 constexpr size_t kExpiredBytesPerStep = 2 * kMiB;
+constexpr size_t kUnreadDiscount = 32;  // a piece of a string is erased without being read
 constexpr size_t kFirstWaveKeys = 16;
 constexpr size_t kWaveGrowth = 8;
+
+void free_pages(const Database& db, Type type, View body) {
+  type == Type::kString ? erase_pieces(db, body) : leave_remains(db, type, body);
+}
 
 }  // namespace
 
@@ -69,7 +75,7 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   Header header = object.header();
   if (header.expired(context_->now)) note_expiry(key);
   if ((context_->catalog.settings.notified_events & kNewKey) != 0 && !object) notify(kNewKey, "new", key);
-  if (header.paged) leave_remains(*this, header.type, object.body());
+  if (header.paged) free_pages(*this, header.type, object.body());
 
   move_deadline(key, header, deadline);
   header.type = type;
@@ -91,7 +97,7 @@ void Database::erase(Object& object) {
 void Database::remove(Object& object, Header header) {
   const View key = object.record_.name();
   if (header.expired(context_->now)) note_expiry(key);
-  if (header.paged) leave_remains(*this, header.type, object.body());
+  if (header.paged) free_pages(*this, header.type, object.body());
   if (header.deadline != kNoDeadline) assign(txn(), contents().deadlines, contents().deadlines - 1);
   note_removal(key, header);
   object.record_.erase();
@@ -244,6 +250,7 @@ size_t Database::expire_due(size_t limit) {
   index.search(std::min<uint64_t>(limit, index.count_before(now)), [&](View key) {
     const Object& object = due.emplace_back(open(key));
     bytes += object.stored_bytes();
+    if (object.paged() && object.type() == Type::kString) bytes += length_in_pieces(object.body()) / kUnreadDiscount;
     unread += object.record_.exists() ? 0 : 1;
     // A cold record may be of any size, so they are asked for in growing waves, and taken to be like those seen.
     const size_t seen = due.size() - unread;

@@ -1,6 +1,7 @@
 #include "rdb/values.h"
 
 #include "commands/arguments.h"
+#include "keyspace/string.h"
 #include "rdb/reader.h"
 #include "script/libraries.h"
 #include "types/hash.h"
@@ -82,7 +83,7 @@ class Adder final : public ValueSink {
         });
         break;
       default:
-        db_.create(key_, Type::kString, element);
+        keyspace::String::put(db_, key_, element);
     }
     expect(is_new);
   }
@@ -129,9 +130,9 @@ class Adder final : public ValueSink {
 };
 
 // A stored stream has its groups before its entries, so they are held until those have gone.
-Status send_stored_stream(const store::Snapshot& snapshot, store::Space pages, View body, ValueSink& sink) {
+Status send_stored_stream(const store::Snapshot& snapshot, store::Space pages, View record, ValueSink& sink) {
   std::map<Bytes, Group> groups;
-  RETURN_IF_ERROR(values::walk(snapshot, pages, Type::kStream, body, [&](View item, View /*totals*/) {
+  RETURN_IF_ERROR(values::walk(snapshot, pages, record, [&](View item, View /*totals*/) {
     if (item.empty()) return;
     Decoder in(item);
     const auto section = in.fixed<streams::Section>();
@@ -147,20 +148,18 @@ Status send_stored_stream(const store::Snapshot& snapshot, store::Space pages, V
       group.pending.push_back(streams::read_pending(id, in));
     }
   }));
-  sink.totals(load<streams::Totals>(body.data()));
+  sink.totals(load<streams::Totals>(record.data() + keyspace::Header::read(record).size()));
   for (const auto& [name, group] : groups) sink.group(group);
   return {};
 }
 
-Status send_stored(const store::Snapshot& snapshot, store::Space pages, Type type, View body, ValueSink& sink) {
+Status send_stored(const store::Snapshot& snapshot, store::Space pages, Type type, View record, ValueSink& sink) {
   sink.begin(type);
-  if (type == Type::kString) {
-    sink.element(body, {});
-  } else if (type == Type::kStream) {
-    RETURN_IF_ERROR(send_stored_stream(snapshot, pages, body, sink));
+  if (type == Type::kStream) {
+    RETURN_IF_ERROR(send_stored_stream(snapshot, pages, record, sink));
   } else {
     RETURN_IF_ERROR(
-        values::walk(snapshot, pages, type, body, [&](View element, View detail) { sink.element(element, detail); }));
+        values::walk(snapshot, pages, record, [&](View element, View detail) { sink.element(element, detail); }));
   }
   sink.end();
   return {};
@@ -183,7 +182,7 @@ void send_value(Database db, View key, ValueSink& sink) {
   sink.begin(object.type());
   switch (object.type()) {
     case Type::kString:
-      send_alone(object.body());
+      send_alone(keyspace::String(db, key, object).read());
       break;
     case Type::kList:
       types::List(db, key).each({}, tree::Direction::kForward, send_alone);
@@ -227,7 +226,7 @@ Status send_snapshot(const store::Snapshot& snapshot, const keyspace::Catalog& c
       if (header.expired(now)) return go_on();
       Key key{database, name};
       if (header.deadline != keyspace::kNoDeadline) key.deadline = header.deadline;
-      RETURN_IF_ERROR(send_stored(snapshot, contents.pages, header.type, record.substr(header.size()), sink.key(key)));
+      RETURN_IF_ERROR(send_stored(snapshot, contents.pages, header.type, record, sink.key(key)));
       return go_on();
     }));
   }

@@ -15,12 +15,11 @@ Sum hash128(View bytes, uint64_t seed) {
   return static_cast<Sum>(hash.high64) << 64 | hash.low64;
 }
 
-Result<Sum> hash_of_value(const store::Snapshot& snapshot, store::Space pages, Type type, View body) {
-  if (type == Type::kString) return hash128(body, 0);
+Result<Sum> hash_of_value(const store::Snapshot& snapshot, store::Space pages, Type type, View record) {
   Sum sum = 0;
   uint64_t index = 0;
-  RETURN_IF_ERROR(walk(snapshot, pages, type, body, [&](View element, View detail) {
-    sum += hash128(element, type == Type::kList ? index++ : hash64(detail));
+  RETURN_IF_ERROR(walk(snapshot, pages, record, [&](View element, View detail) {
+    sum += hash128(element, type == Type::kList || type == Type::kString ? index++ : hash64(detail));
   }));
   return sum;
 }
@@ -37,7 +36,7 @@ Result<Bytes> digest(const store::Snapshot& snapshot, const keyspace::Catalog& c
       if (key.space != contents.keys) return false;
       const keyspace::Header header = keyspace::Header::read(record);
       if (header.expired(now)) return true;
-      const Result<Sum> value = hash_of_value(snapshot, contents.pages, header.type, record.substr(header.size()));
+      const Result<Sum> value = hash_of_value(snapshot, contents.pages, header.type, record);
       walked = value.status();
       if (!walked.ok()) return false;
       summary.clear();

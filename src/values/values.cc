@@ -2,6 +2,7 @@
 
 #include "base/numbers.h"
 #include "keyspace/body.h"
+#include "keyspace/string.h"
 #include "streams/stream.h"
 #include "tree/whole.h"
 #include "types/any.h"
@@ -30,12 +31,24 @@ void copy(const Database& source_db, Object source, Database destination, View k
     destination.create(key, source.type(), source.body(), source.deadline());
     return;
   }
+  if (source.type() == Type::kString) {
+    keyspace::String::put(destination, key, keyspace::String(source_db, {}, source).read(), source.deadline());
+    return;
+  }
   Object copy = (source.type() == Type::kStream ? copy_stream : types::copy)(source_db, source, destination, key);
   destination.set_deadline(copy, source.deadline());
 }
 
-Status walk(const store::Snapshot& snapshot, store::Space pages, Type type, View body,
+Status walk(const store::Snapshot& snapshot, store::Space pages, View record,
             Visitor<void(View part, View detail)> visit) {
+  const auto header = keyspace::Header::read(record);
+  const Type type = header.type;
+  const View body = record.substr(header.size());
+  if (type == Type::kString) {
+    const Result<Bytes> joined = header.paged ? keyspace::join_pieces(snapshot, pages, body) : Bytes();
+    if (joined.ok()) visit(header.paged ? View(*joined) : body, {});
+    return joined.status();
+  }
   if (type != Type::kStream) return types::walk(snapshot, pages, type, body, visit);
   visit({}, body.substr(0, kTotalsBytes));
   return tree::walk(snapshot, pages, body.substr(kTotalsBytes), [&](View item) { visit(item, {}); });
@@ -43,6 +56,7 @@ Status walk(const store::Snapshot& snapshot, store::Space pages, Type type, View
 
 uint64_t estimated_bytes(const Database& db, View key, const Object& object) {
   if (!object.paged()) return object.stored_bytes();
+  if (object.type() == Type::kString) return object.stored_bytes() + keyspace::length_in_pieces(object.body());
   constexpr tree::Range kSample{0, 16};
   constexpr auto kForward = tree::Direction::kForward;
   constexpr size_t kFramingBytes = 4;
@@ -79,7 +93,7 @@ View encoding_of(const Object& object) {
   constexpr size_t kEmbeddedBytesMax = 44;
   if (object.type() == Type::kStream) return "stream";
   if (object.type() != Type::kString) return types::encoding(object.type(), object.body());
-  if (object.body().size() > kEmbeddedBytesMax) return "raw";
+  if (object.paged() || object.body().size() > kEmbeddedBytesMax) return "raw";
   return parse_integer(object.body()) ? "int" : "embstr";
 }
 

@@ -12,8 +12,9 @@ using keyspace::Type;
 // Replaces `key`, which is another key or in another database, with a deep copy that has the same deadline.
 void copy(const Database& source_db, Object source, Database destination, View key);
 
-// Visits the parts of any value but a string. Only a list's come in an order that has a meaning. Blocks.
-Status walk(const store::Snapshot& snapshot, store::Space pages, Type type, View body,
+// Visits the parts of the value in a key's record; a string is one. Only a list's come in an order that has a meaning.
+// Blocks.
+Status walk(const store::Snapshot& snapshot, store::Space pages, View record,
             Visitor<void(View part, View detail)> visit);
 
 // Before compression. A paged value's is taken from a few of its elements.
