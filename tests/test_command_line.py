@@ -86,7 +86,7 @@ def test_one_file_configures_every_subcommand_and_flags_override_it(tmp_path):
         dir={tmp_path}/node  # a fast disk
         listen = "127.0.0.1:{client}"  # for clients
         peer-listen = 127.0.0.1:{peer}
-        memory = 100mb
+        memory = 200mb
         disk = 1gb"""
     (tmp_path / "conf").write_bytes(settings.replace("\n", "\r\n").encode("utf-8-sig"))
     config = f"--config={tmp_path}/conf"
@@ -152,7 +152,7 @@ def test_up_says_why_it_cannot_start(tmp_path):
     up = Up(tmp_path)
     with socket.create_server(("127.0.0.1", up.port + 1)):
         assert f":{up.port + 1}: Address already in use" in refusal(*up.command[1:])
-    assert "--memory: 1kb is too small" in refusal(*up.command[1:], "--memory", "1kb")
+    assert "--memory: 64mb is too small" in refusal(*up.command[1:], "--memory", "64mb")
 
 
 def test_a_member_refuses_a_directory_that_has_another_use(make_cluster, tmp_path):

@@ -1,10 +1,11 @@
 """A node whose cache is full stays inside its memory cgroup, whatever one operation asks for."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Error
+from harness import Error, wait_until
 
 BIG = 10 << 20
 
@@ -51,3 +52,29 @@ def test_the_largest_operations_on_a_cache_full_of_unwritten_records(full_node):
         assert len(client("GET", "big3")) == BIG
         fill(client)
     assert client("DBSIZE") == 300 * 500 + 3
+
+
+SCRIPTS = [
+    "for i = 1, 100000 do redis.call('INCR', string.rep('k', 100) .. i % 2) end",
+    "local name = string.rep('k', 4000) for i = 1, 100000 do redis.call('INCR', name) end",
+    "redis.call('SELECT', 1) for i = 1, 20000 do redis.call('SET', 'a', 1) redis.call('FLUSHDB') end",
+    "while true do redis.call('SWAPDB', 2, 3) end",
+    "for i = 1, 1e9 do redis.call('PUBLISH', 'channel', i) end",
+    "for i = 1, 1e9 do redis.call('SET', 'key' .. i, 1, 'EX', 1000) end",
+    "local t = {} for i = 1, 1e9 do t[i] = string.rep('x', 100000) .. i end",
+]
+
+
+def test_the_least_memory_holds_whatever_scripts_make_beside_a_listener(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", "128mb"], cgroup_bytes=128 << 20)
+    client = cluster.client()
+    for first in range(0, 1_500_000, 1000):
+        client("MSET", *(word for key in range(first, first + 1000) for word in (b"%d" % key, b"v")))
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(cluster.client(), "BLPOP", "jobs", 0)
+        for script in SCRIPTS:
+            reply = cluster.client().ask("EVAL", script, 0)
+            assert reply is None or "too much work" in str(reply) or str(reply).startswith("INDOUBT")
+        assert wait_until(lambda: cluster.client()("RPUSH", "jobs", "done")) == 1
+        assert waiting.result() == [b"jobs", b"done"]
+    assert client("GET", "1499999") == b"v"

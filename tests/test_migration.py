@@ -275,7 +275,7 @@ def test_redis_cli_fetches_a_file_that_redis_loads(target, client, tmp_path):
 
 
 def test_a_slow_reader_of_the_file_costs_little_and_may_leave(make_cluster):
-    cluster = make_cluster(logs=1, nodes=1, node_flags=["--memory", "64mb"])
+    cluster = make_cluster(logs=1, nodes=1, node_flags=["--cache", "16mb"])
     (node,), client = cluster.nodes, cluster.client()
     for _ in range(100):
         client("RPUSH", "list", *(os.urandom(1000) for _ in range(1000)))

@@ -99,7 +99,7 @@ void Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<v
 }
 
 Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) {
-  Item* item = Item::make(key, 0);
+  Item* item = heap_.make(key, 0);
   table_bytes_ -= space.table.memory_bytes();
   space.table.insert(item);
   table_bytes_ += space.table.memory_bytes();
@@ -136,6 +136,7 @@ void Cache::replace(SpaceState& space, Item* old, Item* item) {
     return;
   }
   item->uses = old->uses;
+  item->credit = old->credit;
   queues_[old->queue].replace(old, item);
   if (ChangeBatch* batch = frozen_in(old)) {
     batch->superseded.push_back(old);
@@ -151,7 +152,7 @@ void Cache::keep_for_versions(Item* old, bool known_absent) {
   if (old->loading == 0) {
     old->shared = 1;
   } else {
-    old = Item::make(old->key(), 0);
+    old = heap_.make(old->key(), 0);
     old->loading = known_absent ? 0 : 1;
   }
   history_.keep(old);
@@ -160,7 +161,7 @@ void Cache::keep_for_versions(Item* old, bool known_absent) {
 
 size_t Cache::install(const store::Key& key, std::optional<View> value) {
   const View contents = value.value_or(View());
-  Item* item = Item::make(key, contents.size());
+  Item* item = heap_.make(key, contents.size());
   std::ranges::copy(contents, item->value_data());
   item->value_bytes = static_cast<uint32_t>(contents.size());
   item->present = value.has_value();
@@ -175,7 +176,7 @@ void Cache::erase(const store::Key& key) {
   if (Item* old = find(key)) {
     keep_for_versions(old, false);
   } else if (history_.in_use()) {
-    Item* unknown = Item::make(key, 0);
+    Item* unknown = heap_.make(key, 0);
     unknown->loading = 1;
     keep_for_versions(unknown, false);
     Item::destroy(unknown);
@@ -290,13 +291,14 @@ void Cache::write_first_batch() {
     unwritten_bytes_ -= batch.leaving_bytes;
     batch_bytes_ -= batch.changes.memory_bytes();
     frozen_bytes_ -= batch.changes.total_bytes();
-    stuck_bytes_ = 0;
+    stuck_bytes_ = immovable_bytes_ = 0;
     discarded_.insert(discarded_.end(), batch.superseded.begin(), batch.superseded.end());
     discard_some();
     Task done = std::move(batch.done);
     batches_.erase(batches_.begin());
     // The store's snapshot is of this write only until the next one starts.
     const bool more = !batches_.empty();
+    shrink();  // while few items are frozen, and so can be moved
     if (done) done();
     if (more) write_first_batch();
   });

@@ -1,17 +1,20 @@
 // A write-back cache of whole records over the store. Transactions (txn.h) are the way in.
 //
-// Eviction is S3-FIFO: a record starts in a short probation queue, and only a second use earns it a place in the main
-// one, so a scan or a burst of cold keys leaves the hot ones alone. A changed record that is due to go waits in a third
-// queue for a spill to the store; hot changed records reach the disk once a checkpoint. The last stop is a queue of
-// spare records, mostly from the main queue, which still serve, and are memory that can be had at once however much of
-// the rest is unwritten.
+// Eviction is S3-FIFO, weighted by size: a record starts in a short probation queue, and only further uses earn it a
+// place in the main one, so a scan or a burst of cold keys leaves the hot ones alone. A miss costs about the same
+// whatever the size, so a large record needs more uses to stay than a small one. A changed record that is due to go
+// waits in a third queue for a spill to the store; hot changed records reach the disk once a checkpoint. The last stop
+// is a queue of spare records, mostly from the main queue, which still serve, and are memory that can be had at once
+// however much of the rest is unwritten.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include "base/random.h"
 #include "cache/changes.h"
 #include "cache/ghosts.h"
+#include "cache/heap.h"
 #include "cache/hold.h"
 #include "cache/queue.h"
 #include "cache/table.h"
@@ -42,7 +45,11 @@ class Cache final : private store::Store::Reader {
   ~Cache() override;
 
   void set_budget(size_t bytes);
-  size_t memory_bytes() const;
+  void cap_budget(size_t bytes) { budget_bytes_max_ = bytes; }  // from the next `set_budget` on
+  size_t budget_bytes() const { return budget_bytes_; }
+  size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes(); }
+  // Whether it is well over its budget, and only the end of a write can help that.
+  bool awaits_write() const;
 
   // One operation can take tens of megabytes between two turns of the loop. `listener` is told before a large
   // allocation, and with 0 whenever `allocated_much` says so. It may lower the budget, also inside a transaction.
@@ -62,7 +69,7 @@ class Cache final : private store::Store::Reader {
   bool congested() const { return is_crowded(8); }
   bool nearly_congested() const { return is_crowded(6); }
   // Whether the write under way keeps so much memory waiting that it had better end soon.
-  bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3; }
+  bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write(); }
   void write(std::optional<Bytes> checkpoint, Task done);
 
   // Whether holds keep so much that what is read ahead now might be gone before its turn.
@@ -88,6 +95,8 @@ class Cache final : private store::Store::Reader {
   friend class Txn;
   friend class Version;
   static constexpr size_t kSlackShare = 48;  // of the budget: an excess that is worked off a little at a time
+
+  static constexpr size_t kLooseShare = 128;
 
   enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
   struct KeyHash {
@@ -137,11 +146,18 @@ class Cache final : private store::Store::Reader {
   void wake_holds();
 
   void shrink_to(size_t bytes, size_t slack_bytes);
-  void shrink() { shrink_to(budget_bytes_, budget_bytes_ / kSlackShare); }
+  size_t used_bytes() const;
+  void shrink() {
+    shrink_to(budget_bytes_, budget_bytes_ / kSlackShare);
+    if (heap_.loose_bytes() > budget_bytes_ / kLooseShare) compact();
+  }
+  void compact();
   size_t spare_bytes() const;
+  bool earns_a_pass(Item& item);
   void step(Queue& from);
   void evict(Item* item);
 
+  Heap heap_;
   store::Store& store_;
   const uint64_t batch_bytes_max_ = store_.batch_bytes_max();
   io::Chaos& chaos_;
@@ -149,6 +165,7 @@ class Cache final : private store::Store::Reader {
   const bool late_reads_win_;  // a planted bug: each read lands a second time, after the next one
   Task late_read_;
   size_t budget_bytes_ = 0;
+  size_t budget_bytes_max_ = SIZE_MAX;
   Callback<void(size_t)> on_growth_;
   bool (*allocated_much_)() = nullptr;
   size_t grown_bytes_ = 0;
@@ -158,6 +175,7 @@ class Cache final : private store::Store::Reader {
   size_t table_bytes_ = 0;
   std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
   Ghosts ghosts_;
+  Rng rounding_{0};
 
   History history_;
   Changes changed_;
@@ -178,6 +196,7 @@ class Cache final : private store::Store::Reader {
   size_t held_apart_bytes_ = 0;
   size_t stuck_bytes_ = 0;  // what was left, and pinned, if the last shrinking fell short
   size_t stuck_pins_ = 0;
+  size_t immovable_bytes_ = 0;  // the loose bytes that were left, if the last compaction fell short
   Hold* favoured_ = nullptr;
   Windows windows_{store_};
   std::vector<Hold*> woken_;

@@ -10,14 +10,22 @@ namespace lockstep::cache {
 
 using store::Space;
 
-// What the allocator hands out for a request of this size: four classes to each doubling.
+constexpr size_t kItemAlignment = 8;
+constexpr size_t kEvenClassBytes = 128;
+constexpr size_t kClassesPerDoubling = 8;
+constexpr size_t kSmallItemBytes = 8 * kKiB;
+constexpr size_t kSmallClasses = 65;
+
+// What a request of this size takes. The allocator, which has the large items, has four classes to each doubling.
 constexpr size_t size_class(size_t bytes) {
-  const size_t step = bytes <= 128 ? 16 : std::bit_floor(bytes - 1) / 4;
+  const size_t classes = bytes <= kSmallItemBytes ? kClassesPerDoubling : 4;
+  const size_t step =
+      bytes <= kEvenClassBytes ? kItemAlignment : std::bit_floor(bytes - 1) >> std::countr_zero(classes);
   return (bytes + step - 1) & ~(step - 1);
 }
 
 struct Item {
-  static constexpr uint8_t kUsesMax = 3;
+  static constexpr uint8_t kUsesMax = 63;
 
   uint64_t hash;
   Space space;
@@ -27,13 +35,13 @@ struct Item {
   uint8_t uses;          // the store's threads read the fields above while others change this and those below
   uint32_t loading : 1;  // the store has been asked, and nothing is known yet
   uint32_t queue : 2;
-  uint32_t shared : 1;    // it has a second owner, so the first `destroy` only clears this
-  uint32_t slot : 28;     // 1 + its place in the main transaction, or 0
+  uint32_t shared : 1;  // it has a second owner, so the first `destroy` only clears this
+  uint32_t in_slab : 1;
+  uint32_t credit : 3;    // passes through the main queue that it has earned
+  uint32_t slot : 24;     // 1 + its place in the main transaction, or 0
   uint32_t queue_place;   // where its queue holds it
   uint32_t change_place;  // where a list of changes holds it, if one does
 
-  // An absent record with room for a value. `destroy` ends it.
-  static Item* make(const store::Key& key, size_t room_bytes);
   static void destroy(Item* item);
 
   // Readers on several threads may call this at once, and then lose a count.

@@ -180,7 +180,7 @@ void Txn::expect_growth(size_t bytes) {
 }
 
 void Txn::give_up() {
-  gave_up_ = cold_ = true;
+  abandon();
   throw OverWorkLimit{};
 }
 
@@ -287,7 +287,7 @@ void Txn::recount(Slot& slot, size_t size, bool present) {
 }
 
 void Txn::move_to(Slot& slot, size_t room_bytes, size_t kept_bytes) {
-  Item* copy = Item::make(slot.item->key(), room_bytes);
+  Item* copy = cache_.heap_.make(slot.item->key(), room_bytes);
   std::memcpy(copy->value_data(), slot.item->value().data(), kept_bytes);
   copy->present = slot.item->present;
   copy->value_bytes = slot.item->value_bytes;

@@ -111,6 +111,7 @@ class Txn {
     set_limit(limit_);
   }
   [[noreturn]] void give_up();  // throws OverWorkLimit; nothing that it has made means anything, and it must abort
+  void abandon() { gave_up_ = cold_ = true; }  // the same without throwing
   bool gave_up() const { return gave_up_; }
 
   Record find(Space space, View name, size_t expected_bytes = Table::kUsualBytes);  // a hint at how much will be read
@@ -250,7 +251,7 @@ class Txn {
   bool must_move(const Slot& slot, size_t size) const;
   void recount(Slot& slot, size_t size, bool present);
   void edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present, bool moves);
-  static void move_to(Slot& slot, size_t room_bytes, size_t kept_bytes);
+  void move_to(Slot& slot, size_t room_bytes, size_t kept_bytes);
   bool may_suspend() const { return suspend_ && !cold_; }
   void suspend();
   void turn_cold();

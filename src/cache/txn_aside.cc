@@ -37,7 +37,7 @@ Record Txn::open_aside(const store::Key& key, bool known_absent) {
     if (item->loading == 0 || !await_load(key, known_absent)) break;
   }
   if (item->loading != 0) {  // the cache's placeholder may be gone after the next pause
-    item = placeholders_.emplace_back(Item::make(key, 0));
+    item = placeholders_.emplace_back(cache_.heap_.make(key, 0));
     item->loading = 1;
   }
 

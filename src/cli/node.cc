@@ -17,6 +17,8 @@ namespace {
 
 // Started again, a removed node would join again, and a replaced one would replace its successor.
 constexpr int kTurnedAway = 3;
+// With less there is no room for the program, the store's index and a largest value on its way.
+constexpr size_t kMemoryBytesMin = 128 * kMiB;
 
 class Node final : public Verb {
  public:
@@ -26,7 +28,9 @@ class Node final : public Verb {
     flags.address("--listen", serving_.listen, "For clients.").required();
     flags.address("--peer-listen", peer_listen_, "For other members. It is also this node's identity.").required();
     flags.address("--strict-listen", serving_.strict_listen, "For clients whose every read is strict.");
-    flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", 32 * kMiB);
+    flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", kMemoryBytesMin);
+    flags.size("--cache", options_.cache_bytes_max, "Keeps the cache below this, to try cold reads on little data.",
+               kMiB);
     flags.size("--disk", options_.self.disk_bytes, "Bounds all that it keeps in its directory.", 16 * kMiB);
     flags.text("--zone", options_.self.zone, "Nodes of one zone pass the log on among themselves.");
     flags.integer("--read-delay-ms", read_delay_ms_, "Adds this wait to every cold read, to try a slow disk.", 0,

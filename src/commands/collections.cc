@@ -70,7 +70,7 @@ void Sample::reply(Call& call, uint64_t population, Visitor<void(Range)> visit) 
 void reply_scan(Call& call, const types::Collection& collection,
                 Visitor<uint64_t(uint64_t count, AddScanned add)> step) {
   const ScanOptions options = collection ? ScanOptions::parse(call.args, 3) : ScanOptions();
-  const resp::Reply::Mark start = call.reply.mark();
+  const resp::Reply::Gap start = call.reply.leave_gap();
   size_t items = 0;
   const uint64_t next = step(options.count, [&](View element, std::optional<View> detail) {
     if (!options.matches(call.txn(), element)) return;

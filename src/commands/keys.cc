@@ -86,7 +86,7 @@ void move(Call& call) {
 }
 
 uint64_t reply_matching(Call& call, uint64_t cursor, const ScanOptions& options) {
-  const resp::Reply::Mark start = call.reply.mark();
+  const resp::Reply::Gap start = call.reply.leave_gap();
   size_t matched = 0;
   const uint64_t next = call.db.scan(cursor, options.count, [&](View key, Type type) {
     if ((options.type && !is_word(*options.type, name_of(type))) || !options.matches(call.txn(), key)) return;
@@ -99,7 +99,7 @@ uint64_t reply_matching(Call& call, uint64_t cursor, const ScanOptions& options)
 
 void scan(Call& call) {
   const uint64_t cursor = to_cursor(call.args[1]);
-  const resp::Reply::Mark start = call.reply.mark();
+  const resp::Reply::Gap start = call.reply.leave_gap();
   const uint64_t next = reply_matching(call, cursor, ScanOptions::parse(call.args, 2));
   call.reply.insert_at(start, [&](resp::Reply& head) { reply_cursor(head, next); });
 }

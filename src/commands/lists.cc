@@ -231,7 +231,7 @@ void lpos(Call& call) {
     }
   }
   const List list(call.db, call.args[1]);
-  const resp::Reply::Mark start = call.reply.mark();
+  const resp::Reply::Gap start = call.reply.leave_gap();
   int64_t skipped = 0;
   int64_t found = 0;
   find_equal(list, call.args[2], rank < 0 ? kRight : kLeft, among > 0 ? among : UINT64_MAX, [&](uint64_t index) {

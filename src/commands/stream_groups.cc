@@ -115,7 +115,7 @@ void xpending_summary(Call& call) {
   }
   reply_id(reply, first.front().id);
   reply_id(reply, group.last_pending());
-  const resp::Reply::Mark start = reply.mark();
+  const resp::Reply::Gap start = reply.leave_gap();
   size_t busy = 0;
   for (const auto& [name, activity] : group.consumers()) {
     const uint64_t count = group.pending_count(name);
@@ -142,7 +142,7 @@ void xpending(Call& call) {
   const Group group(stream, call.args[2]);
   require_group(call, group);
 
-  const resp::Reply::Mark start = call.reply.mark();
+  const resp::Reply::Gap start = call.reply.leave_gap();
   size_t listed = 0;
   for (size_t batch = count; listed < count; batch *= 2) {
     const std::vector<Pending> found = group.pending(interval, batch, consumer);

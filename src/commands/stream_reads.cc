@@ -71,7 +71,7 @@ void find_stream_keys(Args args, Visitor<void(size_t index)> visit) {
 
 // `serve` adds a stream's pair to the reply, or returns false. Returns whether the command is to block.
 bool reply_streams(Call& call, const ReadOptions& read, Visitor<bool(View key, View id)> serve) {
-  const resp::Reply::Mark start = call.reply.mark();
+  const resp::Reply::Gap start = call.reply.leave_gap();
   size_t served = 0;
   for (size_t i = 0; i < read.keys.size(); ++i) served += serve(read.keys[i], read.ids[i]) ? 1 : 0;
   if (served > 0) {
@@ -252,7 +252,7 @@ void xclaim(Call& call) {
   if (claim.delivered < 0 || claim.delivered > now) claim.delivered = now;
   if (last_delivered > progress.last_delivered) group.set_progress({last_delivered, progress.entries_read});
 
-  const resp::Reply::Mark start = call.reply.mark();
+  const resp::Reply::Gap start = call.reply.leave_gap();
   size_t claimed = 0;
   for (const Id id : ids) {
     const std::optional<Pending> pending = group.find_pending(id);
@@ -285,7 +285,7 @@ void xautoclaim(Call& call) {
 
   const size_t attempts = count * kAttemptsPerEntry;
   const std::vector<Pending> candidates = group.pending({.first = first}, attempts + 1);
-  const resp::Reply::Mark start = call.reply.mark();
+  const resp::Reply::Gap start = call.reply.leave_gap();
   std::vector<Id> deleted;
   size_t claimed = 0;
   size_t tried = 0;

@@ -12,6 +12,8 @@ struct KeyCounts {
   uint64_t hits = 0;
   uint64_t misses = 0;
   uint64_t expired = 0;
+
+  void add(const KeyCounts& other) { *this = {hits + other.hits, misses + other.misses, expired + other.expired}; }
 };
 
 // Neighbouring keys that were listed for one RANDOMKEY and can serve the next ones. Their hashes make them a fair

@@ -13,12 +13,14 @@ namespace {
 // and every write on every node then waited in the backlog.
 constexpr Duration kSliceMin = 200us;
 constexpr Duration kSliceMax = 4ms;
+constexpr Duration kSliceOfLongOperation = 1ms;
+constexpr Duration kMemoryPollPeriod = 2ms;
 constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
 // Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
 constexpr Duration kLongWait = 500us;
 constexpr Duration kSlicePerLateReply = 20us;
 constexpr int kOperationsPerClockReading = 8;
-constexpr uint64_t kUnitsOfLongOperation = 10'000;  // more than any slice, so the clock need not be read to end it
+constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the clock need not be read to end it
 constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
@@ -43,10 +45,7 @@ Applier::Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& 
   measure_capacity(state_);
 }
 
-Applier::~Applier() {
-  giving_up_ = true;
-  if (fiber_) CHECK(fiber_->resume());
-}
+Applier::~Applier() { lane_.give_up(); }
 
 Spot Applier::running() { return running_spot; }
 
@@ -82,16 +81,17 @@ void Applier::pump() {
   const Instant start = env_.loop.now();
   const bool behind = operations_.size() > kBehindOperations;
   const Instant deadline = start + (behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax));
+  deadline_ = std::min(deadline, start + kSliceOfLongOperation);
   late_replies_ = 0;
   bool more = false;
   for (int steps = 1; !entries_.empty(); ++steps) {
-    if (cache_.congested() && !fiber_) break;
+    if (cache_.congested() && !suspended()) break;
     if (!begun_) begin_entry();
     if (warmed_ <= state_.version) warm_after(state_.version);
     if (state_.version < entries_.front().last_version && !apply(operations_.front())) {
       if (!waiting_since_) waiting_since_ = env_.loop.now();
-      more = !fiber_ && scout_ahead(deadline);
-      if (!fiber_ && !more && std::exchange(rehearsal_due_, false)) rehearse();
+      more = !suspended() && scout_ahead(deadline);
+      if (!suspended() && !more && std::exchange(rehearsal_due_, false)) rehearse();
       break;
     }
     if (state_.version == entries_.front().last_version) end_entry();
@@ -140,7 +140,8 @@ void Applier::end_entry() {
 bool Applier::decode(const Queued& queued) { return operation_.decode(queued.bytes); }
 
 bool Applier::apply(Queued& queued) {
-  if (!ride(queued) || !step(queued)) return false;
+  ride(queued);
+  if (!step(queued)) return false;
   ++state_.version;
   ++counters_.operations;
   operations_.pop_front();
@@ -148,22 +149,33 @@ bool Applier::apply(Queued& queued) {
   return true;
 }
 
-bool Applier::ride(Queued& carrier) {
+void Applier::ride(Queued& carrier) {
   for (; !carrier.riders.empty(); carrier.riders = carrier.riders.subspan(1)) {
     Outbox::Submission& read = carrier.riders.front();
     if (!read.ticket) continue;  // an earlier copy has answered it
-    if (!rider_) {
-      rider_ = {.bytes = Decoder(read.read).string(),
-                .origin = carrier.origin,
-                .own = &read,
-                .time = carrier.time,
-                .seed = carrier.seed + carrier.riders.size()};
-    }
-    if (!step(*rider_)) return false;
-    rider_.reset();
+    Queued rider{.bytes = Decoder(read.read).string(),
+                 .origin = carrier.origin,
+                 .own = &read,
+                 .time = carrier.time,
+                 .seed = carrier.seed + carrier.riders.size()};
+    CHECK(decode(rider));
     ++counters_.riders;
+    is_void(rider) ? admission_.on_voided(read, {}) : run_rider(rider);
   }
-  return true;
+}
+
+void Applier::run_rider(Queued& rider) {
+  const Runner::Purpose purpose = Runner::Purpose::kPlace;
+  const Runner::End end = env_.chaos.sometimes("a rider seems long")
+                              ? Runner::End::kGaveUp
+                              : execute(runner_, rider, state_.version + 1, purpose);
+  admission_.on_ran(*rider.own, runner_.txn().units());
+  if (end == Runner::End::kDone) return deliver(rider);
+  Runner::Run how = how_to_run(rider, state_.version + 1, purpose);
+  how.traced = rider.own->traced;
+  operation_.request.protocol = rider.own->protocol;
+  listener_.on_late_rider(operation_.request, how, end == Runner::End::kGaveUp,
+                          *std::exchange(rider.own->ticket, std::nullopt));
 }
 
 // Returns whether it is done, or else waits for the disk.
@@ -183,7 +195,7 @@ bool Applier::step(Queued& queued) {
     log_warning("skipping operation {}.{}, as told", queued.spot.position, queued.spot.index);
   } else {
     running_spot = queued.spot;
-    if (!fiber_ && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
+    if (!suspended() && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
     const bool voided = is_void(queued);
     const bool runs = !voided && (operation_.kind == Kind::kRequest || operation_.kind == Kind::kSweep);
     const bool done = !runs || run_in_turn(queued);
@@ -197,8 +209,7 @@ bool Applier::step(Queued& queued) {
     if (operation_.request.terms && operation_.request.terms->heavy()) {
       admission_.on_heavy(queued.origin, std::exchange(heavy_time_, 0us));
     }
-    if (voided && queued.own != nullptr && queued.own->ticket)
-      admission_.on_voided(*queued.own, rider_ ? View() : queued.bytes);
+    if (voided && queued.own != nullptr && queued.own->ticket) admission_.on_voided(*queued.own, queued.bytes);
     if (!voided && (!runs || settle(queued))) deliver(queued);
   }
   return true;
@@ -212,29 +223,31 @@ bool Applier::is_void(const Queued& queued) const {
 
 // Returns whether it is done, or else waits for the disk.
 bool Applier::run_in_turn(Queued& queued) {
-  const bool local = queued.own != nullptr && !queued.own->read.empty();
-  const Runner::Purpose purpose = local ? Runner::Purpose::kPlace : Runner::Purpose::kApply;
   const bool stubborn =
       queued.hold && (queued.hold->is_stubborn() || env_.chaos.sometimes("an operation is suspended"));
   const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
   const Instant start = heavy ? env_.loop.now() : Instant();
-  const bool done = fiber_ || stubborn ? execute_suspended(queued, purpose)
-                                       : execute(queued, state_.version + 1, purpose) != Runner::End::kCold;
+  queued.is_long = queued.is_long || heavy || stubborn || env_.chaos.sometimes("an operation seems long");
+  std::optional<Runner::End> end;
+  if (!queued.is_long) end = execute(runner_, queued, state_.version + 1, Runner::Purpose::kApply);
+  queued.is_long = queued.is_long || end == Runner::End::kGaveUp;
+  if (queued.is_long) end = execute_a_slice(queued, stubborn);
   if (heavy) heavy_time_ += env_.loop.now() - start;
-  if (done) {
-    ran_long_ = runner_.txn().units() > kUnitsOfLongOperation;
+  if (end == Runner::End::kDone) {
+    ran_long_ = ran_in_->units() > kUnitsOfLongOperation;
     return true;
   }
+  if (!queued.hold->waiting()) return false;
   ++counters_.stalls;
   stalled_at_ = env_.loop.now();
-  if (!fiber_) note_stall();
+  if (!suspended()) note_stall();
   return false;
 }
 
 // Accounts for the request that has just run, and returns whether it took effect.
 bool Applier::settle(Queued& queued) {
   const bool owed = queued.own != nullptr && queued.own->ticket;
-  uint64_t units = runner_.txn().units();
+  uint64_t units = ran_in_->units();
   if (const auto& terms = operation_.request.terms) {
     units = std::min(units, state_.allowances.grant(*terms, queued.bytes.size()));
     state_.allowances.spend(*terms, queued.bytes.size(), units);
@@ -263,7 +276,7 @@ void Applier::note_stall() {
 // One script may do many things, so only those that reach about as far as the stalled one count as like it.
 void Applier::rehearse() {
   ++counters_.rehearsals;
-  const Queued& stalled = rider_ ? *rider_ : operations_.front();
+  const Queued& stalled = operations_.front();
   const Instant deadline = env_.loop.now() + kRehearsalMax;
   const size_t end = std::min<size_t>(operations_.size(), kScoutedAheadMax);
   size_t left = std::min(depths_.dry_runs_per_stall(), kRehearsedMax);
@@ -295,21 +308,23 @@ Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version,
           .hold = queued.hold.get()};
 }
 
-Runner::End Applier::execute(Queued& queued, keyspace::Version version, Runner::Purpose purpose) {
+Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version version, Runner::Purpose purpose) {
   const bool real = purpose != Runner::Purpose::kScout;
   // Somebody may begin to listen while an operation is suspended.
   const Observer* observer = real ? listener_.observer() : nullptr;
   Runner::Run how = how_to_run(queued, version, purpose);
-  if (observer != nullptr && (fiber_ || observer->wants_events())) how.events = &events_;
+  if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
   if (const auto& terms = operation_.request.terms; terms && real) {
     how.allowance = state_.allowances.grant(*terms, queued.bytes.size());
   }
+  if (real && !suspended()) how.patience = kUnslicedWork;
+  if (real) ran_in_ = &runner.txn();
   const bool owed = real && queued.own != nullptr && queued.own->ticket;
   how.traced = owed && queued.own->traced;
   resp::Reply reply = owed ? resp::Reply(reply_, queued.own->protocol) : resp::Reply(nullptr, nullptr);
   const uint64_t lookups_before = cache_.counters().lookups;
-  const Runner::End end = runner_.run(operation_.kind == Kind::kSweep ? nullptr : &operation_.request, how, reply,
-                                      outcome_, [&]() -> cache::Hold& { return hold_of(queued, version); });
+  const Runner::End end = runner.run(operation_.kind == Kind::kSweep ? nullptr : &operation_.request, how, reply,
+                                     outcome_, [&]() -> cache::Hold& { return hold_of(queued, version); });
   if (!real || end == Runner::End::kCold) {
     if (!queued.kind) queued.kind = Depths::kind_of(operation_.request);
     queued.lookups = static_cast<uint16_t>(std::min<uint64_t>(cache_.counters().lookups - lookups_before, UINT16_MAX));
@@ -317,21 +332,27 @@ Runner::End Applier::execute(Queued& queued, keyspace::Version version, Runner::
   return end;
 }
 
-bool Applier::execute_suspended(Queued& queued, Runner::Purpose purpose) {
-  if (!fiber_) {
-    ++counters_.suspensions;
-    fiber_ = std::make_unique<Fiber>([this, &queued, purpose] {
-      runner_.txn().suspend_with([this] {
-        fiber_->yield();
-        return !giving_up_;
-      });
-      CHECK(execute(queued, state_.version + 1, purpose) == Runner::End::kDone || giving_up_);
-      runner_.txn().suspend_with(nullptr);
-    });
+// Reads go on between the slices, and see the state before the operation. Returns how it ended, if it has.
+std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspends) {
+  Runner& runner = lane_.runner();
+  if (!suspended()) {
+    ++counters_.sliced;
+    counters_.suspensions += suspends ? 1 : 0;
+    hold_of(queued, state_.version + 1);
+    lane_.enter(pin_.emplace(cache_, state_, true, nullptr));
+    runner.set_fingerprint(runner_.fingerprint());
+    lane_.start(suspends, [&] { sliced_end_ = execute(runner, queued, state_.version + 1, Runner::Purpose::kApply); });
   }
-  if (!fiber_->resume()) return false;
-  fiber_.reset();
-  return true;
+  const Lane::Stop stop = lane_.advance(deadline_);
+  if (stop == Lane::Stop::kSliceEnded) pump_->next_turn();
+  if (stop == Lane::Stop::kShortOfMemory) pump_->after(kMemoryPollPeriod);
+  if (stop != Lane::Stop::kOver) return std::nullopt;
+  pin_.reset();
+  CHECK(sliced_end_ != Runner::End::kGaveUp);
+  state_.catalog = lane_.catalog();
+  runner_.set_fingerprint(runner.fingerprint());
+  runner.move_counts_to(runner_.counts());
+  return sliced_end_;
 }
 
 void Applier::deliver(Queued& queued) {
@@ -406,7 +427,8 @@ void Applier::scout(keyspace::Version version) {
   const auto dry_run = [&] {  // returns whether it found anything new to read
     ++counters_.dry_runs;
     const uint64_t misses = cache_.counters().misses;
-    return execute(queued, version, Runner::Purpose::kScout) == Runner::End::kCold && cache_.counters().misses > misses;
+    return execute(runner_, queued, version, Runner::Purpose::kScout) == Runner::End::kCold &&
+           cache_.counters().misses > misses;
   };
   if (operation_.kind == Kind::kSweep) {
     dry_run();

@@ -14,9 +14,8 @@
 #include "machine/admission.h"
 #include "machine/checkpoint.h"
 #include "machine/depths.h"
-#include "machine/fiber.h"
 #include "machine/outbox.h"
-#include "machine/runner.h"
+#include "machine/sliced.h"
 
 namespace lockstep::machine {
 
@@ -35,6 +34,9 @@ class Applier {
     virtual ~Listener() = default;
     virtual Observer* observer() { return nullptr; }
     virtual void on_own(uint64_t /*ticket*/, View /*reply*/, const Outcome& /*outcome*/) {}
+    // A riding read has proved cold or long. The listener pins the state, and answers it later.
+    virtual void on_late_rider(const Request& /*request*/, const Runner::Run& /*how*/, bool /*is_long*/,
+                               uint64_t /*ticket*/) {}
     virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
     virtual void on_entry_applied() {}
     // After a run of work, outside all of it: the one call that may read.
@@ -48,6 +50,7 @@ class Applier {
     uint64_t rehearsals = 0;
     uint64_t stalls = 0;  // times that the next operation met a cold record that had not been asked for
     uint64_t suspensions = 0;
+    uint64_t sliced = 0;
     Duration busy{0};
   };
 
@@ -62,7 +65,7 @@ class Applier {
 
   Position shown() const { return begun_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !begun_; }
-  bool suspended() const { return fiber_ != nullptr; }  // inside a transaction: nothing else may use the cache
+  bool suspended() const { return lane_.running(); }  // between two slices of a long operation
   std::optional<UnixMs> next_time() const {
     return entries_.empty() ? std::nullopt : std::optional(entries_.front().entry.time);
   }
@@ -87,7 +90,8 @@ class Applier {
     uint64_t seed = 0;
     std::unique_ptr<cache::Hold> hold;
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
-    uint16_t lookups = 0;          // of records; known once it has been run dry, or has stalled
+    bool is_long = false;
+    uint16_t lookups = 0;  // of records; known once it has been run dry, or has stalled
   };
   struct QueuedEntry {
     feed::Entry entry;
@@ -98,14 +102,15 @@ class Applier {
   void begin_entry();
   void end_entry();
   bool apply(Queued& queued);
-  bool ride(Queued& carrier);
+  void ride(Queued& carrier);
   bool step(Queued& queued);
   bool is_void(const Queued& queued) const;
+  void run_rider(Queued& rider);
   bool run_in_turn(Queued& queued);
   bool settle(Queued& queued);
   void hear(feed::Incarnation origin, View detail);
-  Runner::End execute(Queued& queued, keyspace::Version version, Runner::Purpose purpose);
-  bool execute_suspended(Queued& queued, Runner::Purpose purpose);
+  Runner::End execute(Runner& runner, Queued& queued, keyspace::Version version, Runner::Purpose purpose);
+  std::optional<Runner::End> execute_a_slice(Queued& queued, bool suspends);
   void note_stall();
   void rehearse();
   Runner::Run how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const;
@@ -150,13 +155,15 @@ class Applier {
   std::optional<Instant> stalled_at_;
   Duration stall_{0};  // a moving mean
 
-  std::optional<Queued> rider_;  // the read that is running, or waits for the disk
   Operation operation_;
   Bytes reply_;
   Outcome outcome_;
   keyspace::Events events_;
-  std::unique_ptr<Fiber> fiber_;
-  bool giving_up_ = false;
+  const cache::Txn* ran_in_ = nullptr;  // the operation just applied
+  Instant deadline_;                    // of this slice
+  std::optional<Pin> pin_;
+  Runner::End sliced_end_ = Runner::End::kDone;
+  Lane lane_{env_, cache_};
 
   std::unique_ptr<io::Alarm> pump_;
   Counters counters_;

@@ -15,6 +15,10 @@ class ReadHold {
  public:
   virtual ~ReadHold() = default;
   virtual bool waiting() const = 0;
+  // Its read is long, and answers with the state as it was when it became so.
+  virtual bool is_pinned() const { return false; }
+  virtual bool is_under_way() const { return false; }  // such a read, and not just waiting for its turn
+  virtual size_t ready_bytes() const { return 0; }     // of such a read's reply
 };
 
 class Submitter {
@@ -23,6 +27,7 @@ class Submitter {
   // In the order submitted, for each `Request::connection`. `reply` is in the request's protocol. May call `submit`,
   // but not `read` or `prefetch`. If it has `bounced`, it never takes effect, nor does anything that its connection has
   // submitted since.
+  // A read may come later than what was submitted after it.
   virtual void on_applied(uint64_t ticket, View reply, const Outcome& outcome) = 0;
   // Its fate will never be known here: INDOUBT, if it was a write. Timeouts are the server's own business.
   virtual void on_lost(uint64_t ticket) = 0;
@@ -57,6 +62,8 @@ class Backend {
     kDone,
     kCold,      // nothing was written to `reply`; run it again when `hold` is ready
     kNeedsLog,  // nothing was written to `reply`; `submit` it instead
+    kPart,    // the next part of a long reply was written; go on as if it were cold. The request is no longer looked at
+    kBroken,  // such a reply cannot be finished
   };
   // `hold` is made if it is null and one is needed; then `wake` is called with `owner` each time it becomes ready.
   using Wake = void (*)(void* owner);
@@ -64,6 +71,10 @@ class Backend {
     Wake wake = nullptr;
     void* owner = nullptr;
     std::unique_ptr<ReadHold> hold;
+    bool takes_parts = false;
+    uint8_t pins_lost = 0;  // by this read
+
+    bool is_pinned() const { return hold && hold->is_pinned(); }
   };
   virtual Read read(const Request& request, resp::Reply& reply, Waiter& waiter, Outcome& outcome) = 0;
   // The same on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.

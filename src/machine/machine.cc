@@ -7,6 +7,7 @@ namespace {
 
 constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;  // bounds what a restart has to apply again
 constexpr int kReadWaitsMax = 16;
+constexpr int kPinsLostMax = 3;
 constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
@@ -26,12 +27,12 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
       cache_(env, *store_, state_.sizes, [this](const Status& cause) { listener_.on_damage(cause); }),
       runner_(cache_, state_.catalog),
       admission_(env, state_, listener),
-      long_reads_(env.loop, [this] { release(awaiting_turn_); }),
       rng_(env.loop.entropy()),
       checkpointed_(state_.position),
       checkpoint_version_(state_.version) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
+  pinned_reads_.emplace(env, cache_, state_, runner_.counts());
   applier_.emplace(env, cache_, runner_, state_, admission_, static_cast<Applier::Listener&>(*this));
   preparer_.emplace(ground(), [this](View detail) { return listener_.say(detail); });
 }
@@ -42,7 +43,7 @@ Machine::~Machine() {
   preparer_.reset();
   release(cold_reads_);
   release(awaiting_sweep_);
-  release(awaiting_turn_);
+  pinned_reads_.reset();
   store_.reset();
 }
 
@@ -53,12 +54,9 @@ void Machine::set_memory(size_t bytes) {
 
 Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                             Outcome& outcome) {
+  if (waiter.is_pinned()) return collect(request, clock, reply, waiter, outcome);
   auto* cold = static_cast<ColdRead*>(waiter.hold.get());
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
-  // In the log a read waits its turn behind a suspended operation, and can be suspended itself.
-  if (applier_->suspended() || (hold != nullptr && hold->waits() > kReadWaitsMax)) return Backend::Read::kNeedsLog;
-
-  if (cold != nullptr && cold->is_long && long_reads_.paused()) return park(*cold, awaiting_turn_);
   const Runner::Run how{.now = state_.time,
                         .clock = std::max(clock, state_.time),
                         .clock_doubt_ms = clock_doubt_ms_,
@@ -66,36 +64,57 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
                         .seed = hold != nullptr ? cold->seed : rng_(),
                         .hold = hold,
                         .traced = request.traced,
-                        .allowance = long_reads_.paused() ? LongReads::kShortUnits : UINT64_MAX};
-  const Runner::End end =
-      runner_.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
-  if (!outcome.bounced) long_reads_.spend(runner_.txn().units());
+                        .patience = kUnslicedWork};
+  const bool is_long = (hold != nullptr && hold->waits() > kReadWaitsMax) || env_.chaos.sometimes("a read seems long");
+  const Runner::End end = is_long ? Runner::End::kGaveUp
+                                  : runner_.run(&request, how, reply, outcome,
+                                                [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
   if (end == Runner::End::kCold) {
     if (runner_.has_keys(request)) read_depths_.went_deep(Depths::kind_of(request));
     return Backend::Read::kCold;
   }
   waiter.hold.reset();
-  if (outcome.bounced) {
-    ColdRead& waiting = cold_read(waiter, how.seed);
-    waiting.is_long = true;
-    return park(waiting, awaiting_turn_);
-  }
-  if (end != Runner::End::kNeedsSweep) {
-    return end == Runner::End::kDone ? Backend::Read::kDone : Backend::Read::kNeedsLog;
-  }
-  return park(cold_read(waiter, how.seed), awaiting_sweep_);
+  if (end == Runner::End::kNeedsSweep) return await_sweep(waiter);
+  if (end != Runner::End::kGaveUp) return end == Runner::End::kDone ? Backend::Read::kDone : Backend::Read::kNeedsLog;
+  pinned_reads_->begin(request, how, true, waiter);
+  return Backend::Read::kCold;
 }
 
-Backend::Read Machine::park(ColdRead& read, ColdReads& among) {
+Backend::Read Machine::collect(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
+                               Outcome& outcome) {
+  switch (PinnedReads::collect(reply, waiter, outcome)) {
+    case PinnedReads::Progress::kWaiting:
+      return Backend::Read::kCold;
+    case PinnedReads::Progress::kPart:
+      return Backend::Read::kPart;
+    case PinnedReads::Progress::kDone:
+      return Backend::Read::kDone;
+    case PinnedReads::Progress::kBroken:
+      return Backend::Read::kBroken;
+    case PinnedReads::Progress::kNeedsTime:
+      waiter.hold.reset();
+      return Backend::Read::kNeedsLog;
+    case PinnedReads::Progress::kNeedsSweep:
+      waiter.hold.reset();
+      return await_sweep(waiter);
+    case PinnedReads::Progress::kLost:
+      waiter.hold.reset();
+  }
+  if (++waiter.pins_lost < kPinsLostMax) return read(request, clock, reply, waiter, outcome);
+  reply.error(kOvertakenError);
+  return Backend::Read::kDone;
+}
+
+Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
+  ColdRead& read = cold_read(waiter, rng_());
   read.parked = true;
   read.unlink();
-  among.push_back(read);
+  awaiting_sweep_.push_back(read);
   return Backend::Read::kCold;
 }
 
 bool Machine::read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply,
                          size_t thread) {
-  if (applier_->suspended()) return false;
   std::unique_ptr<ClientThread>& own = client_threads_[thread];
   if (!own) own.reset(new ClientThread{{cache_, state_.catalog, cache::Txn::Kind::kShared}, Rng(env_.loop.entropy())});
   const Runner::Run how{.now = state_.time,
@@ -145,7 +164,6 @@ void Machine::release(ColdReads& reads) {
 }
 
 void Machine::prefetch(const Request& request) {
-  if (applier_->suspended()) return;
   cache::Hold passing(cache_, [] {});
   const auto make_hold = [&]() -> cache::Hold& { return passing; };
   // Only a command on a key can find a tree's pages. A scan's listing would end with the hold.
@@ -178,7 +196,7 @@ void Machine::on_entry_applied() {
 }
 
 void Machine::on_rest() {
-  if (!applier_->suspended() && env_.chaos.sometimes("everything goes cold")) cache_.evict_all();
+  if (env_.chaos.sometimes("everything goes cold")) cache_.evict_all();
   write_if_due();
   if (std::exchange(swept_, false)) release(awaiting_sweep_);
   listener_.on_rest();
@@ -186,7 +204,7 @@ void Machine::on_rest() {
 
 void Machine::write_if_due() {
   if (cache_.write_is_late()) store_->hurry();
-  if (cache_.writes_under_way() > 0 || applier_->suspended()) return;
+  if (cache_.writes_under_way() > 0) return;
   const bool checkpoint_due = checkpoint_wanted_ || store_->wants_checkpoint() ||
                               state_.version - checkpoint_version_ > kOperationsPerCheckpointMax;
   if (checkpoint_due && applier_->between_entries()) {

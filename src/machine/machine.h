@@ -3,7 +3,7 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "machine/long_reads.h"
+#include "machine/late_riders.h"
 #include "machine/preparer.h"
 
 namespace lockstep::machine {
@@ -54,6 +54,7 @@ class Machine final : private Applier::Listener {
   DryRun::Ground ground() { return {env_, cache_, runner_, *applier_, state_}; }
   const cache::Cache& cache() const { return cache_; }
   store::Usage usage() const { return store_->usage(); }
+  uint64_t pinned_reads() const { return pinned_reads_->begun(); }
   uint64_t checkpoints() const { return checkpoints_; }
 
  private:
@@ -63,9 +64,8 @@ class Machine final : private Applier::Listener {
     bool waiting() const override { return parked || (hold && hold->waiting()); }
 
     std::optional<cache::Hold> hold;
-    uint64_t seed = 0;     // each run must draw alike, or it would meet other cold records each time
-    bool parked = false;   // for a sweep, or its turn
-    bool is_long = false;  // see LongReads
+    uint64_t seed = 0;    // each run must draw alike, or it would meet other cold records each time
+    bool parked = false;  // for a sweep, or its turn
     Backend::Wake wake = nullptr;
     void* owner = nullptr;
   };
@@ -83,12 +83,17 @@ class Machine final : private Applier::Listener {
   void on_own(uint64_t ticket, View reply, const Outcome& outcome) override {
     listener_.on_own(ticket, reply, outcome);
   }
+  void on_late_rider(const Request& request, const Runner::Run& how, bool is_long, uint64_t ticket) override {
+    late_riders_.add(*pinned_reads_, request, how, is_long, ticket);
+  }
   void on_signal(Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
   void on_rest() override;
 
+  Backend::Read collect(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
+                        Outcome& outcome);
   ColdRead& cold_read(Backend::Waiter& waiter, uint64_t seed);
-  static Backend::Read park(ColdRead& read, ColdReads& among);
+  Backend::Read await_sweep(Backend::Waiter& waiter);
   static void release(ColdReads& reads);
   void write_checkpoint();
 
@@ -100,7 +105,8 @@ class Machine final : private Applier::Listener {
   Runner runner_;
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
   Admission admission_;
-  LongReads long_reads_;
+  LateRiders late_riders_{[this](auto&&... answer) { listener_.on_own(answer...); }};
+  std::optional<PinnedReads> pinned_reads_;
   std::optional<Applier> applier_;
   std::optional<Preparer> preparer_;
   Depths read_depths_;
@@ -108,7 +114,6 @@ class Machine final : private Applier::Listener {
   Rng rng_;
   ColdReads cold_reads_;
   ColdReads awaiting_sweep_;
-  ColdReads awaiting_turn_;
   bool swept_ = false;
 
   std::vector<Callback<void(SnapshotPtr)>> checkpoint_waiters_;

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kSharedReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
+constexpr uint64_t kMemoryBytesPerWorkByte = 6;
+constexpr uint64_t kWorkBytesMin = 21 * kMiB;  // lets a largest value be read
 
 Bytes over_limit_error(const cache::WorkLimit& limit) {
   return fmt::format(
@@ -22,6 +24,14 @@ Bytes large_write_error(uint64_t bytes_max) {
       "OOM one command, transaction or script may change at most {} bytes, an eighth of the smallest --disk, so it had "
       "no effect. Split it, or raise --disk on every node",
       bytes_max);
+}
+
+// An operation can take two or three times the bytes that it is charged, and every node must have room for that.
+cache::WorkLimit work_limit_of(const keyspace::Catalog& catalog) {
+  cache::WorkLimit limit = catalog.settings.work;
+  const uint64_t fitting = std::max(catalog.capacity.memory_bytes / kMemoryBytesPerWorkByte, kWorkBytesMin);
+  if (catalog.behaviour >= 2) limit.bytes = std::min(limit.bytes, fitting);
+  return limit;
 }
 
 bool is_dry(Runner::Purpose purpose) {
@@ -79,7 +89,7 @@ keyspace::Context Runner::context_for(const Run& how) {
 
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
-  cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : catalog_.settings.work;
+  cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(catalog_);
   limit.units = std::min(limit.units, how.allowance);
   txn_.begin(limit, how.hold);
   txn_.set_passes_cost(catalog_.behaviour >= 2);
@@ -91,6 +101,8 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   keyspace::Context context = context_for(how);
   context.scouting = context.dry && is_lone(request, commands::kHidden);
   if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
+  const bool may_stream = is_lone(request, commands::kNoScript) && !request->transaction && !request->once;
+  streaming_ = {may_stream ? how.spill : nullptr, &reply, &context};
   const resp::Reply::Mark start = reply.mark();
   outcome = {.version = how.version, .time = how.now};
   trace_.reset();
@@ -113,9 +125,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   if (!txn_.cold() && !gave_up && !too_early && !context.dry && !outcome.bounced) {
     txn_.commit();
     fingerprint_ = fingerprint;
-    counts_.hits += context.counts.hits;
-    counts_.misses += context.counts.misses;
-    counts_.expired += context.counts.expired;
+    counts_.add(context.counts);
     return End::kDone;
   }
   reply.rewind(start);
@@ -210,7 +220,8 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   }
   reply.limit_weight(UINT64_MAX);
   std::optional<Bytes> error = lack_of_room(before, context);
-  if (over_limit && !context.met_full) error = over_limit_error(catalog_.settings.work);
+  if (over_limit && !context.met_full) error = over_limit_error(work_limit_of(catalog_));
+  if (txn_.streams() && (error || !ran_through_)) txn_.abandon();  // what has been sent cannot be taken back
   if (!error) return;
 
   undo(request, savepoint, context, outcome);
@@ -228,6 +239,16 @@ std::optional<Bytes> Runner::lack_of_room(cache::SpaceSize before, keyspace::Con
   if (!too_large && !catalog_.capacity.is_outgrown(before, txn_.total())) return std::nullopt;
   context.met_full = true;
   return too_large ? large_write_error(bytes_max) : Bytes(commands::kFullError);
+}
+
+void Runner::on_reply_growth(size_t bytes) {
+  const auto& [spill, reply, context] = streaming_;
+  if (spill != nullptr && !txn_.cold() && !reply->has_gap() && !context->needs_time) {
+    txn_.stream();
+    if (!(*spill)()) txn_.give_up();
+    reply->limit_weight(txn_.limit().bytes / 2, &reply_grows_);
+  }
+  txn_.expect_growth(2 * bytes);  // its buffer doubles
 }
 
 void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {

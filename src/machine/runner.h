@@ -15,6 +15,8 @@ class Runner {
     kScout,    // a short dry run ahead of that, only to find what is cold
     kPrepare,  // a whole dry run, before the operation is in the log
   };
+  // Takes the reply so far out of its buffer, or returns false to give up.
+  using Spill = Callback<bool()>;
   struct Run {
     Purpose purpose = Purpose::kRead;
     UnixMs now = 0;
@@ -26,6 +28,7 @@ class Runner {
     cache::Hold* hold = nullptr;  // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;
+    Spill* spill = nullptr;           // lets a lone read command with a long reply stream it, free of the work limit
     uint64_t allowance = UINT64_MAX;  // of units. If that is below the work limit and runs out, it bounces
     cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::Txn::give_up_past
     uint64_t warm_units_max = UINT64_MAX;               // see cache::Txn::limit_while_warm
@@ -57,7 +60,9 @@ class Runner {
   // Of every write ever applied, in order.
   uint64_t fingerprint() const { return fingerprint_; }
   void set_fingerprint(uint64_t fingerprint) { fingerprint_ = fingerprint; }
+  keyspace::KeyCounts& counts() { return counts_; }
   const keyspace::KeyCounts& counts() const { return counts_; }
+  void move_counts_to(keyspace::KeyCounts& total) { total.add(std::exchange(counts_, {})); }
   cache::Txn& txn() { return txn_; }
 
  private:
@@ -68,13 +73,19 @@ class Runner {
   void undo(const Request& request, cache::Txn::Savepoint to, keyspace::Context& context, Outcome& outcome);
   void run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   std::optional<Bytes> lack_of_room(cache::SpaceSize before, keyspace::Context& context) const;  // the error
+  void on_reply_growth(size_t bytes);
   void run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
 
   cache::Cache& cache_;
   cache::Txn txn_;
   keyspace::Catalog& catalog_;
   script::Engine scripts_;
-  resp::Reply::Growing reply_grows_ = [this](size_t bytes) { cache_.expect_growth(2 * bytes); };  // its buffer doubles
+  resp::Reply::Growing reply_grows_ = [this](size_t bytes) { on_reply_growth(bytes); };
+  struct Streaming {
+    Spill* spill = nullptr;
+    resp::Reply* reply = nullptr;
+    const keyspace::Context* context = nullptr;
+  } streaming_;  // of the running request
   uint64_t fingerprint_ = 0;
   bool ran_through_ = false;
   keyspace::KeyCounts counts_;

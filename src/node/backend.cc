@@ -32,6 +32,7 @@ feed::NodeState Node::state() {
 machine::Outbox* Node::outbox() { return state() == feed::NodeState::kServing ? &*outbox_ : nullptr; }
 
 Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) {
+  if (!copy_) return Read::kBroken;  // only the rest of a reply is asked for whatever the state
   copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms());
   const Read result = copy_->machine().read(request, lease_.log_time(now_), reply, waiter, outcome);
   if (result == Read::kNeedsLog) copy_->sweep_now_if_due();
@@ -160,6 +161,8 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "dry_runs", applier.counters().dry_runs, true},
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},
                      {"lockstep", "apply_stalls", applier.counters().stalls, true},
+                     {"lockstep", "sliced_writes", applier.counters().sliced, true},
+                     {"lockstep", "pinned_reads", machine.pinned_reads(), true},
                      {"lockstep", "apply_suspensions", applier.counters().suspensions, true},
                      {"lockstep", "bounced_writes", copy_->machine().admission().counters().bounces, true},
                      {"lockstep", "heavy_writes", copy_->machine().admission().counters().heavy_writes, true},

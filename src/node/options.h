@@ -13,6 +13,7 @@ struct Options {
   std::vector<Bytes> replicas;
   feed::Member self;  // with the size of its disk
   uint64_t memory_bytes = 256 * kMiB;
+  uint64_t cache_bytes_max = 0;  // 0: whatever the memory leaves
   Duration read_delay{0};
   Duration audit_interval = 10s;  // every member makes a checkpoint then, too
   std::set<machine::Spot> skipped;

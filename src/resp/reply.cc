@@ -200,7 +200,8 @@ void Reply::rewind(Mark mark) {
   if (resp3_ != nullptr) resp3_->resize(mark.resp3);
 }
 
-void Reply::insert_at(Mark mark, Visitor<void(Reply&)> write) {
+void Reply::insert_at(Gap gap, Visitor<void(Reply&)> write) {
+  const Mark mark = gap.mark;
   Bytes resp2;
   Bytes resp3;
   Reply head(resp2_ != nullptr ? &resp2 : nullptr, resp3_ != nullptr ? &resp3 : nullptr);

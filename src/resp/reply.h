@@ -60,8 +60,16 @@ class Reply {
   };
   Mark mark() const { return {resp2_ != nullptr ? resp2_->size() : 0, resp3_ != nullptr ? resp3_->size() : 0}; }
   void rewind(Mark mark);  // gives back no weight
-  // For a count that is known last: `insert_at(mark, [&](Reply& head) { head.array(n); })`.
-  void insert_at(Mark mark, Visitor<void(Reply&)> write);
+  // For a count that is known last: `insert_at(gap, [&](Reply& head) { head.array(n); })`.
+  struct Gap {
+    Mark mark;
+  };
+  Gap leave_gap() {
+    has_gap_ = true;
+    return {mark()};
+  }
+  void insert_at(Gap gap, Visitor<void(Reply&)> write);
+  bool has_gap() const { return has_gap_; }  // or has had one, so what is written so far may yet change
 
   // A reply's weight is its strings' bytes plus 16 an item, the same whatever is or is not written. Past the limit a
   // call throws TooHeavy. There is none at first.
@@ -88,6 +96,7 @@ class Reply {
   uint64_t room_ = UINT64_MAX;
   uint64_t quiet_room_ = 0;
   Growing* growing_ = nullptr;
+  bool has_gap_ = false;
 };
 
 }  // namespace lockstep::resp

@@ -70,8 +70,9 @@ TEST(Reply, InsertsACountThatIsKnownLast) {
   Bytes out = "+earlier\r\n";
   Reply reply(out, Protocol::kResp2);
   const Reply::Mark mark = reply.mark();
+  const Reply::Gap gap = reply.leave_gap();
   reply.integer(1);
-  reply.insert_at(mark, [](Reply& head) { head.array(1); });
+  reply.insert_at(gap, [](Reply& head) { head.array(1); });
   EXPECT_EQ(out, "+earlier\r\n*1\r\n:1\r\n");
   reply.rewind(mark);
   EXPECT_EQ(out, "+earlier\r\n");

@@ -100,7 +100,7 @@ void Connection::run_requests() {
 // Some clients read nothing until they have sent a whole pipeline. So behind unsent replies the connection goes on
 // reading, and runs requests whenever they take more memory than the replies do.
 bool Connection::may_produce() {
-  if (output_bytes() <= Budget::kLeastBytes || answer_) return true;
+  if (output_bytes() <= Budget::kLeastBytes || defers_pushes()) return true;
   const size_t usual =
       session_.logged_in ? std::min(kUnsentBytes, clients_.memory.budget().allowance()) : Budget::kLeastBytes;
   if (output_bytes() > usual) flush();
@@ -122,10 +122,10 @@ bool Connection::next_request() {
     inbox_.take(consumed);
     return true;
   }
-  const Flow flow = dispatch(*this, clients_.arguments.views);
+  const Flow flow = mid_reply_ ? continue_reply() : dispatch(*this, clients_.arguments.views);
   first_try_ = flow == Flow::kDone || wait_ == Wait::kPause;
   if (flow == Flow::kDone) finish_request();
-  if (!late_pushes_.empty() && !answer_) stream().append(std::exchange(late_pushes_, {}));
+  if (!late_pushes_.empty() && !defers_pushes()) stream().append(std::exchange(late_pushes_, {}));
   count_held_back();
   return flow == Flow::kDone;
 }
@@ -149,6 +149,7 @@ void Connection::finish_request() {
   clients_.memory.end_upload(*this);
   cold_rounds_ = 0;
   needed_bytes_ = 0;
+  waiter_.pins_lost = 0;
   if (prefetched_ > 0) --prefetched_;
   waiter_.hold.reset();
   job_.reset();
@@ -196,7 +197,7 @@ bool Connection::takes_push(size_t bytes, bool charged) {
 }
 
 void Connection::append_push(char first, View rest) {
-  ((answer_ ? late_pushes_ : stream()) += first) += rest;
+  ((defers_pushes() ? late_pushes_ : stream()) += first) += rest;
   count_held_back();
   if (output_bytes() > kUncountedBytes) account();
 }
@@ -208,7 +209,7 @@ void Connection::push(View message) {
 void Connection::push(Broadcast& message) {
   const size_t bytes = 1 + message.text().size();
   const char first = session_.protocol == resp::Protocol::kResp2 ? '*' : '>';
-  const bool shares = in_flight_ == 0 && !answer_ && output_bytes() + bytes > Budget::kSmallBytes;
+  const bool shares = in_flight_ == 0 && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
   if (!takes_push(bytes, shares && message.kept())) return;
   if (!shares) return append_push(first, message.text());
   outgoing() += first;

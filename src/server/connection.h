@@ -153,6 +153,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   size_t unsent() const { return socket_->unsent() + (queue_ ? queue_->bytes() : 0); }
   void flush();
   bool takes_push(size_t bytes, bool charged);
+  // A pinned read's reply may be older than a push that invalidates it, and may go out in parts.
+  bool defers_pushes() const { return answer_ || waiter_.is_pinned(); }
   void append_push(char first, View rest);
   void run_requests();
   bool may_produce();
@@ -167,6 +169,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
 
   // pipeline.cc
   Flow read(const machine::Request& request, const Intent& intent);
+  void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
+  Flow continue_reply();
   bool admit_reply(Bytes& out, size_t start);
   Flow submit(const machine::Request& request, const Intent& intent);
   Flow turn_away();
@@ -175,6 +179,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);
   Bytes late_refusal(const InFlight& request, View text);
+  InFlight* before(const InFlight& request);
+  void refuse_unapplied();
   void complete(InFlight& request, View reply, const machine::Outcome& outcome);
   void follow_scripts(const machine::Outcome& outcome, bool cached);
   void keep_answer(Bytes reply, const machine::Outcome& outcome);
@@ -195,6 +201,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool serving_ = false;  // the backend has said so during this advance
   bool asking_ = false;   // the request is for `ask`
   bool doubted_ = false;
+  bool mid_reply_ = false;  // a part of the first request's reply has been written
   uint16_t cold_rounds_ = 0;
   uint16_t prefetched_ = 0;     // requests behind the first
   uint32_t request_bytes_ = 0;  // the first one's length
@@ -209,7 +216,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Session session_;
 
   std::unique_ptr<PushQueue> queue_;  // never empty; it goes out behind the socket's output
-  Bytes late_pushes_;                 // to follow the reply that is made from `answer_`
+  Bytes late_pushes_;                 // to follow the first request's reply
   uint64_t first_ticket_ = 0;
   uint64_t last_ticket_ = 0;
   uint64_t barrier_ = 0;

@@ -11,7 +11,8 @@ class Connection;
 
 struct InFlight {
   Connection* connection = nullptr;  // null once it is answered, or its client has gone
-  uint64_t next_ticket = 0;          // of the same connection
+  uint64_t ticket = 0;
+  uint64_t next_ticket = 0;  // of the same connection
   Tally* tally = nullptr;
   Instant arrival;
   Instant deadline;
@@ -19,8 +20,9 @@ struct InFlight {
   bool writes = false;
   bool asked = false;
   bool muted = false;
-  uint32_t counted_bytes = 0;  // of `held_back`
-  Bytes held_back;             // replies that are ready, and have to follow this one
+  bool passed_by_write = false;  // a later one has been answered first, and its reply is in `held_back`
+  uint32_t counted_bytes = 0;    // of `held_back`
+  Bytes held_back;               // replies that are ready, and have to follow this one
   Brief brief;
   std::unique_ptr<std::vector<Bytes>> tracked_keys;
 };
@@ -30,9 +32,10 @@ class InFlightTable {
   static constexpr uint64_t kNoTicket = 0;
 
   uint64_t add(InFlight request) {
+    request.ticket = first_ticket_ + requests_.size();
     requests_.push_back(std::make_unique<InFlight>(std::move(request)));
     ++size_;
-    return first_ticket_ + requests_.size() - 1;
+    return requests_.back()->ticket;
   }
   InFlight& at(uint64_t ticket) { return *requests_[ticket - first_ticket_]; }
   // Null unless a client still waits for it.

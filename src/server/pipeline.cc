@@ -38,9 +38,10 @@ Bytes error_reply(View text) {
 
 // Whether a write that is in the log behind this request has run, or may yet.
 bool is_followed_by_write(InFlightTable& table, const InFlight& request) {
+  if (request.passed_by_write) return true;
   for (uint64_t ticket = request.next_ticket; ticket != InFlightTable::kNoTicket;) {
     const InFlight& later = table.at(ticket);
-    if (later.writes) return true;
+    if (later.writes || later.passed_by_write) return true;
     ticket = later.next_ticket;
   }
   return false;
@@ -83,6 +84,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
   if (const auto cause = read_refusal()) return refuse(*cause);
   if (intent.strict && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
+  if (waiter_.is_pinned()) needed_bytes_ = waiter_.hold->ready_bytes();
   if (needed_bytes_ > 0 && !clients_.memory.budget().admits(needed_bytes_))
     return wait_in_time(Wait::kMemory, kNoMemory);
   if (!waiter_.hold || !waiter_.hold->waiting()) {
@@ -94,6 +96,8 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
     machine::Outcome outcome;
     Diagnostics::Stopwatch stopwatch(clients_.diagnostics, *session_.tally,
                                      request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
+    const bool was_pinned = waiter_.is_pinned();
+    waiter_.takes_parts = !asking_;
     const Read result = clients_.backend.read(request, writer, waiter_, outcome);
     if (result == Read::kNeedsLog) return submit(request, intent);
     if (result == Read::kDone) {
@@ -103,10 +107,12 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
       if (!outcome.blocked) stopwatch.stop(*this, request);
       if (bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
       if (asking_) keep_answer(std::move(answer), outcome);
-      if (session_.tracking) clients_.tracker.remember(session_.id, clients_.tracker.keys_read(session_.id, request));
-      if (outcome.trace != nullptr) follow_scripts(outcome, session_.tracking && clients_.tracker.caches(session_.id));
+      note_read(request, outcome, was_pinned);
       return Flow::kDone;
     }
+    mid_reply_ = result == Read::kPart;
+    if (mid_reply_) return wait(Wait::kDisk);
+    if (waiter_.is_pinned()) note_read(request, {}, false);  // so that changes from now on invalidate its reply
     if (cold_rounds_ < kColdRoundsOfHugeRead) {
       ++cold_rounds_;
     } else {
@@ -114,7 +120,37 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
     }
   }
   prefetch();
-  return wait_in_time(Wait::kDisk, "the node's disk is slow to answer");
+  if (waiter_.hold && waiter_.hold->is_under_way()) inbox_.restart_clock();
+  return wait_in_time(Wait::kDisk, waiter_.is_pinned() ? "the node is busy with other long reads"
+                                                       : "the node's disk is slow to answer");
+}
+
+void Connection::note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned) {
+  Tracker& tracker = clients_.tracker;
+  if (session_.tracking) tracker.remember(session_.id, tracker.keys_read(session_.id, request));
+  if (outcome.trace == nullptr) return;
+  const bool cached = session_.tracking && tracker.caches(session_.id);
+  follow_scripts(outcome, cached);
+  if (cached && pinned) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
+}
+
+// Nothing but the rest of the reply may follow its first part, so it is never refused.
+Flow Connection::continue_reply() {
+  inbox_.restart_clock();
+  if (waiter_.hold->waiting()) return wait(Wait::kDisk);
+  flush();
+  if (unsent() > Budget::kSmallBytes) return wait(Wait::kDrain);
+  needed_bytes_ = waiter_.hold->ready_bytes();
+  if (!clients_.memory.budget().admits(needed_bytes_)) return wait(Wait::kMemory);
+  resp::Reply writer(out(), session_.protocol);
+  machine::Outcome outcome;
+  const Read result = clients_.backend.read({}, writer, waiter_, outcome);
+  if (result == Read::kBroken) {
+    ++clients_.counters.evicted;
+    phase_ = Phase::kDead;
+  }
+  mid_reply_ = result != Read::kDone;
+  return mid_reply_ ? wait(Wait::kDisk) : Flow::kDone;
 }
 
 // A reply's size is known only once it is there. If memory is short it is dropped, and made again when there is room.
@@ -238,16 +274,31 @@ bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
          (unsent() <= budget.total() / 8 && budget.may_overdraw(bytes));
 }
 
-void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
-  if (outcome.bounced) {
-    for (uint64_t next = first_ticket_; next != InFlightTable::kNoTicket;
-         next = clients_.in_flight.at(next).next_ticket) {
-      if (clients_.in_flight.at(next).writes) refusals_.on_write_without_effect();
-    }
-    while (in_flight_ > 0)
-      complete(clients_.in_flight.at(first_ticket_), refusal_reply(Refusal::kTryAgain, kNoTurn), {});
-    return;
+// The request in flight just before this one, if there is one. Only reads that finish late make this a search.
+InFlight* Connection::before(const InFlight& request) {
+  InFlight* previous = nullptr;
+  for (InFlight* at = &clients_.in_flight.at(first_ticket_); at != &request;
+       at = &clients_.in_flight.at(at->next_ticket)) {
+    previous = at;
   }
+  return previous;
+}
+
+// All but the late reads that a write has passed, since a refusal says that nothing behind it has run.
+void Connection::refuse_unapplied() {
+  std::vector<InFlight*> refused;
+  for (uint64_t next = first_ticket_; next != InFlightTable::kNoTicket;) {
+    InFlight& request = clients_.in_flight.at(next);
+    next = request.next_ticket;
+    if (request.writes) refusals_.on_write_without_effect();
+    refused.push_back(&request);
+    if (request.passed_by_write) refused.clear();
+  }
+  for (InFlight* request : refused) complete(*request, refusal_reply(Refusal::kTryAgain, kNoTurn), {});
+}
+
+void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
+  if (outcome.bounced) return refuse_unapplied();
   const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
   clients_.in_flight.last_applied = request.arrival + waited;
   if (request.writes) {
@@ -257,8 +308,14 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
     counters.slow_writes += waited > kSlowWrite ? 1 : 0;
   }
   if (request.writes && request.asked && outcome.blocked) refusals_.on_write_without_effect();
-  while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
-  if (!request.writes && first_ticket_ <= refused_through_ticket_) {
+  // An earlier read may finish later, but an earlier write has been skipped.
+  for (uint64_t ticket = first_ticket_; ticket != request.ticket;) {
+    InFlight& earlier = clients_.in_flight.at(ticket);
+    ticket = earlier.next_ticket;
+    if (earlier.writes) on_lost(earlier);
+  }
+  if (!request.writes && request.ticket <= refused_through_ticket_ &&
+      !is_followed_by_write(clients_.in_flight, request)) {
     complete(request, refusal_reply(Refusal::kTryAgain, {}), {});
   } else if (!keeps_reply(request, reply.size())) {
     complete(request,
@@ -291,19 +348,26 @@ void Connection::on_lost(InFlight& request) {
 
 void Connection::complete(InFlight& request, View reply, const machine::Outcome& outcome) {
   request.connection = nullptr;
-  first_ticket_ = request.next_ticket;
+  InFlight* previous = before(request);
+  (previous != nullptr ? previous->next_ticket : first_ticket_) = request.next_ticket;
+  if (previous != nullptr) {
+    previous->passed_by_write = previous->passed_by_write || request.writes || request.passed_by_write;
+    if (request.next_ticket == InFlightTable::kNoTicket) last_ticket_ = previous->ticket;
+  }
+  Bytes& bytes = previous != nullptr ? previous->held_back : outgoing();
   --in_flight_;
   if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
   if (request.asked) {
     keep_answer(Bytes(reply), outcome);
   } else if (!request.muted) {
-    outgoing().append(reply);
+    bytes.append(reply);
   }
   if (!request.held_back.empty()) {
-    (request.asked ? late_pushes_ : outgoing()).append(request.held_back);
+    (request.asked ? late_pushes_ : bytes).append(request.held_back);
     held_back_bytes_ -= request.counted_bytes;
     Bytes().swap(request.held_back);
   }
+  if (previous != nullptr) held_back_bytes_ += bytes.size() - std::exchange(previous->counted_bytes, bytes.size());
   if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
   if (request.tracked_keys) clients_.tracker.remember(session_.id, *std::exchange(request.tracked_keys, nullptr));
   if (reply.size() > Budget::kLeastBytes) account();

@@ -38,6 +38,7 @@ class Tracker {
   std::vector<Bytes> keys_read(uint64_t id, const machine::Request& request);  // those that this client would cache
   void remember(uint64_t id, const std::vector<Bytes>& keys);
   void remember(uint64_t id, const commands::ScriptTrace& trace);
+  void invalidate_for(uint64_t id) { tell(*find(id), {}); }  // all that this client has cached
 
   int64_t keys_max() const { return keys_max_; }  // 0: only bytes bound the table
   void set_keys_max(int64_t keys);

@@ -68,7 +68,7 @@ def main() -> None:
     parser.add_argument("--only", metavar="FAULT,...", help="names from faults.py")
     parser.add_argument("--logs", type=int, default=3)
     parser.add_argument("--nodes", type=int, default=3, help="over 16 makes relays")
-    parser.add_argument("--node-flags", type=str.split, default="--memory 32mb")
+    parser.add_argument("--node-flags", type=str.split, default="--cache 4mb")
     parser.add_argument("--cgroup-mb", type=int, help="runs each node in a memory cgroup of this size")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")
     parser.add_argument("--players", type=int, default=15000, help="about 3 KB each")

@@ -1,0 +1,38 @@
+"""A long read answers with one state, while writes and other reads go on."""
+
+import os
+
+import pytest
+
+MEMBERS = 500_000
+SPIN = "for i = 1, 2e7 do end"
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=1, logs=1, cgroup_bytes=256 << 20)
+
+
+def test_replies_past_the_work_limit_arrive_whole(cluster):
+    client = cluster.client()
+    members = [b"a-member-with-a-long-name-%d" % number for number in range(MEMBERS)]
+    for first in range(0, MEMBERS, 10_000):
+        client("SADD", "set", *members[first : first + 10_000])
+    elements = [os.urandom(1000) for _ in range(25_000)]
+    for first in range(0, len(elements), 1000):
+        client("RPUSH", "list", *elements[first : first + 1000])
+
+    for _ in ("hot", "cold"):
+        client = cluster.client()
+        found, pong, listed = client.pipeline([("SMEMBERS", "set"), ("PING",), ("LRANGE", "list", 0, -1)])
+        assert (sorted(found), listed) == (sorted(members), elements) and pong in ("PONG", b"PONG")
+        cluster.nodes[0].restart()
+        cluster.wait_until_serving()
+
+
+def test_a_long_read_between_two_writes_sees_the_first_and_not_the_second(cluster):
+    script = f"local before = redis.call('GET', 'n') {SPIN} return {{before, redis.call('GET', 'm')}}"
+    commands = [("MSET", "n", 1, "m", 1), ("EVAL_RO", script, 0), ("MSET", "n", 2, "m", 2), ("GET", "m"), ("INCR", "n")]
+    client = cluster.client()
+    assert client.pipeline(commands)[1::2] == [[b"1", b"1"], b"2"]
+    assert int(client.info("lockstep")["pinned_reads"]) >= 1
