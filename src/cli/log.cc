@@ -5,6 +5,7 @@
 #include "cli/directory.h"
 #include "cli/process.h"
 #include "cli/verb.h"
+#include "io/room.h"
 #include "log/replica.h"
 #include "monitor/pages.h"
 
@@ -16,7 +17,7 @@ class Log final : public Verb {
   void declare(Flags& flags) override {
     flags.path("--dir", options_.directory, "Where this replica keeps its log.").required().shown_as("DIR");
     flags.address("--listen", listen_, "For the other replicas, data nodes and admin commands.").required();
-    flags.size("--retain", options_.retain_bytes, "How much of the log to keep for nodes that fall behind.",
+    retain_ = flags.size("--retain", options_.retain_bytes, "How much of the log to keep for nodes that fall behind. If not given, it grows with the nodes' --disk.",
                log::kRetainBytesMin);
     flags.text("--zone", options_.zone, "Data nodes in the same zone are fed from here.").shown_as("NAME");
     flags.integer("--drop-absent-after-s", drop_absent_after_s_,
@@ -34,6 +35,12 @@ class Log final : public Verb {
     }
     RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kReplica));
     log_info("log replica {} starts, release {}", *address, LOCKSTEP_VERSION);
+    if (!retain_.given()) {
+      RETURN_IF_ERROR(process_.env().disk.make_directory(options_.directory));
+      const Result<uint64_t> room = io::room_for(options_.directory);
+      RETURN_IF_ERROR(room.status());
+      options_.retain_bytes_max = std::min(*room / 4, log::kDefaultRetainBytesMax);
+    }
     options_.address = *address;
     options_.replicas = process_.replicas();
     options_.drop_absent_after = std::chrono::seconds(drop_absent_after_s_);
@@ -49,6 +56,7 @@ class Log final : public Verb {
   Process process_;
   log::Options options_;
   Bytes listen_;
+  Flag retain_;
   uint32_t drop_absent_after_s_ = options_.drop_absent_after / 1s;
 };
 

@@ -7,6 +7,7 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kHandoverPoll = 1ms;
+constexpr Duration kRetentionPeriod = 1s;
 constexpr size_t kCallersMax = 2048;          // past it, the oldest is hung up on
 constexpr size_t kUnsentBytesMax = 1 * kMiB;  // so is one that asks without reading
 
@@ -15,7 +16,9 @@ class LogReplica final : public Replica {
   LogReplica(io::Env& env, wire::Endpoint& endpoint, Options options)
       : env_(env),
         endpoint_(endpoint),
-        options_(std::move(options)),
+        given_(std::move(options)),
+        options_(given_),
+        resize_(env.loop.alarm([this] { fit_retention(); })),
         reopen_(env.loop.alarm([this] { stop_unless(open()); })),
         stop_(env.loop.alarm([this] { stop_when_done(); })) {
     endpoint_.serve(wire::Service::kAdmin, [this](auto link) { take_call(std::move(link), &LogReplica::on_admin); });
@@ -99,6 +102,18 @@ class LogReplica final : public Replica {
     callers_.remove_if([](const Caller& caller) { return caller.serve == &LogReplica::on_hello; });
     driver_.emplace(env_, endpoint_, options_, *storage_, std::move(stored), counters_,
                     [this] { reopen_->next_turn(); });
+    if (given_.retain_bytes_max > given_.retain_bytes) fit_retention();
+  }
+
+  void fit_retention() {
+    resize_->after(kRetentionPeriod);
+    if (!driver_) return;
+    std::optional<uint64_t> smallest;
+    for (const auto& [address, seat] : driver_->core().log().latest().seats) {
+      const uint64_t disk_bytes = deserialize<feed::Member>(seat.description).value_or(feed::Member{}).disk_bytes;
+      smallest = std::min(smallest.value_or(disk_bytes), disk_bytes);
+    }
+    if (smallest) options_.retain_bytes = given_.retain_bytes_for(*smallest);
   }
 
   Status form(const Form& request) {
@@ -171,7 +186,9 @@ class LogReplica final : public Replica {
 
   io::Env& env_;
   wire::Endpoint& endpoint_;
-  Options options_;
+  const Options given_;
+  Options options_;  // with the retention in force
+  std::unique_ptr<io::Alarm> resize_;
   Counters counters_;
   std::optional<Storage> storage_;
   std::optional<Driver> driver_;

@@ -1,15 +1,18 @@
 #include "node/auditor.h"
 
 #include "base/logging.h"
+#include "base/random.h"
 
 namespace lockstep::node {
 namespace {
 
 constexpr uint64_t kLastHash = ~uint64_t{0};
 
-// The last hash of the range that starts at `from`: about a 32nd of the data, within limits.
-uint64_t range_end(uint64_t from, uint64_t stored_bytes) {
-  const uint64_t range_bytes = std::clamp<uint64_t>(stored_bytes / 32, 2 * kMiB, 16 * kMiB);
+constexpr uint64_t kSmallRangeBytes = 16 * kMiB;
+constexpr uint64_t kAuditsPerDay = 8640;
+
+// The last hash of the range that starts at `from` and holds about that many of the stored bytes.
+uint64_t range_end(uint64_t from, uint64_t range_bytes, uint64_t stored_bytes) {
   const uint64_t width = kLastHash / (stored_bytes / range_bytes + 1);
   return from + std::min(width, kLastHash - from);
 }
@@ -46,6 +49,11 @@ struct Auditor::Examination {
   }
 };
 
+uint64_t Auditor::range_bytes(uint64_t stored_bytes, uint32_t behaviour) {
+  const uint64_t usual = std::clamp<uint64_t>(stored_bytes / 32, 2 * kMiB, kSmallRangeBytes);
+  return behaviour < 2 ? usual : std::max(usual, stored_bytes / kAuditsPerDay);
+}
+
 Auditor::Auditor(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(View)> report,
                  Callback<void(const Status&)> on_drift)
     : machine_(machine), report_(std::move(report)), on_drift_(std::move(on_drift)), worker_(std::move(worker)) {}
@@ -54,7 +62,9 @@ void Auditor::audit(bool examine) {
   auto examination = std::make_shared<Examination>();
   examination->position = machine_.state().position;
   examination->from = machine_.state().audited_to;
-  examination->last = range_end(examination->from, machine_.cache().stored_bytes());
+  const uint64_t stored_bytes = machine_.cache().stored_bytes();
+  examination->last =
+      range_end(examination->from, range_bytes(stored_bytes, machine_.state().catalog.behaviour), stored_bytes);
   machine_.set_audited_to(examination->last + 1);
   if (!examine || examining_) return;
 
@@ -62,9 +72,14 @@ void Auditor::audit(bool examine) {
   position_ = examination->position;
   own_.reset();
   findings_.clear();
+  // The cache is walked on the loop, so of a long range only a part is, and another in each cycle.
+  const uint64_t part = range_end(0, kSmallRangeBytes, stored_bytes);
+  const uint64_t slack = examination->last - examination->from - std::min(part, examination->last - examination->from);
+  const uint64_t cached_from = examination->from + Rng(position_).below(slack + 1);
+  const uint64_t cached_last = cached_from + std::min(part, examination->last - cached_from);
   for (const auto& [space, size] : machine_.cache().sizes()) {
     examination->spaces.push_back(space);
-    machine_.cache().visit_unchanged(space, examination->from, examination->last, [&](const cache::Item& item) {
+    machine_.cache().visit_unchanged(space, cached_from, cached_last, [&](const cache::Item& item) {
       examination->cached[Examination::identity(item.key())] = item.present != 0 ? sum_of(item.key(), item.value()) : 0;
     });
   }

@@ -21,6 +21,9 @@ class Auditor {
   Auditor(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(View)> report,
           Callback<void(const Status&)> on_drift);
 
+  // How much one audit examines: enough to go through all the data in a day.
+  static uint64_t range_bytes(uint64_t stored_bytes, uint32_t behaviour);
+
   // At the end of an entry that held an audit. A node that is catching up does not `examine`.
   void audit(bool examine);
   void on_finding(feed::Incarnation origin, View finding);

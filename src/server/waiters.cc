@@ -7,7 +7,6 @@ namespace lockstep::server {
 namespace {
 
 // Other nodes' waiters past this are not noted, which costs them their seniority here and nothing else.
-constexpr size_t kRemoteBytesMax = 4 * kMiB;
 constexpr size_t kPlaceBytes = 256;
 constexpr int64_t kGracesMax = 4;  // however many nodes ahead have died together
 
@@ -53,8 +52,8 @@ void Waiters::Local::give_turn() {
   if (!std::exchange(turn_, true)) connection_.wake();
 }
 
-Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer)
-    : loop_(loop), backend_(backend), announcer_(announcer), alarm_(loop.alarm([this] { give_turns(); })) {}
+Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t remote_bytes_max)
+    : loop_(loop), backend_(backend), announcer_(announcer), remote_bytes_max_(remote_bytes_max), alarm_(loop.alarm([this] { give_turns(); })) {}
 
 bool Waiters::handing_over(int database, View key) const {
   const auto found = keys_.at(database).find(key);
@@ -108,8 +107,8 @@ void Waiters::add(Name name, const Queue& like, int database, const std::vector<
   size_t bytes = 0;
   if (name.first != kHere) {
     for (const Bytes& key : keys) bytes += kPlaceBytes + 2 * key.size() + like.group.size();
-    if (remote_bytes_ + bytes > kRemoteBytesMax && ++last_age_ % 1024 == 0) drop_departed_nodes();
-    if (remote_bytes_ + bytes > kRemoteBytesMax) return;
+    if (remote_bytes_ + bytes > remote_bytes_max_ && ++last_age_ % 1024 == 0) drop_departed_nodes();
+    if (remote_bytes_ + bytes > remote_bytes_max_) return;
     remote_bytes_ += bytes;
   }
   Waiter& waiter = waiters_[name] = {.age = ++last_age_, .bytes = bytes};

@@ -46,7 +46,7 @@ class Waiters {
     bool turn_ = true;
   };
 
-  Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer);
+  Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t remote_bytes_max);
 
   bool any() const { return !locals_.empty() || !waiters_.empty(); }
   // Whether a waiter is just now claiming an element of a list or sorted set: of any, perhaps, or of this one.
@@ -98,6 +98,7 @@ class Waiters {
   io::Loop& loop_;
   machine::Backend& backend_;
   Announcer& announcer_;
+  const size_t remote_bytes_max_;  // for other nodes' waiters
   std::unique_ptr<io::Alarm> alarm_;
   uint64_t last_number_ = 0;
   uint64_t last_age_ = 0;
