@@ -17,8 +17,10 @@ class Log final : public Verb {
   void declare(Flags& flags) override {
     flags.path("--dir", options_.directory, "Where this replica keeps its log.").required().shown_as("DIR");
     flags.address("--listen", listen_, "For the other replicas, data nodes and admin commands.").required();
-    retain_ = flags.size("--retain", options_.retain_bytes, "How much of the log to keep for nodes that fall behind. If not given, it grows with the nodes' --disk.",
-               log::kRetainBytesMin);
+    retain_ = flags.size(
+        "--retain", options_.retain_bytes,
+        "How much of the log to keep for nodes that fall behind. If not given, it grows with the nodes' --disk.",
+        log::kRetainBytesMin);
     flags.text("--zone", options_.zone, "Data nodes in the same zone are fed from here.").shown_as("NAME");
     flags.integer("--drop-absent-after-s", drop_absent_after_s_,
                   "Drop a data node that has been silent this long, if that is safe.", 5);

@@ -21,6 +21,22 @@ namespace {
 
 constexpr int kRefused = 1;
 constexpr int kMisused = 2;
+constexpr int kOutputClosed = 128 + SIGPIPE;  // as a shell reports any other program
+
+// Printing throws if standard output fails. A reader that has seen enough, as `head` has, is told nothing more.
+Result<int> run_and_flush(Verb& verb) {
+  int error = 0;
+  try {
+    Result<int> status = verb.run();
+    if (std::fflush(stdout) == 0 || !status.ok()) return status;
+    error = errno;
+  } catch (const std::system_error& thrown) {
+    if (std::ferror(stdout) == 0) throw;
+    error = thrown.code().value();
+  }
+  if (error == EPIPE) return kOutputClosed;
+  return failure("cannot write to standard output: {}", std::generic_category().message(error));
+}
 
 class Program {
  public:
@@ -51,7 +67,7 @@ class Program {
       fmt::print(stderr, "{}", app_.help());
       return kMisused;
     }
-    const Result<int> status = verbs_.at(&app).second->run();
+    const Result<int> status = run_and_flush(*verbs_.at(&app).second);
     if (status.ok()) return *status;
     fmt::print(stderr, "{}: {}\n", command(), message_of(status.status()));
     return kRefused;

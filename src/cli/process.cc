@@ -19,16 +19,13 @@ void Process::declare(Flags& flags, Role role) {
   flags.addresses("--log", replicas_, "The log replicas' addresses.").required();
   if (role != Role::kAdmin) {
     flags.address("--http-listen", http_listen_, "For /metrics and /ready, which anyone who reaches it may read.");
-    flags.custom("--advertise", "HOST", "", "The name by which others reach this process, if it listens on 0.0.0.0.",
-                 [this](View host) {
-                   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-                   const bool ipv6 = std::ranges::count(host, ':') > 1;
-                   const auto address = io::Address::parse(fmt::format(fmt::runtime(ipv6 ? "[{}]:1" : "{}:1"), host));
-                   if (!address.ok() || address->is_wildcard()) {
-                     return failure("{} is not one machine's name or number, without a port", quoted(host));
-                   }
-                   advertise_ = address->host;
-                   return Status();
+    flags.custom("--advertise", "HOST[,PORT=PUBLISHED...]", "",
+                 "The name by which others reach this process, if it listens on 0.0.0.0, and the ports that they know "
+                 "by other numbers.",
+                 [this, role](View text) {
+                   RETURN_IF_ERROR(assign(advertise_, Advertised::parse(text)));
+                   if (role == Role::kReplica || !advertise_.only_port) return Status();
+                   return failure("a node has several ports, so name each: HOST,6379=16379,7100=17100");
                  });
   }
   flags.path("--secret-file", secret_file_, "Holds the secret that the cluster's members and admin commands share.");
@@ -80,15 +77,16 @@ Result<Bytes> Process::public_address(View listen) {
   Result<io::Address> address = io::Address::parse(listen);
   RETURN_IF_ERROR(address.status());
   if (!address->is_wildcard()) {
-    if (!advertise_.empty() && !address->is_loopback()) address->host = advertise_;
+    if (!advertise_.host.empty() && !address->is_loopback()) address->host = advertise_.host;
     known_host_ = address->host;
-  } else if (!advertise_.empty() || !known_host_.empty()) {
-    address->host = advertise_.empty() ? known_host_ : advertise_;
+  } else if (!advertise_.host.empty() || !known_host_.empty()) {
+    address->host = advertise_.host.empty() ? known_host_ : advertise_.host;
   } else if (std::ranges::all_of(replicas_, is_loopback)) {
     address->host = "127.0.0.1";  // the whole log is on this machine, and so is the cluster
   } else {
     return failure("{} does not tell others where to find this process: give --advertise HOST", listen);
   }
+  address->port = advertise_.port_for(address->port);
   return address->text();
 }
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "cli/advertised.h"
 #include "cli/flags.h"
 #include "io/system.h"
 #include "monitor/http_server.h"
@@ -61,7 +62,7 @@ class Process {
   Bytes password_file_;
   Bytes certificate_file_;
   Bytes key_file_;
-  Bytes advertise_;
+  Advertised advertise_;
   Bytes known_host_;
   Bytes http_listen_;
   bool no_auth_ = false;

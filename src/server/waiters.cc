@@ -53,7 +53,11 @@ void Waiters::Local::give_turn() {
 }
 
 Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t remote_bytes_max)
-    : loop_(loop), backend_(backend), announcer_(announcer), remote_bytes_max_(remote_bytes_max), alarm_(loop.alarm([this] { give_turns(); })) {}
+    : loop_(loop),
+      backend_(backend),
+      announcer_(announcer),
+      remote_bytes_max_(remote_bytes_max),
+      alarm_(loop.alarm([this] { give_turns(); })) {}
 
 bool Waiters::handing_over(int database, View key) const {
   const auto found = keys_.at(database).find(key);

@@ -2,7 +2,9 @@
 
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <system_error>
@@ -12,7 +14,9 @@ namespace {
 
 constexpr int kBacklog = 65535;  // the kernel lowers it to its own limit
 constexpr int kParkedBytesMax =
-    256 * kKiB;  // in the kernel, for a peer that does not read: no budget of ours sees them
+    256 * kKiB;                     // in the kernel, for a peer that does not read: no budget of ours sees them
+constexpr int kHeadStartMs = 50;    // of one address over the next
+constexpr size_t kLastRounds = 40;  // of that length, once all are being tried
 constexpr int kKeepAliveIdleSeconds = 60;
 constexpr int kKeepAliveIntervalSeconds = 10;
 
@@ -50,18 +54,21 @@ SocketAddress SocketAddress::local_of(int descriptor) {
   return address;
 }
 
-Result<SocketAddress> resolve(const Address& address, Lookup lookup) {
+Result<std::vector<SocketAddress>> resolve(const Address& address, Lookup lookup) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == Lookup::kNumbersOnly ? AI_NUMERICHOST : 0),
                        .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const int error = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
   if (error != 0) return absl::UnavailableError(fmt::format("cannot find {}: {}", address.host, gai_strerror(error)));
 
-  const addrinfo* chosen = found;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = found;
-  SocketAddress resolved{.length = chosen->ai_addrlen};
-  std::memcpy(&resolved.storage, chosen->ai_addr, chosen->ai_addrlen);
+  std::vector<SocketAddress> resolved;
+  for (const bool ipv4 : {true, false}) {
+    for (const addrinfo* next = found; next != nullptr; next = next->ai_next) {
+      if ((next->ai_family == AF_INET) != ipv4) continue;
+      resolved.push_back({.length = next->ai_addrlen});
+      std::memcpy(&resolved.back().storage, next->ai_addr, next->ai_addrlen);
+    }
+  }
   freeaddrinfo(found);
   return resolved;
 }
@@ -82,6 +89,36 @@ Result<Descriptor> begin_connecting(const SocketAddress& address) {
     return connection_error(address.text(), error);
   }
   return connection;
+}
+
+Result<Descriptor> connect_to_any(std::span<const SocketAddress> addresses, Visitor<bool()> wanted) {
+  if (addresses.size() == 1) return begin_connecting(addresses.front());
+  std::vector<Descriptor> tries(addresses.size());
+  std::vector<pollfd> polled(addresses.size(), {.fd = -1, .events = POLLOUT});
+  Status last_error = connection_error(addresses.front().text(), ETIMEDOUT);
+  const auto under_way = [&] { return std::ranges::any_of(polled, [](const pollfd& one) { return one.fd >= 0; }); };
+  for (size_t round = 0; round < addresses.size() + kLastRounds && wanted(); ++round) {
+    if (round < addresses.size()) {
+      Result<Descriptor> begun = begin_connecting(addresses[round]);
+      if (!begun.ok()) {
+        last_error = begun.status();
+        continue;
+      }
+      tries[round] = *std::move(begun);
+      polled[round].fd = *tries[round];
+    }
+    if (!under_way()) break;
+    if (poll(polled.data(), polled.size(), kHeadStartMs) <= 0) continue;
+    for (size_t index = 0; index < polled.size(); ++index) {
+      if (polled[index].revents == 0) continue;
+      int error = 0;
+      socklen_t length = sizeof error;
+      getsockopt(std::exchange(polled[index].fd, -1), SOL_SOCKET, SO_ERROR, &error, &length);
+      if (error == 0) return std::move(tries[index]);
+      last_error = connection_error(addresses[index].text(), error);
+    }
+  }
+  return last_error;
 }
 
 Status connection_error(View peer, int error) {

@@ -3,6 +3,9 @@
 
 #include <sys/socket.h>
 
+#include <span>
+#include <vector>
+
 #include "io/address.h"
 #include "io/linux/descriptor.h"
 
@@ -20,12 +23,15 @@ struct SocketAddress {
 
 enum class Lookup : uint8_t { kNumbersOnly, kMayBlock };
 
-// Of a name's several addresses, listeners and connections alike take the first for IPv4, if there is one.
-Result<SocketAddress> resolve(const Address& address, Lookup lookup);
+// At least one, those for IPv4 first. A listener takes the first.
+Result<std::vector<SocketAddress>> resolve(const Address& address, Lookup lookup);
 
 // The sockets do not block, send at once, and notice a vanished peer. Accepted ones inherit the last two.
 Result<Descriptor> listen_on(const SocketAddress& address);
 Result<Descriptor> begin_connecting(const SocketAddress& address);
+// Tries each address a moment after the one before, or as soon as that fails, and gives the first that connects. It
+// blocks until then, or until `wanted` says no; but for a lone address it is `begin_connecting`.
+Result<Descriptor> connect_to_any(std::span<const SocketAddress> addresses, Visitor<bool()> wanted);
 
 // Never PermissionDenied, which higher layers keep for a peer's refusal.
 Status connection_error(View peer, int error);

@@ -83,9 +83,9 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(View address, Traffic traffic, Accept accept) override {
     const Result<Address> parsed = Address::parse(address);
     RETURN_IF_ERROR(parsed.status());
-    const Result<SocketAddress> resolved = resolve(*parsed, Lookup::kMayBlock);
+    const auto resolved = resolve(*parsed, Lookup::kMayBlock);
     RETURN_IF_ERROR(resolved.status());
-    Result<Descriptor> descriptor = listen_on(*resolved);
+    Result<Descriptor> descriptor = listen_on(resolved->front());
     RETURN_IF_ERROR(descriptor.status());
 
     if (traffic == Traffic::kClients) shared_.crew.enlist();
@@ -105,8 +105,8 @@ class TcpNetwork final : public Network {
     const Result<Address> parsed = Address::parse(address);
     if (!parsed.ok()) {
       socket->attach(parsed.status());
-    } else if (const Result<SocketAddress> number = resolve(*parsed, Lookup::kNumbersOnly); number.ok()) {
-      socket->attach(begin_connecting(*number));
+    } else if (const auto number = resolve(*parsed, Lookup::kNumbersOnly); number.ok()) {
+      socket->attach(begin_connecting(number->front()));
     } else {
       connect_by_name(*parsed, socket->weak());
     }
@@ -115,14 +115,16 @@ class TcpNetwork final : public Network {
 
  private:
   void connect_by_name(const Address& address, const std::weak_ptr<PolledSocket*>& socket) {
-    auto found = std::make_shared<Result<SocketAddress>>();
+    auto found = std::make_shared<Result<Descriptor>>();
     resolver_.run(
         [address, socket, found] {
-          if (!socket.expired()) *found = resolve(address, Lookup::kMayBlock);
+          if (socket.expired()) return;
+          const auto addresses = resolve(address, Lookup::kMayBlock);
+          *found = addresses.ok() ? connect_to_any(*addresses, [&] { return !socket.expired(); }) : addresses.status();
         },
         [socket, found] {
           if (socket.expired()) return;
-          (*socket.lock())->attach(found->ok() ? begin_connecting(**found) : found->status());
+          (*socket.lock())->attach(std::move(*found));
         });
   }
 

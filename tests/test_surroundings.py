@@ -1,0 +1,89 @@
+"""The program in a container, and at the head of a pipe."""
+
+import asyncio
+import os
+import subprocess
+import threading
+from contextlib import contextmanager
+from functools import partial
+from typing import Iterator
+
+import pytest
+
+from harness import PROGRAM, free_port, lockstep
+
+
+@contextmanager
+def published(ports: dict[int, int]) -> Iterator[None]:
+    """Forwards each published port to its listening one, as a container's host does."""
+
+    async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            while data := await reader.read(65536):
+                writer.write(data)
+        finally:
+            writer.close()
+
+    async def forward(port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            inner_reader, inner_writer = await asyncio.open_connection("127.0.0.1", port)
+            await asyncio.gather(copy(reader, inner_writer), copy(inner_reader, writer))
+        except OSError:
+            writer.close()
+
+    async def serve() -> None:
+        servers = [
+            await asyncio.start_server(partial(forward, listening), "127.0.0.1", outer)
+            for listening, outer in ports.items()
+        ]
+        await asyncio.to_thread(stop.wait)
+        for server in servers:
+            server.close()
+
+    stop = threading.Event()
+    thread = threading.Thread(target=asyncio.run, args=[serve()])
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def test_members_are_known_by_their_published_ports(make_cluster):
+    cluster = make_cluster(form=False, logs=1, nodes=1)
+    replica, node = cluster.members
+    inner, peer = free_port(), int(node.peer_address.split(":")[1])
+    ports = {port: free_port() for port in (node.port, node.strict_port, peer)}
+    replica.command += ["--listen", f"127.0.0.1:{inner}", "--advertise", replica.address]
+    node.command += ["--advertise", ",".join(["127.0.0.1", *(f"{port}={outer}" for port, outer in ports.items())])]
+    with published({**ports, inner: replica.port}):
+        cluster.form()
+        assert cluster.status()["nodes"][0]["address"] == f"127.0.0.1:{ports[peer]}"
+        assert node.client()("CLUSTER", "SLOTS")[0][2][1] == ports[node.port]
+        assert node.client(strict=True)("CLUSTER", "SLOTS")[0][2][1] == ports[node.strict_port]
+
+
+@pytest.mark.parametrize("value", ["db1:6379", "db1,6379", "db1,6379=0", "db1,1=2,1=3", "db1:1,2=3", "0.0.0.0", ""])
+def test_a_node_refuses_what_it_cannot_advertise(value):
+    result = lockstep("node", "--advertise", value)
+    assert result.returncode == 2 and "--advertise" in result.stderr
+
+
+def test_output_that_nobody_takes_ends_the_program_cleanly(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    backup = tmp_path / "backup"
+    lockstep("backup", "--dir", backup, *cluster.admin_flags, check=True)
+    cluster.client().pipeline([("SET", f"key:{number}", 1) for number in range(500)])
+    lockstep("backup", "--dir", backup, *cluster.admin_flags, check=True)
+    command = [PROGRAM, "restore", "--from", backup, "--find", "SET"]
+    assert len(lockstep(*command[1:], check=True).stdout.splitlines()) > 500
+
+    unread, pipe = os.pipe()
+    os.close(unread)
+    with open(pipe, "w") as closed:
+        result = subprocess.run(command, stdout=closed, stderr=subprocess.PIPE, text=True)
+    assert (result.returncode, result.stderr) == (141, "")
+    with open("/dev/full", "w") as full:
+        result = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1 and "standard output: No space left" in result.stderr
