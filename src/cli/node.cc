@@ -17,6 +17,7 @@ namespace {
 
 // Started again, a removed node would join again, and a replaced one would replace its successor.
 constexpr int kTurnedAway = 3;
+constexpr size_t kConnectionsMax = 131072;  // some commands walk them all
 // With less there is no room for the program, the store's index and a largest value on its way.
 constexpr size_t kMemoryBytesMin = 128 * kMiB;
 
@@ -88,6 +89,8 @@ class Node final : public Verb {
     serving_.password_file = process_.password_file();
     serving_.memory_bytes = options_.memory_bytes;
     serving_.buffer_bytes = std::max<size_t>(serving_.buffer_bytes, options_.memory_bytes / 16);
+    serving_.connections_max =
+        std::clamp<size_t>(options_.memory_bytes / (256 * kKiB), serving_.connections_max, kConnectionsMax);
     serving_.log_replicas = options_.replicas.size();
     return {};
   }
