@@ -65,6 +65,26 @@ def test_readiness_follows_the_state(unformed):
     wait_for_answer(log, 503, "no leader")
 
 
+def test_metrics_show_latencies_commands_keys_and_fullness(watched):
+    node = watched.nodes[0]
+    client = node.client()
+    client.pipeline([("SET", f"key:{number}", "x" * 1000, "EX", 1000) for number in range(30)])
+    client("SET", "lasting", 1)
+    for number in range(20):
+        client.ask("INCR" if number < 2 else "GET", f"key:{number}")
+    shown = {name.removeprefix("lockstep_node_"): value for name, value in metrics(node).items()}
+
+    assert shown['command_calls_total{command="get"}'] == 18
+    assert shown['command_failures_total{command="incr"}'] == 2
+    assert shown['command_seconds_total{command="set"}'] > 0
+    for kind, count in ("read", 18), ("write", 33):
+        buckets = [value for name, value in shown.items() if name.startswith(f"{kind}_seconds_bucket")]
+        assert buckets == sorted(buckets)
+        assert shown[f'{kind}_seconds_bucket{{le="+Inf"}}'] == shown[f"{kind}_seconds_count"] == count
+    assert (shown['keys{db="0"}'], shown['expiring_keys{db="0"}']) == (31, 30)
+    assert 0 < shown["fullness_ratio"] == pytest.approx(shown["stored_bytes"] / shown["stored_limit_bytes"])
+
+
 def test_metrics_count_and_cover_the_dashboard_and_alerts(watched):
     node = watched.nodes[0]
     before = metrics(node)

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <ctime>
+#include <functional>
 
 namespace lockstep::monitor {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr int kUnavailable = 503;
 constexpr std::array kStates{feed::NodeState::kCatchingUp, feed::NodeState::kServing, feed::NodeState::kCutOff,
                              feed::NodeState::kDiverged};
+
+double seconds(uint64_t micros) { return static_cast<double>(micros) / 1e6; }
 
 class Metrics {
  public:
@@ -18,7 +21,19 @@ class Metrics {
   }
 
   void gauge(View name, auto value, View labels = {}) { add(name, "gauge", labels, +value); }
-  void counter(View name, auto value) { add(fmt::format("{}_total", name), "counter", {}, value); }
+  void counter(View name, auto value, View labels = {}) {
+    add(fmt::format("{}_total", name), "counter", labels, value);
+  }
+  void histogram(View name, const server::Tally& tally) {
+    text_ += fmt::format("# TYPE {}_{} histogram\n", prefix_, name);
+    uint64_t count = 0;
+    for (size_t bucket = 0; bucket < tally.buckets.size(); ++bucket) {
+      const bool last = bucket + 1 == tally.buckets.size();
+      const Bytes bound = last ? "+Inf" : fmt::format("{}", seconds(server::Tally::bound_us(bucket)));
+      text_ += fmt::format("{}_{}_bucket{{le=\"{}\"}} {}\n", prefix_, name, bound, count += tally.buckets[bucket]);
+    }
+    text_ += fmt::format("{0}_{1}_sum {2}\n{0}_{1}_count {3}\n", prefix_, name, seconds(tally.total_us), count);
+  }
   Page page() { return {.text = std::move(text_)}; }
 
  private:
@@ -32,6 +47,48 @@ class Metrics {
   Bytes text_;
 };
 
+void add_commands(Metrics& metrics, const server::Server& server) {
+  using server::Tally;
+  const auto tallies = server.tallies();
+  const auto by_command = [&](View name, auto figure) {
+    for (const auto& [command, tally] : tallies) {
+      metrics.counter(name, std::invoke(figure, tally), fmt::format("{{command=\"{}\"}}", command->name));
+    }
+  };
+  by_command("command_calls", &Tally::calls);
+  by_command("command_rejections", &Tally::rejected);
+  by_command("command_failures", &Tally::failed);
+  by_command("command_seconds", [](const Tally& tally) { return seconds(tally.total_us); });
+
+  Tally reads;
+  Tally writes;
+  for (const auto& [command, tally] : tallies) {
+    if (command->has(commands::kBlocking)) continue;
+    if (command->has(commands::kWrite) || command->name == "exec") {
+      writes += tally;
+    } else if (command->has(commands::kRead)) {
+      reads += tally;
+    }
+  }
+  metrics.histogram("read_seconds", reads);
+  metrics.histogram("write_seconds", writes);
+}
+
+void add_contents(Metrics& metrics, const machine::Backend& node, std::span<const machine::Figure> figures) {
+  const auto by_database = [&](View name, uint64_t machine::DatabaseSize::* count) {
+    for (int database = 0; database < keyspace::kDatabases; ++database) {
+      const machine::DatabaseSize size = node.database_size(database);
+      if (database == 0 || size.keys > 0) metrics.gauge(name, size.*count, fmt::format("{{db=\"{}\"}}", database));
+    }
+  };
+  by_database("keys", &machine::DatabaseSize::keys);
+  by_database("expiring_keys", &machine::DatabaseSize::deadlines);
+  const auto stored = std::ranges::find(figures, "stored_bytes", &machine::Figure::name);
+  const auto limit = std::ranges::find(figures, "stored_limit_bytes", &machine::Figure::name);
+  if (stored == figures.end() || limit == figures.end()) return;  // while it replaces its copy
+  metrics.gauge("fullness_ratio", static_cast<double>(stored->value) / static_cast<double>(limit->value));
+}
+
 Page node_metrics(machine::Backend& node, const server::Server& server) {
   Metrics metrics("lockstep_node");
   const feed::NodeState now = node.state();
@@ -39,7 +96,10 @@ Page node_metrics(machine::Backend& node, const server::Server& server) {
     metrics.gauge("state", state == now, fmt::format("{{state=\"{}\"}}", feed::name_of(state)));
   }
   metrics.gauge("applied_position", node.applied());
-  for (const std::vector<machine::Figure>& figures : {node.figures(), server.figures()}) {
+  add_commands(metrics, server);
+  const std::vector<machine::Figure> nodes_figures = node.figures();
+  add_contents(metrics, node, nodes_figures);
+  for (const std::vector<machine::Figure>& figures : {nodes_figures, server.figures()}) {
     for (const machine::Figure& figure : figures) {
       const View name = figure.name.substr(figure.name.starts_with("total_") ? View("total_").size() : 0);
       figure.counter ? metrics.counter(name, figure.value) : metrics.gauge(name, figure.value);

@@ -4,6 +4,7 @@
 #include "io/env.h"
 #include "machine/backend.h"
 #include "server/options.h"
+#include "server/tally.h"
 
 namespace lockstep::server {
 
@@ -23,7 +24,9 @@ class Server {
   // idle. Calls `done` when none is left, or after a few seconds.
   void drain(Task done);
 
-  std::vector<machine::Figure> figures() const;  // its own numbers in INFO, for metrics
+  // For metrics: its own numbers in INFO, and those of each command that has been called.
+  std::vector<machine::Figure> figures() const;
+  std::vector<std::pair<const commands::Command*, Tally>> tallies() const;
 
  private:
   std::unique_ptr<Clients> clients_;
