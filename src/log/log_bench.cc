@@ -24,6 +24,7 @@ struct Setup {
   size_t rate = 0;
   size_t depth = 0;
   size_t seconds = 5;
+  size_t warm_up = 0;
 };
 
 struct Tally {
@@ -56,6 +57,8 @@ class Client final : feed::LogClient::Listener {
   static constexpr Duration kOfferInterval = 100us;
   static constexpr Duration kCheckpointInterval = 200ms;
 
+  bool warm(Instant now) const { return now - began_ >= std::chrono::seconds(setup_.warm_up); }
+
   void offer() {
     const Instant now = loop_.now();
     const size_t due = (now - began_) * setup_.rate / setup_.clients / 1s;
@@ -80,10 +83,10 @@ class Client final : feed::LogClient::Listener {
   void on_entry(feed::Entry entry) override {
     const Instant now = loop_.now();
     roster_.observe(entry);
-    tally_.entries += measuring_ ? 1 : 0;
+    tally_.entries += measuring_ && warm(now) ? 1 : 0;
     for (const feed::Proposal& proposal : entry.proposals) {
       if (proposal.origin != incarnation_ || !roster_.accept(proposal)) continue;
-      tally_.latencies.push_back(now - sent_.front());
+      if (warm(now)) tally_.latencies.push_back(now - sent_.front());
       Duration& slowest = tally_.slowest.at(std::min<size_t>((now - began_) / 1s, setup_.seconds - 1));
       slowest = std::max(slowest, now - sent_.front());
       sent_.pop_front();
@@ -144,10 +147,10 @@ void run(const Setup& setup) {
     refused += tally.refused;
   }
   std::ranges::sort(all);
+  const size_t seconds = setup.seconds - setup.warm_up;
   const auto at = [&](double share) { return all.empty() ? 0 : all[share * (all.size() - 1)].count(); };
   fmt::print("{} writes/s in {} entries/s, {} refused; latency in us: p50 {}, p99 {}, p99.9 {}, max {}\n",
-             all.size() / setup.seconds, tallies[0].entries / setup.seconds, refused, at(0.5), at(0.99), at(0.999),
-             at(1));
+             all.size() / seconds, tallies[0].entries / seconds, refused, at(0.5), at(0.99), at(0.999), at(1));
   fmt::print("each second's slowest write in ms:");
   for (size_t second = 0; second < setup.seconds; ++second) {
     fmt::print(
@@ -170,7 +173,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): std::te
   app.add_option("--rate", setup.rate, "Writes a second, from all clients.");
   app.add_option("--depth", setup.depth, "Instead: writes in flight from each client.");
   app.add_option("--seconds", setup.seconds)->check(CLI::PositiveNumber);
+  app.add_option("--warm-up", setup.warm_up, "Leave so many of the seconds out of the totals.");
   CLI11_PARSE(app, argc, argv);
+  if (setup.warm_up >= setup.seconds) return app.exit(CLI::ValidationError("--warm-up must be less than --seconds"));
   lockstep::log::run(setup);
   return 0;
 }
