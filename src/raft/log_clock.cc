@@ -1,6 +1,7 @@
 #include "raft/log_clock.h"
 
 #include <algorithm>
+#include <numeric>
 #include <span>
 
 namespace lockstep::raft {
@@ -126,13 +127,16 @@ void LogClock::settle_doubt(const Address& self, const std::vector<Address>& rep
   reckoning_ = {};
 }
 
-// Only this replica's own clocks are read without a delay, so it takes the later of them that the others allow.
+// Only this replica's own clocks are read without a delay, so it takes the later of them that the others allow. If
+// both are wrong, it takes each answer to have been as long on its way as its question.
 bool LogClock::settle_election(const Witnesses& witnesses, size_t majority, bool all_answered) {
-  const Offset allowed = vouched_for(witnesses, majority, true) + kAgreeWithin;
-  time_ = std::max(offset_of(floor_), vouched_for(witnesses, majority, false));
-  for (const Offset own : {witnesses.front().second.earliest(), witnesses.front().second.latest()}) {
-    if (own <= allowed) time_ = std::max(time_, own);
-  }
+  const Offset most = vouched_for(witnesses, majority, true);
+  const Offset allowed = most + kAgreeWithin;
+  const Offset certain = vouched_for(witnesses, majority, false);
+  const Witness& own = witnesses.front().second;
+  time_ = own.latest() <= allowed ? own.latest() : own.earliest();
+  if (time_ > allowed || time_ < certain - kAgreeWithin) time_ = std::midpoint(certain.count(), most.count()) * 1us;
+  time_ = std::max({time_, certain, offset_of(floor_)});
   // If a machine says that it is later, the next to answer may agree with it.
   const bool disputed =
       std::ranges::any_of(witnesses, [&](const auto& one) { return one.second.earliest() > time_ + kDisputeFrom; });
@@ -146,12 +150,14 @@ void LogClock::settle_gap(const Witnesses& witnesses, size_t majority) {
   for (const auto& [address, witness] : std::span(witnesses).subspan(1)) {
     if (!witness.wall_most) continue;
     Duration jump = time_ - *witness.wall_most;
+    Duration error_max = kAgreeWithin + witness.trip();
     if (const auto found = before_gap_.find(*address); found != before_gap_.end()) {
       const Witness& before = found->second;
       jump = std::min(before.wall - witness.wall, before.wall + before.trip() - *witness.wall_most);
+      error_max += before.trip();
     }
-    const bool went_back = jump > gaps_ + kAgreeWithin;  // then the fault is that clock's
-    jumps.push_back(jump > kAgreeWithin && !went_back ? jump : 0us);
+    const bool went_back = jump > gaps_ + error_max;  // then the fault is that clock's
+    jumps.push_back(jump > kAgreeWithin && !went_back ? std::min(jump, gaps_) : 0us);
   }
   time_ -= ranked(jumps, majority, std::less{});
 }

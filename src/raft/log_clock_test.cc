@@ -128,6 +128,15 @@ TEST_F(Clocks, AJumpIsFoundThoughItIsShorterThanTheDelay) {
   EXPECT_EQ(error_after(1s, {300, 0, 0}), 0);
 }
 
+TEST_F(Clocks, AJumpIsFoundThoughTheDelayTurnsRoundAtThatMoment) {
+  error_after(1s, {0, 0});
+  out_ = 200ms;
+  error_after(1s, {0, 0});
+  std::swap(out_, back_);
+  steady_ += 600ms;
+  EXPECT_NEAR(error_after(1s, {600, 0}), 0, kBeat / 1ms);
+}
+
 TEST_F(Clocks, ALeaderWhoseClocksDriftIsOutvoted) {
   for (const double drift : {0.5, -0.5}) {
     drift_ = drift;
@@ -149,6 +158,14 @@ TEST_F(Clocks, ANewLeaderReadsItsOwnClockWhenAnswersAreLate) {
   for (int beat = 0; beat < 10; ++beat) pass(kBeat, {0});
   back_ = 400ms;
   EXPECT_EQ(error_after(kBeat, {0, 0, 0}), 0);
+}
+
+TEST_F(Clocks, ANewLeaderWithNoRightClockErrsByHalfTheDelay) {
+  steady_ += 1h;
+  for (int beat = 0; beat < 10; ++beat) pass(kBeat, {kHour});
+  clock_.begin_leading();
+  back_ = 400ms;
+  EXPECT_EQ(error_after(1s, {kHour, 0, 0}), -200);
 }
 
 TEST_F(Clocks, AfterAnOutageTheNodesDecideBetweenTwoClocks) {

@@ -1,5 +1,7 @@
 #include "sim/cluster/clock_faults.h"
 
+#include "base/logging.h"
+
 namespace lockstep::sim {
 namespace {
 
@@ -32,11 +34,14 @@ void ClockFaults::strike() {
 }
 
 void ClockFaults::set_wall(Member& member) {
-  member.machine.loop().set_wall_error(rng_.chance(0.5) ? any_size() : -any_size());
+  const Duration error = rng_.chance(0.5) ? any_size() : -any_size();
+  log_info("the wall clock of {} is set {} ms wrong", member.machine.name(), error / 1ms);
+  member.machine.loop().set_wall_error(error);
 }
 
 void ClockFaults::jump() {
   const Duration size = any_size();
+  log_info("the monotonic clock of {} jumps {} ms", wrong_->machine.name(), size / 1ms);
   wrong_->machine.loop().step_clocks(size);
   if (rng_.chance(0.3)) wrong_->machine.loop().step_wall_clock(-size);
 }
@@ -49,6 +54,7 @@ void ClockFaults::freeze() {
   wrong_->pause();
   const Instant frozen_at = wrong_->machine.loop().now();
   const Duration length = world_.between(0us, rng_.chance(0.7) ? 600ms : 3s);
+  log_info("{} and its clocks stand still for {} ms", wrong_->machine.name(), length / 1ms);
   world_.run_for(length);
   wrong_->machine.loop().step_clocks(frozen_at - wrong_->machine.loop().now());
   wrong_->resume();
@@ -67,6 +73,7 @@ void ClockFaults::slow_paths() {
     if (inward) std::swap(path.first, path.second);
   }
   const Duration delay = world_.between(0us, kDelayMax);
+  log_info("paths {} {} grow {} ms slower", inward ? "to" : "from", centre.machine.name(), delay / 1ms);
   const auto at = [this](Duration time, Duration value) {
     world_.after(time, [this, value, slowing = slowings_] {
       if (slowing == slowings_) set_delay(value);
