@@ -1,5 +1,7 @@
 #include "catchup/entries.h"
 
+#include "feed/runs.h"
+
 namespace lockstep::catchup {
 
 void encode_entry(const feed::Entry& entry, Bytes& out) {
@@ -24,6 +26,7 @@ std::vector<feed::Entry> decode_entries(const SharedBytes& bytes) {
     for (size_t left = in.count(); left > 0; --left) entry.proposals.push_back({in.varint(), in.varint(), in.string()});
     entry.storage = bytes;
     entry.bytes = before - in.rest().size();
+    feed::unpack(entry);  // a backup by 0.2.0 copies packed runs as they are
   }
   return entries;
 }

@@ -12,34 +12,14 @@ inline void put_run_header(Encoder& out, Incarnation origin, uint64_t first_sequ
   out.varint(origin).varint(first_sequence).varint(count);
 }
 
-// False if `runs` is malformed, perhaps after some visits.
-template <typename Visit>
-bool visit_proposals(View runs, Visit visit) {
-  Decoder in(runs);
-  while (!in.empty()) {
-    Proposal proposal{.origin = in.varint(), .sequence = in.varint()};
-    for (size_t left = in.count(); left > 0; --left, ++proposal.sequence) {
-      proposal.payload = in.string();
-      if (!in.ok()) return false;
-      visit(proposal);
-    }
-  }
-  return in.ok();
-}
+// The same run of `count` proposals, compressed, if that pays. To a replica it is a run like any other, but a node that
+// does not know behaviour version 2 would skip it.
+std::optional<Bytes> pack_run(View header, View payloads, size_t count);
 
-inline Entry to_entry(const raft::Record& record) {
-  Entry entry{.position = record.position(),
-              .term = record.stamp.term,
-              .time = record.time,
-              .seed = record.seed,
-              .control = record.control,
-              .storage = record.whole.owner,
-              .bytes = record.size()};
-  size_t count = 0;
-  visit_proposals(record.body, [&](const Proposal&) { ++count; });
-  entry.proposals.reserve(count);
-  visit_proposals(record.body, [&](const Proposal& proposal) { entry.proposals.push_back(proposal); });
-  return entry;
-}
+std::optional<size_t> count_proposals(View runs);  // nothing if `runs` is malformed
+
+void unpack(Entry& entry);  // replaces each packed run by its proposals
+
+Entry to_entry(const raft::Record& record);  // unpacked
 
 }  // namespace lockstep::feed

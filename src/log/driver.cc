@@ -139,7 +139,6 @@ void Driver::feed_nodes() {
   branches_.publish(epoch_, log.commit());
   if (std::exchange(controls_committed_, log.controls_committed()) != controls_committed_)
     desk_.on_controls_committed();
-  // A follower that is catching up, or whose disk is slow, would hold back the nodes that it feeds.
   const bool lagging = upward() != nullptr && core_.lagging();
   if (forwarder_ && upward() != nullptr) branches_.set_failing(lagging, true);
   if (std::exchange(lagging_, lagging) != lagging) desk_.offer_to_all();
@@ -256,7 +255,7 @@ Status Driver::change_replica(const ChangeReplica& request) {
   size_t able = std::ranges::count(replicas, options_.address);
   for (const raft::Leader::Peer& peer : leader.peers()) {
     const bool current = peer.streaming && peer.trusted && peer.stored + kCaughtUpWithin >= log.commit() &&
-                         env_.loop.now() - peer.heard < raft::kLeaderHeardFor;
+                         env_.loop.now() - peer.heard < raft::kPatienceMax;
     able += current && std::ranges::count(replicas, peer.address) > 0 ? 1 : 0;
     if (!request.add || peer.address != request.address || current) continue;
     return absl::UnavailableError(

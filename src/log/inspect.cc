@@ -11,11 +11,9 @@ namespace {
 
 Bytes contents_text(const raft::Record& record) {
   const auto control = deserialize<raft::Control>(record.control);
-  if (!control) {
-    size_t proposals = 0;
-    feed::visit_proposals(record.body, [&](const feed::Proposal&) { ++proposals; });
-    return fmt::format("{} proposal(s) in {} bytes", proposals, record.body.size());
-  }
+  if (!control)
+    return fmt::format("{} proposal(s) in {} bytes", feed::count_proposals(record.body).value_or(0),
+                       record.body.size());
   return std::visit(
       Cases{
           [](const raft::Lead& lead) {

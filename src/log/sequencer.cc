@@ -24,7 +24,9 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
 
 void Sequencer::submit(raft::Slice runs) {
   dropped_ |= steward_.outlook().full;
-  if (dropped_ || !feed::visit_proposals(runs.bytes, [&](const feed::Proposal&) { ++proposals_; })) return;
+  const std::optional<size_t> count = feed::count_proposals(runs.bytes);
+  if (dropped_ || !count) return;
+  proposals_ += *count;
   gathered_bytes_ += runs.bytes.size();
   gathered_.push_back(std::move(runs));
   wake_();
@@ -75,6 +77,8 @@ void Sequencer::work() {
   }
   while (deadline() <= core_.state().now.steady) append_entry();
   yield_if_disk_is_slow();
+  if (!std::exchange(yielding_, leader()->yields_for_limping()) && yielding_)
+    log_warning("this replica stalls much more often than another, so that one should lead");
 }
 
 // The followers have committed everything, and writes wait for this disk alone.

@@ -44,6 +44,7 @@ class Sequencer final : public feed::Upward {
   Instant appended_at_;
   Instant held_up_at_;
   uint64_t answered_ = 0;
+  bool yielding_ = false;
   bool dropped_ = false;
   bool reopened_ = false;
   uint64_t proposals_ = 0;

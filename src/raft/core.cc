@@ -8,7 +8,11 @@ namespace {
 constexpr size_t kTailBytesMax = 24 * kMiB;  // older entries are read from disk
 constexpr Duration kElectionPatience = 150ms;
 constexpr Duration kRecoveryPatience = 1s;
-constexpr Duration kPatienceMax = 2s;
+constexpr Duration kCandidacyMax = 2s;
+// Followers hear the leader's last word at different moments, so each helps a rival a little before it canvasses
+// itself.
+constexpr int kHelpsEarlierDivisor = 5;
+constexpr int kJitterDivisor = 10;
 
 }  // namespace
 
@@ -19,6 +23,17 @@ Core::Core(Address self, Ballot ballot, Log log, Now now, uint64_t seed, Planted
   step_down(0us);
 }
 
+// A silence counts only while this replica runs, since what stopped it may have stopped the leader too.
+void Core::set_time(Now now) {
+  state_.now = now;
+  state_.clock.tick(now);
+  const Duration stall = std::min(state_.vigil.tick(now.steady), extension_left_);
+  if (canvasser_ || canvass_at_ <= heeded_until_) return;
+  extension_left_ -= stall;
+  heeded_until_ += stall;
+  canvass_at_ += stall;
+}
+
 void Core::step_down(Duration canvass_after) {
   leader_.reset();
   candidate_.reset();
@@ -26,19 +41,22 @@ void Core::step_down(Duration canvass_after) {
   follower_.emplace(state_);
   heeded_until_ = state_.now.steady;
   canvass_at_ = state_.now.steady + canvass_after;
+  extension_left_ = 0us;
 }
 
-void Core::heed() {
+void Core::heed(Duration patience) {
   canvasser_.reset();
-  heeded_until_ = state_.now.steady + kLeaderHeardFor;
-  canvass_at_ = state_.now.steady + kElectionAfter + state_.jitter(kElectionJitter);
+  heeded_until_ = state_.now.steady + patience - patience / kHelpsEarlierDivisor;
+  canvass_at_ = state_.now.steady + patience + state_.jitter(patience / kJitterDivisor);
+  extension_left_ = kPatienceMax - patience;
 }
 
-Follower* Core::follow() {
+Follower* Core::follow(const Address& leader, UnixMs sent) {
   if (leader_) return nullptr;
   if (!follower_) step_down(0us);
   candidacies_ = 0;
-  heed();
+  state_.vigil.on_word(leader, sent);
+  heed(state_.vigil.patience());
   return follower_ ? &*follower_ : nullptr;
 }
 
@@ -57,7 +75,9 @@ std::optional<Canvasser::Awaited> Core::awaited() const {
 
 void Core::on_heard(const Address& from) {
   if (leader_) leader_->on_heard(from);
-  if (follower_ && follower_->leader() == from) heed();
+  if (!follower_ || follower_->leader() != from) return;
+  state_.vigil.on_word(from, std::nullopt);
+  heed(state_.vigil.patience());
 }
 
 void Core::on_requests_lost(const Address& to) {
@@ -92,7 +112,7 @@ void Core::on_vote_request(const Address& from, Life life, const VoteRequest& re
     state_.save_ballot();
   }
   if (ballot.vote != life) return;
-  heed();
+  heed(kPatienceMax);
   const LogClock& clock = state_.clock;
   state_.promise(from, Vote{request.confirming, ballot.lost > request.last, clock.floor(), clock.reckoned()}, life);
 }
@@ -101,6 +121,7 @@ void Core::receive(const Address& from, Message message, Records records) {
   if (from == state_.self || (message.asker != 0 && message.asker != state_.life)) return;
   const Life life = message.sender;
   state_.clock.hear_wall(from, message.wall);
+  state_.vigil.on_message(from);
   if (std::holds_alternative<Canvass>(message.body)) return on_canvass(from, life);
   if (message.term > state_.term()) {
     state_.enter(message.term);
@@ -123,19 +144,23 @@ void Core::receive(const Address& from, Message message, Records records) {
                    if (candidate_) candidate_->on_vote(from, life, vote);
                  },
                  [&](const Beat& beat) {
-                   if (Follower* follower = follow()) follower->on_beat(from, life, beat);
+                   if (Follower* follower = follow(from, message.wall)) follower->on_beat(from, life, beat);
                  },
                  [&](const Append& append) {
-                   if (Follower* follower = follow()) follower->on_append(from, life, append, std::move(records));
+                   if (Follower* follower = follow(from, message.wall))
+                     follower->on_append(from, life, append, std::move(records));
                  },
                  [&](Rebase& rebase) {
-                   if (Follower* follower = follow()) follower->on_rebase(from, life, std::move(rebase.base));
+                   if (Follower* follower = follow(from, message.wall))
+                     follower->on_rebase(from, life, std::move(rebase.base));
                  },
                  [&](const Ack& ack) {
                    if (leader_) leader_->on_ack(from, life, ack);
                  },
                  [&](const Handover&) {
-                   if (follower_ && state_.trusted) stand({{state_.term().epoch, state_.term().round + 1}});
+                   if (leader_) leader_->on_complaint(from);
+                   const bool from_leader = follower_ && follower_->leader() == from;
+                   if (from_leader && state_.trusted) stand({{state_.term().epoch, state_.term().round + 1}});
                  },
              },
              message.body);
@@ -147,7 +172,7 @@ void Core::stand(Canvasser::Plan plan) {
   canvasser_.reset();
   // Each failure doubles the patience, so that slow disks can finish an election too.
   const Duration least = plan.term.round == 0 ? kRecoveryPatience : kElectionPatience;
-  const Duration patience = std::min(least * (1 << std::min(candidacies_++, 8)), kPatienceMax);
+  const Duration patience = std::min(least * (1 << std::min(candidacies_++, 8)), kCandidacyMax);
   candidate_.emplace(state_, plan, patience + state_.jitter(patience));
 }
 
@@ -187,8 +212,8 @@ Effects Core::flush() {
 }
 
 Instant Core::deadline() const {
-  if (leader_) return leader_->deadline();
-  const Instant tick = state_.now.steady + kBeatOverdueAfter;
+  const Instant tick = state_.vigil.deadline();
+  if (leader_) return std::min(tick, leader_->deadline());
   if (candidate_) return std::min(tick, candidate_->deadline());
   return std::min({tick, follower_ ? follower_->deadline() : tick, canvasser_ ? canvasser_->deadline() : canvass_at_});
 }

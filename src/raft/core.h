@@ -22,10 +22,7 @@ class Core {
   Core(const Core&) = delete;
   Core& operator=(const Core&) = delete;
 
-  void set_time(Now now) {
-    state_.now = now;
-    state_.clock.tick(now);
-  }
+  void set_time(Now now);
   void receive(const Address& from, Message message, Records records);
   // Part of a long message has passed to or from that replica, so it is alive.
   void on_heard(const Address& from);
@@ -56,7 +53,8 @@ class Core {
   const Log& log() const { return state_.log; }
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
-  bool lagging() const { return follower_ && !follower_->current(); }
+  // It would hold back the nodes that it feeds.
+  bool lagging() const { return follower_ && (!follower_->current() || state_.vigil.limps_alone()); }
   View leader_address() const;  // empty while none is heard
   std::optional<Canvasser::Awaited> awaited() const;
 
@@ -64,8 +62,8 @@ class Core {
   bool led() const;
   Opinion opinion() const;
   void step_down(Duration canvass_after);
-  void heed();
-  Follower* follow();
+  void heed(Duration patience);
+  Follower* follow(const Address& leader, UnixMs sent);
   void stand(Canvasser::Plan plan);
   void on_canvass(const Address& from, Life life);
   void on_vote_request(const Address& from, Life life, const VoteRequest& request);
@@ -78,7 +76,8 @@ class Core {
   std::optional<Canvasser> canvasser_;
   Instant heeded_until_;  // a leader, or the candidate that has this replica's vote
   Instant canvass_at_;
-  int candidacies_ = 0;  // since the last leader
+  Duration extension_left_{};  // by which this replica's own stalls may put those off
+  int candidacies_ = 0;        // since the last leader
   bool retired_ = false;
 };
 

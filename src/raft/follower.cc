@@ -86,6 +86,10 @@ void Follower::flush() {
     trusted_at_ = 0;
     state_.trust();
   }
+  if (state_.now.steady >= complain_at_ && state_.trusted && current() && state_.vigil.would_lead_better()) {
+    complain_at_ = state_.now.steady + kComplaintInterval;
+    state_.send(leader_, Handover{}, leader_life_);
+  }
   // A leader whose clocks stand still while it is paused learns the time from these when it wakes.
   if (state_.now.steady >= remind_at_) {
     remind_at_ = state_.now.steady + kBeatInterval;

@@ -31,6 +31,7 @@ class Follower {
   Ack ack_;               // the last one sent
   bool ack_due_ = false;
   Instant remind_at_ = Instant::max();
+  Instant complain_at_;
   Position chased_ = 0;  // a commit position, and when it was heard
   std::optional<Instant> chased_since_;
   bool late_ = true;         // for the one before

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kAppendBytes = 512 * kKiB;
 constexpr size_t kInFlightBytesMax = 8 * kMiB;  // to one follower; when full, entries wait in the log
 constexpr size_t kInFlightAppendsMax = 1024;
+constexpr Duration kYieldRetryAfter = 30s;  // a handover that fails stops writes for a while
 constexpr size_t kRoundsMax = 256;
 constexpr size_t kRoundStartsMax = 4096;
 
@@ -96,6 +97,29 @@ void Leader::on_heard(const Address& from) {
   if (Peer* peer = find(from); peer != nullptr && peer->life != 0) peer->heard = state_.now.steady;
 }
 
+// One follower alone may be blaming the leader for its own network, so a majority must agree. The leader is one of it
+// if it has noticed its own stalls.
+void Leader::on_complaint(const Address& from) {
+  Peer* peer = find(from);
+  const Instant now = state_.now.steady;
+  if (peer == nullptr || !state_.log.latest().has_replica(from)) return;
+  peer->complains_until = now + 2 * kComplaintInterval;
+  const auto complains = [&](const Peer& other) { return now < other.complains_until; };
+  if (now < yield_again_at_ || handing_over() || reached_by_majority(state_.vigil.own().limps(now), complains) == 0)
+    return;
+  yield_again_at_ = now + kYieldRetryAfter;
+  state_.vigil.on_yielded();
+  hand_over(from);
+}
+
+size_t Leader::sound_followers() const {
+  const Instant now = state_.now.steady;
+  return std::ranges::count_if(peers_, [&](const Peer& peer) {
+    return peer.streaming && peer.trusted && now - peer.heard < kQuorumLostAfter &&
+           !peer.stalls.limps_beside(state_.vigil.own(), now);
+  });
+}
+
 void Leader::on_disconnected(const Address& from) {
   if (Peer* peer = find(from)) peer->streaming = false;
 }
@@ -119,7 +143,10 @@ void Leader::on_ack(const Address& from, Life life, const Ack& ack) {
   if (reborn) peer->stored = peer->counted = 0;
   if (reborn || ack.round > peer->last_ack.round) time_answer(*peer, ack.round);
   // A follower repeats itself when it hears nothing, so that is no sign of a quorum.
-  if (reborn || ack != peer->last_ack) peer->heard = state_.now.steady;
+  if (reborn || ack != peer->last_ack) {
+    peer->stalls.note(state_.vigil.quiet_since(peer->heard), state_.now.steady);
+    peer->heard = state_.now.steady;
+  }
   peer->last_ack = ack;
   peer->trusted = ack.trusted;
   peer->stored = std::max(peer->stored, ack.stored);
@@ -197,8 +224,9 @@ void Leader::on_loaded(const Address& to, Records records) {
   if (wanted && state_.log.holds(records.back().stamp)) send_records(*peer, std::move(records));
 }
 
-void Leader::hand_over() {
+void Leader::hand_over(Address successor) {
   if (handing_over()) return;
+  successor_ = std::move(successor);
   handover_until_ = state_.now.steady + kHandoverPatience;
   handed_over_ = false;
 }
@@ -229,8 +257,9 @@ bool Leader::confirms(const Round& round) const {
 
 Instant Leader::deadline() const {
   const Instant started = round_starts_.back();
-  if (demand_ == Demand::kNone || !established() || !keeps_time()) return started + kBeatInterval;
-  if (demand_ == Demand::kPatient) return started + kPatientSpacing;
+  const Duration beat = state_.vigil.beat_interval();
+  if (demand_ == Demand::kNone || !established() || !keeps_time()) return started + beat;
+  if (demand_ == Demand::kPatient) return started + std::min(beat, kPatientSpacing);
   return started + (rounds_.empty() ? 0us : kUrgentSpacing);
 }
 
@@ -261,7 +290,8 @@ void Leader::flush() {
     const Position known = std::max(peer.commit_sent, std::min(peer.counted, peer.synced_sent));
     const bool news = peer.streaming && (known < commit || synced_for(peer) > std::max(peer.synced_sent, commit));
     if (news || peer.round_sent != round_) state_.send(peer.address, beat_for(peer));
-    if (handing_over() && !handed_over_ && peer.streaming && peer.trusted &&
+    const bool wanted = successor_.empty() || successor_ == peer.address;
+    if (handing_over() && !handed_over_ && wanted && peer.streaming && peer.trusted &&
         peer.stored == state_.log.last().position && state_.log.latest().has_replica(peer.address)) {
       handed_over_ = true;
       state_.send(peer.address, Handover{});

@@ -26,6 +26,8 @@ class Leader {
     Position rejoin_position = 0;
     Instant heard;
     Ack last_ack;
+    Stalls stalls;
+    Instant complains_until;
     Position next = 0;
     Position stored = 0;
     Position counted = 0;  // stored by it while trusted
@@ -58,10 +60,14 @@ class Leader {
   const Confirmation& confirmed() const { return confirmed_; }
   // Replicates to one more address, which counts for nothing until a SetReplicas names it. Empty: to none.
   void set_learner(Address address);
-  // The first follower to have the whole log is told to stand. The caller appends nothing until that has timed out.
-  void hand_over();
+  // That follower, or else the first to have the whole log, is told to stand. The caller appends nothing until that has
+  // timed out.
+  void hand_over(Address successor = {});
+  bool yields_for_limping() const { return handing_over() && !successor_.empty(); }
+  size_t sound_followers() const;  // they keep up, and do not limp
 
   void on_ack(const Address& from, Life life, const Ack& ack);
+  void on_complaint(const Address& from);
   void on_heard(const Address& from);
   void on_disconnected(const Address& from);
   void on_loaded(const Address& to, Records records);
@@ -92,6 +98,8 @@ class Leader {
   Position first_ = 0;
   Position synced_sent_before_ = 0;  // to any peer, before the peers last changed
   Instant handover_until_;
+  Address successor_;
+  Instant yield_again_at_;
   bool handed_over_ = false;
   uint64_t attempts_ = 0;
   size_t backlog_bytes_ = 0;

@@ -62,7 +62,7 @@ struct Ack {
   bool operator==(const Ack&) const = default;
   FIELDS(trusted, round, stored, rejected_attempt, hint)
 };
-// "Stand now": the leader is stopping, and the receiver has its whole log.
+// From the leader: "stand now", for the receiver has its whole log. To the leader: "you limp, and I do not".
 struct Handover {};
 
 struct Message {

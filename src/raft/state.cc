@@ -11,6 +11,7 @@ State::State(Address address, Ballot stored_ballot, Log stored_log, Now start, u
       now(start),
       rng(seed),
       clock(log.latest_time(), start),
+      vigil(start.steady),
       life(rng() | 1),
       synced(log.last().position) {
   if (ballot.term < log.last().term) ballot = {.term = log.last().term, .lost = ballot.lost};
@@ -55,6 +56,7 @@ const Control* State::append(Record record) {
     for (Unsynced& write : unsynced_) write.position = std::min(write.position, position - 1);
   }
   clock.raise_floor(record.time);
+  vigil.on_entry();
   queue(record);
   unsynced_.push_back({writes_queued_, position});
   if (acks_unsynced) synced = position;

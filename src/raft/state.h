@@ -5,16 +5,13 @@
 #include "raft/log.h"
 #include "raft/log_clock.h"
 #include "raft/messages.h"
+#include "raft/vigil.h"
 
 namespace lockstep::raft {
 
-constexpr Duration kBeatInterval = 50ms;
-constexpr Duration kBeatOverdueAfter = 75ms;
 static_assert(kBeatOverdueAfter < LogClock::kGapMin);
-constexpr Duration kLeaderHeardFor = 350ms;  // for this long after a beat, a follower will help no rival
-constexpr Duration kElectionAfter = 450ms;   // of silence, plus up to `kElectionJitter`
-constexpr Duration kElectionJitter = 100ms;
 constexpr Duration kQuorumLostAfter = 600ms;
+constexpr Duration kComplaintInterval = 200ms;
 constexpr Duration kHandoverPatience = 500ms;
 
 // A record whose position is not past the log's end replaces that entry and all after it. A base replaces the log.
@@ -56,6 +53,7 @@ struct State {
   Now now;
   Rng rng;
   LogClock clock;
+  Vigil vigil;
   Life life;
   bool trusted = false;
   Position synced;              // the log is on this disk up to here

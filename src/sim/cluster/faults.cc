@@ -26,8 +26,8 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
   for (const auto kind :
        {&Faults::crash, &Faults::stop_cleanly, &Faults::power_off_all, &Faults::pause, &Faults::pause_and_isolate,
         &Faults::isolate_any, &Faults::cut_one_way, &Faults::partition, &Faults::reset_connections,
-        &Faults::wrong_clock, &Faults::slow_paths, &Faults::slow_disk, &Faults::lose_disk, &Faults::flip_bit,
-        &Faults::change_replicas, &Faults::remove_node, &Faults::fail_writes, &Faults::fail_reads}) {
+        &Faults::wrong_clock, &Faults::slow_paths, &Faults::slow_disk, &Faults::limp, &Faults::lose_disk,
+        &Faults::flip_bit, &Faults::change_replicas, &Faults::remove_node, &Faults::fail_writes, &Faults::fail_reads}) {
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
   kinds_.push_back(&Faults::crash);
@@ -76,6 +76,7 @@ void Faults::heal() {
     member->machine.disk().timing() = cluster_.disk_timing();
     mend(member->machine.disk());
     member->spare &= member->is_replica;
+    member->machine.loop().processor().limp(0us, 1s);
     member->resume();
     member->start();
   }
@@ -173,6 +174,12 @@ void Faults::reset_connections() {
   for (const Member* other : cluster_.members()) {
     if (other->machine.name() != name && rng_.chance(0.7)) world_.network().reset(name, other->machine.name());
   }
+}
+
+void Faults::limp() {
+  Processor& processor = any().machine.loop().processor();
+  processor.limp(world_.between(10ms, 60ms), world_.between(100ms, 200ms));
+  later(world_.between(1s, 6s), [&processor] { processor.limp(0us, 1s); });
 }
 
 void Faults::slow_disk() {

@@ -33,6 +33,7 @@ class Faults {
   void reset_connections();
   void wrong_clock() { clocks_.strike(); }
   void slow_paths() { clocks_.slow_paths(); }
+  void limp();
   void slow_disk();
   void keep_disk_copy();
   void lose_disk();
