@@ -231,7 +231,7 @@ void Core::rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& orde
   state_.trimmable = state_.shown = 0;
   if (base) state_.rebase(std::move(*base));
   const Stamp stamp{state_.term(), state_.log.last().position + 1};
-  state_.append(make_record(stamp, state_.log.latest_time(), state_.rng(), serialize(Control(order)), {}));
+  state_.append(make_record(stamp, state_.clock.floor(), state_.rng(), serialize(Control(order)), {}));
   step_down(0us);
 }
 
