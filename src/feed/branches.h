@@ -24,6 +24,7 @@ class Branches {
   void publish(uint32_t epoch, Position through);
   void send_now();  // before this turn's other work
   void dismiss_all() { children_.clear(); }
+  void set_fanout(size_t fanout) { fanout_ = fanout; }  // children beyond it are sent away one by one
   void dismiss_up_only();
 
   uint32_t room_for(View zone) const;

@@ -77,6 +77,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
   uint64_t propose(Bytes payload) override { return outbox_.propose(std::move(payload)); }
   void settle(uint64_t sequence) override { outbox_.settle(sequence); }
+  void allow_packing() override { outbox_.allow_packing(); }
   uint64_t request_barrier() override { return ask(true); }
 
   void report(const Report& report) override {

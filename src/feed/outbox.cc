@@ -48,8 +48,13 @@ void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes p
   Encoder out(header);
   put_run_header(out, origin_, first_sequence, count);
   out.raw(length);
+  const size_t plain_bytes = payloads.size();
+  if (auto packed = packing_ ? pack_run(header, payloads, count) : std::nullopt) {
+    header.clear();
+    payloads = *std::move(packed);
+  }
   const Run& run = runs_.emplace_back(first_sequence + count - 1, Slice::of(std::move(header)),
-                                      Slice::of(std::move(payloads)), loop_.now());
+                                      Slice::of(std::move(payloads)), plain_bytes, loop_.now());
   if (uplink_ != nullptr) uplink_->submit_run({run.header, run.payloads});
 }
 
@@ -66,7 +71,7 @@ void Outbox::flush() {
 void Outbox::settle(uint64_t sequence) {
   settled_ = std::max(settled_, sequence);
   for (; !runs_.empty() && runs_.front().last_sequence <= sequence; runs_.pop_front()) {
-    bytes_ -= runs_.front().payloads.bytes.size();
+    bytes_ -= runs_.front().plain_bytes;
     round_trip_ +=
         (std::min(loop_.now() - runs_.front().sealed_at, 4 * kSendsPerRoundTrip * kSpacingMax) - round_trip_) / 8;
   }

@@ -13,6 +13,8 @@ class Outbox {
   // Sends all that is unsettled again, that way. Null: there is no way up.
   void reroute(Uplink* uplink);
 
+  void allow_packing() { packing_ = true; }
+
   uint64_t propose(Bytes payload);
   void settle(uint64_t sequence);
 
@@ -25,6 +27,7 @@ class Outbox {
     uint64_t last_sequence;
     Slice header;
     Slice payloads;
+    size_t plain_bytes;
     Instant sealed_at;
   };
 
@@ -40,6 +43,7 @@ class Outbox {
   uint64_t settled_ = 0;
   Bytes open_;  // payloads that are in no run yet
   size_t open_count_ = 0;
+  bool packing_ = false;
   std::deque<Run> runs_;
   size_t bytes_ = 0;
   Duration round_trip_{};  // a moving mean, from sending to settling

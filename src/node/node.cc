@@ -240,6 +240,7 @@ void Node::tick() {
   for (const uint64_t ticket : std::exchange(lost_, {})) lose(ticket);
   fit_memory();
   if (usable()) copy_->machine().write_if_due();
+  if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
   announce();
   ticker_->after(kTick);
 }
