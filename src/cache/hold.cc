@@ -75,6 +75,7 @@ size_t& Hold::total_bytes() const { return apart_ ? cache_.held_apart_bytes_ : c
 
 void Hold::await(Load& load) {
   if (missing_ == 0) loads_.clear();  // a suspended transaction waits again and again, each time for a first miss
+  if (urgent_) cache_.store_.hurry_reads();
   load.waiters.push_back({this, loads_.size()});
   loads_.push_back(&load);
   ++missing_;

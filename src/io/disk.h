@@ -43,6 +43,10 @@ class Disk {
   virtual Status make_directory(View path) = 0;                                // with its parents; it may exist already
   virtual Status sync_directory(View path) = 0;
   virtual Status lock_directory(View path) = 0;  // until the process ends; fails if another process holds it
+
+  // From the loop only. On a busy one, asynchronous reads may wait a moment for others; those issued up to the end of
+  // this turn do not.
+  virtual void hurry_reads() {}
 };
 
 }  // namespace lockstep::io

@@ -108,13 +108,15 @@ std::optional<View> RunCursor::read(Extent extent) {
   return std::nullopt;
 }
 
-MergedCursor::MergedCursor(RunSpan runs, Point from, size_t buffer_bytes) {
+MergedCursor::MergedCursor(RunSpan runs, Point from, size_t buffer_bytes, uint64_t expected_bytes) {
   double total_bytes = 1;
   for (const auto& run : runs) total_bytes += static_cast<double>(run->data_bytes());
   for (const auto& run : runs) {
-    const auto share =
-        static_cast<size_t>(static_cast<double>(buffer_bytes) * static_cast<double>(run->data_bytes()) / total_bytes);
-    cursors_.push_back(std::make_unique<RunCursor>(*run, from, std::clamp(share, kAheadBytesMin, kAheadBytesMax)));
+    const auto share_of = [&](uint64_t bytes) {
+      return static_cast<size_t>(static_cast<double>(bytes) * static_cast<double>(run->data_bytes()) / total_bytes);
+    };
+    const size_t ahead_bytes = std::clamp(share_of(buffer_bytes), kAheadBytesMin, kAheadBytesMax);
+    cursors_.emplace_back(std::make_unique<RunCursor>(*run, from, ahead_bytes))->expect(share_of(expected_bytes));
   }
 }
 

@@ -10,6 +10,7 @@ class RunCursor {
  public:
   RunCursor(const Run& run, Point from, size_t ahead_bytes_max);
 
+  void expect(size_t bytes) { window_.expect(bytes); }
   void expect_end_near(uint64_t hash);  // before `next`, so that one read brings all that is wanted
   bool next();                          // to the first record, then on. False at the end, or on damage
   const Status& status() const { return status_; }
@@ -41,7 +42,8 @@ class RunCursor {
 // Gives each key's newest record, erasures included.
 class MergedCursor {
  public:
-  MergedCursor(RunSpan runs, Point from, size_t buffer_bytes);
+  // If it is known to go on for about `expected_bytes` in all, its reads are long from the first.
+  MergedCursor(RunSpan runs, Point from, size_t buffer_bytes, uint64_t expected_bytes = 0);
 
   void expect_end_near(uint64_t hash);
   RunCursor* next();  // null at the end, or on damage

@@ -51,6 +51,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     return store::may_hold(runs, Point::of(key));
   }
   void read(const Key& key) override { reads_.read(key); }
+  void hurry_reads() override { env_.disk.hurry_reads(); }
 
   void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) override {
     lister_.list({space, from}, count, std::move(done));

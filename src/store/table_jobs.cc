@@ -5,7 +5,7 @@
 namespace lockstep::store {
 namespace {
 
-constexpr size_t kMergeBufferBytes = kMiB;
+constexpr size_t kMergeBufferBytes = 2 * kMiB;
 constexpr uint64_t kReadsPerTableByteMax = 4;  // a leg through garbage ends too, so that its inputs can go
 constexpr size_t kChangesPrefetched = 16;
 constexpr size_t kStepsBetweenRests = 256;
@@ -95,7 +95,7 @@ MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t tab
     : inputs_(std::move(inputs)),
       depth_(depth),
       table_bytes_(table_bytes),
-      cursor_(inputs_, {}, kMergeBufferBytes),
+      cursor_(inputs_, {}, std::min(kMergeBufferBytes, table_bytes / 4), table_bytes + table_bytes / 2),
       writer_(factory, depth, std::min(table_bytes, output_bytes)) {}
 
 Status MergeLeg::step(uint64_t bytes) {

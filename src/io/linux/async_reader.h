@@ -21,6 +21,7 @@ class AsyncReader {
 
   virtual ~AsyncReader() = default;
   virtual void read(Source& source, uint64_t offset, std::span<char> into, Done done) = 0;  // callers bound these
+  virtual void hurry() {}
   // Blocks until the source's buffers are no longer written to, and drops its callbacks.
   virtual void abandon(Source& source) = 0;
 };

@@ -33,7 +33,8 @@ size_t bypass_page_cache(int descriptor) {
   struct statx facts{};
   statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts);
   if ((facts.stx_mask & STATX_DIOALIGN) == 0 || facts.stx_dio_offset_align == 0) return kBlockBytes;
-  return std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align);
+  // Some report the size of their records, such as 128 KB, which is what they prefer and not what they need.
+  return std::min<size_t>(std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align), kBlockBytes);
 }
 
 Result<Descriptor> drain(View pipe) {
@@ -159,6 +160,8 @@ class LocalDisk final : public Disk {
     locks_.emplace_back(path, std::move(directory));
     return absl::OkStatus();
   }
+
+  void hurry_reads() override { reader_.hurry(); }
 
  private:
   static Descriptor open_directory(View path) {
