@@ -6,6 +6,7 @@ namespace {
 
 constexpr size_t kBytesPerRecordListed = 96;
 constexpr size_t kListedPerRecordMet = 32;  // about as many as one disk read brings
+constexpr size_t kBytesPerPart = 256;       // of the table, even an empty one
 constexpr size_t kListedMin = 32;
 constexpr uint64_t kLastHash = ~uint64_t{0};
 
@@ -47,7 +48,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
       const size_t listed = std::max(count + 1, kListedMin << std::min<size_t>(windows, 10));
       if (!may_suspend()) {
         wanted_.push_back({space, from, listed});
-        turn_cold();
+        cold_ = true;
         return 0;
       }
       hold_->await_listing(space, from, listed);
@@ -87,6 +88,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
     charge(0);  // not before, since it may evict what `found` points to
     if (end == kLastHash) break;
   }
+  charge_pass((((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - Table::kPartBits)) * kBytesPerPart);
   if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
   records_met_ += 1 + chosen.size() / kListedPerRecordMet;
   if (records_met_ > limit_.records) throw OverWorkLimit{};

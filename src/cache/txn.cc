@@ -46,7 +46,6 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   fingerprint_ = nullptr;
   patience_ = {UINT64_MAX, UINT64_MAX};
   restart_limit(limit);
-  units_until_cold_ = 0;
   footprint_ = nullptr;
   cold_ = gave_up_ = streams_ = false;
   if (kind_ == Kind::kAside) own_total_ = version_->total_;
@@ -116,7 +115,7 @@ Record Txn::note_opened(Slot& slot, bool known_absent) {
   const bool met = (item->present | item->loading) != 0 && !known_absent;
   if (met && footprint_ != nullptr) footprint_->add(item->key());
   if (item->loading != 0 && !known_absent) {
-    turn_cold();
+    cold_ = true;
     missed_.push_back(item);
     if (missed_.size() >= misses_max()) throw OverWorkLimit{};  // enough for this run; the next finds more
   }
@@ -182,12 +181,6 @@ void Txn::expect_growth(size_t bytes) {
 void Txn::give_up() {
   abandon();
   throw OverWorkLimit{};
-}
-
-void Txn::turn_cold() {
-  if (std::exchange(cold_, true)) return;
-  units_until_cold_ = units_;
-  set_units_max(limit_.units);
 }
 
 void Txn::suspend() {

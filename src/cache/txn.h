@@ -148,6 +148,7 @@ class Txn {
   }
   void set_passes_cost(bool cost) { passes_cost_ = cost; }
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
+    charge_pass(bytes);
     count_bytes(bytes);
     if (bytes_ > kQuietBytes) grow(bytes);
   }
@@ -160,10 +161,6 @@ class Txn {
     units_ = bytes_ = records_met_ = 0;
     set_limit(limit);
   }
-
-  // Gives up after this many units unless it is cold by then: for a run that is only made to find cold records.
-  void limit_while_warm(uint64_t units) { set_units_max(std::min(limit_.units, units)); }
-  uint64_t units_until_cold() const { return units_until_cold_; }  // lasts until `begin`
 
   // Folds each write from here to the end of the transaction into `sum`, by which nodes compare what they did.
   void fingerprint_into(uint64_t& sum) { fingerprint_ = &sum; }
@@ -254,7 +251,6 @@ class Txn {
   void move_to(Slot& slot, size_t room_bytes, size_t kept_bytes);
   bool may_suspend() const { return suspend_ && !cold_; }
   void suspend();
-  void turn_cold();
   void end(bool committed);
   void end_main(bool committed);
   void install(Slot& slot, SpaceState& space, Item* cached);
@@ -281,7 +277,6 @@ class Txn {
   WorkLimit limit_;
   WorkLimit patience_;
   uint64_t units_ = 0;
-  uint64_t units_until_cold_ = 0;
   uint64_t units_max_ = 0;
   uint64_t next_look_ = 0;  // in units
   uint64_t bytes_ = 0;

@@ -144,6 +144,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
   const cache::Txn::Savepoint savepoint = context.txn.mark();
   const resp::Reply::Mark reply_start = reply.mark();
   const size_t events_before = context.events == nullptr ? 0 : context.events->size();
+  const uint64_t room = reply.room();
   try {
     if (const auto error = forbidden(command, scope.privilege)) refuse(*error);
     if (context.full && command.has(kGrows)) {
@@ -154,12 +155,14 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     size_t bytes = 0;
     for (const View arg : args) bytes += kBytesPerArgument + arg.size();
     context.txn.charge_pass(bytes);
-    const uint64_t room = reply.room();
     Call call{args, scope, keyspace::Database(context, scope.database), reply};
     command.run(call);
     context.txn.charge_pass(room - std::min(room, reply.room()));
     context.txn.release(savepoint);
     return true;
+  } catch (const resp::Reply::TooHeavy&) {
+    context.txn.charge_pass(room - std::min(room, reply.room()));
+    throw;
   } catch (const CommandError& error) {
     context.txn.rollback(savepoint);
     context.txn.release(savepoint);

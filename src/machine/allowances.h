@@ -3,13 +3,14 @@
 // Every request gets a small allowance of units. It gets the larger one that it asks for only if little such work was
 // done between its sending and its turn, so the bound follows the speed of the nodes and needs no clock. A request that
 // runs out *bounces*: it is undone, and the later requests of its connection are void, until its node has logged a
-// *fence* behind them. That node then sends them again (admission.h).
+// *fence* behind them. So does one that meets many more records than its node foresaw, since they may be cold.
+// That node then sends them again (admission.h).
 #pragma once
 
 #include "base/serial.h"
 #include "feed/roster.h"
 #include "keyspace/header.h"
-#include "machine/terms.h"
+#include "machine/request.h"
 
 namespace lockstep::machine {
 
@@ -17,12 +18,15 @@ class Allowances {
  public:
   static constexpr uint64_t kOrdinaryUnits = uint64_t{1} << Terms::kOrdinaryScale;
   static constexpr uint64_t kSmallUnits = 64;
+  static constexpr uint64_t kOrdinaryRecords = 4096;      // read side by side, they hold up the log only briefly
   using Bounces = std::map<uint32_t, keyspace::Version>;  // by connection
 
   // For terms that hold while no more than `units` of other work comes first.
   uint16_t mark(uint64_t units = 0) const { return static_cast<uint16_t>((spent_ + units) / kUnitsPerMark); }
 
-  uint64_t grant(const Terms& terms, size_t request_bytes) const;
+  uint64_t grant(const Terms& terms, size_t request_bytes) const;              // units
+  cache::WorkLimit grant(const Request& request, size_t request_bytes) const;  // for one that has terms
+  static uint64_t grant_records(const Request& request);                       // see cache::Txn::records_met
   void spend(const Terms& terms, size_t request_bytes, uint64_t units);
 
   void bounce(feed::Incarnation origin, uint32_t connection, keyspace::Version version);

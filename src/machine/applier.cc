@@ -197,7 +197,7 @@ bool Applier::step(Queued& queued) {
     running_spot = queued.spot;
     if (!suspended() && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
     const bool voided = is_void(queued);
-    const bool runs = !voided && (operation_.kind == Kind::kRequest || operation_.kind == Kind::kSweep);
+    const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
     const bool done = !runs || run_in_turn(queued);
     running_spot = {};
     if (!done) return false;
@@ -205,6 +205,8 @@ bool Applier::step(Queued& queued) {
       upgrade(state_, cache_.sizes());
       note_memory(state_, queued.origin, operation_.detail);
     }
+    if (runs && operation_.kind == Kind::kSweep && state_.catalog.behaviour >= 2)
+      state_.last_sweep = state_.version + 1;
     if (operation_.kind == Kind::kAdmission) hear(queued.origin, operation_.detail);
     if (operation_.request.terms && operation_.request.terms->heavy()) {
       admission_.on_heavy(queued.origin, std::exchange(heavy_time_, 0us));
@@ -213,6 +215,12 @@ bool Applier::step(Queued& queued) {
     if (!voided && (!runs || settle(queued))) deliver(queued);
   }
   return true;
+}
+
+// Of two nodes' proposals of the same sweep, the second would meet keys that nobody has read.
+bool Applier::is_current_sweep() const {
+  return operation_.kind == Kind::kSweep &&
+         (operation_.detail.empty() || operation_.detail == serialize(state_.last_sweep));
 }
 
 bool Applier::is_void(const Queued& queued) const {
@@ -227,6 +235,9 @@ bool Applier::run_in_turn(Queued& queued) {
       queued.hold && (queued.hold->is_stubborn() || env_.chaos.sometimes("an operation is suspended"));
   const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
   const Instant start = heavy ? env_.loop.now() : Instant();
+  const auto make_hold = [&]() -> cache::Hold& { return hold_of(queued, state_.version + 1); };
+  const bool planned = operation_.request.terms && operation_.request.terms->plan;
+  if (planned && !heavy && !queued.hold && !runner_.load_keys(operation_.request, make_hold)) return false;
   queued.is_long = queued.is_long || heavy || stubborn || env_.chaos.sometimes("an operation seems long");
   std::optional<Runner::End> end;
   if (!queued.is_long) end = execute(runner_, queued, state_.version + 1, Runner::Purpose::kApply);
@@ -249,26 +260,29 @@ bool Applier::settle(Queued& queued) {
   const bool owed = queued.own != nullptr && queued.own->ticket;
   uint64_t units = ran_in_->units();
   if (const auto& terms = operation_.request.terms) {
-    units = std::min(units, state_.allowances.grant(*terms, queued.bytes.size()));
+    const uint64_t granted = state_.allowances.grant(*terms, queued.bytes.size());
+    units = outcome_.bounced && !outcome_.strayed ? granted : std::min(units, granted);
     state_.allowances.spend(*terms, queued.bytes.size(), units);
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
   }
   if (owed)
-    outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units) : admission_.on_ran(*queued.own, units);
+    outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, outcome_.strayed)
+                     : admission_.on_ran(*queued.own, units);
   return !outcome_.bounced;
 }
 
 void Applier::hear(feed::Incarnation origin, View detail) {
-  const std::optional<Word> word = deserialize<Word>(detail);
+  std::optional<Word> word = deserialize<Word>(detail);
   if (!word) DIE("the log holds an operation that this program does not know: upgrade it");
   if (const auto* fence = std::get_if<Fence>(&*word))
     state_.allowances.fence(origin, fence->connection, fence->bounced);
-  admission_.on_word(origin, *word);
+  admission_.on_word(origin, *std::move(word));
 }
 
 // If its keys are all in memory it needs more than them, and so may others of its kind that were let through.
 void Applier::note_stall() {
-  if (operation_.kind != Kind::kRequest || !runner_.has_keys(operation_.request)) return;
+  static const bool kListsOnly = std::getenv("LOCKSTEP_LISTS_ONLY") != nullptr;  // NOLINT(concurrency-mt-unsafe)
+  if (kListsOnly || operation_.kind != Kind::kRequest || !runner_.has_keys(operation_.request)) return;
   if (depths_.went_deep(Depths::kind_of(operation_.request))) scouted_ = 0;
   rehearsal_due_ = state_.version < std::exchange(delayed_, state_.version + operations_.size());
 }
@@ -298,12 +312,13 @@ void Applier::rehearse() {
 }
 
 Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const {
+  const std::optional<Terms>& terms = operation_.request.terms;
   const UnixMs now = local_clock_expires_ ? env_.loop.wall_ms() : queued.time;
   return {.purpose = purpose,
           .now = now,
           .clock = now,
           .version = purpose == Runner::Purpose::kPlace ? version - 1 : version,
-          .seed = queued.seed,
+          .seed = terms && terms->plan ? terms->plan->seed : queued.seed,
           .full = state_.catalog.behaviour < 2 ? full_ : full(),
           .hold = queued.hold.get()};
 }
@@ -315,7 +330,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
   if (const auto& terms = operation_.request.terms; terms && real) {
-    how.allowance = state_.allowances.grant(*terms, queued.bytes.size());
+    how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size());
   }
   if (real && !suspended()) how.patience = kUnslicedWork;
   if (real) ran_in_ = &runner.txn();
@@ -356,7 +371,7 @@ std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspend
 }
 
 void Applier::deliver(Queued& queued) {
-  if (operation_.kind != Kind::kRequest && (operation_.kind != Kind::kPlace || !operation_.detail.empty())) {
+  if (operation_.kind != Kind::kRequest && operation_.kind != Kind::kPlace) {
     listener_.on_signal(operation_.kind, queued.origin, operation_.detail);
   }
   if (Observer* observer = operation_.request.note.empty() && events_.empty() ? nullptr : listener_.observer()) {
@@ -419,7 +434,7 @@ void Applier::scout(keyspace::Version version) {
   Queued& queued = operations_[version - state_.version - 1];
   if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= cache::Hold::kStubbornWaits)) return;
   if (skipped_.contains(queued.spot) || !decode(queued)) return;
-  if (operation_.kind != Kind::kRequest && operation_.kind != Kind::kSweep) return;
+  if (operation_.kind != Kind::kRequest && !is_current_sweep()) return;
   ++counters_.scouted;
   running_spot = queued.spot;
   const Request& request = operation_.request;
@@ -433,7 +448,7 @@ void Applier::scout(keyspace::Version version) {
   if (operation_.kind == Kind::kSweep) {
     dry_run();
   } else if (runner_.load_keys(request, [&]() -> cache::Hold& { return hold_of(queued, version); }) &&
-             depths_.spend(kind) && dry_run()) {
+             !(request.terms && request.terms->plan) && depths_.spend(kind) && dry_run()) {
     depths_.went_deep(kind);
   }
   running_spot = {};

@@ -104,6 +104,7 @@ class Applier {
   bool apply(Queued& queued);
   void ride(Queued& carrier);
   bool step(Queued& queued);
+  bool is_current_sweep() const;
   bool is_void(const Queued& queued) const;
   void run_rider(Queued& rider);
   bool run_in_turn(Queued& queued);

@@ -91,9 +91,6 @@ class Backend {
   virtual std::optional<Refusal> refusal() = 0;
   // Whether so much is on its way to the log that each connection should send only a little more.
   virtual bool crowded() { return false; }
-  // For a write that is not refused: whether to submit it now. Else its records are being read, and `wake` will tell
-  // when to ask again. That goes on for a while without the waiter, so the same write sent again finds them read.
-  virtual bool prepare(const Request& /*request*/, Waiter& /*waiter*/) { return true; }
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. A request
   // without writes runs only here, strictly, just before the next one: that is how it sits between a pipeline's writes.
   virtual void submit(const Request& request, uint64_t ticket) = 0;

@@ -12,7 +12,7 @@ Bytes Checkpoint::encode() const {
   out.fixed(cluster).varint(position).varint(time).varint(version).fixed(fingerprint).fixed(audited_to);
   out.string(roster.encode()).string(catalog.encode()).varint(sizes.size());
   for (const auto& [space, size] : sizes) out.varint(space).varint(size.records).varint(size.bytes);
-  if (catalog.behaviour >= 2) Serial<Allowances>::put(out, allowances);
+  if (catalog.behaviour >= 2) Serial<Allowances>::put(out.varint(last_sweep), allowances);
   return bytes;
 }
 
@@ -37,7 +37,10 @@ Result<Checkpoint> Checkpoint::decode(View bytes) {
     const auto space = static_cast<store::Space>(in.varint());
     state.sizes[space] = {in.varint(), in.varint()};
   }
-  if (format >= 2) Serial<Allowances>::get(in, state.allowances);
+  if (format >= 2) {
+    state.last_sweep = in.varint();
+    Serial<Allowances>::get(in, state.allowances);
+  }
   if (!in.finished() || !roster.ok() || !catalog.ok()) return absl::DataLossError("the checkpoint is malformed");
   state.roster = *std::move(roster);
   state.catalog = *std::move(catalog);

@@ -19,6 +19,7 @@ struct Checkpoint {
   keyspace::Catalog catalog;
   cache::SpaceSizes sizes;
   Allowances allowances;
+  keyspace::Version last_sweep = 0;
 
   Bytes encode() const;
   static Result<Checkpoint> decode(View bytes);  // no bytes: the state before the first entry

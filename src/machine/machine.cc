@@ -26,21 +26,20 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
       store_(std::move(store)),
       cache_(env, *store_, state_.sizes, [this](const Status& cause) { listener_.on_damage(cause); }),
       runner_(cache_, state_.catalog),
-      admission_(env, state_, listener),
       rng_(env.loop.entropy()),
       checkpointed_(state_.position),
       checkpoint_version_(state_.version) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
   pinned_reads_.emplace(env, cache_, state_, runner_.counts());
-  applier_.emplace(env, cache_, runner_, state_, admission_, static_cast<Applier::Listener&>(*this));
-  preparer_.emplace(ground(), [this](View detail) { return listener_.say(detail); });
+  admission_.emplace(ground(), listener);
+  applier_.emplace(env, cache_, runner_, state_, *admission_, static_cast<Applier::Listener&>(*this));
 }
 
 Machine::~Machine() {
-  admission_.abandon();
+  admission_->abandon();
   applier_.reset();
-  preparer_.reset();
+  admission_.reset();
   release(cold_reads_);
   release(awaiting_sweep_);
   pinned_reads_.reset();
@@ -184,7 +183,6 @@ void Machine::checkpoint(Callback<void(SnapshotPtr)> done) {
 }
 
 void Machine::on_signal(Kind kind, feed::Incarnation origin, View detail) {
-  if (kind == Kind::kPlace) return preparer_->on_said(origin, detail);
   swept_ = swept_ || kind == Kind::kSweep;
   listener_.on_signal(kind, origin, detail);
 }

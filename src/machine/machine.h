@@ -3,8 +3,9 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "machine/applier.h"
+#include "machine/backend.h"
 #include "machine/late_riders.h"
-#include "machine/preparer.h"
 
 namespace lockstep::machine {
 
@@ -12,9 +13,8 @@ class Machine final : private Applier::Listener {
  public:
   class Listener : public Applier::Listener, public Admission::Listener {
    public:
-    virtual void on_damage(const Status& cause) = 0;     // the copy is unusable; destroy it, though not inside the call
-    virtual void on_growth(size_t /*bytes*/) {}          // see cache::Cache::on_growth; it may only call `set_memory`
-    virtual bool say(View /*detail*/) { return false; }  // see Preparer
+    virtual void on_damage(const Status& cause) = 0;  // the copy is unusable; destroy it, though not inside the call
+    virtual void on_growth(size_t /*bytes*/) {}       // see cache::Cache::on_growth; it may only call `set_memory`
   };
   using SnapshotPtr = std::shared_ptr<const store::Snapshot>;
 
@@ -49,9 +49,8 @@ class Machine final : private Applier::Listener {
   keyspace::KeyCounts key_counts() const;
   Applier& applier() { return *applier_; }
   const Applier& applier() const { return *applier_; }
-  Admission& admission() { return admission_; }
-  Preparer& preparer() { return *preparer_; }
-  DryRun::Ground ground() { return {env_, cache_, runner_, *applier_, state_}; }
+  Admission& admission() { return *admission_; }
+  DryRun::Ground ground() { return {env_, cache_, runner_, state_}; }
   const cache::Cache& cache() const { return cache_; }
   store::Usage usage() const { return store_->usage(); }
   uint64_t pinned_reads() const { return pinned_reads_->begun(); }
@@ -104,11 +103,10 @@ class Machine final : private Applier::Listener {
   cache::Cache cache_;
   Runner runner_;
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
-  Admission admission_;
+  std::optional<Admission> admission_;
   LateRiders late_riders_{[this](auto&&... answer) { listener_.on_own(answer...); }};
   std::optional<PinnedReads> pinned_reads_;
   std::optional<Applier> applier_;
-  std::optional<Preparer> preparer_;
   Depths read_depths_;
   int64_t clock_doubt_ms_ = 0;
   Rng rng_;

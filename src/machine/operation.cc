@@ -11,12 +11,20 @@ constexpr uint8_t kHasOnce = 0x10;
 constexpr uint8_t kHasWatches = 0x20;
 constexpr uint8_t kHasNote = 0x40;
 constexpr uint8_t kHasTerms = 0x80;
+constexpr uint8_t kHasPlan = 0x40;  // beside the scale
 constexpr size_t kArgsKept = 4096;
 
 Terms decode_terms(Decoder& in) {
-  const Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
+  Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
+  if ((terms.scale & kHasPlan) != 0) terms.plan = {in.varint(), in.fixed<uint32_t>(), in.string()};
+  terms.scale &= ~kHasPlan;
   if (terms.scale > Terms::kUnlimitedScale) in.fail();
   return terms;
+}
+
+void encode_terms(const Terms& terms, Encoder& out) {
+  out.varint(terms.connection).fixed<uint8_t>(terms.scale | (terms.plan ? kHasPlan : 0)).fixed(terms.until);
+  if (terms.plan) out.varint(terms.plan->records).fixed(terms.plan->seed).string(terms.plan->footprint);
 }
 
 }  // namespace
@@ -29,7 +37,7 @@ void encode_request(const Request& request, Bytes& out) {
                       (request.watches.empty() ? 0 : kHasWatches) | (request.note.empty() ? 0 : kHasNote) |
                       (request.terms ? kHasTerms : 0));
   body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4);
-  if (const auto& terms = request.terms) body.varint(terms->connection).fixed(terms->scale).fixed(terms->until);
+  if (request.terms) encode_terms(*request.terms, body);
   if (request.once) body.string(request.once->client).varint(request.once->sequence);
   if (!request.watches.empty()) body.varint(request.watches.size());
   for (const keyspace::Watch& watch : request.watches) {

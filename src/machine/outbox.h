@@ -21,6 +21,7 @@ class Outbox {
     uint8_t scale = 0;       // that it has proved to need; 0 until it has bounced
     uint8_t times_late = 0;  // for the allowance that it asked for
     bool probe = false;      // sent out of turn, to learn whether it is heavy
+    bool surveyed = false;   // it is run dry each time before it is sent
     uint32_t connection = 0;
     uint32_t expected_units = 0;  // if it was sent from a lane
     Instant expires;

@@ -45,6 +45,7 @@ struct Outcome {
   std::optional<commands::Blocked> blocked;
   bool refused_as_full = false;   // no effect: the reply is OOM
   bool bounced = false;           // no effect, and no reply: see Allowances
+  bool strayed = false;           // it bounced for meeting too many records
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
   std::optional<Once> once;  // the request's

@@ -45,6 +45,9 @@ bool is_lone(const Request* request, commands::Flag unless) {
 template <typename Visit>
 void for_each_named_key(const Request& request, const keyspace::Catalog& catalog, Visit visit) {
   for (const keyspace::Watch& watch : request.watches) visit(catalog.databases[watch.database].keys, watch.key);
+  for (View rest = request.terms && request.terms->plan ? request.terms->plan->footprint : View(); !rest.empty();) {
+    rest = cache::Footprint::read(rest, [&](const store::Key& key) { visit(key.space, key.name); }, [](const auto&) {});
+  }
   const store::Space space = catalog.databases[request.database].keys;
   for (const Step& step : request.steps) {
     commands::for_each_key(*step.command, step.args, [&](size_t index) { visit(space, step.args[index]); });
@@ -61,13 +64,17 @@ bool Runner::has_keys(const Request& request) const {
   return all;
 }
 
+void Runner::open_keys(const Request& request) {
+  try {
+    for_each_named_key(request, catalog_, [&](store::Space space, View key) { txn_.find(space, key); });
+  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): the rest can wait for its run
+  }
+}
+
 bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold) {
   if (has_keys(request)) return true;
   txn_.begin(kScoutingLimit);
-  try {
-    for_each_named_key(request, catalog_, [&](store::Space space, View key) { txn_.find(space, key); });
-  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): the rest can wait for its turn
-  }
+  open_keys(request);
   const bool cold = txn_.cold();
   cold ? txn_.abort_and_wait(make_hold()) : txn_.abort();
   return !cold;
@@ -90,16 +97,16 @@ keyspace::Context Runner::context_for(const Run& how) {
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
   cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(catalog_);
-  limit.units = std::min(limit.units, how.allowance);
+  limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
+           how.allowance.records};
   txn_.begin(limit, how.hold);
   txn_.set_passes_cost(catalog_.behaviour >= 2);
-  txn_.limit_while_warm(how.warm_units_max);
   txn_.give_up_past(how.patience);
   ran_through_ = request != nullptr;
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
   keyspace::Context context = context_for(how);
-  context.scouting = context.dry && is_lone(request, commands::kHidden);
+  context.scouting = how.purpose == Purpose::kScout && is_lone(request, commands::kHidden);
   if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
   const bool may_stream = is_lone(request, commands::kNoScript) && !request->transaction && !request->once;
   streaming_ = {may_stream ? how.spill : nullptr, &reply, &context};
@@ -115,6 +122,10 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run
     }
   } else {
+    if (how.footprint != nullptr) {
+      if (!how.lists_named_keys) open_keys(*request);
+      txn_.note_into(*how.footprint);
+    }
     run_request(*request, context, reply, outcome);
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
@@ -226,7 +237,11 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
 
   undo(request, savepoint, context, outcome);
   reply.rewind(start);
-  outcome.bounced = txn_.units() > txn_.limit().units && txn_.limit().units < catalog_.settings.work.units;
+  const cache::WorkLimit& limit = txn_.limit();
+  const cache::WorkLimit& most = catalog_.settings.work;
+  outcome.strayed = over_limit && txn_.records_met() > limit.records;
+  outcome.bounced = outcome.strayed ||
+                    (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));
   reply.error(*error);
 }
 

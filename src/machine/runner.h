@@ -28,10 +28,11 @@ class Runner {
     cache::Hold* hold = nullptr;  // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;
-    Spill* spill = nullptr;           // lets a lone read command with a long reply stream it, free of the work limit
-    uint64_t allowance = UINT64_MAX;  // of units. If that is below the work limit and runs out, it bounces
-    cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::Txn::give_up_past
-    uint64_t warm_units_max = UINT64_MAX;               // see cache::Txn::limit_while_warm
+    Spill* spill = nullptr;  // lets a lone read command with a long reply stream it, free of the work limit
+    cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
+    cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};   // see cache::Txn::give_up_past
+    cache::Footprint* footprint = nullptr;               // is told what it meets
+    bool lists_named_keys = false;                       // there
   };
   enum class End : uint8_t {
     kDone,
@@ -51,11 +52,10 @@ class Runner {
   // Runs requests dry, each on top of the writes of those before it, until `next` gives null. Their reads are started.
   void rehearse(Visitor<const Request*(Run&)> next);
 
-  // Both return whether the keys that the request names are known without the disk. The second starts their reads.
+  // Both return whether the records that the request or its plan names are known without the disk. The second starts
+  // their reads.
   bool has_keys(const Request& request) const;
   bool load_keys(const Request& request, Visitor<cache::Hold&()> make_hold);
-
-  bool ran_through() const { return ran_through_; }  // the last request, to its end with no error
 
   // Of every write ever applied, in order.
   uint64_t fingerprint() const { return fingerprint_; }
@@ -67,6 +67,7 @@ class Runner {
 
  private:
   keyspace::Context context_for(const Run& how);
+  void open_keys(const Request& request);
   void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
                 Outcome& outcome);

@@ -6,63 +6,131 @@ namespace {
 // Both leave a write the time to run before its deadline.
 constexpr Duration kRestMax = 600ms;
 constexpr Duration kPatience = 800ms;
-constexpr Duration kTurnMax = 3s;  // then its caller is taken to be gone
+constexpr Duration kPatienceWithReader = 2s;  // after it has read for twice as long as this node
+// A write whose records took long to read has been refused meanwhile, and its client has to send it again.
+constexpr Duration kKept = 2s;
+constexpr Duration kKeptWhileOthersWait = 300ms;
+constexpr Duration kOfferPeriod = 5ms;
+constexpr Duration kSilenceMax = 3s;  // then the caller is taken to be gone
 
 }  // namespace
 
 void Turns::call() { calling_ = calling_ || owner_.say(Call{}); }
 
-void Turns::on_call(feed::Incarnation origin, keyspace::Version version) {
-  calls_.push_back({.origin = origin, .version = version});
-  alarm_->this_turn();
+void Turns::on_word(feed::Incarnation origin, Word word) {
+  std::visit(Cases{[](const Fence&) {}, [&](const Call&) { calls_.push_back({origin, ground_.state.version + 1}); },
+                   [&](List& list) { on_list(std::move(list)); },
+                   [&](const Reading& reading) {
+                     if (is_first(reading.call)) turn_->reading.insert(origin);
+                   },
+                   [&](const Ready& ready) {
+                     absent_.erase(origin);
+                     if (!is_first(ready.call)) return;
+                     turn_->reading.erase(origin);
+                     turn_->ready.insert(origin);
+                     turn_->heard_at = ground_.env.loop.now();
+                   },
+                   [&](const Pass&) { on_turn_over(origin, 0us); }},
+             word);
+  if (!calls_.empty()) alarm_->this_turn();
 }
 
-void Turns::on_ready(feed::Incarnation origin, keyspace::Version call) {
-  absent_.erase(origin);
-  const auto open = std::ranges::find(calls_, call, &Open::version);
-  if (open != calls_.end()) open->ready.insert(origin);
-  alarm_->this_turn();
+// Its caller has given up on the calls before it.
+void Turns::on_list(List list) {
+  if (std::ranges::count(calls_, list.call, &OpenCall::version) == 0) return;
+  while (calls_.front().version != list.call) drop_first();
+  Turn& turn = begin_turn();
+  turn.announced = true;
+  turn.listed_at = turn.heard_at;
+  turn.unread = turn.footprint = std::move(list.footprint);
+  turn.hold.emplace(ground_.cache, [this] { alarm_->this_turn(); }).set_apart();
 }
 
 void Turns::on_turn_over(feed::Incarnation origin, Duration took) {
-  rested_at_ = std::max(rested_at_, loop_.now() + std::min(took, kRestMax));
-  while (std::ranges::count(calls_, origin, &Open::origin) > 0) drop_first();
+  rested_at_ = std::max(rested_at_, ground_.env.loop.now() + std::min(took, kRestMax));
+  while (std::ranges::count(calls_, origin, &OpenCall::origin) > 0) drop_first();
   alarm_->this_turn();
+}
+
+Turns::Turn& Turns::begin_turn() {
+  turn_ = std::make_unique<Turn>();
+  turn_->heard_at = ground_.env.loop.now();
+  return *turn_;
 }
 
 void Turns::drop_first() {
   if (calls_.front().origin == owner_.incarnation()) calling_ = false;
   calls_.pop_front();
-}
-
-bool Turns::all_are_ready(const Open& call) const {
-  return std::ranges::all_of(state_.roster.seats(), [&](const auto& seat) {
-    return call.ready.contains(seat.first) || absent_.contains(seat.first);
-  });
+  turn_.reset();
 }
 
 void Turns::advance() {
   for (; !calls_.empty(); drop_first()) {
-    Open& call = calls_.front();
-    if (!call.first_since) call.first_since = loop_.now();
-    if (!has_come(rested_at_)) return;
-    if (!std::exchange(call.answered, true)) owner_.say(Ready{call.version});
-    if (!call.given) {
-      if (!all_are_ready(call) && !has_come(*call.first_since + kPatience)) return;
-      absent_.clear();
-      for (const auto& [node, seat] : state_.roster.seats()) {
-        if (!call.ready.contains(node)) absent_.insert(node);
-      }
-      call.given = true;
-      if (call.origin == owner_.incarnation()) owner_.on_turn();
-    }
-    if (!has_come(*call.first_since + kTurnMax)) return;
+    if (!turn_) begin_turn();
+    if (!go_on(calls_.front(), *turn_) || !has_come(turn_->heard_at + kSilenceMax)) return;
+    if (calls_.front().origin == owner_.incarnation() && !turn_->taken) owner_.say(Pass{});
   }
+}
+
+// Returns whether all that is left is to wait for a word from the caller.
+bool Turns::go_on(const OpenCall& call, Turn& turn) {
+  const bool own = call.origin == owner_.incarnation();
+  if (own && !std::exchange(turn.announced, true)) {
+    std::optional<Bytes> footprint = owner_.choose_heavy();
+    turn.taken = !footprint;
+    owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});
+  }
+  if (!turn.listed_at) return true;
+  if (!read(call, turn) || !has_come(rested_at_)) return false;
+  if (!std::exchange(turn.said_ready, true)) owner_.say(Ready{call.version});
+  if (!turn.given_at && !await_others(turn)) return false;
+  if (own && !turn.taken) offer(turn);
+  return !own || turn.taken;
+}
+
+bool Turns::read(const OpenCall& call, Turn& turn) {
+  if (turn.read_at) return true;
+  if (!turn.hold->waiting()) turn.unread = turn.hold->fetch(turn.unread);
+  if (turn.hold->waiting()) {
+    if (!std::exchange(turn.said_reading, true)) owner_.say(Reading{call.version});
+  } else if (!turn.unread.empty()) {
+    alarm_->next_turn();
+  } else {
+    turn.read_at = ground_.env.loop.now();
+    turn.footprint = Bytes();
+  }
+  return turn.read_at.has_value();
+}
+
+bool Turns::await_others(Turn& turn) {
+  const auto& seats = ground_.state.roster.seats();
+  const auto is_awaited = [&](const auto& seat) {
+    return !turn.ready.contains(seat.first) && !absent_.contains(seat.first);
+  };
+  const Instant last_chance = turn.reading.empty()
+                                  ? *turn.listed_at + kPatience
+                                  : *turn.read_at + (*turn.read_at - *turn.listed_at) + kPatienceWithReader;
+  if (std::ranges::any_of(seats, is_awaited) && !has_come(last_chance)) return false;
+  absent_.clear();
+  for (const auto& [node, seat] : seats) {
+    if (!turn.ready.contains(node)) absent_.insert(node);
+  }
+  turn.given_at = turn.heard_at = ground_.env.loop.now();
+  return true;
+}
+
+void Turns::offer(Turn& turn) {
+  turn.taken = owner_.take_turn();
+  if (turn.taken) return;
+  const bool was_slow = turn.said_reading || *turn.given_at - *turn.listed_at > kRestMax;
+  const Duration kept = !was_slow ? 0us : calls_.size() > 1 ? kKeptWhileOthersWait : kKept;
+  turn.taken = ground_.env.loop.now() >= *turn.given_at + kept;
+  turn.taken ? void(owner_.say(Pass{})) : alarm_->after(kOfferPeriod);
 }
 
 // Else it sets the alarm for then.
 bool Turns::has_come(Instant time) {
-  const Duration left = time - loop_.now();
+  const Duration left = time - ground_.env.loop.now();
   if (left > 0us) alarm_->after(left);
   return left <= 0us;
 }

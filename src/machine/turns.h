@@ -1,16 +1,16 @@
-// Gives heavy writes their turns: one at a time in the whole cluster, at the pace of its slowest node.
+// Gives heavy writes their turns: one at a time in the whole cluster, and only when every node is ready for it.
 //
-// A node that has one *calls*, and calls queue in log order. Each node says that it is ready for the first call once it
-// has rested for as long as the last heavy write took it. When all have, the caller logs its write. A node that does
-// not answer in time is not waited for again until it does. Nothing here decides an outcome.
+// A node that has one *calls*, and calls queue in log order. When a call is first, its node logs the write's footprint.
+// Each node reads those records, rests for as long as the last heavy write took it, and says that it is ready. When all
+// have, the caller logs the write. A node that does not answer in time is not waited for again until it does. Nothing
+// here decides an outcome.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
-#include "io/loop.h"
-#include "machine/checkpoint.h"
+#include "machine/dry_run.h"
 #include "machine/words.h"
 
 namespace lockstep::machine {
@@ -22,39 +22,59 @@ class Turns {
     virtual ~Owner() = default;
     virtual bool say(const Word& word) = 0;  // false if this node may not propose
     virtual feed::Incarnation incarnation() const = 0;
-    virtual void on_turn() = 0;  // log a heavy write now, or say Pass
+    virtual std::optional<Bytes> choose_heavy() = 0;  // the write for the coming turn: its footprint
+    // Logs that write and returns true, if it can. Asked again and again during this node's turn.
+    virtual bool take_turn() = 0;
   };
 
-  Turns(io::Loop& loop, const Checkpoint& state, Owner& owner)
-      : loop_(loop), state_(state), owner_(owner), alarm_(loop.alarm([this] { advance(); })) {}
+  Turns(const DryRun::Ground& ground, Owner& owner)
+      : ground_(ground), owner_(owner), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
 
   void call();  // unless this node's last call is still open
 
   // From the log.
-  void on_call(feed::Incarnation origin, keyspace::Version version);
-  void on_ready(feed::Incarnation origin, keyspace::Version call);
+  void on_word(feed::Incarnation origin, Word word);
   void on_turn_over(feed::Incarnation origin, Duration took);
 
  private:
-  struct Open {
+  using Nodes = absl::flat_hash_set<feed::Incarnation>;
+  struct OpenCall {
     feed::Incarnation origin = 0;
     keyspace::Version version = 0;
-    absl::flat_hash_set<feed::Incarnation> ready;
-    std::optional<Instant> first_since;
-    bool answered = false;
-    bool given = false;
+  };
+  // How far the first call has come, as this node sees it.
+  struct Turn {
+    Instant heard_at;  // of it, last
+    bool announced = false;
+    std::optional<Instant> listed_at;
+    Bytes footprint;
+    View unread;
+    std::optional<cache::Hold> hold;
+    std::optional<Instant> read_at;
+    bool said_reading = false;
+    bool said_ready = false;
+    Nodes reading;
+    Nodes ready;
+    std::optional<Instant> given_at;
+    bool taken = false;
   };
 
+  void on_list(List list);
   void advance();
+  bool go_on(const OpenCall& call, Turn& turn);
+  bool read(const OpenCall& call, Turn& turn);
+  bool await_others(Turn& turn);
+  void offer(Turn& turn);
   bool has_come(Instant time);
-  bool all_are_ready(const Open& call) const;
+  bool is_first(keyspace::Version call) const { return turn_ && calls_.front().version == call; }
+  Turn& begin_turn();
   void drop_first();
 
-  io::Loop& loop_;
-  const Checkpoint& state_;
+  DryRun::Ground ground_;
   Owner& owner_;
-  std::deque<Open> calls_;
-  absl::flat_hash_set<feed::Incarnation> absent_;
+  std::deque<OpenCall> calls_;
+  std::unique_ptr<Turn> turn_;
+  Nodes absent_;
   Instant rested_at_;
   bool calling_ = false;
   std::unique_ptr<io::Alarm> alarm_;

@@ -15,12 +15,21 @@ struct Fence {
 
 // The rest belong to turns.h. A call is known by its version.
 struct Call {};
+struct List {
+  keyspace::Version call = 0;
+  Bytes footprint;
+  FIELDS(call, footprint)
+};
+struct Reading {
+  keyspace::Version call = 0;
+  FIELDS(call)
+};
 struct Ready {
   keyspace::Version call = 0;
   FIELDS(call)
 };
 struct Pass {};  // the caller has no use for its turn
 
-using Word = std::variant<Fence, Call, Ready, Pass>;
+using Word = std::variant<Fence, Call, Ready, Pass, List, Reading>;
 
 }  // namespace lockstep::machine

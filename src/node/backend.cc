@@ -70,10 +70,6 @@ bool Node::crowded() {
                                                    std::clamp(share, kOutboxOperationsMin, kOutboxOperationsMax);
 }
 
-bool Node::prepare(const machine::Request& request, Waiter& waiter) {
-  return !usable() || copy_->machine().preparer().prepare(request, waiter);
-}
-
 void Node::submit(const machine::Request& request, uint64_t ticket) {
   if (!outbox_) {
     lost_.push_back(ticket);
@@ -166,7 +162,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "apply_suspensions", applier.counters().suspensions, true},
                      {"lockstep", "bounced_writes", copy_->machine().admission().counters().bounces, true},
                      {"lockstep", "heavy_writes", copy_->machine().admission().counters().heavy_writes, true},
-                     {"lockstep", "musters", copy_->machine().preparer().musters_called(), true},
+                     {"lockstep", "surveyed_writes", copy_->machine().admission().surveys(), true},
                      {"lockstep", "apply_busy_us", static_cast<uint64_t>(applier.counters().busy.count()), true},
                      {"lockstep", "apply_backlog_bytes", applier.backlog_bytes()},
                      {"lockstep", "stored_bytes", cache.stored_bytes()},

@@ -85,6 +85,34 @@ TEST_F(ColdWork, AScriptOnManyColdKeysHoldsUpNobodyAndRunsOnce) {
   EXPECT_LT(longest_write, 200ms);
 }
 
+TEST_F(ColdWork, AChainOfColdKeysDelaysOnlyItsOwnClient) {
+  constexpr int kLinks = 3000;
+  ask({"EVAL", "for i = 1, ARGV[1] - 1 do redis.call('SET', 'link' .. i, 'link' .. i + 1) end", "0",
+       std::to_string(kLinks)});
+  fill_and_go_cold();
+  for (sim::Member& member : cluster.nodes()) member.machine.disk().timing().read = {2ms, 2ms};
+  EXPECT_EQ(ask({"EVAL",
+                 "local key, n = 'link1', 0 while key do key, n = redis.call('GET', key), n + 1 end "
+                 "return tostring(redis.call('INCRBY', 'links', n))",
+                 "0"}),
+            std::to_string(kLinks));
+  world.run_for(2s);
+  EXPECT_LT(longest_write, 200ms);
+}
+
+TEST_F(ColdWork, AScriptThatScansColdKeysDelaysOnlyItsOwnClient) {
+  fill_and_go_cold();
+  for (sim::Member& member : cluster.nodes()) member.machine.disk().timing().read = {10ms, 10ms};
+  EXPECT_EQ(
+      ask({"EVAL",
+           "local at, n = '0', 0 repeat local step = redis.call('SCAN', at, 'MATCH', 'k1*') at = step[1] "
+           "for _, key in ipairs(step[2]) do n = n + redis.call('DEL', key) end until at == '0' return tostring(n)",
+           "0"}),
+      "3111");
+  world.run_for(2s);
+  EXPECT_LT(longest_write, 200ms);
+}
+
 TEST_F(ColdWork, AWriteWaitsForAnotherNodeThatIsSlowerToRead) {
   fill_and_go_cold();
   cluster.node(2).machine.disk().timing().read = {20ms, 20ms};

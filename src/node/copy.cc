@@ -45,7 +45,11 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
       std::max(options.memory_bytes / 2, kGiftBytesPerSecondMin));
   self->sweeper_ = std::make_unique<Sweeper>(
       self->machine_->ground(), [&owner] { return owner.log_time(); },
-      [self] { return self->propose(machine::Kind::kSweep); });
+      [self] {
+        const machine::Checkpoint& state = self->machine_->state();
+        return self->propose(machine::Kind::kSweep,
+                             state.catalog.behaviour >= 2 ? serialize(state.last_sweep) : Bytes());
+      });
   self->audits_.due_in(self->audit_interval_, self->members());
   return copy;
 }

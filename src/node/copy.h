@@ -61,7 +61,6 @@ class Copy final : private machine::Machine::Listener {
   feed::Incarnation incarnation() const override { return owner_.incarnation(); }
   void on_refused(uint64_t ticket) override { owner_.on_own(ticket, {}, {.bounced = true}); }
   void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
-  bool say(View detail) override { return propose(machine::Kind::kPlace, detail); }
 
   void pace();
   bool propose(machine::Kind kind, View detail = {});

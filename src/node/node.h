@@ -27,7 +27,6 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void expect_keys(int database, std::span<const uint64_t> hashes) override;
   std::optional<machine::Refusal> refusal() override;
   bool crowded() override;
-  bool prepare(const machine::Request& request, Waiter& waiter) override;
   void submit(const machine::Request& request, uint64_t ticket) override;
   uint64_t request_barrier() override;
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }

@@ -47,9 +47,10 @@ void Sweeper::read() {
     tried_at_ = now;
   }
   if (run_) {
-    const bool warm = run_->advance(nullptr, run_time_);
-    cold_ = run_->was_cold();
-    if (!warm) return;
+    const cache::Hold& hold = run_->hold();
+    if (!hold.waiting() && !hold.is_stubborn()) run_->run(ground_.runner, nullptr, {.now = run_time_});
+    cold_ = hold.waits() > 0;
+    if (hold.waiting()) return;
   }
   chore_.due_in(0us, ground_.state.roster.seats().size());
 }

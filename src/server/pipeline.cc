@@ -23,11 +23,9 @@ constexpr uint16_t kColdRoundsOfHugeRead = 4;
 constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
-constexpr size_t kLargeRequestBytes = 16 * kKiB;
-constexpr View kStillCold = "the data that this write needs is still being read from disk; send it again";
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
-constexpr View kNoTurn = "costly writes take turns, and this one's has not come in time; send it again";
+constexpr View kNoTurn = "this costly write is waiting for its turn, or its data is still being read; send it again";
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 
 Bytes error_reply(View text) {
@@ -178,17 +176,12 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
   const Instant arrival = inbox_.arrival();
-  if (clients_.coarse_now() - arrival >= kWriteWaitMax) {
-    return refuse(Refusal::kTryAgain, intent.writes && waiter_.hold ? kStillCold : View());
-  }
+  if (clients_.coarse_now() - arrival >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
   if (cause) return wait(Wait::kRoom);
   if ((in_flight_ >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
       clients_.backend.crowded()) {
     return wait(in_flight_ > 0 ? Wait::kReplies : Wait::kProgress);
   }
-  // The small writes of a pipeline must not wait for the disk one after another.
-  const bool may_wait = intent.writes && !asking_ && (in_flight_ == 0 || request_bytes_ >= kLargeRequestBytes);
-  if (may_wait && !clients_.backend.prepare(request, waiter_)) return wait(Wait::kDisk);
 
   count_held_back();
   const uint64_t ticket = clients_.in_flight.add({.connection = this,

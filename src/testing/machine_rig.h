@@ -73,7 +73,6 @@ class MachineRig final : private machine::Machine::Listener, private feed::LogCl
   machine::Outbox outbox{env.loop, *this, 1};
   Callback<void(Bytes payload)> on_proposal;
   Callback<void(uint64_t ticket, View reply)> on_reply;
-  Callback<bool(View detail)> on_say = [](View /*detail*/) { return false; };
   uint64_t sweeps = 0;
   UnixMs swept_at = 0;
 
@@ -84,7 +83,6 @@ class MachineRig final : private machine::Machine::Listener, private feed::LogCl
   void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
   void on_signal(machine::Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
-  bool say(View detail) override { return on_say(detail); }
 
   void read_from(Position /*next*/) override {}
   void pause_entries(bool /*paused*/) override {}

@@ -1,0 +1,44 @@
+# Admission: no client may fill the log with work
+
+## The problem
+
+Every node applies every write, one after another. The work limit bounds one write, and nothing bounded how many were logged:
+a node counted its writes in flight, not what they cost. One pipeline of 300 `ZUNIONSTORE`s of 100,000 members, each legal alone,
+made every node lose its lease. A `SUNIONSTORE` that named a set with a member of 1 MB 100,000 times froze them for 19 to 36 s
+within the limit, since elements were counted and their bytes were not.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| one unknown write in flight for each connection | a multiplexed connection's small writes would wait for each other, and 100 connections still send 100 |
+| run every write dry on its node, and admit by that | doubles the cost of writes on a small cluster, and can be wrong: in `COPY big x`, `ZUNIONSTORE y 1 x`, `DEL x`, pipelined, the dry run sees no `x` |
+| a budget of units for each millisecond of log time, and an error past it | needs a rate that suits every machine, and an innocent script gets the error while somebody else drains the budget |
+| **an allowance that is logged with the write; past it the write bounces, and its node sends it again** | holds whatever was guessed, costs a small write 4 to 6 bytes, and gives no errors |
+
+The first three were rejected by those arguments and not built.
+
+## How it came out
+
+**The bound needs no clock.** A write says how much extra work its node had applied when it sent it. If more than a window
+(131,072 units) has come first by its turn, it gets only a small allowance. So the work queued in front of a node is bounded
+however many nodes send, and the rate follows the machines.
+
+**A bounce voids its connection's later writes** until its node logs a fence. Voiding by time was considered, so that no fence
+would be needed, but a proposal that is resent after a failover may be any age, and a pipeline would then run with a hole in it.
+
+**Heavy writes take turns through the log.** The first plan was a second window, with a rest after each heavy write. Then the
+fastest node, which finishes and rests first, always wins, and a slow node is never waited for. That is also why `test_work_limit.py`
+lost a lease at times: its client was answered by the fastest node, and sent the next while the smallest was still at the last.
+A queue of calls is fair, and "ready" from every node sets the pace by the slowest. The same exchange carries the names of
+the write's records ([cold-keys.md](cold-keys.md)), so it replaced musters.
+
+**Cheapest first starved the heavy.** A bounced write asks for 8 times more each time, and cheap ones go first, so a bystander's
+script does not queue behind a crowd. With 100 clients that each sent one heavy script, all climbed together, and none had proved heavy
+by its deadline: 0 ran. Now the one that has waited longest goes straight to the top, as long as no heavy write is known.
+
+**A crowded node shuts nobody out.** Writes that wait for their turn count toward the node's limit on writes in flight, so four deep
+pipelines could have filled it for 1.5 s. Past it, each connection may still have 16 small requests.
+
+The simulator, which makes writes bounce at random, found the one bug at once: a read between two writes was given an allowance
+too, bounced on its own node alone, and the copies drifted.
