@@ -15,6 +15,8 @@ constexpr Duration kSliceMin = 200us;
 constexpr Duration kSliceMax = 4ms;
 constexpr Duration kSliceOfLongOperation = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
+constexpr Duration kRiderPollPeriod = 200us;
+constexpr Duration kRiderWaitMax = 200ms;
 constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
 // Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
 constexpr Duration kLongWait = 500us;
@@ -223,6 +225,11 @@ bool Applier::is_current_sweep() const {
          (operation_.detail.empty() || operation_.detail == serialize(state_.last_sweep));
 }
 
+// A read that is still finishing could not have the records that a later flush or overwrite discards.
+bool Applier::yields_to_riders() const {
+  return listener_.has_late_riders() && (state_.version >= yielding_through_ || env_.loop.now() < yielding_until_);
+}
+
 bool Applier::is_void(const Queued& queued) const {
   if (const auto& terms = operation_.request.terms) return state_.allowances.voids(queued.origin, terms->connection);
   return queued.own != nullptr && !queued.own->read.empty() &&
@@ -235,6 +242,10 @@ bool Applier::run_in_turn(Queued& queued) {
       queued.hold && (queued.hold->is_stubborn() || env_.chaos.sometimes("an operation is suspended"));
   const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
   const Instant start = heavy ? env_.loop.now() : Instant();
+  if (queued.discards && yields_to_riders()) {
+    pump_->after(kRiderPollPeriod);
+    return false;
+  }
   const auto make_hold = [&]() -> cache::Hold& { return hold_of(queued, state_.version + 1); };
   const bool planned = operation_.request.terms && operation_.request.terms->plan;
   if (planned && !heavy && !queued.hold && !runner_.load_keys(operation_.request, make_hold)) return false;
@@ -244,6 +255,15 @@ bool Applier::run_in_turn(Queued& queued) {
   queued.is_long = queued.is_long || end == Runner::End::kGaveUp;
   if (queued.is_long) end = execute_a_slice(queued, stubborn);
   if (heavy) heavy_time_ += env_.loop.now() - start;
+  if (end == Runner::End::kWouldDiscard) {
+    queued.discards = true;
+    if (state_.version >= yielding_through_) {
+      yielding_through_ = state_.version + operations_.size();
+      yielding_until_ = env_.loop.now() + kRiderWaitMax;
+    }
+    pump_->after(kRiderPollPeriod);
+    return false;
+  }
   if (end == Runner::End::kDone) {
     ran_long_ = ran_in_->units() > kUnitsOfLongOperation;
     return true;
@@ -333,6 +353,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size());
   }
   if (real && !suspended()) how.patience = kUnslicedWork;
+  how.may_discard = purpose != Runner::Purpose::kApply || !yields_to_riders();
   if (real) ran_in_ = &runner.txn();
   const bool owed = real && queued.own != nullptr && queued.own->ticket;
   how.traced = owed && queued.own->traced;
@@ -398,15 +419,22 @@ cache::Hold& Applier::hold_of(Queued& queued, keyspace::Version version) {
 }
 
 void Applier::warm_after(keyspace::Version version) {
-  std::array<uint64_t, kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  std::array<uint64_t, 2 * kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
   int database = 0;
-  warmed_ = std::min(version + hashes.size(), state_.version + operations_.size());
-  for (; version < warmed_; ++version) {
-    const std::optional<LikelyKey> key = likely_key(operations_[version - state_.version].bytes);
-    if (!key || (count > 0 && key->database != database)) continue;
+  const auto add = [&](View operation) {
+    const std::optional<LikelyKey> key = likely_key(operation);
+    if (!key || (count > 0 && key->database != database)) return;
     database = key->database;
     hashes[count++] = hash64(key->name);
+  };
+  const keyspace::Version end = state_.version + operations_.size();
+  for (warmed_ = version; warmed_ < end && count < kWarmedTogether && warmed_ < version + kWarmedTogether; ++warmed_) {
+    const Queued& queued = operations_[warmed_ - state_.version];
+    add(queued.bytes);
+    for (const Outbox::Submission& rider : queued.riders.first(std::min(queued.riders.size(), hashes.size() - count))) {
+      add(Decoder(rider.read).string());
+    }
   }
   cache_.warm(state_.catalog.databases[database].keys, std::span(hashes).first(count));
 }

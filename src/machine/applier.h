@@ -38,6 +38,7 @@ class Applier {
     virtual void on_late_rider(const Request& /*request*/, const Runner::Run& /*how*/, bool /*is_long*/,
                                uint64_t /*ticket*/) {}
     virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
+    virtual bool has_late_riders() const { return false; }
     virtual void on_entry_applied() {}
     // After a run of work, outside all of it: the one call that may read.
     virtual void on_rest() {}
@@ -91,7 +92,8 @@ class Applier {
     std::unique_ptr<cache::Hold> hold;
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
     bool is_long = false;
-    uint16_t lookups = 0;  // of records; known once it has been run dry, or has stalled
+    bool discards = false;  // records, so it yields to late riders
+    uint16_t lookups = 0;   // of records; known once it has been run dry, or has stalled
   };
   struct QueuedEntry {
     feed::Entry entry;
@@ -105,6 +107,7 @@ class Applier {
   void ride(Queued& carrier);
   bool step(Queued& queued);
   bool is_current_sweep() const;
+  bool yields_to_riders() const;
   bool is_void(const Queued& queued) const;
   void run_rider(Queued& rider);
   bool run_in_turn(Queued& queued);
@@ -145,6 +148,10 @@ class Applier {
 
   keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall
   bool rehearsal_due_ = false;
+
+  // The operations that were queued at a first yield share one deadline, so that yields cannot add up.
+  keyspace::Version yielding_through_ = 0;
+  Instant yielding_until_;
 
   Instant rested_at_;
   Duration heavy_time_{0};                // that the next operation has taken so far, if it is heavy

@@ -13,6 +13,7 @@ class LateRiders {
   using Answer = Callback<void(uint64_t ticket, View reply, const Outcome& outcome)>;
   explicit LateRiders(Answer answer) : answer_(std::move(answer)) {}
 
+  bool any() const { return !riders_.empty(); }
   void add(PinnedReads& reads, const Request& request, const Runner::Run& how, bool is_long, uint64_t ticket) {
     Rider& rider = riders_.emplace_front(Rider{.all = this, .ticket = ticket, .protocol = request.protocol});
     rider.place = riders_.begin();

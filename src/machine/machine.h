@@ -88,6 +88,7 @@ class Machine final : private Applier::Listener {
   void on_signal(Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
   void on_rest() override;
+  bool has_late_riders() const override { return late_riders_.any(); }
 
   Backend::Read collect(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                         Outcome& outcome);

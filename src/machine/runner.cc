@@ -64,6 +64,11 @@ bool Runner::has_keys(const Request& request) const {
   return all;
 }
 
+bool Runner::discards() {
+  const cache::Txn::Savepoint now = txn_.mark();
+  return now.drops + now.erasures > 0;
+}
+
 void Runner::open_keys(const Request& request) {
   try {
     for_each_named_key(request, catalog_, [&](store::Space space, View key) { txn_.find(space, key); });
@@ -133,7 +138,8 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
   const bool gave_up = txn_.gave_up() || (txn_.cold() && txn_.kind() == cache::Txn::Kind::kShared);
-  if (!txn_.cold() && !gave_up && !too_early && !context.dry && !outcome.bounced) {
+  const bool must_wait = !how.may_discard && discards();
+  if (!txn_.cold() && !gave_up && !must_wait && !too_early && !context.dry && !outcome.bounced) {
     txn_.commit();
     fingerprint_ = fingerprint;
     counts_.add(context.counts);
@@ -147,6 +153,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   }
   txn_.abort();
   if (gave_up) return End::kGaveUp;
+  if (must_wait) return End::kWouldDiscard;
   if (!too_early) return End::kDone;
   return context.needs_sweep ? End::kNeedsSweep : End::kNeedsTime;
 }
@@ -238,7 +245,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   undo(request, savepoint, context, outcome);
   reply.rewind(start);
   const cache::WorkLimit& limit = txn_.limit();
-  const cache::WorkLimit& most = catalog_.settings.work;
+  const cache::WorkLimit most = work_limit_of(catalog_);
   outcome.strayed = over_limit && txn_.records_met() > limit.records;
   outcome.bounced = outcome.strayed ||
                     (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));

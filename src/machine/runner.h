@@ -28,7 +28,8 @@ class Runner {
     cache::Hold* hold = nullptr;  // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;
-    Spill* spill = nullptr;  // lets a lone read command with a long reply stream it, free of the work limit
+    bool may_discard = true;  // records without reading them, which takes them from pinned reads
+    Spill* spill = nullptr;   // lets a lone read command with a long reply stream it, free of the work limit
     cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
     cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};   // see cache::Txn::give_up_past
     cache::Footprint* footprint = nullptr;               // is told what it meets
@@ -36,10 +37,11 @@ class Runner {
   };
   enum class End : uint8_t {
     kDone,
-    kCold,        // undone; the hold that `make_hold` gave is now waiting
-    kGaveUp,      // undone; it ran out of patience, or was cold on a client thread
-    kNeedsTime,   // undone; a read met a deadline that log time may have passed
-    kNeedsSweep,  // undone; a read can be answered only once more overdue keys are gone
+    kCold,          // undone; the hold that `make_hold` gave is now waiting
+    kGaveUp,        // undone; it ran out of patience, or was cold on a client thread
+    kWouldDiscard,  // undone
+    kNeedsTime,     // undone; a read met a deadline that log time may have passed
+    kNeedsSweep,    // undone; a read can be answered only once more overdue keys are gone
   };
 
   Runner(cache::Cache& cache, keyspace::Catalog& catalog, cache::Txn::Kind kind = cache::Txn::Kind::kMain)
@@ -67,6 +69,7 @@ class Runner {
 
  private:
   keyspace::Context context_for(const Run& how);
+  bool discards();
   void open_keys(const Request& request);
   void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,

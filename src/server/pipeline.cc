@@ -183,6 +183,7 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
     return wait(in_flight_ > 0 ? Wait::kReplies : Wait::kProgress);
   }
 
+  if (!intent.writes && inbox_.rest().size() > request_bytes_) warm();
   count_held_back();
   const uint64_t ticket = clients_.in_flight.add({.connection = this,
                                                   .tally = session_.tally,
