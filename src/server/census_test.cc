@@ -120,6 +120,28 @@ TEST_F(Subscribers, NamedConnectionsOfAllNodesAreListed) {
   EXPECT_THAT(asker_("CLIENT LIST"), Not(HasSubstr("worker")));
 }
 
+TEST(ManyNodes, EachSendsOneNoteASecondAndOneListAfterAnOutage) {
+  constexpr size_t kNodes = 100;
+  testing::Front front(kNodes);
+  const auto notes_in = [&](Duration time) {
+    for (size_t node = 0; node < kNodes; ++node) front.node(node).submitted = 0;
+    front.world.run_until([] { return false; }, time);
+    uint64_t notes = 0;
+    for (size_t node = 0; node < kNodes; ++node) notes += front.node(node).submitted;
+    return notes;
+  };
+  for (size_t node = 0; node < kNodes; ++node) front.connect(node).send(fmt::format("SUBSCRIBE all own:{}", node));
+  notes_in(1s);
+  EXPECT_EQ(notes_in(2s), 2 * kNodes);
+  front.node(1).condition = feed::NodeState::kCutOff;
+  notes_in(4s);
+  Client& asker = front.connect(0);
+  EXPECT_EQ(asker("PUBLISH all hi"), fmt::format("{}", kNodes - 1));
+  front.node(1).condition = feed::NodeState::kServing;
+  EXPECT_LE(notes_in(2s), 3 * kNodes + 1);  // and a request from each, which one list answers
+  EXPECT_EQ(asker("PUBLISH all hi"), fmt::format("{}", kNodes));
+}
+
 TEST(RemoteSubscriptions, AGapIsNoticedOnceAndMendedByAList) {
   RemoteSubscriptions remote(kMiB);
   const auto note = [&](uint64_t number, bool begins, View topic) {

@@ -33,7 +33,9 @@ class Headroom {
     // A burst or a stall moves nothing, and after a move the clients have a period to follow.
     agreeing_ = step * last_step_ > 0 ? agreeing_ + 1 : 1;
     last_step_ = step;
-    if (step == 0 || agreeing_ < (step < 0 ? kPeriodsToFall : kPeriodsToRise)) return;
+    const bool retries = weight_ < too_much_ && weight_ + step >= too_much_ * 9 / 10;
+    if (step == 0 || agreeing_ < (step < 0 ? kPeriodsToFall : retries ? kPeriodsToRetry : kPeriodsToRise)) return;
+    if (step < 0 || retries) too_much_ = step < 0 ? weight_ : 0;
     weight_ = static_cast<uint8_t>(std::clamp(weight_ + step, kLeastWeight, int{kFullWeight}));
     agreeing_ = 0;
   }
@@ -43,8 +45,8 @@ class Headroom {
   static constexpr Duration kPeriodMax = 5s;
   static constexpr int kPeriodsToFall = 3;
   static constexpr int kPeriodsToRise = 5;
+  static constexpr int kPeriodsToRetry = 60;  // a weight near the one that was last too much
   static constexpr int kLeastWeight = 10;
-  // Between falling and rising lies more than one rise can cross.
   static constexpr int kStrainedPercent = 70;
   static constexpr int kRelaxedPercent = 50;
   static constexpr int kLeadPercent = 12;
@@ -58,6 +60,7 @@ class Headroom {
 
   uint8_t weight_ = kFullWeight;
   uint8_t busy_ = 0;
+  int too_much_ = 0;
   int last_step_ = 0;
   int agreeing_ = 0;  // periods in a row that pointed the same way
   Times last_;

@@ -69,6 +69,19 @@ TEST(Headroom, ASlowNodeSettlesOnWhatItCanCarryAndRecovers) {
   EXPECT_EQ(weights.back(), 100);
 }
 
+TEST(Headroom, ANodeThatTipsOverAtSomeShareSeldomTriesItAgain) {
+  Headroom node;
+  Duration idle{};
+  int seconds_strained = 0;
+  for (int second = 1; second <= 1000; ++second) {
+    const bool strained = node.weight() > 70;
+    seconds_strained += strained ? 1 : 0;
+    node.sample({Instant(second * 1s), idle += strained ? 0ms : 600ms}, 60);
+  }
+  EXPECT_LT(seconds_strained, 50);
+  EXPECT_GT(node.weight(), 45);
+}
+
 TEST(Headroom, NothingMovesForLightLoadEqualOverloadOrShortStalls) {
   EXPECT_THAT(weights_over_time(0.05, [](int) { return 2; }), ::testing::Each(100));
   EXPECT_THAT(weights_over_time(0.9, [](int) { return 1; }), ::testing::Each(100));
