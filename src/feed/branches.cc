@@ -90,8 +90,8 @@ void Branches::place(Child& child, Attach attach) {
   };
   const bool returning =
       std::ranges::any_of(children_, [&](const Child& other) { return same(other) && !other.place->insist; });
-  const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || upward_->is_root() || depth_ == 1) &&
-                      (attach.depth_below == 0 || depth_ + 1 < attach.depth_below);
+  const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || depth_ <= 1) &&
+                      (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && !limping_));
   const size_t insisting =
       std::ranges::count_if(children_, [](const Child& other) { return other.place && other.place->insist; });
   Child* lightest = nullptr;
@@ -176,9 +176,20 @@ void Branches::set_failing(bool failing, bool stranded) {
   stranded_at_ = std::min(stranded_at_.value_or(Instant::max()), loop_.now() + (stranded ? 0us : stranded_after_));
 }
 
+void Branches::set_limping(bool limping) {
+  limping_ = limping;
+  if (!limping || upward_ == nullptr || loop_.now() < warn_at_) return;
+  warn_at_ = loop_.now() + kLimpingRepeatedEvery;
+  upward_->suspect();
+  for (Child& child : children_) {
+    if (child.takes_entries()) child.channel.send(ToChild(Redirect{}));
+  }
+}
+
 void Branches::answer(const Answer& answer) {
   const Instant now = loop_.now();
   for (Child& child : children_) {
+    if (child.asks.empty()) continue;
     Answer own = answer;
     own.ask = 0;
     for (; !child.asks.empty() && child.asks.front().ticket <= answer.ask; child.asks.pop_front()) {

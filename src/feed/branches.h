@@ -19,6 +19,8 @@ class Branches {
   // none. Proposals take `shortcut` instead, if there is one.
   void reroute(Upward* upward, uint32_t depth, size_t fanout, Upward* shortcut = nullptr);
   void set_failing(bool failing, bool stranded);  // the way up is there, but seems dead
+  // This process often stalls. Its children are asked to look for a better place, and none that has a place is taken.
+  void set_limping(bool limping);
   void on_uncongested();
   void answer(const Answer& answer);
   void publish(uint32_t epoch, Position through);
@@ -81,6 +83,8 @@ class Branches {
   size_t fanout_ = 0;
   std::optional<Instant> stranded_at_;
   Instant shed_at_;
+  bool limping_ = false;
+  Instant warn_at_;
   const Child* long_sender_ = nullptr;  // one huge proposal is taken in at a time
   uint32_t epoch_ = 0;
   Position through_ = 0;

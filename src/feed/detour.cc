@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kPatienceMin = 3ms;
 constexpr Duration kPatienceMax = 100ms;  // a stream that is less regular than this is too thin to judge
+constexpr Duration kLateForAllMax = 20ms;
 constexpr Duration kClockStep = 1s;
 constexpr Duration kKeepOpenInterval = 1s;  // a desk drops a silent caller
 // Detours may add an eighth to the stream, or they would make it worse where every way is congested.
@@ -35,13 +36,19 @@ void Detour::aim(uint32_t depth, const Address& parent, const Address& top) {
 
 Duration Detour::patience() const { return std::max(4 * deviation_, kPatienceMin); }
 
-bool Detour::stream_is_late() const { return self_.loop.now() >= streamed_time_ + age_ + patience(); }
+// Below the top, a stream that is late but flows is most likely late for all, and a crowd that went round it would
+// take the followers' time from commits.
+Instant Detour::due(Instant stamped) const {
+  const Instant late = stamped + age_ + patience();
+  return depth_ == 1 ? late : std::clamp(streamed_at_ + patience(), late, late + kLateForAllMax);
+}
 
 void Detour::on_streamed(const raft::Records& records) {
   int64_t bytes = 0;
   for (const raft::Record& record : records) bytes += static_cast<int64_t>(record.size());
   credit_bytes_ = std::min(credit_bytes_ + (bytes / kStreamBytesPerCredit), kCreditBytesMax);
   streamed_time_ = time_of(records.back());
+  streamed_at_ = self_.loop.now();
 }
 
 void Detour::on_entries(bool streamed) {
@@ -63,8 +70,7 @@ void Detour::on_entries(bool streamed) {
   if (sources_.empty() || patience() > kPatienceMax) return overdue_->cancel();
   if (now >= opened_at_ + kKeepOpenInterval) keep_lines_open(now);
   retry_ = patience();
-  const Instant due = time + age_ + patience();
-  if (due > now) return overdue_->after(due - now);
+  if (due(time) > now) return overdue_->after(due(time) - now);
   if (std::ranges::none_of(lines_, [](const auto& line) { return line.second.waiting; })) on_overdue();
 }
 
@@ -108,7 +114,8 @@ void Detour::on_reply(DeskCall& call, FromDesk reply, Slice bulk) {
   if (history == nullptr || !records || records->empty()) return;
   if (records->front().position() > ring_.end() || records->back().position() < ring_.end()) return;
   // Below the top a detour has fewer hops than the stream, so it would bring news for ever.
-  if (credit_bytes_ > 0 && (depth_ == 1 || stream_is_late())) ask(call.replica(), line, records->back().position() + 1);
+  const bool wanted = depth_ == 1 || self_.loop.now() >= due(streamed_time_);
+  if (credit_bytes_ > 0 && wanted) ask(call.replica(), line, records->back().position() + 1);
   take_(history->epoch, std::move(*records));
 }
 

@@ -32,7 +32,7 @@ class Detour final : private DeskCall::Listener {
   void on_reply(DeskCall& call, FromDesk reply, Slice bulk) override;
   void on_hung_up(DeskCall& call, const Status& cause) override;
   Duration patience() const;
-  bool stream_is_late() const;
+  Instant due(Instant stamped) const;  // for the entry after one with that stamp
   void on_overdue();
   void keep_lines_open(Instant now);
   void ask(const Address& replica, Line& line, Position from);
@@ -51,6 +51,7 @@ class Detour final : private DeskCall::Listener {
   Position newest_ = 0;
   Instant newest_time_;    // its stamp, as if log time were this clock
   Instant streamed_time_;  // likewise, of the newest that the parent has sent
+  Instant streamed_at_;
   // How old the newest entry is when the next one comes. The mean includes the difference between the clocks.
   Duration age_{};
   Duration deviation_;

@@ -90,6 +90,9 @@ void Inbox::deliver() {
     Entry entry = to_entry(fetched_.empty() ? ring_.at(next_) : fetched_.front());
     if (!fetched_.empty()) fetched_.pop_front();
     ++next_;
+    for (const Proposal& proposal : entry.proposals) {
+      if (proposal.origin == self_.caller.incarnation && proposal.sequence == logged_ + 1) ++logged_;
+    }
     bytes += entry.bytes;
     self_.caller.bookmark = {{entry.term, entry.position}, entry.time};
     listener_.on_entry(std::move(entry));

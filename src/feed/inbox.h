@@ -19,6 +19,10 @@ class Inbox final : private Backfill::Listener {
   uint32_t epoch() const { return epoch_; }
   Position next() const { return next_; }  // to be delivered; 0 while delivery has stopped
 
+  // This node's proposals through here are in the entries that were delivered, or were settled.
+  uint64_t logged() const { return logged_; }
+  void on_settled(uint64_t sequence) { logged_ = std::max(logged_, sequence); }
+
   // False if they come from an epoch that this node has disowned.
   bool receive(uint32_t epoch, raft::Records records);
   void deliver();
@@ -53,6 +57,7 @@ class Inbox final : private Backfill::Listener {
   Position expected_ = 0;
   std::deque<raft::Record> fetched_;  // from `next_` on; two batches at most
   Position next_ = 0;
+  uint64_t logged_ = 0;
   bool paused_ = false;
   bool stopped_ = false;
 };

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "feed/branches.h"
+#include "feed/bypass.h"
 #include "feed/detour.h"
 #include "feed/inbox.h"
 #include "feed/outbox.h"
 #include "feed/placer.h"
+#include "feed/pulse.h"
 #include "feed/ring_desk.h"
 #include "feed/shortcut.h"
 #include "feed/trim_gate.h"
@@ -52,7 +54,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
                   if (!ended_ && epoch == inbox_.epoch() && inbox_.receive(epoch, std::move(records))) pass_on(false);
                 }),
         ring_desk_(env.loop, endpoint, inbox_),
-        outbox_(env.loop),
+        bypass_(self_),
+        pulse_(env.loop),
+        outbox_(env.loop, [this](uint64_t last, std::vector<Slice> run) { bypass_.on_sent(last, std::move(run)); }),
         branches_(env.loop, endpoint, options.self.zone, inbox_.ring(), kStrandedAfter),
         lobby_(self_, serialize(options.self), *this),
         placer_(
@@ -76,8 +80,11 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     return outlook_.full || outbox_.bytes() >= window_bytes_ ? Intake::kFull : Intake::kOpen;
   }
   uint64_t propose(Bytes payload) override { return outbox_.propose(std::move(payload)); }
-  void settle(uint64_t sequence) override { outbox_.settle(sequence); }
   void allow_packing() override { outbox_.allow_packing(); }
+  void settle(uint64_t sequence) override {
+    outbox_.settle(sequence);
+    inbox_.on_settled(sequence);
+  }
   uint64_t request_barrier() override { return ask(true); }
 
   void report(const Report& report) override {
@@ -208,6 +215,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     branches_.publish(inbox_.epoch(), inbox_.ring().end() - 1);
     branches_.send_now();
     inbox_.deliver();
+    bypass_.on_entries(inbox_.logged(), inbox_.next() >= inbox_.ring().end());
+    pulse_.sample();
     release_ring();
   }
 
@@ -277,10 +286,13 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (waiting_since_ && now - *waiting_since_ > kSaveAfter) want_checkpoint(self_.caller.bookmark.stamp.position);
     const bool lagging = watch_stream(now);
     release_ring();
+    bypass_.forget_through(inbox_.logged());
+    bypass_.watch(outlook_.full ? nullptr : quickest());
     if (!uplink_) return watch_->after(kWatchInterval);
 
     const bool failing = uplink_->failing() || (unreachable_ && now - routed_at_ > 2 * kUnreachableAfter);
     branches_.set_failing(failing, uplink_->stranded());
+    branches_.set_limping(pulse_.limping());
     if (failing || lagging) {
       placer_.seek(uplink_->parent());
     } else if (placer_.seeking()) {
@@ -313,7 +325,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   // Each try doubles the wait for the next, since the fault may be this node's own, or there may be no better place.
   void improve_place(Instant now) {
     const bool too_deep = uplink_->depth() > outlook_.depth_enough;
-    const bool slow = uplink_->sluggish() && uplink_->depth() > 1;
+    const bool slow =
+        uplink_->depth() > 1 && (uplink_->sluggish() || uplink_->parent_limps());
     if (!too_deep && !slow && !placer_.insisted()) {
       if (now - moved_at_ > 2 * improve_wait_) improve_wait_ = kImproveSoonest;
       deep_enough_at_ = now + Duration(self_.rng.below(kImproveSoonest.count()));  // so that a crowd moves one by one
@@ -340,6 +353,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Inbox inbox_;
   Detour detour_;
   RingDesk ring_desk_;
+  Bypass bypass_;
+  Pulse pulse_;
   Outbox outbox_;
   Branches branches_;
   Lobby lobby_;

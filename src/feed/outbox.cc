@@ -15,7 +15,8 @@ constexpr Duration kSpacingMax = 2ms;
 
 }  // namespace
 
-Outbox::Outbox(io::Loop& loop) : loop_(loop), flush_(loop.alarm([this] { flush(); })) {}
+Outbox::Outbox(io::Loop& loop, Callback<void(uint64_t, std::vector<Slice>)> sealed)
+    : loop_(loop), sealed_(std::move(sealed)), flush_(loop.alarm([this] { flush(); })) {}
 
 uint64_t Outbox::propose(Bytes payload) {
   CHECK(origin_ != 0 && payload.size() <= kProposalBytesMax);
@@ -56,6 +57,7 @@ void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes p
   const Run& run = runs_.emplace_back(first_sequence + count - 1, Slice::of(std::move(header)),
                                       Slice::of(std::move(payloads)), plain_bytes, loop_.now());
   if (uplink_ != nullptr) uplink_->submit_run({run.header, run.payloads});
+  sealed_(run.last_sequence, {run.header, run.payloads});
 }
 
 void Outbox::flush() {

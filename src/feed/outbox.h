@@ -7,7 +7,8 @@ namespace lockstep::feed {
 
 class Outbox {
  public:
-  explicit Outbox(io::Loop& loop);
+  // `sealed` is given each new run, with its last number.
+  Outbox(io::Loop& loop, Callback<void(uint64_t, std::vector<Slice>)> sealed);
 
   void set_origin(Incarnation origin) { origin_ = origin; }
   // Sends all that is unsettled again, that way. Null: there is no way up.
@@ -36,6 +37,7 @@ class Outbox {
   void flush();
 
   io::Loop& loop_;
+  Callback<void(uint64_t, std::vector<Slice>)> sealed_;
   std::unique_ptr<io::Alarm> flush_;
   Uplink* uplink_ = nullptr;
   Incarnation origin_ = 0;

@@ -54,6 +54,7 @@ struct Route {
   bool from_leader = false;
   FIELDS(depth, from_leader)
 };
+// Refuses a newcomer. To a child it means that the parent limps, and that the child should move if it can.
 struct Redirect {
   Address address;  // empty if there is no place below either
   FIELDS(address)
@@ -89,6 +90,7 @@ struct Entries {
 using ToChild = std::variant<Route, Redirect, Answer, Waiting, Entries>;
 
 constexpr uint32_t kDepthMax = 12;  // deeper means a cycle
+constexpr Duration kLimpingRepeatedEvery = 1s;
 constexpr size_t kLeaderFanout = 4;
 constexpr size_t kFollowerFanout = 6;
 constexpr size_t kNodeFanout = 4;

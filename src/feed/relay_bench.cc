@@ -67,7 +67,9 @@ class Trial {
                         cluster_.standing(leader)->counters.bytes_written};
     };
     const auto before = counts();
+    const std::vector<Use> used_before = uses();
     print_latency(write_times_in(options_.seconds * 1s));
+    print_levels(used_before);
     const auto rate = [&](size_t i) { return static_cast<double>(counts().at(i) - before.at(i)) / options_.seconds; };
     fmt::print("the leader logs {:.1f} MB/s, sends {:.1f}, and has {:.0f} packets a second and {:.2f} cores\n",
                rate(3) / 1e6, rate(0) / 1e6, rate(1), rate(2) / 1e6);
@@ -79,6 +81,43 @@ class Trial {
  private:
   using Times = std::vector<std::vector<Duration>>;  // of each node
 
+  struct Use {
+    uint64_t packets;
+    Duration time;
+  };
+  std::vector<Use> uses() const {
+    std::vector<Use> uses;
+    uses.reserve(machines_.size());
+    for (sim::Machine* machine : machines_) {
+      uses.push_back({machine->loop().processor().packets(), machine->loop().processor().used()});
+    }
+    return uses;
+  }
+
+  void note_depths() {
+    const log::Standing standing = cluster_.standing(cluster_.leader().value(), true).value();
+    for (const log::NodeStanding& node : standing.nodes) {
+      const Bytes& address = node.member.peer_address;
+      depths_[address.substr(0, address.find(':'))] = node.vitals.value().depth;
+    }
+  }
+
+  void print_levels(const std::vector<Use>& before) {
+    note_depths();
+    const std::vector<Use> after = uses();
+    std::map<uint32_t, std::vector<Use>> levels;
+    for (size_t i = 0; i < machines_.size(); ++i) {
+      if (i == cluster_.leader()) continue;
+      levels[depths_[machines_[i]->name()]].push_back(
+          {after[i].packets - before[i].packets, after[i].time - before[i].time});
+    }
+    for (const auto& [depth, level] : levels) {
+      fmt::print("depth {}: {} machines, with up to {} packets a second and {:.2f} cores\n", depth, level.size(),
+                 std::ranges::max(level, {}, &Use::packets).packets / options_.seconds,
+                 static_cast<double>(std::ranges::max(level, {}, &Use::time).time.count()) / 1e6 / options_.seconds);
+    }
+  }
+
   void lay_wires() {
     world_.network().timing().delay = {500us, 1ms};
     world_.network().timing().split_chance = 0;
@@ -89,11 +128,7 @@ class Trial {
         world_.network().set_delay(machines_[from]->name(), machines_[to]->name(), {crossing, crossing});
       }
     }
-    const log::Standing standing = cluster_.standing(cluster_.leader().value(), true).value();
-    for (const log::NodeStanding& node : standing.nodes) {
-      const Bytes& address = node.member.peer_address;
-      depths_[address.substr(0, address.find(':'))] = node.vitals.value().depth;
-    }
+    note_depths();
   }
 
   void charge_costs() {

@@ -110,6 +110,43 @@ TEST(Tree, ADeepNodeGoesRoundARelayWhoseStreamStalls) {
   EXPECT_LT(tree.leader_fanout_in(1s), 6.5) << "the detours have ended";
 }
 
+TEST(Tree, ProposalsTakeAnotherWayWhileThePathToTheLeaderStalls) {
+  for (const size_t writes_per_s : {50, 10'000}) {
+    Tree tree({.nodes = 12});
+    tree.load(writes_per_s, 200);
+    tree.world.run_for(writes_per_s < 1000 ? 30s : 2s);
+    for (const Bytes& name : tree.machines_at(1)) {
+      tree.take_slowest_write();
+      tree.world.network().stall(name, tree.leader_machine().name(), 800ms);
+      tree.world.run_for(writes_per_s < 1000 ? 3s : 1s);
+      EXPECT_LT(tree.take_slowest_write(), 30ms) << name << " at " << writes_per_s;
+    }
+  }
+}
+
+TEST(Tree, ProposalsGoRoundARelayWhosePathToTheLeaderStalls) {
+  Tree tree({.nodes = 100});
+  tree.load(5'000, 100);
+  tree.world.run_for(3s);
+  tree.take_slowest_write();
+  for (const Bytes& name : tree.machines_at(1)) tree.world.network().stall(name, tree.leader_machine().name(), 250ms);
+  tree.world.run_for(1s);
+  EXPECT_LT(tree.take_slowest_write(), 30ms);
+}
+
+TEST(Tree, CopiesOfProposalsAddLittleWhenTheLeaderItselfStalls) {
+  const auto bytes_logged = [](Duration stall) {
+    Tree tree({.nodes = 12});
+    tree.load(10'000, 200);
+    tree.world.run_for(1s);
+    for (size_t i = 0; i < 3; ++i) tree.cluster.replica_machine(i).loop().processor().limp(stall, 100ms);
+    const uint64_t before = tree.cluster.standing(0)->counters.bytes_written;
+    tree.world.run_for(3s);
+    return static_cast<double>(tree.cluster.standing(0)->counters.bytes_written - before);
+  };
+  EXPECT_LT(bytes_logged(30ms), 1.15 * bytes_logged(0ms));
+}
+
 TEST(Tree, TheReplicasFeedASmallClusterAndTakeItBackAfterAFailover) {
   Tree tree({.nodes = 12});
   tree.world.run_for(3s);
@@ -213,6 +250,35 @@ TEST(Tree, ChildrenLeaveASlowRelay) {
     tree.world.run_for(2s);
     tree.world.machine(slow).program<testing::ToyNode>()->take_slowest_write();
     EXPECT_LT(tree.take_slowest_write(), 20ms) << seed;
+  }
+}
+
+TEST(Tree, ChildrenLeaveARelayThatOftenFreezes) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Tree tree({.nodes = 100}, seed);
+    const std::vector<Bytes> limping{tree.machines_at(1).front(), tree.machines_at(2).front()};
+    for (const Bytes& name : limping) tree.world.machine(name).loop().processor().limp(30ms, 100ms);
+    tree.load(1000, 100);
+    tree.world.run_for(5s);
+    tree.take_slowest_write();
+    tree.world.run_for(1s);
+    for (const Bytes& name : limping) tree.world.machine(name).program<testing::ToyNode>()->take_slowest_write();
+    EXPECT_LT(tree.take_slowest_write(), 8ms) << seed;
+  }
+}
+
+TEST(Tree, NobodyMovesWhenAllRelaysFreezeAlike) {
+  Tree tree({.nodes = 60});
+  tree.world.run_for(3s);
+  for (size_t i = 0; i < 60; ++i) tree.cluster.node_machine(i).loop().processor().limp(30ms, 100ms);
+  tree.load(1000, 100);
+  tree.world.run_for(3s);
+  const std::vector<Bytes> top = tree.machines_at(1);
+  const std::vector<Bytes> below = tree.machines_at(2);
+  for (int second = 0; second < 10; ++second) {
+    tree.world.run_for(1s);
+    EXPECT_EQ(tree.machines_at(1), top);
+    EXPECT_EQ(tree.machines_at(2), below);
   }
 }
 

@@ -135,7 +135,10 @@ void Uplink::on_message(View head, Slice bulk) {
                    answered_ = asked_;
                    listener_->on_route(*this);
                  },
-                 [&](const Redirect& redirect) { listener_->on_lost(*this, redirect.address); },
+                 [&](const Redirect& redirect) {
+                   if (!attached_) return listener_->on_lost(*this, redirect.address);
+                   limps_until_ = quiet_since_ + 2 * kLimpingRepeatedEvery;
+                 },
                  [&](Answer answer) {
                    answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
                    if (answer.ask <= answered_ || answer.ask > asked_) return;

@@ -45,6 +45,7 @@ class Uplink final : public Upward, private Channel::Handler {
   // This one hop has been slow for a while, so one of its ends is short of time.
   bool sluggish() const { return sluggish_; }
   bool lately_slow() const { return slow_hops_ != 0; }
+  bool parent_limps() const { return loop_.now() < limps_until_; }  // by its own word
   bool stranded() const { return stranded_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
@@ -81,6 +82,7 @@ class Uplink final : public Upward, private Channel::Handler {
   Instant quiet_since_;
   Instant unheeded_since_;
   Instant suspect_until_;
+  Instant limps_until_;
 
   std::vector<Slice> runs_;
   size_t run_bytes_ = 0;

@@ -37,6 +37,7 @@ void Forwarder::watch() {
 }
 
 void Forwarder::on_route(feed::Uplink& uplink) {
+  if (uplink.to_follower()) return on_lost(uplink, {});  // it leads no more, and might forward to this replica
   branches_.reroute(&uplink, 0, feed::kFollowerFanout);
   changed_();
 }

@@ -31,8 +31,8 @@ struct Member::NodeProcess {
     node.detach();
   }
   Position checkpoint() {
-    const bool sound = node.machine() != nullptr && node.state() != feed::NodeState::kDiverged;
-    return sound ? node.machine()->checkpointed() : 0;
+    if (node.state() == feed::NodeState::kDiverged) return 0;
+    return node.machine() != nullptr ? node.machine()->checkpointed() : owner.last_checkpoint_;  // it failed to start
   }
 
   Member& owner;
