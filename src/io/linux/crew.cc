@@ -91,6 +91,7 @@ void Crew::work(size_t thread) {
       for (size_t made = 0; made < kCallsPerBatch && make_one();) ++made;
       const bool alone = unparked_.load() == 1;
       if (alone) asleep_ = true;
+      lane->patient = !alone;
       const size_t found = inlets_.serve(*lane, alone && backlog() == 0, [&](size_t ready) {
         if (alone) asleep_ = false;
         if (ready >= kQueue && !unpark() && !help_wanted_.exchange(true)) loop_.post([] {});

@@ -82,7 +82,7 @@ size_t Inlets::serve(Lane& lane, bool may_sleep, Visitor<void(size_t ready)> wok
   if (count == 0) return ready;
   const std::span visits = std::span(lane.visits).first(count);
   std::ranges::for_each(visits, receive);
-  answer(visits, lane.thread);
+  answer(visits, lane);
 
   // What has no replies to send goes first, since a write or a cold read has the longer way.
   for (const bool answered : {false, true}) {
@@ -105,20 +105,20 @@ void Inlets::receive(Lane::Visit& visit) {
   inlet.more = visit.input.size() == visit.buffer.size() || (result != -EAGAIN && (result <= 0 || inlet.ending));
 }
 
-void Inlets::answer(std::span<Lane::Visit> visits, size_t thread) {
+void Inlets::answer(std::span<Lane::Visit> visits, const Lane& lane) {
   PhaseLock& lock = loop_.lock();
-  if (!lock.try_lock_shared()) return;
+  if (!lock.try_lock_shared(lane.patient)) return;
   for (Lane::Visit& visit : visits) {
     Inlet& inlet = *visit.inlet;
     while (inlet.owner != nullptr && !visit.input.empty() && visit.replies.size() < kAnswerBytesMax) {
-      const size_t taken = inlet.owner->offer(visit.input, visit.replies, thread);
+      const size_t taken = inlet.owner->offer(visit.input, visit.replies, lane.thread);
       if (taken == 0) break;
       visit.input.remove_prefix(taken);
       visit.answered_bytes += taken;
       inlet.answer_bytes.store(visit.replies.size(), std::memory_order_relaxed);
-      if (visit.input.empty() || !lock.writer_waits()) continue;
-      lock.unlock_shared();  // a pipeline does not hold up the loop
-      if (!lock.try_lock_shared()) return;
+      if ((lane.patient && visit.input.empty()) || !lock.writer_waits()) continue;
+      lock.unlock_shared();
+      if (!lock.try_lock_shared(lane.patient)) return;
     }
   }
   lock.unlock_shared();

@@ -24,6 +24,8 @@ class Inlets {
       std::array<char, kReceiveBytes> buffer;
     };
     size_t thread = 0;
+    // Whether to wait for a readers' phase. The loop stands still for one, so it gains only if several threads read.
+    bool patient = false;
     std::array<Visit, kBatch> visits{};
   };
 
@@ -43,7 +45,7 @@ class Inlets {
  private:
   size_t take_unfinished(Lane& lane);
   static void receive(Lane::Visit& visit);
-  void answer(std::span<Lane::Visit> visits, size_t thread);
+  void answer(std::span<Lane::Visit> visits, const Lane& lane);
   bool finish(Lane::Visit& visit);
   bool release(Inlet& inlet);
   void pass_to_loop(std::span<Inlet* const> inlets);

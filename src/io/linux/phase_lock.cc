@@ -46,7 +46,7 @@ void PhaseLock::let_readers_in() {
   lock();
 }
 
-bool PhaseLock::try_lock_shared() {
+bool PhaseLock::try_lock_shared(bool patient) {
   const auto enter = [&](uint32_t waiting) {
     uint32_t state = state_.load(std::memory_order_relaxed);
     while ((state & kWriter) == 0) {
@@ -55,6 +55,7 @@ bool PhaseLock::try_lock_shared() {
     return false;
   };
   if (enter(0)) return true;
+  if (!patient) return false;
   state_.fetch_add(kWaiting, std::memory_order_relaxed);
   if (spin_until(kReaderPatience, [&] { return enter(kWaiting); })) return true;
   state_.fetch_sub(kWaiting, std::memory_order_relaxed);

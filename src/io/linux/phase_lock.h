@@ -1,7 +1,7 @@
 // Lets client threads read the loop's state, in phases between the loop's steps.
 //
 // The loop holds it while it runs callbacks, and gives way at each `pass`. A phase lasts microseconds, so both sides
-// spin. A reader that has spun for too long gives up, and leaves its work to the loop.
+// spin. A reader that is not patient, or has spun for too long, gives up and leaves its work to the loop.
 #pragma once
 
 #include <semaphore.h>
@@ -23,7 +23,7 @@ class alignas(64) PhaseLock {
     if ((state_.load(std::memory_order_relaxed) & kAllWaiting) != 0) let_readers_in();
   }
 
-  [[nodiscard]] bool try_lock_shared();
+  [[nodiscard]] bool try_lock_shared(bool patient);
   void unlock_shared();
   bool writer_waits() const { return (state_.load(std::memory_order_relaxed) & kWriter) != 0; }  // for a reader inside
 
