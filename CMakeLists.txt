@@ -45,6 +45,9 @@ endforeach()
 # Files are found by name: x_test.cc, x_bench.cc and x_fuzz.cc lie beside x.cc, and src/sim and src/testing
 # hold what only tests use.
 file(GLOB_RECURSE SOURCES RELATIVE ${PROJECT_SOURCE_DIR} CONFIGURE_DEPENDS src/*.cc)
+if(LOCKSTEP_PROFILE)
+  add_compile_definitions(LOCKSTEP_SHIPPED)
+endif()
 if(LOCKSTEP_PROFILE STREQUAL generate)
   add_compile_options(-fprofile-generate)
   add_link_options(-fprofile-generate -Wl,--icf=none)

@@ -2,6 +2,7 @@
 #include "cache/cache.h"
 
 #include "base/check.h"
+#include "base/planted.h"
 
 namespace lockstep::cache {
 namespace {
@@ -193,7 +194,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   trickle_.on_read(load);
   // A record that was written while the read was under way is newer than what the read found.
   const size_t bytes = find(key) == load.item ? install(key, value) : 0;
-  if (late_reads_win_) {
+  if (strikes(late_reads_win_)) {
     if (late_read_) late_read_();
     late_read_ = [this, space = key.space, name = Bytes(key.name),
                   old = value ? std::optional(Bytes(*value)) : std::nullopt] {

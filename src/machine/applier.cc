@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/logging.h"
+#include "base/planted.h"
 #include "machine/behaviour.h"
 #include "machine/capacity.h"
 
@@ -60,7 +61,7 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
   uint32_t index = 0;
   for (const feed::Proposal& proposal : entry.proposals) {
     const bool accepted = received_roster_.accept(proposal);
-    if (!accepted && !repeats_count_) continue;
+    if (!accepted && !strikes(repeats_count_)) continue;
     const Outbox::Own all = outbox != nullptr && accepted ? outbox->of(proposal) : Outbox::Own();
     size_t number = 0;
     for (Decoder in(proposal.payload); !in.empty();) {
@@ -333,7 +334,7 @@ void Applier::rehearse() {
 
 Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const {
   const std::optional<Terms>& terms = operation_.request.terms;
-  const UnixMs now = local_clock_expires_ ? env_.loop.wall_ms() : queued.time;
+  const UnixMs now = strikes(local_clock_expires_) ? env_.loop.wall_ms() : queued.time;
   return {.purpose = purpose,
           .now = now,
           .clock = now,

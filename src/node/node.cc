@@ -2,6 +2,7 @@
 #include "node/node.h"
 
 #include "base/logging.h"
+#include "base/planted.h"
 #include "log/admin.h"
 #include "machine/behaviour.h"
 
@@ -165,7 +166,7 @@ void Node::on_barrier(const feed::Barrier& barrier) {
   feed::Barrier counted = barrier;
   counted.number += barriers_before_;
   last_barrier_ = std::max(last_barrier_, counted.number);
-  if (lease_runs_from_receipt_) counted.asked = env_.loop.now();
+  if (strikes(lease_runs_from_receipt_)) counted.asked = env_.loop.now();
   lease_.on_barrier(counted, env_.loop.now());
   if (replacing_ == Replacing::kAwaitingBarrier) begin_replacement(barrier.commit);
   if (usable()) copy_->machine().applier().resume();

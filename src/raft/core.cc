@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace lockstep::raft {
 namespace {
 
@@ -19,7 +21,7 @@ constexpr int kJitterDivisor = 10;
 Core::Core(Address self, Ballot ballot, Log log, Now now, uint64_t seed, Planted planted)
     : state_(std::move(self), ballot, std::move(log), now, seed) {
   state_.acks_unsynced = planted.ack_before_fsync;
-  state_.trusted = planted.vote_from_old_disk;
+  state_.trusted = strikes(planted.vote_from_old_disk);
   step_down(0us);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace lockstep::raft {
 
 State::State(Address address, Ballot stored_ballot, Log stored_log, Now start, uint64_t seed)
@@ -59,7 +61,7 @@ const Control* State::append(Record record) {
   vigil.on_entry();
   queue(record);
   unsynced_.push_back({writes_queued_, position});
-  if (acks_unsynced) synced = position;
+  if (strikes(acks_unsynced)) synced = position;
   return log.append(std::move(record));
 }
 
