@@ -1,5 +1,7 @@
 # Pipelines
 
+Since 0.3.0 a submitted read [takes no place in the log](riding-reads.md).
+
 ## The problem
 
 ioredis and Lettuce put a whole application on one connection, and commands must take effect in the order sent. A write

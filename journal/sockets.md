@@ -1,5 +1,7 @@
 # Sockets: sharing system calls, not connections
 
+The helpers described here became [client threads](threads.md) in 0.3.0.
+
 **The problem.** At the goal a node answers 100,000 small requests a second, one to a packet, on two cores. A server that
 did nothing but `epoll`, `recv` and `send` used 6 to 9 µs of CPU for each on our virtual machines, so sockets alone would
 take most of the one thread that must also apply the log.

@@ -12,6 +12,7 @@ import pytest
 
 from datasets import contents, fill
 from harness import PROGRAM, Client, Error, RedisServer, free_port, lockstep, wait_until
+from harness.certificates import make_certificate
 from harness.counting import Counting
 
 
@@ -19,13 +20,6 @@ from harness.counting import Counting
 def secret_file(tmp_path):
     (tmp_path / "secret").write_text(secrets.token_hex(32) + "\n")
     return tmp_path / "secret"
-
-
-def make_certificate(directory, name):
-    certificate, key = directory / f"{name}.crt", directory / f"{name}.key"
-    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -addext subjectAltName=IP:127.0.0.1"
-    subprocess.run([*request.split(), "-subj", f"/CN={name}", "-out", certificate, "-keyout", key], check=True)
-    return certificate, key
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Client threads read beside everything that the loop does. `make thread-test` runs these under ThreadSanitizer."""
 
 import json
+import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -8,11 +9,17 @@ from contextlib import suppress
 import pytest
 
 from harness import lockstep
+from harness.certificates import make_certificate
 
 
-@pytest.fixture
-def node(make_cluster):
-    return make_cluster(logs=1, nodes=1).nodes[0]
+@pytest.fixture(params=["plain", "tls"])
+def node(request, make_cluster, tmp_path):
+    if request.param == "plain":
+        return make_cluster(logs=1, nodes=1).nodes[0]
+    certificate, key = make_certificate(tmp_path, "node")
+    flags = ["--tls-cert-file", certificate, "--tls-key-file", key]
+    trust = ssl.create_default_context(cafile=certificate)
+    return make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"tls": trust}).nodes[0]
 
 
 def read_beside(node, write, check, rounds):
@@ -40,11 +47,22 @@ def read_beside(node, write, check, rounds):
 
 @pytest.mark.parametrize("flags", [(), ("--multiplexed",), ("--pipeline", 8, "--churn", 50)])
 def test_a_game_gets_right_answers(node, tmp_path, flags):
-    lockstep("bench", "load", "--nodes", node.address, "--players", 500, check=True)
+    target = ["--nodes", node.address, *(["--tls-ca-file", tmp_path / "node.crt"] if node.client_options else [])]
+    lockstep("bench", "load", *target, "--players", 500, check=True)
     brief = ("--seconds", 3, "--warm-up", 0, "--connections", 16, "--threads", 2, "--json", tmp_path / "report")
-    lockstep("bench", "run", "--nodes", node.address, *brief, *flags, check=True)
+    lockstep("bench", "run", *target, *brief, *flags, check=True)
     report = json.loads((tmp_path / "report").read_text())
     assert report["result"]["failed"] == 0 and report["verification"]["passed"]
+
+
+def test_reads_between_writes_take_no_place_in_the_log(node):
+    with node.client() as client:
+        before = client.info("lockstep")
+        replies = client.pipeline([("INCR", "n"), *[("GET", "n")] * 10] * 200)
+        after = client.info("lockstep")
+    assert replies == [reply for n in range(1, 201) for reply in (n, *[b"%d" % n] * 10)]
+    rose = {name: int(after[name]) - int(before[name]) for name in ("applied_operations", "riding_reads")}
+    assert rose["applied_operations"] - 200 < rose["riding_reads"] / 4
 
 
 def test_no_read_sees_half_of_a_write(node):
@@ -84,7 +102,7 @@ def test_connections_may_be_closed_while_they_read(node):
         client("CLIENT", "KILL", "TYPE", "normal")
 
     def check(_):
-        with suppress(ConnectionError), node.client() as client:
+        with suppress(ConnectionError, ssl.SSLEOFError, ssl.SSLZeroReturnError), node.client() as client:
             for _ in range(50):
                 assert client("GET", "key") == b"value"
 

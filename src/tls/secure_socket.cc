@@ -10,6 +10,7 @@ namespace lockstep::tls {
 namespace {
 
 constexpr size_t kHandshakeBytesMax = 16 * kKiB;
+constexpr int kOffersAside = 4;  // a record may hold hundreds of requests, and the loop waits meanwhile
 constexpr char kAlertRecord = SSL3_RT_ALERT;
 constexpr char kHandshakeRecord = SSL3_RT_HANDSHAKE;
 
@@ -44,7 +45,8 @@ const BIO_METHOD* SecureSocket::transport() {
       return *length == 0 ? 0 : 1;
     });
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* bytes, size_t size, size_t* length) {
-      static_cast<SecureSocket*>(BIO_get_data(bio))->inner_->output().append(bytes, size);
+      const SecureSocket& self = *static_cast<SecureSocket*>(BIO_get_data(bio));
+      (self.replies_aside_ != nullptr ? *self.replies_aside_ : self.inner_->output()).append(bytes, size);
       *length = size;
       return 1;
     });
@@ -119,13 +121,16 @@ void SecureSocket::flush() {
   inner_->flush();
 }
 
+std::optional<Status> SecureSocket::write_records(View plain) {
+  size_t written = 0;
+  if (plain.empty() || SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1) return std::nullopt;
+  return absl::UnavailableError(fmt::format("{}: {}", peer_address(), last_error()));
+}
+
 void SecureSocket::encrypt() {
   if (!established_ && !failed_) return;
   const View plain = output_.unsent();
-  size_t written = 0;
-  if (!failed_ && !plain.empty() && SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) != 1) {
-    end(absl::UnavailableError(fmt::format("{}: {}", peer_address(), last_error())));
-  }
+  if (std::optional<Status> ending = failed_ ? std::nullopt : write_records(plain)) end(*std::move(ending));
   output_.consume(plain.size());
   if (std::exchange(drain_owed_, false)) inner_->watch_drain();
 }
@@ -138,6 +143,12 @@ void SecureSocket::on_data(View bytes) {
   if (failed_ || peer_finished_) return;
   arriving_ = bytes;
   if (established_) {
+    shared_.plain.clear();
+    if (std::optional<Leftover> left = std::exchange(leftover_, std::nullopt)) {
+      shared_.plain = left->plain;
+      arriving_.remove_prefix(left->ending ? arriving_.size() : 1);
+      if (left->ending) end(*std::move(left->ending));
+    }
     decrypt(shared_.plain);
     if (!shared_.plain.empty()) handler_->on_data(shared_.plain);
     return;
@@ -149,6 +160,26 @@ void SecureSocket::on_data(View bytes) {
   decrypt(early_);
   pause_reading(paused_);
   if (doorkeeper_ != nullptr) std::exchange(doorkeeper_, nullptr)->on_handshake_ended(absl::OkStatus());
+}
+
+size_t SecureSocket::on_data_aside(View bytes, Bytes& replies, size_t thread) {
+  const bool open = established_ && handler_ != nullptr && !failed_ && !peer_finished_;
+  if (!open || leftover_ || !output_.unsent().empty() || bytes.size() < 2) return 0;
+  replies_aside_ = &replies;
+  arriving_ = bytes;
+  Leftover left;
+  left.ending = read_records(left.plain);
+  Bytes answers;
+  for (int offers = 0; offers < kOffersAside && !left.plain.empty() && !left.ending; ++offers) {
+    const size_t taken = handler_->on_data_aside(left.plain, answers, thread);
+    if (taken == 0) break;
+    left.plain.erase(0, taken);
+  }
+  if (!left.ending) left.ending = write_records(answers);
+  replies_aside_ = nullptr;
+  if (left.plain.empty() && !left.ending) return bytes.size();
+  leftover_ = std::move(left);
+  return bytes.size() - 1;
 }
 
 Status SecureSocket::shake_hands() {
@@ -173,7 +204,10 @@ Status SecureSocket::shake_hands() {
 }
 
 void SecureSocket::decrypt(Bytes& into) {
-  into.clear();
+  if (std::optional<Status> ending = read_records(into)) end(*std::move(ending));
+}
+
+std::optional<Status> SecureSocket::read_records(Bytes& into) {
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   while (!arriving_.empty()) {
     size_t length = 0;
@@ -182,10 +216,11 @@ void SecureSocket::decrypt(Bytes& into) {
       continue;
     }
     const int error = SSL_get_error(ssl_.get(), 0);
-    if (error == SSL_ERROR_WANT_READ) return;
-    if (error == SSL_ERROR_ZERO_RETURN) return end(absl::OkStatus());
-    return end(absl::UnavailableError(fmt::format("{}: {}", peer_address(), last_error())));
+    if (error == SSL_ERROR_WANT_READ) break;
+    if (error == SSL_ERROR_ZERO_RETURN) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format("{}: {}", peer_address(), last_error()));
   }
+  return std::nullopt;
 }
 
 void SecureSocket::on_closed(const Status& cause) {

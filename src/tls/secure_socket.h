@@ -62,12 +62,16 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
  private:
   static const BIO_METHOD* transport();
   void on_data(View bytes) override;
+  size_t on_data_aside(View bytes, Bytes& replies, size_t thread) override;
   size_t appetite() const override;
   void on_drained() override;
   void on_closed(const Status& cause) override;
 
   void open_session();
   Status shake_hands();
+  // Each returns how the connection has ended, if it has.
+  std::optional<Status> read_records(Bytes& into);
+  std::optional<Status> write_records(View plain);
   void decrypt(Bytes& into);
   void encrypt();
   void report();
@@ -80,6 +84,13 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   std::unique_ptr<io::Alarm> encrypt_;
   std::unique_ptr<io::Alarm> report_;
   View arriving_;  // what OpenSSL has yet to take of the bytes in `on_data`
+  // What a client thread has decrypted and not answered. It leaves its last byte untaken, which brings the loop here.
+  struct Leftover {
+    Bytes plain;
+    std::optional<Status> ending;
+  };
+  std::optional<Leftover> leftover_;
+  Bytes* replies_aside_ = nullptr;  // where OpenSSL writes, while a client thread is here
   io::OutputBuffer output_{shared_.buffers};
   Bytes early_;  // came with the end of the handshake
   size_t handshake_bytes_ = 0;

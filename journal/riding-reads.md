@@ -1,0 +1,42 @@
+# Reads that ride on writes
+
+## The problem
+
+A multiplexing client has hundreds of requests in flight on one connection, and one in twelve is a write. So nearly every read lies
+between two writes, and in 0.2.0 [took a place in the log](pipelines.md): 10.4 log operations for each write. Every node received
+and stepped over every other node's reads, so more nodes gave no more reads, and twelve collapsed before 1,200,000 a second.
+
+## Options
+
+| where the read runs | verdict |
+| --- | --- |
+| at a place of its own | 0.2.0 |
+| just after the write *before* it | wrong: that write may be older than a pause, a strict read or a key's expiry |
+| at once, if its keys are not being written | wrong: two clients that each write one key and read the other's could both see nothing |
+| at once, and checked at the next write against what has changed since | not built. It moves work to a client thread only if that can read [beside apply](threads.md), and the hot board would fail the check each time |
+| **just before the next operation of its proposal** | chosen |
+
+We first meant to tie a read to its own connection's next write. Any later operation of the same proposal will do: it was proposed
+after the read arrived, and comes no later than that write. So the outbox simply keeps a read's submission and puts no bytes in the
+payload. A proposal that ends in reads gets one empty operation for them all. The server did not change at all, and nor did the log's
+format, so it works beside 0.2.0 nodes.
+
+Two details were not obvious.
+
+- A rider reports the version *before* its carrier. With the carrier's own, a `WATCH` that rode on a write to the watched key would miss it.
+- A write that [bounces](overload.md) voids what its connection sent behind it. A rider asks the same question when its turn comes, so
+  it needs no tie to its carrier for that either.
+
+A rider's keys are asked of the disk when it is submitted, a round of the log ahead. At first one that was still cold stopped apply for a
+disk read; now it pins the state and finishes late.
+
+## What it gave
+
+Other nodes no longer see reads at all: `riding_reads` counts them, and `applied_operations` only writes. On a single node it gave
+nothing, as it should not: 285, 305 and 328 thousand a second against 209, 330 and 338 (two cores, in memory, closed loop, alternately).
+
+## Wrong guess
+
+We expected the node's second core to carry these reads. It cannot: a rider runs between two operations, so on the loop. With
+multiplexing clients the loop is 99% busy and the client thread 28%, on two cores and on eight alike. A profile is flat: copying 6%,
+looking records up 14%, parsing and command lookup 7%, bookkeeping of requests in flight 8%.

@@ -1,0 +1,54 @@
+# Client threads
+
+## The problem
+
+At 65,000 operations a second the loop of every node was 99.9% busy and [its helper](sockets.md) 26 to 75%. On eight cores a node did
+twice what it did on two. The helper only made calls that the loop had queued, so every event, receive and read still passed the loop.
+
+## Who owns a connection
+
+| option | verdict |
+| --- | --- |
+| each thread owns some connections | on two cores the loop must own some too, and those wait behind every slice of apply while the other core idles |
+| all threads alike, and whoever is free runs the loop under a lock | apply and its fibers would move between threads, past Lua's thread-local meter, and lose their processor cache |
+| **nobody: one edge-triggered epoll, and whoever is free takes a ready connection** | chosen |
+
+A thread receives up to 2 KB, answers the hot reads at its front, sends, and hands the rest to the loop. The loop takes connections too
+when it has nothing else to do. One thread sleeps in epoll and the others are parked until it finds four connections ready: the
+earlier trial with a sleeper for each core cost 29 µs a request at low load, against 12.
+
+We first asked epoll again for a connection that was left half done. That is wrong: once the thread lets go, the loop may close the
+descriptor and accept another under its number. Such connections now wait in a list.
+
+## How readers get at the data
+
+**Phases.** The loop holds a lock while it runs callbacks, and lets readers in between two operations. A reader then sees all of the
+node's state standing still: lease, catalog, pauses, its own connection. It needs no copy of anything, and changes only a use count.
+
+**Versions,** with readers running beside apply, would need a table that can be read while it changes, a copy of each page that is
+written, and a second way to guard every connection. We built the half of it that phases cannot do without: a long write or read runs in
+slices on a pinned state, on the loop. We did not build reads of a published version on other threads, so that comparison is still owed.
+
+What we did compare is whether a reader waits for its phase. One node, data in memory, closed loop on 128 connections, thousands a second,
+three runs each in turn on a machine that ran nothing else:
+
+| | two cores | eight cores |
+| --- | --- | --- |
+| 0.2.0 | 110, 104, 92 | 166, 186, 200 |
+| every reader spins up to 40 µs ("Keep reads out of the log, and answer hot ones on client threads") | 75, 77, 72 | 271, 244, 238 |
+| **a lone reader never waits,** and gives its requests to the loop ("Let a lone client thread leave reads to a busy loop") | 115, 100, 82 | 247, 278, 215 |
+
+The loop stands still for a phase. With one reader that takes as long as running the reads itself, so all of the spinning is lost.
+With several it is shared.
+
+## Wrong guesses
+
+- That an operation takes 2 to 4 µs, so that a reader would wait for about one. On twelve machines that had lost their share of the
+  last-level cache it takes 10, and spinning was 6 to 10% of a node's time: about what even sharing could gain.
+- That balance was the limit on two cores. In a closed loop both of 0.2.0's threads were already full, four fifths in the kernel. Threads
+  helped on eight cores, and left two about where they were. A node's rate rises only with less work for each operation.
+- That a busy shared machine could tell these apart. The same program took 23 and then 45 µs an operation there.
+
+## What it costs
+
+A write, a cold read or any other command crosses from a thread to the loop, which is one more waking on an idle node.
