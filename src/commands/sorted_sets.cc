@@ -45,13 +45,12 @@ void add(Call& call, const AddRule& rule, Args pairs) {
   uint64_t added = 0;
   uint64_t moved = 0;
   std::optional<double> after;
-  for (size_t index = 0; index < scores.size(); ++index) {
-    set.update(pairs[2 * index + 1], [&](std::optional<double> before) {
-      after = rule.rescore(before, scores[index]);
-      if (after && after != before) ++(before ? moved : added);
-      return after;
-    });
-  }
+  const auto member_at = [&](size_t index) { return pairs[2 * index + 1]; };
+  set.update(scores.size(), member_at, [&](size_t index, std::optional<double> before) {
+    after = rule.rescore(before, scores[index]);
+    if (after && after != before) ++(before ? moved : added);
+    return after;
+  });
   if (added + moved > 0) set.changed(rule.increments ? "zincr" : "zadd");
   if (rule.increments) {
     reply_score(call, after);

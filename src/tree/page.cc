@@ -19,6 +19,31 @@ Bytes separator_of(View item, size_t shared, bool ordered) {
   return Bytes(ordered ? item.substr(0, std::min(shared + 1, kSeparatorBytesMax)) : View());
 }
 
+// Of an item that first differs from the one before at `place`, with this byte. One that is lower than the key in this
+// sense is less than it, and a single comparison, which is nearly always true, passes over it.
+size_t lowness(size_t place, char byte) { return place << 8 | static_cast<uint8_t>(~byte); }
+
+// For the children of `old` before `first`, then `children`, then those from `end` on.
+void append_notes(Bytes& page, Inner old, uint32_t first, uint32_t end, std::span<const Child> children) {
+  const auto each_note = [&](auto visit) {
+    for (uint32_t index = 0; index < first; ++index) visit(old.filter(index)), visit(old.pending(index));
+    for (const Child& child : children) visit(child.filter), visit(child.pending);
+    for (uint32_t index = end; index < old.size(); ++index) visit(old.filter(index)), visit(old.pending(index));
+  };
+  size_t bytes = 0;
+  each_note([&](View note) { bytes += note.size(); });
+  if (bytes == 0) return;
+  const size_t ends_bytes = entries(page) * Inner::kNoteEndsBytes;
+  page.resize(page.size() + ends_bytes + bytes);
+  char* notes = page.data() + page.size() - bytes;
+  char* next_end = notes - ends_bytes;
+  uint16_t written = 0;
+  each_note([&](View note) {
+    written += note.copy(notes + written, note.size());
+    next_end = std::ranges::copy(bytes_of(written), next_end).out;
+  });
+}
+
 // Cuts `page` near the middle of its bytes, and returns the second half.
 Piece halve_leaf(Bytes& page, bool ordered) {
   const uint32_t count = entries(page);
@@ -59,6 +84,32 @@ const char* skip_entries(const char* start, uint32_t count) {
   return start;
 }
 
+LeafPlace search_leaf(const char* from, const char* end, View key, size_t shared) {
+  LeafPlace place;
+  uint32_t passed = 0;
+  size_t bar = lowness(shared, key.empty() ? '\0' : key[shared]);
+  for (; from != end; ++passed) {
+    const Entry entry = Entry::at(from);
+    if (lowness(entry.shared, entry.suffix.empty() ? '\0' : entry.suffix[0]) <= bar) [[unlikely]] {
+      const View wanted = key.substr(entry.shared);
+      const size_t same = common_prefix(entry.suffix, wanted);
+      if (same == wanted.size()) place.rest = entry.suffix.substr(same);
+      if (same == wanted.size() || (same < entry.suffix.size() &&
+                                    static_cast<uint8_t>(entry.suffix[same]) > static_cast<uint8_t>(wanted[same]))) {
+        place.shared_after = entry.shared + same;
+        break;
+      }
+      shared = entry.shared + same;
+      bar = lowness(shared, key[shared]);
+    }
+    from = entry.end();
+  }
+  place.entry = from;
+  place.passed = passed;
+  place.shared_before = shared;
+  return place;
+}
+
 uint32_t Inner::child_holding(uint64_t rank, uint64_t& start) const {
   constexpr uint32_t kStride = 16;  // summed side by side
   uint64_t before = 0;
@@ -96,7 +147,7 @@ Bytes replace_children(View page, uint32_t first, uint32_t end, std::span<const 
     return replace_children(page, 0, end + 1, {&next, 1});
   }
   const char* ends = page.data() + old.id_offset(old.size());
-  const View separators = page.substr(kHeaderBytes + old.size() * kBytesPerChild);
+  const View separators = page.substr(0, old.notes_offset()).substr(kHeaderBytes + old.size() * kBytesPerChild);
   const auto start_of = [&](size_t child) -> uint16_t {
     return child == 0 ? 0 : load<uint16_t>(ends + (child - 1) * sizeof(uint16_t));
   };
@@ -123,6 +174,8 @@ Bytes replace_children(View page, uint32_t first, uint32_t end, std::span<const 
   }
   for (size_t index = 0; index < children.size(); ++index) out.raw(separator(index));
   out.raw(separators.substr(start_of(end)));
+  const auto noted = [](const Child& child) { return !child.filter.empty() || !child.pending.empty(); };
+  if (old.has_notes() || std::ranges::any_of(children, noted)) append_notes(edited, old, first, end, children);
   return edited;
 }
 
@@ -165,6 +218,7 @@ std::vector<Piece> pack_inner(int height, std::span<const Child> children) {
     size_t count = 0;
     for (size_t bytes = 0; count < children.size() && bytes < kInnerBytes / 8 * 7; ++count) {
       bytes += kBytesPerChild + children[count].separator.size();
+      if (!children[count].filter.empty()) bytes += Inner::kNoteEndsBytes + children[count].filter.size();
     }
     pages.push_back({inner_page(height, children.first(count)), Bytes(children.front().separator)});
     children = children.subspan(count);

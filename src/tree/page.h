@@ -4,6 +4,7 @@
 // but a leaf is small, and a scan looks at the bytes of few of the items that it passes.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -44,6 +45,20 @@ struct Entry {
   const char* end() const { return suffix.data() + suffix.size(); }
 };
 const char* skip_entries(const char* start, uint32_t count);
+
+// Before the first item that is not less than a key.
+struct LeafPlace {
+  const char* entry;
+  uint32_t passed = 0;
+  size_t shared_before = 0;  // bytes that the key has in common with the item before
+  size_t shared_after = 0;   // and with the item here
+  std::optional<View> rest;  // of the item here, if it starts with the key
+};
+// From the entry at `from`, where the item before is less than the key and has `shared` bytes in common with it.
+LeafPlace search_leaf(const char* from, const char* end, View key, size_t shared);
+inline LeafPlace search_leaf(View leaf, View key) {
+  return search_leaf(leaf.data() + std::min(leaf.size(), kHeaderBytes), leaf.end(), key, 0);
+}
 
 // Gives a leaf's items whole, one after another.
 class LeafReader {
@@ -86,13 +101,17 @@ struct Child {
   PageId id;
   uint32_t count;
   View separator;
+  View filter;  // these two are its *notes*, which only a leaf may have: see tree/pending.h
+  View pending;
 };
 
 // An inner page: the children's item counts, their ids, the ends of their separators, and the separators. Every item
-// below a child is at least its separator, and less than the next one. The first child has none.
+// below a child is at least its separator, and less than the next one. The first child has none. Notes may follow.
 class Inner {
  public:
-  explicit Inner(View page) : data_(page.data()), size_(entries(page)) {}
+  static constexpr size_t kNoteEndsBytes = 2 * sizeof(uint16_t);
+
+  explicit Inner(View page) : data_(page.data()), size_(entries(page)), bytes_(page.size()) {}
 
   int height() const { return data_[0]; }
   uint32_t size() const { return size_; }
@@ -106,7 +125,17 @@ class Inner {
     const size_t start = load<uint16_t>(ends + (child - 1) * sizeof(uint16_t));
     return {ends + size_ * sizeof(uint16_t) + start, load<uint16_t>(ends + child * sizeof(uint16_t)) - start};
   }
-  Child child(uint32_t index) const { return {load<PageId>(name(index).data()), count(index), separator(index)}; }
+  size_t notes_offset() const {
+    const size_t separators = id_offset(size_) + size_ * sizeof(uint16_t);
+    return size_ == 0 ? bytes_ : separators + load<uint16_t>(data_ + separators - sizeof(uint16_t));
+  }
+  bool has_notes() const { return notes_offset() < bytes_; }
+  size_t pending_end_offset(uint32_t child) const { return notes_offset() + (2 * child + 1) * sizeof(uint16_t); }
+  View filter(uint32_t child) const { return note(size_t{2} * child); }
+  View pending(uint32_t child) const { return note(2 * child + 1); }
+  Child child(uint32_t index) const {
+    return {load<PageId>(name(index).data()), count(index), separator(index), filter(index), pending(index)};
+  }
   uint32_t items_before(uint32_t child) const {
     uint32_t sum = 0;
     for (size_t index = 0; index < child; ++index) sum += count(index);
@@ -116,9 +145,19 @@ class Inner {
   uint32_t child_holding(uint64_t rank, uint64_t& start) const;
 
  private:
+  View note(size_t index) const {
+    if (!has_notes()) return {};
+    const char* ends = data_ + notes_offset();
+    const size_t start = index == 0 ? 0 : load<uint16_t>(ends + (index - 1) * sizeof(uint16_t));
+    return {ends + size_ * kNoteEndsBytes + start, load<uint16_t>(ends + index * sizeof(uint16_t)) - start};
+  }
+
   const char* data_;
   uint32_t size_;
+  uint32_t bytes_;
 };
+
+cache::Record open_child(const Home& home, Inner parent, uint32_t child);
 
 std::vector<Child> children_of(View page);
 Bytes inner_page(int height, std::span<const Child> children);
@@ -128,6 +167,7 @@ Bytes replace_children(View page, uint32_t first, uint32_t end, std::span<const 
 struct Piece {
   Bytes page;
   Bytes separator;  // none for the first
+  Bytes filter;
 };
 // Halves a page until each piece is within `bytes_max` or has one entry.
 std::vector<Piece> split(Bytes page, size_t bytes_max, bool ordered);

@@ -1,5 +1,6 @@
 // Finding places and walking ranges.
 #include "tree/page.h"
+#include "tree/pending.h"
 #include "tree/tree.h"
 
 namespace lockstep::tree {
@@ -22,22 +23,6 @@ uint64_t head_of(View key) {
 uint64_t head_of_separator(View separator) {
   const size_t lacking = sizeof(uint64_t) - std::min(separator.size(), sizeof(uint64_t));
   return __builtin_bswap64(load<uint64_t>(separator.data() - lacking)) << (8 * lacking);
-}
-
-// Of an item that first differs from the one before at `place`, with this byte. One that is lower than the key in this
-// sense is less than it, and a single comparison, which is nearly always true, passes over it.
-size_t lowness(size_t place, char byte) { return place << 8 | static_cast<uint8_t>(~byte); }
-
-// Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
-// pages further up are few, and so are near the processor already.
-cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
-  constexpr size_t kLineBytes = 64;
-  if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
-  const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualLeafBytes);
-  const View page = record.value().substr(0, kInnerBytes);
-  for (size_t at = kUsualLeafBytes - kLineBytes; at < page.size(); at += kLineBytes)
-    __builtin_prefetch(page.data() + at);
-  return record;
 }
 
 class Walk {
@@ -99,7 +84,12 @@ class Walk {
     const cache::Record record = open_child(home_, inner, index);
     // Reading ahead by a multiple of what was seen keeps both the rounds and the waste of a search small.
     if (!record.exists()) return !may_stop_ || (leaves_seen_ > 1 && ++pages_missed_ < kReadAhead * leaves_seen_);
-    return page(record.value(), std::max(first, start) - start, std::min<uint64_t>(end - start, inner.count(index)));
+    first = std::max(first, start) - start;
+    end = std::min<uint64_t>(end - start, inner.count(index));
+    const View pending = inner.pending(index);
+    if (pending.empty()) return page(record.value(), first, end);
+    const Bytes merged = with_pending(record.value(), pending);
+    return page(merged, first, end);
   }
 
   const Home& home_;
@@ -112,13 +102,34 @@ class Walk {
 
 }  // namespace
 
+// Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
+// pages further up are few, and so are near the processor already.
+cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
+  constexpr size_t kLineBytes = 64;
+  if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
+  const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualLeafBytes);
+  const View page = record.value().substr(0, kInnerBytes);
+  for (size_t at = kUsualLeafBytes - kLineBytes; at < page.size(); at += kLineBytes)
+    __builtin_prefetch(page.data() + at);
+  return record;
+}
+
+View Spot::pending() const {
+  if (!reached_ || path_.size() < 2) return {};
+  const Step& above = path_[path_.size() - 2];
+  return Inner(above.page).pending(above.index);
+}
+
 uint64_t Spot::rank() const {
   uint64_t rank = 0;
   for (const Step& step : path_) rank += is_leaf(step.page) ? step.index : Inner(step.page).items_before(step.index);
+  for (PendingReader changes(pending()); changes.more() && changes.peek().item < key_;) {
+    changes.next().adds ? ++rank : --rank;
+  }
   return rank;
 }
 
-uint64_t Tree::size() const { return items_below(home_.root()); }
+uint64_t Tree::size_of(View root) { return items_below(root); }
 
 bool Tree::paged() const { return !is_leaf(home_.root()); }
 
@@ -174,30 +185,35 @@ Spot Tree::seek(View key, View next_key) const {
   spot.reached_ = true;
 
   const View leaf = spot.path_.back().page;
-  const char* next = leaf.data() + std::min(leaf.size(), kHeaderBytes);
-  uint32_t index = 0;
-  size_t matched = 0;  // of the key, by the last item passed
-  size_t bar = lowness(0, key.empty() ? '\0' : key[0]);
-  for (; next != leaf.end(); ++index) {
-    const Entry entry = Entry::at(next);
-    if (lowness(entry.shared, entry.suffix.empty() ? '\0' : entry.suffix[0]) <= bar) [[unlikely]] {
-      const View wanted = key.substr(entry.shared);
-      const size_t same = common_prefix(entry.suffix, wanted);
-      if (same == wanted.size()) spot.rest_ = entry.suffix.substr(same);
-      if (same == wanted.size() || (same < entry.suffix.size() &&
-                                    static_cast<uint8_t>(entry.suffix[same]) > static_cast<uint8_t>(wanted[same]))) {
-        spot.shared_after_ = entry.shared + same;
-        break;
-      }
-      matched = entry.shared + same;
-      bar = lowness(matched, key[matched]);
-    }
-    next = entry.end();
-  }
-  spot.path_.back().index = index;
-  spot.offset_ = next - leaf.data();
-  spot.shared_before_ = matched;
+  const LeafPlace place = search_leaf(leaf, key);
+  spot.path_.back().index = place.passed;
+  spot.rest_ = place.rest;
+  spot.offset_ = place.entry - leaf.data();
+  spot.shared_before_ = place.shared_before;
+  spot.shared_after_ = place.shared_after;
   return spot;
+}
+
+Found Tree::get(View key) const {
+  View page = home_.root();
+  while (!is_leaf(page)) {
+    const Inner inner(page);
+    const uint32_t child = route(page, key);
+    if (inner.has_notes() && key.size() <= kShortKeyBytesMax) {
+      bool erased = false;
+      for (PendingReader changes(inner.pending(child)); changes.more();) {
+        const Change change = changes.next();
+        if (common_prefix(change.item, key) < key.size()) continue;
+        if (change.adds) return {true, change.item.substr(key.size())};
+        erased = true;
+      }
+      if (erased || !may_hold(inner.filter(child), key)) return {true};
+    }
+    const cache::Record record = open_child(home_, inner, child);
+    if (!record.exists()) return {};
+    page = record.value();
+  }
+  return {true, search_leaf(page, key).rest};
 }
 
 Spot Tree::at(uint64_t rank) const {

@@ -4,6 +4,9 @@
 // A tree is used either in byte order (`seek`, then edit there) or purely by position (`at`, then edit there). To keep
 // values in order, make each item a key followed by its value, with keys of which none is the start of another.
 //
+// A tree in byte order may instead be changed by `apply`, which mostly needs no leaf. From then on, items with short
+// keys are found only by `get` and changed only by `apply` or as a range. Ranks and walks work as before.
+//
 // In a cold transaction a step that meets a missing page does nothing, and a walk leaves out that page's items.
 #pragma once
 
@@ -17,12 +20,29 @@
 namespace lockstep::tree {
 
 constexpr uint64_t kItemsMax = UINT32_MAX;
+constexpr size_t kShortKeyBytesMax = 116;
+constexpr size_t kChangeBytesMax = 127;  // of an item that `apply` takes
 
-// The same for the whole life of a tree.
+using KeyOf = View (*)(View item);
+
+// All but `ordered` may change in a tree's life, and then holds for the pages that are edited.
 struct Shape {
   bool ordered = true;
   uint32_t leaf_bytes = 1024;  // a leaf is split past this; an item that is larger has a leaf to itself
   uint32_t root_bytes = 4096;  // the same, while the root is the only leaf
+  uint32_t pending_bytes = 0;  // of changes that `apply` lets wait, for each leaf on average
+  KeyOf filter_by = nullptr;   // with it, `get` rules out most absent keys without their leaves
+};
+
+struct Change {
+  View item;
+  bool adds;  // an item that is absent, or else it erases one that is there
+};
+using Changes = std::span<const Change>;
+
+struct Found {
+  bool reached = false;      // false if a page on the way is cold
+  std::optional<View> rest;  // of the item that starts with the key
 };
 
 enum class Direction : uint8_t { kForward, kBackward };
@@ -44,6 +64,8 @@ class Spot {
 
  private:
   friend class Tree;
+  View pending() const;  // for its leaf
+
   struct Step {
     cache::Record record;  // unset for the root
     View page;
@@ -65,13 +87,17 @@ class Tree {
  public:
   Tree(Home& home, Shape shape) : home_(home), shape_(shape) {}
 
-  uint64_t size() const;
+  static uint64_t size_of(View root);
+  uint64_t size() const { return size_of(home_.root()); }
   bool paged() const;  // whether there is more than the root
 
   // Before the first item that is not less than `key`, which must outlive the spot. `next_key` is a hint at a key
   // nearby that will be sought next, so that its leaf comes from memory side by side with this one.
   Spot seek(View key, View next_key = {}) const;
   Spot at(uint64_t rank) const;
+  Found get(View key) const;
+
+  void apply(Changes changes);  // whose items differ, and are in order
 
   void insert(const Spot& spot, View rest = {});  // the item is the key sought, if any, and then `rest`
   void replace(const Spot& spot, View rest);      // of a spot that has a `rest`
@@ -86,6 +112,8 @@ class Tree {
   void search(Range range, Direction direction, Visitor<bool(View item)> visit) const;
 
  private:
+  class Batch;
+
   bool descend(Spot& spot, uint32_t child) const;
   uint32_t route(View page, View key) const;
   bool reaches(View name, View key) const;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "keyspace/homes.h"
 #include "testing/session.h"
@@ -91,6 +92,57 @@ class TreeTest : public ::testing::TestWithParam<int> {
     model_.erase(place);
   }
 
+  // None is the start of another item.
+  Bytes short_item() {
+    Bytes item(rng_.chance(0.2) ? 100 : rng_.below(4), 'm');
+    for (uint64_t left = rng_.below(9); left > 0; --left) item += View("\0m\xff", 3)[rng_.below(3)];
+    return item + "n";
+  }
+  bool toggle_in_model(const Bytes& item) {  // whether it is added
+    const auto place = std::ranges::lower_bound(model_, item);
+    const bool adds = place == model_.end() || *place != item;
+    adds ? model_.insert(place, item) : model_.erase(place);
+    return adds;
+  }
+
+  void apply_some(uint64_t most, double share_added) {
+    std::set<Bytes> items;
+    for (uint64_t left = 1 + rng_.below(most); left > 0; --left) {
+      const Bytes item = model_.empty() || rng_.chance(share_added) ? short_item() : model_[rng_.below(model_.size())];
+      if (item.size() <= kShortKeyBytesMax) items.insert(item);
+    }
+    std::vector<Change> changes;
+    changes.reserve(items.size());
+    for (const Bytes& item : items) changes.push_back({item, toggle_in_model(item)});
+    with_tree([&](Tree& tree) { tree.apply(changes); });
+  }
+
+  void toggle_long() {
+    const Bytes item = Bytes(130, 'm') + std::to_string(100 + rng_.below(50)) + Bytes(rng_.chance(0.05) ? 5000 : 1, 'z') + ".";
+    const bool adds = toggle_in_model(item);
+    with_tree([&](Tree& tree) { adds ? tree.insert(tree.seek(item)) : tree.erase(tree.seek(item)); });
+  }
+
+  void check_a_short_item() {
+    const Bytes item = short_item();
+    uint64_t rank = 0;
+    bool found = false;
+    with_tree([&](Tree& tree) {
+      rank = tree.seek(item).rank();
+      found = tree.get(item).rest.has_value();
+    });
+    ASSERT_EQ(rank, std::ranges::lower_bound(model_, item) - model_.begin());
+    ASSERT_EQ(found, std::ranges::binary_search(model_, item));
+  }
+
+  void check_snapshot() {
+    const auto snapshot = session_.checkpoint();
+    const Bytes root = snapshot->get(store::Key::of(pages(), "tree"))->value_or("");
+    Items items;
+    ASSERT_TRUE(walk(*snapshot, pages(), root, [&](View item) { items.emplace_back(item); }).ok());
+    EXPECT_EQ(items, model_);
+  }
+
   void insert_by_position() {
     const Bytes item = random_item();
     const std::array<uint64_t, 3> ranks = {0, model_.size(), rng_.below(model_.size() + 1)};
@@ -133,6 +185,26 @@ TEST_P(TreeTest, InOrderItEqualsASortedVector) {
   ASSERT_EQ(read({}, Direction::kForward), model_);
   while (!model_.empty() && !HasFailure()) {
     erase_by_key();
+    check_a_range();
+  }
+  EXPECT_EQ(records(), 0);
+}
+
+// Long items are edited in their leaves meanwhile, as a sorted set's are.
+TEST_P(TreeTest, WithChangesPendingItEqualsASortedVector) {
+  shape_.pending_bytes = 24;
+  shape_.filter_by = [](View item) { return item; };
+  for (int step = 0; step < 3000 && !HasFailure(); ++step) {
+    apply_some(rng_.chance(0.01) ? 300 : 3, step < 1500 ? 0.7 : 0.3);
+    if (rng_.chance(0.2)) toggle_long();
+    if (rng_.chance(0.03)) erase_a_range();
+    check_a_range();
+    check_a_short_item();
+    if (step == 1500) check_snapshot();
+  }
+  while (!model_.empty() && !HasFailure()) {
+    apply_some(20, 0);
+    erase_a_range();
     check_a_range();
   }
   EXPECT_EQ(records(), 0);
@@ -193,11 +265,7 @@ TEST_P(TreeTest, ACopyOutlivesItsReclaimedOriginal) {
 
 TEST_P(TreeTest, ASnapshotHoldsEveryItem) {
   fill(2000);
-  const auto snapshot = session_.checkpoint();
-  const Bytes root = snapshot->get(store::Key::of(pages(), "tree"))->value_or("");
-  Items items;
-  ASSERT_TRUE(walk(*snapshot, pages(), root, [&](View item) { items.emplace_back(item); }).ok());
-  EXPECT_EQ(items, model_);
+  check_snapshot();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TreeTest, ::testing::Range(0, 4));

@@ -1,6 +1,7 @@
 #include "tree/whole.h"
 
 #include "tree/page.h"
+#include "tree/pending.h"
 
 namespace lockstep::tree {
 namespace {
@@ -59,7 +60,8 @@ Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visi
     RETURN_IF_ERROR(page.status());
     const std::optional<Bytes>& bytes = *page;
     if (!bytes) return absl::DataLossError("a page of a large collection is missing from the store");
-    RETURN_IF_ERROR(walk(snapshot, space, *bytes, visit));
+    const View pending = inner.pending(child);
+    RETURN_IF_ERROR(walk(snapshot, space, pending.empty() ? View(*bytes) : with_pending(*bytes, pending), visit));
   }
   return {};
 }

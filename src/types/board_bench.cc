@@ -4,6 +4,7 @@
 #include <boost/random/discrete_distribution.hpp>
 #include <cmath>
 
+#include "machine/behaviour.h"
 #include "testing/session.h"
 
 namespace lockstep::types {
@@ -29,6 +30,7 @@ class Board {
                [](double rank) { return std::pow(rank, -0.99); }) {}
 
   void load() {
+    session_.catalog.behaviour = machine::kBehaviourVersion;
     session_.cache().set_budget(options_.members * 64);
     std::vector<Bytes> command;
     for (uint64_t player = 0; player < options_.members;) {

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "machine/behaviour.h"
 #include "testing/session.h"
 
 namespace lockstep::types {
@@ -80,6 +81,7 @@ double nanoseconds(testing::Session& session, View line, uint64_t size, uint64_t
 
 void measure(uint64_t size, uint64_t repeats) {
   testing::Session session({.cache_bytes = kGiB + size * 200});
+  session.catalog.behaviour = machine::kBehaviourVersion;
   fill(session, size);
   const auto report = [&](View line, uint64_t times) {
     fmt::print("{}\t{}\t{:.0f} ns\n", size, line, nanoseconds(session, line, size, times));

@@ -23,6 +23,7 @@ class Large : public ::testing::Test {
   static constexpr int kSize = 100'000;
 
   void SetUp() override {
+    redis_.catalog.behaviour = 2;
     const Bytes size = std::to_string(kSize);
     ASSERT_EQ(redis_(with_elements({"HSET", "h"}, {"field:{}", "the value of {}"}, kSize)), size);
     ASSERT_EQ(redis_(with_elements({"SADD", "s"}, {"player:{}"}, kSize)), size);
@@ -139,6 +140,7 @@ TEST(HugeElements, MoveInASortedSetUpToTheValueLimitOrAmongOthersUpToThreeQuarte
   for (const auto [members, bytes] :
        {std::pair(1, cache::kValueBytesMax), std::pair(4, cache::kValueBytesMax / 4 * 3)}) {
     testing::Session redis({.all_cold = true});
+    redis.catalog.behaviour = 2;
     for (int index = 0; index < members; ++index) {
       const Bytes huge(bytes, static_cast<char>('a' + index));
       EXPECT_EQ(redis({"ZADD", "z", "1", huge, "2", huge.substr(0, 1)}), "2");

@@ -118,8 +118,22 @@ TEST_P(ModelTest, SortedSet) {
     order.erase({scores[member], member});
     scores.erase(member);
   };
+  redis_.catalog.behaviour = 1;
   for (int step = 0; step < kSteps && !HasFailure(); ++step) {
-    if (grows(step) || order.empty()) {
+    if (step == kSteps / 4) redis_.catalog.behaviour = 2;  // so pages without notes gain them
+    if (rng_.chance(0.01)) {
+      Strings command = {"ZADD", "k", "GT"};
+      const size_t before = scores.size();
+      for (uint64_t left = 1 + rng_.below(grows(step) ? 200 : 3); left > 0; --left) {
+        const Bytes member = name();
+        const int given = static_cast<int>(rng_.below(21)) - 10;
+        command.insert(command.end(), {std::to_string(given), member});
+        const int score = scores.contains(member) ? std::max(scores[member], given) : given;
+        forget(member);
+        order.emplace(scores[member] = score, member);
+      }
+      EXPECT_EQ(ask(command), number(scores.size() - before));
+    } else if (grows(step) || order.empty()) {
       const Bytes member = name();
       const int increment = static_cast<int>(rng_.below(21)) - 10;
       const int score = scores[member] + increment;

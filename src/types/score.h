@@ -13,6 +13,8 @@ constexpr uint64_t kScoreSign = uint64_t{1} << 63;
 // Seven bits to a byte from the top, each with a low bit that says whether another follows. -0 becomes 0.
 class ScoreBytes {
  public:
+  static constexpr size_t kBytesMax = 10;
+
   explicit ScoreBytes(double score) {
     const auto bits = std::bit_cast<uint64_t>(score);
     uint64_t rest = bits < kScoreSign ? kScoreSign + bits : kScoreSign - (bits - kScoreSign);
@@ -30,7 +32,7 @@ class ScoreBytes {
   }
 
  private:
-  std::array<char, 10> bytes_;
+  std::array<char, kBytesMax> bytes_;
   size_t size_ = 0;
 };
 

@@ -11,33 +11,82 @@
 namespace lockstep::types {
 namespace {
 
-constexpr tree::Shape kShape{.leaf_bytes = 1024, .root_bytes = 4096};
 constexpr uint64_t kUnindexedMembersMax = 128;
+constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - Table::kKeyOverheadBytes;
+static_assert(tree::kShortKeyBytesMax + ScoreBytes::kBytesMax <= tree::kChangeBytesMax);
+
+uint32_t knob(const char* name, uint32_t usual) { return getenv(name) ? atoi(getenv(name)) : usual; }
+const uint32_t kPending = knob("PENDING", 96), kLeaf = knob("LEAF", 0), kFiltered = knob("FILTERED", 65536), kScale = knob("SCALE", 1);
+
+bool may_buffer(const keyspace::Database& db) { return db.context().catalog.behaviour >= 2; }
+
+// The pages above the leaves have to stay in memory, with their changes and filters. Larger leaves keep them few.
+tree::Shape shape_for(const keyspace::Database& db, const keyspace::Object& object, bool of_index) {
+  if (!may_buffer(db)) return {};
+  const uint64_t members = object ? tree::Tree::size_of(object.body().substr(contents_offset(object.body()))) * kScale : 0;
+  const uint32_t leaf_bytes = kLeaf ? kLeaf : members < 2'000'000 ? 1024 : members < 4'000'000 ? 2048 : 4096;
+  return {.leaf_bytes = leaf_bytes, .pending_bytes = kPending, .filter_by = of_index && members >= kFiltered ? Table::key_of : nullptr};
+}
+
+tree::Scratch joined(View head, View tail) {
+  tree::Scratch item;
+  item.raw(head).raw(tail);
+  return item;
+}
+
+// Erases one item and adds another; either may be empty for none.
+void swap_items(tree::Tree tree, View erased, View added) {
+  std::array<tree::Change, 2> changes{{{erased, false}, {added, true}}};
+  if (added < erased) std::swap(changes[0], changes[1]);
+  tree.apply(std::span(changes).last(changes[0].item.empty() ? 1 : 2));
+}
+
+// Many changes to one tree, in any order.
+class Gathered {
+ public:
+  explicit Gathered(cache::Txn& txn) : items_(txn) {}
+
+  void add(View head, View tail, bool adds) {
+    items_.add(head, tail);
+    adds_.push_back(adds);
+  }
+  void apply_to(tree::Tree tree) const {
+    std::vector<tree::Change> changes;
+    changes.reserve(items_.size());
+    for (const uint32_t index : items_.order()) changes.push_back({items_[index], adds_[index]});
+    tree.apply(changes);
+  }
+
+ private:
+  Strings items_;
+  std::vector<bool> adds_;
+};
 
 // The members by score, and then by their bytes.
 class Order {
  public:
   Order(const keyspace::Database& db, keyspace::Object& object)
-      : home_(db, object, object ? contents_offset(object.body()) : 0) {}
+      : home_(db, object, object ? contents_offset(object.body()) : 0), db_(db), object_(object) {}
 
-  tree::Tree tree() { return {home_, kShape}; }
+  tree::Tree tree() { return {home_, {}}; }  // to read
+  tree::Tree to_edit() { return {home_, shape_for(db_, object_, false)}; }
 
   uint64_t rank(double score, View member) { return tree().seek(item(score, member).view()).rank(); }
   void erase(double score, View member, View next_key = {}) {
     const tree::Scratch key = item(score, member);
-    if (const tree::Spot spot = tree().seek(key.view(), next_key); spot.rest() == View()) tree().erase(spot);
+    if (const tree::Spot spot = tree().seek(key.view(), next_key); spot.rest() == View()) to_edit().erase(spot);
   }
   void move(View member, std::optional<double> from, double to) {
     const tree::Scratch key = item(to, member);
     if (from) erase(*from, member, key.view());
-    tree().insert(tree().seek(key.view()));
+    to_edit().insert(tree().seek(key.view()));
   }
   // Meets the pages that `move` needs.
   void scout_move(View member, std::optional<double> from, double to) {
     tree().seek(item(to, member).view());
     if (!from) return;
     const tree::Scratch key = item(*from, member);
-    if (const tree::Spot spot = tree().seek(key.view()); tree().erasing_may_join(spot)) tree().erase(spot);
+    if (const tree::Spot spot = tree().seek(key.view()); tree().erasing_may_join(spot)) to_edit().erase(spot);
   }
 
   std::optional<double> search(View member) {
@@ -51,13 +100,11 @@ class Order {
   }
 
  private:
-  static tree::Scratch item(double score, View member) {
-    tree::Scratch item;
-    item.raw(ScoreBytes(score).view()).raw(member);
-    return item;
-  }
+  static tree::Scratch item(double score, View member) { return joined(ScoreBytes(score).view(), member); }
 
   keyspace::BodyHome home_;
+  const keyspace::Database& db_;
+  const keyspace::Object& object_;
 };
 
 std::optional<double> score_of(const std::optional<View>& bytes) {
@@ -67,6 +114,21 @@ std::optional<double> score_of(const std::optional<View>& bytes) {
 }  // namespace
 
 bool SortedSet::indexed() const { return layout_of(body()) == Layout::kIndexed; }
+
+bool SortedSet::buffers(View member) const { return may_buffer(db_) && member.size() <= kBufferedMemberBytesMax; }
+
+void SortedSet::move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from,
+                              std::optional<double> to) {
+  tree::Scratch indexed_from, indexed_to, ordered_from, ordered_to;  // NOLINT(readability-isolate-declaration)
+  const auto write = [&](ScoreBytes score, tree::Scratch& indexed, tree::Scratch& ordered) {
+    indexed.raw(key).raw(score.view());
+    ordered.raw(score.view()).raw(member);
+  };
+  if (from) write(ScoreBytes(*from), indexed_from, ordered_from);
+  if (to) write(ScoreBytes(*to), indexed_to, ordered_to);
+  swap_items({index_home, shape_for(db_, object_, true)}, indexed_from.view(), indexed_to.view());
+  swap_items(Order(db_, object_).to_edit(), ordered_from.view(), ordered_to.view());
+}
 
 uint64_t SortedSet::size() const { return Order(db_, object_).tree().size(); }
 
@@ -115,7 +177,16 @@ void SortedSet::update(View member, Rescore rescore) {
     return;
   }
   keyspace::RecordHome home(db_, index_name(body()));
-  Table index(home);
+  if (buffers(member)) {
+    tree::Scratch key;
+    const tree::Found found = Table(home).tree().get(Table::write_key(key, member));
+    const std::optional<double> before = score_of(found.rest);
+    const std::optional<double> after = rescore(before);
+    if (!after || after == before || !found.reached || home.root().empty()) return;
+    move_buffered(home, key.view(), member, before, after);
+    return;
+  }
+  Table index(home, shape_for(db_, object_, true));
   const Table::Place place(index, member);
   const std::optional<double> before = score_of(place.value());
   const std::optional<double> after = rescore(before);
@@ -129,6 +200,49 @@ void SortedSet::update(View member, Rescore rescore) {
   Order(db_, object_).move(member, before, *after);
 }
 
+void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
+  Strings keys(txn());
+  std::vector<uint32_t> places;
+  for (uint32_t place = 0; place < count; ++place) {
+    const View member = member_at(place);
+    if (count == 1 || !indexed() || !buffers(member)) {
+      update(member, [&](std::optional<double> score) { return rescore(place, score); });
+      continue;
+    }
+    tree::Scratch key;
+    keys.add(Table::write_key(key, member));
+    places.push_back(place);
+  }
+  if (places.empty()) return;
+
+  txn().charge(places.size());
+  const size_t misses = txn().misses();
+  keyspace::RecordHome home(db_, index_name(body()));
+  const tree::Tree index(home, {});
+  Gathered indexed(txn());
+  Gathered ordered(txn());
+  const std::vector<uint32_t> order = keys.order();
+  for (auto next = order.begin(); next != order.end();) {
+    const View key = keys[*next];
+    const View member = member_at(places[*next]);
+    const std::optional<double> before = score_of(index.get(key).rest);
+    std::optional<double> after = before;
+    for (; next != order.end() && keys[*next] == key; ++next) {
+      if (const std::optional<double> score = rescore(places[*next], after)) after = score;
+    }
+    if (after == before) continue;
+    for (const auto& [score, adds] : {std::pair(before, false), std::pair(after, true)}) {
+      if (!score) continue;
+      indexed.add(key, ScoreBytes(*score).view(), adds);
+      ordered.add(ScoreBytes(*score).view(), member, adds);
+    }
+  }
+  // The changes seldom need a cold page, so a run that is to be undone anyway would learn little from making them.
+  if (txn().misses() > misses || home.root().empty()) return;
+  indexed.apply_to({home, shape_for(db_, object_, true)});
+  ordered.apply_to(Order(db_, object_).to_edit());
+}
+
 void SortedSet::set(View member, double score) {
   update(member, [&](std::optional<double>) { return std::optional(score); });
 }
@@ -138,7 +252,12 @@ bool SortedSet::erase(View member) {
   if (!before) return false;
   if (indexed()) {
     keyspace::RecordHome home(db_, index_name(body()));
-    Table(home).erase(member);
+    if (buffers(member)) {
+      tree::Scratch key;
+      move_buffered(home, Table::write_key(key, member), member, before, std::nullopt);
+      return true;
+    }
+    Table(home, shape_for(db_, object_, true)).erase(member);
   }
   Order(db_, object_).erase(*before, member);
   return true;
@@ -151,20 +270,26 @@ void SortedSet::erase(Range range) {
   }
   if (indexed()) {
     keyspace::RecordHome home(db_, index_name(body()));
-    Table index(home);
-    each(range, Direction::kForward, [&](View member, double) { index.erase(member); });
+    Table index(home, shape_for(db_, object_, true));
+    Gathered erased(txn());
+    each(range, Direction::kForward, [&](View member, double score) {
+      if (tree::Scratch key; buffers(member)) {
+        erased.add(Table::write_key(key, member), ScoreBytes(score).view(), false);
+      } else {
+        index.erase(member);
+      }
+    });
+    erased.apply_to(index.tree());
   }
-  Order(db_, object_).tree().erase(range);
+  Order(db_, object_).to_edit().erase(range);
 }
 
 void SortedSet::fill(Visitor<void(Visit add)> source) {
   Strings strings(txn());
   source([&](View member, double score) { strings.add(ScoreBytes(score).view(), member); });
-  std::vector<View> items = strings.views();
-  if (items.empty()) return;
-  if (!std::ranges::is_sorted(items)) std::ranges::sort(items);
+  if (strings.size() == 0) return;
   create_if_absent(kEmptyTree);
-  Order(db_, object_).tree().fill(items);
+  Order(db_, object_).to_edit().fill(strings.sorted());
   index_if_large();
 }
 
@@ -175,7 +300,7 @@ void SortedSet::index_if_large() {
   object_.splice(0, kTreeOffset, tree::Scratch().raw(bytes_of(Layout::kIndexed)).raw(bytes_of(id)).view());
   object_.set_paged(true);
   keyspace::RecordHome home(db_, bytes_of(id));
-  Table(home).fill([&](Table::Visit add) {
+  Table(home, shape_for(db_, object_, true)).fill([&](Table::Visit add) {
     each({}, Direction::kForward, [&](View member, double score) { add(member, ScoreBytes(score).view()); });
   });
 }

@@ -23,6 +23,10 @@ class SortedSet : public Collection {
   uint64_t scan(uint64_t cursor, uint64_t count, Visit visit) const;  // returns the next cursor, 0 at the end
 
   void update(View member, Rescore rescore);
+  // The same for each of `count` members. One that comes twice is updated in turn; otherwise the order is not defined.
+  using MemberAt = Visitor<View(size_t index)>;
+  using RescoreAt = Visitor<std::optional<double>(size_t index, std::optional<double> score)>;
+  void update(size_t count, MemberAt member_at, RescoreAt rescore);
   void set(View member, double score);
   bool erase(View member);
   void erase(Range range);
@@ -30,6 +34,8 @@ class SortedSet : public Collection {
 
  private:
   bool indexed() const;
+  bool buffers(View member) const;  // whether its changes go through Tree::apply
+  void move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from, std::optional<double> to);
   void index_if_large();
 };
 

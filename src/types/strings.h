@@ -15,16 +15,14 @@ class Strings {
     txn_.charge_bytes(head.size() + tail.size() + sizeof(View));
     ends_.push_back(bytes_.append(head).append(tail).size());
   }
-  std::vector<View> views() const {  // they end with the next `add`
-    std::vector<View> views;
-    views.reserve(ends_.size());
-    size_t start = 0;
-    for (const size_t end : ends_) {
-      views.emplace_back(bytes_.data() + start, end - start);
-      start = end;
-    }
-    return views;
+  size_t size() const { return ends_.size(); }
+  // Views end with the next `add`.
+  View operator[](size_t index) const {
+    const size_t start = index == 0 ? 0 : ends_[index - 1];
+    return {bytes_.data() + start, ends_[index] - start};
   }
+  std::vector<uint32_t> order() const;  // their indexes in byte order; equal ones stay as they came
+  std::vector<View> sorted() const;
 
  private:
   cache::Txn& txn_;

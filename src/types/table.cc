@@ -1,7 +1,5 @@
 #include "types/table.h"
 
-#include <algorithm>
-
 #include "base/hash.h"
 #include "types/strings.h"
 
@@ -14,11 +12,20 @@ using NameHash = uint16_t;
 
 NameHash hash_of_item(View item) { return __builtin_bswap16(load<NameHash>(item.data())); }
 
-View write_key(tree::Scratch& key, View name) {
+}  // namespace
+
+View Table::write_key(tree::Scratch& key, View name) {
   return key.raw(bytes_of(static_cast<NameHash>(hash64(name)))).string(name).view();
 }
 
-}  // namespace
+View Table::key_of(View item) {
+  return item.substr(0, tree::load_string(item.data() + sizeof(NameHash)).end() - item.data());
+}
+
+std::optional<View> Table::get(View name) const {
+  tree::Scratch key;
+  return tree_.get(write_key(key, name)).rest;
+}
 
 Table::Place::Place(const Table& table, View name) : spot_(table.tree_.seek(write_key(key_, name))) {}
 
@@ -75,11 +82,7 @@ void Table::fill(Visitor<void(Visit add)> source) {
     tree::Scratch key;
     strings.add(write_key(key, name), value);
   });
-  std::vector<View> items = strings.views();
-  std::ranges::sort(items, [](View left, View right) {
-    return hash_of_item(left) != hash_of_item(right) ? hash_of_item(left) < hash_of_item(right) : left < right;
-  });
-  tree_.fill(items);
+  tree_.fill(strings.sorted());
 }
 
 bool Table::erase(View name) {

@@ -27,10 +27,16 @@ class Table {
     tree::Spot spot_;
   };
 
-  explicit Table(tree::Home& home) : tree_(home, {.leaf_bytes = 1024}), txn_(home.txn()) {}
+  explicit Table(tree::Home& home, tree::Shape shape = {}) : tree_(home, shape), txn_(home.txn()) {}
+
+  // For those who build its items themselves: each is a name's key and then the value.
+  static constexpr size_t kKeyOverheadBytes = 3;  // for a short name
+  static View write_key(tree::Scratch& key, View name);
+  static View key_of(View item);
+  tree::Tree& tree() { return tree_; }
 
   uint64_t size() const { return tree_.size(); }
-  std::optional<View> get(View name) const { return Place(*this, name).value(); }
+  std::optional<View> get(View name) const;
   void each(tree::Range range, Visit visit) const;
   uint64_t scan(uint64_t cursor, uint64_t count, Visit visit) const;  // returns the next cursor, 0 at the end
 

@@ -1,0 +1,40 @@
+// What the page above a leaf may hold about it (docs/formats/collections.md): the changes that have not been made in
+// the leaf yet, and a filter of the keys that are in it.
+#pragma once
+
+#include <span>
+
+#include "tree/scratch.h"
+#include "tree/tree.h"
+
+namespace lockstep::tree {
+
+// Gives pending changes in the order of their items.
+class PendingReader {
+ public:
+  explicit PendingReader(View pending) : rest_(pending) {}
+
+  bool more() const { return !rest_.empty(); }
+  Change peek() const {
+    const auto head = static_cast<uint8_t>(rest_[0]);
+    return {{rest_.data() + 1, static_cast<size_t>(head >> 1)}, (head & 1) != 0};
+  }
+  Change next() {
+    const Change change = peek();
+    rest_.remove_prefix(1 + change.item.size());
+    return change;
+  }
+  View rest() const { return rest_; }
+
+ private:
+  View rest_;
+};
+
+// Writes `pending` followed by `changes`, where a change cancels its opposite. Returns the gain in items.
+int combine(View pending, std::span<const Change> changes, Scratch& combined);
+Bytes with_pending(View leaf, View pending);  // the leaf once the changes are made
+
+Bytes filter_of(View leaf, KeyOf key_of);
+bool may_hold(View filter, View key);  // always, for a filter of no bytes
+
+}  // namespace lockstep::tree
