@@ -1,5 +1,5 @@
 // Unions, intersections and differences of sorted sets.
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <cmath>
@@ -40,11 +40,25 @@ class Input {
     if (plain_) plain_->each(range, [&](View member) { visit(member, 1); });
   }
 
+  const std::optional<SortedSet>& sorted() const { return sorted_; }
+
   double weight = 1;
 
  private:
   std::optional<types::Set> plain_;
   std::optional<SortedSet> sorted_;
+};
+
+// Hashes and compares the places of members as it would the members.
+struct ByMember {
+  using is_transparent = void;  // NOLINT(readability-identifier-naming)
+
+  static View of(View member) { return member; }
+  View of(uint32_t place) const { return members->member(place); }
+  size_t operator()(auto one) const { return absl::HashOf(of(one)); }
+  bool operator()(auto one, auto other) const { return of(one) == of(other); }
+
+  const Members* members;
 };
 
 class Combination {
@@ -62,14 +76,20 @@ class Combination {
 
   bool with_scores() const { return with_scores_; }
 
-  std::vector<ScoredMember> members() const {
-    std::vector<ScoredMember> members;
-    const auto add = [&](View member, double score) { members.push_back({score, keep(txn_, member)}); };
-    if (operation_ == Operation::kUnion) members = unite();
-    if (operation_ == Operation::kIntersection) intersect({}, add);
-    if (operation_ == Operation::kDifference) subtract(add);
+  Members members() const {  // in no order
+    Members members;
+    const auto add = [&](View member, double score) {
+      Members::charge(txn_, member);
+      members.add(member, score);
+    };
+    if (merges()) {
+      merge(members);
+    } else if (operation_ == Operation::kUnion) {
+      unite(members);
+    } else {
+      operation_ == Operation::kIntersection ? intersect({}, add) : subtract(add);
+    }
     txn_.charge(members.size() / 2);
-    std::ranges::sort(members);
     return members;
   }
 
@@ -108,25 +128,65 @@ class Combination {
     return aggregate_ == Aggregate::kMin ? std::min(total, score) : std::max(total, score);
   }
 
-  std::vector<ScoredMember> unite() const {
-    absl::flat_hash_map<Bytes, double> totals;  // its order is lost when the result is sorted
+  // Large sorted sets list their members in one order, so a few of like size are combined in passes, with no search.
+  bool merges() const {
+    constexpr size_t kInputsMax = 8;
+    constexpr uint64_t kSizeRatioMax = 8;
+    return inputs_.size() <= kInputsMax && std::ranges::all_of(inputs_, [&](const Input& input) {
+             const bool alike = operation_ == Operation::kUnion || input.size() / kSizeRatioMax <= inputs_[0].size();
+             return input.size() == 0 || (input.sorted() && input.sorted()->in_batches() && alike);
+           });
+  }
+
+  void merge(Members& members) const {
+    Members so_far;  // by their keys
+    for (const Input& input : inputs_) so_far = merged(so_far, input);
+    so_far.each([&](View key, double score) { members.add(SortedSet::member_of(key), score); });
+  }
+
+  Members merged(Members& before, const Input& input) const {
+    const bool takes_new = operation_ == Operation::kUnion || &input == &inputs_.front();
+    Members after;
+    size_t next = 0;
+    const auto pass_one = [&] {
+      if (operation_ != Operation::kIntersection) after.add(before.member(next), before.score(next));
+      ++next;
+    };
+    txn_.charge(before.size() / 16);
+    const auto meet = [&](View key, double score) {
+      int order = 1;
+      while (next < before.size() && (order = before.member(next).compare(key)) < 0) pass_one();
+      const double weighted = score * input.weight;
+      if (order == 0 && operation_ != Operation::kDifference) {
+        after.add(key, aggregate(before.score(next), takes_new ? zero_if_nan(weighted) : weighted));
+      } else if (order != 0 && takes_new) {
+        Members::charge(txn_, key);
+        after.add(key, zero_if_nan(weighted));
+      }
+      if (order == 0) ++next;
+    };
+    if (input.size() > 0) input.sorted()->each_by_key(meet);
+    while (next < before.size()) pass_one();
+    return after;
+  }
+
+  void unite(Members& members) const {
+    // The last input is the largest. Its members are only looked up, since no later input could meet them.
+    absl::flat_hash_set<uint32_t, ByMember, ByMember> places(0, ByMember{&members}, ByMember{&members});
     for (const Input& input : inputs_) {
       input.each({}, [&](View member, double score) {
         const double weighted = zero_if_nan(score * input.weight);
-        if (const auto total = totals.find(to_absl(member)); total != totals.end()) {
-          total->second = aggregate(total->second, weighted);
+        if (const auto place = &input == &inputs_.front() ? places.end() : places.find(member); place != places.end()) {
+          members.score(*place) = aggregate(members.score(*place), weighted);
         } else {
-          totals.emplace(keep(txn_, member), weighted);
+          Members::charge(txn_, member);
+          members.add(member, weighted);
         }
       });
+      if (&input == &inputs_.back()) break;
+      places.reserve(members.size());
+      for (auto place = static_cast<uint32_t>(places.size()); place < members.size(); ++place) places.insert(place);
     }
-    std::vector<ScoredMember> members;
-    members.reserve(totals.size());
-    for (auto next = totals.begin(); next != totals.end();) {
-      auto node = totals.extract(next++);
-      members.push_back({node.mapped(), std::move(node.key())});
-    }
-    return members;
   }
 
   void intersect(Range range, SortedSet::Visit visit) const {
@@ -158,9 +218,13 @@ class Combination {
 
 void reply_combined(Call& call, View name, Operation operation) {
   const Combination combination(call, name, operation, Output::kReply);
-  const std::vector<ScoredMember> members = combination.members();
-  start_members(call.reply, members.size(), combination.with_scores());
-  for (const auto& [score, member] : members) reply_member(call.reply, member, score, combination.with_scores());
+  const Members members = combination.members();
+  std::vector<std::pair<double, View>> sorted;
+  sorted.reserve(members.size());
+  members.each([&](View member, double score) { sorted.emplace_back(score, member); });
+  std::ranges::sort(sorted);
+  start_members(call.reply, sorted.size(), combination.with_scores());
+  for (const auto& [score, member] : sorted) reply_member(call.reply, member, score, combination.with_scores());
 }
 
 void store_combined(Call& call, View name, Operation operation) {

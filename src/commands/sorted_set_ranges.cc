@@ -151,8 +151,11 @@ void run_query(Call& call, Query query) {
   const SortedSet set(call.db, args[0]);
   const Range range = by == By::kRank ? interval.ranks(set) : query.limited(interval.ranks(set));
   if (query.stores) {
-    std::vector<ScoredMember> members;
-    set.each(range, kForward, [&](View member, double score) { members.push_back({score, keep(call.txn(), member)}); });
+    Members members;
+    set.each(range, kForward, [&](View member, double score) {
+      Members::charge(call.txn(), member);
+      members.add(member, score);
+    });
     store_members(call, "zrangestore", members);
     return;
   }

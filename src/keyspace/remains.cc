@@ -28,7 +28,7 @@ void leave_remains(const Database& db, Type type, View body) {
     tree::add_remains(body.substr(kStreamTreeOffset), remains);
   } else if (has_tree(body)) {
     tree::add_remains(body.substr(contents_offset(body)), remains);
-    if (layout_of(body) == Layout::kIndexed) tree::add_remains(load<tree::PageId>(index_name(body).data()), remains);
+    if (has_index(body)) tree::add_remains(load<tree::PageId>(index_name(body).data()), remains);
   }
   leave_pages(db, remains);
 }

@@ -1,8 +1,8 @@
 // Changing items in their leaves. Most edits are a splice in one leaf and a count in each page above.
 #include <algorithm>
 
+#include "base/check.h"
 #include "tree/page.h"
-#include "tree/pending.h"
 #include "tree/restructure.h"
 
 namespace lockstep::tree {
@@ -70,7 +70,8 @@ void Tree::erase(Range range) {
   if (range.first >= items || range.count == 0) return;
   const uint64_t count = std::min(range.count, items - range.first);
   const Spot spot = at(range.first);
-  if (const Spot::Step& leaf = spot.path_.back(); spot.reached_ && spot.pending().empty() && leaf.index + count <= entries(leaf.page)) {
+  if (const Spot::Step& leaf = spot.path_.back();
+      spot.reached_ && !spot.has_pending() && leaf.index + count <= entries(leaf.page)) {
     edit_leaf(spot, LeafEdit::erasing(leaf.page, spot.offset_, count));
     return;
   }
@@ -92,7 +93,10 @@ void Tree::splice(const Spot& spot, size_t depth, size_t offset, size_t removed,
 
 void Tree::edit_leaf(const Spot& spot, const LeafEdit& edit) {
   const size_t depth = spot.path_.size() - 1;
-  const Bytes pending(spot.pending());  // a copy, since a write may move the page
+  if (spot.has_pending()) {
+    CHECK(home_.txn().cold());
+    return;
+  }
   for (size_t above = 0; above < depth && edit.items_added != 0; ++above) {
     const Spot::Step& step = spot.path_[above];
     const uint32_t count = Inner(step.page).count(step.index) + edit.items_added;
@@ -104,10 +108,6 @@ void Tree::edit_leaf(const Spot& spot, const LeafEdit& edit) {
   const uint16_t count = entries(leaf) + edit.items_added;
   const bool too_large = depth == 0 ? bytes > shape_.root_bytes : count > 1 && bytes > shape_.leaf_bytes;
   const bool too_small = depth > 0 && edit.items_added < 0 && bytes < shape_.leaf_bytes / 4;
-  if (!pending.empty()) {
-    restructure(spot, with_pending(edit.applied_to(leaf), pending), edit.items_added < 0);
-    return;
-  }
   if (leaf.empty() || count == 0 || too_large || too_small) {
     restructure(spot, edit.applied_to(leaf), edit.items_added < 0);
     return;

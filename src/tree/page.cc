@@ -126,6 +126,13 @@ uint32_t Inner::child_holding(uint64_t rank, uint64_t& start) const {
   return child;
 }
 
+void shift_ends(std::span<char> ends, uint16_t by) {
+  for (size_t at = 0; at < ends.size(); at += sizeof by) {
+    const uint16_t shifted = load<uint16_t>(&ends[at]) + by;
+    std::memcpy(&ends[at], &shifted, sizeof shifted);
+  }
+}
+
 std::vector<Child> children_of(View page) {
   const Inner inner(page);
   std::vector<Child> children;
@@ -166,12 +173,7 @@ Bytes replace_children(View page, uint32_t first, uint32_t end, std::span<const 
 
   const size_t moved = edited.size();
   out.raw({ends + end * sizeof(uint16_t), after * sizeof(uint16_t)}).raw(separators.substr(0, start_of(first)));
-  const uint16_t shift = last_end - start_of(end);
-  for (char* at = edited.data() + moved; at != edited.data() + moved + after * sizeof shift && shift != 0;
-       at += sizeof shift) {
-    const uint16_t shifted = load<uint16_t>(at) + shift;
-    std::memcpy(at, &shifted, sizeof shifted);
-  }
+  shift_ends({edited.data() + moved, after * sizeof(uint16_t)}, last_end - start_of(end));
   for (size_t index = 0; index < children.size(); ++index) out.raw(separator(index));
   out.raw(separators.substr(start_of(end)));
   const auto noted = [](const Child& child) { return !child.filter.empty() || !child.pending.empty(); };
@@ -196,19 +198,28 @@ std::vector<Piece> split(Bytes page, size_t bytes_max, bool ordered) {
 
 std::vector<Piece> pack_leaves(std::span<const View> items, size_t bytes_max, bool ordered) {
   std::vector<Piece> leaves;
+  Scratch page;
   uint16_t count = 0;
+  const auto end_leaf = [&] {
+    if (count > 0) leaves.back().page = page_header(0, count).append(page.view());
+    page.clear();
+  };
   View before;
-  for (const View item : items) {
+  for (size_t index = 0; index < items.size(); ++index) {
+    constexpr size_t kAhead = 8;  // sorted views point anywhere
+    if (index + kAhead < items.size()) __builtin_prefetch(items[index + kAhead].data());
+    const View item = items[index];
     size_t shared = shared_bytes(before, item, ordered);
-    if (leaves.empty() || leaves.back().page.size() + item.size() - shared > bytes_max / 8 * 7) {
-      leaves.push_back({page_header(0, 0), separator_of(item, shared, ordered)});
+    if (leaves.empty() || kHeaderBytes + page.view().size() + item.size() - shared > bytes_max / 8 * 7) {
+      end_leaf();
+      leaves.push_back({{}, separator_of(item, shared, ordered)});
       shared = count = 0;
     }
-    Bytes& page = leaves.back().page;
-    Encoder(page).fixed(static_cast<uint8_t>(shared)).string(item.substr(shared));
-    std::memcpy(page.data() + kEntriesOffset, &++count, sizeof count);
+    page.byte(shared).string(item.substr(shared));
+    ++count;
     before = item;
   }
+  end_leaf();
   return leaves;
 }
 

@@ -20,6 +20,14 @@ constexpr size_t kInnerBytes = 4096;
 // A separator of this length may have been cut short. A key that starts with it is compared with the items.
 constexpr size_t kSeparatorBytesMax = 128;
 
+constexpr size_t kUsualLeafBytes = 896;
+constexpr size_t kUsualHeadBytes = 384;  // of an inner page with notes, up to them
+constexpr size_t kLineBytes = 64;
+
+inline void fetch_lines(View bytes) {  // into the processor's cache
+  for (size_t at = 0; at < bytes.size(); at += kLineBytes) __builtin_prefetch(bytes.data() + at);
+}
+
 // No bytes at all count as an empty leaf.
 inline bool is_leaf(View page) { return page.empty() || page[0] == 0; }
 inline uint32_t entries(View page) { return page.empty() ? 0 : load<uint16_t>(page.data() + kEntriesOffset); }
@@ -101,7 +109,7 @@ struct Child {
   PageId id;
   uint32_t count;
   View separator;
-  View filter;  // these two are its *notes*, which only a leaf may have: see tree/pending.h
+  View filter;  // these two are its *notes*: see tree/pending.h
   View pending;
 };
 
@@ -130,7 +138,7 @@ class Inner {
     return size_ == 0 ? bytes_ : separators + load<uint16_t>(data_ + separators - sizeof(uint16_t));
   }
   bool has_notes() const { return notes_offset() < bytes_; }
-  size_t pending_end_offset(uint32_t child) const { return notes_offset() + (2 * child + 1) * sizeof(uint16_t); }
+  size_t note_ends_offset(uint32_t child) const { return notes_offset() + child * kNoteEndsBytes; }
   View filter(uint32_t child) const { return note(size_t{2} * child); }
   View pending(uint32_t child) const { return note(2 * child + 1); }
   Child child(uint32_t index) const {
@@ -159,6 +167,7 @@ class Inner {
 
 cache::Record open_child(const Home& home, Inner parent, uint32_t child);
 
+void shift_ends(std::span<char> ends, uint16_t by);  // adds to each 16-bit number
 std::vector<Child> children_of(View page);
 Bytes inner_page(int height, std::span<const Child> children);
 // With `children` in place of those from `first` up to `end`.

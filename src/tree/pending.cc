@@ -25,8 +25,8 @@ class LeafMerge {
   void make(const Change& change) {
     const size_t common = common_prefix(last_, change.item);
     const LeafPlace place = search_leaf(next_, end_, change.item, std::min(shared_with_passed_, common));
-    shared_with_written_ = place.passed > 0 ? (copy_up_to(place.entry), place.shared_before)
-                                            : std::min(shared_with_written_, common);
+    shared_with_written_ =
+        place.passed > 0 ? (copy_up_to(place.entry), place.shared_before) : std::min(shared_with_written_, common);
     shared_with_passed_ = place.shared_before;
     last_ = change.item;
     if (change.adds) {
@@ -97,10 +97,28 @@ int combine(View pending, std::span<const Change> changes, Scratch& combined) {
   return gain;
 }
 
-Bytes with_pending(View leaf, View pending) {
-  LeafMerge merge(leaf, pending.size());
-  for (PendingReader changes(pending); changes.more();) merge.make(changes.next());
-  return merge.finish();
+std::vector<Change> changes_in(View pending) {
+  std::vector<Change> changes;
+  for (PendingReader reader(pending); reader.more();) changes.push_back(reader.next());
+  return changes;
+}
+
+Bytes with_pending(View page, View pending) {
+  if (is_leaf(page)) {
+    LeafMerge merge(page, pending.size());
+    for (PendingReader changes(pending); changes.more();) merge.make(changes.next());
+    return merge.finish();
+  }
+  std::vector<Child> children = children_of(page);
+  std::vector<Scratch> notes(children.size());
+  PendingReader changes(pending);
+  for (size_t index = 0; index < children.size(); ++index) {
+    const View own = changes.take_below(index + 1 < children.size() ? children[index + 1].separator : View());
+    const int64_t gain = combine(children[index].pending, changes_in(own), notes[index]);
+    children[index].count = std::max<int64_t>(children[index].count + gain, 0);
+    children[index].pending = notes[index].view();
+  }
+  return inner_page(page[0], children);
 }
 
 Bytes filter_of(View leaf, KeyOf key_of) {

@@ -1,13 +1,16 @@
-// What the page above a leaf may hold about it (docs/formats/collections.md): the changes that have not been made in
-// the leaf yet, and a filter of the keys that are in it.
+// What an inner page may note about a child (docs/formats/collections.md): the changes that have not been made in the
+// child yet, and for a leaf, a filter of the keys that are in it.
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "tree/scratch.h"
 #include "tree/tree.h"
 
 namespace lockstep::tree {
+
+constexpr size_t kBytesMergedPerUnit = kKiB;
 
 // Gives pending changes in the order of their items.
 class PendingReader {
@@ -24,6 +27,11 @@ class PendingReader {
     rest_.remove_prefix(1 + change.item.size());
     return change;
   }
+  View take_below(View end) {  // all of them if `end` is empty
+    const View start = rest_;
+    while (more() && (end.empty() || peek().item < end)) next();
+    return start.substr(0, start.size() - rest_.size());
+  }
   View rest() const { return rest_; }
 
  private:
@@ -32,7 +40,9 @@ class PendingReader {
 
 // Writes `pending` followed by `changes`, where a change cancels its opposite. Returns the gain in items.
 int combine(View pending, std::span<const Change> changes, Scratch& combined);
-Bytes with_pending(View leaf, View pending);  // the leaf once the changes are made
+std::vector<Change> changes_in(View pending);
+// The page once it has had the changes. An inner page notes them in turn, and some of its children may then count 0.
+Bytes with_pending(View page, View pending);
 
 Bytes filter_of(View leaf, KeyOf key_of);
 bool may_hold(View filter, View key);  // always, for a filter of no bytes

@@ -31,7 +31,8 @@ Bytes Pages::place(View parent, uint32_t index, Bytes page, bool shrank) {
   if (shrank && undersized(page) && other < inner.size() && inner.count(other) > 1) {
     if (View neighbour = find(inner.child(other).id).value(); !neighbour.empty()) {
       Bytes merged;
-      if (const View pending = inner.pending(other); !pending.empty()) neighbour = merged = with_pending(neighbour, pending);
+      if (const View pending = inner.pending(other); !pending.empty())
+        neighbour = merged = with_pending(neighbour, pending);
       const Child right = inner.child(std::max(index, other));
       page = other > index ? join(page, right.separator, neighbour, shape_.ordered)
                            : join(neighbour, right.separator, page, shape_.ordered);
@@ -45,6 +46,12 @@ Bytes Pages::place(View parent, uint32_t index, Bytes page, bool shrank) {
   std::vector<Child> written = write(pieces, inner.child(first).id);
   written.front().separator = inner.separator(first);
   return replace_children(parent, first, end, written);
+}
+
+Bytes Pages::filter_for(View leaf) {
+  if (shape_.filter_by == nullptr) return {};
+  home_.txn().charge(entries(leaf) / kKeysFilteredPerUnit);
+  return filter_of(leaf, shape_.filter_by);
 }
 
 void Pages::set_root(Bytes page) {
@@ -110,7 +117,8 @@ Bytes Pages::cut(View page, uint64_t first, uint64_t end) {
       if (child.pending.empty()) {
         edge.assign(cut(edge.value(), from, to));
       } else {
-        edge.assign(cut(with_pending(edge.value(), child.pending), from, to));
+        const Bytes merged = with_pending(edge.value(), child.pending);
+        edge.assign(items_below(merged) == child.count ? cut(merged, from, to) : merged);  // else it is cold
         child.pending = child.filter = {};
       }
       child.count = items_below(edge.value());  // true also if a cold page below was left uncut
@@ -144,12 +152,8 @@ std::vector<Child> Pages::write(std::vector<Piece>& pieces, std::optional<PageId
   for (auto piece = pieces.begin(); piece != pieces.end(); ++piece) {
     home_.txn().charge(kUnitsPerPageRewritten);
     const PageId id = piece == heir ? *old_id : home_.new_id();
-    if (piece != unchanged)
-      (piece == heir ? old : home_.txn().fresh(home_.space(), bytes_of(id))).assign(piece->page);
-    if (shape_.filter_by != nullptr && is_leaf(piece->page)) {
-      home_.txn().charge(entries(piece->page) / kKeysFilteredPerUnit);
-      piece->filter = filter_of(piece->page, shape_.filter_by);
-    }
+    if (piece != unchanged) (piece == heir ? old : home_.txn().fresh(home_.space(), bytes_of(id))).assign(piece->page);
+    if (is_leaf(piece->page)) piece->filter = filter_for(piece->page);
     children.push_back({id, static_cast<uint32_t>(items_below(piece->page)), piece->separator, piece->filter});
   }
   return children;

@@ -17,6 +17,7 @@ class Pages {
   // Returns `parent` with `page` in place of its child at `index`: dropped, joined to a neighbour or split as needed.
   // The page has had the child's pending changes.
   Bytes place(View parent, uint32_t index, Bytes page, bool shrank);
+  Bytes filter_for(View leaf);
   void set_root(Bytes page);
   void fill(std::span<const View> items);
   void erase(uint64_t first, uint64_t end);

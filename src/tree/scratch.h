@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <span>
+
 #include "base/codec.h"
 
 namespace lockstep::tree {
@@ -26,6 +28,8 @@ class Scratch {
   }
   Scratch& string(View bytes) { return varint(bytes.size()).raw(bytes); }
 
+  void clear() { bytes_.clear(); }
+  std::span<char> span() { return {bytes_.data(), bytes_.size()}; }
   View view() const { return {bytes_.data(), bytes_.size()}; }
 
  private:

@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint64_t kItemsPassedPerUnit = 4;
 constexpr uint64_t kReadAhead = 8;
-constexpr size_t kUsualLeafBytes = 896;
+constexpr uint32_t kStreamedPerLook = 16;
 
 // The first 8 bytes as a number, filled up with zeros. Where two such numbers differ, the strings differ likewise.
 uint64_t head_of(View key) {
@@ -81,15 +81,33 @@ class Walk {
   }
 
   bool child(Inner inner, uint32_t index, uint64_t start, uint64_t first, uint64_t end) {
-    const cache::Record record = open_child(home_, inner, index);
+    if (inner.count(index) == 0) return true;
+    if (home_.txn().streams() && (forward_ ? index : inner.size() - 1 - index) % kStreamedPerLook == 0)
+      read_onward(inner, index);
+    cache::Record record = open_child(home_, inner, index);
     // Reading ahead by a multiple of what was seen keeps both the rounds and the waste of a search small.
     if (!record.exists()) return !may_stop_ || (leaves_seen_ > 1 && ++pages_missed_ < kReadAhead * leaves_seen_);
     first = std::max(first, start) - start;
     end = std::min<uint64_t>(end - start, inner.count(index));
-    const View pending = inner.pending(index);
-    if (pending.empty()) return page(record.value(), first, end);
-    const Bytes merged = with_pending(record.value(), pending);
-    return page(merged, first, end);
+    View below = record.value();
+    Bytes merged;
+    if (const View pending = inner.pending(index); !pending.empty()) {
+      below = merged = with_pending(below, pending);
+      home_.txn().charge(merged.size() / kBytesMergedPerUnit);
+      end = std::min(end, items_below(merged));  // it is less only in a cold transaction
+    }
+    const bool goes_on = first >= end || page(below, first, end);
+    record.let_go();
+    return goes_on;
+  }
+
+  // A read that streams waits at each cold page.
+  void read_onward(Inner inner, uint32_t index) {
+    for (uint32_t step = 1; step <= 2 * kStreamedPerLook; ++step) {
+      const uint32_t child = forward_ ? index + step : index - step;
+      // A leaf with one item may be huge.
+      if (child < inner.size() && inner.count(child) > 1) home_.txn().read_ahead(home_.space(), inner.name(child));
+    }
   }
 
   const Home& home_;
@@ -105,26 +123,31 @@ class Walk {
 // Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
 // pages further up are few, and so are near the processor already.
 cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
-  constexpr size_t kLineBytes = 64;
   if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
+  // Of a page with notes, only one will be read.
+  if (parent.height() == 2 && parent.has_notes())
+    return home.txn().find(home.space(), parent.name(child), kUsualHeadBytes);
   const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualLeafBytes);
   const View page = record.value().substr(0, kInnerBytes);
-  for (size_t at = kUsualLeafBytes - kLineBytes; at < page.size(); at += kLineBytes)
-    __builtin_prefetch(page.data() + at);
+  fetch_lines(page.substr(std::min(page.size(), kUsualLeafBytes - kLineBytes)));
   return record;
 }
 
-View Spot::pending() const {
-  if (!reached_ || path_.size() < 2) return {};
-  const Step& above = path_[path_.size() - 2];
-  return Inner(above.page).pending(above.index);
+bool Spot::has_pending() const {
+  return std::any_of(path_.begin(), path_.end(), [](const Step& step) {
+    return !is_leaf(step.page) && !Inner(step.page).pending(step.index).empty();
+  });
 }
 
 uint64_t Spot::rank() const {
   uint64_t rank = 0;
-  for (const Step& step : path_) rank += is_leaf(step.page) ? step.index : Inner(step.page).items_before(step.index);
-  for (PendingReader changes(pending()); changes.more() && changes.peek().item < key_;) {
-    changes.next().adds ? ++rank : --rank;
+  for (const Step& step : path_) {
+    if (is_leaf(step.page)) return rank + step.index;
+    const Inner inner(step.page);
+    rank += inner.items_before(step.index);
+    for (PendingReader changes(inner.pending(step.index)); changes.more() && changes.peek().item < key_;) {
+      changes.next().adds ? ++rank : --rank;
+    }
   }
   return rank;
 }
@@ -214,6 +237,16 @@ Found Tree::get(View key) const {
     page = record.value();
   }
   return {true, search_leaf(page, key).rest};
+}
+
+void Tree::get_each(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const {
+  const bool scattered = are_scattered(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (scattered && index % kPrefetchedMax == 0) {
+      prefetch(keys.subspan(index, std::min(kPrefetchedMax, keys.size() - index)), Purpose::kGet);
+    }
+    visit(index, get(keys[index]).rest);
+  }
 }
 
 Spot Tree::at(uint64_t rank) const {

@@ -4,14 +4,16 @@
 // A tree is used either in byte order (`seek`, then edit there) or purely by position (`at`, then edit there). To keep
 // values in order, make each item a key followed by its value, with keys of which none is the start of another.
 //
-// A tree in byte order may instead be changed by `apply`, which mostly needs no leaf. From then on, items with short
-// keys are found only by `get` and changed only by `apply` or as a range. Ranks and walks work as before.
+// A tree in byte order may also be changed by `apply`. If its shape lets changes wait, or has filters, then from there
+// on items with short keys are found only by `get`, and changed only by `apply` or as a range. Ranks and walks work as
+// before.
 //
 // In a cold transaction a step that meets a missing page does nothing, and a walk leaves out that page's items.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <optional>
 #include <span>
 
@@ -28,10 +30,12 @@ using KeyOf = View (*)(View item);
 // All but `ordered` may change in a tree's life, and then holds for the pages that are edited.
 struct Shape {
   bool ordered = true;
-  uint32_t leaf_bytes = 1024;  // a leaf is split past this; an item that is larger has a leaf to itself
-  uint32_t root_bytes = 4096;  // the same, while the root is the only leaf
-  uint32_t pending_bytes = 0;  // of changes that `apply` lets wait, for each leaf on average
-  KeyOf filter_by = nullptr;   // with it, `get` rules out most absent keys without their leaves
+  uint32_t leaf_bytes = 1024;               // a leaf is split past this; an item that is larger has a leaf to itself
+  uint32_t root_bytes = 4096;               // the same, while the root is the only leaf
+  std::array<uint32_t, 2> pending_bytes{};  // that `apply` lets wait for a leaf, and for its parent, on average
+  KeyOf filter_by = nullptr;                // with it, `get` rules out most absent keys without their leaves
+
+  uint32_t pending_bytes_at(int height) const { return height <= 2 ? pending_bytes[height - 1] : 0; }
 };
 
 struct Change {
@@ -39,6 +43,9 @@ struct Change {
   bool adds;  // an item that is absent, or else it erases one that is there
 };
 using Changes = std::span<const Change>;
+
+// When it does not write, `apply` only meets the pages that it would need.
+enum class Writing : uint8_t { kAlways, kWhileWarm, kNever };
 
 struct Found {
   bool reached = false;      // false if a page on the way is cold
@@ -64,7 +71,7 @@ class Spot {
 
  private:
   friend class Tree;
-  View pending() const;  // for its leaf
+  bool has_pending() const;  // changes anywhere on its path
 
   struct Step {
     cache::Record record;  // unset for the root
@@ -96,8 +103,11 @@ class Tree {
   Spot seek(View key, View next_key = {}) const;
   Spot at(uint64_t rank) const;
   Found get(View key) const;
+  // For short keys in their order. It is faster than a `get` for each.
+  void get_each(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const;
 
-  void apply(Changes changes);  // whose items differ, and are in order
+  void apply(Changes changes, Writing writing = Writing::kAlways);  // whose items differ, and are in order
+  void settle(View key);  // before a `seek` for an edit, if changes may be pending
 
   void insert(const Spot& spot, View rest = {});  // the item is the key sought, if any, and then `rest`
   void replace(const Spot& spot, View rest);      // of a spot that has a `rest`
@@ -113,7 +123,11 @@ class Tree {
 
  private:
   class Batch;
+  enum class Purpose : uint8_t { kGet, kApply };
+  static constexpr size_t kPrefetchedMax = 32;
 
+  bool are_scattered(size_t keys) const { return keys > 2 && keys < size() / 16; }
+  void prefetch(std::span<const View> keys, Purpose purpose) const;
   bool descend(Spot& spot, uint32_t child) const;
   uint32_t route(View page, View key) const;
   bool reaches(View name, View key) const;

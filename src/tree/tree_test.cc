@@ -118,9 +118,13 @@ class TreeTest : public ::testing::TestWithParam<int> {
   }
 
   void toggle_long() {
-    const Bytes item = Bytes(130, 'm') + std::to_string(100 + rng_.below(50)) + Bytes(rng_.chance(0.05) ? 5000 : 1, 'z') + ".";
+    const Bytes item =
+        Bytes(130, 'm') + std::to_string(100 + rng_.below(50)) + Bytes(rng_.chance(0.05) ? 5000 : 1, 'z') + ".";
     const bool adds = toggle_in_model(item);
-    with_tree([&](Tree& tree) { adds ? tree.insert(tree.seek(item)) : tree.erase(tree.seek(item)); });
+    with_tree([&](Tree& tree) {
+      tree.settle(item);
+      adds ? tree.insert(tree.seek(item)) : tree.erase(tree.seek(item));
+    });
   }
 
   void check_a_short_item() {
@@ -192,7 +196,7 @@ TEST_P(TreeTest, InOrderItEqualsASortedVector) {
 
 // Long items are edited in their leaves meanwhile, as a sorted set's are.
 TEST_P(TreeTest, WithChangesPendingItEqualsASortedVector) {
-  shape_.pending_bytes = 24;
+  shape_.pending_bytes = {24, 200};
   shape_.filter_by = [](View item) { return item; };
   for (int step = 0; step < 3000 && !HasFailure(); ++step) {
     apply_some(rng_.chance(0.01) ? 300 : 3, step < 1500 ? 0.7 : 0.3);

@@ -16,7 +16,7 @@ keyspace::Object copy(const keyspace::Database& from_db, keyspace::Object from, 
   if (!has_tree(body)) return to_db.create(to_key, from.type(), body);
   const size_t offset = contents_offset(body);
   keyspace::Object to = to_db.create(to_key, from.type(), body.substr(0, offset));
-  if (layout_of(body) == Layout::kIndexed) {
+  if (keyspace::has_index(body)) {
     const tree::PageId id = to_db.new_id();
     to_db.context().txn.fresh(to.page_space(), bytes_of(id));
     to.splice(1, sizeof id, bytes_of(id));
@@ -57,6 +57,7 @@ View encoding(Type type, View body) {
     case Layout::kIntegers:
       return "intset";
     case Layout::kIndexed:
+    case Layout::kBuffered:
       return "skiplist";
     case Layout::kTree:
       break;

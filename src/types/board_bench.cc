@@ -16,6 +16,7 @@ struct Options {
   uint64_t operations = 2'000'000;
   uint64_t increments_per_checkpoint = 225'000;
   std::vector<uint64_t> cache_mib = {1024};
+  uint64_t node_mib = 256;  // which decides whether the board is buffered
   double cold_share = 0.1;
   Bytes prefix = "p";
   uint64_t seed = 1;
@@ -31,6 +32,7 @@ class Board {
 
   void load() {
     session_.catalog.behaviour = machine::kBehaviourVersion;
+    session_.catalog.capacity.memory_bytes = options_.node_mib * kMiB;
     session_.cache().set_budget(options_.members * 64);
     std::vector<Bytes> command;
     for (uint64_t player = 0; player < options_.members;) {
@@ -127,6 +129,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--operations", options.operations);
   app.add_option("--increments-per-checkpoint", options.increments_per_checkpoint);
   app.add_option("--cache-mib", options.cache_mib);
+  app.add_option("--node-mib", options.node_mib);
   app.add_option("--cold-share", options.cold_share);
   app.add_option("--prefix", options.prefix);
   app.add_option("--seed", options.seed);

@@ -102,6 +102,35 @@ TEST_F(Large, ScoutingAMoveReadsAllThatItWillNeedAndChangesNothing) {
   }
 }
 
+TEST(BufferedSortedSet, TakesNewMembersWithFewReadsAndAnswersLikeAnother) {
+  testing::Session plain;
+  testing::Session buffered({.cache_bytes = kMiB});
+  buffered.catalog.capacity.memory_bytes = 2 * kMiB;
+  plain.catalog.behaviour = 1;
+  buffered.catalog.behaviour = 2;
+  Rng rng(1);
+  constexpr int kMembers = 80'000;
+  for (int first = 0; first < kMembers; first += 500) {
+    Strings command = {"ZADD", "z"};
+    for (int index = first; index < first + 500; ++index) {
+      command.insert(command.end(), {std::to_string(rng.below(1'000'000)), fmt::format("player:{}", index)});
+    }
+    ASSERT_EQ(buffered(command), plain(command));
+  }
+  EXPECT_LT(buffered.store().usage().disk_reads, kMembers / 4);
+  for (const View command :
+       {"ZINCRBY z 5 player:7", "ZREVRANK z player:7", "ZSCORE z nobody", "ZREMRANGEBYRANK z 500 20000", "ZPOPMAX z 3",
+        "COPY z copy", "ZINTERSTORE both 2 z copy WEIGHTS 2 3", "ZREM copy player:7 player:8",
+        "ZDIFF 2 z copy WITHSCORES", "ZUNIONSTORE either 2 both copy AGGREGATE MAX", "ZRANGE either 0 -1 WITHSCORES",
+        "ZRANGE z 0 -1 REV", "ZCOUNT z 1000 90000", "DEL z copy both either"}) {
+    const Bytes reply = buffered(command);
+    EXPECT_THAT(reply.substr(0, 99), Not(StartsWith("-"))) << command;
+    EXPECT_TRUE(reply == plain(command)) << command;
+  }
+  buffered.sweep();
+  EXPECT_EQ(buffered.cache().sizes()[buffered.catalog.databases[0].pages].records, 0);
+}
+
 TEST_F(Large, DeletedCollectionsLeaveNoPages) {
   EXPECT_EQ(redis_("COPY z copy"), "1");
   EXPECT_EQ(redis_("LTRIM l 54321 54322"), "OK");

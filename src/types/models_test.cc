@@ -120,7 +120,8 @@ TEST_P(ModelTest, SortedSet) {
   };
   redis_.catalog.behaviour = 1;
   for (int step = 0; step < kSteps && !HasFailure(); ++step) {
-    if (step == kSteps / 4) redis_.catalog.behaviour = 2;  // so pages without notes gain them
+    if (step == kSteps / 8) redis_.catalog.behaviour = 2;
+    if (step == kSteps / 4 && GetParam() != 0) redis_.catalog.capacity.memory_bytes = kKiB;  // so it is buffered
     if (rng_.chance(0.01)) {
       Strings command = {"ZADD", "k", "GT"};
       const size_t before = scores.size();

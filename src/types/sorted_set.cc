@@ -15,18 +15,28 @@ constexpr uint64_t kUnindexedMembersMax = 128;
 constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - Table::kKeyOverheadBytes;
 static_assert(tree::kShortKeyBytesMax + ScoreBytes::kBytesMax <= tree::kChangeBytesMax);
 
-uint32_t knob(const char* name, uint32_t usual) { return getenv(name) ? atoi(getenv(name)) : usual; }
-const uint32_t kPending = knob("PENDING", 96), kLeaf = knob("LEAF", 0), kFiltered = knob("FILTERED", 65536), kScale = knob("SCALE", 1);
+// A set is buffered once its members, at about 32 bytes each, would take a quarter of the smallest node's memory.
+constexpr uint64_t kMemoryBytesPerMemberLeast = 128;
 
-bool may_buffer(const keyspace::Database& db) { return db.context().catalog.behaviour >= 2; }
+bool is_buffered(const keyspace::Object& object) { return layout_of(object.body()) == Layout::kBuffered; }
 
-// The pages above the leaves have to stay in memory, with their changes and filters. Larger leaves keep them few.
-tree::Shape shape_for(const keyspace::Database& db, const keyspace::Object& object, bool of_index) {
-  if (!may_buffer(db)) return {};
-  const uint64_t members = object ? tree::Tree::size_of(object.body().substr(contents_offset(object.body()))) * kScale : 0;
-  const uint32_t leaf_bytes = kLeaf ? kLeaf : members < 2'000'000 ? 1024 : members < 4'000'000 ? 2048 : 4096;
-  return {.leaf_bytes = leaf_bytes, .pending_bytes = kPending, .filter_by = of_index && members >= kFiltered ? Table::key_of : nullptr};
+uint64_t memory_per_member(const keyspace::Object& object) {
+  const uint64_t members = tree::Tree::size_of(object.body().substr(kIndexedOffset));
+  return object.context().catalog.capacity.memory_bytes / std::max<uint64_t>(members, 1);
 }
+
+// Large leaves keep the pages above them few. The changes that wait for leaves get about a sixth of memory.
+tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
+  if (!object || !is_buffered(object)) return {};
+  constexpr uint32_t kPendingBytesMax = 400;
+  const auto for_leaf =
+      static_cast<uint32_t>(15 * std::clamp<uint64_t>(memory_per_member(object), 6, kPendingBytesMax / 15));
+  return {.leaf_bytes = 4 * kKiB,
+          .pending_bytes = {for_leaf, kPendingBytesMax},
+          .filter_by = of_index ? Table::key_of : nullptr};
+}
+
+bool is_short(View member) { return member.size() <= kBufferedMemberBytesMax; }
 
 tree::Scratch joined(View head, View tail) {
   tree::Scratch item;
@@ -35,10 +45,10 @@ tree::Scratch joined(View head, View tail) {
 }
 
 // Erases one item and adds another; either may be empty for none.
-void swap_items(tree::Tree tree, View erased, View added) {
+void swap_items(tree::Tree tree, View erased, View added, tree::Writing writing) {
   std::array<tree::Change, 2> changes{{{erased, false}, {added, true}}};
   if (added < erased) std::swap(changes[0], changes[1]);
-  tree.apply(std::span(changes).last(changes[0].item.empty() ? 1 : 2));
+  tree.apply(std::span(changes).last(changes[0].item.empty() ? 1 : 2), writing);
 }
 
 // Many changes to one tree, in any order.
@@ -50,11 +60,11 @@ class Gathered {
     items_.add(head, tail);
     adds_.push_back(adds);
   }
-  void apply_to(tree::Tree tree) const {
+  void apply_to(tree::Tree tree, tree::Writing writing) const {
     std::vector<tree::Change> changes;
     changes.reserve(items_.size());
     for (const uint32_t index : items_.order()) changes.push_back({items_[index], adds_[index]});
-    tree.apply(changes);
+    tree.apply(changes, writing);
   }
 
  private:
@@ -66,19 +76,21 @@ class Gathered {
 class Order {
  public:
   Order(const keyspace::Database& db, keyspace::Object& object)
-      : home_(db, object, object ? contents_offset(object.body()) : 0), db_(db), object_(object) {}
+      : home_(db, object, object ? contents_offset(object.body()) : 0), object_(object) {}
 
   tree::Tree tree() { return {home_, {}}; }  // to read
-  tree::Tree to_edit() { return {home_, shape_for(db_, object_, false)}; }
+  tree::Tree to_edit() { return {home_, shape_for(object_, false)}; }
 
   uint64_t rank(double score, View member) { return tree().seek(item(score, member).view()).rank(); }
   void erase(double score, View member, View next_key = {}) {
     const tree::Scratch key = item(score, member);
+    settle(key.view());
     if (const tree::Spot spot = tree().seek(key.view(), next_key); spot.rest() == View()) to_edit().erase(spot);
   }
   void move(View member, std::optional<double> from, double to) {
     const tree::Scratch key = item(to, member);
     if (from) erase(*from, member, key.view());
+    settle(key.view());
     to_edit().insert(tree().seek(key.view()));
   }
   // Meets the pages that `move` needs.
@@ -100,10 +112,12 @@ class Order {
   }
 
  private:
+  void settle(View key) {
+    if (object_ && is_buffered(object_)) to_edit().settle(key);
+  }
   static tree::Scratch item(double score, View member) { return joined(ScoreBytes(score).view(), member); }
 
   keyspace::BodyHome home_;
-  const keyspace::Database& db_;
   const keyspace::Object& object_;
 };
 
@@ -113,9 +127,20 @@ std::optional<double> score_of(const std::optional<View>& bytes) {
 
 }  // namespace
 
-bool SortedSet::indexed() const { return layout_of(body()) == Layout::kIndexed; }
+bool SortedSet::indexed() const { return keyspace::has_index(body()); }
 
-bool SortedSet::buffers(View member) const { return may_buffer(db_) && member.size() <= kBufferedMemberBytesMax; }
+bool SortedSet::in_batches() const { return db_.context().catalog.behaviour >= 2 && indexed(); }
+
+bool SortedSet::buffers(View member) const { return is_buffered(object_) && is_short(member); }
+
+void SortedSet::settle(Table& index, View member) const {
+  if (tree::Scratch key; is_buffered(object_)) index.tree().settle(Table::write_key(key, member));
+}
+
+void SortedSet::buffer_if_huge() {
+  if (!in_batches() || is_buffered(object_) || memory_per_member(object_) >= kMemoryBytesPerMemberLeast) return;
+  object_.splice(0, sizeof(Layout), bytes_of(Layout::kBuffered));
+}
 
 void SortedSet::move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from,
                               std::optional<double> to) {
@@ -126,8 +151,9 @@ void SortedSet::move_buffered(tree::Home& index_home, View key, View member, std
   };
   if (from) write(ScoreBytes(*from), indexed_from, ordered_from);
   if (to) write(ScoreBytes(*to), indexed_to, ordered_to);
-  swap_items({index_home, shape_for(db_, object_, true)}, indexed_from.view(), indexed_to.view());
-  swap_items(Order(db_, object_).to_edit(), ordered_from.view(), ordered_to.view());
+  const tree::Writing writing = db_.context().scouting && to ? tree::Writing::kNever : tree::Writing::kAlways;
+  swap_items({index_home, shape_for(object_, true)}, indexed_from.view(), indexed_to.view(), writing);
+  swap_items(Order(db_, object_).to_edit(), ordered_from.view(), ordered_to.view(), writing);
 }
 
 uint64_t SortedSet::size() const { return Order(db_, object_).tree().size(); }
@@ -163,6 +189,16 @@ uint64_t SortedSet::scan(uint64_t cursor, uint64_t count, Visit visit) const {
   return Table(home).scan(cursor, count, [&](View member, View score) { visit(member, Scored::unpack(score).score); });
 }
 
+void SortedSet::each_by_key(Visitor<void(View key, double score)> visit) const {
+  keyspace::RecordHome home(db_, index_name(body()));
+  Table(home).tree().each({}, Direction::kForward, [&](View item) {
+    const View key = Table::key_of(item);
+    visit(key, Scored::unpack(item.substr(key.size())).score);
+  });
+}
+
+View SortedSet::member_of(View key) { return Table::name_of(key); }
+
 void SortedSet::update(View member, Rescore rescore) {
   txn().charge(1);
   const bool scouting = db_.context().scouting;
@@ -186,7 +222,8 @@ void SortedSet::update(View member, Rescore rescore) {
     move_buffered(home, key.view(), member, before, after);
     return;
   }
-  Table index(home, shape_for(db_, object_, true));
+  Table index(home, shape_for(object_, true));
+  settle(index, member);
   const Table::Place place(index, member);
   const std::optional<double> before = score_of(place.value());
   const std::optional<double> after = rescore(before);
@@ -198,6 +235,7 @@ void SortedSet::update(View member, Rescore rescore) {
   }
   index.set(place, ScoreBytes(*after).view());
   Order(db_, object_).move(member, before, *after);
+  if (!before) buffer_if_huge();
 }
 
 void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
@@ -205,7 +243,7 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
   std::vector<uint32_t> places;
   for (uint32_t place = 0; place < count; ++place) {
     const View member = member_at(place);
-    if (count == 1 || !indexed() || !buffers(member)) {
+    if (count == 1 || !in_batches() || !is_short(member)) {
       update(member, [&](std::optional<double> score) { return rescore(place, score); });
       continue;
     }
@@ -216,31 +254,34 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
   if (places.empty()) return;
 
   txn().charge(places.size());
-  const size_t misses = txn().misses();
   keyspace::RecordHome home(db_, index_name(body()));
-  const tree::Tree index(home, {});
+  const tree::Tree index(home, shape_for(object_, true));
   Gathered indexed(txn());
   Gathered ordered(txn());
   const std::vector<uint32_t> order = keys.order();
-  for (auto next = order.begin(); next != order.end();) {
-    const View key = keys[*next];
+  std::vector<View> distinct;
+  for (const uint32_t at : order) {
+    if (distinct.empty() || distinct.back() != keys[at]) distinct.push_back(keys[at]);
+  }
+  auto next = order.begin();
+  index.get_each(distinct, [&](size_t at, std::optional<View> rest) {
     const View member = member_at(places[*next]);
-    const std::optional<double> before = score_of(index.get(key).rest);
+    const std::optional<double> before = score_of(rest);
     std::optional<double> after = before;
-    for (; next != order.end() && keys[*next] == key; ++next) {
+    for (; next != order.end() && keys[*next] == distinct[at]; ++next) {
       if (const std::optional<double> score = rescore(places[*next], after)) after = score;
     }
-    if (after == before) continue;
     for (const auto& [score, adds] : {std::pair(before, false), std::pair(after, true)}) {
-      if (!score) continue;
-      indexed.add(key, ScoreBytes(*score).view(), adds);
+      if (!score || after == before) continue;
+      indexed.add(distinct[at], ScoreBytes(*score).view(), adds);
       ordered.add(ScoreBytes(*score).view(), member, adds);
     }
-  }
-  // The changes seldom need a cold page, so a run that is to be undone anyway would learn little from making them.
-  if (txn().misses() > misses || home.root().empty()) return;
-  indexed.apply_to({home, shape_for(db_, object_, true)});
-  ordered.apply_to(Order(db_, object_).to_edit());
+  });
+  if (home.root().empty()) return;
+  const tree::Writing writing = db_.context().scouting ? tree::Writing::kNever : tree::Writing::kWhileWarm;
+  indexed.apply_to({home, shape_for(object_, true)}, writing);
+  ordered.apply_to(Order(db_, object_).to_edit(), writing);
+  buffer_if_huge();
 }
 
 void SortedSet::set(View member, double score) {
@@ -250,6 +291,10 @@ void SortedSet::set(View member, double score) {
 bool SortedSet::erase(View member) {
   const std::optional<double> before = score(member);
   if (!before) return false;
+  if (is_buffered(object_) && size() == 1) {  // its trees may have pages still
+    clear();
+    return true;
+  }
   if (indexed()) {
     keyspace::RecordHome home(db_, index_name(body()));
     if (buffers(member)) {
@@ -257,7 +302,9 @@ bool SortedSet::erase(View member) {
       move_buffered(home, Table::write_key(key, member), member, before, std::nullopt);
       return true;
     }
-    Table(home, shape_for(db_, object_, true)).erase(member);
+    Table index(home, shape_for(object_, true));
+    settle(index, member);
+    index.erase(member);
   }
   Order(db_, object_).erase(*before, member);
   return true;
@@ -270,16 +317,17 @@ void SortedSet::erase(Range range) {
   }
   if (indexed()) {
     keyspace::RecordHome home(db_, index_name(body()));
-    Table index(home, shape_for(db_, object_, true));
+    Table index(home, shape_for(object_, true));
     Gathered erased(txn());
     each(range, Direction::kForward, [&](View member, double score) {
-      if (tree::Scratch key; buffers(member)) {
+      if (tree::Scratch key; buffers(member) || (is_short(member) && in_batches() && range.count > 1)) {
         erased.add(Table::write_key(key, member), ScoreBytes(score).view(), false);
       } else {
+        settle(index, member);
         index.erase(member);
       }
     });
-    erased.apply_to(index.tree());
+    erased.apply_to(index.tree(), tree::Writing::kWhileWarm);
   }
   Order(db_, object_).to_edit().erase(range);
 }
@@ -290,18 +338,29 @@ void SortedSet::fill(Visitor<void(Visit add)> source) {
   if (strings.size() == 0) return;
   create_if_absent(kEmptyTree);
   Order(db_, object_).to_edit().fill(strings.sorted());
-  index_if_large();
+  if (db_.context().catalog.behaviour < 2) return index_if_large();
+  // They have often come in the order of the index.
+  index_if_large([&](Visit add) {
+    for (size_t index = 0; index < strings.size(); ++index) {
+      const Scored scored = Scored::unpack(strings[index]);
+      add(scored.member, scored.score);
+    }
+  });
 }
 
 void SortedSet::index_if_large() {
+  index_if_large([&](Visit add) { each({}, Direction::kForward, add); });
+}
+
+void SortedSet::index_if_large(Source members) {
   if (Order order(db_, object_); !order.tree().paged() && order.tree().size() <= kUnindexedMembersMax) return;
   const tree::PageId id = db_.new_id();
   txn().fresh(object_.page_space(), bytes_of(id));
   object_.splice(0, kTreeOffset, tree::Scratch().raw(bytes_of(Layout::kIndexed)).raw(bytes_of(id)).view());
   object_.set_paged(true);
   keyspace::RecordHome home(db_, bytes_of(id));
-  Table(home, shape_for(db_, object_, true)).fill([&](Table::Visit add) {
-    each({}, Direction::kForward, [&](View member, double score) { add(member, ScoreBytes(score).view()); });
+  Table(home, shape_for(object_, true)).fill([&](Table::Visit add) {
+    members([&](View member, double score) { add(member, ScoreBytes(score).view()); });
   });
 }
 

@@ -6,6 +6,8 @@
 
 namespace lockstep::types {
 
+class Table;
+
 class SortedSet : public Collection {
  public:
   using Visit = Visitor<void(View member, double score)>;
@@ -22,6 +24,12 @@ class SortedSet : public Collection {
   void each(Range range, Direction direction, Visit visit) const;
   uint64_t scan(uint64_t cursor, uint64_t count, Visit visit) const;  // returns the next cursor, 0 at the end
 
+  // Whether it is large, and many members are therefore handled together. Only then does `each_by_key` work, which
+  // gives each member in a longer form, its *key*, in byte order.
+  bool in_batches() const;
+  void each_by_key(Visitor<void(View key, double score)> visit) const;
+  static View member_of(View key);
+
   void update(View member, Rescore rescore);
   // The same for each of `count` members. One that comes twice is updated in turn; otherwise the order is not defined.
   using MemberAt = Visitor<View(size_t index)>;
@@ -34,9 +42,14 @@ class SortedSet : public Collection {
 
  private:
   bool indexed() const;
-  bool buffers(View member) const;  // whether its changes go through Tree::apply
-  void move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from, std::optional<double> to);
+  bool buffers(View member) const;  // whether even a single change to it goes through Tree::apply
+  void buffer_if_huge();
+  void settle(Table& index, View member) const;
+  void move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from,
+                     std::optional<double> to);
+  using Source = Visitor<void(Visit add)>;
   void index_if_large();
+  void index_if_large(Source members);
 };
 
 }  // namespace lockstep::types

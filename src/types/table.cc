@@ -18,9 +18,9 @@ View Table::write_key(tree::Scratch& key, View name) {
   return key.raw(bytes_of(static_cast<NameHash>(hash64(name)))).string(name).view();
 }
 
-View Table::key_of(View item) {
-  return item.substr(0, tree::load_string(item.data() + sizeof(NameHash)).end() - item.data());
-}
+View Table::name_of(View item) { return tree::load_string(item.data() + sizeof(NameHash)); }
+
+View Table::key_of(View item) { return item.substr(0, name_of(item).end() - item.data()); }
 
 std::optional<View> Table::get(View name) const {
   tree::Scratch key;
@@ -30,7 +30,7 @@ std::optional<View> Table::get(View name) const {
 Table::Place::Place(const Table& table, View name) : spot_(table.tree_.seek(write_key(key_, name))) {}
 
 void Table::unpack(View item, Visit visit) {
-  const View name = tree::load_string(item.data() + sizeof(NameHash));
+  const View name = name_of(item);
   visit(name, item.substr(name.end() - item.data()));
 }
 

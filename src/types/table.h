@@ -33,6 +33,7 @@ class Table {
   static constexpr size_t kKeyOverheadBytes = 3;  // for a short name
   static View write_key(tree::Scratch& key, View name);
   static View key_of(View item);
+  static View name_of(View item);
   tree::Tree& tree() { return tree_; }
 
   uint64_t size() const { return tree_.size(); }
