@@ -65,6 +65,13 @@ class CatchUp : public ::testing::Test {
     fetch.emplace(receiver_.loop, receiver_endpoint_->connect("donor:1", wire::Service::kSnapshot),
                   opener(into, wants_checkpoints), 5, [this](const Status& status) { result = status; });
   }
+  void start_on_disk(uint64_t disk_bytes) {
+    result.reset();
+    const store::Options options{.directory = "store", .disk_bytes = disk_bytes};
+    fetch.emplace(
+        receiver_.loop, receiver_endpoint_->connect("donor:1", wire::Service::kSnapshot),
+        [=, this] { return store::open(receiver_, options); }, 5, [this](const Status& status) { result = status; });
+  }
   void start_from_all(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints = false, Bytes zone = "east") {
     result.reset();
     std::vector<std::unique_ptr<wire::Link>> links;
@@ -177,6 +184,22 @@ TEST_F(CatchUp, WhatAnInterruptedCopyMadeDurableIsMarkedAndNotFetchedAgain) {
   ASSERT_TRUE(finish().ok());
   expect_same(*copy);
   EXPECT_LT(fetch->bytes_received(), 60'000 * 350 - 4 * kMiB);
+}
+
+TEST_F(CatchUp, ANearlyFullDiskNeverWaitsForFilesThatTheCopyItselfHolds) {
+  Rng rng(1);
+  original = image_of(0, "new");
+  for (const int changed_one_in : {1, 4, 3, 8, 2, 5, 1}) {
+    for (int index = 0; index < 8000; index += changed_one_in) {
+      Bytes value(1000, '\0');
+      std::ranges::generate(value, [&] { return static_cast<char>(rng()); });
+      put(*original, 2, std::to_string(index), std::move(value));
+    }
+    const Duration start = world.now();
+    start_on_disk(16 * kMiB);
+    ASSERT_TRUE(finish().ok());
+    EXPECT_LT(world.now() - start, 15s);
+  }
 }
 
 TEST_F(CatchUp, DonorsShareTheWork) {

@@ -6,6 +6,7 @@ namespace {
 constexpr size_t kBatchBytes = 8 * kMiB;
 constexpr size_t kSlicesPerDonor = 8;                 // so that a busy donor ends up with fewer
 constexpr uint64_t kBytesPerCheckpoint = 256 * kMiB;  // what an interruption can cost
+constexpr Duration kSlowWrite = 100ms;
 
 }  // namespace
 
@@ -27,14 +28,20 @@ void Fetch::Changes::seal() {
 
 Fetch::Fetch(io::Loop& loop, std::unique_ptr<wire::Link> donor, OpenStore open_store, Position at_least,
              Callback<void(const Status&)> done)
-    : open_store_(std::move(open_store)), done_(std::move(done)), jobs_(1) {
+    : open_store_(std::move(open_store)),
+      done_(std::move(done)),
+      jobs_(1),
+      slow_write_(loop.alarm([this] { on_slow_write(); })) {
   const Ask ask{at_least, loop.entropy()};
   lanes_.emplace_back(loop, std::move(donor), ask, ask.salt, static_cast<Lane::Owner&>(*this));
 }
 
 Fetch::Fetch(io::Loop& loop, std::vector<std::unique_ptr<wire::Link>> donors, OpenStore open_store, AskShare request,
              Callback<void(const Status&)> done)
-    : open_store_(std::move(open_store)), done_(std::move(done)), jobs_(donors.size() * kSlicesPerDonor) {
+    : open_store_(std::move(open_store)),
+      done_(std::move(done)),
+      jobs_(donors.size() * kSlicesPerDonor),
+      slow_write_(loop.alarm([this] { on_slow_write(); })) {
   request.ask.salt = loop.entropy();
   for (auto& donor : donors) {
     lanes_.emplace_back(loop, std::move(donor), request, request.ask.salt, static_cast<Lane::Owner&>(*this));
@@ -127,6 +134,12 @@ void Fetch::put(Bytes records) {
   if (!in.ok()) finish(failure("the donor sent malformed records"));
 }
 
+// It may be waiting for the disk space of files that have been merged, and that only the bases still hold.
+void Fetch::on_slow_write() {
+  if (!store_->usage().short_of_disk) return slow_write_->after(kSlowWrite);
+  for (Lane& lane : lanes_) lane.set_base(nullptr);
+}
+
 void Fetch::write(bool last) {
   writing_ = std::exchange(gathering_, std::make_unique<Changes>());
   writing_->seal();
@@ -137,10 +150,14 @@ void Fetch::write(bool last) {
   } else if (store_->wants_checkpoint() || (unfinished_ && bytes_since_checkpoint_ >= kBytesPerCheckpoint)) {
     writing_->checkpoint = kUnfinished;
   }
+  slow_write_->after(kSlowWrite);
   store_->write(*writing_, [this, last] {
+    const bool bases_dropped = !slow_write_->pending();
+    slow_write_->cancel();
     if (last) return finish({});
+    // New ones are as good as the old ones for the ranges still to come, and it frees their files.
+    if (writing_->checkpoint || bases_dropped) renew_bases();
     if (writing_->checkpoint) {
-      renew_bases();  // as good as the old ones for the ranges still to come, and it frees their files
       unfinished_ = true;
       bytes_since_checkpoint_ = 0;
     }

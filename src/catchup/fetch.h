@@ -57,6 +57,7 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   Status open();
   void renew_bases();
   void write(bool last);
+  void on_slow_write();
   void finish(const Status& outcome);
 
   OpenStore open_store_;
@@ -73,6 +74,7 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   std::unique_ptr<Changes> writing_;
   std::unique_ptr<store::Store> store_;
   std::deque<Lane> lanes_;
+  std::unique_ptr<io::Alarm> slow_write_;
 };
 
 }  // namespace lockstep::catchup

@@ -71,7 +71,7 @@ Comparison* Lane::next_chunk(Point last) {
 }
 
 void Lane::compare() {
-  if (ended_ || comparing_ || to_compare_.empty()) return;
+  if (ended_ || !base_ || comparing_ || to_compare_.empty()) return;
   comparing_ = true;
   worker_->run([comparison = to_compare_.front(),
                 base = base_] { comparison->sums.empty() ? comparison->step(*base) : comparison->sum_up(*base); },

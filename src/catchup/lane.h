@@ -32,7 +32,7 @@ class Lane final : private Conversation {
   using Conversation::end;
   void set_base(std::shared_ptr<const store::Snapshot> base) { base_ = std::move(base); }
   void begin(Job job);
-  void compare();  // the next chunk, if one waits
+  void compare();  // the next chunk, if one waits and there is a base
 
   bool usable() const { return offered_ && !ended_; }
   bool ended() const { return ended_; }
