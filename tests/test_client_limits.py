@@ -50,15 +50,17 @@ def test_sizes_just_under_and_just_over(node):
 
 
 def test_many_clients_move_the_largest_values_at_once(node):
-    def patiently(*command):
-        while True:
-            with node.client() as client:
-                if not isinstance(reply := client.ask(*command), Error):
-                    return reply
-            assert reply.prefix == "TRYAGAIN"
-
     def work(_):
-        return patiently("SET", "big", VALUE) == "OK" and patiently("GET", "big") == VALUE
+        with ExitStack() as clients:
+            client = clients.enter_context(node.client())
+            for command, expected in (("SET", "big", VALUE), "OK"), (("GET", "big"), VALUE):
+                while isinstance(reply := client.ask(*command), Error):
+                    assert reply.prefix == "TRYAGAIN" and client("ECHO", "in step") == b"in step"
+                    if command[0] == "SET":  # that connection takes no more writes
+                        client = clients.enter_context(node.client())
+                if reply != expected:
+                    return False
+        return True
 
     with ThreadPoolExecutor(20) as pool:
         assert all(pool.map(work, range(40)))
