@@ -11,7 +11,7 @@ import pytest
 
 from harness import ROOT, Process, wait_until
 from history.check import check_files, violations
-from history.events import CLOSED, CONFLICT, OK, Call, Digest, Final, Span
+from history.events import CLOSED, CONFLICT, OK, Call, Digest, Final, Span, read_events
 from history.model import History
 
 # HISTORY_FLAGS="--rounds 3 --seed 7" makes the run long; see `python3 -m history.run --help`.
@@ -37,8 +37,9 @@ def test_promises_hold_while_the_cluster_fills_and_empties(make_cluster, tmp_pat
             time.sleep(0.7)
             client.ask("DEL", f"ballast{2 * turn}", f"ballast{2 * turn + 1}")
         assert recorder.stop() == 0, recorder.output()
-    assert "out of disk" in record.read_text()
     assert check_files(record, None)
+    bursts = History(read_events(record), faults_known=False).bursts
+    assert any((first.code, then.code) == ("OOM", OK) for burst in bursts for first, then in itertools.pairwise(burst))
 
 
 def call(kind, keys, sent, values=(), outcome=OK, node="A", took=0.01, connection=None, **more):
@@ -49,7 +50,7 @@ def call(kind, keys, sent, values=(), outcome=OK, node="A", took=0.01, connectio
 def honest():
     """Each call is as close to breaking a promise as it may be. Ledgers are named by one letter."""
     once = dict(token="o", once_id="c", once_seq=1)
-    ledgers = {"x": ["p", "m", "o", "w"], "y": ["m", "w", "d"], "z": ["q", "r"]}
+    ledgers = {"x": ["p", "m", "o", "w"], "y": ["m", "w", "d"], "z": ["q", "r"], "s": ["s"], "t": ["e", "f"]}
     return {
         "push": call("append", "x", 10, [1], token="p"),
         "lagging": call("read", "x", 12, [""], node="B"),
@@ -73,6 +74,7 @@ def honest():
         "restart": Span("started", 60, 60, ["B"]),
         "restarted": call("read", "z", 61, [""], node="B"),
         "cut": Span("cut_off", 70, 75, ["B"]),
+        "still": Span("still", 70.15, 75, ["B"]),
         "between": call("read", "y", 70.24, outcome="INDOUBT", node="B"),
         "behind it": call("append", "y", 70.24, outcome="INDOUBT", node="B", token="b"),
         "leased": call("read", "z", 71.99, ["r"], node="B"),
@@ -89,6 +91,17 @@ def honest():
         "its copy": call("take", "q", 108.4, ["j"], once_id="p", once_seq=1),
         "pop in doubt": call("take", "q", 108.5, outcome="INDOUBT"),
         "subscription": call("listen", "", 109, [4, 5, 6]),
+        "piece": call("append", "s", 140, [1], token="s", connection=2),
+        "next piece": call("append", "s", 141, outcome="LOADING", token="t", connection=2),
+        "its read": call("read", "s", 141.5, ["s"], connection=2),
+        "last piece": call("append", "s", 142, outcome=CLOSED, token="v", connection=2),
+        "its job": call("put", "q", 142, basis="m", outcome=CLOSED, connection=2),
+        "alive again": Span("alive", 139, 150, ["A"]),
+        "shared": call("append", "t", 143, outcome="INDOUBT", token="e", connection=3, took=1.8),
+        "sharing": call("append", "t", 143.1, outcome="INDOUBT", token="f", connection=3, took=1.8),
+        "full": Span("full", 160, 161),
+        "no room": call("append", "t", 160.5, outcome="OOM out of disk", token="g"),
+        "goes on": call("read", "t", 160.5, ["f"]),
         "recovery": Span("recovery", 110, 124.9),
         "voting": Span("voting", 130, 131.9),
         "digest A": Digest("A", 7, "aa"),
@@ -127,7 +140,7 @@ def test_the_checker_accepts_an_honest_history():
         ("true replies", {"own": dict(outcome="INDOUBT")}),
         ("true replies", {"first": dict(outcome="OOM")}),
         ("true replies", {"behind it": dict(outcome="NOTRUN")}),
-        ("true replies", {"cut": dict(start=69.9)}),
+        ("true replies", {"still": dict(start=70.13)}),
         ("once", {"reuse": dict(outcome=OK)}),
         ("once", {"resent": dict(outcome="STALESEQ")}),
         ("atomicity", {"doubt": dict(keys=["y", "z"])}),
@@ -153,6 +166,19 @@ def test_the_checker_accepts_an_honest_history():
         ("order on a connection", {"first": dict(values=[2]), "second": dict(values=[1])} | ends_with(z=["r", "q"])),
         ("pipelines", {"third": dict(outcome="TRYAGAIN")}),
         ("pipelines", {"fourth": dict(outcome=OK, values=["r"])}),
+        ("pipelines", {"last piece": dict(outcome=OK, values=[2])} | ends_with(s=["s", "v"])),
+        ("pipelines", {"last piece": dict(outcome="INDOUBT")}),
+        ("refusals", ends_with(s=["s", "v"])),
+        ("refusals", ends_with(t=["e", "f", "g"])),
+        ("delivery", {"pop in doubt": dict(outcome=OK, values=["m"])}),
+        ("delivery", {"pop in doubt": dict(outcome=CLOSED, connection=108200)}),
+        ("no closing", {"last piece": dict(sent=141.9, received=141.91)}),
+        ("no closing", {"next piece": dict(outcome="NOTRUN")}),
+        ("true replies", {"full": dict(end=160.4)}),
+        ("true replies", {"goes on": dict(outcome="OOM out of disk")}),
+        ("true replies", {"own": dict(outcome="NOTRUN")}),
+        ("atomicity", {"doubt": dict(form="excessive")}),
+        ("one order", {"goes on": dict(values=["e"])} | ends_with(t=["f", "e"])),
         ("deadlines", {"multi": dict(received=22.01)}),
         ("deadlines", {"waited": dict(received=91.1)}),
         ("deadlines", {"pause": dict(nodes=["B"])}),

@@ -1,12 +1,13 @@
 """Checks a record against each promise in docs/guarantees.md. Exits with 1 if one was broken."""
 
 import argparse
+import json
 import sys
 from collections import Counter
 from pathlib import Path
 from typing import Optional
 
-from . import data_checks, delivery_checks, time_checks
+from . import connection_checks, data_checks, delivery_checks, time_checks
 from .events import OK, read_events
 from .model import History, Violation, grouped
 
@@ -18,12 +19,13 @@ CHECKS = (
     data_checks.reads_are_fresh,
     data_checks.connections_never_go_back,
     data_checks.one_order_explains_all,
-    data_checks.pipelines_can_be_resent,
+    connection_checks.bursts_can_be_resent,
+    connection_checks.no_write_follows_an_invitation,
+    connection_checks.nodes_answer_before_closing,
     delivery_checks.jobs_are_delivered_once,
     delivery_checks.messages_come_once_and_in_order,
     time_checks.replies_come_in_time,
     time_checks.replies_are_proper,
-    time_checks.nodes_answer_before_closing,
     time_checks.cut_off_nodes_fall_silent,
     time_checks.recovery_is_quick,
     time_checks.keys_expire_on_time,
@@ -47,6 +49,12 @@ def _print_summary(history: History) -> None:
     print(f"writes left in doubt: {len(doubtful)}, of which {sum(map(history.took_effect, doubtful))} took effect")
     resent = sum(sum(call.outcome == OK for call in calls) > 1 for calls in history.attempts.values())
     print(f"ONCE commands answered more than once: {resent}")
+    barred = Counter(call.code for call in history.calls if call.barred and call.writes)
+    print(f"writes sent behind a reply that invites a resend: {dict(barred)}")
+    counts: Counter[str] = Counter()
+    for alive in history.spans.get("alive", []):
+        counts.update(json.loads(alive.note or "{}"))
+    print(f"the nodes counted at least: {dict(counts)}")
     if history.faults_known:
         print(f"faults: {dict(Counter(span.note for span in history.spans.get('fault', [])))}")
         for kind in history.spans.keys() & {"recovery", "voting"}:

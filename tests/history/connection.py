@@ -43,6 +43,9 @@ class Connection:
         self._opened = opened
         self._reader = reader
         self._writer = writer
+        self._reading = asyncio.Lock()  # first come, first served
+        self._failure = ""
+        self.bursts = 0  # that are unanswered
 
     @classmethod
     async def open(cls, node: str, password: Optional[str]) -> "Connection":
@@ -71,31 +74,48 @@ class Connection:
             raise
 
     async def run(self, record: Writer, requests: Sequence[Request], abandon: bool = False) -> None:
-        """Sends the requests as one pipeline, and fills in and records their calls."""
+        """Sends the requests as one burst, and fills in and records their calls. Several may run at once."""
         sent = now()
         self.send([command for request in requests for command in request.commands])
-        failure = ABANDONED if abandon else ""
-        for request in requests:
-            call = request.call
-            try:
-                if not failure:
-                    async with asyncio.timeout(PATIENCE_S):
-                        _judge(request, [await self.read() for _ in request.commands])
-            except OSError as error:
-                failure = TIMEOUT if isinstance(error, TimeoutError) else CLOSED
-            call.node, call.connection, call.sent, call.received = self.node, self.number, sent, now()
-            call.opened, call.outcome = self._opened, failure or call.outcome
-        if failure:
-            self.close()
-        for request in requests:
-            record.add(request.call)
+        self._failure = self._failure or ABANDONED * abandon
+        await self._collect(record, requests, sent)
+
+    async def run_in_pieces(self, record: Writer, requests: Sequence[Request], cuts: dict[float, float]) -> None:
+        """`cuts` has the seconds to wait after each share of the bytes. A call counts as sent with its last byte."""
+        parts = [_encode(request.commands) for request in requests]
+        everything, ends, start = b"".join(parts), list(itertools.accumulate(map(len, parts))), 0
+        async with asyncio.TaskGroup() as bursts:
+            for share, seconds in [*sorted(cuts.items()), (1, 0)]:
+                if self.closed:
+                    break
+                end, sent = round(share * len(everything)), now()
+                self._writer.write(everything[start:end])
+                burst = [request for request, its_end in zip(requests, ends) if start < its_end <= end]
+                bursts.create_task(self._collect(record, burst, sent))
+                start = end
+                await asyncio.sleep(seconds)
 
     def send(self, commands: Sequence[Command]) -> None:
-        parts = []
-        for command in commands:
-            words = [str(word).encode() for word in command]
-            parts += [b"*%d\r\n" % len(words), *(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)]
-        self._writer.write(b"".join(parts))
+        self._writer.write(_encode(commands))
+
+    async def _collect(self, record: Writer, requests: Sequence[Request], sent: float) -> None:
+        self.bursts += 1
+        async with self._reading:
+            for request in requests:
+                call = request.call
+                try:
+                    if not self._failure:
+                        async with asyncio.timeout(PATIENCE_S):
+                            _judge(request, [await self.read() for _ in request.commands])
+                except OSError as error:
+                    self._failure = TIMEOUT if isinstance(error, TimeoutError) else CLOSED
+                call.node, call.connection, call.sent, call.received = self.node, self.number, sent, now()
+                call.opened, call.outcome = self._opened, self._failure or call.outcome
+            if self._failure:
+                self.close()
+            for request in requests:
+                record.add(request.call)
+        self.bursts -= 1
 
     async def read(self) -> Any:
         while isinstance(reply := await self._read_any(), Push):
@@ -118,6 +138,14 @@ class Connection:
         return {"+": str, "-": ErrorReply, ":": int}[kind](rest)
 
 
+def _encode(commands: Sequence[Command]) -> bytes:
+    parts = []
+    for command in commands:
+        words = [str(word).encode() for word in command]
+        parts += [b"*%d\r\n" % len(words), *(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)]
+    return b"".join(parts)
+
+
 async def ask_anew(node: str, password: Optional[str], commands: Sequence[Command], seconds: float) -> list[Any]:
     """On a connection of its own, and not recorded. No replies if anything fails."""
     with suppress(OSError), closing(await Connection.open(node, password)) as connection:
@@ -138,8 +166,8 @@ def _judge(request: Request, replies: list[Any]) -> None:
     else:
         try:
             call.values, call.outcome = request.decode(reply), OK
-        except (TypeError, ValueError):
-            call.outcome = f"malformed {reply}"
+        except (TypeError, ValueError) as error:
+            call.outcome = f"malformed {str(reply)[:100]}: {error}"
 
 
 class Pool:
@@ -179,3 +207,24 @@ class Pool:
         finally:
             self._busy -= 1
             self._idle.append(connection)
+
+
+class SharedConnection:
+    """One connection to a node for many stories at once, as ioredis and Lettuce have."""
+
+    BURSTS_AT_MOST = 150
+
+    def __init__(self, node: str, password: Optional[str]):
+        self._node = node
+        self._password = password
+        self._connection: Optional[Connection] = None
+        self._opening = False
+
+    async def get(self) -> Optional[Connection]:
+        if (not self._connection or self._connection.closed) and not self._opening:
+            self._opening = True
+            with suppress(OSError):
+                self._connection = await Connection.open(self._node, self._password)
+            self._opening = False
+        connection = self._connection
+        return connection if connection and not connection.closed and connection.bursts < self.BURSTS_AT_MOST else None

@@ -7,7 +7,7 @@ from graphlib import CycleError, TopologicalSorter
 from itertools import pairwise
 from typing import Iterator, Optional, Union
 
-from .events import CONFLICT, OK, REFUSALS, RESENDABLE, WITHOUT_EFFECT, Call
+from .events import CONFLICT, OK, Call
 from .model import Acknowledgements, History, Violation, grouped
 
 STALENESS_S = 2
@@ -52,8 +52,10 @@ def writes_did_as_they_replied(history: History) -> Iterator[Violation]:
                 yield Violation("durability", f"{token} was acknowledged and is gone", (call,))
             elif call.outcome == OK and call.values != versions:
                 yield Violation("true replies", f"{token} is at {versions}", (call,))
-        if versions and all(call.code in (*WITHOUT_EFFECT, CONFLICT, "STALESEQ") for call in attempts):
+        if versions and all(call.without_effect or call.code in (CONFLICT, "STALESEQ") for call in attempts):
             yield Violation("refusals", f"{token} was refused and took effect", evidence)
+        if versions and first.form == "excessive":
+            yield Violation("atomicity", f"{token} passed the work limit and was not undone", evidence)
         if versions and first.form == "watch" and history.version(first.keys[0], first.basis) != versions[0] - 1:
             yield Violation("watch", f"{token} ran although its watched key had changed", evidence)
 
@@ -99,15 +101,21 @@ def reads_are_fresh(history: History) -> Iterator[Violation]:
 
 
 def _in_sent_order(history: History) -> Iterator[tuple[Call, Call]]:
-    """Neighbours on a connection. A write in doubt is ordered only within its pipeline, and a ONCE not at all, since
-    another copy may be the one that ran."""
-    last_answered: dict[int, Call] = {}
-    for pipeline in history.pipelines:
-        calls = [c for c in pipeline if not c.once_id and c.kind in ("append", "read") and any(history.versions(c))]
-        if calls and calls[0].connection in last_answered:
-            yield last_answered[calls[0].connection], calls[0]
-        yield from pairwise(calls)
-        last_answered.update((call.connection, call) for call in calls if call.outcome == OK)
+    """Neighbours on a connection. A write in doubt is ordered only before the rest of its burst, and the writes that
+    were sent while it was unanswered. A ONCE is not ordered at all, since another copy may be the one that ran."""
+    for everything in history.connections.values():
+        calls = [c for c in everything if not c.once_id and c.kind in ("append", "read") and any(history.versions(c))]
+        last_answered: Optional[Call] = None
+        last_write: Optional[Call] = None
+        for earlier, call in zip([None, *calls], calls):
+            if earlier and earlier.sent == call.sent:
+                yield earlier, call
+            if last_answered:
+                yield last_answered, call
+            if last_write and call.writes and call.sent < last_write.received:
+                yield last_write, call
+            last_answered = call if call.outcome == OK else last_answered
+            last_write = call if call.writes else last_write
 
 
 def connections_never_go_back(history: History) -> Iterator[Violation]:
@@ -159,12 +167,3 @@ def one_order_explains_all(history: History) -> Iterator[Violation]:
         cycle = [name for name in error.args[1] if not isinstance(name, float)]
         calls = [call for n in cycle for call in ([reads[n]] if n in reads else history.attempts.get(n, []))]
         yield Violation("one order", f"each of these {len(calls)} calls must come before the next", tuple(calls))
-
-
-def pipelines_can_be_resent(history: History) -> Iterator[Violation]:
-    for pipeline in (pipeline for pipeline in history.pipelines if len(pipeline) > 1):
-        refused = next((index for index, call in enumerate(pipeline) if call.code in REFUSALS), len(pipeline))
-        if any(call.outcome == OK or history.took_effect(call) for call in pipeline[refused:]):
-            yield Violation("pipelines", "a command ran behind a refusal", tuple(pipeline))
-        if any(call.code in RESENDABLE for call in pipeline) and any(map(history.took_effect, pipeline)):
-            yield Violation("pipelines", "a write ran, and another reply invites a resend", tuple(pipeline))

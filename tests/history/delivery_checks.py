@@ -3,7 +3,7 @@
 from itertools import pairwise
 from typing import Iterator
 
-from .events import OK, WITHOUT_EFFECT
+from .events import OK
 from .model import History, Violation, grouped
 
 
@@ -22,7 +22,7 @@ def jobs_are_delivered_once(history: History) -> Iterator[Violation]:
         for job, takers in delivered.items():
             if len(takers) > 1:
                 yield Violation("delivery", f"{job} was delivered twice", tuple(takers))
-            if job not in puts or puts[job].code in WITHOUT_EFFECT:
+            if job not in puts or puts[job].without_effect:
                 yield Violation("delivery", f"{job} was delivered, and had been refused or never sent", tuple(takers))
         in_doubt = sum(not known and any(call.in_doubt for call in copies) for copies, known in zip(pops, answers))
         lost = [put for job, put in puts.items() if put.outcome == OK and job not in delivered]

@@ -12,7 +12,6 @@ from typing import Any, Iterable, Optional, Union
 
 RESENDABLE = ("LOADING", "CLUSTERDOWN", "TRYAGAIN")
 REFUSALS = (*RESENDABLE, "NOTRUN")
-WITHOUT_EFFECT = (*REFUSALS, "OOM")
 # Outcomes other than an error's text. A call is CLOSED by the other side, and ABANDONED by the recorder on purpose.
 OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED = "ok", "conflict", "closed", "timeout", "abandoned"
 
@@ -25,7 +24,8 @@ def now() -> float:
 
 @dataclass(slots=True)
 class Call:
-    """A command or a transaction. Those of one pipeline share `connection` and `sent`, and are recorded in order.
+    """A command or a transaction. Those of a connection are recorded in the order sent. Those that left together are a
+    *burst*, and share `sent`; a pipeline is one burst or several.
 
     kind    values
     append  the length of each ledger afterwards, in tokens
@@ -46,7 +46,7 @@ class Call:
     kind: str
     keys: list[str]
     token: str = ""
-    form: str = "plain"  # or multi, script, large, watch, await, cached
+    form: str = "plain"  # or multi, script, watch, await, cached, or as in ledgers.py
     # For watch: the last token read under WATCH. For await: a token that the node is said to have applied.
     basis: str = ""
     once_id: str = ""
@@ -60,6 +60,7 @@ class Call:
     received: float = 0
     outcome: str = ""
     values: list[Any] = field(default_factory=list)
+    barred: bool = False  # set by History: it was sent behind a reply that invites a resend
 
     @property
     def code(self) -> str:
@@ -71,7 +72,11 @@ class Call:
 
     @property
     def in_doubt(self) -> bool:
-        return self.code in ("INDOUBT", CLOSED, TIMEOUT, ABANDONED)
+        return self.code in ("INDOUBT", CLOSED, TIMEOUT, ABANDONED) and not self.without_effect
+
+    @property
+    def without_effect(self) -> bool:
+        return self.code in (*REFUSALS, "OOM") or (self.writes and self.barred and self.outcome != OK)
 
 
 @dataclass(slots=True)
@@ -79,8 +84,9 @@ class Span:
     """Something that held from `start` to `end` for `nodes`, or for all nodes if there are none.
 
     From the recorder:
-      alive      one connection to the node stayed open and was answered, so its process lived
+      alive      one connection to the node stayed open and was answered, so its process lived; `note` has its counts
       silent     the node owed an answer to INFO
+      still      by INFO, the node applied nothing
       stalled    the recorder itself did not run
     From whoever made the faults:
       paused     the node did not run. This may be longer than the truth
@@ -88,6 +94,7 @@ class Span:
       started    the node's process was started, no earlier than `start`
       recovery   from the end of a fault until the nodes took writes and reads again
       voting     from a replica's start on an old or empty disk until it could vote
+      full       the cluster may have been full
       fault      only names what was done, in `note`
     """
 

@@ -29,14 +29,14 @@ class Faults:
     def _groups(self) -> list[list[Callable[[], None]]]:
         """All the faults, in groups of like ones."""
         groups: list[list[Callable[[], None]]] = [
-            [self.kill_minority, self.pause_leader],
+            [self.kill_minority, self.pause_leader, self.flap_leaders],
             [self.pause_node, self.pause_past_retention, self.stutter],
             [self.kill_in_checkpoint, self.kill_node, self.stop_cleanly],
             [self.kill_donor, self.kill_receiver],
             [self.kill_majority, self.pause_majority, self.lose_log],
             [self.kill_everything],
             [self.replica_forgets, self.leader_forgets_beside_laggard],
-            [self.node_forgets],
+            [self.node_forgets, self.nodes_forget_in_turn],
             [self.flip_node_bit, self.flip_replica_bit],
             [self.move_replica],
             [self.storm],
@@ -72,6 +72,14 @@ class Faults:
         self._bed.pause(self._bed.leader())
         self._bed.await_recovery()
         self._linger(HOLD_S)
+
+    def flap_leaders(self) -> None:
+        """Each leader stops for about as long as it takes to be replaced, and wakes in the middle of the election."""
+        for _ in range(8):
+            leader = self._bed.leader()
+            self._bed.pause(leader)
+            self._linger(0.5)
+            self._bed.resume(leader)
 
     def pause_node(self) -> None:
         self._bed.pause(self._node())
@@ -184,6 +192,22 @@ class Faults:
     def node_forgets(self) -> None:
         node = self._expendable(self._bed.nodes)
         self._forget(node, self._copy(node))
+
+    def nodes_forget_in_turn(self) -> None:
+        """One has just caught up, and another is behind the log, when all are killed and a third loses its disk."""
+        bed = self._bed
+        for node in self._flawed.intersection(bed.nodes):
+            self._empty(node)
+        bed.heal()
+        bed.await_recovery()
+        returned, laggard, lost = self._chance.sample(bed.nodes, 3)
+        self._forget(returned, self._copy(returned))
+        bed.start(returned)
+        bed.await_recovery()
+        bed.pause(laggard)
+        self._outrun(laggard)
+        bed.kill(*bed.nodes)
+        self._empty(lost)
 
     def flip_node_bit(self) -> None:
         """The digest reads all its data, so the node is likely to meet the damage."""

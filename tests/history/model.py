@@ -2,11 +2,11 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate
 from typing import Callable, Hashable, Iterable, Iterator, Optional, TypeVar
 
-from .events import OK, Call, Digest, Event, Final, Span
+from .events import OK, RESENDABLE, Call, Digest, Event, Final, Span
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -24,6 +24,14 @@ def grouped(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
     for item in items:
         groups[key(item)].append(item)
     return groups
+
+
+def _with_bars(calls: Iterable[Call]) -> Iterator[Call]:
+    invited: set[int] = set()
+    for call in calls:
+        yield replace(call, barred=True) if call.connection in invited else call
+        if call.code in RESENDABLE:
+            invited.add(call.connection)
 
 
 def _newer(best: tuple[int, Call], other: tuple[int, Call]) -> tuple[int, Call]:
@@ -48,13 +56,14 @@ class History:
         """`faults_known`: every pause of a node is among the events, so no other silence is excused."""
         every = list(events)
         self.faults_known = faults_known
-        self.calls = [event for event in every if isinstance(event, Call)]
+        self.calls = list(_with_bars(event for event in every if isinstance(event, Call)))
         self.digests = [event for event in every if isinstance(event, Digest)]
         self.finals = [event for event in every if isinstance(event, Final)]
         self.spans = grouped((event for event in every if isinstance(event, Span)), lambda span: span.kind)
         self.ledgers: dict[str, list[str]] = next((final.ledgers for final in self.finals if final.ledgers), {})
         self.attempts = grouped((call for call in self.calls if call.token), lambda call: call.token)
-        self.pipelines = list(grouped(self.calls, lambda call: (call.connection, call.sent)).values())
+        self.connections = grouped(self.calls, lambda call: call.connection)
+        self.bursts = list(grouped(self.calls, lambda call: (call.connection, call.sent)).values())
         self._versions = {
             (key, token): version for key, tokens in self.ledgers.items() for version, token in enumerate(tokens, 1)
         }

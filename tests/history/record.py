@@ -6,6 +6,8 @@ holds. It writes only keys of its own, under a random prefix, and leaves them th
 
 import argparse
 import asyncio
+import json
+import re
 import signal
 from contextlib import closing
 from pathlib import Path
@@ -13,11 +15,14 @@ from typing import Any, Optional, Sequence
 
 from .connection import Command, Connection, ask_anew
 from .events import Digest, Final, Span, Writer, now
-from .workload import Workload, read_whole, tokens_of
+from .ledgers import read_whole, tokens_of
+from .workload import Workload
 
 TICK_S = 0.01
 WITNESS_EVERY_S = 0.05
 DIGEST_EVERY_S = 15
+# They show whether the stories reach the rarer paths.
+COUNTS = ("riding_reads", "pinned_reads", "sliced_writes", "bounced_writes", "heavy_writes", "snapshots_installed")
 
 
 class Recorder:
@@ -33,7 +38,7 @@ class Recorder:
         loop.call_later(self._options.seconds, stop.set)
         for number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(number, stop.set)
-        await self._workload.load_script()
+        await self._workload.load_scripts()
         async with asyncio.TaskGroup() as group:
             watchers = [self._pulse(), self._sample_digests(), *map(self._witness, self._nodes)]
             watchers += [self._workload.deliveries.listen(node, self._password, self._record) for node in self._nodes]
@@ -63,12 +68,19 @@ class Recorder:
         """INFO answers in every state, so it tells a node that is dead or stopped from one that misbehaves."""
         while True:
             asked = opened = lived = now()
+            counts: dict[str, int] = {}
+            still = Span("still", asked, asked, [node])
             try:
                 with closing(await Connection.open(node, self._password)) as connection:
                     opened = now()
                     while True:
-                        await connection.ask([("INFO", "lockstep")], 30)
-                        lived = asked
+                        info = dict(re.findall(r"(\w+):(\d+)", (await connection.ask([("INFO", "lockstep")], 30))[0]))
+                        counts = {name: max(counts.get(name, 0), int(info.get(name, 0))) for name in COUNTS}
+                        if info.get("applied_operations", "") != still.note:
+                            if still.end > still.start + 2 * WITNESS_EVERY_S:
+                                self._record.add(still)
+                            still = Span("still", now(), now(), [node], info.get("applied_operations", ""))
+                        still.end = lived = asked
                         if now() > asked + WITNESS_EVERY_S:
                             self._record.add(Span("silent", asked - WITNESS_EVERY_S, now(), [node]))
                         await asyncio.sleep(WITNESS_EVERY_S)
@@ -78,7 +90,7 @@ class Recorder:
                 self._record.add(Span("silent", asked - WITNESS_EVERY_S, now(), [node]))
             finally:
                 if lived > opened:
-                    self._record.add(Span("alive", opened, lived, [node]))
+                    self._record.add(Span("alive", opened, lived, [node], json.dumps(counts)))
 
     async def _ask(self, node: str, commands: Sequence[Command]) -> list[Any]:
         return await ask_anew(node, self._password, commands, self._options.settle)

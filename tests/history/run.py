@@ -2,19 +2,24 @@
 benchmark run, and checks the record. Exits with 1 if a promise was broken. The records and logs stay in --dir."""
 
 import argparse
+import asyncio
+import math
 import os
+import random
 import signal
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import Any
 
 from harness import Process, lockstep, wait_until
 
 from . import network
 from .check import check_files
-from .events import Writer, now
+from .connection import ask_anew
+from .events import Span, Writer, now
 from .faults import Faults
 from .testbed import Testbed
 
@@ -34,6 +39,25 @@ def _play_game(options: argparse.Namespace, nodes: list[str], stop: threading.Ev
     assert finished, "the benchmark never ran"
 
 
+def _keep_full(bed: Testbed, stop: threading.Event) -> None:
+    """Fills the cluster until it refuses, and then frees a little, over and over."""
+    bed.kept_full = True
+    bed.spans.append(Span("full", now(), math.inf))
+    pieces, ballast = 0, os.urandom(100_000).hex()
+
+    def ask(*command: object) -> list[Any]:
+        return asyncio.run(ask_anew(random.choice(bed.nodes).address, None, [command], 2))
+
+    while not stop.is_set():
+        if ask("SET", f"filling{pieces}", ballast):
+            pieces += 1
+        elif (
+            not stop.wait(random.random()) and pieces > 2 and ask("DEL", f"filling{pieces - 1}", f"filling{pieces - 2}")
+        ):
+            pieces -= 2
+            stop.wait(random.random())
+
+
 def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:
     nodes = ["--nodes", ",".join(node.address for node in bed.nodes)]
     lockstep("bench", "load", *nodes, "--players", options.players, check=True, timeout=600)
@@ -44,6 +68,7 @@ def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:
             game = pool.submit(_play_game, options, nodes, stop)
             try:
                 wait_until(lambda: "recording" in recorder.output(), "the recorder to start")
+                filling = pool.submit(_keep_full, bed, stop) if options.full else game
                 for fault in (fault for _ in range(options.rounds or 1) for fault in faults.draw(options.rounds > 0)):
                     if not options.only or fault.__name__ in options.only.split(","):
                         print(f"{now():.3f} {fault.__name__}", flush=True)
@@ -53,6 +78,7 @@ def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:
                 recorder.signal(signal.SIGTERM)
                 assert recorder.wait(300) == 0, recorder.output()
     game.result()
+    filling.result()
     verdict = lockstep("bench", "verify", *nodes, timeout=600)
     assert verdict.returncode == 0, f"the benchmark's data is wrong: {verdict.stdout}{verdict.stderr}"
     bed.check_alive()
@@ -69,6 +95,7 @@ def main() -> None:
     parser.add_argument("--logs", type=int, default=3)
     parser.add_argument("--nodes", type=int, default=3, help="over 16 makes relays")
     parser.add_argument("--node-flags", type=str.split, default="--cache 4mb")
+    parser.add_argument("--full", action="store_true", help="keeps the cluster at its capacity; give a small --disk")
     parser.add_argument("--cgroup-mb", type=int, help="runs each node in a memory cgroup of this size")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")
     parser.add_argument("--players", type=int, default=15000, help="about 3 KB each")

@@ -44,6 +44,7 @@ class Testbed:
         self.network = network
         self.spans: list[Span] = []
         self.fault = "the start"
+        self.kept_full = False
         self.logs = [Member(directory / f"log{index}", network) for index in range(logs)]
         self.nodes = [Member(directory / f"node{index}", network) for index in range(nodes)]
         self._node_flags = node_flags
@@ -192,8 +193,9 @@ class Testbed:
             time.sleep(0.05)
 
     async def _all_serve(self) -> bool:
-        probes = (ask_anew(node.address, None, [("SET", "probe", "1"), ("GET", "probe")], 2) for node in self.nodes)
-        return all(replies == ["OK", "1"] for replies in await asyncio.gather(*probes))
+        write, expected = (("DEL", "no probe"), [0, "1"]) if self.kept_full else (("SET", "probe", "1"), ["OK", "1"])
+        probes = (ask_anew(node.address, None, [write, ("GET", "probe")], 2) for node in self.nodes)
+        return all(replies == expected for replies in await asyncio.gather(*probes))
 
     def _end_pause(self, member: Member) -> None:
         if member.paused_since is not None:

@@ -1,15 +1,14 @@
 """The promises about time, and that every call gets a proper answer."""
 
-from dataclasses import replace
 from typing import Iterator
 
 from .data_checks import STALENESS_S
-from .events import ABANDONED, CLOSED, CONFLICT, OK, REFUSALS, RESENDABLE, TIMEOUT, WITHOUT_EFFECT, Call, Span
+from .events import ABANDONED, CLOSED, CONFLICT, OK, REFUSALS, TIMEOUT, Call, Span
 from .model import History, Violation, grouped
 
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
 CUT_OFF_S = 2
-SILENCE_S = 0.25  # for a node to apply what it had received, and to notice that no more comes
+SILENCE_S = 0.1  # for a node to notice that no more comes
 EARLY_S, LATE_S = 0.25, 2
 RECOVERY_S, VOTING_S = 15, 2
 
@@ -38,38 +37,36 @@ def replies_come_in_time(history: History) -> Iterator[Violation]:
 
 def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
     """A refusal of the read would speak for a write behind it too. So if that write was in the log when the log
-    stopped, the read shares its doubt. A node that has been cut off for a while does not let it come to that."""
-    stops = _in_order(history, "stalled", "paused")
-    for cut in history.spans.get("cut_off", []):
-        inside = cut.covers(read.node) and cut.start < read.sent and read.received < cut.end
-        if inside and _running_seconds(replace(read, sent=cut.start, received=read.sent), stops) > SILENCE_S:
+    stopped, the read shares its doubt. A node that has applied nothing for a while does not let it come to that."""
+    for still in history.spans.get("still", []):
+        if still.covers(read.node) and still.start + SILENCE_S < read.sent < still.end - SILENCE_S:
             return False
-    return any(later.writes and later.in_doubt for later in behind)
+    return any(later.writes and later.in_doubt and later.sent < read.received for later in behind)
+
+
+def _may_be_full(history: History, call: Call) -> bool:
+    spans = history.spans.get("full", [])
+    return any(span.start < call.received and call.sent < span.end for span in spans) or not history.faults_known
 
 
 def replies_are_proper(history: History) -> Iterator[Violation]:
-    for pipeline in history.pipelines:
-        for index, call in enumerate(pipeline):
-            allowed = [OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED, *REFUSALS]
-            allowed += ["INDOUBT"] * (call.writes or _may_share_doubt(history, call, pipeline[index + 1 :]))
-            allowed += ["STALESEQ"] * bool(call.once_id) + ["ERR"] * (call.kind == "reuse")
-            allowed += ["OOM"] * (call.writes and "out of disk" in call.outcome)
-            if call.code not in allowed:
+    for calls in history.connections.values():
+        for index, call in enumerate(calls):
+            if call.code == "INDOUBT":
+                proper = call.writes or _may_share_doubt(history, call, calls[index + 1 :])
+            elif call.code == "OOM":
+                adds = call.writes and call.kind != "renew" and (call.kind != "take" or "list" not in call.keys[0])
+                proper = adds and "out of disk" in call.outcome and _may_be_full(history, call)
+            elif call.code == "NOTRUN":
+                proper = any(earlier.writes for earlier in calls[:index])
+            elif call.code == "STALESEQ":
+                proper = bool(call.once_id)
+            elif call.code == "ERR":
+                proper = call.kind == "reuse" or (call.form == "excessive" and "too much work" in call.outcome)
+            else:
+                proper = call.code in (OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED, *REFUSALS)
+            if not proper:
                 yield Violation("true replies", "a reply that this command cannot have", (call,))
-
-
-def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
-    """But a node may close a connection that it has invited to resend, if no write of it can run any more."""
-    invited: dict[int, float] = {}
-    for call in (call for call in history.calls if call.code in RESENDABLE):
-        invited[call.connection] = min(call.sent, invited.get(call.connection, call.sent))
-    for call in (call for call in history.calls if call.outcome == CLOSED):
-        alone = len(history.attempts.get(call.token, [])) <= 1
-        if invited.get(call.connection, call.sent + 1) <= call.sent and not (alone and history.took_effect(call)):
-            continue
-        for alive in history.spans.get("alive", []):
-            if alive.covers(call.node) and alive.start < call.opened and call.received < alive.end:
-                yield Violation("no closing", "a living node closed in place of answering", (call, alive))
 
 
 def cut_off_nodes_fall_silent(history: History) -> Iterator[Violation]:
@@ -94,7 +91,7 @@ def keys_expire_on_time(history: History) -> Iterator[Violation]:
     for lease, *others in grouped(calls, lambda call: call.keys[0]).values():
         answered = [call for call in others if call.outcome == OK]
         present = [call for call in answered if call.values[0]]
-        if lease.code in WITHOUT_EFFECT and present:
+        if lease.without_effect and present:
             yield Violation("refusals", "a refused key exists", (lease, present[0]))
         if lease.outcome != OK:
             continue

@@ -1,69 +1,30 @@
 """What the recorder's clients do. Each public coroutine is one short story, and many run at once."""
 
 import asyncio
-import hashlib
 import itertools
 import random
 import uuid
 from contextlib import closing, suppress
 from dataclasses import replace
-from typing import Any, Awaitable, Callable, Optional
+from typing import Awaitable, Iterator, Callable, Optional
 
-from .connection import Command, Connection, Pool, Request, ask_anew
+from .connection import Connection, Pool, Request, SharedConnection, ask_anew
 from .deliveries import Deliveries
 from .events import OK, Call, Writer, now
+from .ledgers import LOADED, TOKEN_BYTES, request_for
 
-TOKEN_BYTES = 9
 LEDGERS, HOT_LEDGERS, HOT_FOR_S = 3000, 6, 2
-# Short, so that a pipeline fits in one packet and the node has received all of it when it refuses a part.
-APPEND_SCRIPT = "local c=redis.call return{c(ARGV[1],KEYS[1],ARGV[3]),c(ARGV[2],KEYS[2],ARGV[3])}"
-# It keeps the ledger's length in so many cold keys too that the nodes read them before it is logged.
-LARGE_SCRIPT = """local n=redis.call('RPUSH',KEYS[1],ARGV[1]) local torn
-for i=1,2100 do torn=redis.call('INCR',KEYS[1]..':'..i)~=n or torn end
-return torn and redis.error_reply('TORN') or n"""
-LARGE_LEDGERS, LARGE_SHARE = 10, 0.006
+# For the ledgers that are written by loaded scripts: how many there are, their share of all keys drawn, and the forms
+# of appends and of reads with their weights.
+SPECIAL = {
+    "large": (10, 0.006, {"large": 1}, {"plain": 1}),
+    "blob": (10, 0.02, {"blob": 1}, {"blob": 1}),
+    "wide": (3, 0.005, {"wide": 20, "heavy": 12, "excessive": 1}, {"hash": 1, "hash script": 2, "board": 2}),
+}
+SHARED_SHARE = 0.4
+PAUSES_S = (0.001, 0.02, 0.3, 1, 2.2)
+ONCE_DISORDER = 300
 CACHED_KEYS, CACHE_EVERY_S = 10, 0.05
-
-
-def is_list(key: str) -> bool:
-    return ":list" in key
-
-
-def read_whole(key: str) -> Command:
-    return ("STRICT", "LRANGE", key, 0, -1) if is_list(key) else ("STRICT", "GET", key)
-
-
-def tokens_of(reply: Any) -> list[str]:
-    if isinstance(reply, str):
-        return [reply[at : at + TOKEN_BYTES] for at in range(0, len(reply), TOKEN_BYTES)]
-    return list(reply or [])
-
-
-def _request(call: Call) -> Request:
-    """An append or a read, of one ledger or two."""
-    commands: list[Command]
-    if call.writes:
-        commands = [("RPUSH" if is_list(key) else "APPEND", key, call.token) for key in call.keys]
-    else:
-        commands = [("LINDEX", key, -1) if is_list(key) else ("GETRANGE", key, -TOKEN_BYTES, -1) for key in call.keys]
-    if call.form == "script" and not call.writes:
-        commands = [("EVAL_RO", "return redis.call(unpack(ARGV))", 1, *call.keys, *commands[0])]
-    elif call.form == "script":
-        commands = [("EVAL", APPEND_SCRIPT, 2, *call.keys, commands[0][0], commands[1][0], call.token)]
-    elif call.form == "large":
-        commands = [("EVALSHA", hashlib.sha1(LARGE_SCRIPT.encode()).hexdigest(), 1, *call.keys, call.token)]
-    elif call.form in ("multi", "watch"):
-        commands = [("MULTI",), *commands, ("EXEC",)]
-    prefix = ("ONCE", call.once_id, call.once_seq) if call.once_id else ("STRICT",) if call.strict else ()
-    commands[-1] = (*prefix, *commands[-1])
-
-    def decode(reply: Any) -> list[Any]:
-        pairs = zip(call.keys, reply if len(call.keys) > 1 else [reply], strict=True)
-        if call.writes:
-            return [length / (1 if is_list(key) else TOKEN_BYTES) for key, length in pairs]
-        return [token or "" for _, token in pairs]
-
-    return Request(call, commands, decode)
 
 
 class Workload:
@@ -75,15 +36,18 @@ class Workload:
         self._chance = random.Random(seed)
         self._run = uuid.uuid4().hex[:6]
         self._tokens = (f"{number:0{TOKEN_BYTES}}" for number in itertools.count(1))
-        self._once_numbers = [itertools.count(1) for _ in range(4)]
+        self._once_numbers = [self._shuffled_numbers(block) for block in (1, 1, 16, ONCE_DISORDER)]
         self._old_onces: list[Call] = []
         # Reads have connections of their own as well, so that they go on while writes hang.
         self._pools = {(node, reading): Pool(node, password) for node in nodes for reading in (False, True)}
+        self._shared = {node: SharedConnection(node, password) for node in nodes}
         self.deliveries = Deliveries(self._send, self._chance)
         self._weights: dict[Callable[[], Awaitable[None]], float] = {
             self.plain_read: 40,
             self.single: 25,
-            self.pipeline: 8,
+            self.pipeline: 6,
+            self.weave: 2,
+            self.pipeline_in_pieces: 1,
             self.write_then_read: 8,
             self.watched: 5,
             self.once: 6,
@@ -98,10 +62,11 @@ class Workload:
             self.deliveries.publish: 2,
         }
 
-    async def load_script(self) -> None:
-        """Only this once, so it must outlast every fault."""
+    async def load_scripts(self) -> None:
+        """Only this once, so they must outlast every fault."""
+        commands = [("SCRIPT", "LOAD", script) for script, _ in LOADED.values()]
         for node in self._nodes:
-            while not await ask_anew(node, self._password, [("SCRIPT", "LOAD", LARGE_SCRIPT)], 5):
+            while not await ask_anew(node, self._password, commands, 5):
                 await asyncio.sleep(0.2)
 
     async def keep_cache(self, node: str) -> None:
@@ -116,21 +81,31 @@ class Workload:
         await self._chance.choices(list(self._weights), list(self._weights.values()))[0]()
 
     async def plain_read(self) -> None:
-        await self._send([_request(self._read(strict=False))], reading=True)
+        await self._send([request_for(self._read(strict=False))], reading=True)
 
     async def single(self) -> None:
-        await self._send([_request(self._any_call())])
+        await self._send([request_for(self._any_call())])
 
     async def pipeline(self) -> None:
-        await self._send([_request(self._any_call()) for _ in range(self._chance.randint(2, 6))])
+        await self._send([request_for(self._any_call()) for _ in range(self._chance.randint(2, 6))])
+
+    async def weave(self) -> None:
+        await self._send(self._woven())
+
+    async def pipeline_in_pieces(self) -> None:
+        """Cut at any byte, and slow enough for an outage to begin or end in between."""
+        cuts = {self._chance.random(): self._chance.choice(PAUSES_S) for _ in range(self._chance.randint(1, 3))}
+        node = self._chance.choice(self._nodes)
+        with suppress(OSError), closing(await Connection.open(node, self._password)) as connection:
+            await connection.run_in_pieces(self._record, self._woven(), cuts)
 
     async def write_then_read(self) -> None:
         """At once, on another connection: plainly from the same node, or strictly from any."""
         write = self._append()
-        await self._send([_request(write)])
+        await self._send([request_for(write)])
         if write.outcome == OK:
-            read = Call("read", write.keys[:1], strict=self._chance.random() < 0.5)
-            await self._send([_request(read)], None if read.strict else write.node, reading=True)
+            read = self._read_of(write.keys[0], strict=self._chance.random() < 0.5)
+            await self._send([request_for(read)], None if read.strict else write.node, reading=True)
 
     async def watched(self) -> None:
         keys = self._keys(2)
@@ -143,23 +118,25 @@ class Workload:
         """Races two copies, or not; resends until it is answered; then resends, or reuses the number."""
         client = self._chance.randrange(len(self._once_numbers))
         write = replace(self._append(), once_id=f"{self._run}-{client}", once_seq=next(self._once_numbers[client]))
+        if self._chance.random() < 0.2:  # an id that is used no more, so this reply stays its latest
+            write = replace(write, once_id=f"{self._run}-{write.token}", once_seq=self._chance.randint(1, 1000))
         for _ in range(10):
             copies = [replace(write) for _ in range(self._chance.randint(1, 2))]
-            await asyncio.gather(*(self._send([_request(c)], abandon=self._chance.random() < 0.05) for c in copies))
+            await asyncio.gather(*(self._send([request_for(c)], abandon=self._chance.random() < 0.05) for c in copies))
             if any(copy.outcome == OK for copy in copies):
                 self._old_onces.append(write)
                 again = self._chance.choice([replace(write), replace(write, kind="reuse", token=next(self._tokens))])
-                await self._send([_request(again)])
+                await self._send([request_for(again)])
                 return
             await asyncio.sleep(self._chance.random())
 
     async def once_much_later(self) -> None:
         if self._old_onces:
-            await self._send([_request(replace(self._chance.choice(self._old_onces[-6000:])))])
+            await self._send([request_for(replace(self._chance.choice(self._old_onces[-6000:])))])
 
     async def carry_position(self) -> None:
         write, position = self._append(), Call("other", [])
-        await self._send([_request(write)])
+        await self._send([request_for(write)])
         if write.outcome == OK:
             await self._send([Request(position, [("LOCKSTEP", "POSITION")])], write.node)
         if position.outcome == OK:
@@ -167,21 +144,21 @@ class Workload:
             await self._send([Request(wait, [("LOCKSTEP", "AWAIT", position.values[0])])])
             if wait.outcome == OK:
                 read = Call("read", write.keys[:1], form="await", basis=write.token)
-                await self._send([_request(read)], wait.node, reading=True)
+                await self._send([request_for(read)], wait.node, reading=True)
 
     async def wait_for_all(self) -> None:
         write, wait, others = self._append(), Call("wait", []), len(self._nodes) - 1
-        await self._send([_request(write), Request(wait, [("WAIT", others, 300)])])
+        await self._send([request_for(write), Request(wait, [("WAIT", others, 300)])])
         if write.outcome == OK and wait.outcome == OK and wait.values[0] >= others:
             reads = {node: Call("read", write.keys[:1], form="await", basis=write.token) for node in self._nodes}
-            await asyncio.gather(*(self._send([_request(read)], node, reading=True) for node, read in reads.items()))
+            await asyncio.gather(*(self._send([request_for(read)], node, reading=True) for node, read in reads.items()))
 
     async def glance(self) -> None:
         command = self._chance.choice([("PING",), ("DBSIZE",), ("RANDOMKEY",), ("SCAN", 0, "COUNT", 1)])
         await self._send([Request(Call("glance", []), [command], lambda _: [])], reading=True)
 
     async def hang_up(self) -> None:
-        await self._send([_request(self._append()) for _ in range(3)], abandon=True)
+        await self._send([request_for(self._append()) for _ in range(3)], abandon=True)
 
     async def lease(self) -> None:
         """Sets a key with a lifetime, perhaps renews it at the last moment, and watches it go from all nodes."""
@@ -211,19 +188,19 @@ class Workload:
 
     async def _watch_and_append(self, connection: Connection, keys: list[str]) -> None:
         watch, read = Call("other", []), Call("read", keys[:1])
-        await connection.run(self._record, [Request(watch, [("WATCH", keys[0])]), _request(read)])
+        await connection.run(self._record, [Request(watch, [("WATCH", keys[0])]), request_for(read)])
         if watch.outcome != OK or read.outcome != OK:
             connection.close()
             return
         self.written.update(keys)
         write = Call("append", keys, next(self._tokens), "watch", basis=read.values[0])
-        await connection.run(self._record, [_request(write)])
+        await connection.run(self._record, [request_for(write)])
 
     async def _cache_reads(self, connection: Connection) -> None:
         cache: dict[str, Call] = {}
         while not connection.closed:
             read = Call("read", self._keys(1))
-            await connection.run(self._record, [_request(read)])
+            await connection.run(self._record, [request_for(read)])
             for _, keys in connection.pushes:
                 cache = {key: call for key, call in cache.items() if keys and key not in keys}
             connection.pushes.clear()
@@ -239,8 +216,13 @@ class Workload:
         self, requests: list[Request], node: Optional[str] = None, reading: bool = False, abandon: bool = False
     ) -> None:
         """Leaves the calls without an outcome, and unrecorded, if there is no connection to be had."""
-        pool = self._pools[node or self._chance.choice(self._nodes), reading]
-        if connection := await pool.take():
+        node = node or self._chance.choice(self._nodes)
+        pool = self._pools[node, reading]
+        blocks = any(request.call.kind in ("take", "wait", "other") for request in requests)
+        if not abandon and not blocks and self._chance.random() < SHARED_SHARE:
+            if connection := await self._shared[node].get():
+                await connection.run(self._record, requests)
+        elif connection := await pool.take():
             with pool.lending(connection):
                 await connection.run(self._record, requests, abandon)
 
@@ -250,18 +232,51 @@ class Workload:
         numbers = range(first, first + (HOT_LEDGERS if self._chance.random() < 0.8 else LEDGERS))
         return [f"{self._run}:{('list', 'text')[n % 2]}{n % LEDGERS}" for n in self._chance.sample(numbers, count)]
 
-    def _append(self) -> Call:
-        form = self._chance.choice(["plain", "plain", "multi", "script"])
-        keys = self._keys(1 if form == "plain" else 2)
-        if self._chance.random() < LARGE_SHARE:
-            form, keys = "large", [f"{self._run}:list-large{self._chance.randrange(LARGE_LEDGERS)}"]
+    def _special_key(self, boost: float = 1) -> Optional[str]:
+        for family, (count, share, _, _) in SPECIAL.items():
+            if self._chance.random() < share * boost:
+                return f"{self._run}:list-{family}{self._chance.randrange(count)}"
+        return None
+
+    def _form(self, key: str, writes: bool) -> str:
+        for family, (_, _, appends, reads) in SPECIAL.items():
+            if f":list-{family}" in key:
+                forms = appends if writes else reads
+                return self._chance.choices(list(forms), list(forms.values()))[0]
+        return "plain"
+
+    def _append_to(self, keys: list[str], form: str = "") -> Call:
         self.written.update(keys)
-        return Call("append", keys, next(self._tokens), form)
+        return Call("append", keys, next(self._tokens), form or self._form(keys[0], writes=True))
+
+    def _read_of(self, key: str, strict: bool) -> Call:
+        return Call("read", [key], form=self._form(key, writes=False), strict=strict)
+
+    def _append(self) -> Call:
+        if key := self._special_key():
+            return self._append_to([key])
+        form = self._chance.choice(["plain", "plain", "multi", "script"])
+        return self._append_to(self._keys(1 if form == "plain" else 2), form)
 
     def _read(self, strict: bool) -> Call:
+        if key := self._special_key():
+            return self._read_of(key, strict)
         if strict or self._chance.random() < 0.7:
             return Call("read", self._keys(1), form=self._chance.choice(["plain"] * 4 + ["script"]), strict=strict)
         return Call("read", self._keys(2), form="multi")
 
     def _any_call(self) -> Call:
         return self._append() if self._chance.random() < 0.5 else self._read(strict=self._chance.random() < 0.5)
+
+    def _woven(self) -> list[Request]:
+        """Appends and reads by turns on a few keys, so that a read that runs a moment early or late shows it."""
+        keys = [*self._keys(1), self._special_key(boost=8) or self._keys(1)[0], *self._keys(1)]
+        calls = [
+            self._append_to([key]) if self._chance.random() < 0.5 else self._read_of(key, self._chance.random() < 0.2)
+            for key in self._chance.choices(keys, k=self._chance.randint(4, 10))
+        ]
+        return list(map(request_for, calls))
+
+    def _shuffled_numbers(self, block: int) -> Iterator[int]:
+        for first in itertools.count(1, block):
+            yield from self._chance.sample(range(first, first + block), block)
