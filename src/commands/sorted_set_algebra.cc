@@ -63,11 +63,13 @@ struct ByMember {
 
 class Combination {
  public:
-  Combination(Call& call, View name, Operation operation, Output output) : txn_(call.txn()), operation_(operation) {
+  Combination(Call& call, View name, Operation operation, Output output)
+      : txn_(call.txn()), operation_(operation), from_version_2_(call.context().catalog.behaviour >= 2) {
     const Args args = call.args.subspan(output == Output::kStore ? 2 : 1);
     const int64_t keys = to_integer(args[0]);
     if (keys < 1) refuse(fmt::format("ERR at least 1 input key is needed for '{}' command", name));
     if (keys >= std::ssize(args)) refuse(kSyntaxError);
+    if (from_version_2_) txn_.charge_bytes(3 * keys * sizeof(Input));
     for (const View key : args.subspan(1, keys)) inputs_.emplace_back(call, key);
     parse_options(Options(args, 1 + keys), output);
     // Also the order in which Redis adds scores up, which shows in how they round.
@@ -89,7 +91,7 @@ class Combination {
     } else {
       operation_ == Operation::kIntersection ? intersect({}, add) : subtract(add);
     }
-    txn_.charge(members.size() / 2);
+    if (!merges()) txn_.charge(members.size() / 2);
     return members;
   }
 
@@ -132,13 +134,15 @@ class Combination {
   bool merges() const {
     constexpr size_t kInputsMax = 8;
     constexpr uint64_t kSizeRatioMax = 8;
-    return inputs_.size() <= kInputsMax && std::ranges::all_of(inputs_, [&](const Input& input) {
+    return from_version_2_ && inputs_.size() <= kInputsMax && std::ranges::all_of(inputs_, [&](const Input& input) {
              const bool alike = operation_ == Operation::kUnion || input.size() / kSizeRatioMax <= inputs_[0].size();
              return input.size() == 0 || (input.sorted() && input.sorted()->in_batches() && alike);
            });
   }
 
   void merge(Members& members) const {
+    // Paid first, so that a run which is to be stopped and tried again stops before its work.
+    for (const Input& input : inputs_) txn_.charge(input.size() * 3 / 4);
     Members so_far;  // by their keys
     for (const Input& input : inputs_) so_far = merged(so_far, input);
     so_far.each([&](View key, double score) { members.add(SortedSet::member_of(key), score); });
@@ -210,6 +214,7 @@ class Combination {
 
   cache::Txn& txn_;
   Operation operation_;
+  bool from_version_2_;
   std::vector<Input> inputs_;
   Aggregate aggregate_ = Aggregate::kSum;
   bool with_scores_ = false;

@@ -252,7 +252,6 @@ void Tree::settle(View key) {
 }
 
 void Tree::apply(Changes changes, Writing writing) {
-  home_.txn().charge(changes.size() / 2);
   // Counts have 32 bits, and a tree that fills them has a root far above its leaves.
   if (paged() && Inner(home_.root()).height() > 2 &&
       size() + std::ranges::count(changes, true, &Change::adds) > kItemsMax) {

@@ -42,6 +42,7 @@ class Walk {
   bool page(View page, uint64_t first, uint64_t end) {
     if (!is_leaf(page)) return inner(Inner(page), first, end);
     ++leaves_seen_;
+    home_.txn().charge_pass(page.size());
     home_.txn().charge((end - first) / kItemsPassedPerUnit);
     LeafReader reader(page);
     reader.skip(first);
@@ -208,6 +209,7 @@ Spot Tree::seek(View key, View next_key) const {
   spot.reached_ = true;
 
   const View leaf = spot.path_.back().page;
+  home_.txn().charge_pass(key.size() + std::min(leaf.size(), key.size()));
   const LeafPlace place = search_leaf(leaf, key);
   spot.path_.back().index = place.passed;
   spot.rest_ = place.rest;
@@ -217,9 +219,11 @@ Spot Tree::seek(View key, View next_key) const {
   return spot;
 }
 
-Found Tree::get(View key) const {
+Found Tree::get(View key) const { return get(key, nullptr); }
+
+Found Tree::get(View key, Trail* trail) const {
   View page = home_.root();
-  while (!is_leaf(page)) {
+  for (size_t depth = 0; !is_leaf(page); ++depth) {
     const Inner inner(page);
     const uint32_t child = route(page, key);
     if (inner.has_notes() && key.size() <= kShortKeyBytesMax) {
@@ -232,20 +236,27 @@ Found Tree::get(View key) const {
       }
       if (erased || !may_hold(inner.filter(child), key)) return {true};
     }
+    if (trail != nullptr && depth < trail->size() && (*trail)[depth].name() == inner.name(child)) {
+      page = (*trail)[depth].value();
+      continue;
+    }
     const cache::Record record = open_child(home_, inner, child);
     if (!record.exists()) return {};
+    if (trail != nullptr) trail->resize(depth), trail->push_back(record);
     page = record.value();
   }
+  home_.txn().charge_pass(key.size() + std::min(page.size(), key.size()));
   return {true, search_leaf(page, key).rest};
 }
 
 void Tree::get_each(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const {
   const bool scattered = are_scattered(keys.size());
+  Trail trail;
   for (size_t index = 0; index < keys.size(); ++index) {
     if (scattered && index % kPrefetchedMax == 0) {
       prefetch(keys.subspan(index, std::min(kPrefetchedMax, keys.size() - index)), Purpose::kGet);
     }
-    visit(index, get(keys[index]).rest);
+    visit(index, get(keys[index], &trail).rest);
   }
 }
 

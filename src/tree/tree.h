@@ -106,8 +106,9 @@ class Tree {
   // For short keys in their order. It is faster than a `get` for each.
   void get_each(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const;
 
-  void apply(Changes changes, Writing writing = Writing::kAlways);  // whose items differ, and are in order
-  void settle(View key);  // before a `seek` for an edit, if changes may be pending
+  void apply(Changes changes,
+             Writing writing = Writing::kAlways);  // whose items differ, and are in order. The caller charges for each
+  void settle(View key);                           // before a `seek` for an edit, if changes may be pending
 
   void insert(const Spot& spot, View rest = {});  // the item is the key sought, if any, and then `rest`
   void replace(const Spot& spot, View rest);      // of a spot that has a `rest`
@@ -126,6 +127,9 @@ class Tree {
   enum class Purpose : uint8_t { kGet, kApply };
   static constexpr size_t kPrefetchedMax = 32;
 
+  using Trail = absl::InlinedVector<cache::Record, 6>;  // the pages below the root that the last search opened
+
+  Found get(View key, Trail* trail) const;
   bool are_scattered(size_t keys) const { return keys > 2 && keys < size() / 16; }
   void prefetch(std::span<const View> keys, Purpose purpose) const;
   bool descend(Spot& spot, uint32_t child) const;

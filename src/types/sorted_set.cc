@@ -12,6 +12,8 @@ namespace lockstep::types {
 namespace {
 
 constexpr uint64_t kUnindexedMembersMax = 128;
+constexpr uint64_t kUnitsPerMember = 2;
+constexpr uint64_t kUnitsPerBufferedMember = 16;  // its three pages are seldom in the processor's caches
 constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - Table::kKeyOverheadBytes;
 static_assert(tree::kShortKeyBytesMax + ScoreBytes::kBytesMax <= tree::kChangeBytesMax);
 
@@ -253,7 +255,8 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
   }
   if (places.empty()) return;
 
-  txn().charge(places.size());
+  // Paid first, so that a run which is to be stopped and tried again stops before its work.
+  txn().charge(places.size() * (is_buffered(object_) ? kUnitsPerBufferedMember : kUnitsPerMember));
   keyspace::RecordHome home(db_, index_name(body()));
   const tree::Tree index(home, shape_for(object_, true));
   Gathered indexed(txn());
@@ -265,7 +268,9 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
   }
   auto next = order.begin();
   index.get_each(distinct, [&](size_t at, std::optional<View> rest) {
-    const View member = member_at(places[*next]);
+    constexpr size_t kAhead = 8;  // sorted views point anywhere
+    if (at + kAhead < distinct.size()) __builtin_prefetch(distinct[at + kAhead].data());
+    const View member = Table::name_of(distinct[at]);
     const std::optional<double> before = score_of(rest);
     std::optional<double> after = before;
     for (; next != order.end() && keys[*next] == distinct[at]; ++next) {
@@ -321,6 +326,7 @@ void SortedSet::erase(Range range) {
     Gathered erased(txn());
     each(range, Direction::kForward, [&](View member, double score) {
       if (tree::Scratch key; buffers(member) || (is_short(member) && in_batches() && range.count > 1)) {
+        txn().charge(1);
         erased.add(Table::write_key(key, member), ScoreBytes(score).view(), false);
       } else {
         settle(index, member);
