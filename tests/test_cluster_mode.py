@@ -2,7 +2,10 @@
 
 import re
 
-from harness import Client, wait_until
+import pytest
+import redis
+
+from harness import Client, Error, wait_until
 from harness.faults import read_beside_a_write
 
 
@@ -39,6 +42,23 @@ def test_a_client_that_takes_a_new_map_sees_what_it_wrote_by_the_old_one(make_cl
         keys = (f"key:{number}:{i}" for i in range(1000))
         key = next(key for key in keys if slots[0][0] <= old("CLUSTER", "KEYSLOT", key) <= slots[0][1])
         assert read_beside_a_write(old, reader, new, key) == b"written"
+
+
+def test_functions_are_loaded_and_deleted_through_every_node_at_once(cluster):
+    source = "#!lua name=shop\nredis.register_function('price', function() return {} end)".format
+    library = redis.RedisCluster("127.0.0.1", cluster.nodes[0].port)
+    for price in 5, 6:
+        assert list(library.function_load(source(price)).values()) == [b"shop"] * 3
+        assert library.fcall("price", 1, "sword") == price
+        with pytest.raises(redis.ResponseError, match="already exists"):
+            library.function_load(source(price))
+        library.function_delete("shop")
+        with pytest.raises(redis.ResponseError, match="not found"):
+            library.function_delete("shop")
+    cluster.client()("FUNCTION", "LOAD", source(7))
+    assert [cluster.client(node).ask("FUNCTION", "LOAD", source(8)) for node in range(3)] == [
+        Error("ERR Library 'shop' already exists")
+    ] * 3
 
 
 def test_subscribers_are_counted_as_nodes_join_restart_and_die(make_cluster):

@@ -42,6 +42,7 @@ struct Scope {
   keyspace::Context& context;
   script::Engine& scripts;
   Privilege privilege = Privilege::kAdmin;
+  View rules;        // the text of the Rules, if any, for what a command reaches beyond its arguments
   int database = 0;  // SELECT inside a transaction or script changes it
   std::optional<Blocked> blocked;
   ScriptTrace* trace = nullptr;  // null unless somebody here asked

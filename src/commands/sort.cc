@@ -2,6 +2,7 @@
 
 #include "commands/collections.h"
 #include "commands/families.h"
+#include "commands/rules.h"
 #include "keyspace/string.h"
 #include "types/hash.h"
 #include "types/list.h"
@@ -150,6 +151,10 @@ std::vector<Bytes> ordered_elements(Call& call, SortOptions sort) {
 template <bool kMayStore>
 void sort(Call& call) {
   SortOptions options = parse_sort(call.args, kMayStore);
+  const bool by_keys = options.by && options.by->find('*') != View::npos;
+  if ((by_keys || !options.gets.empty()) && !call.scope.rules.empty() && !Rules::of(call.scope).allows_every_key()) {
+    refuse(fmt::format("ERR {} option of SORT denied due to insufficient ACL permissions.", by_keys ? "BY" : "GET"));
+  }
   if (options.gets.empty()) options.gets = {"#"};
   std::vector<std::optional<Bytes>> results;
   for (const Bytes& element : ordered_elements(call, options)) {

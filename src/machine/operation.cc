@@ -11,7 +11,8 @@ constexpr uint8_t kHasOnce = 0x10;
 constexpr uint8_t kHasWatches = 0x20;
 constexpr uint8_t kHasNote = 0x40;
 constexpr uint8_t kHasTerms = 0x80;
-constexpr uint8_t kHasPlan = 0x40;  // beside the scale
+constexpr uint8_t kHasPlan = 0x40;   // beside the scale
+constexpr uint8_t kHasRules = 0x80;  // in the second byte
 constexpr size_t kArgsKept = 4096;
 
 Terms decode_terms(Decoder& in) {
@@ -36,7 +37,8 @@ void encode_request(const Request& request, Bytes& out) {
   body.fixed<uint8_t>((request.transaction ? kIsTransaction : 0) | (request.once ? kHasOnce : 0) |
                       (request.watches.empty() ? 0 : kHasWatches) | (request.note.empty() ? 0 : kHasNote) |
                       (request.terms ? kHasTerms : 0));
-  body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4);
+  body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4 |
+                      (request.rules.empty() ? 0 : kHasRules));
   if (request.terms) encode_terms(*request.terms, body);
   if (request.once) body.string(request.once->client).varint(request.once->sequence);
   if (!request.watches.empty()) body.varint(request.watches.size());
@@ -44,6 +46,7 @@ void encode_request(const Request& request, Bytes& out) {
     body.varint(watch.database).string(watch.key).varint(watch.version).varint(watch.time);
   }
   if (!request.note.empty()) body.string(request.note);
+  if (!request.rules.empty()) body.string(request.rules);
   for (const Step& step : request.steps) {
     body.varint(step.args.size());
     for (const View arg : step.args) body.string(arg);
@@ -95,7 +98,7 @@ bool Operation::decode(View bytes) {
   watches_.clear();
   const auto who = in.fixed<uint8_t>();
   request.database = who & 0x0f;
-  request.privilege = static_cast<commands::Privilege>(who >> 4);
+  request.privilege = static_cast<commands::Privilege>((who & ~kHasRules) >> 4);
   request.transaction = (flags & kIsTransaction) != 0;
   if ((flags & kHasTerms) != 0) request.terms = decode_terms(in);
   if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};
@@ -105,6 +108,7 @@ bool Operation::decode(View bytes) {
     watches_.push_back({static_cast<int>(database), in.string(), in.varint(), static_cast<UnixMs>(in.varint())});
   }
   if ((flags & kHasNote) != 0) request.note = in.string();
+  if ((who & kHasRules) != 0) request.rules = in.string();
   while (!in.empty()) {
     for (size_t left = counts_.emplace_back(in.count()); left > 0; --left) args_.push_back(in.string());
   }

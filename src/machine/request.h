@@ -27,6 +27,7 @@ struct Request {
   std::optional<Once> once;
   int database = 0;
   commands::Privilege privilege = commands::Privilege::kAdmin;
+  View rules;  // see commands::Scope. Only from behaviour version 2
   resp::Protocol protocol = resp::Protocol::kResp2;
   // If not empty, shown to every node's Observer in log order; it changes no data. A request may be just a note.
   View note;
@@ -46,6 +47,7 @@ struct Outcome {
   bool refused_as_full = false;   // no effect: the reply is OOM
   bool bounced = false;           // no effect, and no reply: see Allowances
   bool strayed = false;           // it bounced for meeting too many records
+  bool failed = false;            // one of its commands replied with an error
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
   std::optional<Once> once;  // the request's

@@ -134,6 +134,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     run_request(*request, context, reply, outcome);
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
+    outcome.failed = !ran_through_;
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
@@ -277,6 +278,7 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
   commands::Scope scope{.context = context,
                         .scripts = scripts_,
                         .privilege = request.privilege,
+                        .rules = request.rules,
                         .database = request.database,
                         .trace = trace_ ? &*trace_ : nullptr};
   outcome.database = request.database;

@@ -35,6 +35,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) override;
   Result<std::shared_ptr<machine::Dump>> dump(Task wake) override;
   feed::Incarnation incarnation() const override { return incarnation_; }
+  uint32_t behaviour() const override { return copy_ ? copy_->machine().state().catalog.behaviour : 0; }
   ClusterId cluster() const override { return identity_.cluster; }
   std::vector<feed::Member> members() const override;
   size_t member_count() const override { return copy_ ? copy_->machine().state().roster.seats().size() : 0; }

@@ -60,7 +60,17 @@ View take_arguments(lua_State* lua, Host& host) {
   return {};
 }
 
-std::optional<Bytes> objection(const commands::Command* command, const Host& host) {
+size_t ticks_of_rules(const Host& host) { return host.scope->rules.size() / 4; }
+
+std::optional<Bytes> forbidden(const commands::Command& command, Host& host) {
+  if (auto error = commands::forbidden(command, host.scope->privilege); error || host.scope->rules.empty())
+    return error;
+  if (host.rules.text() != host.scope->rules) host.rules = commands::Rules::of(*host.scope);
+  if (commands::lookup(host.args) == nullptr) return commands::unknown(host.args);  // its keys cannot be found
+  return host.rules.forbidden(command, host.args);
+}
+
+std::optional<Bytes> objection(const commands::Command* command, Host& host) {
   if (command == nullptr) {
     return commands::unknown(host.args).starts_with("ERR unknown")
                ? "ERR Unknown command called from script"
@@ -69,7 +79,7 @@ std::optional<Bytes> objection(const commands::Command* command, const Host& hos
   if (command->has(commands::kNoScript) || command->run == nullptr) {
     return "ERR This Redis command is not allowed from script";
   }
-  if (const auto error = commands::forbidden(*command, host.scope->privilege)) {
+  if (const auto error = forbidden(*command, host)) {
     return "ERR ACL failure in script: " + error->substr(error->find(' ') + 1);
   }
   if (host.read_only && command->has(commands::kWrite)) {
@@ -92,7 +102,7 @@ bool answer_wait(const commands::Command& command, resp::Reply& reply) {
 // Pushes the command's reply, and returns whether it is an error.
 bool run_command(lua_State* lua) {
   Host& host = host_of(lua);
-  charge(kCommandTicks);
+  charge(kCommandTicks + ticks_of_rules(host));
   if (const View error = take_arguments(lua, host); !error.empty()) {
     lua_settop(lua, 0);
     push_error(lua, error);
@@ -137,11 +147,12 @@ int pcall(lua_State* lua) {
 
 int acl_check_cmd(lua_State* lua) {
   Host& host = host_of(lua);
+  charge(ticks_of_rules(host));
   if (const View error = take_arguments(lua, host); !error.empty()) raise_reply(lua, error);
   const commands::Command* command = commands::lookup(host.args);
   if (command == nullptr) command = commands::find_command(host.args[0]);
   if (command == nullptr) raise_reply(lua, "ERR Invalid command passed to server.acl_check_cmd()");
-  lua_pushboolean(lua, commands::forbidden(*command, host.scope->privilege) ? 0 : 1);
+  lua_pushboolean(lua, forbidden(*command, host) ? 0 : 1);
   return 1;
 }
 

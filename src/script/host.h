@@ -1,7 +1,7 @@
 // What the `redis` table reaches while Lua code runs. A Lua state has one, which is set up afresh for each run.
 #pragma once
 
-#include "commands/command.h"
+#include "commands/rules.h"
 #include "script/program.h"
 #include "script/stand_ins.h"
 #include "script/vm/lua.h"
@@ -11,6 +11,7 @@ namespace lockstep::script {
 struct Host {
   commands::Scope* scope = nullptr;             // while a script or function runs
   std::vector<Function>* registered = nullptr;  // while a library loads
+  commands::Rules rules;                        // those of the last caller that had any
   bool read_only = false;
   resp::Protocol protocol = resp::Protocol::kResp2;
   std::optional<uint64_t> random;  // the state of math.random, drawn at its first use

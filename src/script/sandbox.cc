@@ -226,7 +226,8 @@ Program Sandbox::compile(Kind kind, View source, cache::Txn& txn) {
 void Sandbox::run(const Program& program, const Invocation& invocation, commands::Call& call) {
   const Use use(*this, program.image);
   // A scope of its own: SELECT does not outlast the script, and nothing blocks.
-  commands::Scope scope{call.scope.context, call.scope.scripts, call.scope.privilege, call.scope.database};
+  commands::Scope scope{call.scope.context, call.scope.scripts, call.scope.privilege, call.scope.rules,
+                        call.scope.database};
   scope.trace = call.scope.trace;
   host_.scope = &scope;
   host_.read_only = invocation.read_only;

@@ -91,6 +91,7 @@ bool Clients::drop_anonymous() {
 
 void Clients::log_out(Session& session) const {
   session.user = Users::kDefault;
+  session.rules = nullptr;
   session.logged_in = !users.required();
   session.privilege = session.logged_in ? commands::Privilege::kAdmin : commands::Privilege::kReadOnly;
 }
@@ -99,9 +100,14 @@ void Clients::review_logins() {
   for (auto& [id, connection] : connections_) {
     Session& session = connection.session();
     if (!session.logged_in) continue;
-    if (const auto privilege = users.privilege_of(session.user)) {
-      session.privilege = *privilege;
+    const Users::User* user = users.find(session.user);
+    // Subscriptions and queued commands were checked against the old rules.
+    const bool same_rules =
+        user != nullptr && user->rules == (session.rules ? std::optional(*session.rules) : std::nullopt);
+    if (user != nullptr && (same_rules || !(session.subscribed || session.in_multi()))) {
+      user->give_rights_to(session);
     } else {
+      log_out(session);
       connection.close();
     }
   }
@@ -252,6 +258,10 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const Deal& deal) {
               slot_map.on_deal(origin, deal);
               surveyor.on_deal();
+            },
+            [&](const FunctionChange& change) {
+              if (outcome.failed || origin == backend.incarnation() || read_refusal()) return;
+              function_changes.on_succeeded_elsewhere(change, loop.now());
             },
             [&](const Ping&) { pings.on_question(origin); },
             [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },

@@ -6,6 +6,7 @@
 #include "io/env.h"
 #include "server/census.h"
 #include "server/client_memory.h"
+#include "server/commands/functions.h"
 #include "server/commands/hot_keys.h"
 #include "server/connection.h"
 #include "server/delivery.h"
@@ -70,6 +71,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Diagnostics diagnostics;
   Pause pause;
   HotKeys hot_keys;
+  FunctionChanges function_changes;
   HotReads hot_reads{*this};
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
 

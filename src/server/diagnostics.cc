@@ -125,7 +125,7 @@ void Diagnostics::Stopwatch::note_call(const Call& call, bool secret) {
 
 Duration Diagnostics::Stopwatch::elapsed() {
   const Duration duration = diagnostics_.loop_.now() - started_;
-  tally_.add_time(duration, weight_);
+  tally_.add_time(duration + waited_, weight_);
   return duration;
 }
 

@@ -65,6 +65,7 @@ class Diagnostics {
           weight_(fast && !diagnostics.notes_fast_commands() ? tally.sample_weight() : 1) {
       if (weight_ > 0) started_ = diagnostics.loop_.now();
     }
+    void count_wait_since(Instant arrival) { waited_ = std::max(started_, arrival) - arrival; }  // not in the slow log
     void stop(const Connection& connection, const machine::Request& request) {
       if (weight_ > 0) note_read(connection, request);
     }
@@ -81,6 +82,7 @@ class Diagnostics {
     Tally& tally_;
     uint32_t weight_;
     Instant started_;
+    Duration waited_{};
   };
 
   explicit Diagnostics(io::Loop& loop) : loop_(loop) {}

@@ -34,6 +34,13 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
     return session.in_multi() ? "ERR inside MULTI, ONCE goes before EXEC and nothing else"
                               : fmt::format("ERR ONCE cannot wrap '{}'", call.command->name);
   }
+  if (session.rules != nullptr) {
+    if (reaches_beyond_arguments(*call.command) && call.clients.backend.behaviour() < 2 &&
+        !call.clients.read_refusal()) {
+      return "NOPERM a user with ACL rules can run scripts and SORT once every node has been upgraded";
+    }
+    return session.rules->forbidden(*call.command, call.args);
+  }
   if (session.privilege == Privilege::kAdmin) return std::nullopt;
   return commands::forbidden(*call.command, session.privilege);
 }

@@ -24,6 +24,7 @@ size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thr
   const Instant now = clients_.loop.now();  // after the requests arrived, as the lease requires
   size_t taken = 0;
   for (const Parsed& parsed : std::span(own.parsed).first(count)) {
+    if (session.rules != nullptr && session.rules->forbidden(*parsed.command, parsed.arguments.views)) break;
     const SlotMap& slots = clients_.slot_map;
     if (slots.note_keys(session, *parsed.command, parsed.arguments.views, clients_.coarse_now()) ||
         slots.has_old_map(session, clients_.coarse_now()) || !run(session, parsed, now, replies, thread)) {

@@ -118,8 +118,14 @@ struct ListWanted {
   FIELDS(nodes)
 };
 
+// Goes with FUNCTION LOAD, DELETE and RESTORE.
+struct FunctionChange {
+  uint64_t request = 0;  // a hash of it
+  FIELDS(request)
+};
+
 using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,
-                          Subscriptions, ListWanted, Survey, Deal>;
+                          Subscriptions, ListWanted, Survey, Deal, FunctionChange>;
 
 // Whether the member's program knows the notes from Standing on.
 inline bool knows_all_notes(const feed::Member& member) { return member.behaviour_version >= 2; }

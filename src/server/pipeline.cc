@@ -102,6 +102,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
       if (bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start)) {
         return wait_in_time(Wait::kMemory, kNoMemory);
       }
+      if (!first_try_ && !asking_) stopwatch.count_wait_since(inbox_.arrival());
       if (!outcome.blocked) stopwatch.stop(*this, request);
       if (bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
       if (asking_) keep_answer(std::move(answer), outcome);

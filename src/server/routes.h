@@ -25,11 +25,13 @@ struct Call {
             .once = once,
             .database = session.database,
             .privilege = session.privilege,
+            .rules = rules_for(steps),
             .protocol = session.protocol,
             .traced = session.tracking || monitored};
   }
   Intent intent(bool writes = false) const { return {.writes = writes || once, .strict = strict || session.strict}; }
-  bool more_has_arrived() const;  // than this request
+  View rules_for(std::span<const machine::Step> steps) const;  // empty if `dispatch` has checked all that they do
+  bool more_has_arrived() const;                               // than this request
   Flow forward(const Answer& answer) const {
     connection.out().append(answer.reply);
     return Flow::kDone;
@@ -45,6 +47,10 @@ struct Call {
 
 inline bool runs_script(const commands::Command& command) {
   return command.has(commands::kHidden) && command.has(commands::kNoScript);
+}
+
+inline bool reaches_beyond_arguments(const commands::Command& command) {
+  return runs_script(command) || command.name == "sort" || command.name == "sort_ro";
 }
 
 enum Trait : uint8_t {
@@ -75,6 +81,7 @@ std::vector<Handler> cluster_handlers();
 std::vector<Handler> command_handlers();
 std::vector<Handler> config_handlers();
 std::vector<Handler> diagnostic_handlers();
+std::vector<Handler> function_handlers();
 std::vector<Handler> hot_key_handlers();
 std::vector<Handler> info_handlers();
 std::vector<Handler> latency_handlers();

@@ -1,6 +1,7 @@
 // What a client has chosen for its connection.
 #pragma once
 
+#include "commands/rules.h"
 #include "server/slot_use.h"
 #include "server/tally.h"
 #include "server/transaction.h"
@@ -12,6 +13,7 @@ enum class ReplyMode : uint8_t { kOn, kOff, kSkipNext, kSkipping };
 struct Session {
   resp::Protocol protocol = resp::Protocol::kResp2;
   commands::Privilege privilege = commands::Privilege::kReadOnly;
+  const commands::Rules* rules = nullptr;  // its user's, if that has any
   bool logged_in = false;
   bool strict = false;
   ReplyMode reply_mode = ReplyMode::kOn;

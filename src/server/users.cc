@@ -1,6 +1,7 @@
 #include "server/users.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <openssl/crypto.h>
@@ -35,10 +36,65 @@ std::optional<Privilege> privilege_named(View name) {
   return std::nullopt;
 }
 
+// A lone pass phrase may begin with "user" too.
+bool is_acl(View rules) {
+  while (!rules.empty()) {
+    const View word = take_word(rules);
+    if (word == "on" || word == "off" || word.find_first_of("+~>#") == 0) return true;
+  }
+  return false;
+}
+
+View password_in(View rules) {
+  while (!rules.empty()) {
+    if (const View word = take_word(rules); word.starts_with('>')) return word.substr(1);
+  }
+  return {};
+}
+
+Status add_word(View word, Users::User& user, bool& enabled) {
+  if (word == "on" || word == "off") {
+    enabled = word == "on";
+  } else if (word.starts_with('>')) {
+    if (word.size() == 1 || word.size() > kPasswordBytesMax + 1)
+      return failure("a password has 1 to {} bytes", kPasswordBytesMax);
+    user.password_hashes.push_back(hash_of(word.substr(1)));
+  } else if (word.starts_with('#')) {
+    const View hex = word.substr(1);
+    auto& hash = user.password_hashes.emplace_back();
+    if (hex.size() != 2 * hash.size() || !std::ranges::all_of(hex, absl::ascii_isxdigit)) {
+      return failure("a hash is 64 hexadecimal digits");
+    }
+    std::ranges::copy(absl::HexStringToBytes(to_absl(hex)), hash.begin());
+  } else if (word == "nopass") {
+    return failure("every user needs a password");
+  } else if (word != "sanitize-payload" &&
+             word != "skip-sanitize-payload") {  // Redis writes these; RESTORE always checks
+    return user.rules->add(word);
+  }
+  return {};
+}
+
+// Nothing for a user that is switched off.
+Result<std::optional<Users::User>> user_in(View acl, size_t line_number) {
+  Users::User user{.privilege = Privilege::kAdmin, .rules = commands::Rules()};
+  if (acl.starts_with("off ") && (Bytes(acl) + ' ').find(" on ") == Bytes::npos) return std::nullopt;
+  bool enabled = false;
+  for (size_t number = 3; !acl.empty(); ++number) {
+    const Status added = add_word(take_word(acl), user, enabled);
+    if (!added.ok()) return failure("line {}, word {}: {}", line_number, number, message_of(added));
+  }
+  if (enabled && user.password_hashes.empty()) return failure("line {} needs a >password", line_number);
+  return enabled ? std::optional(std::move(user)) : std::nullopt;
+}
+
 Credential credential_in(const Line& line) {
   View rest = line.text;
   const View name = take_word(rest);
-  const std::optional<Privilege> privilege = privilege_named(take_word(rest));
+  const View second = take_word(rest);
+  const std::optional<Privilege> privilege = privilege_named(second);
+  if (name == "user" && !privilege && is_acl(rest))
+    return {line.number, second, Privilege::kAdmin, password_in(rest), rest};
   return privilege ? Credential{line.number, name, *privilege, rest}
                    : Credential{.line_number = line.number, .password = line.text};
 }
@@ -88,7 +144,16 @@ Result<Users::Table> Users::parse(View text) {
   const Result<std::vector<Credential>> credentials = parse_credentials(text);
   RETURN_IF_ERROR(credentials.status());
   Table table;
-  for (const auto& [line_number, name, privilege, password] : *credentials) {
+  for (const auto& [line_number, name, privilege, password, acl] : *credentials) {
+    if (acl) {
+      if (std::ranges::count(*credentials, name, &Credential::user) > 1) {
+        return failure("line {} is for a user that has another line", line_number);
+      }
+      Result<std::optional<User>> user = user_in(*acl, line_number);
+      RETURN_IF_ERROR(user.status());
+      if (*user) table.emplace(name.value_or(kDefault), **std::move(user));
+      continue;
+    }
     if (password.empty() || password.size() > kPasswordBytesMax) {
       return failure("line {} needs a password of 1 to {} bytes", line_number, kPasswordBytesMax);
     }
@@ -107,25 +172,29 @@ Users::Users(io::Env& env, const Bytes& path, Task changed) : changed_(std::move
   watch_.emplace(env, std::vector{path}, [this, path](const std::vector<Bytes>& contents) -> Status {
     Result<Table> table = parse(contents.front());
     if (!table.ok()) return failure("cannot use the password file {}: {}", quoted(path), message_of(table.status()));
-    table_ = *std::move(table);
+    std::swap(table_, *table);
     changed_();
     return absl::OkStatus();
   });
 }
 
-std::optional<Privilege> Users::check(View user, View password) const {
+const Users::User* Users::check(View user, View password) const {
   const auto hash = hash_of(password);
-  const auto found = table_.find(user);
-  if (found == table_.end()) return std::nullopt;
+  const User* found = find(user);
+  if (found == nullptr) return nullptr;
   bool known = !required();
-  for (const auto& other : found->second.password_hashes)
-    known |= CRYPTO_memcmp(hash.data(), other.data(), hash.size()) == 0;
-  return known ? std::optional(found->second.privilege) : std::nullopt;
+  for (const auto& other : found->password_hashes) known |= CRYPTO_memcmp(hash.data(), other.data(), hash.size()) == 0;
+  return known ? found : nullptr;
 }
 
-std::optional<Privilege> Users::privilege_of(View user) const {
+const Users::User* Users::find(View user) const {
   const auto found = table_.find(user);
-  return found == table_.end() ? std::nullopt : std::optional(found->second.privilege);
+  return found == table_.end() ? nullptr : &found->second;
+}
+
+void Users::User::give_rights_to(Session& session) const {
+  session.privilege = privilege;
+  session.rules = rules ? &*rules : nullptr;
 }
 
 }  // namespace lockstep::server

@@ -1,13 +1,15 @@
 // Who may log in. Every line of the password file is `NAME KIND PASSWORD`, where KIND is read-only, read-write or
-// admin; or else every line is just a password, of the administrator "default". A user may have several lines, so that
-// a new password can be added before the old one is withdrawn. Lines that start with `#` are comments.
+// admin, or `user NAME RULE...` as in Redis's ACL file; or else every line is just a password, of the administrator
+// "default". A user may have several passwords, so that a new one can be added before the old one is withdrawn. Lines
+// that start with `#` are comments.
 #pragma once
 
 #include <array>
 #include <map>
 
-#include "commands/command.h"
+#include "commands/rules.h"
 #include "io/file_watch.h"
+#include "server/session.h"
 
 namespace lockstep::server {
 
@@ -18,6 +20,7 @@ struct Credential {
   std::optional<View> user;  // none for a password that stands alone
   commands::Privilege privilege = commands::Privilege::kAdmin;
   View password;
+  std::optional<View> acl;  // what follows the name in a `user` line; `password` is then the first that it spells out
 };
 Result<std::vector<Credential>> parse_credentials(View text);  // an error never quotes the file
 
@@ -28,6 +31,9 @@ class Users {
   struct User {
     commands::Privilege privilege = commands::Privilege::kReadOnly;
     std::vector<std::array<unsigned char, 32>> password_hashes;
+    std::optional<commands::Rules> rules;  // of a user from a `user` line, whose privilege then forbids nothing
+
+    void give_rights_to(Session& session) const;
     bool operator==(const User&) const = default;
   };
   using Table = std::map<Bytes, User, std::less<>>;
@@ -41,8 +47,9 @@ class Users {
 
   bool required() const { return watch_.has_value(); }
   const Table& table() const { return table_; }
-  std::optional<commands::Privilege> check(View user, View password) const;
-  std::optional<commands::Privilege> privilege_of(View user) const;
+  // These last until `changed` has returned.
+  const User* check(View user, View password) const;
+  const User* find(View user) const;
 
  private:
   Task changed_;

@@ -33,6 +33,7 @@ class Front {
     Position shown() const override { return front_.position_; }
     void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) override;
     feed::Incarnation incarnation() const override { return index_ + 1; }
+    uint32_t behaviour() const override { return behaviour_in_force; }
     ClusterId cluster() const override { return 1; }
     std::vector<feed::Member> members() const override;
     const keyspace::Settings& settings() const override { return front_.data.catalog.settings; }
@@ -45,6 +46,7 @@ class Front {
     uint64_t figure(View name) const;
 
     feed::NodeState condition = feed::NodeState::kServing;
+    uint32_t behaviour_in_force = 2;
     bool overloaded = false;
     std::set<Bytes, std::less<>> cold;
     std::vector<Bytes> prefetched;

@@ -138,7 +138,7 @@ Filter kill_filter(Call& call, View name, View value) {
   if (is_word(name, "type"))
     return [type = of_type(value)](const Connection& c) { return type(c.session().subscribed); };
   if (is_word(name, "user")) {
-    if (!call.clients.users.privilege_of(value)) refuse(fmt::format("ERR No such user '{:.128}'", value));
+    if (call.clients.users.find(value) == nullptr) refuse(fmt::format("ERR No such user '{:.128}'", value));
     return [value](const Connection& c) { return c.session().user == value; };
   }
   if (is_word(name, "maxage")) {

@@ -3,6 +3,7 @@
 
 #include "base/glob.h"
 #include "commands/arguments.h"
+#include "commands/categories.h"
 #include "server/clients.h"
 #include "server/commands/info.h"
 
@@ -73,17 +74,11 @@ std::vector<Bytes> flags_of(const Command& command) {
 }
 
 std::vector<Bytes> categories_of(const Listing& listing) {
-  const Command& command = listing.command;
+  const Command* command = commands::find_command(listing.command.name);
+  if (command == nullptr) return {"@slow"};  // a mere container
   std::vector<Bytes> categories;
-  if (command.has(commands::kWrite) || command.has(commands::kRead)) {
-    categories.emplace_back(command.has(commands::kWrite) ? "@write" : "@read");
-  }
-  Bytes group = listing.group == "generic" ? "@keyspace" : fmt::format("@{}", listing.group);
-  std::erase(group, '-');
-  if (group != "@server") categories.push_back(group);
-  if (command.has(commands::kAdmin)) categories.emplace_back("@admin");
-  categories.emplace_back(command.has(commands::kFast) ? "@fast" : "@slow");
-  if (command.has(commands::kBlocking)) categories.emplace_back("@blocking");
+  for (const View name : commands::names_of(commands::categories_of(*command)))
+    categories.push_back(fmt::format("@{}", name));
   return categories;
 }
 

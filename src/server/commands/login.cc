@@ -7,13 +7,13 @@ namespace lockstep::server {
 namespace {
 
 void log_in(Call& call, View user, View password) {
-  const auto privilege = call.clients.users.check(user, password);
-  if (!privilege) {
+  const Users::User* found = call.clients.users.check(user, password);
+  if (found == nullptr) {
     ++call.clients.counters.failed_logins;
     refuse("WRONGPASS invalid username-password pair or user is disabled.");
   }
   call.session.logged_in = true;
-  call.session.privilege = *privilege;
+  found->give_rights_to(call.session);
   call.session.user = user;
 }
 
@@ -117,6 +117,10 @@ void list_users(Call& call) {
   resp::Reply reply = call.reply();
   reply.array(users.table().size());
   for (const auto& [name, user] : users.table()) {
+    if (WithRules && user.rules) {
+      reply.bulk(fmt::format("user {} on {}", name, user.rules->text()));
+      continue;
+    }
     const View rules = user.privilege == commands::Privilege::kAdmin       ? ""
                        : user.privilege == commands::Privilege::kReadWrite ? " -@admin"
                                                                            : " -@admin -@write";
