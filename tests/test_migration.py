@@ -204,6 +204,21 @@ def test_following_a_replica_begins_in_the_selected_database(redis_server, targe
     assert set(held(target)) >= {(0, b"balance"), (9, b"new")}
 
 
+def test_following_a_shard_fetches_keys_of_many_slots(target, tmp_path):
+    flags = ["--cluster-enabled", "yes", "--cluster-port", free_port(), "--cluster-require-full-coverage", "no"]
+    with RedisServer(tmp_path / "shard", flags) as shard:
+        source = shard.client()
+        source("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+        wait_until(lambda: source("SET", "ready", 1))
+        with start_following(shard, target, tmp_path) as importer:
+            wait_until(lambda: "following" in importer.output())
+            for key in range(20):
+                source.pipeline([("SADD", f"{{{key}}}", key), ("SUNIONSTORE", f"{{{key}}}:all", f"{{{key}}}")])
+            cut_over(importer)
+    copy = target.client(strict=True)
+    assert [copy("SMEMBERS", f"{{{key}}}:all") for key in range(20)] == [[b"%d" % key] for key in range(20)]
+
+
 def test_a_key_that_was_left_out_arrives_whole_or_not_at_all(target, client, tmp_path):
     huge = b"x" * ((10 << 20) + 1)
     client("SET", "string", "from an earlier import")

@@ -163,11 +163,13 @@ def test_an_import_speaks_tls_to_both_sides_and_checks_their_names(make_cluster,
         client_options={"tls": ssl.create_default_context(cafile=ours)},
     )
     port = free_port()
-    tls = ["--tls-port", port, "--tls-cert-file", theirs, "--tls-key-file", their_key, "--tls-auth-clients", "no"]
+    tls = ["--tls-port", port, "--tls-cert-file", theirs, "--tls-key-file", their_key, "--tls-ca-cert-file", ours]
     with RedisServer(tmp_path / "redis", [*tls, "--repl-diskless-sync-delay", 0]) as source:
         fill(source.client(), large=600)
-        command = ["import", "--from", f"127.0.0.1:{port}", "--from-tls-ca-file", theirs, "--to"]
+        command = ["import", "--from", f"127.0.0.1:{port}", "--from-tls-ca-file", theirs]
         address = cluster.nodes[0].address
+        assert lockstep(*command, "--check").returncode == 1
+        command += ["--from-tls-cert-file", ours, "--from-tls-key-file", our_key, "--to"]
         assert "only TLS" in lockstep(*command, address).stderr
         assert "verify failed" in lockstep(*command, address, "--tls-ca-file", theirs).stderr
         misnamed = address.replace("127.0.0.1", "localhost")

@@ -15,6 +15,8 @@ struct Access {
   Bytes user = "default";
   Bytes password_file;
   Bytes authority_file;
+  Bytes certificate_file;
+  Bytes key_file;
 
   void declare(Flags& flags, View prefix, View server) {
     flags.text(fmt::format("--{}user", prefix), user, fmt::format("Who to log in to {} as.", server));
@@ -28,7 +30,8 @@ struct Access {
     transfer::Login login{.user = user};
     RETURN_IF_ERROR(assign(login.password, read_password(password_file, user)));
     if (authority_file.empty()) return login;
-    Result<std::unique_ptr<io::Network>> network = tls::make_dialing_network(env, authority_file);
+    Result<std::unique_ptr<io::Network>> network =
+        tls::make_dialing_network(env, authority_file, certificate_file, key_file);
     RETURN_IF_ERROR(network.status());
     login.tls = *std::move(network);
     return login;
@@ -52,11 +55,17 @@ class Import final : public Verb {
     flags.toggle("--skip-unsupported", options_.skip_unsupported, "Leave out what a cluster cannot take.");
     to_.declare(flags, "", "the cluster");
     from_.declare(flags, "from-", "the source");
+    flags.path("--from-tls-cert-file", from_.certificate_file, "The certificate to show the source (PEM).");
+    flags.path("--from-tls-key-file", from_.key_file, "That certificate's private key (PEM).");
     flags.path("--scratch-dir", options_.scratch_directory, "Holds a server's snapshot meanwhile; $TMPDIR by default.")
         .shown_as("DIR");
   }
 
   Result<int> run() override {
+    if (from_.certificate_file.empty() != from_.key_file.empty() ||
+        (!from_.key_file.empty() && from_.authority_file.empty())) {
+      return failure("--from-tls-cert-file and --from-tls-key-file go together, and with --from-tls-ca-file");
+    }
     const std::unique_ptr<io::System> system = io::make_system();
     transfer::ImportOptions options = options_;
     RETURN_IF_ERROR(assign(options.destination.login, to_.open(system->env())));

@@ -15,7 +15,8 @@ Result<std::unique_ptr<io::Network>> make_member_network(io::Env& env, View secr
 Result<std::unique_ptr<io::Network>> make_client_network(io::Env& env, View certificate_file, View key_file);
 
 // For a client: connections use TLS 1.2 or later, and the server must show a certificate for the address's host that
-// an authority in this PEM file has signed. Addresses must be well formed.
-Result<std::unique_ptr<io::Network>> make_dialing_network(io::Env& env, View authority_file);
+// an authority in this PEM file has signed. Addresses must be well formed. Given a certificate, it shows that in turn.
+Result<std::unique_ptr<io::Network>> make_dialing_network(io::Env& env, View authority_file, View certificate_file = {},
+                                                          View key_file = {});
 
 }  // namespace lockstep::tls

@@ -104,8 +104,9 @@ class Mirror {
         keys.push_back(doubted_.begin()->second);
         awaited_.insert(doubted_.extract(doubted_.begin()));
       }
-      for (const Source::Value& value : fetched_.emplace_back(source_.fetch(database, keys)).values) {
-        bytes += value.key.size() + value.payload.size();
+      for (Source::Values& some : source_.fetch(database, keys)) {
+        for (const Source::Value& value : some.values) bytes += value.key.size() + value.payload.size();
+        fetched_.push_back(std::move(some));
       }
     }
     round_settles_ = doubted_.empty() ? std::optional(offset_) : std::nullopt;
@@ -132,10 +133,13 @@ class Mirror {
   }
 
   void replace_due() {
-    for (; !fetched_.empty() && fetched_.front().offset <= offset_; fetched_.pop_front()) {
+    const auto is_due = [&] { return !fetched_.empty() && fetched_.front().offset <= offset_; };
+    if (is_due()) {
       uploader_.finish();            // so that the commands before are judged while these keys are still suspect
       uploader_.report_to(nullptr);  // if a replacement fails, another would too
-      for (const Source::Value& value : fetched_.front().values) replace(fetched_.front().database, value);
+      for (; is_due(); fetched_.pop_front()) {
+        for (const Source::Value& value : fetched_.front().values) replace(fetched_.front().database, value);
+      }
       uploader_.finish();
       judge_replies();
     }

@@ -14,8 +14,11 @@ Client& Source::in_database(int database) {
   if (!client_ || !client_->status().ok()) {
     client_.emplace(errand_, address_, login_);
     selected_ = 0;
-    client_->send({"PEXPIRETIME", "k"});  // came with Redis 7
-    has_expiretime_ = must(client_->receive()).starts_with(':');
+    is_shard_ = info_field(client_->ask({"INFO", "cluster"}), "cluster_enabled") == "1";
+    if (is_shard_) client_->ask({"READONLY"});  // it may be the shard's replica
+    client_->send({"PEXPIRETIME", "k"});        // came with Redis 7
+    const Bytes reply = must(client_->receive());
+    has_expiretime_ = reply.starts_with(':') || reply.starts_with("-MOVED");
   }
   if (std::exchange(selected_, database) != database) client_->ask({"SELECT", IntegerText(database).view()});
   return *client_;
@@ -23,21 +26,33 @@ Client& Source::in_database(int database) {
 
 uint64_t Source::offset() { return offset_in(in_database(selected_).ask({"INFO", "replication"})); }
 
-Source::Values Source::fetch(int database, const std::vector<Bytes>& keys) {
+std::vector<Source::Values> Source::fetch(int database, const std::vector<Bytes>& keys) {
   Client& client = in_database(database);
+  const size_t together = is_shard_ ? 1 : keys.size();
   Bytes out;
-  resp::encode_request({"MULTI"}, out);
-  resp::encode_request({"INFO", "replication"}, out);
-  for (const Bytes& key : keys) {
-    resp::encode_request({"DUMP", key}, out);
-    resp::encode_request({has_expiretime_ ? "PEXPIRETIME" : "PTTL", key}, out);
+  for (size_t first = 0; first < keys.size(); first += together) {
+    resp::encode_request({"MULTI"}, out);
+    resp::encode_request({"INFO", "replication"}, out);
+    for (const Bytes& key : std::span(keys).subspan(first, together)) {
+      resp::encode_request({"DUMP", key}, out);
+      resp::encode_request({has_expiretime_ ? "PEXPIRETIME" : "PTTL", key}, out);
+    }
+    resp::encode_request({"EXEC"}, out);
   }
   client.send(out);
+  std::vector<Values> fetched;
+  for (size_t first = 0; first < keys.size(); first += together) {
+    fetched.push_back(receive_values(client, database, std::span(keys).subspan(first, together)));
+  }
+  return fetched;
+}
+
+Source::Values Source::receive_values(Client& client, int database, std::span<const Bytes> keys) {
   for (size_t left = 2 + 2 * keys.size(); left > 0; --left) {
     const Bytes queued = must(client.receive());
     if (queued.starts_with('-')) fail("{} refused to give keys: {}", address_, parse(queued).text);
   }
-  const Bytes bytes = client.ask({"EXEC"});
+  const Bytes bytes = must(client.receive());
   const resp::Value reply = parse(bytes);
   if (reply.items.size() != 1 + 2 * keys.size()) fail("{} gave too few replies", address_);
   Values fetched{database, offset_in(reply.items[0].text)};

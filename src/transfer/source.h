@@ -24,7 +24,8 @@ class Source {
     uint64_t offset = 0;  // they are all as of this
     std::vector<Value> values;
   };
-  Values fetch(int database, const std::vector<Bytes>& keys);
+  // A shard of a Redis Cluster gives each key apart, since a transaction there cannot span slots.
+  std::vector<Values> fetch(int database, const std::vector<Bytes>& keys);
 
   // PTTL of each. Redis deletes an expired key when it is asked.
   std::vector<int64_t> times_to_live(int database, const std::vector<View>& keys);
@@ -33,6 +34,7 @@ class Source {
 
  private:
   Client& in_database(int database);
+  Values receive_values(Client& client, int database, std::span<const Bytes> keys);
 
   Errand& errand_;
   Bytes address_;
@@ -40,6 +42,7 @@ class Source {
   std::optional<Client> client_;
   int selected_ = 0;
   bool has_expiretime_ = true;
+  bool is_shard_ = false;
   struct KeyPlaces {
     bool movable = false;
     int64_t first = 0;
