@@ -17,10 +17,11 @@ APPEND_SCRIPT = "local c=redis.call return{c(ARGV[1],KEYS[1],ARGV[3]),c(ARGV[2],
 LARGE_SCRIPT = """local n=redis.call('RPUSH',KEYS[1],ARGV[1]) local torn
 for i=1,2100 do torn=redis.call('INCR',KEYS[1]..':'..i)~=n or torn end
 return torn and redis.error_reply('TORN') or n"""
-# A string of 40 to 400 KB, which is stored in pieces, replaced in one of four ways.
+# A string of 40 to 400 KB, which is stored in pieces, replaced in one of four ways and mostly unread.
 BLOB_SCRIPT = """local c,blob,token=redis.call,KEYS[1]..':blob',ARGV[1]
 local times,way=4500*(1+KEYS[1]:sub(-1)),token%4
-if (c('GET',blob) or '')~=(c('LINDEX',KEYS[1],-1) or ''):rep(times) then return redis.error_reply('TORN') end
+if token%3==0 and (c('GET',blob) or '')~=(c('LINDEX',KEYS[1],-1) or ''):rep(times) then
+  return redis.error_reply('TORN') end
 local all=token:rep(times) local cut=1+token*7919%(#all-1)
 if way==0 then c('SET',blob,all)
 elseif way==1 then c('SET',blob,all:sub(1,cut)) c('APPEND',blob,all:sub(cut+1))

@@ -31,7 +31,7 @@ class Recorder:
         self._nodes: list[str] = options.nodes.split(",")
         self._password = options.password_file.read_text().strip() if options.password_file else None
         self._record = record
-        self._workload = Workload(self._nodes, self._password, record, options.seed)
+        self._workload = Workload(self._nodes, self._password, record, options.seed, options.boost)
 
     async def run(self) -> None:
         stop, loop = asyncio.Event(), asyncio.get_running_loop()
@@ -142,6 +142,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--rate", type=int, default=600, help="stories a second, of about two calls each")
     parser.add_argument("--settle", type=float, default=90, help="seconds to wait at the end for all nodes to agree")
+    parser.add_argument("--boost", type=float, default=1, help="multiplies the share of large and costly calls")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--password-file", type=Path, help="holds only the password")
     options = parser.parse_args()

@@ -62,6 +62,7 @@ def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:
     nodes = ["--nodes", ",".join(node.address for node in bed.nodes)]
     lockstep("bench", "load", *nodes, "--players", options.players, check=True, timeout=600)
     record = ["-m", "history.record", *nodes, "--out", options.dir / RECORD, "--seed", options.seed]
+    record += ["--boost", options.boost]
     faults, stop = Faults(bed, options.seed), threading.Event()
     with Process([sys.executable, *record, "--seconds", 86400], options.dir / "recorder.log") as recorder:
         with ThreadPoolExecutor() as pool:
@@ -100,6 +101,7 @@ def main() -> None:
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")
     parser.add_argument("--players", type=int, default=15000, help="about 3 KB each")
     parser.add_argument("--load", type=int, default=2000, help="the benchmark's operations a second")
+    parser.add_argument("--boost", type=float, default=1, help="multiplies the recorder's large and costly calls")
     parser.add_argument(INSIDE, action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if not options.in_private_network:

@@ -18,7 +18,7 @@ LEDGERS, HOT_LEDGERS, HOT_FOR_S = 3000, 6, 2
 # of appends and of reads with their weights.
 SPECIAL = {
     "large": (10, 0.006, {"large": 1}, {"plain": 1}),
-    "blob": (10, 0.02, {"blob": 1}, {"blob": 1}),
+    "blob": (40, 0.02, {"blob": 1}, {"blob": 1}),
     "wide": (3, 0.005, {"wide": 20, "heavy": 12, "excessive": 1}, {"hash": 1, "hash script": 2, "board": 2}),
 }
 SHARED_SHARE = 0.4
@@ -28,9 +28,10 @@ CACHED_KEYS, CACHE_EVERY_S = 10, 0.05
 
 
 class Workload:
-    def __init__(self, nodes: list[str], password: Optional[str], record: Writer, seed: int):
+    def __init__(self, nodes: list[str], password: Optional[str], record: Writer, seed: int, boost: float):
         self.written: set[str] = set()
         self._nodes = nodes
+        self._boost = boost
         self._password = password
         self._record = record
         self._chance = random.Random(seed)
@@ -234,7 +235,7 @@ class Workload:
 
     def _special_key(self, boost: float = 1) -> Optional[str]:
         for family, (count, share, _, _) in SPECIAL.items():
-            if self._chance.random() < share * boost:
+            if self._chance.random() < share * boost * self._boost:
                 return f"{self._run}:list-{family}{self._chance.randrange(count)}"
         return None
 
