@@ -39,7 +39,7 @@ def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
     """A refusal of the read would speak for a write behind it too. So if that write was in the log when the log
     stopped, the read shares its doubt. A node that has applied nothing for a while does not let it come to that."""
     for still in history.spans.get("still", []):
-        if still.covers(read.node) and still.start + SILENCE_S < read.sent < still.end - SILENCE_S:
+        if still.covers(read.node) and still.start + SILENCE_S < read.sent and read.received < still.end:
             return False
     return any(later.writes and later.in_doubt and later.sent < read.received for later in behind)
 
