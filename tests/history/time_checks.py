@@ -41,7 +41,9 @@ def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
     for still in history.spans.get("still", []):
         if still.covers(read.node) and still.start + SILENCE_S < read.sent and read.received < still.end:
             return False
-    return any(later.writes and later.in_doubt and later.sent < read.received for later in behind)
+    writes = (later for later in behind if later.writes and later.sent < read.received)
+    # One that bounced in the log may be called off afterwards.
+    return any(write.in_doubt or write.outcome.startswith("NOTRUN this costly write") for write in writes)
 
 
 def _may_be_full(history: History, call: Call) -> bool:
