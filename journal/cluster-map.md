@@ -57,6 +57,9 @@ With each node about 55% busy on its own core with read-only scripts, and so the
 first half second, and p99 by half second was then 7 to 42 ms, against 5 to 16 before. On 0.2.0, 2,700 were never answered. It was not tried at 600,000 a
 second on twelve machines.
 
+`MOVED` needs a request to answer. The first test had a fixed set of players, and hung once all of them were waiting for the dead node:
+node-redis 4 queues those for ever, and asks for a map on no other event. An application whose requests all wait that way is out of any server's reach.
+
 ## A slow node
 
 Each node asks for a weight by how busy its loop is beside the others' median. Each has a home range and gives up or gains only

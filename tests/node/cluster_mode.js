@@ -32,6 +32,10 @@ main(async () => {
   );
   await Promise.all(players.map((player) => player(0)));
 
+  // New visitors keep coming. If all of node-redis's requests waited for the dead node, no other could answer MOVED.
+  let visitors = 0;
+  setInterval(() => nodeRedis.exists(`visitor:${visitors++}`).catch(() => {}), 10);
+
   const faults = startFaults();
   await Promise.all(
     players.map(async (player) => {
