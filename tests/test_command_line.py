@@ -152,7 +152,7 @@ def test_up_says_why_it_cannot_start(tmp_path):
     up = Up(tmp_path)
     with socket.create_server(("127.0.0.1", up.port + 1)):
         assert f":{up.port + 1}: Address already in use" in refusal(*up.command[1:])
-    assert "--memory: 64mb is too small" in refusal(*up.command[1:], "--memory", "64mb")
+    assert "--memory: 1kb is too small" in refusal(*up.command[1:], "--memory", "1kb")
 
 
 def test_a_member_refuses_a_directory_that_has_another_use(make_cluster, tmp_path):

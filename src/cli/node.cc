@@ -18,8 +18,6 @@ namespace {
 // Started again, a removed node would join again, and a replaced one would replace its successor.
 constexpr int kTurnedAway = 3;
 constexpr size_t kConnectionsMax = 131072;  // some commands walk them all
-// With less there is no room for the program, the store's index and a largest value on its way.
-constexpr size_t kMemoryBytesMin = 128 * kMiB;
 
 class Node final : public Verb {
  public:
@@ -29,7 +27,7 @@ class Node final : public Verb {
     flags.address("--listen", serving_.listen, "For clients.").required();
     flags.address("--peer-listen", peer_listen_, "For other members. It is also this node's identity.").required();
     flags.address("--strict-listen", serving_.strict_listen, "For clients whose every read is strict.");
-    flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", kMemoryBytesMin);
+    flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", 32 * kMiB);
     flags.size("--cache", options_.cache_bytes_max, "Keeps the cache below this, to try cold reads on little data.",
                kMiB);
     flags.size("--disk", options_.self.disk_bytes, "Bounds all that it keeps in its directory.", 16 * kMiB);
