@@ -48,7 +48,10 @@ void LogClock::follow(UnixMs leader_time) {
 void LogClock::hear_wall(const Address& replica, UnixMs wall) {
   Witness& witness = heard_[replica];
   if (now_.steady - std::exchange(witness.heard, now_.steady) > kWordLife) witness.wall_most.reset();
-  if (now_.steady - witness.reckoned_at > kWordLife) witness.reckoned.reset();
+  if (now_.steady - witness.reckoned_at > kWordLife) {
+    witness.reckoned.reset();
+    witness.wall_slow_by = 0us;
+  }
   witness.wall = offset_of(wall);
 }
 
@@ -63,6 +66,7 @@ void LogClock::hear_voter(const Address& replica, UnixMs reckoned) {
   if (found == heard_.end() || reckoned == 0) return;
   found->second.reckoned = offset_of(reckoned);
   found->second.reckoned_at = now_.steady;
+  found->second.wall_slow_by = std::max(offset_of(reckoned) - found->second.wall, 0us);
 }
 
 void LogClock::hear_node(const Address& node, UnixMs reckoned) {
@@ -100,7 +104,7 @@ LogClock::Witnesses LogClock::witnesses(const Address& self, const std::vector<A
 LogClock::Offset LogClock::vouched_for(const Witnesses& witnesses, size_t majority, bool at_most) {
   Offsets claims;
   for (const auto& [address, witness] : witnesses)
-    claims.push_back(witness.latest() + (at_most ? witness.trip() : 0us));
+    claims.push_back(at_most ? witness.latest_at_most() : witness.latest());
   if (const auto nodes = nodes_reckoning(); nodes && majority > 1) claims.push_back(*nodes);
   return claims.size() < majority ? offset_of(floor_) : ranked(claims, majority, std::greater{});
 }

@@ -55,9 +55,11 @@ class LogClock {
     std::optional<Offset> wall_most;
     std::optional<Offset> reckoned;
     Instant reckoned_at;
+    Duration wall_slow_by{};  // by that reckoning
 
     Offset earliest() const { return std::min(wall, reckoned.value_or(wall)); }
     Offset latest() const { return std::max(wall, reckoned.value_or(wall)); }
+    Offset latest_at_most() const { return std::max(latest(), wall + trip() + wall_slow_by); }
     Duration trip() const { return std::max(wall_most.value_or(wall) - wall, 0us); }
   };
   using Witnesses = absl::InlinedVector<std::pair<const Address*, Witness>, 8>;

@@ -151,6 +151,16 @@ TEST_F(Clocks, ANewLeaderWhoseClocksJumpedTakesItsVotersTime) {
   EXPECT_EQ(error_after(1s, {kHour, 0}), 0);
 }
 
+TEST_F(Clocks, ALateAnswerDoesNotStretchAPromptVote) {
+  steady_ += 300ms;
+  for (int beat = 0; beat < 10; ++beat) pass(kBeat, {300});
+  clock_.hear_wall("b", truth());
+  clock_.hear_voter("b", truth());
+  clock_.begin_leading();
+  back_ = 400ms;
+  EXPECT_EQ(error_after(400ms, {300, 0}), 0);
+}
+
 TEST_F(Clocks, ANewLeaderReadsItsOwnClockWhenAnswersAreLate) {
   pass(700ms, {0});
   clock_ = LogClock(kStart, {steady_, truth()});
