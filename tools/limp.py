@@ -81,7 +81,7 @@ def main() -> int:
         time.sleep(SETTLE_S)
         leader = log.leader()
         followers = [replica for replica in log.replicas if replica is not leader]
-        frozen = {"none": [], "leader": [leader], "follower": followers[:1], "all": log.replicas}[options.freeze]
+        frozen = {"leader": [leader], "follower": followers[:1], "all": log.replicas}.get(options.freeze, [])
         addresses = ",".join(f"127.0.0.1:{options.port + index}" for index in range(options.replicas))
         command = [options.bench, "--log", addresses, "--port", options.port + options.replicas]
         command += ["--seconds", options.seconds, "--warm-up", options.seconds // 2, *options.bench_args]

@@ -255,6 +255,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (uplink_->depth() == 1) relayed.outlook.shortcut = self_.caller.address;
     branches_.answer(relayed);
     outlook_ = answer.outlook;
+    outbox_.set_members(outlook_.members);
     window_bytes_ = std::clamp(kClusterWindowBytes / std::max(1U, outlook_.members), kWindowBytesMin, kWindowBytesMax);
     gate_.on_answer(answer.ask, answer.commit);
     want_checkpoint(std::max(outlook_.checkpoint_wanted, gate_.checkpoint_wanted(self_.caller.incarnation)));
@@ -325,8 +326,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   // Each try doubles the wait for the next, since the fault may be this node's own, or there may be no better place.
   void improve_place(Instant now) {
     const bool too_deep = uplink_->depth() > outlook_.depth_enough;
-    const bool slow =
-        uplink_->depth() > 1 && (uplink_->sluggish() || uplink_->parent_limps());
+    const bool slow = uplink_->depth() > 1 && (uplink_->sluggish() || uplink_->parent_limps());
     if (!too_deep && !slow && !placer_.insisted()) {
       if (now - moved_at_ > 2 * improve_wait_) improve_wait_ = kImproveSoonest;
       deep_enough_at_ = now + Duration(self_.rng.below(kImproveSoonest.count()));  // so that a crowd moves one by one

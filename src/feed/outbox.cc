@@ -10,8 +10,6 @@ constexpr size_t kRunBytesEnough = 64 * kKiB;
 // A proposal leaves at once if no other is in flight. Otherwise it waits for company, for a third of the time that
 // writes now take: each message costs system calls at every hop, and a longer wait would show.
 constexpr int kSendsPerRoundTrip = 3;
-constexpr Duration kSpacingMin = 100us;
-constexpr Duration kSpacingMax = 2ms;
 
 }  // namespace
 
@@ -63,9 +61,8 @@ void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes p
 void Outbox::flush() {
   if (open_count_ == 0) return;
   const Instant now = loop_.now();
-  const Instant due =
-      runs_.empty() ? now
-                    : runs_.back().sealed_at + std::clamp(round_trip_ / kSendsPerRoundTrip, kSpacingMin, kSpacingMax);
+  const Duration spacing = std::clamp(round_trip_ / kSendsPerRoundTrip, entry_spacing(members_), kEntrySpacingMax);
+  const Instant due = runs_.empty() ? now : runs_.back().sealed_at + spacing;
   if (now < due) return flush_->after(due - now);
   seal();
 }
@@ -75,7 +72,7 @@ void Outbox::settle(uint64_t sequence) {
   for (; !runs_.empty() && runs_.front().last_sequence <= sequence; runs_.pop_front()) {
     bytes_ -= runs_.front().plain_bytes;
     round_trip_ +=
-        (std::min(loop_.now() - runs_.front().sealed_at, 4 * kSendsPerRoundTrip * kSpacingMax) - round_trip_) / 8;
+        (std::min(loop_.now() - runs_.front().sealed_at, 4 * kSendsPerRoundTrip * kEntrySpacingMax) - round_trip_) / 8;
   }
   if (runs_.empty() && open_count_ > 0) flush_->this_turn();
 }

@@ -14,6 +14,7 @@ class Outbox {
   // Sends all that is unsettled again, that way. Null: there is no way up.
   void reroute(Uplink* uplink);
 
+  void set_members(uint32_t members) { members_ = members; }
   void allow_packing() { packing_ = true; }
 
   uint64_t propose(Bytes payload);
@@ -46,6 +47,7 @@ class Outbox {
   Bytes open_;  // payloads that are in no run yet
   size_t open_count_ = 0;
   bool packing_ = false;
+  uint32_t members_ = 1;
   std::deque<Run> runs_;
   size_t bytes_ = 0;
   Duration round_trip_{};  // a moving mean, from sending to settling

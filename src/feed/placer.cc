@@ -62,7 +62,7 @@ void Placer::step() {
   if (attempt_ || !lobby_.offers().empty() || !seeking()) step_->after(kStepInterval);
 }
 
-// The leader while it has few children, for the shortest trip; then a follower with room; then any, by its share.
+// The leader if it has much room, as it does only when it is needed; then any with room; then a follower.
 Address Placer::choose() {
   const Bytes& zone = self_.caller.zone;
   const auto local = [&](const Offer& offer) { return zone.empty() || offer.zone == zone; };
@@ -72,13 +72,13 @@ Address Placer::choose() {
   Address best;
   std::pair<int, uint64_t> best_score{-1, 0};
   for (const auto& [replica, offer] : lobby_.offers()) {
-    std::pair<int, uint64_t> score{0, self_.rng.below(1000 * (offer.leader ? kLeaderFanout : kFollowerFanout))};
+    std::pair<int, uint64_t> score{0, self_.rng.below(1000)};
     if (failures_ >= kFailuresBeforeInsisting) {
       score.first = 1;
     } else if (!local(offer)) {
       score.first = offer.leader ? 1 : 0;  // a zone without a replica hangs from one place
     } else if (offer.room == 0) {
-      score.first = 2;
+      score = {2, offer.leader ? 0 : score.second + 1};
     } else if (offer.leader) {
       score.first = offer.room > 1 ? 5 : 3;
     } else {

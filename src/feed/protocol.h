@@ -95,6 +95,11 @@ constexpr size_t kLeaderFanout = 4;
 constexpr size_t kFollowerFanout = 6;
 constexpr size_t kNodeFanout = 4;
 
+// Every entry costs every node a packet and a wake. So while several write at once, entries are at least this far
+// apart, and a node gains little by sending more often.
+constexpr Duration kEntrySpacingMax = 2ms;
+constexpr Duration entry_spacing(uint32_t members) { return std::min<Duration>(members * 150us, kEntrySpacingMax); }
+
 // ---- A replica's desk (Service::kDesk), for all that a node needs only now and then.
 
 struct Caller {

@@ -145,6 +145,7 @@ void Driver::feed_nodes() {
   if (!sequencer_) return;
   if (const auto answer = sequencer_->take_answer()) branches_.answer(*answer);
   if (sequencer_->take_reopened()) branches_.reroute(&*sequencer_, 0, feed::kLeaderFanout);
+  branches_.set_fanout(sequencer_->steward().leader_fanout());
   if (!sequencer_->congested()) branches_.on_uncongested();
 }
 
@@ -265,6 +266,13 @@ Status Driver::change_replica(const ChangeReplica& request) {
   if (able < raft::majority_of(replicas.size())) {
     return absl::FailedPreconditionError(
         fmt::format("only {} of the {} replicas would then be working, which is no majority", able, replicas.size()));
+  }
+  // A replica that is away may miss this change and the one before. With the removed one emptied, and a minority on old
+  // disks, a whole earlier set of replicas could then know of neither, and recover without the others' entries.
+  const size_t away = replicas.size() - able;
+  if (!request.add && away > 0 && 1 + away + ((replicas.size() - 1) / 2) >= replicas.size()) {
+    return absl::UnavailableError(
+        fmt::format("{} of the {} replicas that would stay must first answer and catch up", away, replicas.size()));
   }
   if (request.address == options_.address) {
     leader.hand_over();

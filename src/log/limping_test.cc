@@ -97,6 +97,17 @@ TEST_P(Limping, WhenLeadingIsWhatMakesThemLimpEachTriesOnce) {
   EXPECT_EQ(terms_led(), terms + 2);
 }
 
+TEST_P(Limping, ASilentLeaderStopsWritesForUnderAFifthOfASecond) {
+  for (const bool paused : {true, false}) {
+    sim::Machine& old = replica(leader());
+    paused ? old.pause() : world_.network().isolate(old.name());
+    EXPECT_LT(slowest_write_in(1s), 200ms);
+    old.resume();
+    world_.network().heal();
+    world_.run_for(12s);
+  }
+}
+
 TEST_P(Limping, AStallOfEveryReplicaAtOnceCausesNoElection) {
   const uint64_t terms = terms_led();
   for (size_t i = 0; i < 3; ++i) replica(i).loop().processor().freeze(i == leader() ? 320ms : 300ms);

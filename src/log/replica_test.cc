@@ -555,6 +555,18 @@ TEST_P(Story, AnAdminFindsALeaderThatIsNotOnItsList) {
   EXPECT_NE(leader_in(survey), nullptr);
 }
 
+TEST_P(Story, AReplicaIsNotRemovedWhileOneThatStaysKnowsNothingOfItsSuccessor) {
+  begin();
+  const size_t away = (leader() + 1) % 3;
+  const ChangeReplica removal{cluster().addresses()[(leader() + 2) % 3], false};
+  replica(away).kill();
+  cluster().add_replica();
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[3], true}), Status());
+  EXPECT_THAT(cluster().command(removal).message(), HasSubstr("must first answer and catch up"));
+  replica(away).start();
+  EXPECT_EQ(cluster().command(removal), Status());
+}
+
 TEST_P(Story, ThreeReplicasBecomeFiveAndThenAllHaveMoved) {
   begin();
   cluster().load(5ms, 2000);

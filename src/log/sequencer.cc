@@ -9,8 +9,9 @@ namespace {
 constexpr size_t kEntryBytesEnough = 256 * kKiB;
 constexpr size_t kGatheredBytesMax = 2 * kMiB;  // past it, the children are not read
 constexpr size_t kBacklogBytesMax = 8 * kMiB;   // past it, proposals gather
-// While an entry is uncommitted the next waits, but no longer than this: far replicas need several in flight.
-constexpr Duration kEntrySpacing = 1ms;
+// While an entry is uncommitted the next waits for about the time that a commit takes, and at least this. But far
+// replicas need several in flight, so never for longer than `kEntrySpacingMax`.
+constexpr Duration kOverlapAfterMin = 1ms;
 constexpr Duration kSlowDiskAfter = 300ms;
 
 }  // namespace
@@ -60,13 +61,17 @@ void Sequencer::append_entry() {
   gathered_bytes_ -= bytes;
   appended_ = leader()->append(body);
   appended_at_ = core_.state().now.steady;
+  crowded_ = body.size() > 1;
+  if (!timed_) timed_.emplace(appended_, appended_at_);
 }
 
 Instant Sequencer::deadline() const {
   if (gathered_.empty() || leader()->handing_over() || leader()->backlog_bytes() >= kBacklogBytesMax)
     return Instant::max();
-  if (gathered_bytes_ >= kEntryBytesEnough || appended_ <= core_.log().commit()) return Instant();
-  return appended_at_ + kEntrySpacing;
+  if (gathered_bytes_ >= kEntryBytesEnough) return Instant();
+  Duration spacing = crowded_ || gathered_.size() > 1 ? feed::entry_spacing(steward_.outlook().members) : 0us;
+  if (appended_ > core_.log().commit()) spacing = std::max({spacing, commit_time_, kOverlapAfterMin});
+  return appended_at_ + std::min(spacing, feed::kEntrySpacingMax);
 }
 
 void Sequencer::work() {
@@ -74,6 +79,11 @@ void Sequencer::work() {
   if (dropped_ && !steward_.outlook().full) {
     dropped_ = false;
     reopened_ = true;
+  }
+  if (timed_ && timed_->first <= core_.log().commit()) {
+    commit_time_ +=
+        (std::min(core_.state().now.steady - timed_->second, 2 * feed::kEntrySpacingMax) - commit_time_) / 8;
+    timed_.reset();
   }
   while (deadline() <= core_.state().now.steady) append_entry();
   yield_if_disk_is_slow();

@@ -42,6 +42,9 @@ class Sequencer final : public feed::Upward {
   size_t gathered_bytes_ = 0;
   Position appended_ = 0;
   Instant appended_at_;
+  bool crowded_ = false;                               // the last entry joined several senders' runs
+  std::optional<std::pair<Position, Instant>> timed_;  // an uncommitted entry
+  Duration commit_time_{};                             // a running mean
   Instant held_up_at_;
   uint64_t answered_ = 0;
   bool yielding_ = false;

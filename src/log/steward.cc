@@ -178,10 +178,18 @@ void Steward::drop_absent() {
   }
 }
 
+// The leader has all the proposals to receive. So it feeds nodes only while it is short of followers to do that, or
+// they may be in other zones.
+size_t Steward::leader_fanout() const {
+  const size_t followers = core_.leader()->sound_followers();
+  const bool enough = followers > 1 || core_.log().latest().seats.size() <= followers * feed::kFollowerFanout;
+  return enough && options_.zone.empty() ? 0 : feed::kLeaderFanout;
+}
+
 uint32_t Steward::depth_enough() const {
-  size_t level = feed::kLeaderFanout;
+  size_t level = leader_fanout();
   for (const raft::Leader::Peer& peer : core_.leader()->peers()) level += peer.streaming ? feed::kFollowerFanout : 0;
-  if (outlook_.members <= level) return 1;
+  if (outlook_.members <= level || level == 0) return 1;
   // Parents are chosen by weight alone, so leave a quarter of the places spare.
   uint32_t depth = 1;
   for (size_t places = level; places * 3 < size_t{outlook_.members} * 4; places += level, ++depth)

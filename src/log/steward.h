@@ -22,6 +22,7 @@ class Steward {
   raft::Confirmation vouch_for(raft::Confirmation confirmed);
   void work();
   const feed::Outlook& outlook() const { return outlook_; }
+  size_t leader_fanout() const;
 
   // Why that member cannot go without leaving trimmed entries on too few disks; OK if it can.
   // Unavailable: it can once the others have checkpointed, which they are now asked to.
