@@ -133,3 +133,39 @@ One node in a 256 MB cgroup, before the last two changes of pacing unless said.
 - A merge interrupted by a restart is whole but starts again from the first key. At 3 TB that can waste an hour of
   background work. Indexes also load on one thread, which by extrapolation takes a minute or so there. [36 GB](../docs/scaling.md) is the most that was run.
 - If nothing can be freed, a write goes ahead past `--disk`. The limit on stored data, applied through the log, is what prevents that.
+
+## What a cold read costs
+
+On twelve virtual machines at 75,000 operations a second, submitting disk reads was 15% of a node, and the index 4 to 7%.
+
+**Submitting.** Random reads of 2 KB through io_uring, in microseconds of the submitting thread for each read, on a busy virtual machine:
+
+| reads in one submission | 1 | 2 | 4 | 8 | 16 | 32 |
+| --- | --- | --- | --- | --- | --- | --- |
+| plain | 36.5 | 19.9 | 13.5 | 9.7 | 8.5 | 6.9 |
+| into registered memory | 33.8 | 18.1 | 12.3 | 9.2 | 7.3 | 6.0 |
+| from registered files | 36.2 | 20.4 | 13.4 | 10.0 | 8.4 | 7.0 |
+
+So a submission costs 30 µs there, mostly the doorbell, and a read 6; a node's submissions held 2 to 4 reads. Registered files gain nothing,
+and are not used. Short reads now go through registered memory, and a busy node spaces its submissions 400 µs apart. That would slow a chain of
+dependent reads, so it does not apply while reads come one after another, nor to those that apply is waiting for. At 10,000 reads a second
+a spacing of 300 µs took a submission from 2.4 reads to 3.7, and submitting from 12.7% of the node's samples to 10.1%; at 20,000, 500 µs took it from 3.9 to
+about 11. Those are single runs on a busy disk, and four runs at the higher rate could not tell the total times apart.
+
+**The index** waits for memory. A lookup passed about 21 runs, nearly all a few seconds old, and loaded a filter word from each.
+`Recency` was one filter of batch numbers that ruled most of them out. By itself it did almost nothing: samples in the index fell from 3,478 to
+3,294, since the runs' share fell by a quarter and its own load, which all the others now waited for, took that back. We then overlapped its load
+with the oldest run's, and had keys that are warmed together start their loads together. Separate runs disagreed on the result, so one node
+took turns among the three ways every 2,000 reads, and timed the index alone:
+
+| thousands of cycles for each cold read, on a machine short of cache | as it was | with `Recency` | and warmed together |
+| --- | --- | --- | --- |
+| `game` with half writes, 12 to 16 runs; mean of 4 spells | 18.5 | 19.3 | 19.0 |
+| cold `HINCRBY`, pipelined, 19 to 24 runs; mean of 6 | 13.5 | 15.8 | 14.1 |
+
+It gained nothing and took 2 MB, so it was taken out again; it is in 640822b. We next blamed the dozen separate arrays that a lookup in the oldest run touches, each
+on a page of its own, and put each sequence in one allocation for half of the hashes. That half was 8 to 18% slower in all 11 spells, perhaps because
+the small arrays of marks had shared pages with each other. The index is as it was.
+
+**Merges** write about twice what the batches do in a steady state, and we found no cheaper policy. About 40% of their time was in system
+calls, and each table began with three short reads of every input. They now begin with long ones: 5,597 samples against 4,756, side by side.

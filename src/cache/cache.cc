@@ -1,8 +1,6 @@
 // Records coming into the cache and going to the store. eviction.cc decides what leaves.
 #include "cache/cache.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/check.h"
 #include "base/planted.h"
 
@@ -86,11 +84,7 @@ void Cache::warm(Space space, std::span<const uint64_t> hashes) const {
   if (state == nullptr) return;
   for (const uint64_t hash : hashes) state->table.fetch_part(hash);
   for (const uint64_t hash : hashes) state->table.fetch_cell(hash);
-  absl::InlinedVector<uint64_t, 64> missing;
-  for (const uint64_t hash : hashes) {
-    if (!state->table.fetch_item(hash)) missing.push_back(hash);
-  }
-  if (missing.size() > 1) store_.warm(space, missing);
+  for (const uint64_t hash : hashes) state->table.fetch_item(hash);
 }
 
 void Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {

@@ -37,15 +37,12 @@ class Table {
     const Part& part = parts_[place_of_part(hash)];
     if (part.count > 0) __builtin_prefetch(&part.cells[part.home(tag_of(hash))]);
   }
-  bool fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {  // false if there is surely none
+  void fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {
     const Part& part = parts_[place_of_part(hash)];
-    if (part.count == 0) return false;
+    if (part.count == 0) return;
     for (uint32_t at = part.home(tag_of(hash)); part.cells[at] != 0; at = part.after(at)) {
-      if (part.cells[at] >> kPointerBits != tag_of(hash)) continue;
-      fetch_start_of(item_of(part.cells[at]), bytes);
-      return true;
+      if (part.cells[at] >> kPointerBits == tag_of(hash)) return fetch_start_of(item_of(part.cells[at]), bytes);
     }
-    return false;
   }
 
   void insert(Item* item);

@@ -23,7 +23,7 @@ uint64_t estimate_live_bytes(const Run& run, RunSpan newer) {
     const Segment& segment = *part->segment;
     const size_t sample = (byte - part_start) * segment.samples().size() / segment.extent().bytes;
     const Point point{segment.first().space, segment.samples()[sample]};
-    if (point >= run.floor() && !may_hold({newer}, point)) ++live_samples;
+    if (point >= run.floor() && !may_hold(newer, point)) ++live_samples;
   }
   return total_bytes * live_samples / kSamplesPerRun;
 }

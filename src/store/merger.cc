@@ -150,7 +150,7 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights) {
   if (count == 0 && free_count > 1 && env_.chaos.sometimes("the store merges early")) count = free_count;
   if (count == 0) return;
 
-  Merge merge{.output_id = stack_.begin_merge(side.front()->id(), count), .input_count = count};
+  Merge merge{.output_id = stack_.begin_merge(side.front()->id()), .input_count = count};
   for (const RunWeight& weight : weights.first(count)) {
     merge.input_bytes += weight.data_bytes;
     merge.output_bytes += weight.live_bytes;

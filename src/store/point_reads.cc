@@ -36,7 +36,7 @@ void PointReads::dispatch() {
     slot.key = waiting_.front().key;
     waiting_.pop_front();
     slot.runs = owner_.runs_with(slot.key.space);
-    slot.older_runs = owner_.candidates(slot.key);
+    slot.older_runs = *slot.runs;
     try_next_run(slot);
   }
 }

@@ -19,7 +19,6 @@ class PointReads {
    public:
     virtual ~Owner() = default;
     virtual std::shared_ptr<const Runs> runs_with(Space space) = 0;
-    virtual Candidates candidates(const Key& key) = 0;  // among those
     virtual void on_read(const Key& key, std::optional<View> value) = 0;
     virtual void on_damage(const Status& cause) = 0;
   };
@@ -38,7 +37,7 @@ class PointReads {
   struct Slot {
     Key key;
     std::shared_ptr<const Runs> runs;
-    Candidates older_runs;
+    RunSpan older_runs;
     Location location;
     Extent aligned;
     AlignedBuffer buffer;

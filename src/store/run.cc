@@ -1,6 +1,7 @@
 #include "store/run.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace lockstep::store {
 
@@ -10,8 +11,7 @@ __uint128_t number_of(Point point) { return (static_cast<__uint128_t>(point.spac
 
 }  // namespace
 
-Run::Run(Contents contents)
-    : contents_{.id = contents.id, .floor = contents.floor, .first_batch = contents.first_batch} {
+Run::Run(Contents contents) : contents_{.id = contents.id, .floor = contents.floor} {
   std::ranges::sort(contents.dropped);
   for (std::shared_ptr<Table>& table : contents.tables) {
     const size_t parts_before = parts_.size();
@@ -52,36 +52,24 @@ const Run::Part* Run::part_at(Point point) const {
   return rest.empty() || point < rest.front().segment->first() ? nullptr : rest.data();
 }
 
-void Prefetcher::add(Candidates candidates, Point point) {
-  for (size_t index = candidates.runs.size(); index-- > 0 && lookups_.size() < lookups_.capacity();) {
-    if (!candidates.has(index)) continue;
-    const std::span<const Run::Part> parts = candidates.runs[index]->parts_from(point);
-    if (parts.empty()) continue;
-    const Segment* segment = parts.front().segment;
-    index + 1 == candidates.runs.size() ? segment->prefetch_self() : __builtin_prefetch(segment);
-    lookups_.push_back({segment, point.hash});
+void prefetch(RunSpan runs, Point point) {
+  for (const auto& run : std::views::reverse(runs)) {
+    if (const Run::Part* part = run->part_at(point)) part->segment->prefetch(point.hash);
   }
 }
 
-void Prefetcher::finish() const {
-  for (const auto& [segment, hash] : lookups_) {
-    if (hash >= segment->first().hash && hash <= segment->last().hash) segment->prefetch(hash);
-  }
+bool may_hold(RunSpan runs, Point point) {
+  // Oldest first, since that is where most keys are.
+  return std::any_of(runs.rbegin(), runs.rend(), [&](const auto& run) {
+    const Run::Part* part = run->part_at(point);
+    return part != nullptr && part->segment->may_hold(point.hash);
+  });
 }
 
-// Oldest first, since that is where most keys are.
-bool may_hold(Candidates candidates, Point point) {
-  for (size_t index = candidates.runs.size(); index-- > 0;) {
-    const Run::Part* part = candidates.has(index) ? candidates.runs[index]->part_at(point) : nullptr;
-    if (part != nullptr && part->segment->may_hold(point.hash)) return true;
-  }
-  return false;
-}
-
-std::optional<Location> locate(Candidates& candidates, Point point) {
-  while (!candidates.runs.empty()) {
-    const Run::Part* part = candidates.has(0) ? candidates.runs.front()->part_at(point) : nullptr;
-    candidates = {candidates.runs.subspan(1), candidates.ruled_out >> 1};
+std::optional<Location> locate(RunSpan& runs, Point point) {
+  while (!runs.empty()) {
+    const Run::Part* part = runs.front()->part_at(point);
+    runs = runs.subspan(1);
     if (part == nullptr) continue;
     if (const std::optional<Extent> blocks = part->segment->locate(point.hash)) return Location{part->table, *blocks};
   }

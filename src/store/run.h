@@ -2,7 +2,6 @@
 // series of tables in key order. Neither ever changes: a change makes a new one, so readers need no lock.
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <span>
 
 #include "store/table.h"
@@ -18,7 +17,6 @@ class Run {
     Tables tables;
     Point floor;                 // a merge has taken over what lies below
     std::vector<Space> dropped;  // void in this run
-    uint64_t first_batch = 0;    // it has no record from an earlier one; see Recency
   };
   struct Part {
     const Table* table;
@@ -48,36 +46,15 @@ class Run {
 using Runs = std::vector<std::shared_ptr<const Run>>;
 using RunSpan = std::span<const std::shared_ptr<const Run>>;
 
-// The runs that a lookup has to consider.
-struct Candidates {
-  RunSpan runs;
-  uint64_t ruled_out = 0;  // a bit for each of the first runs
-
-  bool has(size_t index) const { return index >= 64 || ((ruled_out >> index) & 1) == 0; }
-};
-
-// Has the loads of the lookups below overlap, since waiting for memory is most of their cost. Each `add` starts one
-// step of them, and `finish` the next, so the more are added the less each waits.
-class Prefetcher {
- public:
-  void add(Candidates candidates, Point point);
-  void finish() const;
-
- private:
-  struct Lookup {
-    const Segment* segment;
-    uint64_t hash;
-  };
-  boost::container::static_vector<Lookup, 128> lookups_;
-};
-
-bool may_hold(Candidates candidates, Point point);
+// Has the loads of the lookups below overlap. Waiting for memory is most of their cost.
+void prefetch(RunSpan runs, Point point);
+bool may_hold(RunSpan runs, Point point);
 
 struct Location {
   const Table* table = nullptr;
   Extent blocks;
 };
-// Where the newest candidate that may hold the point does so. The older ones are left.
-std::optional<Location> locate(Candidates& candidates, Point point);
+// Where the newest of `runs` that may hold the point does so. `runs` is left with the older ones.
+std::optional<Location> locate(RunSpan& runs, Point point);
 
 }  // namespace lockstep::store

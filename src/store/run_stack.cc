@@ -31,20 +31,6 @@ const std::shared_ptr<const Runs>& RunStack::runs_with(Space space) const {
   return std::ranges::find(spilled_drops_, space) == spilled_drops_.end() ? runs_ : no_runs_;
 }
 
-Candidates RunStack::candidates(Space space, uint64_t last_batch) const {
-  Candidates candidates{*runs_with(space)};
-  for (size_t index = 0; index < std::min<size_t>(candidates.runs.size(), 64); ++index) {
-    candidates.ruled_out |= static_cast<uint64_t>(first_batches_[index] > last_batch) << index;
-  }
-  return candidates;
-}
-
-void RunStack::replace(Runs runs) {
-  first_batches_.clear();
-  for (const auto& run : runs) first_batches_.push_back(run->contents().first_batch);
-  runs_ = std::make_shared<const Runs>(std::move(runs));
-}
-
 uint64_t RunStack::spilled_bytes() const {
   uint64_t bytes = 0;
   for (const auto& run : spilled()) bytes += run->data_bytes();
@@ -57,13 +43,12 @@ size_t RunStack::index_of(uint64_t run_id) const {
   return found - runs_->begin();
 }
 
-void RunStack::spill(Tables tables, std::span<const Space> dropped, uint64_t batch) {
+void RunStack::spill(Tables tables, std::span<const Space> dropped) {
   append(spilled_drops_, dropped);
   if (tables.empty()) return;
   adopt(tables);
   Runs runs = *runs_;
-  runs.insert(runs.begin(), std::make_shared<Run>(Run::Contents{
-                                .id = next_run_id_++, .tables = std::move(tables), .first_batch = batch}));
+  runs.insert(runs.begin(), std::make_shared<Run>(Run::Contents{next_run_id_++, std::move(tables)}));
   if (spilled_count_ == 0 || !join_newest(runs)) ++spilled_count_;
   replace(std::move(runs));
 }
@@ -92,13 +77,11 @@ bool RunStack::join_newest(Runs& runs) const {
   return true;
 }
 
-uint64_t RunStack::begin_merge(uint64_t newest_input_id, size_t input_count) {
+uint64_t RunStack::begin_merge(uint64_t newest_input_id) {
   const size_t index = index_of(newest_input_id);
   if (index < spilled_count_) ++spilled_count_;
   Runs runs = *runs_;
-  const Run::Contents output{.id = next_run_id_,
-                             .first_batch = std::ranges::min(std::span(first_batches_).subspan(index, input_count))};
-  runs.insert(runs.begin() + static_cast<ptrdiff_t>(index), std::make_shared<Run>(output));
+  runs.insert(runs.begin() + static_cast<ptrdiff_t>(index), std::make_shared<Run>(Run::Contents{next_run_id_}));
   replace(std::move(runs));
   merge_drops_.try_emplace(next_run_id_);
   return next_run_id_++;

@@ -19,7 +19,6 @@ class RunStack {
 
   const std::shared_ptr<const Runs>& runs() const { return runs_; }
   const std::shared_ptr<const Runs>& runs_with(Space space) const;  // none, once a spill has dropped it
-  Candidates candidates(Space space, uint64_t last_batch) const;    // of those, for a key last written by then
   RunSpan spilled() const { return RunSpan(*runs_).first(spilled_count_); }
   RunSpan checkpointed() const { return RunSpan(*runs_).subspan(spilled_count_); }
   uint64_t spilled_bytes() const;
@@ -27,12 +26,12 @@ class RunStack {
   size_t index_of(uint64_t run_id) const;
 
   // Tables that begin where the newest run ends become part of it, so a load in key order needs no merges.
-  void spill(Tables tables, std::span<const Space> dropped, uint64_t batch);
+  void spill(Tables tables, std::span<const Space> dropped);
   void checkpoint();  // of all that was spilled
 
   // A merge's output is an empty run at first, just above its inputs. It grows by a table at a time, while the floor
   // of the inputs rises to where it ends. So the stack is whole at every step, and inputs leave the disk early.
-  uint64_t begin_merge(uint64_t newest_input_id, size_t input_count);  // returns the output's id
+  uint64_t begin_merge(uint64_t newest_input_id);  // returns the output's id
   // With no `floor` the merge is complete. `table` may be null.
   void advance_merge(uint64_t output_id, size_t input_count, std::shared_ptr<Table> table, std::optional<Point> floor);
 
@@ -44,10 +43,9 @@ class RunStack {
  private:
   bool join_newest(Runs& runs) const;
   void adopt(const Tables& tables);
-  void replace(Runs runs);
+  void replace(Runs runs) { runs_ = std::make_shared<const Runs>(std::move(runs)); }
 
   std::shared_ptr<const Runs> runs_;
-  std::vector<uint64_t> first_batches_;  // of each, side by side so that a lookup need not touch the runs
   std::shared_ptr<const Runs> no_runs_ = std::make_shared<const Runs>();
   size_t spilled_count_ = 0;
   std::vector<Space> spilled_drops_;

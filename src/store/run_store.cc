@@ -14,7 +14,6 @@ namespace lockstep::store {
 namespace {
 
 constexpr size_t kWriterMemoryBytes = 3 * kMiB;
-constexpr uint64_t kRecencyBytesMax = 32 * kMiB;
 constexpr Duration kSlowWrite = 3s;
 
 class RunStore final : public Store, PointReads::Owner, Merger::Owner {
@@ -30,7 +29,6 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
         factory_{env.disk, options_.directory, spares_, next_table_number},
         reads_(env.loop, *this, options_.read_delay),
         stack_(runs),
-        recency_(std::min(options_.scale_bytes() / 128, kRecencyBytesMax)),
         checkpoint_(std::make_shared<const Bytes>(std::move(checkpoint))),
         saved_(std::move(runs)),
         merger_(env, options_, stack_, factory_, *this),
@@ -48,26 +46,9 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   }
 
   bool may_hold(const Key& key) override {
-    // Most keys are in the oldest run, so it is looked at while the others are still being ruled out.
-    recency_.prefetch(key.hash);
-    const RunSpan runs = *stack_.runs_with(key.space);
-    if (runs.empty()) return false;
-    Prefetcher oldest;
-    oldest.add({runs.last(1)}, Point::of(key));
-    oldest.finish();
-    Candidates newer = candidates(key);
-    newer.runs = runs.first(runs.size() - 1);
-    Prefetcher others;
-    others.add(newer, Point::of(key));
-    others.finish();
-    return store::may_hold({runs.last(1)}, Point::of(key)) || store::may_hold(newer, Point::of(key));
-  }
-  void warm(Space space, std::span<const uint64_t> hashes) const override {
-    for (const uint64_t hash : hashes) recency_.prefetch(hash);
-    Prefetcher prefetcher;
-    for (const uint64_t hash : hashes)
-      prefetcher.add(stack_.candidates(space, recency_.last_batch(hash)), {space, hash});
-    prefetcher.finish();
+    const Runs& runs = *stack_.runs_with(key.space);
+    prefetch(runs, Point::of(key));
+    return store::may_hold(runs, Point::of(key));
   }
   void read(const Key& key) override { reads_.read(key); }
   void hurry_reads() override { env_.disk.hurry_reads(); }
@@ -108,8 +89,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   Usage usage() const override {
     const uint64_t buffer_bytes = PointReads::kMemoryBytes + Merger::kMemoryBytes + kWriterMemoryBytes;
-    return {.memory_bytes =
-                stack_.memory_bytes() + recency_.memory_bytes() + std::min(buffer_bytes, options_.memory_bytes / 8),
+    return {.memory_bytes = stack_.memory_bytes() + std::min(buffer_bytes, options_.memory_bytes / 8),
             .disk_bytes = merger_.disk_bytes(),
             .disk_reads = reads_.disk_reads(),
             .bytes_written = factory_.bytes_written,
@@ -124,12 +104,10 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     Instant issued;
     Instant admitted;
     std::optional<uint64_t> waiting_bytes;
-    uint64_t number = 0;
     bool hurried = false;
   };
 
   std::shared_ptr<const Runs> runs_with(Space space) override { return stack_.runs_with(space); }
-  Candidates candidates(const Key& key) override { return stack_.candidates(key.space, recency_.last_batch(key.hash)); }
   void on_read(const Key& key, std::optional<View> value) override { reader_->on_read(key, value); }
 
   // From an alarm of its own, so that the reader may destroy the store.
@@ -170,11 +148,10 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     if (!merger_.admits(bytes)) return trim_spares();
     write_->waiting_bytes.reset();
     write_->admitted = env_.loop.now();
-    write_->number = recency_.begin_batch();
     auto tables = std::make_shared<Result<Tables>>();
     writer_->run(
         [this, tables, batch = write_->batch, older = stack_.runs(), table_bytes = merger_.table_bytes()] {
-          *tables = write_batch(factory_, *batch, *older, table_bytes, recency_);
+          *tables = write_batch(factory_, *batch, *older, table_bytes);
         },
         [this, tables] { tables->ok() ? on_tables_written(std::move(**tables)) : halt(tables->status()); });
     if (write_->hurried) writer_->hurry();
@@ -184,7 +161,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     const Batch& batch = *write_->batch;
     uint64_t stored_bytes = 0;
     for (const auto& table : tables) stored_bytes += table->data_bytes();
-    stack_.spill(std::move(tables), batch.dropped, write_->number);
+    stack_.spill(std::move(tables), batch.dropped);
     const bool changed = !stack_.spilled().empty() || stack_.has_spilled_drops();
     if (batch.checkpoint) {
       stack_.checkpoint();
@@ -250,7 +227,6 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   TableFactory factory_;
   PointReads reads_;  // before `stack_`, whose end stops the reads into its buffers
   RunStack stack_;
-  Recency recency_;
   SharedBytes checkpoint_;
   Runs saved_;  // those in the manifest on disk, whose tables must stay
   Merger merger_;

@@ -55,10 +55,6 @@ class Segment {
   // Hashes of records at evenly spaced bytes, by which to judge how much of the segment has been overwritten.
   const std::vector<uint64_t>& samples() const { return samples_; }
 
-  void prefetch_self() const {
-    for (size_t at = 0; at < sizeof(Segment); at += 64) __builtin_prefetch(reinterpret_cast<const char*>(this) + at);
-  }
-
   // These take a hash from the first to the last.
   void prefetch(uint64_t hash) const;
   bool may_hold(uint64_t hash) const {

@@ -20,7 +20,7 @@ class RunsSnapshot final : public Snapshot {
   Result<std::optional<Bytes>> get(const Key& key) const override {
     Window window(0);
     Bytes scratch;
-    Candidates rest{runs_};
+    RunSpan rest = runs_;
     while (const std::optional<Location> location = locate(rest, Point::of(key))) {
       const auto [table, extent] = *location;
       const Result<View> blocks = window.read(*table, extent);

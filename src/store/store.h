@@ -3,7 +3,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "base/hash.h"
@@ -90,10 +89,8 @@ class Store {
   virtual void start(Reader& reader) = 0;
 
   virtual bool may_hold(const Key& key) = 0;  // from memory alone; false for nearly every absent key
-  // Brings into the processor's cache what looking these up will need. They wait for memory side by side.
-  virtual void warm(Space /*space*/, std::span<const uint64_t> /*hashes*/) const {}
-  virtual void read(const Key& key) = 0;  // the name stays valid until `on_read`. Thousands may be under way
-  virtual void hurry_reads() {}           // see io::Disk::hurry_reads
+  virtual void read(const Key& key) = 0;      // the name stays valid until `on_read`. Thousands may be under way
+  virtual void hurry_reads() {}               // see io::Disk::hurry_reads
   // Stops after about `count` records, 16,000 at most, or 1 MB of names, but never between two of equal hash.
   virtual void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) = 0;
 

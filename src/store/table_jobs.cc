@@ -29,7 +29,7 @@ std::vector<Sorted> sort_changes(const Batch& batch, const Runs& older, uint64_t
   for (uint32_t index = 0, size = batch.size(); index < size; ++index) {
     if (index % kStepsBetweenRests == 0) io::give_way();
     const Change change = batch.at(index);
-    if (change.value || may_hold({older}, Point::of(change.key))) {
+    if (change.value || may_hold(older, Point::of(change.key))) {
       order.push_back({change.key.space, index, change.key.hash});
       bytes += change_bytes(change);
     }
@@ -61,8 +61,7 @@ uint64_t plain_bytes(const Batch& batch) {
   return bytes;
 }
 
-Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs& older, uint64_t table_bytes,
-                           Recency& recency) {
+Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs& older, uint64_t table_bytes) {
   uint64_t bytes_left = 0;
   const std::vector<Sorted> order = sort_changes(batch, older, bytes_left);
   Tables tables;
@@ -80,7 +79,6 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
       }
       const Change change = batch.at(next->index);
       bytes_left -= change_bytes(change);
-      recency.note_write(next->hash);
       const auto [record, outside] = encoder.encode(change);
       writer.add(next->point(), record, outside.size());
       writer.add_outside(outside);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "store/cursor.h"
-#include "store/recency.h"
 #include "store/table_writer.h"
 
 namespace lockstep::store {
@@ -10,8 +9,7 @@ namespace lockstep::store {
 uint64_t plain_bytes(const Batch& batch);  // a bound on what it takes on disk
 
 // `older` is what the batch will lie on top of.
-Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs& older, uint64_t table_bytes,
-                           Recency& recency);
+Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs& older, uint64_t table_bytes);
 
 // The stretch of a merge that makes one table, in steps so that it can be paced.
 class MergeLeg {
