@@ -33,7 +33,7 @@ machine::Outbox* Node::outbox() { return state() == feed::NodeState::kServing ? 
 
 Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) {
   if (!copy_) return Read::kBroken;  // only the rest of a reply is asked for whatever the state
-  copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms());
+  copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms(now_));
   const Read result = copy_->machine().read(request, lease_.log_time(now_), reply, waiter, outcome);
   if (result == Read::kNeedsLog) copy_->sweep_now_if_due();
   return result;
@@ -41,7 +41,7 @@ Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waite
 
 bool Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) {
   return !damaged_ && lease_.state(now) == feed::NodeState::kServing &&
-         copy_->machine().read_aside(request, lease_.log_time(now), lease_.log_time_doubt_ms(), reply, thread);
+         copy_->machine().read_aside(request, lease_.log_time(now), lease_.log_time_doubt_ms(now), reply, thread);
 }
 
 void Node::prefetch(const machine::Request& request) {

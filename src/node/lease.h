@@ -67,13 +67,16 @@ class Lease {
     return std::chrono::duration_cast<std::chrono::milliseconds>(*clock_origin_ + now.time_since_epoch()).count();
   }
   // By at most this. Another node may show a key as expired that much sooner, and it must not come back here.
-  int64_t log_time_doubt_ms() const { return doubt_ / 1ms + kRoundingAndDriftMs; }
+  int64_t log_time_doubt_ms(Instant now) const {
+    return (doubt_ + (now - last_contact_) / kDriftDivisor) / 1ms + kRoundingMs;
+  }
 
  private:
   // A copy that is catching up could serve while still most of a lease behind, but its clients' writes would then wait
   // that long. So it first closes in on the log's end, if it can.
   static constexpr Duration kClosingInMax = 1s;
-  static constexpr int64_t kRoundingAndDriftMs = 5;
+  static constexpr int64_t kRoundingMs = 5;
+  static constexpr int kDriftDivisor = 16;  // this machine's clock may run so much slow
   static constexpr size_t kUnappliedMax = 4096;
 
   std::deque<feed::Barrier> unapplied_;

@@ -68,15 +68,23 @@ TEST(Lease, LogTimeGoesOnFromTheLastBarrier) {
   EXPECT_EQ(lease.log_time(kStart), 0);
   lease.on_barrier({.number = 1, .asked = kStart, .time = 5000}, kStart + 10ms);
   EXPECT_EQ(lease.log_time(kStart + 110ms), 5100);
-  EXPECT_GT(lease.log_time_doubt_ms(), 10);  // the answer may have been given at any time in its round trip
+  EXPECT_GT(lease.log_time_doubt_ms(kStart + 10ms),
+            10);  // the answer may have been given at any time in its round trip
 }
 
 TEST(Lease, DoubtCoversAnEntryThatHoldsTheTimeBack) {
   Lease lease(kStart);
   lease.on_barrier({.asked = kStart, .time = 100'000, .present = 160'000}, kStart);
-  EXPECT_GE(lease.log_time(kStart) + lease.log_time_doubt_ms(), 160'000);
+  EXPECT_GE(lease.log_time(kStart) + lease.log_time_doubt_ms(kStart), 160'000);
   lease.on_barrier({.asked = kStart + 1s, .time = 161'000, .present = 161'000}, kStart + 1s);
-  EXPECT_LT(lease.log_time_doubt_ms(), 10);
+  EXPECT_LT(lease.log_time_doubt_ms(kStart + 1s), 10);
+}
+
+TEST(Lease, DoubtCoversAClockThatRunsSlow) {
+  Lease lease(kStart);
+  lease.on_barrier({.asked = kStart, .time = 100'000}, kStart);
+  const Instant now = kStart + 1710ms;  // 1,800 ms by a clock that is a twentieth slow
+  EXPECT_GE(lease.log_time(now) + lease.log_time_doubt_ms(now), 101'800);
 }
 
 }  // namespace
