@@ -15,7 +15,7 @@ constexpr int kSlowHopsOfEight = 3;
 constexpr int kAsksPerRoundTrip = 3;
 constexpr Duration kAskSpacingMin = 100us;
 constexpr Duration kAttachPatience = 400ms;
-constexpr Duration kRelaySpacing = 1ms;  // bounds the messages that the leader gets, however many nodes write
+constexpr Duration kRelaySpacing = 2ms;  // bounds the messages that the leader gets, however many nodes write
 constexpr size_t kRunBytesEnough = 256 * kKiB;
 constexpr size_t kBacklogBytesMax = 2 * kMiB;  // past it, the children are not read
 
@@ -56,7 +56,8 @@ void Uplink::submit(Slice runs) {
 
 void Uplink::submit_run(std::vector<Slice> parts) {
   for (Slice& part : parts) gather(std::move(part));
-  run_bytes_ >= kRunBytesEnough ? flush() : flush_->this_turn();
+  if (run_bytes_ >= kRunBytesEnough) return flush();
+  if (!runs_due_->pending()) flush_->this_turn();  // or else they leave with those that are relayed
 }
 
 uint64_t Uplink::ask(bool urgent) {
