@@ -26,11 +26,12 @@ Detour::Detour(Identity& self, const raft::Tail& ring, Callback<void(uint32_t, r
 
 void Detour::aim(uint32_t depth, const Address& parent, const Address& top) {
   if (std::exchange(depth_, depth) != depth) deviation_ = kPatienceMax;
-  sources_.clear();
+  const std::vector<Address> before = std::exchange(sources_, {});
   if (depth == 1) sources_ = self_.replicas;
   if (depth == 2) sources_ = self_.nearby;
   if (depth > 2 && !top.empty()) sources_ = {top};
   std::erase(sources_, parent);
+  if (sources_ != before) opened_at_ = {};
   std::erase_if(lines_, [&](const auto& line) { return std::ranges::count(sources_, line.first) == 0; });
 }
 
@@ -60,7 +61,7 @@ void Detour::on_entries(bool streamed) {
   if (std::chrono::abs(error) > kClockStep) {
     age_ = now - time;
     deviation_ = kPatienceMax;
-  } else if (streamed || depth_ == 1) {
+  } else if (streamed) {
     // An episode of lateness must not soon pass for the usual.
     const Duration bounded = std::min(error, patience());
     age_ += bounded / 32;
@@ -113,8 +114,8 @@ void Detour::on_reply(DeskCall& call, FromDesk reply, Slice bulk) {
   auto records = raft::parse_records(bulk);
   if (history == nullptr || !records || records->empty()) return;
   if (records->front().position() > ring_.end() || records->back().position() < ring_.end()) return;
-  // Below the top a detour has fewer hops than the stream, so it would bring news for ever.
-  const bool wanted = depth_ == 1 || self_.loop.now() >= due(streamed_time_);
+  // A detour may have fewer hops than the stream, and would then bring news for ever.
+  const bool wanted = self_.loop.now() >= due(streamed_time_);
   if (credit_bytes_ > 0 && wanted) ask(call.replica(), line, records->back().position() + 1);
   take_(history->epoch, std::move(*records));
 }
