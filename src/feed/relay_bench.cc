@@ -1,6 +1,7 @@
 // The latency of writes through the log and the relay tree, on simulated machines.
 #include <CLI/CLI.hpp>
 
+#include "feed/protocol.h"
 #include "testing/log_cluster.h"
 #include "testing/quiet.h"
 
@@ -95,10 +96,11 @@ class Trial {
   }
 
   void note_depths() {
+    CHECK(cluster_.poll_until([&] { return cluster_.leader().has_value(); }, 2s));
     const log::Standing standing = cluster_.standing(cluster_.leader().value(), true).value();
     for (const log::NodeStanding& node : standing.nodes) {
       const Bytes& address = node.member.peer_address;
-      depths_[address.substr(0, address.find(':'))] = node.vitals.value().depth;
+      depths_[address.substr(0, address.find(':'))] = node.vitals ? node.vitals->depth : kDepthMax;
     }
   }
 
