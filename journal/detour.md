@@ -31,8 +31,30 @@ usual. A credit of an eighth of the stream keeps detours from feeding a congesti
 | simulator, a path stalled for 200 ms: the slowest write | 335 to 384 ms | 27 to 34 ms |
 | 12 machines at 600,000 a second (different machines) | spikes of 100 to 200 ms | the slowest of 18 million took 23 ms |
 
-**Proposals have no such cure,** and that is the next thing to build. We reasoned that a node's own are a twelfth of the stream, and
+## A second way for proposals
+
+We had reasoned that a node's own are a twelfth of the stream, and
 fit through a slowed path. But later machines had paths that stopped altogether. In 10 minutes at 600,000 a second, groups of nodes
 stalled for 0.1 to 0.8 s some twenty times, which broke the limit on p99.9. In the next run, with probes beside each node, each
 such stall showed on bare TCP connections to one replica, presumably the leader, and none on the disks or processors. Proposals are numbered, so a copy sent
 through a follower would be harmless.
+
+| how a node tells that its way up has stalled | verdict |
+| --- | --- |
+| Send everything both ways | doubles the log |
+| Race a barrier up both ways | a deep node's barriers and proposals part ways at the top, so it tests the wrong path; and it costs a round trip |
+| A proposal is not yet applied | a cold read would pass for a stall |
+| **Entries keep arriving without the proposal** | built (`feed/bypass.h`). In silence it waits three times as long, for then the leader is the likelier cause |
+
+The first three were rejected by reasoning. Every node that writes keeps a link to a follower, which merges what it gets, so the
+leader has no more connections. Nothing shows when the usual way has mended, so copies stop after 50 ms, and the period doubles
+while the stall lasts. In the simulator a stall of 0.8 s now delays no write by 30 ms, at 50 or 10,000 writes a second.
+
+**As first built it fed an overload:** with a saturated leader every node sent copies, and p50 went from 24 to 115 ms. If the copies
+are late too, a node now stops for 0.5 s.
+
+**Detours fed one too.** Below the top they now wait for a silent stream ([scale.md](scale.md)). At the top they went on for as long
+as they brought news, which through the leader is for ever, so the leader sent 18 MB/s in place of 10. They now end once the stream is on time.
+
+**Two ways are not always enough.** When every path stalls for 200 ms in 10 s, 100 nodes whose work costs nothing have a p99 of 16 ms, but a
+few meet a stall on both ways and wait it out. With costs and 250 nodes it is [much worse](../docs/scaling.md), and the followers are nearly full.

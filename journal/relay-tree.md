@@ -32,8 +32,7 @@ its own children look for another, not its whole subtree.
 
 ## Figures
 
-[scaling.md](../docs/scaling.md) has the latencies. In the simulator, 1,000 nodes that start together end up 16, 64, 249
-and 671 at each depth.
+[scaling.md](../docs/scaling.md) has the latencies, and [scale.md](scale.md) what set them.
 
 ## Stalls below the top
 
@@ -85,6 +84,20 @@ second.
 The same log showed 389 moves from slow hops in one run, on a network that was merely noisy, and each move pushes a
 subtree deeper. At 40 ms there were 90, but children stayed too long under a starved relay in the simulator. A hop is now
 slow at three samples in eight over 30 ms, which passes both that test and a noisy one; it has not run on real machines.
+
+## A relay that limps
+
+A hop counts as slow at 30 ms, so a relay that froze for 30 ms in every 100 kept its children.
+
+| who notices | verdict |
+| --- | --- |
+| The child, at a lower threshold | It cannot tell whose fault it is, and a noisy network had caused 389 moves |
+| The child, when its detours keep winning | Built and dropped: with a window short enough to help, one passing stall moved nodes |
+| **The relay, by how late a timer rings** | It knows that the fault is its own (`feed/pulse.h`) |
+
+It asks its children to move, and takes none that has a place. So when all limp, nobody finds a better place and nobody moves.
+The timer is set at random, since one of 100 ms falls into step with a quota's period. Of 250 simulated nodes, 99 in 100 are
+back at their usual p99 within 5 s. Children of 0.2.0 take the request as a dismissal, and find a place again.
 
 ## What failed
 
