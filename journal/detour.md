@@ -54,7 +54,8 @@ while the stall lasts. In the simulator a stall of 0.8 s now delays no write by 
 are late too, a node now stops for 0.5 s.
 
 **Detours fed one too.** Below the top they now wait for a silent stream ([scale.md](scale.md)). At the top they went on for as long
-as they brought news, which through the leader is for ever, so the leader sent 18 MB/s in place of 10. They now end once the stream is on time.
+as they brought news, which through the leader can be for ever. They now end once the stream is on time. Under stalls on every path that took the
+median node's p99 from 96 ms to 46 and 74. We had also blamed them for the leader's sending 18 MB/s there, in place of 10, but it still does.
 
 **Two ways are not always enough.** When every path stalls for 200 ms in 10 s, 100 nodes whose work costs nothing have a p99 of 16 ms, but a
 few meet a stall on both ways and wait it out. With costs and 250 nodes it is [much worse](../docs/scaling.md), and the followers are nearly full.

@@ -27,7 +27,7 @@ once, so the 64 nodes of depth 2 all go round it to the followers, whose time th
 
 | 250 nodes, no quota: the median node's p99, ms | seed 1 | seed 2 |
 | --- | --- | --- |
-| as in 0.2.0, on a build where the seeds drew slower leaders | 370 | 1,610 |
+| 0.2.0's rules, on a later build, so that the seeds draw other machines | 370 | 1,610 |
 | no detours | 10.6 | 910 |
 | relays every 2 ms | 28 | 41 |
 | and deep nodes go round only a silent stream | 12.6 | 48 |

@@ -92,10 +92,20 @@ def test_either_release_copies_the_others_data(make_cluster, tmp_path, donor, re
     cluster = make_cluster(form=False, log_flags=["--retain", "4mb"])
     for member in cluster.members:
         member.command[0] = donor
-    late = cluster.nodes.pop()
+    nodes = list(cluster.nodes)
+    late = nodes[-1]
     late.command[0] = receiver
+    # An old node joins first and stays a member, or the new ones would switch to a behaviour that it does not know.
+    first = next(node for node in nodes if node.command[0] == OLD)
+    cluster.nodes[:] = [first]
     cluster.form()
-    cluster.nodes.append(late)
+    cluster.nodes[:] = nodes
+    for node in nodes:
+        if node is not first:
+            node.start()
+    cluster.wait_until_serving()
+    late.kill()
+    late.wipe()
     client = cluster.client()
     fill(client)
     wait_until(lambda: client("SET", "filler", os.urandom(500_000)) and cluster.status()["first"] > 1)
