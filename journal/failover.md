@@ -8,7 +8,7 @@ All figures here are from `log_bench` with three replicas on one shared 32-core 
 
 A timeout short enough for a quick failover is short enough for a busy machine to miss. So there are two signals. A
 closed connection from the leader starts an election at once; pre-vote makes a false alarm harmless, since the other
-follower still hears the leader. Silence gets 450 to 550 ms, which leaves room under the goal of a second.
+follower still hears the leader. Silence first got 450 to 550 ms; [limping.md](limping.md) says how it came down to 110.
 
 Closing wakes both followers in the same instant, which is Raft's split vote. Random delays would cost what the signal
 gained. Instead each learns the other's log in the pre-vote, and the worse placed, or the later by address, defers for
@@ -54,7 +54,7 @@ Counting hops is from the simulator (`AWriteTakesThreeOrFourHops`).
 
 ## Batching
 
-Nothing waits when nothing is in flight. Otherwise the leader cuts the next entry when the last commits or after 1 ms,
+[leader-traffic.md](leader-traffic.md) has the present rule. At first, nothing waited when nothing was in flight. Otherwise the leader cut the next entry when the last commits or after 1 ms,
 which gives 500 to 1,500 entries a second at any load. A node first sent at most every 0.5 ms. It now waits a third of
 the time that its writes take, between 0.1 and 2 ms. Two alternating runs of each could not tell the two apart on this
 machine; the reason for the change is that one constant cannot suit both a local disk and a far zone.

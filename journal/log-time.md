@@ -79,3 +79,8 @@ All were found by simulators, not by thought.
    expired every key with less to live. The simulator had missed both: it only ever set wall clocks, had no steady delays, and
    saw an early expiry only if a client happened to look in time. It now judges every stamp that a stream of probes reads against the
    worst lag before it. With that, and with jumps, drift, standstills and delays, the old clock failed 12 of the first 200 seeds.
+7. *The first search was enough.* It passed 400 seeds; the next 7,000 held three more cases, each a wrong clock together with a delay.
+   A new leader with no right clock of its own took the least that its voters' clocks could read, and lagged by their whole delay; it now
+   takes the middle. A jump was blamed on the peer when the delay changed direction at the same moment. And the round trip of a late
+   answer was added to a reckoning that had come promptly, which then seemed to support a clock 334 ms ahead. Only the last was traced
+   step by step; the others were read from the seeds' logs, and each has a unit test.

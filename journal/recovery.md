@@ -46,3 +46,13 @@ the term of their last entry, lets nodes stay up and copy only what differs.
   empty and corrupt disks. It finds both planted bugs, voting from an old disk and acknowledging before fsync, in the
   normal test run. Of the first 32,500 other seeds one failed, on [log time](log-time.md). The
   changes in [failover.md](failover.md#hops) came later; 4,000 seeds passed after them.
+
+## A former set of replicas
+
+One seed in 3,000 lost entries that a node had applied. As we read its log, a replica was away while a fourth was added and another
+removed. The removed one was emptied and started again, a third went back to an old disk, and all lost power. Those three were the whole
+former set, so they recovered without witnesses, though only one current replica had lost data.
+
+Asking for witnesses whenever a voter is empty would leave a cluster stuck after a power loss with one new disk. So a removal now waits
+while so many of the replicas that stay are away that this could follow: one of three, or two of five. Longer chains of removals, with
+the removed replicas left running on old disks, are not covered.
