@@ -51,7 +51,9 @@ def test_filling_and_rewriting_everything(make_cluster, disk_mb, value_bytes):
         assert 0.4 < (1 + len(stored)) / len(names) < 0.54
         client("DEL", *stored[: len(stored) // 8 + 1])
         for _ in range(6):
-            for reply in client.pipeline([("SETRANGE", name, 0, os.urandom(8)) for name in stored[len(stored) // 8 + 1 :]]):
+            for reply in client.pipeline(
+                [("SETRANGE", name, 0, os.urandom(8)) for name in stored[len(stored) // 8 + 1 :]]
+            ):
                 assert not isinstance(reply, Error)
         client("FLUSHALL")
         client("SET", "template", os.urandom(value_bytes))

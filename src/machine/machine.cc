@@ -115,7 +115,7 @@ Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
 bool Machine::read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply,
                          size_t thread) {
   std::unique_ptr<ClientThread>& own = client_threads_[thread];
-  if (!own) own.reset(new ClientThread{{cache_, state_.catalog, cache::Txn::Kind::kShared}, Rng(env_.loop.entropy())});
+  if (!own) own = std::make_unique<ClientThread>(cache_, state_.catalog, env_.loop.entropy());
   const Runner::Run how{.now = state_.time,
                         .clock = std::max(clock, state_.time),
                         .clock_doubt_ms = clock_doubt_ms,

@@ -70,6 +70,9 @@ class Machine final : private Applier::Listener {
   };
 
   struct alignas(64) ClientThread {
+    ClientThread(cache::Cache& cache, keyspace::Catalog& catalog, uint64_t seed)
+        : runner(cache, catalog, cache::Txn::Kind::kShared), rng(seed) {}
+
     Runner runner;
     Rng rng;
   };
