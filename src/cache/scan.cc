@@ -4,9 +4,10 @@
 namespace lockstep::cache {
 namespace {
 
-constexpr size_t kBytesPerRecordListed = 96;
-constexpr size_t kListedPerRecordMet = 32;  // about as many as one disk read brings
-constexpr size_t kBytesPerPart = 256;       // of the table, even an empty one
+constexpr size_t kBytesPerRecordListed = 48;
+constexpr size_t kOldBytesPerRecordListed = 96;  // in behaviour version 1
+constexpr size_t kListedPerRecordMet = 32;       // about as many as one disk read brings
+constexpr size_t kBytesPerPart = 256;            // of the table, even an empty one
 constexpr size_t kListedMin = 32;
 constexpr uint64_t kLastHash = ~uint64_t{0};
 
@@ -81,7 +82,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
     for (const Found& record : found) {
       if (chosen.size() >= count && record.hash != next - 1) break;
       ++units_;
-      count_bytes(kBytesPerRecordListed + record.name.size());
+      count_bytes((passes_cost_ ? kBytesPerRecordListed : kOldBytesPerRecordListed) + record.name.size());
       chosen.emplace_back(record.name, record.head);
       next = record.hash + 1;
     }

@@ -23,6 +23,19 @@ uint8_t scale_above(uint64_t units) {
   return std::clamp<uint8_t>(std::bit_width(units) - 1 + kScaleStep, kModestScale, Terms::kOrdinaryScale);
 }
 
+bool hides_keys(const Request& request) {
+  return std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kHidden); });
+}
+
+bool names_many_keys(const Request& request) {
+  size_t arguments = 0;
+  for (const Step& step : request.steps) arguments += step.args.size();
+  if (arguments <= Allowances::kOrdinaryRecords) return false;
+  size_t keys = 0;
+  for (const Step& step : request.steps) commands::for_each_key(*step.command, step.args, [&](size_t) { ++keys; });
+  return keys > Allowances::kOrdinaryRecords;
+}
+
 }  // namespace
 
 Admission::Admission(const DryRun::Ground& ground, Listener& listener)
@@ -42,7 +55,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   if (surveyed || queues_.contains(request.connection)) {
     Waiting waiting{Outbox::submission_of(request, ticket)};
     if (waiting.submission.read.empty()) waiting.operation = operation_of(request);
-    if (surveyed) waiting.survey = surveyor_.survey(request);
+    if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
     waiting.submission.surveyed = surveyed;
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
@@ -56,16 +69,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
 }
 
 bool Admission::needs_survey(const Request& request) {
-  size_t keys = 0;
-  bool hidden = false;
-  for (const Step& step : request.steps) {
-    hidden = hidden || step.command->has(commands::kHidden);
-    if (step.args.size() + request.steps.size() <= Allowances::kOrdinaryRecords) continue;
-    commands::for_each_key(*step.command, step.args, [&](size_t /*index*/) { ++keys; });
-  }
-  static const bool kSurveyAll = std::getenv("LOCKSTEP_SURVEY_ALL") != nullptr;  // NOLINT(concurrency-mt-unsafe)
-  const bool foreseen =
-      kSurveyAll || keys > Allowances::kOrdinaryRecords || (hidden && strays_.spend(Depths::kind_of(request)));
+  const bool foreseen = names_many_keys(request) || (hides_keys(request) && strays_.spend(Depths::kind_of(request)));
   return (foreseen || chaos_.sometimes("a write is surveyed")) && writes(request);
 }
 
@@ -119,7 +123,7 @@ void Admission::on_voided(Outbox::Submission& own, View operation) {
   Waiting waiting{std::exchange(own, {}), Bytes(operation)};
   if (waiting.submission.surveyed) {
     CHECK(operation_.decode(operation));
-    waiting.survey = surveyor_.survey(operation_.request);
+    waiting.survey = surveyor_.survey(operation_.request, queue.returned == 0 || names_many_keys(operation_.request));
   }
   wait(queue, queue.returned++, std::move(waiting));
 }
@@ -184,6 +188,10 @@ void Admission::advance() {
 void Admission::plan_first(Queue& queue) {
   if (queue.waiting.empty()) return;
   Waiting& first = queue.waiting.front();
+  if (first.survey && first.survey->too_long) {  // it will bounce, and then be surveyed as the first of its connection
+    first.survey.reset();
+    first.submission.surveyed = false;
+  }
   if (!first.survey || !first.survey->findings || std::exchange(first.planned, true)) return;
   const DryRun::Findings& found = *first.survey->findings;
   const bool heavy = found.records > Allowances::kOrdinaryRecords || found.units > Allowances::kOrdinaryUnits ||
@@ -275,6 +283,11 @@ bool Admission::take_turn() {
   }
   if (taker == nullptr) return false;
   ++counters_.heavy_writes;
+  // The same write from another connection may take another way after this one.
+  for (auto& [connection, queue] : queues_) {
+    if (&queue == taker || queue.waiting.empty() || !chosen || queue.waiting.front().survey != chosen) continue;
+    queue.waiting.front().survey.reset();
+  }
   send_first(*taker, Terms::kUnlimitedScale);
   return true;
 }

@@ -14,17 +14,18 @@ constexpr Duration kKeptWhileOthersWait = 500ms;  // for its client to send the 
 
 }  // namespace
 
-Surveyor::SurveyPtr Surveyor::survey(const Request& request) {
+Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long) {
   Request bare = request;
   bare.terms.reset();
   Bytes operation = operation_of(bare);
   const auto same = std::ranges::find(long_, operation, &Survey::operation_);
   alarm_->this_turn();
-  if (same != long_.end()) return *same;
+  if (may_be_long && same != long_.end()) return *same;
 
   ++begun_;
   auto survey = std::make_shared<Survey>();
   survey->operation_ = std::move(operation);
+  survey->may_be_long_ = may_be_long;
   survey->run_.emplace(ground_, [this, weak = std::weak_ptr(survey)] {
     due_.push_back(weak);
     alarm_->this_turn();
@@ -52,7 +53,8 @@ void Surveyor::run_short(const SurveyPtr& survey) {
   if (end == Runner::End::kGaveUp || (end == Runner::End::kCold && hold.waits() >= cache::Hold::kStubbornWaits) ||
       ground_.env.chaos.sometimes("a survey seems long")) {
     survey->is_long_ = true;
-    long_.push_back(survey);
+    survey->too_long = !survey->may_be_long_;
+    survey->too_long ? on_found_() : long_.push_back(survey);
   } else if (end != Runner::End::kCold) {
     finish(*survey);
   }

@@ -18,6 +18,7 @@ class Surveyor {
   class Survey {
    public:
     std::optional<DryRun::Findings> findings;
+    bool too_long = false;  // instead
 
    private:
     friend class Surveyor;
@@ -32,6 +33,7 @@ class Surveyor {
     Bytes operation_;
     std::optional<DryRun> run_;
     std::unique_ptr<Aside> aside_;
+    bool may_be_long_ = false;
     bool is_long_ = false;
     Instant wanted_at_;
   };
@@ -41,7 +43,8 @@ class Surveyor {
   Surveyor(const DryRun::Ground& ground, Task on_found)
       : ground_(ground), on_found_(std::move(on_found)), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
 
-  SurveyPtr survey(const Request& request);
+  // A long one is worth its time only if the writes before it have run, since they may change its way.
+  SurveyPtr survey(const Request& request, bool may_be_long);
   void use_up(const SurveyPtr& survey) { long_.remove(survey); }  // the next such write needs a new one
   uint64_t begun() const { return begun_; }
 

@@ -4,7 +4,7 @@ namespace lockstep::machine {
 namespace {
 
 // Both leave a write the time to run before its deadline.
-constexpr Duration kRestMax = 600ms;
+constexpr Duration kRestMax = 250ms;
 constexpr Duration kPatience = 800ms;
 constexpr Duration kPatienceWithReader = 2s;  // after it has read for twice as long as this node
 // A write whose records took long to read has been refused meanwhile, and its client has to send it again.
@@ -122,7 +122,7 @@ bool Turns::await_others(Turn& turn) {
 void Turns::offer(Turn& turn) {
   turn.taken = owner_.take_turn();
   if (turn.taken) return;
-  const bool was_slow = turn.said_reading || *turn.given_at - *turn.listed_at > kRestMax;
+  const bool was_slow = turn.said_reading || *turn.given_at - *turn.listed_at > kPatience / 2;
   const Duration kept = !was_slow ? 0us : calls_.size() > 1 ? kKeptWhileOthersWait : kKept;
   turn.taken = ground_.env.loop.now() >= *turn.given_at + kept;
   turn.taken ? void(owner_.say(Pass{})) : alarm_->after(kOfferPeriod);
