@@ -42,3 +42,29 @@ pipelines could have filled it for 1.5 s. Past it, each connection may still hav
 
 The simulator, which makes writes bounce at random, found the one bug at once: a read between two writes was given an allowance
 too, bounced on its own node alone, and the copies drifted.
+
+Admission did not slow `game`: 48.2, 49.2, 46.3 and 48.1 µs an operation before it, and 48.7, 47.9, 46.6 and 46.5 with it (one node of twelve at
+30,000 a second, alternately, on a machine of their own).
+
+## Charging by bytes
+
+`cost_test.cc` blows up random commands and compares their processor time and peak allocation with what they were charged. Its first runs found, as multiples of the charge:
+
+| what | time | cure |
+| --- | --- | --- |
+| set algebra over huge members | 136 | trees charge for the bytes of each leaf and key |
+| `LCS` with an empty string, `SORT` of long elements | 69, 22 | memory that is charged costs units too |
+| `KEYS` and `RANDOMKEY` among few keys, which walk 1,024 empty parts | 45 | a scan pays for the parts that it crosses |
+| a reply that hits its limit, and so was never charged | 26 | it is charged, and a small allowance bounds bytes as well |
+| `ZUNION` of thousands of keys: 570 bytes each, uncharged | | charged |
+
+## The default limits
+
+We meant to raise the units. But a write that runs for over 1.6 s on the slowest node costs it its lease, however well it is paced, and the housekeeping
+that users bring turned out to fit in a million: trimming 500,000 members, `ZRANGESTORE` of 400,000, a script that scans 400,000 keys. Bytes stopped them. So
+those rose to 48 MB, and a listed key counts 48 bytes where it counted 96. `ZRANGESTORE` of 400,000 is charged nearly 80 MB, and is still refused.
+
+## Left open
+
+A write's deadline runs from when the node reads it. In a pipeline of 30,000 scripts of 0.3 ms, one was answered 5.6 s after it was sent, having sat in the
+sockets. The node cannot see the client's buffer. Assuming that it is full would refuse any steady loader slower than 2.7 MB/s, so that was not built.

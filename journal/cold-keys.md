@@ -167,6 +167,40 @@ against the slice, which grows with those turns. Closed loops of `game` did not 
 Breakpoints confirmed that the same-log test reaches read-ahead, rehearsals, musters, the trickle and suspension. The cluster simulator
 reaches those too, and the dry runs before logging and before sweeps.
 
+## Names in the log
+
+Musters failed in two ways. Frequent kinds were only sampled, and nothing in a pipeline was tried at all. And a chain cannot be run dry again and
+again, so it was given up on and logged: 100,000 links stopped every node for 13 s.
+
+Now nothing has to be guessed. Apply counts the records that a write meets, which is the same on all nodes once it is warm, and
+[bounces](admission.md) one that meets too many. Its node surveys it, on a pinned version and asleep at each miss if need be, and logs what it met.
+The preparer with its time shares, musters, and every other node's dry runs of large writes went. Windows of a scan are now shared among all
+who scan: before, a muster's listings were not those that apply looked at, so it listed everything again.
+
+The sweep had a like fault. Two nodes could propose the same one, and the second then met 1,024 keys that nobody had read (405 ms with 50 ms disks). A sweep
+now names the one before it, and is skipped if that is not the last.
+
+### Lists for small writes lost
+
+The plan was to survey every write and delete scouting's dry runs, depths and rehearsals. Both ways are in 1f2fc6a, switched by a variable.
+One node of twelve on 2 cores in 256 MB, 200,000 players; a second node on one core takes the other eleven's writes. Three runs of 6 s each, in turn, on a
+machine of their own, whose processors waited 3 to 14 s for their host in each round of 50.
+
+| | 0.2.0 | scouting (ships) | lists for all |
+| --- | --- | --- | --- |
+| **5 ms disk, 50,000 trades a second, hot set jumping every 3 s** | | | |
+| write p99, ms | 15.1, 13.4, 12.9 | 16.3, 12.3, 12.4 | 20.2, 25.6, 23.0 |
+| cores of the measured node | 0.87, 0.77, 0.71 | 0.96, 0.97, 0.93 | 0.97, 1.00, 1.03 |
+| cores of the node that takes most writes | 0.75, 0.89, 0.84 | 0.83, 0.89, 0.91 | 1.00, 1.00, 1.00 |
+| **`game`, 30,000 a second on the node** | | | |
+| µs of processor an operation | 40.9, 42.3, 38.8 | 47.7, 46.2, 45.2 | 47.4, 47.2, 50.4 |
+| write p99, ms | 4.5, 4.4, 5.0 | 5.1, 8.6, 4.8 | 6.9, 8.3, 16.6 |
+
+The second node is saturated by lists, which overstates their latency; on twelve equal nodes each would survey a twelfth. But the measured node, which does survey
+only a twelfth, saved nothing. We had expected it to save one dry run in five writes. Our reading is that the time is in cache misses on the pages, which a dry run
+only takes earlier, and which a list has to take too. A cold write also waits for two disks in a row. So lists are kept for writes that meet many records,
+and small ones are scouted as before. The two builds differ from 0.2.0 in much else, client threads above all.
+
 ## Still short
 
 - The 5 ms row needs 1.0 to 1.4 cores on a fast machine, over half of that in the kernel. On cores half as fast, `MULTI` and scripts
