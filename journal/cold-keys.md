@@ -177,6 +177,9 @@ Now nothing has to be guessed. Apply counts the records that a write meets, whic
 The preparer with its time shares, musters, and every other node's dry runs of large writes went. Windows of a scan are now shared among all
 who scan: before, a muster's listings were not those that apply looked at, so it listed everything again.
 
+At first the caller waited for a reading node for 2 s more than its own reading took, as musters had. But the caller is warm from its survey, and on a busy disk
+100,000 reads took longer: the others met the chain cold after all, and lost their leases. A reader now says twice a second that it is still at it.
+
 The sweep had a like fault. Two nodes could propose the same one, and the second then met 1,024 keys that nobody had read (405 ms with 50 ms disks). A sweep
 now names the one before it, and is skipped if that is not the last.
 

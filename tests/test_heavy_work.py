@@ -64,5 +64,10 @@ def test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged(cluster, clie
 
 
 def test_long_reads_from_many_clients_are_all_answered(cluster):
-    pipelines = [[("EVAL_RO", SPIN + "return 1", 0, 10_000_000)] * 2] * 30
-    assert beside_bystanders(cluster, pipelines) == [[1, 1]] * 30
+    unanswered = 60
+    while unanswered > 0:  # one that has waited until its deadline is refused, and sent again
+        pipelines = [[("EVAL_RO", SPIN + "return 1", 0, 10_000_000)] * 2] * ((unanswered + 1) // 2)
+        replies = list(itertools.chain(*beside_bystanders(cluster, pipelines)))
+        assert 1 in replies
+        assert all(reply == 1 or reply.prefix == "TRYAGAIN" for reply in replies)
+        unanswered -= replies.count(1)

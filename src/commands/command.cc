@@ -161,7 +161,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     context.txn.release(savepoint);
     return true;
   } catch (const resp::Reply::TooHeavy&) {
-    context.txn.charge_pass(room - std::min(room, reply.room()));
+    if (context.catalog.behaviour >= 2) context.txn.charge_bytes(room - std::min(room, reply.room()));
     throw;
   } catch (const CommandError& error) {
     context.txn.rollback(savepoint);

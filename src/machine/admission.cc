@@ -173,8 +173,8 @@ void Admission::advance() {
       plan_first(queue);
       refuse_if_late(connection, queue, now);
     }
-    send_ordinary();
     if (longest_waiting(true) != nullptr) turns_.call();
+    send_ordinary();
     std::erase_if(queues_, [&](const auto& entry) {
       const Queue& queue = entry.second;
       return queue.waiting.empty() && !queue.fence &&
@@ -238,14 +238,16 @@ Admission::Queue* Admission::longest_waiting(bool heavy) {
 }
 
 void Admission::send_ordinary() {
+  const bool holds_back = turns_.has_right_of_way(loop_.now());
   // If all went up step by step, a crowd of heavy requests would run out of time before any had proved heavy.
-  if (Queue* queue = !probing_ && longest_waiting(true) == nullptr ? longest_waiting(false) : nullptr) {
+  if (Queue* queue = !probing_ && !holds_back && longest_waiting(true) == nullptr ? longest_waiting(false) : nullptr) {
     probing_ = queue->waiting.front().submission.probe = true;
     send_first(*queue, Terms::kOrdinaryScale);
   }
   using Due = std::pair<Instant, uint32_t>;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> order;
   const auto enqueue = [&](uint32_t connection, const Queue& queue) {
+    if (holds_back && queue.cost > uint64_t{1} << kModestScale) return;
     if (may_send(queue, false)) order.emplace(queue.moved_at + kHandicapPerUnit * expected_units(queue), connection);
   };
   for (const auto& [connection, queue] : queues_) enqueue(connection, queue);

@@ -10,7 +10,7 @@ uint64_t small_units(size_t request_bytes) { return Allowances::kSmallUnits + re
 constexpr uint64_t kBytesPerUnit = 8 * kKiB;
 
 // A script may find each record's name in the one before, and so read them one at a time.
-constexpr uint64_t kScriptRecords = 64;
+constexpr uint64_t kScriptRecords = 32;
 
 }  // namespace
 

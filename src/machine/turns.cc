@@ -6,22 +6,36 @@ namespace {
 // Both leave a write the time to run before its deadline.
 constexpr Duration kRestMax = 250ms;
 constexpr Duration kPatience = 800ms;
-constexpr Duration kPatienceWithReader = 2s;  // after it has read for twice as long as this node
+constexpr Duration kReadingPeriod = 500ms;  // a node says that often that it is still reading
+constexpr Duration kPatienceWithReader = 3 * kReadingPeriod;
 // A write whose records took long to read has been refused meanwhile, and its client has to send it again.
 constexpr Duration kKept = 2s;
 constexpr Duration kKeptWhileOthersWait = 300ms;
+constexpr Duration kRightOfWayMax = 600ms;
 constexpr Duration kOfferPeriod = 5ms;
 constexpr Duration kSilenceMax = 3s;  // then the caller is taken to be gone
 
 }  // namespace
 
-void Turns::call() { calling_ = calling_ || owner_.say(Call{}); }
+void Turns::call() {
+  calling_ = calling_ || owner_.say(Call{});
+  claim_right_of_way();
+}
+
+void Turns::claim_right_of_way() {
+  const Instant now = ground_.env.loop.now();
+  if (now < right_of_way_again_at_) return;
+  right_of_way_until_ = now + kRightOfWayMax;
+  right_of_way_again_at_ = now + 2 * kRightOfWayMax;
+}
 
 void Turns::on_word(feed::Incarnation origin, Word word) {
   std::visit(Cases{[](const Fence&) {}, [&](const Call&) { calls_.push_back({origin, ground_.state.version + 1}); },
                    [&](List& list) { on_list(std::move(list)); },
                    [&](const Reading& reading) {
-                     if (is_first(reading.call)) turn_->reading.insert(origin);
+                     if (!is_first(reading.call)) return;
+                     turn_->reading.insert(origin);
+                     turn_->heard_at = ground_.env.loop.now();
                    },
                    [&](const Ready& ready) {
                      absent_.erase(origin);
@@ -32,6 +46,7 @@ void Turns::on_word(feed::Incarnation origin, Word word) {
                    },
                    [&](const Pass&) { on_turn_over(origin, 0us); }},
              word);
+  if (std::holds_alternative<Call>(word)) claim_right_of_way();
   if (!calls_.empty()) alarm_->this_turn();
 }
 
@@ -47,6 +62,7 @@ void Turns::on_list(List list) {
 }
 
 void Turns::on_turn_over(feed::Incarnation origin, Duration took) {
+  right_of_way_until_ = {};
   rested_at_ = std::max(rested_at_, ground_.env.loop.now() + std::min(took, kRestMax));
   while (std::ranges::count(calls_, origin, &OpenCall::origin) > 0) drop_first();
   alarm_->this_turn();
@@ -89,17 +105,21 @@ bool Turns::go_on(const OpenCall& call, Turn& turn) {
 }
 
 bool Turns::read(const OpenCall& call, Turn& turn) {
-  if (turn.read_at) return true;
+  if (turn.is_read) return true;
   if (!turn.hold->waiting()) turn.unread = turn.hold->fetch(turn.unread);
   if (turn.hold->waiting()) {
-    if (!std::exchange(turn.said_reading, true)) owner_.say(Reading{call.version});
+    if (!turn.said_reading_at || has_come(*turn.said_reading_at + kReadingPeriod)) {
+      turn.said_reading_at = ground_.env.loop.now();
+      owner_.say(Reading{call.version});
+      alarm_->after(kReadingPeriod);
+    }
   } else if (!turn.unread.empty()) {
     alarm_->next_turn();
   } else {
-    turn.read_at = ground_.env.loop.now();
+    turn.is_read = true;
     turn.footprint = Bytes();
   }
-  return turn.read_at.has_value();
+  return turn.is_read;
 }
 
 bool Turns::await_others(Turn& turn) {
@@ -107,9 +127,7 @@ bool Turns::await_others(Turn& turn) {
   const auto is_awaited = [&](const auto& seat) {
     return !turn.ready.contains(seat.first) && !absent_.contains(seat.first);
   };
-  const Instant last_chance = turn.reading.empty()
-                                  ? *turn.listed_at + kPatience
-                                  : *turn.read_at + (*turn.read_at - *turn.listed_at) + kPatienceWithReader;
+  const Instant last_chance = turn.reading.empty() ? *turn.listed_at + kPatience : turn.heard_at + kPatienceWithReader;
   if (std::ranges::any_of(seats, is_awaited) && !has_come(last_chance)) return false;
   absent_.clear();
   for (const auto& [node, seat] : seats) {
@@ -122,7 +140,7 @@ bool Turns::await_others(Turn& turn) {
 void Turns::offer(Turn& turn) {
   turn.taken = owner_.take_turn();
   if (turn.taken) return;
-  const bool was_slow = turn.said_reading || *turn.given_at - *turn.listed_at > kPatience / 2;
+  const bool was_slow = turn.said_reading_at || *turn.given_at - *turn.listed_at > kPatience / 2;
   const Duration kept = !was_slow ? 0us : calls_.size() > 1 ? kKeptWhileOthersWait : kKept;
   turn.taken = ground_.env.loop.now() >= *turn.given_at + kept;
   turn.taken ? void(owner_.say(Pass{})) : alarm_->after(kOfferPeriod);

@@ -32,6 +32,10 @@ class Turns {
 
   void call();  // unless this node's last call is still open
 
+  // Whether other costly writes should hold back. A turn takes several trips through the log, and if those were slow
+  // for long, no heavy write would ever be in time.
+  bool has_right_of_way(Instant now) const { return now < right_of_way_until_; }
+
   // From the log.
   void on_word(feed::Incarnation origin, Word word);
   void on_turn_over(feed::Incarnation origin, Duration took);
@@ -50,8 +54,8 @@ class Turns {
     Bytes footprint;
     View unread;
     std::optional<cache::Hold> hold;
-    std::optional<Instant> read_at;
-    bool said_reading = false;
+    bool is_read = false;
+    std::optional<Instant> said_reading_at;
     bool said_ready = false;
     Nodes reading;
     Nodes ready;
@@ -60,6 +64,7 @@ class Turns {
   };
 
   void on_list(List list);
+  void claim_right_of_way();
   void advance();
   bool go_on(const OpenCall& call, Turn& turn);
   bool read(const OpenCall& call, Turn& turn);
@@ -76,6 +81,8 @@ class Turns {
   std::unique_ptr<Turn> turn_;
   Nodes absent_;
   Instant rested_at_;
+  Instant right_of_way_until_;
+  Instant right_of_way_again_at_;
   bool calling_ = false;
   std::unique_ptr<io::Alarm> alarm_;
 };

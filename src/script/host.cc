@@ -113,7 +113,8 @@ bool run_command(lua_State* lua) {
   meter.outside([&] {
     const keyspace::Context& context = host.scope->context;
     resp::Reply reply(host.reply, host.protocol);
-    reply.limit_weight(meter.bytes_left() / 2);  // it will be in memory twice
+    resp::Reply::Growing growing = [&](size_t bytes) { context.txn.expect_growth(2 * bytes); };  // its buffer doubles
+    reply.limit_weight(meter.bytes_left() / 2, &growing);  // it will be in memory twice
     const commands::Command* command = commands::lookup(host.args);
     if (command != nullptr && answer_wait(*command, reply)) return;
     if (const auto error = objection(command, host)) return reply.error(*error);
