@@ -69,9 +69,6 @@ I expected small leaves to win on the huge board, since an active player would p
 pages grow with the number of leaves and crowd the cache. Also, with thousands tied on each score, nearly every increment
 moves its member to a leaf that is cold, whatever the size.
 
-Not tried: holding insertions and erasures in the inner pages until a leaf has several. By estimate it would halve the
-reads of an increment on the huge board, for some 20 MB of buffers and a much harder tree.
-
 ## Bytes in a page
 
 - Leaves store only how an item differs from the one before, which removes tied scores and the members' common start.
@@ -131,3 +128,57 @@ The command alone, all in memory and with elements drawn evenly (`collections_be
   parent's arrays are now spliced.
 - An item larger than a page has no overflow record, only a leaf to itself. That is simple, but inserting beside it reads
   it, which is why sorted set members near the value limit can run out the work limit.
+
+## Sets that outgrow memory
+
+Loading 40 million members in random order, 500 to a `ZADD`, took 26 minutes in 256 MB. Past the cache, each member costs a
+read and a rewrite of a leaf in each tree. It also changes a count in the inner page above each, so those pages are all
+written again at every checkpoint.
+
+| option | outcome |
+| --- | --- |
+| Several sorted runs, merged in the background | Not built. A page by rank has to search all runs together, and the merging would still be going on just after a load |
+| Changes and filters in the pages just above the leaves, for every indexed set ("Try changes and filters in the pages just above the leaves") | Reads fell from 0.73 to 0.16 a member, but it wrote more and was no faster: 184 checkpoints in a minute. Those pages fit in memory, but every one is changed all the time, and changed records may take only about a third of the cache |
+| **The same, under a second level of buffers,** and only for a set with a member for each 128 bytes of memory | Shipped. What changes all the time is about a tenth as large, and a page above leaves is written once for some 40 changes |
+
+A filter is needed because `ZADD` must know whether a member is new. It sits beside the leaf's pending changes and is built
+again whenever the leaf is written, so it needs no resizing, copying or reclaiming of its own.
+
+One node of 256 MB, members `player:N` with random scores below 10 million, four `ZADD`s in flight. One run each, side by
+side on a machine whose host was short of cores:
+
+| | 0.2.0 | 0.3.0 with buffering off | 0.3.0 |
+| --- | --- | --- | --- |
+| the first 4 million | 23 s | 32 s | 29 s |
+| the first 10 million | 223 s | 252 s | 119 s |
+| bytes written by then | 12.5 GB | 23.9 GB | 5.3 GB |
+| from 8 to 10 million: members a second | 17,000 | 16,000 | 53,000 |
+| disk reads a member | 0.98 | 0.74 | 0.08 |
+| processor time a member | 46 µs | 60 µs | 20 µs |
+
+From 10 to 12 million it took 41,000 a second, and falling. The goal of 40 million in 5 minutes needs 133,000, and the
+full load was not run. The limit is now the loop's thread, not the disk. A `ZADD` runs nearly three times (dry, cold, and in
+earnest), because one new member in 18 passes its filter and needs a leaf. Each run touches three pages a member that are
+out of the processor's caches. A run that goes on where it met a cold page, in place of starting again, is the next thing to try.
+
+**A set that fits in memory is not buffered.** With one level of buffers on a board of a million (`board_bench`, a busy
+machine), an increment took 5.2 µs against 4.2, a rank 3.2 against 2.5 and a page 4.8 against 2.5: a walk merges each leaf
+with its changes first. Reads in a cache of 12 MB did fall, from 0.26 to 0.19 an operation.
+
+## Rebuilding a board
+
+A `ZADD` of many members now sorts them and changes each leaf once. Unions, intersections and differences of a few large
+sets merge their indexes, which share one order, and so need no hash table or probe. Processor time of the loop in ms for
+100,000 members, medians of nine in each of two alternating runs:
+
+| | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| `ZADD` of all into an empty key | 201, 201 | 128, 124 |
+| a hundred `ZADD`s of 1,000 | 326, 345 | 266, 328 |
+| `ZUNIONSTORE` of one set | 97, 95 | 90, 60 |
+| `ZUNIONSTORE` of two | 107, 107 | 130, 109 |
+| `ZINTERSTORE` of two | 102, 109 | 115, 96 |
+
+I expected several times that gain. Before heavy writes were run dry and then applied in slices, the union of two took 69
+against 94. A hash table of indexes into one buffer, tried first, was slower than the table of strings that it replaced:
+each lookup was three cache misses in a row.
