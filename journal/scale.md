@@ -46,6 +46,11 @@ prints bare sleeps, round trips and fsyncs beside each run, and each time slice'
 
 ## What is left
 
+**250 nodes can still tip over.** Three seeds on the build of the choice above all had a worst node under 14 ms. On the final build,
+where the seeds draw other machines, they had 14, 22 and 140. In the last a follower was at its quota, only 8 nodes stayed at the
+top, and the tree grew 8 deep. The nodes at the top run at 0.9 of their quota, so there is no room for a lost place. We did not
+find what began it, nor whether leaving limping relays helps or harms there. The other rows of the manual's table are from builds a few commits earlier.
+
 **1,000 nodes overload the top.** With these costs each of the 12 nodes there has 18,000 packets a second from its 80
 descendants, and passes its quota. Their children leave, the tree grows 9 deep, and p50 is 0.3 s (one seed). The next thing to
 try is merging proposals at depth 2 as well, which costs one hop.
