@@ -67,7 +67,9 @@ def test_long_reads_from_many_clients_are_all_answered(cluster):
     unanswered = 60
     while unanswered > 0:  # one that has waited until its deadline is refused, and sent again
         pipelines = [[("EVAL_RO", SPIN + "return 1", 0, 10_000_000)] * 2] * ((unanswered + 1) // 2)
+        start = time.monotonic()
         replies = list(itertools.chain(*beside_bystanders(cluster, pipelines)))
         assert 1 in replies
+        assert replies.count(1) == len(replies) or time.monotonic() - start >= 4.5, "refused before its deadline"
         assert all(reply == 1 or reply.prefix == "TRYAGAIN" for reply in replies)
         unanswered -= replies.count(1)

@@ -56,8 +56,8 @@ def test_cluster_mode_leaves_a_node_that_is_away_and_returns_to_it(cluster, run_
         wait_until(lambda: b":%d@" % replaced.port not in cluster.client()("CLUSTER", "NODES"))
         replaced.wipe()
         replaced.start()
-        wait_until(lambda: connections_by_library(replaced) == {"ioredis", "node-redis"})
         killed.kill()
+        wait_until(lambda: connections_by_library(replaced) == {"ioredis", "node-redis"})
         wait_until(lambda: b":%d@" % killed.port not in cluster.client()("CLUSTER", "NODES"))
 
     run_script("cluster_mode.js", cluster, replace_a_node_and_kill_another)
