@@ -212,6 +212,67 @@ was told of only five nodes, so it took `WAIT`'s answer of 4 or more to mean all
 The same record, with that one check kept to the 855 reads after an answer of 11, has no violation. Five calls got no reply, from nodes
 that were just losing power. The machines keep direct writes through a power loss, so only the simulated disk tests the deferred syncs.
 
+## The promises, listed again for 0.3.0
+
+The list was made afresh, by someone who wrote none of the code and before reading the checker. The old recorder found nothing
+wrong with the new build in 49,892 calls, but it had one pipeline at a time on a connection, one packet to a pipeline, and no value large
+enough for the new paths.
+
+| promise | now | a bug put in to try it |
+| --- | --- | --- |
+| No write runs behind a reply that invites a resend | pipelines are cut at any byte, with pauses of up to 2.2 s. Every later write on that connection must be without effect, answered or not | such connections take writes: 526 violations |
+| Nor is a connection closed within 2 s of a write that ran | judged at every close | it is closed at once: 2 |
+| A read sees the writes before it on its connection, and none after | two calls in five share one connection to their node; some pipelines write and read the same keys by turns | a read behind a bounced write runs anyway: 1 |
+| Writes that bounce keep their order | some appends cost over 131,072 units, and a few pass the work limit and must be undone | those behind a bounce run anyway: 23, and nodes crashed |
+| Long reads and sliced writes are whole; long strings too | *mirrors*: an append also overwrites a string of 40 to 400 KB, or a hash of 9,000 fields and a sorted set. A read of one must find a single token, and then counts as a read of the ledger | none needed: see 2 below |
+| Client threads obey the lease | as any read | they do not: 156 |
+| `OOM` only when full, and never for a read or a pop from a list | `--full` keeps the cluster at its capacity through all the faults | |
+| `ONCE` numbers may come out of order, and an id keeps its latest reply | numbers are shuffled in blocks of up to 300, and a fifth of the writes have an id of their own | |
+| Trimming and elections | the faults `nodes_forget_in_turn` and `flap_leaders` | |
+
+Each planted bug had about 20 s of faults. The summary of a run prints the nodes' own counts of riding and pinned reads, slices and bounces.
+
+### What it found
+
+1. **A node of a full cluster stayed `LOADING` for 101 s**, with 64 MB of data. It caught up on its old disk, and the store held its write
+   until merged files were gone. The copy's own snapshots kept those files, and were renewed only after that write. 0.2.0 has the same code.
+   Our first repair renewed them every 100 ms, which freed one table a second and still took 25 s in the new unit test. They are now dropped
+   while a write waits on a nearly full disk. The same seed then recovered from every fault.
+2. **A read of a cold long string failed** with "so much data was changed", when a write behind it on the connection replaced the string.
+   The first mirrors missed this, since their script read the string before it wrote. With blind writes it showed 3 times in 25,764 calls.
+   It had been found by another test and mended by then, and has not shown since.
+3. **The manual promised too much.** It said that after `TRYAGAIN` no write of the same pipeline had run. An earlier piece may have, and has had its
+   reply. Only a pipeline whose *first* reply is such an error can be sent again whole, which is what libraries do.
+
+### Where the checker was wrong
+
+A read may share a later write's `INDOUBT`, except on a node that knows the log to be silent. The checker took that to be 0.25 s after a cut, but
+a node may still be applying a heavy write by then: 3 objections. It now goes by `INFO`: a node that has applied nothing for 0.1 s, and nothing until
+its reply, may not give that answer, whatever the cause. It also accepts that the later write, having bounced, is called off afterwards with
+`NOTRUN`: its fate was unknown when the read was answered. That is the one thing admitted now that was not before.
+
+### The tests that others changed
+
+| change | verdict |
+| --- | --- |
+| The history checker lets a node close a connection that got a resendable error (bf2a634) | Rightly, but too widely: a closed push, pop or `SET` counted as in doubt, so it could have run, and excused a lost job. Tightened as above |
+| It allows `OOM` (bf2a634) | Too widely: on any write of any run. Tightened as above |
+| The simulator's connection (bf2a634) | Sound. What is unanswered then counts as refused, which is stricter than unknown |
+| `pipeline_test`, and `OOM` for `TRYAGAIN` elsewhere | They follow the changed promise, with exact replies |
+| The test of the largest values reconnects for every command | It no longer showed that a refused connection stays in step and reads. Restored |
+| Subscribers' gaps, in the history and the simulator | Stricter: no gap is allowed, and only a node that has installed a copy may close |
+| A wait of 100 ms in `OneThatMissedAWrite` | Sound: it puts the fault where it was meant to be, and no assertion changed |
+| `test_memory` deletes 2,000 values of 30 KB | As strict: the same bytes are refused and accepted, and the old values must now go at once |
+| `test_upgrade` lets an old node join first | Sound: new nodes alone would rightly leave 0.2.0 behind. A copy is still required |
+| `--cache` for a small `--memory`, in three tests | Sound. The history's long runs below include `--memory 32mb` |
+| `log_clock_test` is rewritten | Its bounds are the same or tighter, and the simulator now checks both expiry bounds on every stamp |
+| Both `tree_test`s | Only added to |
+| The tests of musters and of recency are deleted | With their code |
+| Cluster mode kills its second node only after the first has returned (3e1f0b0) | Eased without need: the first order passed 15 times of 15. Restored |
+| Long reads from many clients may get `TRYAGAIN` (dc6e868) | The old test held a speed, not a promise. A refusal must now have waited for its deadline |
+
+### The last pass for 0.3.0
+
 ## Not covered
 
 Wrong clocks, which only the simulator has; power loss, beyond the runs above; removing data nodes, which only the simulator
