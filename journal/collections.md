@@ -161,6 +161,17 @@ full load was not run. The limit is now the loop's thread, not the disk. A `ZADD
 earnest), because one new member in 18 passes its filter and needs a leaf. Each run touches three pages a member that are
 out of the processor's caches. A run that goes on where it met a cold page, in place of starting again, is the next thing to try.
 
+**Serving just after a load is not shown to have gained.** Half `ZINCRBY`, half ranks and pages; no run held its rate, and all
+were on machines short of cores and disk.
+
+| members, memory, offered a second | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| about 11 and 12 million, 256 MB, 20,000 | all answered, read p99 of 1 s | 15% answered. It ran while two other loads used the disk, and 0.2.0 after they had ended |
+| 3.6 and 4 million, 128 MB, 10,000, at the same time | 45% answered | 59% answered, with a tenth fewer disk reads |
+
+**Small loads can be slower.** In 128 MB the first 2 million took 50 s against 28 s, with 55 checkpoints against 2, since changed
+records now have a smaller share of the cache. Buffering that begins sooner in a small node was not tried.
+
 **A set that fits in memory is not buffered.** With one level of buffers on a board of a million (`board_bench`, a busy
 machine), an increment took 5.2 µs against 4.2, a rank 3.2 against 2.5 and a page 4.8 against 2.5: a walk merges each leaf
 with its changes first. Reads in a cache of 12 MB did fall, from 0.26 to 0.19 an operation.
