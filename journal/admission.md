@@ -48,7 +48,7 @@ Admission did not slow `game`: 48.2, 49.2, 46.3 and 48.1 µs an operation before
 
 ## Charging by bytes
 
-`cost_test.cc` blows up random commands and compares their processor time and peak allocation with what they were charged. Its first runs found, as multiples of the charge:
+`cost_test.cc` blows up random commands and compares their processor time and peak allocation with what they were charged. Searches of up to 16,000 operations found, as multiples of the charge:
 
 | what | time | cure |
 | --- | --- | --- |
@@ -56,7 +56,12 @@ Admission did not slow `game`: 48.2, 49.2, 46.3 and 48.1 µs an operation before
 | `LCS` with an empty string, `SORT` of long elements | 69, 22 | memory that is charged costs units too |
 | `KEYS` and `RANDOMKEY` among few keys, which walk 1,024 empty parts | 45 | a scan pays for the parts that it crosses |
 | a reply that hits its limit, and so was never charged | 26 | it is charged, and a small allowance bounds bytes as well |
+| `HINCRBYFLOAT` of 2,000 digits | 36 | digits are charged |
+| errors in a transaction, which we first took for the cost of `GEORADIUS` | 22 | an error costs 8 units |
 | `ZUNION` of thousands of keys: 570 bytes each, uncharged | | charged |
+
+Still over 8 times their charge, on a busy machine: `LCS` with a very short string and `RANDOMKEY`, at 8 to 11. A script's command can
+build a reply of half the byte limit before it is charged; the cache is now told as it grows.
 
 ## The default limits
 

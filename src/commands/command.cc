@@ -10,7 +10,8 @@
 namespace lockstep::commands {
 namespace {
 
-constexpr size_t kBytesPerArgument = 64;  // looking at one takes as long as passing over that many
+constexpr size_t kBytesPerError = 8 * kKiB;  // wording and throwing one takes as long as passing over that many
+constexpr size_t kBytesPerArgument = 64;     // looking at one takes as long as passing over that many
 
 // Finds a top-level name in about one probe, without copying it.
 class Table {
@@ -169,6 +170,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     if (context.events != nullptr) context.events->truncate(events_before);
     reply.rewind(reply_start);
     reply.error(error.text);
+    context.txn.charge_pass(kBytesPerError);
     return false;
   }
 }

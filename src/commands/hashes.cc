@@ -97,6 +97,7 @@ void hincrbyfloat(Call& call) {
       to_long_double(hash.get(call.args[2]).value_or("0"), "ERR hash value is not a float") + increment;
   if (!std::isfinite(sum)) refuse(kNotFinite);
   const Bytes text = format_long_double(sum);
+  call.txn().charge_pass(text.size() * kKiB / 4);  // printing digits is slow
   hash.set(call.args[2], text);
   hash.changed("hincrbyfloat");
   call.reply.bulk(text);

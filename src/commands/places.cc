@@ -253,7 +253,6 @@ class Search {
       uint64_t step = any_ ? std::min<uint64_t>(limit_, end) : end;
       for (uint64_t rank = places_.count_below(cell.first); rank < end && !(any_ && matches.size() == limit_);
            step *= 2) {
-        call_.txn().charge_pass(std::min(step, end - rank) * kKiB);  // a distance takes as long as a kilobyte
         places_.each({rank, std::min(step, end - rank)}, types::Direction::kForward, consider);
         rank += step;
       }
