@@ -15,7 +15,7 @@ using keyspace::Type;
 
 void reply_value(Call& call, String string) {
   if (string) {
-    call.reply.bulk(string.read());
+    call.reply.joined_bulk(string.read_parts());
   } else {
     call.reply.null();
   }
@@ -70,17 +70,39 @@ class Lifetime {
   View argument_;
 };
 
-void set(Call& call) {
+// The options that SET and MSETEX share.
+struct Terms {
   Lifetime lifetime;
   bool if_absent = false;
   bool if_present = false;
+  std::optional<View> if_equal;
+
+  bool take(Options& options) {
+    if (lifetime.take(options, "keepttl")) return true;
+    if (!if_present && !if_equal && options.take("nx")) return if_absent = true;
+    if (!if_absent && !if_equal && options.take("xx")) return if_present = true;
+    return false;
+  }
+  bool conditional() const { return if_absent || if_present || if_equal; }
+  bool allow(const Object& old) const { return old ? !if_absent : !if_present; }
+  void set(Call& call, View key, View value, UnixMs deadline) const {
+    (lifetime.timed() ? put_expiring : put)(call, key, value, deadline);
+  }
+};
+
+bool equals(Call& call, String string, View value) {
+  if (!string || string.size() != value.size()) return false;
+  charge_pass(call, value.size());
+  return string.read() == value;
+}
+
+void set(Call& call) {
+  Terms terms;
   bool get = false;
   for (Options options(call.args, 3); options.more();) {
-    if (lifetime.take(options, "keepttl")) continue;
-    if (!if_present && options.take("nx")) {
-      if_absent = true;
-    } else if (!if_absent && options.take("xx")) {
-      if_present = true;
+    if (terms.take(options)) continue;
+    if (call.context().catalog.behaviour >= 2 && !terms.conditional() && options.take("ifeq", 1)) {
+      terms.if_equal = options.next();
     } else if (options.take("get")) {
       get = true;
     } else {
@@ -88,15 +110,46 @@ void set(Call& call) {
     }
   }
   const View key = call.args[1];
-  UnixMs deadline = lifetime.deadline(call);
-  if (if_absent || if_present || get || lifetime.plain()) {
-    const Object old = get ? call.db.find(key, Type::kString) : call.db.find(key);
+  UnixMs deadline = terms.lifetime.deadline(call);
+  if (terms.conditional() || get || terms.lifetime.plain()) {
+    const Object old = get || terms.if_equal ? call.db.find(key, Type::kString) : call.db.find(key);
     if (get) reply_value(call, {call.db, key, old});
-    if (old ? if_absent : if_present) return get ? void() : call.reply.null();
-    if (old && lifetime.plain()) deadline = old.deadline();
+    if (!terms.allow(old) || (terms.if_equal && !equals(call, {call.db, key, old}, *terms.if_equal))) {
+      return get ? void() : call.reply.null();
+    }
+    if (old && terms.lifetime.plain()) deadline = old.deadline();
   }
-  (lifetime.timed() ? put_expiring : put)(call, key, call.args[2], deadline);
+  terms.set(call, key, call.args[2], deadline);
   if (!get) call.reply.ok();
+}
+
+void delifeq(Call& call) {
+  const bool equal = equals(call, {call.db, call.args[1]}, call.args[2]);
+  if (equal) delete_key(call, call.args[1]);
+  call.reply.integer(equal ? 1 : 0);
+}
+
+void find_counted_pairs(Args args, Visitor<void(size_t index)> visit) {
+  const int64_t pairs = parse_integer(args[1]).value_or(0);
+  if (pairs > std::ssize(args) / 2 - 1) return;
+  for (int64_t pair = 1; pair <= pairs; ++pair) visit(2 * pair);
+}
+
+void msetex(Call& call) {
+  const size_t end = 2 + 2 * to_integer_in(call.args[1], 1, INT32_MAX, "ERR invalid numkeys value or out of range");
+  if (end > call.args.size()) refuse(kSyntaxError);
+  Terms terms;
+  for (Options options(call.args, end); options.more();) {
+    if (!terms.take(options)) refuse(kSyntaxError);
+  }
+  const UnixMs deadline = terms.lifetime.deadline(call);
+  bool allowed = true;
+  for (size_t i = 2; i < end && terms.conditional(); i += 2) allowed &= terms.allow(call.db.find(call.args[i]));
+  for (size_t i = 2; i < end && allowed; i += 2) {
+    const Object old = terms.lifetime.plain() ? call.db.find(call.args[i]) : Object();
+    terms.set(call, call.args[i], call.args[i + 1], old ? old.deadline() : deadline);
+  }
+  call.reply.integer(allowed ? 1 : 0);
 }
 
 template <TimeUnit kUnit>
@@ -221,16 +274,18 @@ void getrange(Call& call) {
   String string(call.db, call.args[1]);
   const Extent extent = clamp_extent(first, last, string.size());
   const bool reversed = first < 0 && last < 0 && first > last;
-  call.reply.bulk(string.read(extent.first, reversed ? 0 : extent.count));
+  call.reply.joined_bulk(string.read_parts(extent.first, reversed ? 0 : extent.count));
 }
 
 constexpr KeySpec kPairs{1, -1, 2};
+constexpr KeySpec kCountedPairs{.find = find_counted_pairs};
 constexpr uint32_t kAdds = kWrite | kGrows;
 
 constexpr auto kCommands = std::to_array<Command>({
     {"append", append, 3, kAdds | kFast, kOneKey, "key value", "Adds bytes to the end of a string."},
     {"decr", decr, 2, kAdds | kFast, kOneKey, "key", "Subtracts one from an integer."},
     {"decrby", decrby, 3, kAdds | kFast, kOneKey, "key decrement", "Subtracts from an integer."},
+    {"delifeq", delifeq, 3, kWrite | kFast | kSince2, kOneKey, "key value", "Deletes a string if it has that value."},
     {"get", get, 2, kRead | kFast, kOneKey, "key", "Gives a string."},
     {"getdel", getdel, 2, kWrite | kFast, kOneKey, "key", "Gives a string and deletes it."},
     {"getex", getex, -2, kWrite | kFast, kOneKey,
@@ -245,13 +300,17 @@ constexpr auto kCommands = std::to_array<Command>({
      "Finds the longest common subsequence of two strings."},
     {"mget", mget, -2, kRead | kFast, kAllKeys, "key [key ...]", "Gives several strings."},
     {"mset", mset, -3, kAdds, kPairs, "key value [key value ...]", "Sets several strings at once."},
+    {"msetex", msetex, -4, kAdds | kSince2, kCountedPairs,
+     "numkeys key value [key value ...] [NX | XX] [EX seconds | PX milliseconds | EXAT unix-time-seconds | PXAT "
+     "unix-time-milliseconds | KEEPTTL]",
+     "Sets several strings at once, with one lifetime."},
     {"msetnx", msetnx, -3, kAdds, kPairs, "key value [key value ...]",
      "Sets several strings if none of the keys exists."},
     {"psetex", setex<kMilliseconds>, 4, kAdds, kOneKey, "key milliseconds value",
      "Sets a string with a lifetime in milliseconds."},
     {"set", set, -3, kAdds, kOneKey,
-     "key value [NX | XX] [GET] [EX seconds | PX milliseconds | EXAT unix-time-seconds | PXAT unix-time-milliseconds | "
-     "KEEPTTL]",
+     "key value [NX | XX | IFEQ value] [GET] [EX seconds | PX milliseconds | EXAT unix-time-seconds | PXAT "
+     "unix-time-milliseconds | KEEPTTL]",
      "Sets a string, whatever the key held."},
     {"setex", setex<kSeconds>, 4, kAdds, kOneKey, "key seconds value", "Sets a string with a lifetime in seconds."},
     {"setnx", msetnx, 3, kAdds | kFast, kOneKey, "key value", "Sets a string if the key does not exist."},

@@ -29,20 +29,24 @@ void append_header(Bytes* out, char type, int64_t number) {
   out->append(header.data(), put_header(header.data(), type, number) - header.data());
 }
 
+void append_parts(Bytes* out, std::span<const View> parts, size_t bytes) {
+  if (out == nullptr) return;
+  // Grown once: left to itself, the line end after a huge value would double the buffer.
+  const size_t needed = out->size() + kHeaderBytesMax + bytes + 2;
+  if (needed > out->capacity()) out->reserve(needed + needed / 64);
+  append_header(out, '$', static_cast<int64_t>(bytes));
+  for (const View part : parts) out->append(part);
+  out->append("\r\n", 2);
+}
+
 void append_bulk(Bytes* out, View bytes) {
   if (out == nullptr) return;
   // One append of a short string that was put together on the stack costs less than three.
   constexpr size_t kShortBytes = 96;
+  if (bytes.size() > kShortBytes) return append_parts(out, {&bytes, 1}, bytes.size());
   std::array<char, kHeaderBytesMax + kShortBytes + 2> stack;
   char* end = put_header(stack.data(), '$', static_cast<int64_t>(bytes.size()));
-  if (bytes.size() <= kShortBytes) {
-    out->append(stack.data(), put(put(end, bytes), "\r\n") - stack.data());
-    return;
-  }
-  // Grown once: left to itself, the line end after a huge value would double the buffer.
-  const size_t needed = out->size() + kHeaderBytesMax + bytes.size() + 2;
-  if (needed > out->capacity()) out->reserve(needed + needed / 64);
-  out->append(stack.data(), end - stack.data()).append(bytes).append("\r\n", 2);
+  out->append(stack.data(), put(put(end, bytes), "\r\n") - stack.data());
 }
 
 void append_line(Bytes* out, char type, View text) {
@@ -134,6 +138,15 @@ void Reply::bulk(View bytes) {
   weigh(bytes.size());
   append_bulk(resp2_, bytes);
   append_bulk(resp3_, bytes);
+}
+
+void Reply::joined_bulk(std::span<const View> parts) {
+  if (parts.size() == 1) return bulk(parts[0]);
+  size_t bytes = 0;
+  for (const View part : parts) bytes += part.size();
+  weigh(bytes);
+  append_parts(resp2_, parts, bytes);
+  append_parts(resp3_, parts, bytes);
 }
 
 void Reply::real(double value) {

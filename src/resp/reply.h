@@ -35,6 +35,7 @@ class Reply {
   void error(View text);   // starts with its code: "ERR ..."
   void integer(int64_t value);
   void bulk(View bytes);
+  void joined_bulk(std::span<const View> parts);
   void real(double value);  // RESP2: a bulk string
   void boolean(bool value);
   void big_number(View digits);

@@ -70,7 +70,14 @@ std::optional<Bytes> forbidden(const commands::Command& command, Host& host) {
   return host.rules.forbidden(command, host.args);
 }
 
+// Then a script must see what it would on an older node.
+bool is_too_new(const commands::Command* command, const Host& host) {
+  return command != nullptr && command->has(commands::kSince2) && host.scope->context.catalog.behaviour < 2;
+}
+
 std::optional<Bytes> objection(const commands::Command* command, Host& host) {
+  if (is_too_new(command != nullptr ? command : commands::find_command(host.args[0]), host))
+    return "ERR Unknown command called from script";
   if (command == nullptr) {
     return commands::unknown(host.args).starts_with("ERR unknown")
                ? "ERR Unknown command called from script"
@@ -152,7 +159,8 @@ int acl_check_cmd(lua_State* lua) {
   if (const View error = take_arguments(lua, host); !error.empty()) raise_reply(lua, error);
   const commands::Command* command = commands::lookup(host.args);
   if (command == nullptr) command = commands::find_command(host.args[0]);
-  if (command == nullptr) raise_reply(lua, "ERR Invalid command passed to server.acl_check_cmd()");
+  if (command == nullptr || is_too_new(command, host))
+    raise_reply(lua, "ERR Invalid command passed to server.acl_check_cmd()");
   lua_pushboolean(lua, forbidden(*command, host) ? 0 : 1);
   return 1;
 }

@@ -34,6 +34,10 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
     return session.in_multi() ? "ERR inside MULTI, ONCE goes before EXEC and nothing else"
                               : fmt::format("ERR ONCE cannot wrap '{}'", call.command->name);
   }
+  if (call.command->has(commands::kSince2) && call.clients.backend.behaviour() < 2 &&
+      (session.in_multi() || !call.clients.read_refusal())) {
+    return fmt::format("ERR '{}' can be used once every node has been upgraded", call.command->name);
+  }
   if (session.rules != nullptr) {
     if (reaches_beyond_arguments(*call.command) && call.clients.backend.behaviour() < 2 &&
         !call.clients.read_refusal()) {
