@@ -43,7 +43,8 @@ def test_deleting_many_large_cold_values(make_cluster):
 def test_the_largest_operations_on_a_cache_full_of_unwritten_records(full_node):
     client = full_node
     for _ in range(2):
-        assert "too much work" in str(client.ask("MGET", "big", "big2", "big3"))
+        assert [len(value) for value in client("MGET", "big", "big2", "big3")] == [BIG] * 3
+        assert "too much work" in str(client.ask("EVAL_RO", "redis.call('MGET', 'big', 'big2', 'big3')", 0))
         fill(client)
         assert isinstance(client.ask("EVAL", "local t = {} while true do t = {t} end", 0), Error)
         fill(client)

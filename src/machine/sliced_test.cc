@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "testing/machine_rig.h"
+
+namespace lockstep::machine {
+namespace {
+
+using testing::MachineRig;
+using testing::split;
+using testing::WrittenLog;
+
+TEST(Sliced, ReadsSeeTheStateBeforeAWriteThatIsUnderWay) {
+  WrittenLog log;
+  log.write({split("MSET first 0 cold 0")});
+  sim::World world(1);
+  MachineRig rig(world, {.read_delay = 5ms});
+  rig.play(log);
+  rig.go_cold();
+  EXPECT_EQ(rig.read("GET first"), R"("0")");
+
+  world.chaos().force("a long operation pauses", 1);
+  log.write({{"EVAL",
+              "redis.call('SET', 'new', 1) redis.call('SWAPDB', 0, 1) redis.call('SELECT', 1) redis.call('INCR', 'cold') "
+              "for i = 1, 5000 do redis.call('INCR', 'first') end redis.call('SWAPDB', 0, 1)",
+              "0"}});
+  rig.receive(log);
+  std::set<Bytes> seen;
+  int reads_within = 0;
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        if (rig.machine->applier().suspended()) {
+          seen.insert(rig.read("MGET first new"));
+          ++reads_within;
+        }
+        return rig.machine->state().position == log.entries.size();
+      },
+      1s));
+  EXPECT_GT(reads_within, 10);
+  EXPECT_EQ(seen, (std::set<Bytes>{R"(["0", nil])"}));
+  EXPECT_EQ(rig.read("MGET first new cold"), R"(["5000", "1", "1"])");
+}
+
+TEST(Sliced, AStreamedReplyIsOfOneStateWhateverIsWrittenBetweenItsParts) {
+  constexpr int kElements = 45'000;
+  WrittenLog log;
+  log.write({{"EVAL", "for i = 1, 45000 do redis.call('RPUSH', 'list', string.rep('a', 100)) end", "0"}});
+  sim::World world(1);
+  MachineRig rig(world, {.read_delay = 100us});
+  rig.play(log);
+  rig.go_cold();
+
+  const testing::Parsed parsed({split("LRANGE list 0 -1")});
+  Bytes out;
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  Backend::Waiter waiter{.wake = [](void*) {}, .takes_parts = true};
+  Outcome outcome;
+  world.chaos().force("everything goes cold", 1);
+  int parts = 0;
+  for (Backend::Read read; (read = rig.machine->read(parsed.request, 0, reply, waiter, outcome)) != Backend::Read::kDone;) {
+    ASSERT_NE(read, Backend::Read::kBroken);
+    if (read == Backend::Read::kPart) {
+      log.write({split(fmt::format("LSET list {} b", -++parts * 1000)), split("RPOP list 100")});
+      rig.play(log);
+      rig.checkpoint();
+    }
+    ASSERT_TRUE(world.run_until([&] { return !waiter.hold->waiting(); }, 10s));
+  }
+  EXPECT_GT(parts, 10);
+  Bytes expected = fmt::format("*{}\r\n", kElements);
+  for (int index = 0; index < kElements; ++index) expected += "$100\r\n" + Bytes(100, 'a') + "\r\n";
+  EXPECT_TRUE(out == expected);
+}
+
+}  // namespace
+}  // namespace lockstep::machine
