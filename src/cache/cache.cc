@@ -100,16 +100,10 @@ void Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<v
 }
 
 Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) {
-  Item* unpacked = packed_.take(key);
-  Item* item = unpacked != nullptr ? unpacked : heap_.make(key, 0);
+  Item* item = heap_.make(key, 0);
   table_bytes_ -= space.table.memory_bytes();
   space.table.insert(item);
   table_bytes_ += space.table.memory_bytes();
-  if (unpacked != nullptr) {
-    ++space.cached_records;
-    queues_[kMain].push(item);
-    return item;
-  }
   if (known_absent || !store_.may_hold(key)) {
     enqueue(item);
     return item;
@@ -188,8 +182,7 @@ void Cache::erase(const store::Key& key) {
     keep_for_versions(unknown, false);
     Item::destroy(unknown);
   }
-  if (find(key) == nullptr) admit(space(key.space), key, true);
-  install(key, std::nullopt);
+  find(key) == nullptr ? void(admit(space(key.space), key, true)) : void(install(key, std::nullopt));
   if (Item* item = find(key); !changed_.holds(item)) changed_.staying.add(item);
 }
 

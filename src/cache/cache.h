@@ -16,7 +16,6 @@
 #include "cache/ghosts.h"
 #include "cache/heap.h"
 #include "cache/hold.h"
-#include "cache/packed.h"
 #include "cache/queue.h"
 #include "cache/table.h"
 #include "cache/trickle.h"
@@ -175,7 +174,6 @@ class Cache final : private store::Store::Reader {
   SpaceSize total_;
   size_t table_bytes_ = 0;
   std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
-  Packed packed_{heap_};
   Ghosts ghosts_;
   Rng rounding_{0};
 

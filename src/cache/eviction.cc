@@ -5,7 +5,6 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kProbationShare = 16;  // one part in this many
-constexpr size_t kPackedShare = 3;
 constexpr size_t kSpareShare = 8;
 constexpr size_t kStepsAtLeisure = 12;
 constexpr int kImmovableSlabsMax = 16;
@@ -34,7 +33,7 @@ void Cache::set_budget(size_t bytes) {
 size_t Cache::used_bytes() const {
   return queues_[kProbation].bytes() + queues_[kMain].bytes() + queues_[kLeaving].bytes() + queues_[kSpare].bytes() +
          batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes() + load_bytes_ +
-         history_.memory_bytes() + packed_.memory_bytes();
+         history_.memory_bytes();
 }
 
 size_t Cache::unsaved_bytes_max() const {
@@ -67,7 +66,7 @@ void Cache::shrink_to(size_t bytes, size_t slack_bytes) {
   Queue& main = queues_[kMain];
   Queue& spare = queues_[kSpare];
   // Enough steps to wear down every item's uses; what is left after that is pinned or waits for a write.
-  const size_t steps_max = (kCreditMax + 4) * (probation.size() + main.size() + written_ + spare.size() + packed_.size());
+  const size_t steps_max = (kCreditMax + 4) * (probation.size() + main.size() + written_ + spare.size());
   for (size_t steps = 0; used_bytes() > bytes + (steps < kStepsAtLeisure ? 0 : slack_bytes); ++steps) {
     if (steps == steps_max) {
       stuck_bytes_ = used_bytes();
@@ -77,10 +76,6 @@ void Cache::shrink_to(size_t bytes, size_t slack_bytes) {
     if (written_ > 0) {
       --written_;
       step(queues_[kLeaving]);
-    }
-    if (packed_.size() > 0 && packed_.memory_bytes() > bytes / kPackedShare) {
-      packed_.drop_oldest();
-      continue;
     }
     const bool spare_is_full = spare_bytes() > spare_bytes_max(bytes);
     if (spare.size() > 0 && (spare_is_full || probation.size() + main.size() == 0)) {
@@ -101,12 +96,10 @@ void Cache::compact() {
   if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4)) return;
   immovable_bytes_ = 0;
   const auto can_move = [&](const Item& item) {
-    if (packed_.holds(item)) return true;
     return item.slot == 0 && item.loading == 0 && !frozen(&item) && !pins_.contains(item.hash) &&
            find(item.key()) == &item;
   };
-  const auto move = [&](Item* item) {
- packed_.holds(*item) ? packed_.move(item) : replace(space(item->space), item, heap_.copy(*item)); };
+  const auto move = [&](Item* item) { replace(space(item->space), item, heap_.copy(*item)); };
   for (int failures = 0; heap_.loose_bytes() > budget_bytes_ / kLooseShare;) {
     failures = heap_.empty_a_slab(can_move, move) ? 0 : failures + 1;
     if (failures < kImmovableSlabsMax) continue;
@@ -164,7 +157,6 @@ void Cache::expect_growth(size_t bytes) {
 
 void Cache::evict(Item* item) {
   if (SpaceState* state = find_space(item->space)) {
-    if (item->queue == kSpare && !ghosts_.holds(item->hash)) packed_.add(*item);
     windows_.keep(*item);
     state->cached_records -= item->present;
     table_bytes_ -= state->table.memory_bytes();

@@ -13,9 +13,7 @@ class Queue {
   Queue(const Queue&) = delete;
   Queue& operator=(const Queue&) = delete;
   ~Queue() {
-    for (Item* item : items_) {
-      if (item != nullptr) Item::destroy(item);
-    }
+    for (Item* item : items_) Item::destroy(item);
   }
 
   void push(Item* item) {
@@ -30,12 +28,8 @@ class Queue {
     Item* item = items_.front();
     items_.pop_front();
     ++front_place_;
-    bytes_ -= (item != nullptr ? item->allocation() : 0) + sizeof(Item*);
+    bytes_ -= item->allocation() + sizeof(Item*);
     return item;
-  }
-  void remove(const Item* item) {  // `pop` gives null in its place
-    items_[item->queue_place - front_place_] = nullptr;
-    bytes_ -= item->allocation();
   }
   void replace(const Item* old, Item* item) {
     item->queue = id_;
