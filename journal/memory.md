@@ -19,6 +19,36 @@ That alone was killed four ways, each found by running in a real cgroup:
 | 1,024 pipelined `SCAN`s | each had a listing under way, and every eviction was copied into each | four listings at a time, reused by the next step |
 | 10,000 connections | a socket's kernel memory is charged to the cgroup and is not resident size | the server reports it ([client-memory.md](client-memory.md)) |
 
+## Bounds that do not depend on sampling
+
+Ordinary commands still killed every node, and again at each restart. Each was a kind of memory that nothing counted, or that could not be dropped.
+
+| what | why | cure |
+| --- | --- | --- |
+| a bulk load of tiny keys; `EXPIRE` on 2,000 cold values of 300 KB | the whole cache could be changed records, and writing one takes 40 bytes more | changed records count with that, and may take only what leaves 64 MB for one operation; pending loads count too |
+| a script of 100,000 `INCR`s on a long key, beside a listener | each event copied the key | each string is kept once. Charging events would have changed outcomes, since only nodes with listeners make them |
+| a loop of `SET` and `FLUSHDB` | 16 KB of table for each new space | a table starts as one part |
+| a loop of `SWAPDB` | a closure for each change to the catalog | its undo saves words, and forgets repeats |
+
+None changes an outcome, so a cluster that 0.2.0 left unable to start recovers. To cover what nobody has thought of, the node reads
+the allocator's count of bytes at every 512 units and after each transaction, and measures itself after each megabyte. A long
+operation [runs on a fiber](versions.md), and waits there while the cache is over its budget and a write could help. Lua's heap is not the
+allocator's; leaving its charges out of that count took a node to 250 MB.
+
+Twenty extreme inputs on a full cache, one run each, peaked at 88 MB with `--memory 32mb`, when the cache was already empty. We first refused
+less than 128 MB, and took that back, since setups rely on small values. Instead, requests, client buffers and the bytes of the work limit
+shrink with the memory. **That is not enough below 128 MB:**
+
+| `--memory` | peak of most inputs | a script that publishes in a loop | 30 readers of largest values |
+| --- | --- | --- | --- |
+| 256 MB | 236 | 249 | 232 |
+| 64 MB | 61 | **93** | **107** |
+| 32 MB | **36**; 45 with many clients | **54**, and **87** just after | **61** |
+
+Still to scale are the work limit's units, which bound events, the feed's ring and backlog, and the store's buffers. Nor is 256 MB
+proved: an operation that pins small records in every slab stops compaction until it ends. The headroom of 32 MB stays, because a 17 MB
+entry arrives unannounced.
+
 ## Spills apart from checkpoints
 
 If every write to the store were a checkpoint, a full cache would force one about every second, and each would rewrite
@@ -42,9 +72,40 @@ left 25 MB smaller, in a heap full of holes, and each purge of the allocator hel
 is not purged, and a quarter of the holes, up to a 64th of the memory, counts as free. The cache went from about 145 to 170 MB,
 and misses from 21,700 to 19,500 a second (e006df7).
 
+That only hid them. Under pressure the node still evicted most of its cache to free a few pages. Items of up to 8 KB now lie in
+the cache's own slabs of 64 KB, with eight size classes to a doubling instead of four, and the cache empties slabs by moving items.
+
+## Size, and compression
+
+A model of the cache replayed one node's share of `game`: its reads, and twelve nodes' writes. Misses for each operation:
+
+| 165 MB unless said | `game` | Zipf 0.6 | 1% cold | 80% writes, fast turnover |
+| --- | --- | --- | --- | --- |
+| S3-FIFO | 0.144 | 0.228 | 0.062 | 0.147 |
+| with 190, 230 and 400 MB | 0.132, 0.121, 0.106 | | | |
+| half of it compressed | 0.135 | 0.194 | 0.052 | 0.145 |
+| uses weighted by size, leaving probation at two | 0.140 | 0.213 | 0.053 | 0.139 |
+| **the same at three** | 0.135 | 0.197 | 0.052 | 0.144 |
+
+Three quarters of `game`'s misses are first uses, which no cache avoids; we had guessed that memory was the main lever. More ghosts made
+it worse, and a smaller spare queue changed nothing. The weight is relative to the cache's own mean size, so no size is built in.
+Reads by clients and by apply were not told apart: a miss costs the same disk read in both.
+
+On a real node of 256 MB with a million players, at 60,000 operations a second of which 52% wrote; one run each, of 14 s after 36 s, on a busy machine:
+
+| disk reads, and microseconds of CPU, a command | `game` | Zipf 0.6 |
+| --- | --- | --- |
+| slabs, S3-FIFO | 0.154, 23.9 | 0.221, 23.6 |
+| **slabs, weighted by size** | 0.152, 22.2 | 0.197, 22.5 |
+| and a third of it compressed with LZ4 | 0.147, 24.2 | 0.212, 23.2 |
+
+The CPU figures are within this machine's noise, and the cache's size moved between 149 and 173 MB. Compression gained nothing that we could
+see, so the commit "Keep records that leave the main queue compressed" was taken back. In shorter runs, slabs and weights together
+took the cache from 160 to 172 MB, and reads from 0.172 and 0.177 to 0.165.
+
 ## The spare queue
 
-The last queue, of written records that can be dropped at once, is a quarter of the cache. It had filled with records that
+The last queue, of written records that can be dropped at once, was a quarter of the cache, and is now an eighth. It had filled with records that
 failed their probation. We replayed `game`'s keys through a model of the cache:
 
 | misses a second | `game` | Zipf 0.6 |
@@ -52,8 +113,6 @@ failed their probation. We replayed `game`'s keys through a model of the cache:
 | as it was | 29,600 | 48,500 |
 | **failed records only fill what room is left** (6bc0e13) | 26,300 | 41,300 |
 | and large records need more uses to stay | 24,700 | |
-
-The last was not built: it fits the cache to a mix of sizes, for a hundredth of a node's time.
 
 ## Huge pages
 

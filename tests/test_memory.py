@@ -1,7 +1,6 @@
 """A node whose cache is full stays inside its memory cgroup, whatever one operation asks for."""
 
 import os
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -66,16 +65,16 @@ SCRIPTS = [
 ]
 
 
-def test_the_least_memory_holds_whatever_scripts_make_beside_a_listener(make_cluster):
+def test_little_memory_holds_whatever_scripts_make_beside_a_listener(make_cluster):
     cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", "128mb"], cgroup_bytes=128 << 20)
     client = cluster.client()
     for first in range(0, 1_500_000, 1000):
         client("MSET", *(word for key in range(first, first + 1000) for word in (b"%d" % key, b"v")))
-    with ThreadPoolExecutor() as pool:
-        waiting = pool.submit(cluster.client(), "BLPOP", "jobs", 0)
-        for script in SCRIPTS:
-            reply = cluster.client().ask("EVAL", script, 0)
-            assert reply is None or "too much work" in str(reply) or str(reply).startswith("INDOUBT")
-        assert wait_until(lambda: cluster.client()("RPUSH", "jobs", "done")) == 1
-        assert waiting.result() == [b"jobs", b"done"]
-    assert client("GET", "1499999") == b"v"
+    listener = cluster.client()
+    listener("SUBSCRIBE", "unused")
+    for script in SCRIPTS:
+        while str(reply := cluster.client().ask("EVAL", script, 0)).startswith(("TRYAGAIN", "LOADING")):
+            pass  # it has not run: the last one is still under way
+        assert reply is None or "too much work" in str(reply) or str(reply).startswith("INDOUBT")
+    assert wait_until(lambda: cluster.client()("PUBLISH", "unused", "still there")) == 1
+    assert wait_until(lambda: cluster.client()("GET", "1499999")) == b"v"

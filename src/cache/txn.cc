@@ -16,6 +16,7 @@ constexpr size_t kMissesAlwaysAllowed = 4096;
 constexpr size_t kMissesPerRecordFound = 32;
 constexpr size_t kBudgetBytesPerMiss = kKiB;  // each takes about a quarter of that meanwhile
 constexpr size_t kMissesMaxAtLeast = 32'768;
+constexpr size_t kUndosBetweenPauses = 1024;
 constexpr size_t kSlotsKept = 1024;
 
 bool overlaps(View bytes, const Item& item) {
@@ -163,7 +164,7 @@ void Txn::pause() {
 }
 
 void Txn::grow(size_t bytes) {
-  expect_growth(bytes > kQuietBytes ? bytes : 0);
+  expect_growth(bytes);  // Lua has a heap of its own, which the allocator does not count
   pause();
 }
 
@@ -334,6 +335,8 @@ void Txn::rollback(Savepoint savepoint) {
     counted_total().add(unread_.back().size);
   }
   for (; undo_.size() > savepoint.records; undo_.pop_back()) {
+    // Not within a `catch`, since fibers share the thread's stack of caught exceptions. Giving up can wait.
+    if (undo_.size() % kUndosBetweenPauses == 0 && pause_ && !std::current_exception()) pause_();
     const Undo& undo = undo_.back();
     Slot& slot = *undo.slot;
     --slot.writes;
@@ -356,14 +359,20 @@ void Txn::commit() {
   end(true);
 }
 
-void Txn::abort() {
+// Aside, the copies are just thrown away.
+void Txn::undo_all() {
+  if (kind_ == Kind::kAside) undo_.clear();
   rollback({});
+}
+
+void Txn::abort() {
+  undo_all();
   end(false);
 }
 
 void Txn::abort_and_wait(Hold& hold) {
   CHECK(cold_ && kind_ != Kind::kShared);
-  rollback({});
+  undo_all();
   hold.let_go();
   hold.bytes_max_ = std::min(limit_.bytes, WorkLimit{}.bytes);  // a sweep has no limit of its own
   ++hold.waits_;

@@ -98,12 +98,14 @@ class Txn {
   void suspend_with(Suspend suspend) { suspend_ = std::move(suspend); }
   // Aside, this is called every few hundred units, and may let others run. It returns false to give up.
   void pause_with(Suspend pause) { pause_ = std::move(pause); }
+  void pause();  // for long work that was charged beforehand
   // From here on it is a read of any size: it has no limit on units, and records that it lets go stop counting.
   void stream() {
     streams_ = true;
     set_limit({UINT64_MAX, limit_.bytes});
   }
   bool streams() const { return streams_; }
+  void let_go_of_all();  // as Record::let_go, for every handle
 
   // Past this much work, hot or cold, it gives up, whatever its limit. That lasts until `begin`.
   void give_up_past(const WorkLimit& patience) {
@@ -234,7 +236,7 @@ class Txn {
   }
   [[noreturn]] void pass_bytes_max();
   void grow(size_t bytes);
-  void pause();
+  void undo_all();
   Record open(Space space, View name, bool known_absent, size_t expected_bytes);
   bool await_load(const store::Key& key, bool known_absent);
   Slot& add_slot(Item* item, SpaceState* space);

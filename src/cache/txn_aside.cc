@@ -32,11 +32,15 @@ Record Txn::open_aside(const store::Key& key, bool known_absent) {
     if (item != nullptr && item->loading != 0) lose_version();
     if (item != nullptr) break;
     SpaceState& state = cached_space(key.space);
+    if (&state != cache_.find_space(key.space)) {
+      known_absent = true;
+      break;
+    }
     item = state.table.find(key.hash, key.name);
     if (item == nullptr) item = cache_.admit(state, key, known_absent);
     if (item->loading == 0 || !await_load(key, known_absent)) break;
   }
-  if (item->loading != 0) {  // the cache's placeholder may be gone after the next pause
+  if (item == nullptr || item->loading != 0) {  // the cache's placeholder may be gone after the next pause
     item = placeholders_.emplace_back(cache_.heap_.make(key, 0));
     item->loading = 1;
   }
@@ -69,10 +73,20 @@ void Txn::let_go(Slot& slot) {
   free_slots_.push_back(&slot);
 }
 
+void Txn::let_go_of_all() {
+  if (!streams_) return;
+  for (Slot& slot : slots()) unpin(slot);
+  own_slots_.clear();
+  free_slots_.clear();
+  slot_count_ = 0;
+  bytes_ = 0;
+}
+
 SpaceState& Txn::cached_space(Space space) {
   if (SpaceState* state = cache_.find_space(space)) return *state;
   if (version_ != nullptr && version_->size(space).records > 0) lose_version();
-  return cache_.space(space);
+  // It was empty, and may have been dropped since, which nothing must undo. Only apply knows that it has not.
+  return version_ != nullptr && fingerprint_ == nullptr ? counted_space(space) : cache_.space(space);
 }
 
 void Txn::lose_version() {
@@ -92,13 +106,14 @@ void Txn::end_aside(bool committed) {
   for (Slot& slot : slots()) {
     if (committed) slot.cached->note_use();
     if (slot.item == slot.cached) continue;
-    if (slot.writes == 0) {
+    if (!committed || slot.writes == 0) {
       Item::destroy(slot.item);
       continue;
     }
     CHECK(writes);
     SpaceState& state = cache_.space(slot.item->space);
     Item* cached = state.table.find(slot.item->hash, slot.item->name());
+    if (cached == nullptr) cached = cache_.admit(state, slot.item->key(), true);
     CHECK(cached == slot.cached || slot.cached->loading != 0);  // nobody else has committed since the version
     state.cached_records = state.cached_records + slot.item->present - cached->present;
     install(slot, state, cached);

@@ -118,6 +118,18 @@ TEST(Version, IsLostByAReaderThatWantsWhatWasDroppedUnread) {
   }
 }
 
+TEST(Version, DoesNotBringBackASpaceThatWasFilledAndDroppedAfterIt) {
+  CacheRig rig(1, kMiB);
+  Version version(rig.cache, nullptr);
+  rig.put("flushed", "v");
+  rig.transact([&] { rig.txn.drop(kSpace); });
+  Txn aside(rig.cache, Txn::Kind::kAside);
+  aside.read_from(&version);
+  rig.transact(aside, [&] { EXPECT_FALSE(aside.find(kSpace, "other").exists()); });
+  rig.go_cold();
+  EXPECT_EQ(rig.store.record_count(), 0);
+}
+
 TEST(SharedTxn, ReadsWhatIsInMemoryAndStartsNoDiskRead) {
   CacheRig rig(1, kMiB);
   rig.put("cold", "v");

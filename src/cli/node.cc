@@ -86,11 +86,22 @@ class Node final : public Verb {
     serving_.cpu_time = io::cpu_time;
     serving_.password_file = process_.password_file();
     serving_.memory_bytes = options_.memory_bytes;
-    serving_.buffer_bytes = std::max<size_t>(serving_.buffer_bytes, options_.memory_bytes / 16);
+    fit_clients_to_memory();
     serving_.connections_max =
         std::clamp<size_t>(options_.memory_bytes / (256 * kKiB), serving_.connections_max, kConnectionsMax);
     serving_.log_replicas = options_.replicas.size();
     return {};
+  }
+
+  // A request is in memory several times over on its way through the log, so a small node takes only smaller ones.
+  void fit_clients_to_memory() {
+    constexpr size_t kProgramBytes = 16 * kMiB;
+    constexpr size_t kMemoryBytesPerRequestByte = 9;
+    constexpr size_t kRequestBytesPerArgument = 24;
+    resp::RequestLimits& limits = serving_.request_limits;
+    limits.bytes = std::min<size_t>(limits.bytes, (options_.memory_bytes - kProgramBytes) / kMemoryBytesPerRequestByte);
+    limits.arguments = std::min<size_t>(limits.arguments, limits.bytes / kRequestBytesPerArgument);
+    serving_.buffer_bytes = std::max<size_t>(2 * limits.bytes, options_.memory_bytes / 16);
   }
 
   Process process_;

@@ -228,7 +228,13 @@ bool Applier::is_current_sweep() const {
 
 // A read that is still finishing could not have the records that a later flush or overwrite discards.
 bool Applier::yields_to_riders() const {
-  return listener_.has_late_riders() && (state_.version >= yielding_through_ || env_.loop.now() < yielding_until_);
+  return listener_.has_late_riders() && (state_.version >= yielding_through_ || yielded_ < kRiderWaitMax);
+}
+
+// Long operations come in runs, as in a bulk load, and beginning each of them twice would double its cost.
+bool Applier::is_like_last_long(const Queued& queued) const {
+  return queued.bytes.size() < 2 * last_long_bytes_ && 2 * queued.bytes.size() > last_long_bytes_ &&
+         Depths::kind_of(operation_.request) == last_long_kind_;
 }
 
 bool Applier::is_void(const Queued& queued) const {
@@ -244,13 +250,15 @@ bool Applier::run_in_turn(Queued& queued) {
   const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
   const Instant start = heavy ? env_.loop.now() : Instant();
   if (queued.discards && yields_to_riders()) {
+    yielded_ += env_.loop.now() - rested_at_;
     pump_->after(kRiderPollPeriod);
     return false;
   }
   const auto make_hold = [&]() -> cache::Hold& { return hold_of(queued, state_.version + 1); };
   const bool planned = operation_.request.terms && operation_.request.terms->plan;
   if (planned && !heavy && !queued.hold && !runner_.load_keys(operation_.request, make_hold)) return false;
-  queued.is_long = queued.is_long || heavy || stubborn || env_.chaos.sometimes("an operation seems long");
+  queued.is_long = queued.is_long || is_like_last_long(queued) || heavy || stubborn ||
+                   env_.chaos.sometimes("an operation seems long");
   std::optional<Runner::End> end;
   if (!queued.is_long) end = execute(runner_, queued, state_.version + 1, Runner::Purpose::kApply);
   queued.is_long = queued.is_long || end == Runner::End::kGaveUp;
@@ -260,7 +268,7 @@ bool Applier::run_in_turn(Queued& queued) {
     queued.discards = true;
     if (state_.version >= yielding_through_) {
       yielding_through_ = state_.version + operations_.size();
-      yielding_until_ = env_.loop.now() + kRiderWaitMax;
+      yielded_ = {};
     }
     pump_->after(kRiderPollPeriod);
     return false;
@@ -302,8 +310,7 @@ void Applier::hear(feed::Incarnation origin, View detail) {
 
 // If its keys are all in memory it needs more than them, and so may others of its kind that were let through.
 void Applier::note_stall() {
-  static const bool kListsOnly = std::getenv("LOCKSTEP_LISTS_ONLY") != nullptr;  // NOLINT(concurrency-mt-unsafe)
-  if (kListsOnly || operation_.kind != Kind::kRequest || !runner_.has_keys(operation_.request)) return;
+  if (operation_.kind != Kind::kRequest || !runner_.has_keys(operation_.request)) return;
   if (depths_.went_deep(Depths::kind_of(operation_.request))) scouted_ = 0;
   rehearsal_due_ = state_.version < std::exchange(delayed_, state_.version + operations_.size());
 }
@@ -386,6 +393,10 @@ std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspend
   if (stop != Lane::Stop::kOver) return std::nullopt;
   pin_.reset();
   CHECK(sliced_end_ != Runner::End::kGaveUp);
+  if (sliced_end_ == Runner::End::kDone) {
+    last_long_bytes_ = runner.txn().units() > kUnslicedWork.units ? queued.bytes.size() : 0;
+    last_long_kind_ = Depths::kind_of(operation_.request);
+  }
   state_.catalog = lane_.catalog();
   runner_.set_fingerprint(runner.fingerprint());
   runner.move_counts_to(runner_.counts());

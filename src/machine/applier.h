@@ -108,6 +108,7 @@ class Applier {
   bool step(Queued& queued);
   bool is_current_sweep() const;
   bool yields_to_riders() const;
+  bool is_like_last_long(const Queued& queued) const;
   bool is_void(const Queued& queued) const;
   void run_rider(Queued& rider);
   bool run_in_turn(Queued& queued);
@@ -149,9 +150,9 @@ class Applier {
   keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall
   bool rehearsal_due_ = false;
 
-  // The operations that were queued at a first yield share one deadline, so that yields cannot add up.
+  // The operations that were queued at a first yield share one allowance of time, so that yields cannot add up.
   keyspace::Version yielding_through_ = 0;
-  Instant yielding_until_;
+  Duration yielded_{0};
 
   Instant rested_at_;
   Duration heavy_time_{0};                // that the next operation has taken so far, if it is heavy
@@ -169,6 +170,8 @@ class Applier {
   keyspace::Events events_;
   const cache::Txn* ran_in_ = nullptr;  // the operation just applied
   Instant deadline_;                    // of this slice
+  size_t last_long_bytes_ = 0;          // of the last operation that was run in slices; 0 if that proved short
+  uint16_t last_long_kind_ = 0;
   std::optional<Pin> pin_;
   Runner::End sliced_end_ = Runner::End::kDone;
   Lane lane_{env_, cache_};

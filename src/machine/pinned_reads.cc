@@ -33,14 +33,14 @@ class PinnedReads::Read final : public ReadHold {
     CHECK(operation_.decode(bytes_));
     operation_.request.protocol = request.protocol;
     pin_.emplace(reads.cache_, reads.state_, !request.watches.empty(), [this] { reads_->schedule(*this); });
-    hold_.emplace(reads.cache_, [this] { reads_->schedule(*this); });
+    make_hold();
     reads.all_.push_back(member_);
   }
   ~Read() override { leave(); }
 
   bool waiting() const override { return progress_ == Progress::kWaiting; }
   bool is_pinned() const override { return true; }
-  bool is_under_way() const override { return lane_ != nullptr || (hold_ && hold_->waits() > 0); }
+  bool is_under_way() const override { return set_apart_; }
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
 
   void step(Instant deadline) {
@@ -93,9 +93,18 @@ class PinnedReads::Read final : public ReadHold {
   bool has_turn = false;
 
  private:
+  void make_hold() {
+    hold_.emplace(reads_->cache_, [this] { reads_->schedule(*this); });
+  }
+
   void start() {
     lane_ = reads_->take_lane();
     lane_->enter(*pin_);
+    if (long_ && !std::exchange(set_apart_, true)) {
+      // It keeps its turn while it waits for the disk, so few such holds compete for room.
+      make_hold();
+      hold_->set_apart();
+    }
     if (long_) lane_->start(suspends(), [this] { end_ = run(); });
   }
 
@@ -120,7 +129,6 @@ class PinnedReads::Read final : public ReadHold {
     const bool again = end == Runner::End::kCold || (end == Runner::End::kGaveUp && !long_);
     if (!again || has_sent_) return finish(end);
     reads_->give_back(std::move(lane_));
-    reads_->end_turn(*this);
     Bytes().swap(reply_);
     long_ = long_ || end == Runner::End::kGaveUp || suspends();
     reads_->schedule(*this);
@@ -159,6 +167,7 @@ class PinnedReads::Read final : public ReadHold {
   std::unique_ptr<Lane> lane_;
   Runner::End end_ = Runner::End::kDone;
   Progress progress_ = Progress::kWaiting;
+  bool set_apart_ = false;
   bool has_sent_ = false;
 
   Bytes reply_;

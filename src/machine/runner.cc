@@ -8,8 +8,8 @@ namespace {
 constexpr size_t kSharedReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
-constexpr uint64_t kMemoryBytesPerWorkByte = 6;
-constexpr uint64_t kWorkBytesMin = 21 * kMiB;  // lets a largest value be read
+constexpr uint64_t kMemoryBytesPerWorkByte = 5;
+constexpr uint64_t kProgramBytes = 16 * kMiB;
 
 Bytes over_limit_error(const cache::WorkLimit& limit) {
   return fmt::format(
@@ -29,7 +29,8 @@ Bytes large_write_error(uint64_t bytes_max) {
 // An operation can take two or three times the bytes that it is charged, and every node must have room for that.
 cache::WorkLimit work_limit_of(const keyspace::Catalog& catalog) {
   cache::WorkLimit limit = catalog.settings.work;
-  const uint64_t fitting = std::max(catalog.capacity.memory_bytes / kMemoryBytesPerWorkByte, kWorkBytesMin);
+  const uint64_t spare = std::max(catalog.capacity.memory_bytes, 2 * kProgramBytes) - kProgramBytes;
+  const uint64_t fitting = spare / kMemoryBytesPerWorkByte;
   if (catalog.behaviour >= 2) limit.bytes = std::min(limit.bytes, fitting);
   return limit;
 }

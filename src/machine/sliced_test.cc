@@ -21,10 +21,11 @@ TEST(Sliced, ReadsSeeTheStateBeforeAWriteThatIsUnderWay) {
   EXPECT_EQ(rig.read("GET first"), R"("0")");
 
   world.chaos().force("a long operation pauses", 1);
-  log.write({{"EVAL",
-              "redis.call('SET', 'new', 1) redis.call('SWAPDB', 0, 1) redis.call('SELECT', 1) redis.call('INCR', 'cold') "
-              "for i = 1, 5000 do redis.call('INCR', 'first') end redis.call('SWAPDB', 0, 1)",
-              "0"}});
+  log.write(
+      {{"EVAL",
+        "redis.call('SET', 'new', 1) redis.call('SWAPDB', 0, 1) redis.call('SELECT', 1) redis.call('INCR', 'cold') "
+        "for i = 1, 5000 do redis.call('INCR', 'first') end redis.call('SWAPDB', 0, 1)",
+        "0"}});
   rig.receive(log);
   std::set<Bytes> seen;
   int reads_within = 0;
@@ -58,7 +59,8 @@ TEST(Sliced, AStreamedReplyIsOfOneStateWhateverIsWrittenBetweenItsParts) {
   Outcome outcome;
   world.chaos().force("everything goes cold", 1);
   int parts = 0;
-  for (Backend::Read read; (read = rig.machine->read(parsed.request, 0, reply, waiter, outcome)) != Backend::Read::kDone;) {
+  for (Backend::Read read;
+       (read = rig.machine->read(parsed.request, 0, reply, waiter, outcome)) != Backend::Read::kDone;) {
     ASSERT_NE(read, Backend::Read::kBroken);
     if (read == Backend::Read::kPart) {
       log.write({split(fmt::format("LSET list {} b", -++parts * 1000)), split("RPOP list 100")});

@@ -110,7 +110,7 @@ bool Connection::may_produce() {
 }
 
 bool Connection::next_request() {
-  const resp::RequestLimits& limits = session_.logged_in ? kRequestLimits : kAnonymousLimits;
+  const resp::RequestLimits& limits = session_.logged_in ? clients_.options.request_limits : kAnonymousLimits;
   const auto [found, consumed] = parser_.parse(inbox_.rest(), limits, clients_.arguments);
   if (found != Found::kRequest) {
     inbox_.take(consumed);
@@ -137,8 +137,8 @@ void Connection::reject_unparsed(Found found) {
   } else if (found == Found::kOversized && !session_.logged_in) {
     reply().error("NOAUTH Authentication required. A request this long is not read before that.");
   } else if (found == Found::kOversized) {
-    reject(*this, fmt::format("ERR request too large: the limits are {} bytes and {} arguments", kRequestLimits.bytes,
-                              kRequestLimits.arguments));
+    reject(*this, fmt::format("ERR request too large: the limits are {} bytes and {} arguments",
+                              clients_.options.request_limits.bytes, clients_.options.request_limits.arguments));
   }
 }
 

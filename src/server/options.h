@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "io/cpu.h"
+#include "server/limits.h"
 
 namespace lockstep::server {
 
@@ -13,8 +14,9 @@ struct Options {
   // One user a line (see users.h), read again while the node runs. If empty, everyone is an administrator.
   Bytes password_file;
   size_t memory_bytes = 256 * kMiB;  // the whole process's, as INFO and CONFIG GET report it
-  size_t buffer_bytes = 24 * kMiB;   // for all clients' requests and replies together
-  size_t log_replicas = 3;           // how many there are, for WAITAOF
+  resp::RequestLimits request_limits = kRequestLimits;
+  size_t buffer_bytes = 24 * kMiB;  // for all clients' requests and replies together
+  size_t log_replicas = 3;          // how many there are, for WAITAOF
   size_t connections_max = 16384;
   // Called, between operations, when clients have taken notably more memory or connections have gone. It is told what
   // they cost beyond the process's resident memory: their sockets in the kernel, and room for large values to pass.

@@ -55,7 +55,7 @@ Values facts(const Options& options) {
           {"maxmemory-clients", fmt::to_string(options.buffer_bytes)},
           {"maxmemory-policy", "noeviction"},
           {"proto-max-bulk-len", fmt::to_string(cache::kValueBytesMax)},
-          {"client-query-buffer-limit", fmt::to_string(kRequestLimits.bytes)},
+          {"client-query-buffer-limit", fmt::to_string(options.request_limits.bytes)},
           {"appendonly", "yes"},
           {"appendfsync", "always"},
           {"save", ""},

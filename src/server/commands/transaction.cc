@@ -13,14 +13,14 @@ Transaction& transaction_of(Session& session) {
   return *session.transaction;
 }
 
-bool outgrows(const Transaction& transaction, resp::Args args) {
-  return transaction.weight() + Transaction::weight_of(args) > kRequestLimits.bytes ||
-         transaction.arguments() + args.size() > kRequestLimits.arguments;
+bool outgrows(const Transaction& transaction, resp::Args args, const resp::RequestLimits& limits) {
+  return transaction.weight() + Transaction::weight_of(args) > limits.bytes ||
+         transaction.arguments() + args.size() > limits.arguments;
 }
 
-Bytes too_large() {
-  return fmt::format("ERR transaction too large: the limits are {} bytes and {} arguments", kRequestLimits.bytes,
-                     kRequestLimits.arguments);
+Bytes too_large(const resp::RequestLimits& limits) {
+  return fmt::format("ERR transaction too large: the limits are {} bytes and {} arguments", limits.bytes,
+                     limits.arguments);
 }
 
 // A transaction cannot wait for memory, as its client may be holding back the rest until it gets replies.
@@ -53,7 +53,8 @@ void check_watch(Call& call) {
   if (call.session.in_multi()) refuse("ERR WATCH inside MULTI is not allowed");
   Transaction& transaction = transaction_of(call.session);
   transaction.unguarded = true;
-  if (outgrows(transaction, call.args)) refuse(too_large());
+  const resp::RequestLimits& limits = call.connection.clients().options.request_limits;
+  if (outgrows(transaction, call.args, limits)) refuse(too_large(limits));
 }
 
 void add_watches(Call& call, resp::Args keys, keyspace::Version version, UnixMs time) {
@@ -185,7 +186,8 @@ Flow queue_in_transaction(Call& call, const Handler& handler) {
       (call.command->has(commands::kLocal) && handler.at_once == nullptr)) {
     return reject(call.connection, "ERR Command not allowed inside a transaction");
   }
-  if (outgrows(transaction, call.args)) return reject(call.connection, too_large());
+  const resp::RequestLimits& limits = call.connection.clients().options.request_limits;
+  if (outgrows(transaction, call.args, limits)) return reject(call.connection, too_large(limits));
   make_room(call, transaction);
   transaction.queue(*call.command, call.args);
   transaction.strict = transaction.strict || call.strict;
