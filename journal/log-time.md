@@ -46,7 +46,9 @@ clock, and the nodes' median is one more vote.
 
 Two clocks that run at different rates do not say which is right. So while one replica of three is down, drift or a standstill of
 the leader's clocks goes into log time. And a leader whose clocks lose time while its followers' answers are late cannot see the
-loss until it exceeds that delay. Each is two faults at once. Wall clocks from the nodes would settle the first, but need a new message.
+loss until it exceeds that delay. Each is two faults at once.
+The simulator found the second: a standstill of 353 ms under late answers made a stamp lag by 262 ms. It now keeps delays under 100 ms
+at a standstill, so that case is open, not mended. A leader could doubt itself when its peers' clocks all seem to leap ahead. Wall clocks from the nodes would settle the first, but need a new message.
 
 ## Wrong guesses
 
@@ -84,3 +86,5 @@ All were found by simulators, not by thought.
    takes the middle. A jump was blamed on the peer when the delay changed direction at the same moment. And the round trip of a late
    answer was added to a reckoning that had come promptly, which then seemed to support a clock 334 ms ahead. Only the last was traced
    step by step; the others were read from the seeds' logs, and each has a unit test.
+8. *A jump is the lesser of the two ends' moves.* When a delay of 344 ms ended at the moment of a jump, so much of the jump was kept. A peer
+   whose wall clock agreed before the gap now also limits the time by its own reading.

@@ -157,7 +157,10 @@ void LogClock::settle_gap(const Witnesses& witnesses, size_t majority) {
     Duration error_max = kAgreeWithin + witness.trip();
     if (const auto found = before_gap_.find(*address); found != before_gap_.end()) {
       const Witness& before = found->second;
-      jump = std::min(before.wall - witness.wall, before.wall + before.trip() - *witness.wall_most);
+      const Offset most_before = before.wall + before.trip();
+      const Duration moved = std::min(before.wall - witness.wall, most_before - *witness.wall_most);
+      const bool was_slow = most_before + kAgreeWithin < time_;  // else its reading itself is a limit
+      jump = was_slow ? moved : std::max(jump, moved);
       error_max += before.trip();
     }
     const bool went_back = jump > gaps_ + error_max;  // then the fault is that clock's

@@ -137,6 +137,15 @@ TEST_F(Clocks, AJumpIsFoundThoughTheDelayTurnsRoundAtThatMoment) {
   EXPECT_NEAR(error_after(1s, {600, 0}), 0, kBeat / 1ms);
 }
 
+TEST_F(Clocks, AJumpIsFoundInFullThoughADelayEndsAtThatMoment) {
+  error_after(1s, {0, 0});
+  back_ = 400ms;
+  error_after(1s, {0, 0});
+  back_ = 0us;
+  steady_ += 2s;
+  EXPECT_EQ(error_after(kBeat, {2000, 0}), 0);
+}
+
 TEST_F(Clocks, ALeaderWhoseClocksDriftIsOutvoted) {
   for (const double drift : {0.5, -0.5}) {
     drift_ = drift;
