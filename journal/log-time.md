@@ -88,3 +88,5 @@ All were found by simulators, not by thought.
    step by step; the others were read from the seeds' logs, and each has a unit test.
 8. *A jump is the lesser of the two ends' moves.* When a delay of 344 ms ended at the moment of a jump, so much of the jump was kept. A peer
    whose wall clock agreed before the gap now also limits the time by its own reading.
+9. *The first majority to answer can settle a gap.* A follower whose wall clock was 415 ms slow answered first after a pause of a second, and
+   the leader took that much for a jump. It now waits up to 300 ms for the others before it believes in one. If the third is down, it still errs.

@@ -121,11 +121,9 @@ void LogClock::settle_doubt(const Address& self, const std::vector<Address>& rep
   const size_t answered = std::ranges::count_if(all, [](const auto& one) { return one.second.wall_most.has_value(); });
   const size_t majority = majority_of(replicas.size());
   if (answered < majority) return;
-  if (doubt_ == Doubt::kGap) {
-    settle_gap(all, majority);
-  } else if (!settle_election(all, majority, answered == replicas.size())) {
+  const bool all_answered = answered == replicas.size();
+  if (!(doubt_ == Doubt::kGap ? settle_gap(all, majority, all_answered) : settle_election(all, majority, all_answered)))
     return;
-  }
   doubt_ = Doubt::kNone;
   read_at_ = now_.steady;
   reckoning_ = {};
@@ -149,7 +147,7 @@ bool LogClock::settle_election(const Witnesses& witnesses, size_t majority, bool
 
 // Of the gap, as much counts as has passed for a majority. A change of delay moves only one end of what is known of a
 // clock, and a jump here moves both.
-void LogClock::settle_gap(const Witnesses& witnesses, size_t majority) {
+bool LogClock::settle_gap(const Witnesses& witnesses, size_t majority, bool all_answered) {
   Offsets jumps{0us};
   for (const auto& [address, witness] : std::span(witnesses).subspan(1)) {
     if (!witness.wall_most) continue;
@@ -166,7 +164,11 @@ void LogClock::settle_gap(const Witnesses& witnesses, size_t majority) {
     const bool went_back = jump > gaps_ + error_max;  // then the fault is that clock's
     jumps.push_back(jump > kAgreeWithin && !went_back ? std::min(jump, gaps_) : 0us);
   }
-  time_ -= ranked(jumps, majority, std::less{});
+  // The wrong clock may be that of the first to answer.
+  const Duration jump = ranked(jumps, majority, std::less{});
+  if (jump > 0us && !all_answered && now_.steady - steady_since_ <= kDisputePatience) return false;
+  time_ -= jump;
+  return true;
 }
 
 UnixMs LogClock::read(const Address& self, const std::vector<Address>& replicas) {

@@ -70,7 +70,7 @@ class LogClock {
   std::optional<Offset> nodes_reckoning();
   Offset vouched_for(const Witnesses& witnesses, size_t majority, bool at_most);
   bool settle_election(const Witnesses& witnesses, size_t majority, bool all_answered);
-  void settle_gap(const Witnesses& witnesses, size_t majority);
+  bool settle_gap(const Witnesses& witnesses, size_t majority, bool all_answered);
 
   UnixMs floor_;
   Now now_;

@@ -143,7 +143,16 @@ TEST_F(Clocks, AJumpIsFoundInFullThoughADelayEndsAtThatMoment) {
   error_after(1s, {0, 0});
   back_ = 0us;
   steady_ += 2s;
-  EXPECT_EQ(error_after(kBeat, {2000, 0}), 0);
+  EXPECT_EQ(error_after(400ms, {2000, 0}), 0);
+}
+
+TEST_F(Clocks, APauseIsNotTakenForAJumpOnTheWordOfOneSlowClock) {
+  error_after(1s, {0, 0, 0});
+  pass(1s, {0});
+  answer({0, -400});
+  EXPECT_TRUE(clock_.in_doubt());
+  answer({0, -400, 0});
+  EXPECT_EQ(error(), 0);
 }
 
 TEST_F(Clocks, ALeaderWhoseClocksDriftIsOutvoted) {
