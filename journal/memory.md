@@ -37,15 +37,17 @@ allocator's; leaving its charges out of that count took a node to 250 MB.
 
 Twenty extreme inputs on a full cache, one run each, peaked at 88 MB with `--memory 32mb`, when the cache was already empty. We first refused
 less than 128 MB, and took that back, since setups rely on small values. Instead, requests, client buffers and the bytes of the work limit
-shrink with the memory. **That is not enough below 128 MB:**
+shrink with the memory. **That is not enough at 128 MB or less:**
 
 | `--memory` | peak of most inputs | a script that publishes in a loop | 30 readers of largest values |
 | --- | --- | --- | --- |
 | 256 MB | 236 | 249 | 232 |
-| 64 MB | 61 | **93** | **107** |
+| 128 MB | 114 | 114 | **180**, then **145** |
+| 64 MB | 61 | **93** | **107**, then **72** |
 | 32 MB | **36**; 45 with many clients | **54**, and **87** just after | **61** |
 
-Still to scale are the work limit's units, which bound events, the feed's ring and backlog, and the store's buffers. Nor is 256 MB
+The readers' second figures are with a finished large reply keeping its turn until it is taken. Still to scale are what holds may keep,
+which is 64 MB at least, the work limit's units, which bound events, the feed's ring and backlog, and the store's buffers. Nor is 256 MB
 proved: an operation that pins small records in every slab stops compaction until it ends. The headroom of 32 MB stays, because a 17 MB
 entry arrives unannounced.
 

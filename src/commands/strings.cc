@@ -183,9 +183,15 @@ void getex(Call& call) {
 
 void mget(Call& call) {
   call.reply.array(call.args.size() - 1);
-  for (const View key : call.args.subspan(1)) {
+  for (size_t index = 1; index < call.args.size(); ++index) {
+    constexpr size_t kKeysAhead = 64;
+    if (call.txn().streams() && index + kKeysAhead < call.args.size()) {
+      call.txn().read_ahead(call.context().catalog.databases[call.db.index()].keys, call.args[index + kKeysAhead]);
+    }
+    const View key = call.args[index];
     const Object object = call.db.find(key);
     reply_value(call, {call.db, key, object && object.type() == Type::kString ? object : Object()});
+    call.txn().let_go_of_all();
   }
 }
 

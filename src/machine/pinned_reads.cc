@@ -70,6 +70,7 @@ class PinnedReads::Read final : public ReadHold {
     if (progress == Progress::kDone) outcome = outcome_;
     if (progress == Progress::kPart) {
       reply_.clear();
+      if (reply_.capacity() >= kLightBytes) reply_.shrink_to_fit();
       has_sent_ = true;
       progress_ = Progress::kWaiting;
       reads_->schedule(*this);
@@ -78,7 +79,9 @@ class PinnedReads::Read final : public ReadHold {
   }
 
   void finish(Runner::End end) {
-    leave();
+    // A large reply keeps its turn until it is taken, or such replies would pile up.
+    const bool holds_much = end == Runner::End::kDone && reply_.size() >= kLightBytes;
+    holds_much ? stop_running() : leave();
     progress_ = end == Runner::End::kDone         ? Progress::kDone
                 : has_sent_                       ? Progress::kBroken
                 : end == Runner::End::kNeedsTime  ? Progress::kNeedsTime
@@ -141,13 +144,17 @@ class PinnedReads::Read final : public ReadHold {
     lane_->runner().move_counts_to(reads_->counts_);
   }
 
-  void leave() {
-    if (reads_ == nullptr) return;
+  void stop_running() {
     if (lane_) reads_->give_back(std::move(lane_));
-    reads_->end_turn(*this);
     hold_.reset();
     pin_.reset();
     place.unlink();
+  }
+
+  void leave() {
+    if (reads_ == nullptr) return;
+    stop_running();
+    reads_->end_turn(*this);
     member_.unlink();
     reads_ = nullptr;
   }
