@@ -9,6 +9,7 @@ from .model import History, Violation, grouped
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
 CUT_OFF_S = 2
 SILENCE_S = 0.1  # for a node to notice that no more comes
+WAIT_S = 1.5  # after which a node begins to give up on a write
 EARLY_S, LATE_S = 0.25, 2
 RECOVERY_S, VOTING_S = 15, 2
 
@@ -42,8 +43,13 @@ def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
         if still.covers(read.node) and still.start + SILENCE_S < read.sent and read.received < still.end:
             return False
     writes = (later for later in behind if later.writes and later.sent < read.received)
-    # One that bounced in the log may be called off afterwards.
-    return any(write.in_doubt or write.outcome.startswith("NOTRUN this costly write") for write in writes)
+    # One that bounced in the log may be called off afterwards, and one that was sent later may still be in time.
+    return any(
+        write.in_doubt
+        or write.outcome.startswith("NOTRUN this costly write")
+        or (write.outcome == OK and write.sent > read.sent and read.received - read.sent > WAIT_S)
+        for write in writes
+    )
 
 
 def _may_be_full(history: History, call: Call) -> bool:
