@@ -41,3 +41,11 @@ Removals had the same gap: two copies were enough, though of five remaining node
 copies on half of those that stay, and asks for the checkpoints that it lacks.
 
 With the fix, the same 1,000 seeds pass.
+
+## A third history
+
+A later search found one more, in 1 of 600 seeds. A node installed a peer's checkpoint and reported it, and the log trimmed on
+that. The node was still collecting older entries for its tail, was told that they were gone, and began to replace the very copy
+that the log now relied on. A node whose copy reaches the log's start now just reads on from there.
+
+A node whose disk fails to keep that tail still replaces its copy. That counts as losing a disk.

@@ -30,6 +30,11 @@ void Node::distrust(Identity::Health health) {
 }
 
 void Node::on_trimmed(Position first) {
+  // A fetched checkpoint may be ahead of the entries that were being kept, and the log may have trimmed on its word.
+  if (usable() && applied() + 1 >= first) {
+    tail_.reset();
+    return soon(&Node::follow);
+  }
   log_info("the log starts at position {}, so this node needs a peer's data", first);
   log_is_trimmed_ = true;
   soon(&Node::replace_copy);

@@ -35,7 +35,8 @@ void Invariants::observe_replicas() {
 
 void Invariants::observe(const Member& node, Copy& copy) {
   copy.lost |= std::exchange(copy.disks_lost, node.disks_lost) != node.disks_lost;
-  copy.checkpoint = node.checkpoint();
+  // Or it found its copy wrong and crashed, with no event in between.
+  copy.lost |= std::exchange(copy.checkpoint, node.checkpoint()) > 0 && copy.checkpoint == 0;
   if (node.node() == nullptr) return;
   const feed::NodeState state = node.node()->state();
   copy.lost = state == feed::NodeState::kDiverged || (copy.lost && state != feed::NodeState::kServing);
