@@ -28,6 +28,10 @@ The data's size is not enough, since a changed record lies on disk twice until a
 | one operation | 12.5% |
 | a table being merged | 1.6%, or one largest record |
 
+**One term is missing.** No checkpoint fits inside an entry, so an entry that rewrites nearly all the data of a nearly full cluster holds it
+twice: up to 106% of `--disk`, by this sum. We have not seen it happen. Bouncing the entry's later writes once old and new came to 75% would close
+that, but when tried it turned pipelined `SETRANGE`s on a 16 MB disk into `INDOUBT`, in three runs of three. We did not find why, and left it out.
+
 ## The index
 
 The limit has to be the same on every node, so it cannot be the measured size, which depends on merges. It is a formula, fitted
