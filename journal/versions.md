@@ -49,7 +49,8 @@ starts in slices.
   records and fell back to one read at a time: 47 s, against 7.5 s before slices.
 - The first probe sent one read at a time at 1,000 a second. Each waited a slice of 1 ms, so it built its own queue and showed no gain.
 - A reader that looked into a space which had been empty at its pin made that space again, after a flush had dropped it. Eviction then
-  looked for the dropped items in the new table. One simulated seed in thousands found it.
+  looked for the dropped items in the new table. One simulated seed in thousands found the crash, though there it was a
+  write's outdated list of names that made the space again, so eviction and spills no longer rely on that never happening.
 
 ## Not done
 

@@ -240,10 +240,11 @@ bool Cache::wants_write() const {
 }
 
 void Cache::write(std::optional<Bytes> checkpoint, Task done) {
+  std::ranges::sort(dropped_);
   for (ChangeList* list : {&changed_.staying, &changed_.leaving}) {
     for (size_t index = dropped_.empty() ? 0 : list->items().size(); index-- > 0;) {
       const Item* item = list->items()[index];
-      if (find_space(item->space) == nullptr) list->remove(item);
+      if (std::ranges::binary_search(dropped_, item->space)) list->remove(item);
     }
   }
   // Nothing here or in `done` touches an item: thousands of cache misses in a row would show in every client's latency.

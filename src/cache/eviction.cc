@@ -156,7 +156,9 @@ void Cache::expect_growth(size_t bytes) {
 }
 
 void Cache::evict(Item* item) {
-  if (SpaceState* state = find_space(item->space)) {
+  // Looking ahead by an outdated list of names can make a dropped space again, without its old items.
+  SpaceState* state = find_space(item->space);
+  if (state != nullptr && state->table.find(item->hash, item->name(), 0) == item) {
     windows_.keep(*item);
     state->cached_records -= item->present;
     table_bytes_ -= state->table.memory_bytes();
