@@ -102,6 +102,7 @@ TEST_P(SameLog, GivesTheSameStateAndReplies) {
       return one.first == other.first && *one.second == *other.second;
     }));
   }
+  world.run_until([&] { return compared == tickets; }, 1s);  // a cold read may finish after the last write
   EXPECT_EQ(compared, tickets);
   EXPECT_GT(cramped.machine->applier().counters().scouted, 0);
 }
