@@ -138,6 +138,7 @@ class Donor::Gift final : public Conversation, public std::enable_shared_from_th
                               ended + rest * std::min(chunk->bytes(), Chunk::kBytesEnough) / Chunk::kBytesEnough;
                           self->offer(chunk);
                         });
+    if (!rests_) donor_.worker_->hurry();
   }
 
   void offer(const std::shared_ptr<Chunk>& chunk) {
