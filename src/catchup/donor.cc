@@ -21,9 +21,9 @@ constexpr uint64_t kRestfulBytesMin = 512 * kMiB;
 
 }  // namespace
 
-class Donor::Gift final : public Conversation, public std::enable_shared_from_this<Gift> {
+class Donor::Transfer final : public Conversation, public std::enable_shared_from_this<Transfer> {
  public:
-  Gift(Donor& donor, std::unique_ptr<wire::Link> link)
+  Transfer(Donor& donor, std::unique_ptr<wire::Link> link)
       : Conversation(donor.loop_, std::move(link)),
         donor_(donor),
         rests_(donor.source_.stored_bytes() >= kRestfulBytesMin),
@@ -103,7 +103,7 @@ class Donor::Gift final : public Conversation, public std::enable_shared_from_th
 
   void on_ended(const Status& cause) override {
     if (from_ || bytes_in_flight_ > 0) log_warning("stopped sending a copy of the data: {}", message_of(cause));
-    donor_.gifts_.remove(shared_from_this());
+    donor_.transfers_.remove(shared_from_this());
   }
 
   void give(const Message& message) {
@@ -114,7 +114,7 @@ class Donor::Gift final : public Conversation, public std::enable_shared_from_th
 
   void advance() {
     if (busy_ || !from_ || !snapshot_) return;
-    if (bytes_in_flight_ >= kBytesInFlightMax / std::max<size_t>(donor_.gifts_.size(), 2)) return;
+    if (bytes_in_flight_ >= kBytesInFlightMax / std::max<size_t>(donor_.transfers_.size(), 2)) return;
     busy_ = true;
     const Instant at = now();
     rested_at_ = std::max({rested_at_, paced_until_, at});
@@ -184,13 +184,13 @@ Donor::Donor(io::Loop& loop, Source source, uint64_t bytes_per_second)
 Donor::~Donor() = default;
 
 void Donor::on_entry_applied() {
-  for (const auto& gift : gifts_) gift->checkpoint_if_due();
+  for (const auto& transfer : transfers_) transfer->checkpoint_if_due();
 }
 
-void Donor::hang_up() { gifts_.clear(); }
+void Donor::hang_up() { transfers_.clear(); }
 
 void Donor::accept(std::unique_ptr<wire::Link> link) {
-  if (gifts_.size() < kReceiversMax) gifts_.push_back(std::make_shared<Gift>(*this, std::move(link)));
+  if (transfers_.size() < kReceiversMax) transfers_.push_back(std::make_shared<Transfer>(*this, std::move(link)));
 }
 
 }  // namespace lockstep::catchup

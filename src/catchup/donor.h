@@ -30,13 +30,13 @@ class Donor {
   uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
-  class Gift;
+  class Transfer;
 
   io::Loop& loop_;
   Source source_;
   uint64_t bytes_per_second_;
   uint64_t bytes_sent_ = 0;
-  std::list<std::shared_ptr<Gift>> gifts_;
+  std::list<std::shared_ptr<Transfer>> transfers_;
   std::unique_ptr<io::Worker> worker_;
 };
 

@@ -88,7 +88,7 @@ struct Standing {
   uint64_t log_bytes = 0;
   uint64_t retain_bytes = 0;
   Position checkpoint_wanted = 0;
-  std::optional<raft::Canvasser::Awaited> awaited;
+  std::optional<raft::PreVoter::Awaited> awaited;
   Counters counters;
   std::vector<NodeStanding> nodes;
   std::vector<Waiter> waiters;

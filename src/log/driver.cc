@@ -24,7 +24,7 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       storage_(storage),
       counters_(counters),
       damaged_(std::move(damaged)),
-      core_(options.address, stored.ballot, std::move(stored.log), now(), env.loop.entropy(), planted(env.chaos)),
+      core_(options.address, stored.hard_state, std::move(stored.log), now(), env.loop.entropy(), planted(env.chaos)),
       peers_(env.loop, endpoint, core_, [this] { wake(); }),
       branches_(env.loop, endpoint, options.zone, core_.log().tail(), kStrandedAfter),
       desk_(env.loop, endpoint, core_, branches_, census_, options, *this),
@@ -145,7 +145,7 @@ void Driver::feed_nodes() {
   if (!sequencer_) return;
   if (const auto answer = sequencer_->take_answer()) branches_.answer(*answer);
   if (sequencer_->take_reopened()) branches_.reroute(&*sequencer_, 0, feed::kLeaderFanout);
-  branches_.set_fanout(sequencer_->steward().leader_fanout());
+  branches_.set_fanout(sequencer_->member_manager().leader_fanout());
   if (!sequencer_->congested()) branches_.on_uncongested();
 }
 
@@ -201,8 +201,8 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   standing.awaited = core_.awaited();
   standing.counters.bytes_replicated = peers_.bytes_sent();
   if (sequencer_) {
-    standing.full = sequencer_->steward().outlook().full;
-    standing.checkpoint_wanted = sequencer_->steward().outlook().checkpoint_wanted;
+    standing.full = sequencer_->member_manager().outlook().full;
+    standing.checkpoint_wanted = sequencer_->member_manager().outlook().checkpoint_wanted;
     standing.counters.proposals += sequencer_->proposals();
   }
   if (!with_nodes) return;
@@ -234,7 +234,7 @@ Status Driver::remove_node(const RemoveNode& request) {
   const auto leader = settled_leader();
   if (!leader.ok()) return leader.status();
   if (core_.log().latest().find_seat(request.address) == nullptr) return {};
-  if (!request.force) RETURN_IF_ERROR(sequencer_->steward().check_removal(request.address));
+  if (!request.force) RETURN_IF_ERROR(sequencer_->member_manager().check_removal(request.address));
   (*leader)->append(raft::Remove{request.address, true});
   return absl::UnavailableError("the removal is not committed yet");
 }

@@ -45,12 +45,12 @@ Result<Description> inspect(io::Disk& disk, View directory, bool each_file, Visi
     return Description{.damage = contents->damage};
   }
   const raft::Log& log = contents->log;
-  const raft::Ballot& ballot = contents->saved.ballot;
+  const raft::HardState& hard_state = contents->saved.hard_state;
   Bytes text = fmt::format(
       "log replica of cluster {:016x}, format {}\nterm {}.{}{}\npositions {} to {}, the last in term {}.{} at "
       "{}\nreplicas {}\n",
-      contents->root.cluster, contents->root.version, ballot.term.epoch, ballot.term.round,
-      ballot.lost ? ", still catching up" : "", log.base().stamp.position + 1, log.last().position,
+      contents->root.cluster, contents->root.version, hard_state.term.epoch, hard_state.term.round,
+      hard_state.lost ? ", still catching up" : "", log.base().stamp.position + 1, log.last().position,
       log.last().term.epoch, log.last().term.round, format_time(log.latest_time()),
       fmt::join(log.latest().replicas, ","));
   for (const auto& [address, seat] : log.latest().seats) {

@@ -49,9 +49,9 @@ Result<Root> read_root(io::Disk& disk, View directory) {
   return std::move(*root);
 }
 
-Bytes ballot_path(View directory) { return fmt::format("{}/ballot", directory); }
+Bytes hard_state_path(View directory) { return fmt::format("{}/ballot", directory); }
 
-Status write_ballot(io::File& file, const SavedBallot& saved) {
+Status write_hard_state(io::File& file, const SavedHardState& saved) {
   const Bytes contents = serialize(saved);
   Bytes sealed;
   Encoder(sealed).fixed(hash64(contents)).string(contents);
@@ -61,15 +61,15 @@ Status write_ballot(io::File& file, const SavedBallot& saved) {
   return file.sync();
 }
 
-std::optional<SavedBallot> read_ballot(io::File& file) {
-  std::optional<SavedBallot> newest;
+std::optional<SavedHardState> read_hard_state(io::File& file) {
+  std::optional<SavedHardState> newest;
   for (const size_t offset : {size_t{0}, io::kBlockBytes}) {
     const auto block = read_blocks(file, offset, io::kBlockBytes);
     if (!block.ok()) continue;
     Decoder in(block->bytes);
     const auto checksum = in.fixed<uint64_t>();
     const View contents = in.string();
-    const auto saved = checksum == hash64(contents) ? deserialize<SavedBallot>(contents) : std::nullopt;
+    const auto saved = checksum == hash64(contents) ? deserialize<SavedHardState>(contents) : std::nullopt;
     if (saved && (!newest || saved->count > newest->count)) newest = saved;
   }
   return newest;

@@ -27,16 +27,16 @@ Status write_root(io::Disk& disk, View directory, const Root& root);
 Result<Root> read_root(io::Disk& disk, View directory);  // NotFound, DataLoss, or FailedPrecondition for its version
 
 // The file `ballot` has two blocks that are overwritten in turn, so that a vote costs one fdatasync.
-struct SavedBallot {
+struct SavedHardState {
   uint32_t version = kFormatVersion;
   ClusterId cluster = 0;
   uint64_t count = 0;
-  raft::Ballot ballot;
-  FIELDS(version, cluster, count, ballot)
+  raft::HardState hard_state;
+  FIELDS(version, cluster, count, hard_state)
 };
-Bytes ballot_path(View directory);
-Status write_ballot(io::File& file, const SavedBallot& saved);
-std::optional<SavedBallot> read_ballot(io::File& file);
+Bytes hard_state_path(View directory);
+Status write_hard_state(io::File& file, const SavedHardState& saved);
+std::optional<SavedHardState> read_hard_state(io::File& file);
 
 Bytes segment_path(View directory, uint64_t segment);
 std::optional<uint64_t> segment_number(View name);

@@ -109,10 +109,10 @@ Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::R
   } else if (std::ranges::count(contents.unused, start.segment) == 0) {
     contents.damage = fmt::format("segment {} is missing", start.segment);
   }
-  const auto ballot_file = disk.open(ballot_path(directory), io::Access::kDirect);
-  auto saved = ballot_file.ok() ? read_ballot(**ballot_file) : std::nullopt;
+  const auto hard_state_file = disk.open(hard_state_path(directory), io::Access::kDirect);
+  auto saved = hard_state_file.ok() ? read_hard_state(**hard_state_file) : std::nullopt;
   if (saved && root.ok() && saved->cluster != root->cluster) saved.reset();
-  contents.saved = saved.value_or(SavedBallot{.cluster = contents.root.cluster});
+  contents.saved = saved.value_or(SavedHardState{.cluster = contents.root.cluster});
 
   Scanner scanner(contents, visit);
   for (const uint64_t segment : contents.unused) {
@@ -128,7 +128,7 @@ Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::R
                 [&](uint64_t segment) { return std::ranges::binary_search(contents.segments, segment); });
   contents.reached = scanner.beyond_damage().value_or(raft::kAnyStamp);
   if (!saved && contents.damage.empty()) {
-    contents.damage = "the ballot is damaged or missing";
+    contents.damage = "the hard state is damaged or missing";
     contents.reached = contents.log.last();
   }
   return contents;

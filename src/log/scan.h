@@ -30,7 +30,7 @@ class Extents {
 
 struct Contents {
   Root root;
-  SavedBallot saved;
+  SavedHardState saved;
   raft::Log log{raft::Base{}};
   Extents extents;
   std::vector<uint64_t> segments;  // those that hold the log, oldest first

@@ -21,10 +21,10 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       census_(census),
       wake_(std::move(wake)),
       term_(core.state().term()),
-      steward_(core, storage, census, options) {}
+      member_manager_(core, storage, census, options) {}
 
 void Sequencer::submit(raft::Slice runs) {
-  dropped_ |= steward_.outlook().full;
+  dropped_ |= member_manager_.outlook().full;
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;
   proposals_ += *count;
@@ -39,13 +39,13 @@ uint64_t Sequencer::ask(bool urgent) {
 }
 
 void Sequencer::report(const feed::Vitals& vitals) {
-  if (leader() != nullptr) steward_.on_report(vitals);
+  if (leader() != nullptr) member_manager_.on_report(vitals);
   census_.hear(vitals, core_.state().now.steady);
 }
 
 void Sequencer::enroll(const feed::Register& registration) {
   wake_();
-  if (leader() != nullptr && !leader()->handing_over()) steward_.enroll(registration);
+  if (leader() != nullptr && !leader()->handing_over()) member_manager_.enroll(registration);
 }
 
 bool Sequencer::congested() const { return gathered_bytes_ > kGatheredBytesMax; }
@@ -69,14 +69,14 @@ Instant Sequencer::deadline() const {
   if (gathered_.empty() || leader()->handing_over() || leader()->backlog_bytes() >= kBacklogBytesMax)
     return Instant::max();
   if (gathered_bytes_ >= kEntryBytesEnough) return Instant();
-  Duration spacing = crowded_ || gathered_.size() > 1 ? feed::entry_spacing(steward_.outlook().members) : 0us;
+  Duration spacing = crowded_ || gathered_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members) : 0us;
   if (appended_ > core_.log().commit()) spacing = std::max({spacing, commit_time_, kOverlapAfterMin});
   return appended_at_ + std::min(spacing, feed::kEntrySpacingMax);
 }
 
 void Sequencer::work() {
-  steward_.work();
-  if (dropped_ && !steward_.outlook().full) {
+  member_manager_.work();
+  if (dropped_ && !member_manager_.outlook().full) {
     dropped_ = false;
     reopened_ = true;
   }
@@ -103,12 +103,12 @@ void Sequencer::yield_if_disk_is_slow() {
 }
 
 std::optional<feed::Answer> Sequencer::take_answer() {
-  const raft::Confirmation confirmed = steward_.vouch_for(leader()->confirmed());
+  const raft::Confirmation confirmed = member_manager_.vouch_for(leader()->confirmed());
   if (std::exchange(answered_, confirmed.round) == confirmed.round) return std::nullopt;
   return feed::Answer{.ask = confirmed.round,
                       .commit = confirmed.commit,
                       .time = confirmed.time,
-                      .outlook = steward_.outlook(),
+                      .outlook = member_manager_.outlook(),
                       .present = confirmed.present};
 }
 

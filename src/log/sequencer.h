@@ -3,7 +3,7 @@
 #pragma once
 
 #include "feed/uplink.h"
-#include "log/steward.h"
+#include "log/member_manager.h"
 
 namespace lockstep::log {
 
@@ -25,7 +25,7 @@ class Sequencer final : public feed::Upward {
   bool take_reopened() { return std::exchange(reopened_, false); }  // it has dropped proposals, and takes them again
 
   raft::Term term() const { return term_; }
-  Steward& steward() { return steward_; }
+  MemberManager& member_manager() { return member_manager_; }
   uint64_t proposals() const { return proposals_; }
 
  private:
@@ -37,7 +37,7 @@ class Sequencer final : public feed::Upward {
   Census& census_;
   Task wake_;
   raft::Term term_;
-  Steward steward_;
+  MemberManager member_manager_;
   std::deque<raft::Slice> gathered_;
   size_t gathered_bytes_ = 0;
   Position appended_ = 0;

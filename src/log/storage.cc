@@ -59,11 +59,11 @@ Result<std::optional<Storage::Stored>> Storage::open() {
   auto contents = scan(env_.disk, directory_, [](const raft::Record&) {});
   if (!contents.ok()) return contents.status();
   const bool damaged = !contents->damage.empty();
-  lost_ = damaged ? std::max(contents->saved.ballot.lost, {contents->reached}) : std::nullopt;
+  lost_ = damaged ? std::max(contents->saved.hard_state.lost, {contents->reached}) : std::nullopt;
   if (damaged) log_warning("{}: {}; the other replicas will repair it", directory_, contents->damage);
   if (contents->root.cluster == 0) return std::nullopt;
   RETURN_IF_ERROR(adopt(*contents));
-  return Stored{contents->saved.ballot, std::move(contents->log)};
+  return Stored{contents->saved.hard_state, std::move(contents->log)};
 }
 
 Status Storage::adopt(Contents& contents) {
@@ -73,13 +73,13 @@ Status Storage::adopt(Contents& contents) {
     auto file = disk.open(path, io::Access::kDirect);
     return absl::IsNotFound(file.status()) ? disk.create(path, io::Access::kDirect) : std::move(file);
   };
-  auto ballot_file = open_or_create(ballot_path(directory_));
-  if (!ballot_file.ok()) return ballot_file.status();
-  ballot_file_ = std::move(*ballot_file);
+  auto hard_state_file = open_or_create(hard_state_path(directory_));
+  if (!hard_state_file.ok()) return hard_state_file.status();
+  hard_state_file_ = std::move(*hard_state_file);
   const bool damaged = !contents.damage.empty();
-  contents.saved.ballot.lost = std::max(contents.saved.ballot.lost, lost_);
-  ballots_ = ++contents.saved.count;
-  RETURN_IF_ERROR(write_ballot(*ballot_file_, contents.saved));
+  contents.saved.hard_state.lost = std::max(contents.saved.hard_state.lost, lost_);
+  hard_states_ = ++contents.saved.count;
+  RETURN_IF_ERROR(write_hard_state(*hard_state_file_, contents.saved));
 
   if (contents.segments.empty()) contents.segments.push_back(contents.end.segment);
   for (const uint64_t number : contents.segments) {
@@ -114,12 +114,12 @@ Result<Storage::Stored> Storage::format(ClusterId cluster, raft::Base base) {
   contents.end = {contents.unused.empty() ? 1 : contents.unused.back() + 1, 0};
   contents.root = {.cluster = cluster, .base = std::move(base), .start = contents.end};
   lost_ = lost_.value_or(raft::kAnyStamp);
-  const auto ballot_file = env_.disk.create(ballot_path(directory_), io::Access::kDirect);
-  if (!ballot_file.ok()) return ballot_file.status();
-  RETURN_IF_ERROR(fill_with_zeros(**ballot_file, 2 * io::kBlockBytes));
+  const auto hard_state_file = env_.disk.create(hard_state_path(directory_), io::Access::kDirect);
+  if (!hard_state_file.ok()) return hard_state_file.status();
+  RETURN_IF_ERROR(fill_with_zeros(**hard_state_file, 2 * io::kBlockBytes));
   RETURN_IF_ERROR(adopt(contents));
   RETURN_IF_ERROR(write_root(env_.disk, directory_, contents.root));
-  return Stored{contents.saved.ballot, raft::Log(std::move(contents.root.base))};
+  return Stored{contents.saved.hard_state, raft::Log(std::move(contents.root.base))};
 }
 
 void Storage::run_or_stop(io::Worker& worker, Job job, Task done) {
@@ -143,9 +143,10 @@ void Storage::write_next() {
   if (std::holds_alternative<raft::Record>(queue_.front())) return write_records();
   const raft::Write write = std::move(queue_.front());
   queue_.pop_front();
-  if (const auto* ballot = std::get_if<raft::Ballot>(&write)) {
-    const SavedBallot saved{.cluster = cluster_, .count = ++ballots_, .ballot = *ballot};
-    run_or_stop(*writer_, [this, saved] { return write_ballot(*ballot_file_, saved); }, [this] { finish_write(1); });
+  if (const auto* hard_state = std::get_if<raft::HardState>(&write)) {
+    const SavedHardState saved{.cluster = cluster_, .count = ++hard_states_, .hard_state = *hard_state};
+    run_or_stop(
+        *writer_, [this, saved] { return write_hard_state(*hard_state_file_, saved); }, [this] { finish_write(1); });
   } else {
     extents_.clear();
     move_root(std::get<raft::Base>(write), {segments_.back().number, offset_}, [this] { finish_write(1); });

@@ -11,7 +11,7 @@ namespace lockstep::log {
 class Storage {
  public:
   struct Stored {
-    raft::Ballot ballot;
+    raft::HardState hard_state;
     raft::Log log;
   };
 
@@ -59,8 +59,8 @@ class Storage {
   ClusterId cluster_ = 0;
   std::optional<raft::Stamp> lost_;  // to damage found by `open`
 
-  std::unique_ptr<io::File> ballot_file_;
-  uint64_t ballots_ = 0;
+  std::unique_ptr<io::File> hard_state_file_;
+  uint64_t hard_states_ = 0;
   std::deque<Segment> segments_;
   uint64_t offset_ = 0;  // in the last of them
   uint64_t last_checksum_ = 0;

@@ -106,7 +106,7 @@ TEST(Storage, ACrashLosesOnlyWhatWasNotSynced) {
 
 TEST(Storage, DamageInTheMiddleIsToldFromATornTail) {
   Rig rig(1);
-  rig.program().storage.write({raft::Ballot{}});
+  rig.program().storage.write({raft::HardState{}});
   rig.write_synced(30);
   rig.machine.kill();
   const Contents whole = *scan(rig.machine.disk(), kDirectory, [](const raft::Record&) {});
@@ -115,7 +115,7 @@ TEST(Storage, DamageInTheMiddleIsToldFromATornTail) {
   rig.machine.disk().flip_bit(segment_path(kDirectory, whole.end.segment), whole.end.offset - 4096);
   rig.machine.start();
   EXPECT_EQ(rig.program().stored->log.last().position, 29);
-  EXPECT_EQ(rig.program().stored->ballot.lost, std::nullopt);
+  EXPECT_EQ(rig.program().stored->hard_state.lost, std::nullopt);
 
   rig.machine.kill();
   rig.machine.disk().restore(image);
@@ -124,7 +124,7 @@ TEST(Storage, DamageInTheMiddleIsToldFromATornTail) {
   for (int starts = 0; starts < 2; ++starts) {
     rig.machine.restart();
     EXPECT_EQ(rig.program().stored->log.last().position, middle.first - 1);
-    EXPECT_EQ(rig.program().stored->ballot.lost, whole.log.last());
+    EXPECT_EQ(rig.program().stored->hard_state.lost, whole.log.last());
   }
 }
 

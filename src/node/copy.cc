@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kBackloggedBytes = kMiB;
 constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
 // A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
-constexpr uint64_t kGiftBytesPerSecondMin = 64 * kMiB;
+constexpr uint64_t kTransferBytesPerSecondMin = 64 * kMiB;
 
 }  // namespace
 
@@ -42,7 +42,7 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
                              [self](auto done) { self->machine_->checkpoint(std::move(done)); }, damaged,
                              [self] { return self->machine_->state().time; }, options.self.zone,
                              [self] { return self->machine_->cache().stored_bytes(); }},
-      std::max(options.memory_bytes / 2, kGiftBytesPerSecondMin));
+      std::max(options.memory_bytes / 2, kTransferBytesPerSecondMin));
   self->sweeper_ = std::make_unique<Sweeper>(
       self->machine_->ground(), [&owner] { return owner.log_time(); },
       [self] {

@@ -50,27 +50,27 @@ const std::vector<Address>& consulted(const State& state) {
 
 }  // namespace
 
-void Canvasser::on_opinion(const Address& from, const Opinion& opinion) {
+void PreVoter::on_opinion(const Address& from, const Opinion& opinion) {
   opinions_[from] = {opinion, state_.now.steady};
 }
 
-const Opinion* Canvasser::opinion_of(const Address& replica) const {
+const Opinion* PreVoter::opinion_of(const Address& replica) const {
   const auto found = opinions_.find(replica);
   const bool fresh = found != opinions_.end() && state_.now.steady - found->second.at < kOpinionLife;
   return fresh ? &found->second.opinion : nullptr;
 }
 
-void Canvasser::flush() {
+void PreVoter::flush() {
   const Instant now = state_.now.steady;
   if (now < ask_at_) return;
   const Duration wait = std::clamp((now - began_) / 2, kAskAgainSoonest, kAskAgainLatest);
   ask_at_ = now + wait + state_.jitter(wait / 2);
   for (const Address& replica : consulted(state_)) {
-    if (replica != state_.self) state_.send(replica, Canvass{});
+    if (replica != state_.self) state_.send(replica, PreVote{});
   }
 }
 
-std::optional<Canvasser::Plan> Canvasser::plan() const {
+std::optional<PreVoter::Plan> PreVoter::plan() const {
   if (!state_.log.latest().has_replica(state_.self)) return std::nullopt;
   const Stamp last = state_.log.last();
   const auto agrees = [&](const Address& replica) {
@@ -81,7 +81,7 @@ std::optional<Canvasser::Plan> Canvasser::plan() const {
   size_t willing = 1;
   size_t trusted = state_.trusted ? 1 : 0;
   size_t trusted_willing = trusted;
-  size_t damaged = state_.ballot.lost > last ? 1 : 0;
+  size_t damaged = state_.hard_state.lost > last ? 1 : 0;
   bool outranked = false;
   bool outranked_by_trusted = false;
   bool leader_heard = false;
@@ -120,7 +120,7 @@ std::optional<Canvasser::Plan> Canvasser::plan() const {
   return Plan{{epoch + 1, 0}, willing};
 }
 
-Canvasser::Awaited Canvasser::awaited() const {
+PreVoter::Awaited PreVoter::awaited() const {
   Awaited awaited;
   if (!doubts_being_alone(state_)) awaited.nodes = missing_witnesses(state_.log, state_.in_touch);
   for (const Address& replica : consulted(state_)) {
@@ -130,21 +130,21 @@ Canvasser::Awaited Canvasser::awaited() const {
       continue;
     }
     ++awaited.answering;
-    awaited.damaged += (opinion != nullptr ? opinion->lost : state_.ballot.lost) > state_.log.last() ? 1 : 0;
+    awaited.damaged += (opinion != nullptr ? opinion->lost : state_.hard_state.lost) > state_.log.last() ? 1 : 0;
   }
   return awaited;
 }
 
-Candidate::Candidate(State& state, Canvasser::Plan plan, Duration patience)
+Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
     : state_(state),
       voters_expected_(plan.voters),
       close_at_(state.now.steady + kCloseVotersAfter),
       give_up_at_(state.now.steady + patience),
       ask_at_(state.now.steady) {
   state_.enter(plan.term);
-  state_.ballot.vote = state_.life;
-  state_.save_ballot();
-  voters_[state_.self] = {state_.life, state_.ballot.lost > state_.log.last(), true};
+  state_.hard_state.vote = state_.life;
+  state_.save_hard_state();
+  voters_[state_.self] = {state_.life, state_.hard_state.lost > state_.log.last(), true};
 }
 
 void Candidate::on_vote(const Address& from, Life life, const Vote& vote) {
@@ -169,7 +169,7 @@ void Candidate::enter(Phase phase) {
 
 void Candidate::flush() {
   const Instant now = state_.now.steady;
-  if (phase_ == Phase::kVotes && recovering() && state_.ballot_synced() && voters_.size() >= state_.majority() &&
+  if (phase_ == Phase::kVotes && recovering() && state_.hard_state_synced() && voters_.size() >= state_.majority() &&
       (voters_.size() >= voters_expected_ || now >= close_at_)) {
     const size_t damaged = std::ranges::count_if(voters_, [](const auto& voter) { return voter.second.damaged; });
     enter(unanimous(state_, voters_.size(), damaged) ? Phase::kConfirmations : Phase::kWitnesses);
@@ -186,7 +186,7 @@ void Candidate::flush() {
 }
 
 bool Candidate::won() const {
-  if (!state_.ballot_synced()) return false;
+  if (!state_.hard_state_synced()) return false;
   if (!recovering()) return voters_.size() >= state_.majority();
   return phase_ == Phase::kConfirmations &&
          std::ranges::all_of(voters_, [](const auto& voter) { return voter.second.confirmed; });

@@ -1,14 +1,15 @@
-// How a replica without a leader gets one. It canvasses first, and stands only if it would win: in an ordinary election
-// if a trusted majority answers, and otherwise in a recovery, which needs every replica or else every data node.
+// How a replica without a leader gets one. It holds a pre-vote first, and stands only if it would win: in an ordinary
+// election if a trusted majority answers, and otherwise in a recovery, which needs every replica or else every data
+// node.
 #pragma once
 
 #include "raft/state.h"
 
 namespace lockstep::raft {
 
-class Canvasser {
+class PreVoter {
  public:
-  explicit Canvasser(State& state) : state_(state), began_(state.now.steady), ask_at_(began_) {}
+  explicit PreVoter(State& state) : state_(state), began_(state.now.steady), ask_at_(began_) {}
 
   void on_opinion(const Address& from, const Opinion& opinion);
   void flush();
@@ -47,7 +48,7 @@ class Canvasser {
 class Candidate {
  public:
   // Enters the plan's term. Gives up after `patience`.
-  Candidate(State& state, Canvasser::Plan plan, Duration patience);
+  Candidate(State& state, PreVoter::Plan plan, Duration patience);
 
   void on_vote(const Address& from, Life life, const Vote& vote);
   void on_testimony(const Address& node, Stamp seen);

@@ -11,15 +11,15 @@ constexpr size_t kTailBytesMax = 24 * kMiB;  // older entries are read from disk
 constexpr Duration kElectionPatience = 150ms;
 constexpr Duration kRecoveryPatience = 1s;
 constexpr Duration kCandidacyMax = 2s;
-// Followers hear the leader's last word at different moments, so each helps a rival a little before it canvasses
+// Followers hear the leader's last word at different moments, so each helps a rival a little before it holds a pre-vote
 // itself.
 constexpr int kHelpsEarlierDivisor = 5;
 constexpr int kJitterDivisor = 10;
 
 }  // namespace
 
-Core::Core(Address self, Ballot ballot, Log log, Now now, uint64_t seed, Planted planted)
-    : state_(std::move(self), ballot, std::move(log), now, seed) {
+Core::Core(Address self, HardState hard_state, Log log, Now now, uint64_t seed, Planted planted)
+    : state_(std::move(self), hard_state, std::move(log), now, seed) {
   state_.acks_unsynced = planted.ack_before_fsync;
   state_.trusted = strikes(planted.vote_from_old_disk);
   step_down(0us);
@@ -30,26 +30,26 @@ void Core::set_time(Now now) {
   state_.now = now;
   state_.clock.tick(now);
   const Duration stall = std::min(state_.vigil.tick(now.steady), extension_left_);
-  if (canvasser_ || canvass_at_ <= heeded_until_) return;
+  if (pre_voter_ || pre_vote_at_ <= heeded_until_) return;
   extension_left_ -= stall;
   heeded_until_ += stall;
-  canvass_at_ += stall;
+  pre_vote_at_ += stall;
 }
 
-void Core::step_down(Duration canvass_after) {
+void Core::step_down(Duration pre_vote_after) {
   leader_.reset();
   candidate_.reset();
-  canvasser_.reset();
+  pre_voter_.reset();
   follower_.emplace(state_);
   heeded_until_ = state_.now.steady;
-  canvass_at_ = state_.now.steady + canvass_after;
+  pre_vote_at_ = state_.now.steady + pre_vote_after;
   extension_left_ = 0us;
 }
 
 void Core::heed(Duration patience) {
-  canvasser_.reset();
+  pre_voter_.reset();
   heeded_until_ = state_.now.steady + patience - patience / kHelpsEarlierDivisor;
-  canvass_at_ = state_.now.steady + patience + state_.jitter(patience / kJitterDivisor);
+  pre_vote_at_ = state_.now.steady + patience + state_.jitter(patience / kJitterDivisor);
   extension_left_ = kPatienceMax - patience;
 }
 
@@ -64,15 +64,15 @@ Follower* Core::follow(const Address& leader, UnixMs sent) {
 
 bool Core::led() const { return !follower_ || state_.now.steady < heeded_until_; }
 
-Opinion Core::opinion() const { return {led(), state_.trusted, state_.log.last(), state_.ballot.lost}; }
+Opinion Core::opinion() const { return {led(), state_.trusted, state_.log.last(), state_.hard_state.lost}; }
 
 View Core::leader_address() const {
   if (leader_) return state_.self;
-  return follower_ && !canvasser_ ? View(follower_->leader()) : View();
+  return follower_ && !pre_voter_ ? View(follower_->leader()) : View();
 }
 
-std::optional<Canvasser::Awaited> Core::awaited() const {
-  return canvasser_ ? std::optional(canvasser_->awaited()) : std::nullopt;
+std::optional<PreVoter::Awaited> Core::awaited() const {
+  return pre_voter_ ? std::optional(pre_voter_->awaited()) : std::nullopt;
 }
 
 void Core::on_heard(const Address& from) {
@@ -87,7 +87,7 @@ void Core::on_requests_lost(const Address& to) {
 }
 
 void Core::on_hung_up(const Address& from) {
-  if (follower_ && follower_->leader() == from) heeded_until_ = canvass_at_ = state_.now.steady;
+  if (follower_ && follower_->leader() == from) heeded_until_ = pre_vote_at_ = state_.now.steady;
 }
 
 void Core::on_loaded(const Address& to, Records records) {
@@ -100,23 +100,23 @@ void Core::on_testimony(const Address& node, Life candidate, const Witness& witn
   }
 }
 
-void Core::on_canvass(const Address& from, Life life) {
+void Core::on_pre_vote(const Address& from, Life life) {
   if (follower_ && follower_->leader() == from) heeded_until_ = state_.now.steady;  // it has stepped down
-  if (!led()) canvass_at_ = std::min(canvass_at_, state_.now.steady);  // this replica may be the better placed
+  if (!led()) pre_vote_at_ = std::min(pre_vote_at_, state_.now.steady);  // this replica may be the better placed
   state_.send(from, opinion(), life);
 }
 
 void Core::on_vote_request(const Address& from, Life life, const VoteRequest& request) {
-  Ballot& ballot = state_.ballot;
-  if (!follower_ || request.last < state_.log.last() || (ballot.term.round > 0 && !state_.trusted)) return;
-  if (ballot.vote == 0 && !request.confirming) {
-    ballot.vote = life;
-    state_.save_ballot();
+  HardState& hard_state = state_.hard_state;
+  if (!follower_ || request.last < state_.log.last() || (hard_state.term.round > 0 && !state_.trusted)) return;
+  if (hard_state.vote == 0 && !request.confirming) {
+    hard_state.vote = life;
+    state_.save_hard_state();
   }
-  if (ballot.vote != life) return;
+  if (hard_state.vote != life) return;
   heed(kPatienceMax);
   const LogClock& clock = state_.clock;
-  state_.promise(from, Vote{request.confirming, ballot.lost > request.last, clock.floor(), clock.reckoned()}, life);
+  state_.promise(from, Vote{request.confirming, hard_state.lost > request.last, clock.floor(), clock.reckoned()}, life);
 }
 
 void Core::receive(const Address& from, Message message, Records records) {
@@ -124,7 +124,7 @@ void Core::receive(const Address& from, Message message, Records records) {
   const Life life = message.sender;
   state_.clock.hear_wall(from, message.wall);
   state_.vigil.on_message(from);
-  if (std::holds_alternative<Canvass>(message.body)) return on_canvass(from, life);
+  if (std::holds_alternative<PreVote>(message.body)) return on_pre_vote(from, life);
   if (message.term > state_.term()) {
     state_.enter(message.term);
     step_down(std::holds_alternative<Opinion>(message.body) ? 0us : kElectionPatience);
@@ -137,9 +137,9 @@ void Core::receive(const Address& from, Message message, Records records) {
     }
   }
   std::visit(Cases{
-                 [](const Canvass&) {},
+                 [](const PreVote&) {},
                  [&](const Opinion& opinion) {
-                   if (canvasser_) canvasser_->on_opinion(from, opinion);
+                   if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, life, request); },
                  [&](const Vote& vote) {
@@ -168,10 +168,10 @@ void Core::receive(const Address& from, Message message, Records records) {
              message.body);
 }
 
-void Core::stand(Canvasser::Plan plan) {
+void Core::stand(PreVoter::Plan plan) {
   if (retired_) return;
   follower_.reset();
-  canvasser_.reset();
+  pre_voter_.reset();
   // Each failure doubles the patience, so that slow disks can finish an election too.
   const Duration least = plan.term.round == 0 ? kRecoveryPatience : kElectionPatience;
   const Duration patience = std::min(least * (1 << std::min(candidacies_++, 8)), kCandidacyMax);
@@ -188,11 +188,11 @@ void Core::advance() {
   if (candidate_ && candidate_->gave_up()) step_down(0us);
   if (follower_) {
     follower_->flush();
-    if (!canvasser_ && state_.now.steady >= canvass_at_) canvasser_.emplace(state_);
+    if (!pre_voter_ && state_.now.steady >= pre_vote_at_) pre_voter_.emplace(state_);
   }
-  if (canvasser_) {
-    canvasser_->flush();
-    if (const auto plan = canvasser_->plan()) stand(*plan);
+  if (pre_voter_) {
+    pre_voter_->flush();
+    if (const auto plan = pre_voter_->plan()) stand(*plan);
   }
   if (candidate_) {
     candidate_->flush();
@@ -217,7 +217,7 @@ Instant Core::deadline() const {
   const Instant tick = state_.vigil.deadline();
   if (leader_) return std::min(tick, leader_->deadline());
   if (candidate_) return std::min(tick, candidate_->deadline());
-  return std::min({tick, follower_ ? follower_->deadline() : tick, canvasser_ ? canvasser_->deadline() : canvass_at_});
+  return std::min({tick, follower_ ? follower_->deadline() : tick, pre_voter_ ? pre_voter_->deadline() : pre_vote_at_});
 }
 
 void Core::set_trimmable(Position position) {

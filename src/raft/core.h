@@ -18,7 +18,7 @@ struct Planted {
 class Core {
  public:
   // All of `log` is on disk.
-  Core(Address self, Ballot ballot, Log log, Now now, uint64_t seed, Planted planted = {});
+  Core(Address self, HardState hard_state, Log log, Now now, uint64_t seed, Planted planted = {});
   Core(const Core&) = delete;
   Core& operator=(const Core&) = delete;
 
@@ -56,26 +56,26 @@ class Core {
   // It would hold back the nodes that it feeds.
   bool lagging() const { return follower_ && (!follower_->current() || state_.vigil.limps_alone()); }
   View leader_address() const;  // empty while none is heard
-  std::optional<Canvasser::Awaited> awaited() const;
+  std::optional<PreVoter::Awaited> awaited() const;
 
  private:
   bool led() const;
   Opinion opinion() const;
-  void step_down(Duration canvass_after);
+  void step_down(Duration pre_vote_after);
   void heed(Duration patience);
   Follower* follow(const Address& leader, UnixMs sent);
-  void stand(Canvasser::Plan plan);
-  void on_canvass(const Address& from, Life life);
+  void stand(PreVoter::Plan plan);
+  void on_pre_vote(const Address& from, Life life);
   void on_vote_request(const Address& from, Life life, const VoteRequest& request);
 
   State state_;
-  // One of the first three is the role. A follower that hears no leader also canvasses.
+  // One of the first three is the role. A follower that hears no leader also holds a pre-vote.
   std::optional<Follower> follower_;
   std::optional<Candidate> candidate_;
   std::optional<Leader> leader_;
-  std::optional<Canvasser> canvasser_;
+  std::optional<PreVoter> pre_voter_;
   Instant heeded_until_;  // a leader, or the candidate that has this replica's vote
-  Instant canvass_at_;
+  Instant pre_vote_at_;
   Duration extension_left_{};  // by which this replica's own stalls may put those off
   int candidacies_ = 0;        // since the last leader
   bool retired_ = false;

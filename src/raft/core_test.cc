@@ -15,7 +15,7 @@ constexpr size_t kC = 2;
 class Script : public ::testing::Test {
  protected:
   struct Disk {
-    Ballot ballot;
+    HardState hard_state;
     Records records;
   };
   struct Letter {
@@ -47,7 +47,7 @@ class Script : public ::testing::Test {
   void start(size_t i, Disk disk) {
     Log log({.membership = {{name(kA), name(kB), name(kC)}}});
     for (const Record& record : disk.records) log.append(record);
-    cores_[i].emplace(name(i), disk.ballot, std::move(log), Now{now_}, ++seeds_);
+    cores_[i].emplace(name(i), disk.hard_state, std::move(log), Now{now_}, ++seeds_);
     disks_[i] = std::move(disk);
     unsynced_[i].clear();
   }
@@ -68,7 +68,7 @@ class Script : public ::testing::Test {
   }
   void sync(size_t i) {
     for (const Write& write : unsynced_[i]) {
-      if (const auto* ballot = std::get_if<Ballot>(&write)) disks_[i].ballot = *ballot;
+      if (const auto* hard_state = std::get_if<HardState>(&write)) disks_[i].hard_state = *hard_state;
       if (const auto* record = std::get_if<Record>(&write)) {
         disks_[i].records.resize(record->position() - 1);
         disks_[i].records.push_back(*record);
@@ -285,7 +285,7 @@ TEST_F(Script, EvenAUnanimousRecoveryIsConfirmedByTheLivesThatVoted) {
   restart_all();
   const Disk before = disks_[kB];
   run(20ms, {kA, kB, kC}, [](const Letter& letter) { return !confirms(letter); });
-  ASSERT_EQ(disks_[kB].ballot.vote, core(kA).state().life);
+  ASSERT_EQ(disks_[kB].hard_state.vote, core(kA).state().life);
   EXPECT_FALSE(leads(kA));
 
   start(kB, before);  // in this life it could help another to win the same epoch
@@ -297,7 +297,7 @@ TEST_F(Script, AVoterThatHasCaughtUpSinceDoesNotConfirm) {
   form();
   restart_all();
   run(20ms, {kA, kB, kC}, [](const Letter& letter) { return !confirms(letter); });
-  ASSERT_EQ(disks_[kB].ballot.vote, core(kA).state().life);
+  ASSERT_EQ(disks_[kB].hard_state.vote, core(kA).state().life);
 
   // A leader of the same epoch, whose voters have since gone back in time.
   const Record first = make_record({{2, 0}, seen_.position + 1}, 0, 0, serialize(Control(Lead{})), {});

@@ -95,7 +95,7 @@ void Follower::flush() {
     remind_at_ = state_.now.steady + kBeatInterval;
     ack_due_ = true;
   }
-  if (!state_.ballot_synced() || !(ack_due_ || stored != ack_.stored || state_.trusted != ack_.trusted)) return;
+  if (!state_.hard_state_synced() || !(ack_due_ || stored != ack_.stored || state_.trusted != ack_.trusted)) return;
   ack_.trusted = state_.trusted;
   ack_.round = heard_.round;
   ack_.stored = stored;

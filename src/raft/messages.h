@@ -6,7 +6,7 @@
 namespace lockstep::raft {
 
 // "Would an election succeed?" It changes nobody's term.
-struct Canvass {};
+struct PreVote {};
 struct Opinion {
   bool led = false;  // it hears a leader, or an election is under way
   bool trusted = false;
@@ -66,7 +66,7 @@ struct Ack {
 struct Handover {};
 
 struct Message {
-  using Body = std::variant<Canvass, Opinion, VoteRequest, Vote, Beat, Append, Rebase, Ack, Handover>;
+  using Body = std::variant<PreVote, Opinion, VoteRequest, Vote, Beat, Append, Rebase, Ack, Handover>;
 
   Term term;
   Life sender = 0;

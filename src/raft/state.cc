@@ -6,9 +6,9 @@
 
 namespace lockstep::raft {
 
-State::State(Address address, Ballot stored_ballot, Log stored_log, Now start, uint64_t seed)
+State::State(Address address, HardState stored_hard_state, Log stored_log, Now start, uint64_t seed)
     : self(std::move(address)),
-      ballot(stored_ballot),
+      hard_state(stored_hard_state),
       log(std::move(stored_log)),
       now(start),
       rng(seed),
@@ -16,24 +16,24 @@ State::State(Address address, Ballot stored_ballot, Log stored_log, Now start, u
       vigil(start.steady),
       life(rng() | 1),
       synced(log.last().position) {
-  if (ballot.term < log.last().term) ballot = {.term = log.last().term, .lost = ballot.lost};
+  if (hard_state.term < log.last().term) hard_state = {.term = log.last().term, .lost = hard_state.lost};
 }
 
 void State::enter(Term later) {
-  if (later.epoch > ballot.term.epoch) {
+  if (later.epoch > hard_state.term.epoch) {
     life = rng() | 1;
     trusted = false;
     log.forget_commit();
   }
-  ballot.term = later;
-  ballot.vote = 0;
+  hard_state.term = later;
+  hard_state.vote = 0;
   promises_.clear();
-  save_ballot();
+  save_hard_state();
 }
 
 void State::trust() {
   trusted = true;
-  if (std::exchange(ballot.lost, std::nullopt)) queue(ballot);
+  if (std::exchange(hard_state.lost, std::nullopt)) queue(hard_state);
 }
 
 void State::queue(Write write) {
@@ -41,13 +41,13 @@ void State::queue(Write write) {
   ++writes_queued_;
 }
 
-void State::save_ballot() {
-  if (!effects.writes.empty() && std::holds_alternative<Ballot>(effects.writes.back())) {
-    effects.writes.back() = ballot;
+void State::save_hard_state() {
+  if (!effects.writes.empty() && std::holds_alternative<HardState>(effects.writes.back())) {
+    effects.writes.back() = hard_state;
   } else {
-    queue(ballot);
+    queue(hard_state);
   }
-  ballot_ticket_ = writes_queued_;
+  hard_state_ticket_ = writes_queued_;
 }
 
 const Control* State::append(Record record) {
@@ -78,7 +78,7 @@ void State::on_synced(size_t writes) {
   for (; !unsynced_.empty() && unsynced_.front().ticket <= writes_synced_; unsynced_.pop_front()) {
     synced = std::max(synced, unsynced_.front().position);
   }
-  if (!ballot_synced()) return;
+  if (!hard_state_synced()) return;
   std::ranges::move(promises_, std::back_inserter(effects.sends));
   promises_.clear();
 }
@@ -89,7 +89,7 @@ void State::send(const Address& to, Message::Body body, Life asker, Records reco
 
 void State::promise(const Address& to, Message::Body body, Life asker) {
   send(to, std::move(body), asker);
-  if (ballot_synced()) return;
+  if (hard_state_synced()) return;
   std::erase_if(promises_, [&](const Envelope& held) { return held.to == to; });
   promises_.push_back(std::move(effects.sends.back()));
   effects.sends.pop_back();

@@ -15,7 +15,7 @@ constexpr Duration kComplaintInterval = 200ms;
 constexpr Duration kHandoverPatience = 500ms;
 
 // A record whose position is not past the log's end replaces that entry and all after it. A base replaces the log.
-using Write = std::variant<Ballot, Record, Base>;
+using Write = std::variant<HardState, Record, Base>;
 
 struct Envelope {
   Address to;
@@ -45,10 +45,10 @@ struct Witness {
 using Witnesses = std::map<Address, Witness, std::less<>>;
 
 struct State {
-  State(Address address, Ballot stored_ballot, Log stored_log, Now start, uint64_t seed);
+  State(Address address, HardState stored_hard_state, Log stored_log, Now start, uint64_t seed);
 
   Address self;
-  Ballot ballot;
+  HardState hard_state;
   Log log;
   Now now;
   Rng rng;
@@ -64,7 +64,7 @@ struct State {
   bool acks_unsynced = false;   // a planted bug
   Effects effects;
 
-  Term term() const { return ballot.term; }
+  Term term() const { return hard_state.term; }
   const std::vector<Address>& replicas() const { return log.latest().replicas; }
   size_t majority() const { return majority_of(replicas().size()); }
   Duration jitter(Duration most) { return Duration(rng.below(most.count())); }
@@ -72,14 +72,14 @@ struct State {
   // Takes a later term. A new epoch also means a new life, untrusted and with no commit position.
   void enter(Term later);
   void trust();
-  void save_ballot();
-  bool ballot_synced() const { return ballot_ticket_ <= writes_synced_; }
+  void save_hard_state();
+  bool hard_state_synced() const { return hard_state_ticket_ <= writes_synced_; }
   const Control* append(Record record);
   void rebase(Base base);
   void on_synced(size_t writes);
 
   void send(const Address& to, Message::Body body, Life asker = 0, Records records = {});
-  // For a message that binds this replica: it leaves once the ballot is on disk.
+  // For a message that binds this replica: it leaves once the hard state is on disk.
   void promise(const Address& to, Message::Body body, Life asker = 0);
 
  private:
@@ -92,7 +92,7 @@ struct State {
 
   uint64_t writes_queued_ = 0;
   uint64_t writes_synced_ = 0;
-  uint64_t ballot_ticket_ = 0;
+  uint64_t hard_state_ticket_ = 0;
   std::deque<Unsynced> unsynced_;   // bounded by the leader's windows
   std::vector<Envelope> promises_;  // one a peer
 };

@@ -32,7 +32,7 @@ constexpr Stamp kAnyStamp{{UINT32_MAX, UINT32_MAX}, UINT64_MAX};
 using Life = uint64_t;
 
 // What a replica must remember besides its log.
-struct Ballot {
+struct HardState {
   Term term;
   Life vote = 0;
   // It began empty or was cut at corruption, and has not caught up since. Its log may once have reached this far.

@@ -31,7 +31,7 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       waiters(loop, backend, announcer, options.buffer_bytes / 6),
       census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
       slot_map(loop, backend, announcer, options),
-      surveyor(*this),
+      rebalancer(*this),
       pings(loop, backend, [this](Position ping) { announcer.post(Pong{ping}); }),
       named_clients(*this),
       diagnostics(loop),
@@ -252,12 +252,12 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const Presence& presence) { slot_map.roll_call.on_answer(origin, presence.summons); },
             [&](const Standing& standing) {
               slot_map.on_standing(origin, standing);
-              if (origin == backend.incarnation()) surveyor.on_own_standing(standing, outcome.time);
+              if (origin == backend.incarnation()) rebalancer.on_own_standing(standing, outcome.time);
             },
-            [&](const Survey&) { surveyor.on_survey(origin); },
+            [&](const Survey&) { rebalancer.on_survey(origin); },
             [&](const Deal& deal) {
               slot_map.on_deal(origin, deal);
-              surveyor.on_deal();
+              rebalancer.on_deal();
             },
             [&](const FunctionChange& change) {
               if (outcome.failed || origin == backend.incarnation() || read_refusal()) return;

@@ -16,8 +16,8 @@
 #include "server/options.h"
 #include "server/pause.h"
 #include "server/pubsub.h"
+#include "server/rebalancer.h"
 #include "server/routes.h"
-#include "server/surveyor.h"
 #include "server/tracker.h"
 #include "server/users.h"
 #include "server/waiters.h"
@@ -65,7 +65,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Waiters waiters;
   Census census;
   SlotMap slot_map;
-  Surveyor surveyor;
+  Rebalancer rebalancer;
   RollCall pings;  // for WAIT
   NamedClients named_clients;
   Diagnostics diagnostics;

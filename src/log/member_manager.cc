@@ -1,4 +1,4 @@
-#include "log/steward.h"
+#include "log/member_manager.h"
 
 #include <algorithm>
 
@@ -12,7 +12,7 @@ constexpr size_t kCopiesMin = 2;
 
 }  // namespace
 
-Steward::Steward(raft::Core& core, const Storage& storage, const Census& census, const Options& options)
+MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Census& census, const Options& options)
     : core_(core), storage_(storage), census_(census), options_(options), began_(now()) {
   outlook_.shortcut = options_.address;
   outlook_.checkpoint_wanted = core_.log().base().stamp.position;  // or a restart would need a snapshot
@@ -22,18 +22,18 @@ Steward::Steward(raft::Core& core, const Storage& storage, const Census& census,
 }
 
 // A deposed leader may hear from nodes that have followed another history.
-const feed::Vitals* Steward::believed(const raft::Seat& seat) const {
+const feed::Vitals* MemberManager::believed(const raft::Seat& seat) const {
   const Census::Word* word = census_.find(seat);
   return word != nullptr && core_.log().holds(word->vitals.seen) ? &word->vitals : nullptr;
 }
 
-bool Steward::has_held_copy(const raft::Seat& seat) const {
+bool MemberManager::has_held_copy(const raft::Seat& seat) const {
   const feed::Vitals* vitals = seat.holder ? nullptr : believed(seat);
   return seat.holder || newcomers_.contains(seat.incarnation) ||
          (vitals != nullptr && (vitals->report.checkpointed > 0 || vitals->report.state == feed::NodeState::kServing));
 }
 
-void Steward::enroll(const feed::Register& registration) {
+void MemberManager::enroll(const feed::Register& registration) {
   const raft::Seat* seat = core_.log().latest().find_seat(registration.join.address);
   if (seat != nullptr && (seat->nonce == registration.join.nonce || seat->incarnation != registration.replaces)) return;
   const bool admitted = seat != nullptr && seat->admitted;
@@ -41,7 +41,7 @@ void Steward::enroll(const feed::Register& registration) {
   if (!admitted) unadmitted_ = std::min(unadmitted_, position);
 }
 
-void Steward::on_report(const feed::Vitals& vitals) {
+void MemberManager::on_report(const feed::Vitals& vitals) {
   const bool newcomer = vitals.report.checkpointed > 0 && !holders_.contains(vitals.incarnation);
   if (newcomer || outlook_.full) review_at_ = {};
   if (!newcomer) return;
@@ -49,7 +49,7 @@ void Steward::on_report(const feed::Vitals& vitals) {
   if (!newcomers_round_) newcomers_round_ = leader().request_round(false);
 }
 
-raft::Confirmation Steward::vouch_for(raft::Confirmation confirmed) {
+raft::Confirmation MemberManager::vouch_for(raft::Confirmation confirmed) {
   for (; !uncommitted_.empty() && uncommitted_.front().position <= core_.log().commit(); uncommitted_.pop_front()) {
     counted_through_ = uncommitted_.front().position;
   }
@@ -59,7 +59,7 @@ raft::Confirmation Steward::vouch_for(raft::Confirmation confirmed) {
   return confirmed;
 }
 
-void Steward::work() {
+void MemberManager::work() {
   if (!leader().established() || leader().handing_over()) return;
   if (now() >= review_at_) {
     // Nobody was absent while this replica was paused, or its clock jumped.
@@ -78,7 +78,7 @@ void Steward::work() {
   watch_space();
 }
 
-void Steward::admit() {
+void MemberManager::admit() {
   const Position through = std::max(core_.state().shown, leader().stored_everywhere());
   if (through < unadmitted_) return;
   leader().append(raft::Admit{through});
@@ -88,7 +88,7 @@ void Steward::admit() {
   }
 }
 
-void Steward::note_holders() {
+void MemberManager::note_holders() {
   raft::Hold hold;
   holders_.clear();
   for (const auto& [address, seat] : core_.log().latest().seats) {
@@ -104,7 +104,7 @@ void Steward::note_holders() {
   newcomers_round_.reset();
 }
 
-void Steward::find_trimmable() {
+void MemberManager::find_trimmable() {
   if (!core_.log().controls_settled()) return;  // the majority is one of committed members
   std::vector<Position> checkpoints;
   for (const auto& [address, seat] : core_.log().latest().seats) {
@@ -116,7 +116,7 @@ void Steward::find_trimmable() {
   core_.set_trimmable(checkpoints[raft::majority_of(checkpoints.size()) - 1]);
 }
 
-void Steward::watch_space() {
+void MemberManager::watch_space() {
   const Position trimmable = std::max(core_.state().trimmable, core_.log().base().stamp.position);
   const uint64_t pinned = storage_.bytes_from(trimmable + 1);
   const bool full = pinned > options_.retain_bytes + options_.headroom_bytes();
@@ -132,7 +132,7 @@ void Steward::watch_space() {
   }
 }
 
-Status Steward::check_removal(View address) {
+Status MemberManager::check_removal(View address) {
   const raft::Seat* leaving = core_.log().latest().find_seat(address);
   if (leaving == nullptr) return absl::NotFoundError(fmt::format("no member has the peer address {}", quoted(address)));
   if (!has_held_copy(*leaving)) return {};
@@ -158,7 +158,7 @@ Status Steward::check_removal(View address) {
                   address, copies, needed));
 }
 
-void Steward::drop_absent() {
+void MemberManager::drop_absent() {
   std::map<feed::Incarnation, Instant> unheard;
   std::vector<raft::Address> absent;
   for (const auto& [address, seat] : core_.log().latest().seats) {
@@ -180,13 +180,13 @@ void Steward::drop_absent() {
 
 // The leader has all the proposals to receive. So it feeds nodes only while it is short of followers to do that, or
 // they may be in other zones.
-size_t Steward::leader_fanout() const {
+size_t MemberManager::leader_fanout() const {
   const size_t followers = core_.leader()->sound_followers();
   const bool enough = followers > 1 || core_.log().latest().seats.size() <= followers * feed::kFollowerFanout;
   return enough && options_.zone.empty() ? 0 : feed::kLeaderFanout;
 }
 
-uint32_t Steward::depth_enough() const {
+uint32_t MemberManager::depth_enough() const {
   size_t level = leader_fanout();
   for (const raft::Leader::Peer& peer : core_.leader()->peers()) level += peer.streaming ? feed::kFollowerFanout : 0;
   if (outlook_.members <= level || level == 0) return 1;

@@ -1,4 +1,4 @@
-#include "server/surveyor.h"
+#include "server/rebalancer.h"
 
 #include "server/clients.h"
 
@@ -9,24 +9,24 @@ constexpr Duration kPeriod = 250ms;
 constexpr Duration kPeriodPerMember = 500us;
 constexpr Duration kTurnGap = 100ms;  // between one node's turn to survey and the next one's
 constexpr Duration kIdlePeriod = 1s;
-// A node is left out once its answer is this far behind the surveyor's own. That is longer than a change of leader,
-// and in log time, so that a surveyor which lags blames nobody.
+// A node is left out once its answer is this far behind the rebalancer's own. That is longer than a change of leader,
+// and in log time, so that a rebalancer which lags blames nobody.
 constexpr UnixMs kLateMs = 700;
 constexpr size_t kAnswersKept = 1024;
 
 }  // namespace
 
-Surveyor::Surveyor(Clients& clients)
+Rebalancer::Rebalancer(Clients& clients)
     : clients_(clients),
       map_(clients.slot_map),
       alarm_(clients.loop.alarm([this] { survey(); })),
       dealer_(clients.loop.alarm([this] { deal_if_changed(); })) {}
 
-void Surveyor::on_deal() {
+void Rebalancer::on_deal() {
   if (!alarm_->pending()) alarm_->after(kPeriod);
 }
 
-bool Surveyor::look_for_cluster_clients() {
+bool Rebalancer::look_for_cluster_clients() {
   const bool any = std::ranges::any_of(clients_.connections(), [](const auto& entry) {
     const Session& session = entry.second.session();
     return session.slot_use && session.slot_use->follows_map();
@@ -35,12 +35,12 @@ bool Surveyor::look_for_cluster_clients() {
   return any;
 }
 
-void Surveyor::survey() {
+void Rebalancer::survey() {
   if (look_for_cluster_clients() && !clients_.backend.refusal()) clients_.announcer.post(Survey{});
   alarm_->after(kIdlePeriod);
 }
 
-void Surveyor::on_survey(feed::Incarnation origin) {
+void Rebalancer::on_survey(feed::Incarnation origin) {
   const feed::Incarnation self = clients_.backend.incarnation();
   const Position last_round = map_.roll_call.latest().position;
   map_.roll_call.on_question(origin);
@@ -54,13 +54,13 @@ void Surveyor::on_survey(feed::Incarnation origin) {
   alarm_->after(kPeriod + kPeriodPerMember * clients_.backend.member_count() + kTurnGap * turn);
 }
 
-void Surveyor::on_own_standing(const Standing& standing, UnixMs time) {
+void Rebalancer::on_own_standing(const Standing& standing, UnixMs time) {
   if (answered_.size() < kAnswersKept) answered_.push_back({standing.question, time});
   while (answered_.size() > 1 && time - answered_[1].time >= kLateMs) answered_.pop_front();
   if (std::exchange(leads_, false) && time - answered_.front().time >= kLateMs) dealer_->this_turn();
 }
 
-void Surveyor::deal_if_changed() {
+void Rebalancer::deal_if_changed() {
   // One that is out stays out until it has answered since, whatever it had answered before.
   std::set<feed::Incarnation> awaited;
   for (const feed::Member& member : map_.members_to_await()) awaited.insert(member.incarnation);

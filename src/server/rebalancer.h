@@ -11,9 +11,9 @@ namespace lockstep::server {
 
 class Clients;
 
-class Surveyor {
+class Rebalancer {
  public:
-  explicit Surveyor(Clients& clients);
+  explicit Rebalancer(Clients& clients);
 
   void on_deal();
   void on_survey(feed::Incarnation origin);

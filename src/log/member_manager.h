@@ -11,9 +11,9 @@
 
 namespace lockstep::log {
 
-class Steward {
+class MemberManager {
  public:
-  Steward(raft::Core& core, const Storage& storage, const Census& census, const Options& options);
+  MemberManager(raft::Core& core, const Storage& storage, const Census& census, const Options& options);
 
   void enroll(const feed::Register& registration);
   void on_report(const feed::Vitals& vitals);
