@@ -25,7 +25,7 @@ elseif(LOCKSTEP_SANITIZE_THREADS)
   add_compile_options(-fsanitize=thread)
   add_link_options(-fsanitize=thread)
   # Its functions are entered on one stack and left on another, which would unbalance the sanitizer's copies of them.
-  set_source_files_properties(src/machine/fiber.cc PROPERTIES COMPILE_OPTIONS "-fno-sanitize=thread;-DLOCKSTEP_TELL_TSAN")
+  set_source_files_properties(src/node/machine/fiber.cc PROPERTIES COMPILE_OPTIONS "-fno-sanitize=thread;-DLOCKSTEP_TELL_TSAN")
 else()
   add_link_options(-static-libstdc++ -static-libgcc)
   set(ALLOCATOR -ljemalloc_pic)
@@ -35,16 +35,15 @@ endif()
 file(GLOB ABSEIL /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/libabsl_*.a)
 set(LIBRARIES -Wl,-Bstatic -llz4 -llua5.1-bitop
               -llua5.1-c++ -lssl -lcrypto -luring -lxxhash -lboost_context ${ABSEIL} ${ALLOCATOR} -Wl,-Bdynamic)
-# Lua's calls to these pass through src/script/vm/probes.cc, which meters them.
+# Lua's calls to these pass through src/node/script/vm/probes.cc, which meters them.
 foreach(symbol pow strcoll _Z10luaO_str2dPKcPd _Z12luaS_newlstrP9lua_StatePKcm _Z12luaD_precallP9lua_StateP10lua_TValuei
                _Z8luaH_setP9lua_StateP5TablePK10lua_TValue _Z11luaH_setnumP9lua_StateP5Tablei lua_rawgeti
                _Z9luaH_nextP9lua_StateP5TableP10lua_TValue)
   list(APPEND LIBRARIES -Wl,--wrap=${symbol})
 endforeach()
 
-# Files are found by name: x_test.cc, x_bench.cc and x_fuzz.cc lie beside x.cc, and src/sim and src/testing
-# hold what only tests use.
-file(GLOB_RECURSE SOURCES RELATIVE ${PROJECT_SOURCE_DIR} CONFIGURE_DEPENDS src/*.cc)
+# Files are found by name. x_test.cc lies beside x.cc, and dev/ holds the rest of what is not shipped.
+file(GLOB_RECURSE SOURCES RELATIVE ${PROJECT_SOURCE_DIR} CONFIGURE_DEPENDS src/*.cc dev/*.cc)
 if(LOCKSTEP_PROFILE)
   add_compile_definitions(LOCKSTEP_SHIPPED)
 endif()
@@ -60,9 +59,9 @@ set(PRODUCT ${SOURCES})
 list(FILTER PRODUCT EXCLUDE REGEX "_(test|bench|fuzz)\\.cc$")
 set(SUPPORT ${PRODUCT})
 set(CLI ${PRODUCT})
-list(FILTER SUPPORT INCLUDE REGEX "^src/(sim|testing)/")
-list(FILTER CLI INCLUDE REGEX "^src/cli/")
-list(FILTER PRODUCT EXCLUDE REGEX "^src/(sim|testing|cli)/")
+list(FILTER SUPPORT INCLUDE REGEX "^dev/")
+list(FILTER CLI INCLUDE REGEX "^src/tools/cli/")
+list(FILTER PRODUCT EXCLUDE REGEX "^(dev|src/tools/cli)/")
 
 add_library(core STATIC ${PRODUCT})
 target_include_directories(core PUBLIC src)
@@ -80,6 +79,7 @@ if(LOCKSTEP_PROFILE)
 endif()
 
 add_library(support STATIC EXCLUDE_FROM_ALL ${SUPPORT})
+target_include_directories(support PUBLIC dev)
 target_link_libraries(support PUBLIC core)
 
 # One test program a folder (`ninja raft_test`), and one program a benchmark or fuzzer (`ninja tree_bench`).
@@ -88,8 +88,8 @@ add_custom_target(tests)
 add_custom_target(benchmarks)
 add_custom_target(fuzzers)
 foreach(source ${SOURCES})
-  if(source MATCHES "^src/([a-z_]+)/.*_test\\.cc$")
-    set(name ${CMAKE_MATCH_1}_test)
+  if(source MATCHES "^(dev|src/node/storage|src/node/data|src/[a-z]+)/([a-z_]+)/.*_test\\.cc$")
+    set(name ${CMAKE_MATCH_2}_test)
     if(NOT TARGET ${name})
       add_executable(${name} EXCLUDE_FROM_ALL)
       target_link_libraries(${name} support gmock_main gmock gtest rapidcheck)

@@ -38,7 +38,7 @@ def up(directory: Path) -> Process:
 
 
 def await_newest_behaviour(client: Client) -> None:
-    header = (ROOT / "src/machine/behaviour.h").read_text()
+    header = (ROOT / "src/node/machine/behaviour.h").read_text()
     newest = re.findall(r"kBehaviourVersion = (\d+)", header)[0]
     wait_until(lambda: client.info("lockstep")["behaviour_version"] == newest, f"behaviour version {newest}")
 

@@ -1,0 +1,105 @@
+#include "sim/cluster/clock_faults.h"
+
+#include "common/base/logging.h"
+
+namespace lockstep::sim {
+namespace {
+
+constexpr Duration kDelayMax = 450ms;
+constexpr Duration kDelayMaxAtAFreeze = 100ms;
+constexpr int kDelaySteps = 10;
+constexpr double kDriftMax = 0.04;
+
+}  // namespace
+
+ClockFaults::ClockFaults(Cluster& cluster)
+    : cluster_(cluster),
+      world_(cluster.world()),
+      rng_(world_.rng()()),
+      kind_(rng_.chance(0.1)   ? Kind::kRates
+            : rng_.chance(0.5) ? Kind::kJumps
+                               : Kind::kWalls) {
+  std::deque<Member>& group = kind_ != Kind::kWalls && rng_.chance(0.2) ? cluster.nodes() : cluster.replicas();
+  wrong_ = &group[rng_.below(group.size())];
+}
+
+// Mostly near the promised bounds, where a fault is hardest to tell from a delay.
+Duration ClockFaults::any_size() { return world_.between(0us, rng_.chance(0.6) ? 1s : rng_.chance(0.5) ? 5s : 100h); }
+
+void ClockFaults::strike() {
+  if (kind_ == Kind::kWalls) {
+    return set_wall(rng_.chance(0.6) ? *wrong_ : cluster_.node(rng_.below(cluster_.nodes().size())));
+  }
+  if (kind_ == Kind::kRates && rng_.chance(0.6)) return rng_.chance(0.5) ? drift() : freeze();
+  rng_.chance(0.3) ? set_wall(*wrong_) : jump();
+}
+
+void ClockFaults::set_wall(Member& member) {
+  const Duration error = rng_.chance(0.5) ? any_size() : -any_size();
+  log_info("the wall clock of {} is set {} ms wrong", member.machine.name(), error / 1ms);
+  member.machine.loop().set_wall_error(error);
+}
+
+void ClockFaults::jump() {
+  const Duration size = any_size();
+  log_info("the monotonic clock of {} jumps {} ms", wrong_->machine.name(), size / 1ms);
+  wrong_->machine.loop().step_clocks(size);
+  if (rng_.chance(0.3)) wrong_->machine.loop().step_wall_clock(-size);
+}
+
+void ClockFaults::drift() { wrong_->machine.loop().set_drift((2 * rng_.fraction() - 1) * kDriftMax); }
+
+// A node's lease rests on its clock running through a pause, so only a replica's stands still. It learns the
+// time from its followers, so what it stamps on waking lags by their delay (docs/guarantees.md), which is kept short.
+void ClockFaults::freeze() {
+  if (!wrong_->is_replica || !wrong_->machine.running() || wrong_->machine.paused()) return;
+  if (delay_ > kDelayMaxAtAFreeze) {
+    heal();
+    world_.run_for(kDelayMax);  // for what is on its way
+  }
+  wrong_->pause();
+  const Instant frozen_at = wrong_->machine.loop().now();
+  const Duration length = world_.between(0us, rng_.chance(0.7) ? 600ms : 3s);
+  log_info("{} and its clocks stand still for {} ms", wrong_->machine.name(), length / 1ms);
+  world_.run_for(length);
+  wrong_->machine.loop().step_clocks(frozen_at - wrong_->machine.loop().now());
+  wrong_->resume();
+}
+
+// The delay grows by steps, so that no connection is given up, and then ends at once.
+void ClockFaults::slow_paths() {
+  heal();
+  Member* leader = cluster_.leader();
+  const Member& centre =
+      leader != nullptr && rng_.chance(0.8) ? *leader : *cluster_.members()[rng_.below(cluster_.members().size())];
+  const bool inward = rng_.chance(0.6);
+  for (const Member& replica : cluster_.replicas()) {
+    if (&replica == &centre || rng_.chance(0.1)) continue;
+    auto& path = slow_paths_.emplace_back(centre.machine.name(), replica.machine.name());
+    if (inward) std::swap(path.first, path.second);
+  }
+  const Duration delay = delay_ = world_.between(0us, kDelayMax);
+  log_info("paths {} {} grow {} ms slower", inward ? "to" : "from", centre.machine.name(), delay / 1ms);
+  const auto at = [this](Duration time, Duration value) {
+    world_.after(time, [this, value, slowing = slowings_] {
+      if (slowing == slowings_) set_delay(value);
+    });
+  };
+  for (int step = 1; step <= kDelaySteps; ++step) at(step * 50ms, delay * step / kDelaySteps);
+  at(world_.between(kDelaySteps * 50ms, 5s), 0us);
+}
+
+void ClockFaults::set_delay(Duration delay) {
+  const Delay usual = world_.network().timing().delay;
+  for (const auto& [from, to] : slow_paths_)
+    world_.network().set_delay(from, to, {usual.least + delay, usual.most + delay});
+}
+
+void ClockFaults::heal() {
+  ++slowings_;
+  set_delay(0us);
+  slow_paths_.clear();
+  delay_ = 0us;
+}
+
+}  // namespace lockstep::sim

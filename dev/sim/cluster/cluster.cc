@@ -1,0 +1,231 @@
+#include "sim/cluster/cluster.h"
+
+#include "node/server/server.h"
+
+namespace lockstep::sim {
+namespace {
+
+constexpr uint16_t kPeerPort = 7000;
+constexpr uint16_t kClientPort = 6379;
+
+template <typename T>
+T one_of(Rng& rng, std::initializer_list<T> choices) {
+  return *(choices.begin() + rng.below(choices.size()));
+}
+
+}  // namespace
+
+struct Member::ReplicaProcess {
+  std::unique_ptr<wire::Endpoint> endpoint;
+  std::unique_ptr<log::Replica> replica;
+};
+
+struct Member::NodeProcess {
+  NodeProcess(Member& member, io::Env& env, const node::Options& options)
+      : owner(member),
+        endpoint(wire::make_endpoint(env.loop, env.network)),
+        node(env, *endpoint, options, [&member](const Status& cause) { member.give_up(cause); }),
+        server(env, node, {.listen = options.self.client_address}) {}
+  ~NodeProcess() {
+    owner.last_checkpoint_ = checkpoint();
+    node.detach();
+  }
+  Position checkpoint() {
+    if (node.state() == feed::NodeState::kDiverged) return 0;
+    return node.machine() != nullptr ? node.machine()->checkpointed() : owner.last_checkpoint_;  // it failed to start
+  }
+
+  Member& owner;
+  std::unique_ptr<wire::Endpoint> endpoint;
+  node::Node node;
+  server::Server server;
+};
+
+Member::Member(World& world, const Bytes& name, log::Options options)
+    : machine(world.add_machine(name)), is_replica(true), world_(world) {
+  machine.boot([this, options = std::move(options)](io::Env& env) {
+    auto process = std::make_unique<ReplicaProcess>(wire::make_endpoint(env.loop, env.network));
+    CHECK(process->endpoint->listen(options.address).ok());
+    auto replica = log::open_replica(env, *process->endpoint, options);
+    if (replica.ok()) {
+      process->replica = *std::move(replica);
+    } else {
+      give_up(replica.status());
+    }
+    return process;
+  });
+}
+
+Member::Member(World& world, const Bytes& name, node::Options options)
+    : machine(world.add_machine(name)), is_replica(false), world_(world) {
+  machine.boot([this, options = std::move(options)](io::Env& env) {
+    auto process = std::make_unique<NodeProcess>(*this, env, options);
+    CHECK(process->endpoint->listen(options.self.peer_address).ok() && process->server.start().ok());
+    if (const Status status = process->node.start(); !status.ok()) give_up(status);
+    return process;
+  });
+}
+
+void Member::give_up(const Status& cause) {
+  last_words = message_of(cause);
+  disturbed_ = world_.now();
+  machine.loop().stop(1);
+}
+
+log::Replica* Member::replica() const {
+  const ReplicaProcess* process = is_replica && machine.running() ? machine.program<ReplicaProcess>() : nullptr;
+  return process != nullptr ? process->replica.get() : nullptr;
+}
+
+node::Node* Member::node() const {
+  NodeProcess* process = !is_replica && machine.running() ? machine.program<NodeProcess>() : nullptr;
+  return process != nullptr ? &process->node : nullptr;
+}
+
+Position Member::checkpoint() const {
+  return node() != nullptr ? machine.program<NodeProcess>()->checkpoint() : last_checkpoint_;
+}
+
+uint64_t Member::figure(View name) const {
+  if (node() == nullptr) return 0;
+  const std::vector<machine::Figure> figures = node()->figures();
+  const auto found = std::ranges::find(figures, name, &machine::Figure::name);
+  return found == figures.end() ? 0 : found->value;
+}
+
+void Member::start() {
+  if (spare) return;
+  wanted = true;
+  if (machine.running()) return;
+  started = disturbed_ = world_.now();
+  stopping_ = false;
+  machine.start();
+}
+
+void Member::stop() {
+  wanted = false;
+  if (!machine.running() || std::exchange(stopping_, true)) return;
+  machine.loop().post([this] {
+    if (is_replica) return replica() != nullptr ? replica()->stop() : void();
+    NodeProcess* process = machine.program<NodeProcess>();
+    process->server.drain([this, process] { process->node.stop([this] { machine.loop().stop(0); }); });
+  });
+}
+
+void Member::crash(bool power_loss) {
+  wanted = false;
+  disturbed_ = world_.now();
+  power_loss ? machine.power_off() : machine.kill();
+}
+
+void Member::lose_disk(bool power_loss, DiskImage instead) {
+  crash(power_loss);
+  machine.disk().restore(std::move(instead));
+  ++disks_lost;
+  last_checkpoint_ = 0;
+}
+
+void Member::retire() {
+  crash(false);
+  spare = true;
+}
+
+void Member::pause() { machine.pause(); }
+
+void Member::resume() {
+  if (machine.paused()) disturbed_ = world_.now();
+  machine.resume();
+}
+
+Cluster::Cluster(World& world, bool with_relays)
+    : world_(world),
+      clients_(world.add_machine("clients").env()),
+      endpoint_(wire::make_endpoint(clients_.loop, clients_.network)) {
+  Rng& rng = world.rng();
+  world.network().timing().delay.most = one_of(rng, {300us, 300us, 3000us});
+  std::vector<Bytes> addresses(one_of(rng, {3, 3, 3, 5}));
+  const auto replica_name = [](size_t index) { return fmt::format("log{}", index); };
+  for (size_t index = 0; index < addresses.size(); ++index) addresses[index] = peer_address(replica_name(index));
+  const int node_count = one_of(rng, {1, 2, 3, 3, 3, 3, 5}) + (with_relays ? 2 : 0);
+  // A zone without a replica hangs from one node, so even a few make a tree.
+  const Bytes zone = with_relays ? "far" : "";
+
+  log::Options log_options{.directory = "data", .replicas = addresses};
+  log_options.zone = with_relays ? "near" : "";
+  log_options.retain_bytes = one_of(rng, {256 * kKiB, kMiB, 4 * kMiB});
+  // Of five nodes, the two that are left might be those whose disks may be lost.
+  if (node_count == 3 && rng.chance(0.3)) log_options.drop_absent_after = 1500ms;
+  for (size_t index = 0; index <= addresses.size(); ++index) {
+    log_options.address = peer_address(replica_name(index));
+    members_.push_back(&replicas_.emplace_back(world, replica_name(index), log_options));
+  }
+  replicas_.back().retire();
+  addresses.push_back(log_options.address);
+  for (int index = 0; index < node_count; ++index) {
+    const Bytes name = fmt::format("node{}", index);
+    const node::Options options{.directory = "data",
+                                .replicas = addresses,
+                                .self = {.peer_address = peer_address(name),
+                                         .client_address = client_address(index),
+                                         .zone = zone,
+                                         .disk_bytes = kGiB},
+                                .memory_bytes = one_of(rng, {64 * kKiB, kMiB, 64 * kMiB}),
+                                .read_delay = one_of(rng, {0us, 0us, 2000us}),
+                                .audit_interval = 2s};
+    members_.push_back(&nodes_.emplace_back(world, name, options));
+  }
+  disk_timing_.sync.most = one_of(rng, {1ms, 1ms, 15ms});
+  for (Member* member : members_) {
+    member->machine.loop().set_drift((rng.fraction() - 0.5) / 1000);
+    member->machine.disk().timing() = disk_timing_;
+  }
+  admin_.emplace(clients_.loop, *endpoint_, log_options.replicas).init([](const Result<ClusterId>& formed) {
+    CHECK(formed.ok());
+  });
+}
+
+Bytes Cluster::client_address(size_t node) const { return fmt::format("node{}:{}", node, kClientPort); }
+
+Bytes Cluster::peer_address(View machine) { return fmt::format("{}:{}", machine, kPeerPort); }
+
+Member* Cluster::leader() {
+  const auto found = std::ranges::find_if(replicas_, [](const Member& member) {
+    return member.replica() != nullptr && member.replica()->standing(false).leads();
+  });
+  return found == replicas_.end() ? nullptr : &*found;
+}
+
+bool Cluster::healthy() {
+  return leader() != nullptr && std::ranges::all_of(members_, [&](const Member* member) {
+           if (member->spare) return true;
+           if (member->disturbed_since(world_.now())) return false;
+           if (!member->is_replica) return !member->node()->refusal();
+           return member->replica() != nullptr && member->replica()->standing(false).trusted;
+         });
+}
+
+Bytes Cluster::describe() {
+  Bytes text;
+  for (const Member* member : members_) {
+    if (member->spare) continue;
+    text +=
+        fmt::format("\n  {}{}: ", member->machine.name(), member->disturbed_since(world_.now()) ? " (disturbed)" : "");
+    if (member->replica() != nullptr) {
+      const log::Standing standing = member->replica()->standing(false);
+      text += fmt::format("leader '{}', trusted {}, full {}, holds {} to {}, commit {}", standing.leader,
+                          standing.trusted, standing.full, standing.first, standing.last.position, standing.commit);
+    } else if (node::Node* node = member->node()) {
+      const std::optional<machine::Refusal> refusal = node->refusal();
+      text += fmt::format("state {}, refusal {}, incarnation {}, applied {}", static_cast<int>(node->state()),
+                          refusal ? static_cast<int>(*refusal) : -1, node->incarnation(), node->applied());
+      for (const View name : {"apply_backlog_bytes", "apply_stalls", "cache_bytes", "checkpoints", "disk_reads"}) {
+        text += fmt::format(", {} {}", name, member->figure(name));
+      }
+    } else {
+      text += "down " + member->last_words;
+    }
+  }
+  return text;
+}
+
+}  // namespace lockstep::sim

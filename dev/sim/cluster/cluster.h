@@ -1,0 +1,88 @@
+// Log replicas and data nodes on simulated machines. The seed picks how many there are and how they are set up.
+#pragma once
+
+#include "log/replica/admin.h"
+#include "log/replica/replica.h"
+#include "node/member/node.h"
+#include "sim/world.h"
+
+namespace lockstep::sim {
+
+class Member {
+ public:
+  Member(World& world, const Bytes& name, log::Options options);
+  Member(World& world, const Bytes& name, node::Options options);
+
+  void start();
+  void stop();  // cleanly
+  void crash(bool power_loss);
+  void lose_disk(bool power_loss, DiskImage instead = {});
+  void retire();  // it becomes the spare
+  void pause();
+  void resume();
+  bool disturbed_since(Duration time) const {
+    return !machine.running() || machine.paused() || stopping_ || disturbed_ >= time;
+  }
+
+  log::Replica* replica() const;  // null unless it is one, and runs
+  const raft::State* consensus() const {
+    const raft::Core* core = replica() != nullptr ? replica()->consensus() : nullptr;
+    return core != nullptr ? &core->state() : nullptr;
+  }
+  node::Node* node() const;
+  uint64_t figure(View name) const;
+  Position checkpoint() const;  // what a node could start from, also while it is down; 0 if nothing
+  bool found_wrong() const { return node()->state() == feed::NodeState::kDiverged || figure("repairs") > 0; }
+
+  Machine& machine;
+  const bool is_replica;
+  bool wanted = true;  // it is not meant to be down
+  bool spare = false;  // no part of the cluster, so it cannot be started
+  Duration started{0};
+  uint64_t disks_lost = 0;
+  Bytes last_words;
+
+ private:
+  struct ReplicaProcess;
+  struct NodeProcess;
+  void give_up(const Status& cause);
+
+  World& world_;
+  Duration disturbed_{0};
+  bool stopping_ = false;
+  Position last_checkpoint_ = 0;  // of the last process
+};
+
+class Cluster {
+ public:
+  explicit Cluster(World& world, bool with_relays = false);
+  ~Cluster() { world_.kill_all(); }
+
+  World& world() { return world_; }
+  io::Env& clients() { return clients_; }
+  std::deque<Member>& replicas() { return replicas_; }  // one more than it is formed with
+  std::deque<Member>& nodes() { return nodes_; }
+  const std::vector<Member*>& members() { return members_; }
+  Member& node(size_t index) { return nodes_.at(index); }
+  Bytes client_address(size_t node) const;
+  static Bytes peer_address(View machine);
+  log::Admin& admin() { return *admin_; }
+
+  const Disk::Timing& disk_timing() const { return disk_timing_; }
+
+  Member* leader();
+  bool healthy();  // every replica may vote, and every node takes reads and writes
+  Bytes describe();
+
+ private:
+  World& world_;
+  io::Env& clients_;
+  std::unique_ptr<wire::Endpoint> endpoint_;
+  std::optional<log::Admin> admin_;
+  Disk::Timing disk_timing_;
+  std::deque<Member> replicas_;
+  std::deque<Member> nodes_;
+  std::vector<Member*> members_;
+};
+
+}  // namespace lockstep::sim

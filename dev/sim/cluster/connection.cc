@@ -1,0 +1,69 @@
+#include "sim/cluster/connection.h"
+
+#include "common/base/logging.h"
+
+namespace lockstep::sim {
+
+Connection::Connection(Cluster& cluster, Verdict& verdict, size_t node)
+    : cluster_(cluster),
+      verdict_(verdict),
+      node_(node),
+      opened_(cluster.world().now()),
+      socket_(cluster.clients().network.connect(cluster.client_address(node))) {
+  socket_->start(*this);
+}
+
+void Connection::send(const Words& words, Then then) {
+  const std::vector<View> args(words.begin(), words.end());
+  const bool once = words[0] == "ONCE";
+  const commands::Command* command = commands::lookup(std::span(args).subspan(once ? 3 : 0));
+  const auto has = [&](commands::Flag flag) { return command != nullptr && command->has(flag); };
+  const bool write = once || words[0] == "EXEC" || has(commands::kWrite);
+  const bool untimed = has(commands::kBlocking) || words == Words{"LOCKSTEP", "DIGEST"};  // no time is promised
+  const Duration deadline = untimed ? Duration::max() : Duration(write ? 2s : 5s);
+  waiting_.push_back({words[0], cluster_.world().now(), deadline, std::move(then)});
+  if (closed()) return close();
+  resp::encode_request(args, socket_->output());
+}
+
+void Connection::end(Answer::Kind fate) {
+  socket_.reset();
+  for (Waiting& waiting : std::exchange(waiting_, {})) {
+    if (waiting.then) waiting.then({.kind = fate, .sent = waiting.sent});
+  }
+}
+
+void Connection::on_closed(const Status& /*cause*/) {
+  const bool disturbed = cluster_.node(node_).disturbed_since(opened_);
+  verdict_.require(disturbed || told_to_resend_ || (may_be_closed && may_be_closed()), "node {} closed a connection",
+                   node_);
+  if (told_to_resend_) return end(Answer::Kind::kRefused);  // none of its writes may run any more
+  close();
+}
+
+void Connection::on_data(View bytes) {
+  verdict_.require(parser_.feed(bytes, [this](View reply) { on_reply(reply); }), "node {} broke the protocol", node_);
+}
+
+void Connection::on_reply(View reply) {
+  if (resp::Value push; idle() && on_push && resp::parse_value(reply, push) == resp::Parse::kDone) return on_push(push);
+  verdict_.require(!idle(), "node {} sent {} unasked", node_, quoted(reply));
+  if (idle()) return;
+  Waiting waiting = std::move(waiting_.front());
+  waiting_.pop_front();
+  const Duration took = cluster_.world().now() - waiting.sent;
+  verdict_.require(took < waiting.deadline || cluster_.node(node_).disturbed_since(waiting.sent),
+                   "node {} took {} ms to answer {} with {}", node_, took / 1ms, waiting.name, quoted(reply));
+
+  Answer answer{.kind = Answer::Kind::kReply, .sent = waiting.sent};
+  for (const View prefix : {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN"}) {
+    if (reply.starts_with(prefix)) answer.kind = Answer::Kind::kRefused;
+  }
+  told_to_resend_ = told_to_resend_ || (answer.kind == Answer::Kind::kRefused && !reply.starts_with("-NOTRUN"));
+  if (reply.starts_with("-INDOUBT")) answer.kind = Answer::Kind::kUnknown;
+  was_refused_ = was_refused_ || answer.kind != Answer::Kind::kReply;
+  resp::parse_value(reply, answer.value);
+  if (waiting.then) waiting.then(answer);
+}
+
+}  // namespace lockstep::sim

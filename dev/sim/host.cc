@@ -1,0 +1,288 @@
+// The simulated listeners and sockets.
+#include "common/base/check.h"
+#include "common/io/address.h"
+#include "sim/pipe.h"
+
+namespace lockstep::sim {
+namespace {
+
+constexpr size_t kClientThreads = 3;
+constexpr size_t kAsideBytes = 2 * kKiB;
+
+// Answers on the way back from `in`, if anyone is left there to hear.
+void send_reset(Pipe& in) {
+  if (const std::shared_ptr<Pipe> back = in.back.lock()) back->send([&pipe = *back] { pipe.broken = true; });
+}
+
+}  // namespace
+
+class Host::Socket final : public io::Socket {
+ public:
+  Socket(Host& host, std::shared_ptr<Pipe> in, std::shared_ptr<Pipe> out, uint16_t port, Bytes peer,
+         io::Traffic traffic = io::Traffic::kMembers)
+      : host_(host), in_(std::move(in)), out_(std::move(out)), port_(port), peer_(std::move(peer)), traffic_(traffic) {
+    if (!host_.loop_.running()) return;
+    open_ = true;
+    host_.sockets_[number_] = this;
+    in_->wake_reader = [this] {
+      if (in_->established && !std::exchange(connected_, true)) send_soon();
+      read_soon();
+    };
+    out_->wake_writer = [this] {
+      if (!output_.empty()) send_soon();
+    };
+  }
+  ~Socket() override {
+    flush();
+    close();
+  }
+
+  void start(Handler& handler) override {
+    handler_ = &handler;
+    read_soon();
+  }
+  Bytes& output() override {
+    send_soon();
+    return output_;
+  }
+  size_t unsent() const override { return output_.size() - sent_; }
+  uint64_t sent() const override { return total_sent_; }
+  void watch_drain() override {
+    drain_watched_ = true;
+    send_soon();
+  }
+  void pause_reading(bool paused) override {
+    if (std::exchange(paused_, paused) && !paused) read_soon();
+  }
+  Bytes peer_address() const override { return peer_; }
+  Bytes local_address() const override { return fmt::format("{}:{}", host_.name_, port_); }
+
+  void flush() override {
+    if (!open_ || in_->broken) sent_ = output_.size();
+    const sim::Network::Timing& timing = host_.network_.timing_;
+    Rng& rng = host_.network_.timeline_.rng();
+    while (connected_ && host_.loop_.running() && unsent() > 0 && out_->unread_bytes < timing.window_bytes) {
+      size_t length = std::min(unsent(), timing.window_bytes - out_->unread_bytes);
+      if (rng.chance(timing.split_chance)) length = 1 + rng.below(length);
+      transmit(output_.substr(sent_, length));
+      total_sent_ += length;
+      sent_ += length;
+    }
+    if (sent_ > output_.size() / 2) output_.erase(0, std::exchange(sent_, 0));
+  }
+
+  void begin_connecting(uint16_t port) {
+    connected_ = false;
+    out_->send([&pipe = *out_, port, self = local_address()] { pipe.to.accept(pipe, port, self); });
+    host_.loop_.post_after(host_.network_.timing_.connect_limit, if_open([this] {
+                             if (!connected_) break_off();
+                           }));
+  }
+
+  bool leads_to(const Host& peer) const { return &out_->to == &peer; }
+  void break_off() {
+    in_->received.clear();
+    in_->broken = true;
+    read_soon();
+  }
+
+  void close() {
+    if (!std::exchange(open_, false)) return;
+    host_.sockets_.erase(number_);
+    in_->wake_reader = nullptr;
+    out_->wake_writer = nullptr;
+    in_->abandoned = true;
+    if (!host_.powered_) return;
+    const bool rude = in_->broken || !in_->received.empty();
+    out_->send([&pipe = *out_, rude] { (rude ? pipe.broken : pipe.finished) = true; });
+  }
+
+ private:
+  template <typename Step>
+  Task if_open(Step step) {
+    return [&host = host_, number = number_, step] {
+      if (host.sockets_.contains(number)) step();
+    };
+  }
+
+  void transmit(Bytes bytes) {
+    host_.network_.timeline_.record(bytes);
+    host_.bytes_sent_ += bytes.size();
+    out_->unread_bytes += bytes.size();
+    const size_t size = bytes.size();
+    Task arrive = [&pipe = *out_, bytes = std::move(bytes)] {
+      if (pipe.abandoned) return send_reset(pipe);
+      if (!pipe.broken) pipe.received += bytes;
+    };
+    out_->send(std::move(arrive), size);
+  }
+
+  void send_soon() {
+    if (std::exchange(send_planned_, true)) return;
+    host_.loop_.send_later(if_open([this] {
+      send_planned_ = false;
+      flush();
+      if (unsent() == 0 && !in_->broken && handler_ != nullptr && std::exchange(drain_watched_, false)) {
+        handler_->on_drained();
+      }
+    }));
+  }
+
+  void read_soon() {
+    if (handler_ == nullptr || std::exchange(read_planned_, true)) return;
+    Task on_loop = if_open([this] {
+      read_planned_ = false;
+      read();
+    });
+    if (traffic_ != io::Traffic::kClients) return host_.loop_.post(std::move(on_loop));
+    host_.loop_.post_aside(
+        [&loop = host_.loop_, aside = if_open([this] { read_aside(); }), on_loop = std::move(on_loop)]() mutable {
+          aside();
+          loop.post(std::move(on_loop));
+        });
+  }
+
+  // A client thread has the first look, at any point where the loop lets one in.
+  void read_aside() {
+    while (!paused_ && !in_->broken && unsent() == 0 && !in_->received.empty()) {
+      Bytes replies;
+      const size_t thread = host_.network_.timeline_.rng().below(kClientThreads);
+      const size_t taken = handler_->on_data_aside(View(in_->received).substr(0, kAsideBytes), replies, thread);
+      if (taken == 0) break;
+      take(taken);
+      output() += replies;
+      flush();
+    }
+  }
+
+  Bytes take(size_t bytes_max) {
+    Bytes bytes = in_->received.substr(0, bytes_max);
+    in_->received.erase(0, bytes.size());
+    in_->unread_bytes -= bytes.size();
+    if (in_->wake_writer) in_->wake_writer();
+    return bytes;
+  }
+
+  void read() {
+    if (!paused_ && !in_->received.empty()) {
+      const Bytes bytes = take(handler_->appetite());
+      if (!in_->received.empty() || in_->finished || in_->broken) read_soon();
+      handler_->on_data(bytes);
+    } else if (in_->broken) {
+      close();
+      handler_->on_closed(absl::UnavailableError(
+          fmt::format("{}: {}", peer_, connected_ ? "Connection reset by peer" : "Connection refused")));
+    } else if (!paused_ && std::exchange(in_->finished, false)) {
+      handler_->on_closed(absl::OkStatus());
+    }
+  }
+
+  Host& host_;
+  const uint64_t number_ = ++host_.sockets_made_;
+  const std::shared_ptr<Pipe> in_;
+  const std::shared_ptr<Pipe> out_;
+  const uint16_t port_;
+  const Bytes peer_;
+  const io::Traffic traffic_;
+  Handler* handler_ = nullptr;
+  Bytes output_;
+  uint64_t total_sent_ = 0;
+  size_t sent_ = 0;
+  bool open_ = false;
+  bool connected_ = true;
+  bool paused_ = false;
+  bool drain_watched_ = false;
+  bool send_planned_ = false;
+  bool read_planned_ = false;
+};
+
+class Host::Listener final : public io::Listener {
+ public:
+  Listener(Host& host, uint16_t port, io::Traffic traffic, Accept accept)
+      : traffic(traffic), host_(host), port_(port), accept_(std::make_shared<Accept>(std::move(accept))) {
+    host_.listeners_[port_] = this;
+  }
+  ~Listener() override {
+    std::erase_if(host_.listeners_, [this](const auto& entry) { return entry.second == this; });
+  }
+
+  Bytes address() const override { return fmt::format("{}:{}", host_.name_, port_); }
+
+  void offer(std::unique_ptr<io::Socket> socket) {
+    host_.loop_.post([accept = std::weak_ptr(accept_), socket = std::move(socket)]() mutable {
+      if (const std::shared_ptr<Accept> alive = accept.lock()) (*alive)(std::move(socket));
+    });
+  }
+
+  const io::Traffic traffic;
+
+ private:
+  Host& host_;
+  const uint16_t port_;
+  std::shared_ptr<Accept> accept_;
+};
+
+Host::Host(sim::Network& network, Loop& loop, View name)
+    : network_(network), loop_(loop), name_(name), number_(network.hosts_.size()) {
+  CHECK(network_.hosts_.emplace(name_, this).second);
+}
+
+uint16_t Host::free_port() {
+  constexpr uint16_t kFirstEphemeral = 32768;
+  do {
+    last_port_ = std::max<uint16_t>(last_port_ + 1, kFirstEphemeral);
+  } while (listeners_.contains(last_port_));
+  return last_port_;
+}
+
+Result<std::unique_ptr<io::Listener>> Host::listen(View address, io::Traffic traffic, Accept accept) {
+  const Result<io::Address> parsed = io::Address::parse(address);
+  RETURN_IF_ERROR(parsed.status());
+  if (parsed->host != name_ && !parsed->is_loopback() && !parsed->is_wildcard()) {
+    return failure("cannot listen on {}: this machine is {}", address, name_);
+  }
+  if (listeners_.contains(parsed->port)) return failure("cannot listen on {}: Address already in use", address);
+  return std::make_unique<Listener>(*this, parsed->port == 0 ? free_port() : parsed->port, traffic, std::move(accept));
+}
+
+std::unique_ptr<io::Socket> Host::connect(View address) {
+  // An address that names no machine is refused like port 0 of this one.
+  const io::Address parsed = io::Address::parse(address).value_or(io::Address{});
+  const auto named = network_.hosts_.find(parsed.is_loopback() ? name_ : parsed.host);
+  const bool known = named != network_.hosts_.end();
+  Host& peer = known ? *named->second : *this;
+
+  const auto in = std::make_shared<Pipe>(peer, *this);
+  const auto out = std::make_shared<Pipe>(*this, peer);
+  in->back = out;
+  out->back = in;
+  auto socket = std::make_unique<Socket>(*this, in, out, free_port(), Bytes(address));
+  if (loop_.running()) socket->begin_connecting(known ? parsed.port : 0);
+  return socket;
+}
+
+void Host::accept(Pipe& in, uint16_t port, const Bytes& peer) {
+  const auto listener = listeners_.find(port);
+  const std::shared_ptr<Pipe> out = in.back.lock();
+  if (listener == listeners_.end() || !out) return send_reset(in);
+  out->send([&pipe = *out] { pipe.established = true; });
+  listener->second->offer(
+      std::make_unique<Socket>(*this, in.shared_from_this(), out, port, peer, listener->second->traffic));
+}
+
+void Host::reset(const Host& peer) {
+  for (const auto& [number, socket] : sockets_) {
+    if (socket->leads_to(peer)) socket->break_off();
+  }
+}
+
+void Host::close_all() {
+  listeners_.clear();
+  while (!sockets_.empty()) sockets_.begin()->second->close();
+}
+
+void Host::set_powered(bool powered) {
+  if (!std::exchange(powered_, powered) && powered) network_.retry_held();
+}
+
+}  // namespace lockstep::sim

@@ -1,0 +1,197 @@
+#include "testing/front.h"
+
+#include <absl/strings/str_split.h>
+
+#include "node/machine/behaviour.h"
+#include "node/machine/operation.h"
+
+namespace lockstep::testing {
+namespace {
+
+constexpr View kPasswordFile = "/etc/passwords";
+constexpr Duration kCommitTime = 1ms;
+
+Bytes address_of(size_t node, bool strict) { return fmt::format("servers:{}", (strict ? 7000 : 6000) + node); }
+
+}  // namespace
+
+class Front::Node::Hold final : public machine::ReadHold {
+ public:
+  Hold(Node& node, View key, Waiter& waiter)
+      : node_(node), key_(key), waiter_(waiter), place_(node.holds_.insert(node.holds_.end(), this)) {}
+  ~Hold() override { node_.holds_.erase(place_); }
+
+  bool waiting() const override { return node_.cold.contains(key_); }
+  void wake_if_ready() const {
+    if (!waiting()) waiter_.wake(waiter_.owner);
+  }
+
+ private:
+  Node& node_;
+  Bytes key_;
+  Waiter& waiter_;
+  std::list<Hold*>::iterator place_;
+};
+
+Front::Node::Node(Front& front, size_t index, server::Options options) : front_(front), index_(index) {
+  options.listen = address_of(index, false);
+  options.strict_listen = options.strict_address = address_of(index, true);
+  server_ = std::make_unique<server::Server>(front.servers_, *this, std::move(options));
+  CHECK(server_->start().ok());
+}
+
+void Front::Node::attach(machine::Submitter& submitter, machine::Observer& observer) {
+  submitter_ = &submitter;
+  observer_ = &observer;
+}
+
+Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
+                                    machine::Outcome& outcome) {
+  for (const machine::Step& step : request.steps) {
+    if (step.args.size() < 2 || !cold.contains(step.args[1])) continue;
+    waiter.hold = std::make_unique<Hold>(*this, step.args[1], waiter);
+    return Read::kCold;
+  }
+  const Bytes bytes = front_.run(request, request.protocol);
+  reply.raw(bytes, bytes);
+  outcome = front_.data.outcome;
+  return Read::kDone;
+}
+
+void Front::Node::warm(View key) {
+  cold.erase(Bytes(key));
+  for (const Hold* hold : holds_) hold->wake_if_ready();
+}
+
+std::optional<machine::Refusal> Front::Node::refusal() {
+  if (condition == feed::NodeState::kCutOff) return machine::Refusal::kClusterDown;
+  if (condition != feed::NodeState::kServing) return machine::Refusal::kLoading;
+  return overloaded ? std::optional(machine::Refusal::kTryAgain) : std::nullopt;
+}
+
+void Front::Node::submit(const machine::Request& request, uint64_t ticket) {
+  ++submitted;
+  front_.log_.push_back({this, ticket, {}, request.protocol});
+  machine::encode_request(request, front_.log_.back().request);
+  front_.stir();
+}
+
+uint64_t Front::Node::request_barrier() {
+  front_.stir();
+  return ++barriers;
+}
+
+void Front::Node::digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) {
+  front_.world.after(kCommitTime, [position = at.value_or(applied()), done = std::move(done)]() mutable {
+    done(Digest{position, "00"});
+  });
+}
+
+std::vector<feed::Member> Front::Node::members() const {
+  std::vector<feed::Member> members;
+  for (const Node& node : front_.nodes_) {
+    const Bytes address = address_of(node.index_, false);
+    members.push_back({.peer_address = address,
+                       .client_address = address,
+                       .behaviour_version = machine::kBehaviourVersion,
+                       .incarnation = node.incarnation()});
+  }
+  return members;
+}
+
+uint64_t Front::Node::figure(View name) const {
+  const std::vector<machine::Figure> all = server_->figures();
+  return all.at(std::ranges::find(all, name, &machine::Figure::name) - all.begin()).value;
+}
+
+Front::Client::Client(Front& front, View address) : front_(front), socket_(front.outside_.network.connect(address)) {
+  socket_->start(*this);
+}
+
+size_t Front::Client::send(View commands) {
+  size_t count = 0;
+  for (const absl::string_view command : absl::StrSplit(to_absl(commands), "; ")) {
+    std::vector<View> words;
+    for (const absl::string_view word : absl::StrSplit(command, ' ')) words.push_back(from_absl(word));
+    resp::encode_request(words, socket_->output());
+    ++count;
+  }
+  return count;
+}
+
+Bytes Front::Client::receive(size_t count, Duration limit) {
+  front_.world.run_until([&] { return replies.size() >= count || closed; }, limit);
+  Bytes joined;
+  for (; count > 0 && !replies.empty(); --count, replies.pop_front()) {
+    joined.append(joined.empty() ? "" : "; ").append(resp::describe(replies.front()));
+  }
+  return joined;
+}
+
+void Front::Client::on_data(View bytes) {
+  CHECK(parser_.feed(bytes, [&](View reply) { replies.emplace_back(reply); }));
+}
+
+Front::Front(size_t nodes, server::Options options, View passwords)
+    : servers_(world.add_machine("servers").env()),
+      outside_(world.add_machine("outside").env()),
+      alarm_(servers_.loop.alarm([this] { apply_all(); })) {
+  world.network().timing().split_chance = 0;  // so that a pipeline arrives as one
+  if (!passwords.empty()) {
+    write_passwords(passwords);
+    options.password_file = kPasswordFile;
+  }
+  while (nodes_.size() < nodes) nodes_.emplace_back(*this, nodes_.size(), options);
+  // Tests count from after the note that each node sends as it joins.
+  world.run_until([&] { return position_ > nodes; }, 1s);
+  position_ = 1;
+  for (Node& node : nodes_) node.submitted = 0;
+}
+
+Front::Client& Front::connect(size_t node, bool strict) {
+  return clients_.emplace_back(*this, address_of(node, strict));
+}
+
+void Front::write_passwords(View text) {
+  CHECK(servers_.disk.make_directory("/etc").ok());
+  CHECK(servers_.disk.create(kPasswordFile, io::Access::kBuffered).value()->write(0, text).ok());
+}
+
+void Front::stall_log(bool stalled) {
+  stalled_ = stalled;
+  stir();
+}
+
+void Front::stir() {
+  if (!alarm_->pending()) alarm_->after(kCommitTime);
+}
+
+Bytes Front::run(const machine::Request& request, resp::Protocol protocol) {
+  data.options.protocol = protocol;
+  return data.run(request);
+}
+
+void Front::apply_all() {
+  if (stalled_) return;
+  for (const Submitted& submitted : std::exchange(log_, {})) {
+    machine::Operation operation;
+    CHECK(operation.decode(Decoder(submitted.request).string()));
+    ++position_;
+    const Bytes reply = run(operation.request, submitted.protocol);
+    for (Node& node : nodes_) {
+      if (!node.server_) continue;
+      if (!operation.request.note.empty())
+        node.observer_->on_note(submitted.origin->incarnation(), operation.request.note, data.outcome);
+      if (node.observer_->wants_events()) node.observer_->on_events(data.events);
+    }
+    if (submitted.origin->server_) submitted.origin->submitter_->on_applied(submitted.ticket, reply, data.outcome);
+    if (after_each_request) after_each_request();
+  }
+  for (Node& node : nodes_) {
+    if (!node.server_) continue;
+    node.submitter_->on_barrier(node.barriers);
+    node.submitter_->on_progress();
+  }
+}
+
+}  // namespace lockstep::testing

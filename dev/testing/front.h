@@ -1,0 +1,127 @@
+// Real servers over a fake backend, on the simulator. The nodes share one copy of the data and one queue for a log, and
+// a test decides when that moves, what is cold and what is refused.
+//
+//   testing::Front front;
+//   auto& client = front.connect(0);
+//   EXPECT_EQ(client("SET k v; GET k"), "OK; \"v\"");  // one pipeline; replies as resp::describe prints them
+#pragma once
+
+#include <deque>
+#include <list>
+#include <set>
+
+#include "node/resp/reply_parser.h"
+#include "node/server/server.h"
+#include "testing/session.h"
+
+namespace lockstep::testing {
+
+class Front {
+ public:
+  class Node final : public machine::Backend {
+   public:
+    Node(Front& front, size_t index, server::Options options);
+
+    void attach(machine::Submitter& submitter, machine::Observer& observer) override;
+    feed::NodeState state() override { return condition; }
+    Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
+    void prefetch(const machine::Request& request) override { prefetched.emplace_back(request.steps[0].args[1]); }
+    std::optional<machine::Refusal> refusal() override;
+    void submit(const machine::Request& request, uint64_t ticket) override;
+    uint64_t request_barrier() override;
+    Position applied() const override { return front_.position_; }
+    Position shown() const override { return front_.position_; }
+    void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) override;
+    feed::Incarnation incarnation() const override { return index_ + 1; }
+    uint32_t behaviour() const override { return behaviour_in_force; }
+    ClusterId cluster() const override { return 1; }
+    std::vector<feed::Member> members() const override;
+    const keyspace::Settings& settings() const override { return front_.data.catalog.settings; }
+    machine::DatabaseSize database_size(int /*database*/) const override { return {}; }
+    std::vector<machine::Figure> figures() const override { return {}; }
+
+    void kill() { server_.reset(); }  // without a word to the others
+    void drain(Task done) { server_->drain(std::move(done)); }
+    void warm(View key);  // ends the wait for a cold key
+    uint64_t figure(View name) const;
+
+    feed::NodeState condition = feed::NodeState::kServing;
+    uint32_t behaviour_in_force = 2;
+    bool overloaded = false;
+    std::set<Bytes, std::less<>> cold;
+    std::vector<Bytes> prefetched;
+    uint64_t submitted = 0;
+    uint64_t barriers = 0;
+
+   private:
+    friend class Front;
+    class Hold;
+
+    Front& front_;
+    size_t index_;
+    machine::Submitter* submitter_ = nullptr;
+    machine::Observer* observer_ = nullptr;
+    std::list<Hold*> holds_;
+    std::unique_ptr<server::Server> server_;
+  };
+
+  class Client final : private io::Socket::Handler {
+   public:
+    Client(Front& front, View address);
+
+    // Words split at spaces, and commands at "; ". Waits up to 10 seconds for one reply to each.
+    Bytes operator()(View commands) { return receive(send(commands)); }
+    size_t send(View commands);
+    void send_raw(View bytes) { socket_->output().append(bytes); }
+    Bytes receive(size_t count = 1, Duration limit = 10s);  // what has come by then, joined by "; "
+    void stop_reading(bool stopped = true) { socket_->pause_reading(stopped); }
+    void close() { socket_.reset(); }
+    size_t unsent() const { return socket_->unsent(); }
+
+    std::deque<Bytes> replies;
+    bool closed = false;
+
+   private:
+    void on_data(View bytes) override;
+    void on_closed(const Status& /*cause*/) override { closed = true; }
+
+    Front& front_;
+    std::unique_ptr<io::Socket> socket_;
+    resp::ReplyParser parser_;
+  };
+
+  // With `passwords`, that is the text of every node's password file.
+  explicit Front(size_t nodes = 1, server::Options options = {}, View passwords = {});
+
+  Node& node(size_t index = 0) { return nodes_[index]; }
+  Client& connect(size_t node = 0, bool strict = false);
+  void write_passwords(View text);
+  void stall_log(bool stalled = true);  // barriers too
+
+  sim::World world{1};
+  Session data;
+  Task after_each_request;  // in the log
+
+ private:
+  struct Submitted {
+    Node* origin;
+    uint64_t ticket;
+    Bytes request;
+    resp::Protocol protocol;
+  };
+
+  Bytes run(const machine::Request& request, resp::Protocol protocol);
+  void stir();
+  void apply_all();
+
+  io::Env& servers_;
+  io::Env& outside_;
+  std::unique_ptr<io::Alarm> alarm_;
+  std::deque<Submitted> log_;
+  Position position_ = 1;
+  bool stalled_ = false;
+  std::deque<Node> nodes_;
+  std::deque<Client> clients_;
+};
+
+}  // namespace lockstep::testing

@@ -1,0 +1,125 @@
+#include "testing/log_cluster.h"
+
+#include "common/base/logging.h"
+
+namespace lockstep::testing {
+namespace {
+
+constexpr uint16_t kPort = 7000;
+
+}  // namespace
+
+ReplicaProgram::ReplicaProgram(io::Env& env, const log::Options& options)
+    : endpoint(wire::make_endpoint(env.loop, env.network)) {
+  auto opened = log::open_replica(env, *endpoint, options);
+  if (!opened.ok()) DIE(message_of(opened.status()));
+  replica = std::move(*opened);
+  CHECK(endpoint->listen(options.address).ok());
+}
+
+LogCluster::LogCluster(uint64_t seed, Shape shape)
+    : shape_(std::move(shape)),
+      world_(seed),
+      admin_machine_(world_.add_machine("admin")),
+      admin_endpoint_(wire::make_endpoint(admin_machine_.env().loop, admin_machine_.env().network)) {
+  if (!shape_.planted.empty()) world_.chaos().plant(shape_.planted);
+  ledger_.wall_at_start = admin_machine_.loop().wall_ms();
+  for (size_t i = 0; i < shape_.replicas; ++i) addresses_.push_back(fmt::format("log{}:{}", i, kPort));
+  while (replicas() < shape_.replicas) add_replica();
+  while (nodes() < shape_.nodes) add_node();
+}
+
+sim::Machine& LogCluster::add_replica() {
+  const size_t i = replicas();
+  sim::Machine& machine = *replicas_.emplace_back(&world_.add_machine(fmt::format("log{}", i)));
+  if (i == addresses_.size()) addresses_.push_back(machine.address(kPort));
+  machine.boot([this, i](io::Env& env) {  // with the list as it is at each start
+    const log::Options options{Bytes(kDirectory), addresses_[i],       addresses_,
+                               zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
+    return std::make_unique<ReplicaProgram>(env, options);
+  });
+  return machine;
+}
+
+sim::Machine& LogCluster::add_node() {
+  const size_t i = nodes();
+  sim::Machine& machine = *nodes_.emplace_back(&world_.add_machine(fmt::format("node{}", i)));
+  const feed::ClientOptions options{addresses_, {.peer_address = machine.address(kPort), .zone = zone(i)}};
+  machine.boot([this, options](io::Env& env) { return std::make_unique<ToyNode>(env, ledger_, options); });
+  return machine;
+}
+
+std::optional<log::Standing> LogCluster::standing(size_t i, bool with_nodes) {
+  const auto* program = replicas_[i]->program<ReplicaProgram>();
+  return program == nullptr ? std::nullopt : std::optional(program->replica->standing(with_nodes));
+}
+
+std::optional<size_t> LogCluster::leader() {
+  std::optional<size_t> leader;
+  raft::Term term;
+  for (size_t i = 0; i < replicas(); ++i) {
+    if (const auto its = standing(i); its && its->leads() && its->term > term)
+      std::tie(leader, term) = std::pair(i, its->term);
+  }
+  return leader;
+}
+
+Status LogCluster::init() {
+  return administer<Result<ClusterId>>([](log::Admin& admin, auto done) { admin.init(std::move(done)); }).status();
+}
+
+log::Survey LogCluster::survey() {
+  return administer<log::Survey>([](log::Admin& admin, auto done) { admin.survey(std::move(done)); });
+}
+
+Status LogCluster::command(const log::AdminRequest& request) {
+  return administer<Status>(
+      [&](log::Admin& admin, auto done) { admin.command(request, [](View) {}, std::move(done)); });
+}
+
+bool LogCluster::poll_until(Visitor<bool()> done, Duration limit, Duration step) {
+  for (const Duration end = world_.now() + limit; !done(); world_.run_for(step)) {
+    if (world_.now() >= end) return false;
+  }
+  return true;
+}
+
+bool LogCluster::settles_within(Duration limit) {
+  std::vector<std::optional<uint64_t>> awaited(nodes());
+  std::optional<Position> target;
+  return poll_until(
+      [&] {
+        bool all = true;
+        for (size_t i = 0; i < nodes(); ++i) {
+          ToyNode* toy = node(i);
+          if (toy == nullptr) continue;
+          const bool waiting = !awaited[i] || toy->acknowledged() <= *awaited[i];
+          if (waiting && (!awaited[i] || toy->idle()) && toy->write(10)) awaited[i] = toy->acknowledged();
+          all &= !waiting && toy->serving() && toy->applied() >= target.value_or(0);
+        }
+        if (!all || target) return all;
+        target = ledger_.history.size() - 1;
+        return false;
+      },
+      limit);
+}
+
+void LogCluster::load(Duration gap, size_t bytes) {
+  gap_ = gap;
+  write_bytes_ = bytes;
+  ++load_generation_;
+  for (size_t i = 0; i < nodes() && gap > 0us; ++i) keep_loading(i, load_generation_);
+}
+
+void LogCluster::keep_loading(size_t i, uint64_t generation) {
+  world_.after(world_.between(0us, 2 * gap_), [this, i, generation] {
+    if (generation != load_generation_) return;
+    if (ToyNode* toy = node(i)) {
+      toy->write(1 + world_.rng().below(2 * write_bytes_));
+      if (world_.rng().chance(0.3)) toy->read_strictly();
+    }
+    keep_loading(i, generation);
+  });
+}
+
+}  // namespace lockstep::testing

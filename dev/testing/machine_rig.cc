@@ -1,0 +1,144 @@
+#include "testing/machine_rig.h"
+
+#include <absl/strings/str_split.h>
+
+#include "common/base/check.h"
+#include "log/raft/membership.h"
+#include "node/data/values/digest.h"
+#include "node/machine/behaviour.h"
+#include "node/resp/reply_parser.h"
+
+namespace lockstep::testing {
+namespace {
+
+constexpr Duration kPatience = 1000s;
+
+}  // namespace
+
+Words split(const Bytes& text) { return absl::StrSplit(text, ' '); }
+
+Parsed::Parsed(std::vector<Words> commands, bool transaction) : commands_(std::move(commands)) {
+  for (const Words& words : commands_) {
+    const std::vector<View>& args = args_.emplace_back(words.begin(), words.end());
+    if (const commands::Command* command = commands::lookup(args)) steps_.push_back({command, args});
+  }
+  request = {.steps = steps_, .transaction = transaction};
+}
+
+WrittenLog::WrittenLog(uint64_t disk_bytes) {
+  feed::Entry& join = add(serialize(raft::Control(raft::Join{
+      "node", 1, serialize(feed::Member{.disk_bytes = disk_bytes, .behaviour_version = machine::kBehaviourVersion})})));
+  join.control = *join.storage;
+}
+
+feed::Entry& WrittenLog::add(Bytes storage) {
+  const Position position = entries.size() + 1;
+  entries.push_back({.position = position,
+                     .time = ++now,
+                     .seed = position,
+                     .storage = std::make_shared<const Bytes>(std::move(storage))});
+  return entries.back();
+}
+
+void WrittenLog::propose(Bytes payload) {
+  feed::Entry& entry = add(std::move(payload));
+  entry.proposals.push_back({1, ++sequence_, *entry.storage});
+}
+
+void WrittenLog::write(const std::vector<Words>& commands) {
+  Bytes payload;
+  for (const Words& words : commands) machine::encode_request(Parsed({words}).request, payload);
+  propose(std::move(payload));
+}
+
+void WrittenLog::upgrade() {
+  Bytes payload;
+  machine::encode_signal(machine::Kind::kUpgrade, {}, payload);
+  propose(std::move(payload));
+}
+
+void WrittenLog::repeat_last() {
+  entries.push_back(entries.back());
+  ++entries.back().position;
+  entries.back().time = ++now;
+}
+
+MachineRig::MachineRig(sim::World& in, Options given)
+    : world(in), env(in.add_machine(fmt::format("node{}", in.machines().size())).env()), options(given) {
+  restart();
+}
+
+MachineRig::~MachineRig() = default;
+
+void MachineRig::restart() {
+  machine.reset();
+  auto store = std::make_unique<MemoryStore>(
+      env.loop, MemoryStore::Options{.read_delay = options.read_delay, .write_delay = 1ms}, image);
+  machine = machine::Machine::open(env, std::move(store), *this).value();
+  machine->set_memory(options.memory_bytes);
+  received_ = machine->state().position;
+}
+
+machine::Machine::SnapshotPtr MachineRig::checkpoint() {
+  machine::Machine::SnapshotPtr made;
+  machine->checkpoint([&](machine::Machine::SnapshotPtr snapshot) { made = std::move(snapshot); });
+  CHECK(world.run_until([&] { return made != nullptr; }, kPatience));
+  return made;
+}
+
+void MachineRig::go_cold() {
+  checkpoint();
+  restart();
+}
+
+void MachineRig::receive(const WrittenLog& log) {
+  while (received_ < log.entries.size()) machine->receive(log.entries[received_++], &outbox);
+}
+
+Duration MachineRig::play(const WrittenLog& log) {
+  const Duration start = world.now();
+  receive(log);
+  CHECK(world.run_until([&] { return machine->state().position == received_; }, kPatience));
+  return world.now() - start;
+}
+
+Bytes MachineRig::read(const Bytes& text) {
+  const Parsed parsed({split(text)});
+  Bytes out;
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  machine::Backend::Waiter waiter{.wake = [](void*) {}};
+  machine::Outcome outcome;
+  while (machine->read(parsed.request, 0, reply, waiter, outcome) == machine::Backend::Read::kCold) {
+    CHECK(world.run_until([&] { return !waiter.hold->waiting(); }, kPatience));
+  }
+  return resp::describe(out);
+}
+
+Bytes MachineRig::digest() {
+  const machine::Machine::SnapshotPtr snapshot = checkpoint();
+  const machine::Checkpoint state = machine::Checkpoint::decode(snapshot->checkpoint()).value();
+  return values::digest(*snapshot, state.catalog, state.time).value();
+}
+
+void MachineRig::on_damage(const Status& cause) { DIE(cause.ToString()); }
+
+void MachineRig::on_own(uint64_t ticket, View reply, const machine::Outcome& /*outcome*/) {
+  if (on_reply) on_reply(ticket, reply);
+}
+
+void MachineRig::on_signal(machine::Kind kind, feed::Incarnation /*origin*/, View /*detail*/) {
+  if (kind != machine::Kind::kSweep) return;
+  ++sweeps;
+  swept_at = machine->state().time;
+}
+
+void MachineRig::on_entry_applied() {
+  outbox.settle(machine->state().roster.seats().at(1).next_sequence, [](uint64_t) { DIE("a request got no reply"); });
+}
+
+uint64_t MachineRig::propose(Bytes payload) {
+  if (on_proposal) on_proposal(std::move(payload));
+  return ++proposed_;
+}
+
+}  // namespace lockstep::testing

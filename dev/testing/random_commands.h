@@ -1,0 +1,13 @@
+// Commands of every family in the table, made from their syntax lines, with arguments that often meet.
+#pragma once
+
+#include <vector>
+
+#include "node/commands/command.h"
+
+namespace lockstep::testing {
+
+// `choose(n)` gives a number below n. Never a local command or a script; often a malformed one.
+std::vector<Bytes> random_command(Visitor<uint64_t(uint64_t bound)> choose);
+
+}  // namespace lockstep::testing

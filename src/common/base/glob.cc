@@ -1,0 +1,76 @@
+#include "common/base/glob.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+// `at` is just past the bracket, and moves past the class. An unclosed class ends with the pattern.
+bool class_matches(View pattern, size_t& at, char character) {
+  const bool negated = at < pattern.size() && pattern[at] == '^';
+  if (negated) ++at;
+  bool found = false;
+  for (; at < pattern.size(); ++at) {
+    const size_t left = pattern.size() - at;
+    if (pattern[at] == '\\' && left >= 2) {
+      found |= pattern[++at] == character;
+    } else if (pattern[at] == ']') {
+      ++at;
+      break;
+    } else if (left >= 3 && pattern[at + 1] == '-') {
+      const auto [low, high] =
+          std::minmax<signed char>({static_cast<signed char>(pattern[at]), static_cast<signed char>(pattern[at + 2])});
+      found |= static_cast<signed char>(character) >= low && static_cast<signed char>(character) <= high;
+      at += 2;
+    } else {
+      found |= pattern[at] == character;
+    }
+  }
+  return found != negated;
+}
+
+// Moves `at` past one element of the pattern other than a star.
+bool element_matches(View pattern, size_t& at, char character) {
+  const char first = pattern[at++];
+  if (first == '?') return true;
+  if (first == '[') return class_matches(pattern, at, character);
+  if (first == '\\' && at < pattern.size()) return pattern[at++] == character;
+  return first == character;
+}
+
+}  // namespace
+
+// Only the latest star is ever retried: whatever an earlier one could absorb, the latest can too.
+std::optional<bool> glob_match_within(View pattern, View text, uint64_t& steps_left) {
+  if (text.empty()) return pattern.empty() || pattern == "*";
+  size_t at = 0;
+  size_t matched = 0;
+  size_t after_star = View::npos;
+  size_t matched_at_star = 0;
+  while (matched < text.size() || (at < pattern.size() && pattern[at] == '*')) {
+    const size_t before = at;
+    bool agrees = false;
+    if (at < pattern.size() && pattern[at] == '*') {
+      after_star = ++at;
+      matched_at_star = matched;
+      if (at == pattern.size()) return true;
+      agrees = true;
+    } else if (at < pattern.size()) {
+      agrees = element_matches(pattern, at, text[matched++]);
+    }
+    if (at - before >= steps_left) return std::nullopt;
+    steps_left -= std::max<size_t>(at - before, 1);
+    if (agrees) continue;
+    if (after_star == View::npos) return false;
+    at = after_star;
+    matched = ++matched_at_star;
+  }
+  return at == pattern.size();
+}
+
+bool glob_match(View pattern, View text) {
+  uint64_t steps_left = UINT64_MAX;
+  return glob_match_within(pattern, text, steps_left).value_or(false);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,15 @@
+// Redis's glob patterns: `*`, `?`, `[a-z]`, `[^a]` and the backslash.
+#pragma once
+
+#include <optional>
+
+#include "common/base/bytes.h"
+
+namespace lockstep {
+
+// Takes at most about pattern size times text size steps.
+bool glob_match(View pattern, View text);
+// The same, deducting its steps from `steps_left`. Gives up, with no answer, when they run out.
+std::optional<bool> glob_match_within(View pattern, View text, uint64_t& steps_left);
+
+}  // namespace lockstep

@@ -1,0 +1,52 @@
+// Files. Every call but `read_async` blocks, so while serving they belong on a Worker. All are thread-safe.
+// A crash keeps any part of what was not synced, and of creations, renames and removals in an unsynced directory.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/status.h"
+
+namespace lockstep::io {
+
+// Direct access bypasses the page cache, which would count against the memory limit. Its offsets, lengths and buffer
+// addresses are multiples of `File::alignment`, which divides this.
+constexpr size_t kBlockBytes = 4096;
+enum class Access : uint8_t { kBuffered, kDirect };
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual Result<size_t> read(uint64_t offset, std::span<char> into) = 0;  // short only at the end of the file
+  // From the loop only. Reads issued in one turn go to the disk together. The buffer must outlive `done` or
+  // the file: destroying a file (then on the loop) waits for its reads, and calls no more `done`.
+  virtual void read_async(uint64_t offset, std::span<char> into, Callback<void(Result<size_t>)> done) = 0;
+  virtual Status write(uint64_t offset, View bytes) = 0;
+  virtual Status sync() = 0;
+  virtual Status resize(uint64_t size) = 0;
+  virtual uint64_t size() = 0;
+  virtual size_t alignment() const = 0;
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // A small pipe opens as a file that holds what it gave, as often as asked.
+  virtual Result<std::unique_ptr<File>> open(View path, Access access) = 0;    // NotFound if it is missing
+  virtual Result<std::unique_ptr<File>> create(View path, Access access) = 0;  // empty, whatever was there
+  virtual Status rename(View from, View to) = 0;                               // of a file
+  virtual Status remove(View path) = 0;                                        // an open file stays readable
+  virtual Result<std::vector<Bytes>> list(View directory) = 0;                 // names, sorted
+  virtual Status make_directory(View path) = 0;                                // with its parents; it may exist already
+  virtual Status sync_directory(View path) = 0;
+  virtual Status lock_directory(View path) = 0;  // until the process ends; fails if another process holds it
+
+  // From the loop only. On a busy one, asynchronous reads may wait a moment for others; those issued up to the end of
+  // this turn do not.
+  virtual void hurry_reads() {}
+};
+
+}  // namespace lockstep::io

@@ -1,0 +1,48 @@
+#include "common/io/files.h"
+
+#include "common/base/codec.h"
+#include "common/base/hash.h"
+#include "common/base/size.h"
+
+namespace lockstep::io {
+
+Result<Bytes> read_file(Disk& disk, View path, size_t bytes_max) {
+  auto file = disk.open(path, Access::kBuffered);
+  RETURN_IF_ERROR(file.status());
+  const uint64_t size = (*file)->size();
+  if (size > bytes_max) return failure("{} is too large: the limit is {}", path, format_size(bytes_max));
+  Bytes contents(size, '\0');
+  const Result<size_t> length = (*file)->read(0, contents);
+  RETURN_IF_ERROR(length.status());
+  contents.resize(*length);
+  return contents;
+}
+
+Status write_sealed(Disk& disk, View directory, View name, View contents) {
+  const Bytes path = fmt::format("{}/{}", directory, name);
+  const Bytes draft = path + ".new";
+  Bytes sealed;
+  Encoder(sealed).raw(contents).fixed(hash64(contents));
+
+  auto file = disk.create(draft, Access::kBuffered);
+  RETURN_IF_ERROR(file.status());
+  RETURN_IF_ERROR((*file)->write(0, sealed));
+  RETURN_IF_ERROR((*file)->sync());
+  RETURN_IF_ERROR(disk.rename(draft, path));
+  return disk.sync_directory(directory);
+}
+
+Result<Bytes> read_sealed(Disk& disk, View directory, View name) {
+  const Bytes path = fmt::format("{}/{}", directory, name);
+  Result<Bytes> sealed = read_file(disk, path);
+  RETURN_IF_ERROR(sealed.status());
+  if (sealed->size() >= sizeof(uint64_t)) {
+    const size_t length = sealed->size() - sizeof(uint64_t);
+    const auto checksum = load<uint64_t>(sealed->data() + length);
+    sealed->resize(length);
+    if (checksum == hash64(*sealed)) return sealed;
+  }
+  return absl::DataLossError(fmt::format("{} is damaged: its checksum does not match", path));
+}
+
+}  // namespace lockstep::io

@@ -1,0 +1,207 @@
+#include "common/io/linux/event_loop.h"
+
+#include <absl/time/time.h>
+#include <sys/eventfd.h>
+#include <sys/random.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "common/io/linux/thread_pool.h"
+
+namespace lockstep::io {
+namespace {
+
+std::atomic<Duration> clock_steps_back;  // in all
+
+}  // namespace
+
+EventLoop::Watch::~Watch() {
+  if (!events_) return;
+  control(EPOLL_CTL_DEL, 0);
+  for (epoll_event& event : loop_.events_) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+}
+
+void EventLoop::Watch::set(uint32_t events) {
+  if (events_ == events) return;
+  control(events_ ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, events);
+  events_ = events;
+}
+
+void EventLoop::Watch::control(int operation, uint32_t events) {
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  CHECK(epoll_ctl(*loop_.epoll_, operation, descriptor_, &event) == 0);
+  if (rank_ == Rank::kPrompt) CHECK(epoll_ctl(*loop_.prompt_epoll_, operation, descriptor_, &event) == 0);
+}
+
+EventLoop::EventLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)),
+      doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      timer_watch_(
+          *this, *timer_, [this](uint32_t) { armed_for_ = Instant::max(); }, Watch::Rank::kCrowd),
+      doorbell_watch_(*this, *doorbell_, [](uint32_t) {}, Watch::Rank::kCrowd) {
+  // Edge-triggered, so neither ever has to be read. They only end a sleep: every turn looks at alarms and posts.
+  timer_watch_.set(EPOLLIN | EPOLLET);
+  doorbell_watch_.set(EPOLLIN | EPOLLET);
+}
+
+// A hypervisor can set a guest's clock back, which would stop every timer and stretch every lease. So such steps are
+// taken out.
+Instant EventLoop::now() {
+  thread_local Instant latest;
+  for (Duration lost = clock_steps_back.load(std::memory_order_relaxed);;) {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    const Instant read(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000) + lost);
+    if (read >= latest) return latest = read;
+    if (clock_steps_back.compare_exchange_strong(lost, lost + (latest - read))) return latest;
+  }
+}
+
+UnixMs EventLoop::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+uint64_t EventLoop::entropy() {
+  uint64_t value = 0;
+  CHECK(getentropy(&value, sizeof value) == 0);
+  return value;
+}
+
+std::unique_ptr<Worker> EventLoop::worker(View name, Urgency urgency) {
+  return std::make_unique<ThreadPool>(*this, name, urgency, 1);
+}
+
+void EventLoop::stop(int status) {
+  if (!exit_status_) exit_status_ = status;
+}
+
+int EventLoop::run() {
+  lock_.unlock();
+  while (!exit_status_) turn();
+  lock_.lock();
+  return *std::exchange(exit_status_, std::nullopt);
+}
+
+void EventLoop::post(Task task) {
+  bool asleep = false;
+  {
+    const std::lock_guard lock(mutex_);
+    asleep = std::exchange(asleep_, false);
+    posted_.push_back(std::move(task));
+  }
+  if (asleep) eventfd_write(*doorbell_, 1);
+}
+
+bool EventLoop::fall_asleep() {
+  const std::lock_guard lock(mutex_);
+  asleep_ = posted_.empty();
+  return asleep_;
+}
+
+void EventLoop::wake_up() {
+  const std::lock_guard lock(mutex_);
+  asleep_ = false;
+}
+
+void EventLoop::run_posted() {
+  {
+    const std::lock_guard lock(mutex_);
+    running_.swap(posted_);
+  }
+  for (Task& task : running_) {
+    task();
+    lock_.pass();
+  }
+  running_.clear();
+}
+
+// A timeout on every wait would program the hardware timer twice a turn, which is dear in a virtual machine. This one
+// is touched only when it has rung, or a deadline comes before it.
+void EventLoop::arm_timer() {
+  const std::optional<Instant> deadline = schedule_.first_deadline();
+  if (!deadline || *deadline >= armed_for_) return;
+  armed_for_ = *deadline;
+  const Duration on_boot_clock = std::max(deadline->time_since_epoch() - clock_steps_back.load(), 1us);
+  const itimerspec when{.it_value = absl::ToTimespec(absl::FromChrono(on_boot_clock))};
+  CHECK(timerfd_settime(*timer_, TFD_TIMER_ABSTIME, &when, nullptr) == 0);
+}
+
+int EventLoop::look_for_events() {
+  constexpr Duration kShortestSleep = 20us;  // a wait that ends sooner found its events ready
+  const bool free = !schedule_.busy() && senders_.empty();
+  const bool assisting = assistant_ != nullptr && assistant_->holds_work();
+  const bool may_sleep = free && !assisting && fall_asleep();
+  if (may_sleep) arm_timer();
+  const Instant began = now();
+  weigh_load(began);
+  const int count = epoll_wait(*epoll_, event_space_.data(), kEventsPerTurn, may_sleep ? -1 : 0);
+  CHECK(count >= 0 || errno == EINTR);
+  if (may_sleep) {
+    wake_up();
+    const Instant ended = now();
+    idle_ += ended - began;
+    if (ended - began > kShortestSleep) last_rest_ = ended;
+  } else if (free && assisting && count == 0) {
+    assistant_->on_spare_time();
+  }
+  return count == kEventsPerTurn ? add_prompt_events() : count;
+}
+
+// It is busy if it lately slept for less than half of the time.
+void EventLoop::weigh_load(Instant now) {
+  constexpr Duration kPeriod = 10ms;
+  if (now - weighed_at_ < kPeriod) return;
+  if (2 * (idle_ - idle_then_) < now - weighed_at_) busy_until_.store(now + (5 * kPeriod), std::memory_order_relaxed);
+  weighed_at_ = now;
+  idle_then_ = idle_;
+}
+
+// A write passes through the members' sockets several times, and must not wait behind thousands of clients at each.
+int EventLoop::add_prompt_events() {
+  const std::span found = std::span(event_space_).first(kEventsPerTurn);
+  const std::span space = std::span(event_space_).last(kEventsPerTurn);
+  const std::span more = space.first(std::max(epoll_wait(*prompt_epoll_, space.data(), kEventsPerTurn, 0), 0));
+  for (epoll_event& event : more) {
+    const auto same = [&](const epoll_event& other) { return other.data.ptr == event.data.ptr; };
+    if (std::ranges::any_of(found, same)) event.data.ptr = nullptr;
+  }
+  return static_cast<int>(found.size() + more.size());
+}
+
+void EventLoop::turn() {
+  const int count = look_for_events();
+  if (count < 0) return;  // interrupted, as after a pause, and then the sockets must be seen before the timers
+
+  lock_.lock();
+  schedule_.begin_turn();
+  for (events_ = std::span(event_space_).first(count); !events_.empty();) {
+    const epoll_event event = events_.front();
+    events_ = events_.subspan(1);
+    if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->ready_(event.events);
+    lock_.pass();
+  }
+  run_posted();
+  schedule_.run_timers();
+  schedule_.run_deferred();
+  if (assistant_ != nullptr) assistant_->before_sends();
+  send_all();
+  lock_.unlock();
+  if (assistant_ != nullptr) assistant_->after_sends();
+}
+
+// Those that join meanwhile are for the next turn.
+void EventLoop::send_all() {
+  Chain<Sender> due;
+  due.swap(senders_);
+  while (!due.empty()) {
+    Sender& sender = due.front();
+    due.pop_front();
+    sender.send_gathered();
+  }
+}
+
+}  // namespace lockstep::io

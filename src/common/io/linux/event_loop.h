@@ -1,0 +1,121 @@
+// The real loop, on epoll.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "common/io/linux/descriptor.h"
+#include "common/io/linux/phase_lock.h"
+#include "common/io/schedule.h"
+
+namespace lockstep::io {
+
+class EventLoop final : public Loop {
+ public:
+  // Calls `ready` with epoll's event bits in every turn in which the descriptor is ready. It may be destroyed there,
+  // and must be destroyed before the descriptor is closed.
+  class Watch {
+   public:
+    // One of a crowd may have to wait some turns, while the others that are ready have theirs.
+    enum class Rank : uint8_t { kPrompt, kCrowd };
+    Watch(EventLoop& loop, int descriptor, Callback<void(uint32_t)> ready, Rank rank = Rank::kPrompt)
+        : loop_(loop), descriptor_(descriptor), rank_(rank), ready_(std::move(ready)) {}
+    Watch(const Watch&) = delete;
+    ~Watch();
+    void set(uint32_t events);  // errors and hang-ups are reported even with no bits set
+
+   private:
+    friend EventLoop;
+    void control(int operation, uint32_t events);
+
+    EventLoop& loop_;
+    int descriptor_;
+    Rank rank_;
+    Callback<void(uint32_t)> ready_;
+    std::optional<uint32_t> events_;
+  };
+
+  // Output that is gathered during a turn and handed to the kernel at its end.
+  class Sender : public ChainLink {
+   public:
+    virtual ~Sender() = default;
+    virtual void send_gathered() = 0;
+  };
+
+  // Takes work off the loop, and is told how each turn goes.
+  class Assistant {
+   public:
+    virtual ~Assistant() = default;
+    virtual bool holds_work() const = 0;  // then the loop does not sleep, but offers its spare time
+    virtual void before_sends() = 0;
+    // These two are called without the lock.
+    virtual void after_sends() = 0;
+    virtual void on_spare_time() = 0;
+  };
+
+  EventLoop();
+
+  Instant now() override;
+  UnixMs wall_ms() override;
+  uint64_t entropy() override;
+  Duration idle_time() const override { return idle_; }
+  std::unique_ptr<Alarm> alarm(Task task) override { return schedule_.alarm(std::move(task)); }
+  std::unique_ptr<Worker> worker(View name, Urgency urgency) override;
+  void let_threads_read() override { lock_.pass(); }
+  void stop(int status) override;
+
+  int run();
+  void post(Task task);  // from any thread. Each poster bounds what it has under way
+  void send_later(Sender& sender) {
+    if (!sender.is_linked()) senders_.push_back(sender);
+  }
+  void set_assistant(Assistant* assistant) { assistant_ = assistant; }
+  PhaseLock& lock() { return lock_; }               // held by the loop, except between its turns
+  Instant last_rest() const { return last_rest_; }  // when it last had nothing to do
+  bool busy(Instant now) const { return now < busy_until_.load(std::memory_order_relaxed); }  // from any thread
+
+ private:
+  static constexpr size_t kEventsPerTurn = 32;  // so replies leave while others wait to be read
+
+  void turn();
+  void send_all();
+  void arm_timer();
+  int look_for_events();
+  void weigh_load(Instant now);
+  int add_prompt_events();
+  bool fall_asleep();
+  void wake_up();
+  void run_posted();
+
+  PhaseLock lock_;
+  Descriptor epoll_;
+  Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
+  Descriptor timer_;
+  Descriptor doorbell_;
+  std::array<epoll_event, 2 * kEventsPerTurn> event_space_{};
+  std::span<epoll_event> events_;  // of this turn, and not yet handled
+  Watch timer_watch_;
+  Watch doorbell_watch_;
+  Schedule schedule_{*this};
+  Instant armed_for_ = Instant::max();
+  Chain<Sender> senders_;
+  Assistant* assistant_ = nullptr;
+  Instant last_rest_;
+  Duration idle_{0};
+  Instant weighed_at_ = now();
+  Duration idle_then_{0};
+  std::atomic<Instant> busy_until_{};
+  std::optional<int> exit_status_;
+
+  std::mutex mutex_;
+  bool asleep_ = false;  // only then does a post need the doorbell
+  std::vector<Task> posted_;
+  std::vector<Task> running_;
+};
+
+}  // namespace lockstep::io

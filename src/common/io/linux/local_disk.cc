@@ -1,0 +1,201 @@
+#include "common/io/linux/local_disk.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <map>
+
+#include "common/base/check.h"
+#include "common/base/size.h"
+
+namespace lockstep::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr mode_t kFileMode = 0640;
+constexpr mode_t kDirectoryMode = 0750;
+constexpr size_t kPipeBytesMax = kMiB;
+
+Status outcome(int returned, View action, View path) {
+  return returned == 0 ? absl::OkStatus() : system_error(action, path);
+}
+
+// File systems without direct access keep their files in memory or elsewhere, and are left buffered.
+size_t bypass_page_cache(int descriptor) {
+  if (fcntl(descriptor, F_SETFL, O_DIRECT) != 0) return kBlockBytes;
+  fcntl(descriptor, F_SETFL, O_DIRECT | O_NOATIME);  // allowed only to the file's owner
+  struct statx facts{};
+  statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts);
+  if ((facts.stx_mask & STATX_DIOALIGN) == 0 || facts.stx_dio_offset_align == 0) return kBlockBytes;
+  // Some report the size of their records, such as 128 KB, which is what they prefer and not what they need.
+  return std::min<size_t>(std::max(facts.stx_dio_offset_align, facts.stx_dio_mem_align), kBlockBytes);
+}
+
+Result<Descriptor> drain(View pipe) {
+  std::ifstream in(Bytes(pipe), std::ios::binary);
+  if (!in) return system_error("open", pipe);
+  Bytes bytes(kPipeBytesMax + 1, '\0');
+  const std::streamsize length = in.read(bytes.data(), std::ssize(bytes)).gcount();
+  if (in.bad()) return system_error("read", pipe);
+  if (length == std::ssize(bytes)) return failure("{} is a pipe with over 1 MB in it; save that to a file first", pipe);
+  Descriptor copy(memfd_create("pipe", MFD_CLOEXEC));
+  if (!copy || ::write(*copy, bytes.data(), length) != length) return system_error("keep a copy of", pipe);
+  return copy;
+}
+
+class LocalFile final : public File {
+ public:
+  LocalFile(AsyncReader& reader, Descriptor descriptor, View path, Access access)
+      : reader_(reader),
+        source_{std::move(descriptor), Bytes(path)},
+        alignment_(access == Access::kDirect ? bypass_page_cache(number()) : 1) {}
+  ~LocalFile() override {
+    if (source_.reads > 0) reader_.abandon(source_);
+  }
+
+  Result<size_t> read(uint64_t offset, std::span<char> into) override {
+    const ssize_t length = read_fully(number(), offset, into);
+    if (length < 0) return system_error("read", source_.path, static_cast<int>(-length));
+    return length;
+  }
+  void read_async(uint64_t offset, std::span<char> into, Callback<void(Result<size_t>)> done) override {
+    reader_.read(source_, offset, into, std::move(done));
+  }
+  Status write(uint64_t offset, View bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t length =
+          TEMP_FAILURE_RETRY(pwrite(number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      if (length < 0) return system_error("write", source_.path);
+      bytes.remove_prefix(length);
+      offset += length;
+    }
+    return absl::OkStatus();
+  }
+  Status sync() override { return outcome(fdatasync(number()), "sync", source_.path); }
+  Status resize(uint64_t size) override {
+    return outcome(ftruncate(number(), static_cast<off_t>(size)), "resize", source_.path);
+  }
+  uint64_t size() override {
+    struct stat facts{};
+    CHECK(fstat(number(), &facts) == 0);
+    return facts.st_size;
+  }
+  size_t alignment() const override { return alignment_; }
+
+ private:
+  int number() const { return *source_.descriptor; }
+
+  AsyncReader& reader_;
+  AsyncReader::Source source_;
+  size_t alignment_;
+};
+
+class LocalDisk final : public Disk {
+ public:
+  explicit LocalDisk(AsyncReader& reader) : reader_(reader) {}
+
+  Result<std::unique_ptr<File>> open(View path, Access access) override {
+    struct stat facts{};
+    if (stat(Bytes(path).c_str(), &facts) == 0 && (S_ISFIFO(facts.st_mode) || S_ISCHR(facts.st_mode))) {
+      return open_pipe(path);
+    }
+    auto file = open_with(O_RDWR, path, access);
+    return absl::IsPermissionDenied(file.status()) ? open_with(O_RDONLY, path, access) : std::move(file);
+  }
+  Result<std::unique_ptr<File>> create(View path, Access access) override {
+    return open_with(O_RDWR | O_CREAT | O_TRUNC, path, access);
+  }
+  Status rename(View from, View to) override {
+    return outcome(::rename(Bytes(from).c_str(), Bytes(to).c_str()), "rename", from);
+  }
+  Status remove(View path) override { return outcome(::remove(Bytes(path).c_str()), "remove", path); }
+
+  Result<std::vector<Bytes>> list(View directory) override {
+    std::vector<Bytes> names;
+    std::error_code error;
+    for (fs::directory_iterator at(directory, error); !error && at != fs::directory_iterator(); at.increment(error)) {
+      names.push_back(at->path().filename());
+    }
+    if (error) return system_error("list", directory, error.value());
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  Status make_directory(View path) override {
+    fs::path made = fs::path(path).is_absolute() ? "/" : ".";
+    for (const fs::path& name : fs::path(path).relative_path()) {
+      const fs::path parent = std::exchange(made, made / name);
+      std::error_code unknown;
+      if (fs::is_directory(made, unknown)) continue;
+      if (mkdir(made.c_str(), kDirectoryMode) != 0) {
+        const int error = errno;
+        if (!fs::is_directory(made, unknown)) return system_error("make the directory", path, error);
+      }
+      RETURN_IF_ERROR(sync_directory(parent.native()));
+    }
+    return absl::OkStatus();
+  }
+
+  Status sync_directory(View path) override {
+    const Descriptor directory = open_directory(path);
+    return outcome(directory ? fsync(*directory) : -1, "sync", path);
+  }
+
+  Status lock_directory(View path) override {
+    Descriptor directory = open_directory(path);
+    if (!directory) return system_error("open", path);
+    const std::lock_guard lock(mutex_);
+    std::error_code unknown;
+    const auto same = [&](const auto& held) { return fs::equivalent(held.first, path, unknown); };
+    if (std::any_of(locks_.begin(), locks_.end(), same)) return absl::OkStatus();
+    if (flock(*directory, LOCK_EX | LOCK_NB) != 0) {
+      return errno == EWOULDBLOCK ? failure("{} is in use by another process", path) : system_error("lock", path);
+    }
+    locks_.emplace_back(path, std::move(directory));
+    return absl::OkStatus();
+  }
+
+  void hurry_reads() override { reader_.hurry(); }
+
+ private:
+  static Descriptor open_directory(View path) {
+    return Descriptor(::open(Bytes(path).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  }
+
+  Result<std::unique_ptr<File>> open_with(int flags, View path, Access access) {
+    Descriptor descriptor(::open(Bytes(path).c_str(), flags | O_CLOEXEC | O_NOCTTY, kFileMode));
+    if (!descriptor) return system_error("open", path);
+    return std::make_unique<LocalFile>(reader_, std::move(descriptor), path, access);
+  }
+
+  // A pipe gives its bytes once, so they are kept in a file in memory for each later opening.
+  Result<std::unique_ptr<File>> open_pipe(View path) {
+    const std::lock_guard lock(mutex_);
+    Descriptor& copy = pipes_[Bytes(path)];
+    if (!copy) {
+      Result<Descriptor> drained = drain(path);
+      RETURN_IF_ERROR(drained.status());
+      copy = *std::move(drained);
+    }
+    Descriptor again(fcntl(*copy, F_DUPFD_CLOEXEC, 0));
+    if (!again) return system_error("open", path);
+    return std::make_unique<LocalFile>(reader_, std::move(again), path, Access::kBuffered);
+  }
+
+  AsyncReader& reader_;
+  std::mutex mutex_;
+  std::map<Bytes, Descriptor> pipes_;
+  std::vector<std::pair<Bytes, Descriptor>> locks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> make_local_disk(AsyncReader& reader) { return std::make_unique<LocalDisk>(reader); }
+
+}  // namespace lockstep::io

@@ -1,0 +1,87 @@
+#include "common/io/memory.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <string_view>
+
+#include "common/base/check.h"
+
+#define SANITIZED (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
+
+#if !SANITIZED
+#include <jemalloc/jemalloc.h>
+
+// One arena, since records are made on one thread and freed memory should serve any other. Huge pages would make
+// memory resident that nobody uses.
+const char* malloc_conf = "narenas:1,thp:never,dirty_decay_ms:2000,muzzy_decay_ms:0";
+#endif
+
+namespace lockstep::io {
+namespace {
+
+size_t measure() {
+  static const int kStatm = ::open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> buffer{};
+  const ssize_t size = ::pread(kStatm, buffer.data(), buffer.size(), 0);
+  CHECK(size > 0);
+  const std::string_view text(buffer.data(), size);
+  size_t pages = 0;
+  std::from_chars(text.data() + text.find(' ') + 1, text.data() + text.size(), pages);
+  return pages * static_cast<size_t>(::getpagesize());
+}
+
+}  // namespace
+
+#if SANITIZED
+size_t resident_bytes(size_t /*wanted_bytes*/) { return std::min(measure(), size_t{64} << 20); }  // mostly shadow
+bool allocated_much() { return false; }
+#else
+namespace {
+
+template <typename T = size_t>
+T allocator_figure(const char* name) {
+  T figure{};
+  size_t size = sizeof(T);
+  CHECK(mallctl(name, static_cast<void*>(&figure), &size, nullptr, 0) == 0);
+  return figure;
+}
+
+// Free places in the allocator's pages, beyond the share that it always has.
+size_t hole_bytes() {
+  uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
+  const size_t allocated = allocator_figure("stats.allocated");
+  const size_t active = allocator_figure("stats.active");
+  return active - std::min(active, allocated + (allocated / 16));
+}
+
+}  // namespace
+
+size_t resident_bytes(size_t wanted_bytes) {
+  // Purging takes milliseconds, and the pages must be faulted in again, so a small excess is left to the allocator.
+  const size_t slack = wanted_bytes / 64;
+  size_t resident = measure();
+  if (resident + slack < wanted_bytes) return resident;
+  if (resident > wanted_bytes + (2 * slack)) {
+    mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // MALLCTL_ARENAS_ALL
+    resident = measure();
+  }
+  // Evicting leaves holes and frees few pages. If those counted in full, the cache would never grow back into them.
+  return resident - std::min({hole_bytes() / 4, slack, resident});
+}
+
+bool allocated_much() {
+  constexpr uint64_t kMuchBytes = uint64_t{1} << 20;
+  thread_local const auto* allocated = allocator_figure<const uint64_t*>("thread.allocatedp");
+  thread_local uint64_t reported = 0;
+  if (*allocated - reported < kMuchBytes) return false;
+  reported = *allocated;
+  return true;
+}
+#endif
+
+}  // namespace lockstep::io

@@ -1,0 +1,11 @@
+// The real network.
+#pragma once
+
+#include "common/io/linux/crew.h"
+#include "common/io/network.h"
+
+namespace lockstep::io {
+
+std::unique_ptr<Network> make_tcp_network(EventLoop& loop, Crew& crew);
+
+}  // namespace lockstep::io

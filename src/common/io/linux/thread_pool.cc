@@ -1,0 +1,89 @@
+#include "common/io/linux/thread_pool.h"
+
+#include <sys/resource.h>
+
+namespace lockstep::io {
+namespace {
+
+constexpr size_t kThreadNameBytesMax = 15;
+constexpr int kBackgroundNiceness = 4;
+constexpr Duration kStint = 250us;
+constexpr Duration kRest = 500us;
+
+// What the job on this thread needs in order to give way.
+struct Running {
+  const ThreadPool* pool = nullptr;
+  uint64_t job = 0;
+  Instant rested_at;
+};
+thread_local Running running;
+
+}  // namespace
+
+void give_way() {
+  const ThreadPool* pool = running.pool;
+  if (pool == nullptr || running.job < pool->hurried_jobs_) return;
+  const Instant now = pool->loop_.now();
+  if (now - running.rested_at < kStint || !pool->loop_.busy(now)) return;
+  std::this_thread::sleep_for(kRest);
+  running.rested_at = pool->loop_.now();
+}
+
+ThreadPool::ThreadPool(EventLoop& loop, View name, Urgency urgency, size_t threads_max)
+    : loop_(loop), name_(name.substr(0, kThreadNameBytesMax)), urgency_(urgency), threads_max_(threads_max) {}
+
+ThreadPool::~ThreadPool() {
+  hurried_jobs_ = given_jobs_;
+  {
+    const std::lock_guard lock(mutex_);
+    closing_ = true;
+  }
+  wake_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void ThreadPool::run(Task job, Task done) {
+  {
+    const std::lock_guard lock(mutex_);
+    waiting_.push_back({std::move(job), std::move(done), given_jobs_++});
+  }
+  if (threads_.size() < std::min(++under_way_, threads_max_)) threads_.emplace_back([this] { serve(); });
+  wake_.notify_one();
+}
+
+void ThreadPool::serve() {
+  pthread_setname_np(pthread_self(), name_.c_str());
+  if (urgency_ == Urgency::kBackground) {
+    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kBackgroundNiceness);
+  }
+  std::unique_lock lock(mutex_);
+  while (true) {
+    wake_.wait(lock, [this] { return closing_ || !waiting_.empty(); });
+    if (closing_) return;
+    Job job = std::move(waiting_.front());
+    waiting_.pop_front();
+    lock.unlock();
+    if (urgency_ != Urgency::kPrompt) running = {this, job.number, loop_.now()};
+    if (job.work) job.work();
+    lock.lock();
+    finished_.push_back(std::move(job));
+    lock.unlock();
+    loop_.post([pool = std::weak_ptr(self_)] { deliver(pool); });
+    lock.lock();
+  }
+}
+
+void ThreadPool::deliver(const std::weak_ptr<ThreadPool*>& pool) {
+  if (pool.expired()) return;
+  ThreadPool& self = **pool.lock();
+  Job job;
+  {
+    const std::lock_guard lock(self.mutex_);
+    job = std::move(self.finished_.front());
+    self.finished_.pop_front();
+  }
+  --self.under_way_;
+  if (job.done) job.done();
+}
+
+}  // namespace lockstep::io

@@ -1,0 +1,63 @@
+// A process's one thread of control. Every callback but Socket::Handler::on_data_aside runs on it, never from inside
+// the call that registered it. A turn is: wait for events, run their callbacks, run the deferred tasks, send what was
+// written.
+#pragma once
+
+#include "common/base/bytes.h"
+
+namespace lockstep::io {
+
+// A background thread for blocking or long work, which runs jobs in the order given. Destroying it waits for the
+// running job, drops the others, and calls no more `done`.
+class Worker {
+ public:
+  virtual ~Worker() = default;
+  virtual void run(Task job, Task done) = 0;  // `done` runs on the loop, where both tasks are destroyed
+  virtual void hurry() {}                     // the jobs given so far stop giving way
+};
+
+enum class Urgency : uint8_t {
+  kPrompt,
+  kSteady,      // rests at `give_way`
+  kBackground,  // likewise, and has a low priority
+};
+
+// A long job calls this every few microseconds. While the loop is busy, it makes a worker that is not prompt rest for
+// most of the time, in short turns: a burst of work that takes a whole core would make clients queue.
+void give_way();
+
+// A task that can be scheduled again and again. Destroying it cancels it, also from inside its own task.
+class Alarm {
+ public:
+  virtual ~Alarm() = default;
+  // Each of these replaces the earlier schedule, except that `this_turn` and `next_turn` never postpone each other.
+  virtual void after(Duration delay) = 0;
+  virtual void this_turn() = 0;  // after this turn's events and before its sends: the way to batch by load
+  virtual void next_turn() = 0;  // after the next look at sockets and timers: the way to slice long work
+  virtual void cancel() = 0;
+  virtual bool pending() const = 0;
+};
+
+constexpr size_t kClientThreadsMax = 16;  // they are numbered from 0, which is the loop's own thread
+
+class Loop {
+ public:
+  virtual ~Loop() = default;
+
+  virtual Instant now() = 0;  // read afresh on each call; keeps counting while the process or machine is paused
+  virtual UnixMs wall_ms() = 0;
+  virtual uint64_t entropy() = 0;
+  virtual Duration idle_time() const { return 0us; }  // in all
+
+  virtual std::unique_ptr<Alarm> alarm(Task task) = 0;
+  virtual std::unique_ptr<Worker> worker(View name, Urgency urgency) = 0;
+
+  // Client threads read the loop's state between its callbacks. A long callback lets them in here, whenever what they
+  // read is whole. It costs nothing if none is waiting.
+  virtual void let_threads_read() = 0;
+
+  // Ends the process with this exit status at the end of this turn. The first call counts.
+  virtual void stop(int status) = 0;
+};
+
+}  // namespace lockstep::io

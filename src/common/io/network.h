@@ -1,0 +1,67 @@
+// Ordered byte streams. An address is "host:port".
+#pragma once
+
+#include "common/base/bytes.h"
+#include "common/base/status.h"
+
+namespace lockstep::io {
+
+// Destroying a socket closes it and ends its callbacks; that is allowed inside one of them. What the system can take
+// of its output at that moment is still sent.
+class Socket {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void on_data(View bytes) = 0;  // the view ends with the call
+    // A client's input is offered here first, on a client thread, while nothing is unsent. The loop stands still
+    // between two steps, but other threads do the same for other sockets: so this may read the loop's state, and change
+    // only what is this connection's or this thread's own. It must be brief, and is called again while it takes
+    // anything. Returns how many bytes it has answered in `replies`. The rest goes to `on_data`.
+    virtual size_t on_data_aside(View /*bytes*/, Bytes& /*replies*/, size_t /*thread*/) { return 0; }
+    // How much the next `on_data` should bring at most; never 0. What was already received may exceed it.
+    virtual size_t appetite() const { return SIZE_MAX; }
+    virtual void on_drained() {}  // `unsent` is zero: once for each `watch_drain`
+    // Nothing more will arrive. With an OK status the peer only finished sending, and may still be written to;
+    // if that then fails, this is called once more, with the cause.
+    virtual void on_closed(const Status& cause) = 0;
+  };
+
+  virtual ~Socket() = default;
+  virtual void start(Handler& handler) = 0;
+
+  // Append to this buffer; it is sent at the end of the turn. Ask again in each callback: asking is what schedules the
+  // send, and bytes appended in one callback may be cut off again until it returns. The owner bounds it by `unsent`.
+  virtual Bytes& output() = 0;
+  virtual size_t unsent() const = 0;
+  virtual uint64_t sent() const = 0;  // in all
+  virtual void watch_drain() = 0;
+  virtual void flush() = 0;  // sends now, for what must leave before this turn's other work
+
+  virtual void pause_reading(bool paused) = 0;
+  virtual Bytes peer_address() const = 0;
+  virtual Bytes local_address() const = 0;
+};
+
+// Destroying it stops listening.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual Bytes address() const = 0;  // with the port that was chosen, if 0 was asked for
+};
+
+// Client threads receive clients' many small requests, and clients are the first to be turned
+// away when descriptors run short.
+enum class Traffic : uint8_t { kMembers, kClients };
+
+class Network {
+ public:
+  using Accept = Callback<void(std::unique_ptr<Socket>)>;
+
+  virtual ~Network() = default;
+  virtual Result<std::unique_ptr<Listener>> listen(View address, Traffic traffic, Accept accept) = 0;
+  // Usable at once: output waits for the connection, and a failure to connect arrives as `on_closed`.
+  virtual std::unique_ptr<Socket> connect(View address) = 0;
+};
+
+}  // namespace lockstep::io

@@ -1,0 +1,105 @@
+// One TLS connection, over any socket.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include "common/io/env.h"
+#include "common/io/output_buffer.h"
+#include "common/io/schedule.h"
+
+namespace lockstep::tls {
+
+template <auto kFree>
+struct Freer {
+  void operator()(auto* object) const { kFree(object); }
+};
+template <typename T, auto kFree>
+using Owned = std::unique_ptr<T, Freer<kFree>>;
+using Context = Owned<SSL_CTX, SSL_CTX_free>;
+
+Context make_context();
+Bytes last_error();  // OpenSSL's, which it then forgets
+
+class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::Handler {
+ public:
+  // What the sockets of one network share.
+  struct Shared {
+    io::Loop& loop;
+    Context context;
+    Bytes hint;           // what to check, when a handshake fails
+    Bytes plain_refusal;  // sent to a peer that connects without TLS
+    io::Chain<SecureSocket> sockets;
+    io::BufferPool buffers;
+    Bytes plain;
+  };
+
+  // Follows an accepted connection's handshake. The last call may destroy the socket.
+  class Doorkeeper {
+   public:
+    virtual ~Doorkeeper() = default;
+    virtual void on_handshake_begun() = 0;  // from here on it holds OpenSSL's buffers
+    virtual void on_handshake_ended(const Status& outcome) = 0;
+  };
+
+  // With no doorkeeper, this is the end that connects, and a certificate must be for `host`.
+  SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Doorkeeper* doorkeeper, const Bytes& host = {});
+  ~SecureSocket() override;
+
+  static SecureSocket& of(const SSL* ssl) { return *static_cast<SecureSocket*>(SSL_get_app_data(ssl)); }
+  Bytes secret_name;  // of the secret that it was made with, if any
+  void end(Status cause);
+
+  void start(io::Socket::Handler& handler) override;
+  Bytes& output() override;
+  size_t unsent() const override { return output_.unsent().size() + inner_->unsent(); }
+  uint64_t sent() const override { return inner_->sent(); }
+  void watch_drain() override;
+  void flush() override;
+  void pause_reading(bool paused) override;
+  Bytes peer_address() const override { return inner_->peer_address(); }
+  Bytes local_address() const override { return inner_->local_address(); }
+
+ private:
+  static const BIO_METHOD* transport();
+  void on_data(View bytes) override;
+  size_t on_data_aside(View bytes, Bytes& replies, size_t thread) override;
+  size_t appetite() const override;
+  void on_drained() override;
+  void on_closed(const Status& cause) override;
+
+  void open_session();
+  Status shake_hands();
+  // Each returns how the connection has ended, if it has.
+  std::optional<Status> read_records(Bytes& into);
+  std::optional<Status> write_records(View plain);
+  void decrypt(Bytes& into);
+  void encrypt();
+  void report();
+
+  Shared& shared_;
+  std::unique_ptr<io::Socket> inner_;
+  Doorkeeper* doorkeeper_;
+  io::Socket::Handler* handler_ = nullptr;
+  Owned<SSL, SSL_free> ssl_;
+  std::unique_ptr<io::Alarm> encrypt_;
+  std::unique_ptr<io::Alarm> report_;
+  View arriving_;  // what OpenSSL has yet to take of the bytes in `on_data`
+  // What a client thread has decrypted and not answered. It leaves its last byte untaken, which brings the loop here.
+  struct Leftover {
+    Bytes plain;
+    std::optional<Status> ending;
+  };
+  std::optional<Leftover> leftover_;
+  Bytes* replies_aside_ = nullptr;  // where OpenSSL writes, while a client thread is here
+  io::OutputBuffer output_{shared_.buffers};
+  Bytes early_;  // came with the end of the handshake
+  size_t handshake_bytes_ = 0;
+  std::optional<Status> ending_;  // not yet reported
+  bool established_ = false;
+  bool paused_ = false;
+  bool peer_finished_ = false;
+  bool failed_ = false;
+  bool drain_owed_ = false;
+};
+
+}  // namespace lockstep::tls

@@ -1,0 +1,112 @@
+#include "log/feed/backfill.h"
+
+namespace lockstep::feed {
+namespace {
+
+constexpr Duration kReplyPatience = 500ms;
+constexpr Duration kRetryAfter = 20ms;
+constexpr Duration kDonorRound = 300ms;
+
+}  // namespace
+
+Backfill::Backfill(Identity& self, Listener& listener)
+    : self_(self), listener_(listener), check_(self.loop.alarm([this] { check(); })), turn_(self.rng.below(1000)) {}
+
+void Backfill::fetch(Position from) {
+  if (from == from_) return;
+  cancel();
+  from_ = from;
+  request();
+}
+
+void Backfill::cancel() {
+  if (std::exchange(from_, 0) != 0) call_.reset();
+}
+
+void Backfill::request() {
+  if (!call_) {
+    const auto& choices = failures_ == 0 && !self_.nearby.empty() ? self_.nearby : self_.replicas;
+    call_ = std::make_unique<DeskCall>(self_.loop, self_.endpoint, choices[turn_++ % choices.size()],
+                                       static_cast<DeskCall::Listener&>(*this));
+  }
+  call_->send(Read{self_.caller, from_});
+  asked_at_ = self_.loop.now();
+  check_->after(kReplyPatience);
+}
+
+void Backfill::try_another() {
+  call_.reset();
+  check_->after(kRetryAfter * std::min<size_t>(failures_++, 10));
+}
+
+void Backfill::check() {
+  if (!fetching()) return call_.reset();
+  if (!call_) return request();
+  const Duration patience = kReplyPatience * (1 + std::min<size_t>(failures_ / self_.replicas.size(), 10));
+  if (std::min(call_->quiet(), self_.loop.now() - asked_at_) >= patience) return try_another();
+  check_->after(kReplyPatience / 4);
+}
+
+void Backfill::on_hung_up(DeskCall& /*call*/, const Status& cause) {
+  denials_ = absl::IsPermissionDenied(cause) ? denials_ + 1 : 0;
+  try_another();
+  if (denials_ >= self_.replicas.size()) listener_.on_denied(cause);
+}
+
+void Backfill::on_reply(DeskCall& /*call*/, FromDesk reply, Slice bulk) {
+  if (const auto* dismissed = std::get_if<Dismissed>(&reply)) return listener_.on_dismissed(*dismissed);
+  const auto* history = std::get_if<History>(&reply);
+  auto records = raft::parse_records(bulk);
+  if (history == nullptr || !records || !fetching()) return try_another();
+  denials_ = 0;
+  if (from_ >= history->first && records->empty() && history->routed && listener_.on_nothing_new(*history)) {
+    from_ = failures_ = 0;
+    return;
+  }
+  if (from_ < history->first) {
+    from_ = 0;
+    return listener_.on_gone(*history);
+  }
+  if (records->empty() || records->front().position() != from_ ||
+      !self_.witness(history->epoch, records->back().stamp)) {
+    return try_another();
+  }
+  from_ = 0;
+  failures_ = 0;
+  listener_.on_history(*history, std::move(*records));
+}
+
+DonorSearch::DonorSearch(Identity& self) : self_(self), round_(self.loop.alarm([this] { round(); })) {}
+
+void DonorSearch::find(Callback<void(std::vector<Bytes>)> done) {
+  waiting_.push_back(std::move(done));
+  if (!round_->pending()) round_->this_turn();
+}
+
+void DonorSearch::round() {
+  calls_.clear();
+  const Donors donors = std::exchange(best_, {});
+  if (!donors.addresses.empty()) {
+    for (auto& done : std::exchange(waiting_, {})) done(donors.addresses);
+    return;
+  }
+  for (const Address& replica : self_.replicas) {
+    calls_.push_back(
+        std::make_unique<DeskCall>(self_.loop, self_.endpoint, replica, static_cast<DeskCall::Listener&>(*this)));
+    calls_.back()->send(FindDonors{self_.caller});
+  }
+  round_->after(kDonorRound);
+}
+
+void DonorSearch::on_reply(DeskCall& /*call*/, FromDesk reply, Slice /*bulk*/) {
+  auto* donors = std::get_if<Donors>(&reply);
+  if (donors == nullptr || best_.from_leader) return;
+  best_ = std::move(*donors);
+  if (best_.from_leader && !best_.addresses.empty()) round_->this_turn();
+}
+
+void DonorSearch::on_hung_up(DeskCall& call, const Status& /*cause*/) {
+  std::erase_if(calls_, [&](const auto& other) { return other.get() == &call; });
+}
+
+}  // namespace lockstep::feed

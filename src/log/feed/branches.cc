@@ -1,0 +1,258 @@
+#include "log/feed/branches.h"
+
+#include <algorithm>
+
+namespace lockstep::feed {
+namespace {
+
+constexpr Duration kTickInterval = 100ms;
+constexpr Duration kLivelyFor = 500ms;  // a child quiet for longer is sent no newcomers, and holds no place
+constexpr Duration kDropAfter = 3s;
+constexpr Duration kShedInterval = 1s;
+constexpr size_t kBacklogBytesMax = 512 * kKiB;  // to one child; when full, entries wait in the tail
+constexpr size_t kEntriesBytesEnough = 256 * kKiB;
+constexpr size_t kLongMessageBytes = 2 * kMiB;
+constexpr size_t kAsksMax = 64;
+constexpr size_t kInsistingMax = 32;
+
+}  // namespace
+
+Branches::Child::Child(Branches& owner, std::unique_ptr<wire::Link> link)
+    : parent(owner), channel(std::move(link), *this), heard(owner.loop_.now()) {}
+
+void Branches::Child::on_message(View head, Slice bulk) {
+  heard = parent.loop_.now();
+  auto message = deserialize<ToParent>(head);
+  if (!message || std::holds_alternative<Attach>(*message) == place.has_value()) return parent.drop(*this);
+  if (auto* attach = std::get_if<Attach>(&*message)) return parent.place(*this, std::move(*attach));
+  parent.on_up(*this, std::get<Up>(*message), std::move(bulk));
+}
+
+void Branches::Child::on_piece() {
+  heard = parent.loop_.now();
+  if (channel.incoming_bytes() >= kLongMessageBytes) parent.update_pauses();
+}
+
+Branches::Branches(io::Loop& loop, wire::Endpoint& endpoint, Bytes zone, const raft::Tail& tail,
+                   Duration stranded_after)
+    : loop_(loop),
+      endpoint_(endpoint),
+      zone_(std::move(zone)),
+      tail_(tail),
+      stranded_after_(stranded_after),
+      tick_(loop.alarm([this] { tick(); })) {
+  endpoint_.serve(wire::Service::kFeed, [this](std::unique_ptr<wire::Link> link) {
+    children_.emplace_back(*this, std::move(link));
+    if (!tick_->pending()) tick_->after(kTickInterval);
+  });
+}
+
+Branches::~Branches() { endpoint_.serve(wire::Service::kFeed, nullptr); }
+
+void Branches::drop(Child& child) {
+  children_.remove_if([&](const Child& other) { return &other == &child; });
+  update_pauses();
+}
+
+void Branches::dismiss_up_only() {
+  children_.remove_if([](const Child& child) { return child.place && child.place->up_only; });
+}
+
+bool Branches::is_kin(const Child& child, View zone) const {
+  if (!child.takes_entries() || (!child.paused && loop_.now() - child.heard > kLivelyFor)) return false;
+  return is_local(zone) ? is_local(child.place->zone) : child.place->zone == zone;
+}
+
+// Another zone gets one child here, which feeds the rest of it.
+uint32_t Branches::room_for(View zone) const {
+  const size_t kin = std::ranges::count_if(children_, [&](const Child& child) { return is_kin(child, zone); });
+  const size_t limit = is_local(zone) ? fanout_ : 1;
+  return limit - std::min(limit, kin);
+}
+
+uint32_t Branches::weight() const {
+  uint32_t weight = 1;
+  for (const Child& child : children_) weight += child.takes_entries() ? child.place->weight : 0;
+  return weight;
+}
+
+Position Branches::next_wanted() const {
+  Position next = UINT64_MAX;
+  for (const Child& child : children_) {
+    if (child.takes_entries()) next = std::min(next, child.place->next);
+  }
+  return next;
+}
+
+void Branches::place(Child& child, Attach attach) {
+  const auto same = [&](const Child& other) {
+    return other.place && other.place->address == attach.address && other.place->up_only == attach.up_only;
+  };
+  const bool returning =
+      std::ranges::any_of(children_, [&](const Child& other) { return same(other) && !other.place->insist; });
+  const bool usable = upward_ != nullptr && !stranded_at_ && (!attach.up_only || depth_ <= 1) &&
+                      (attach.depth_below == 0 || (depth_ + 1 < attach.depth_below && !limping_));
+  const size_t insisting =
+      std::ranges::count_if(children_, [](const Child& other) { return other.place && other.place->insist; });
+  Child* lightest = nullptr;
+  for (Child& other : children_) {
+    if (!is_kin(other, attach.zone) || other.place->address == attach.avoid || same(other)) continue;
+    if (lightest == nullptr || other.burden() < lightest->burden()) lightest = &other;
+  }
+  const bool fits =
+      attach.up_only || returning || room_for(attach.zone) > 0 || (lightest == nullptr && attach.depth_below == 0);
+  if (usable && (fits || (attach.insist && insisting < kInsistingMax))) {
+    children_.remove_if(same);
+    attach.insist &= !fits;
+    child.place = std::move(attach);
+    child.channel.send(ToChild(Route{depth_ + 1, upward_->is_root()}));
+    stream(child);
+    return update_pauses();
+  }
+  const bool below = usable && lightest != nullptr && (attach.depth_below == 0 || depth_ + 2 < attach.depth_below);
+  if (below) lightest->place->weight += attach.weight;  // until it says so itself, so that a crowd spreads out
+  child.channel.send(ToChild(Redirect{below ? lightest->place->address : Address()}));
+  drop(child);
+}
+
+void Branches::on_up(Child& child, const Up& up, Slice runs) {
+  if (upward_ == nullptr) {  // the next Route makes the child send it all again
+    if (up.ask != 0 && child.asks.empty()) child.asks.push_back({});
+    return update_pauses();
+  }
+  if (std::exchange(child.place->weight, up.weight) != up.weight) upward_->set_weight(weight());
+  child.sluggish = up.sluggish || up.suspect;
+  if (up.sluggish && child.takes_entries()) upward_->suspect();
+  for (const Vitals& vitals : up.vitals) upward_->report(vitals);
+  for (const Register& registration : up.registrations) upward_->enroll(registration);
+  if (up.ask != 0) {
+    const uint64_t ticket = upward_->ask(up.urgent);
+    if (!child.asks.empty() && (child.asks.back().ticket == ticket || child.asks.size() == kAsksMax))
+      child.asks.pop_back();
+    child.asks.push_back({up.ask, ticket, child.heard});
+  }
+  if (runs.bytes.empty()) return;
+  for_proposals_->submit(std::move(runs));
+  if (long_sender_ != nullptr || for_proposals_->congested()) update_pauses();
+}
+
+void Branches::update_pauses() {
+  const auto sends_long = [](const Child& child) { return child.channel.incoming_bytes() >= kLongMessageBytes; };
+  if (std::ranges::none_of(children_,
+                           [&](const Child& child) { return &child == long_sender_ && sends_long(child); })) {
+    const auto next = std::ranges::find_if(children_, sends_long);
+    long_sender_ = next == children_.end() ? nullptr : &*next;
+  }
+  const bool congested = upward_ != nullptr && for_proposals_->congested();
+  for (Child& child : children_) {
+    const bool paused = child.place && (congested || (sends_long(child) && &child != long_sender_));
+    if (std::exchange(child.paused, paused) == paused) continue;
+    child.heard = child.resumed_at = loop_.now();
+    child.channel.link().pause_reading(paused);
+  }
+}
+
+void Branches::on_uncongested() {
+  if (std::ranges::any_of(children_, &Child::paused)) update_pauses();
+}
+
+void Branches::reroute(Upward* upward, uint32_t depth, size_t fanout, Upward* shortcut) {
+  upward_ = upward;
+  for_proposals_ = shortcut != nullptr ? shortcut : upward;
+  depth_ = depth;
+  fanout_ = fanout;
+  set_failing(upward == nullptr, false);
+  update_pauses();
+  if (upward == nullptr) return;
+  upward->set_weight(weight());
+  for (Child& child : children_) {
+    child.asks.clear();
+    if (child.place) child.channel.send(ToChild(Route{depth_ + 1, upward_->is_root()}));
+  }
+}
+
+void Branches::set_failing(bool failing, bool stranded) {
+  if (!failing && upward_ != nullptr) return stranded_at_.reset();
+  stranded_at_ = std::min(stranded_at_.value_or(Instant::max()), loop_.now() + (stranded ? 0us : stranded_after_));
+}
+
+void Branches::set_limping(bool limping) {
+  limping_ = limping;
+  if (!limping || upward_ == nullptr || loop_.now() < warn_at_) return;
+  warn_at_ = loop_.now() + kLimpingRepeatedEvery;
+  upward_->suspect();
+  for (Child& child : children_) {
+    if (child.takes_entries()) child.channel.send(ToChild(Redirect{}));
+  }
+}
+
+void Branches::answer(const Answer& answer) {
+  const Instant now = loop_.now();
+  for (Child& child : children_) {
+    if (child.asks.empty()) continue;
+    Answer own = answer;
+    own.ask = 0;
+    for (; !child.asks.empty() && child.asks.front().ticket <= answer.ask; child.asks.pop_front()) {
+      own.ask = child.asks.front().number;
+      // Time spent unread, behind a full log, is not this hop's fault either.
+      own.held_us = now - child.resumed_at < kLivelyFor ? UINT32_MAX : (now - child.asks.front().at).count();
+    }
+    if (own.ask == 0) continue;
+    if (own.present > own.time) child.channel.send(ToChild(Answer{.time = own.present}));
+    child.channel.send(ToChild(own));
+  }
+}
+
+void Branches::publish(uint32_t epoch, Position through) {
+  if (epoch == epoch_ && through == through_) return;
+  epoch_ = epoch;
+  through_ = through;
+  for (Child& child : children_) stream(child);
+}
+
+void Branches::send_now() {
+  for (Child& child : children_) child.channel.link().flush();
+}
+
+void Branches::stream(Child& child) {
+  if (!child.takes_entries()) return;
+  Position& next = child.place->next;
+  while (std::max(next, tail_.first()) <= through_) {
+    if (child.channel.backlog() >= kBacklogBytesMax) return child.channel.watch_drain();
+    const raft::Records records = tail_.range(std::max(next, tail_.first()), through_, kEntriesBytesEnough);
+    if (records.empty()) return;
+    next = records.back().position() + 1;
+    child.channel.send(ToChild(Entries{epoch_}), raft::slices_of(records));
+  }
+}
+
+// A follower that has become the leader has more children than it should.
+void Branches::shed_excess() {
+  if (upward_ == nullptr || loop_.now() < shed_at_) return;
+  Child* lightest = nullptr;
+  size_t count = 0;
+  for (Child& child : children_) {
+    if (!is_kin(child, zone_) || child.place->insist) continue;
+    ++count;
+    if (lightest == nullptr || child.place->weight < lightest->place->weight) lightest = &child;
+  }
+  if (count <= fanout_) return;
+  shed_at_ = loop_.now() + kShedInterval;
+  drop(*lightest);
+}
+
+void Branches::tick() {
+  const Instant now = loop_.now();
+  children_.remove_if([&](const Child& child) { return !child.paused && now - child.heard > kDropAfter; });
+  shed_excess();
+  update_pauses();
+  if (upward_ != nullptr) upward_->set_weight(weight());
+  const bool stranded = stranded_at_ && now >= *stranded_at_;
+  for (Child& child : children_) {
+    const bool waits = child.paused || !child.asks.empty() || child.channel.incoming_bytes() > 0;
+    if (child.place && (waits || stranded)) child.channel.send(ToChild(Waiting{stranded}));
+  }
+  if (!children_.empty()) tick_->after(kTickInterval);
+}
+
+}  // namespace lockstep::feed

@@ -1,0 +1,93 @@
+// A parent's side of the tree, the same on a replica and on a node. It places newcomers, streams committed entries
+// down, and passes what its children send up. A slow child delays nobody: it falls off the tail and is skipped ahead.
+#pragma once
+
+#include <list>
+
+#include "log/feed/uplink.h"
+
+namespace lockstep::feed {
+
+class Branches {
+ public:
+  // Serves Service::kFeed while it lives. Entries come from `tail`. Children are told to look elsewhere once there has
+  // been no way up for `stranded_after`.
+  Branches(io::Loop& loop, wire::Endpoint& endpoint, Bytes zone, const raft::Tail& tail, Duration stranded_after);
+  ~Branches();
+
+  // The way up has changed, or has lost messages. `upward` must last until the next call; null means that there is
+  // none. Proposals take `shortcut` instead, if there is one.
+  void reroute(Upward* upward, uint32_t depth, size_t fanout, Upward* shortcut = nullptr);
+  void set_failing(bool failing, bool stranded);  // the way up is there, but seems dead
+  // This process often stalls. Its children are asked to look for a better place, and none that has a place is taken.
+  void set_limping(bool limping);
+  void on_uncongested();
+  void answer(const Answer& answer);
+  void publish(uint32_t epoch, Position through);
+  void send_now();  // before this turn's other work
+  void dismiss_all() { children_.clear(); }
+  void set_fanout(size_t fanout) { fanout_ = fanout; }  // children beyond it are sent away one by one
+  void dismiss_up_only();
+
+  uint32_t room_for(View zone) const;
+  uint32_t weight() const;  // with this process
+  size_t size() const { return children_.size(); }
+  Position next_wanted() const;  // the least of any child's
+
+ private:
+  struct Child final : Channel::Handler {
+    Child(Branches& owner, std::unique_ptr<wire::Link> link);
+    void on_message(View head, Slice bulk) override;
+    void on_closed(const Status& /*cause*/) override { parent.drop(*this); }
+    void on_piece() override;
+    void on_drained() override { parent.stream(*this); }
+    std::pair<bool, uint32_t> burden() const { return {sluggish, place->weight}; }
+    bool takes_entries() const { return place && !place->up_only; }
+
+    Branches& parent;
+    Channel channel;
+    std::optional<Attach> place;  // with its current `next` and `weight`
+    Instant heard;
+    bool paused = false;
+    Instant resumed_at;
+    bool sluggish = false;
+    struct Ask {
+      uint64_t number;
+      uint64_t ticket;  // by which the way up knows it
+      Instant at;
+    };
+    std::deque<Ask> asks;  // the newest `kAsksMax`
+  };
+
+  bool is_local(View zone) const { return zone.empty() || zone == zone_; }
+  bool is_kin(const Child& child, View zone) const;
+  void place(Child& child, Attach attach);
+  void on_up(Child& child, const Up& up, Slice runs);
+  void stream(Child& child);
+  void drop(Child& child);
+  void update_pauses();
+  void shed_excess();
+  void tick();
+
+  io::Loop& loop_;
+  wire::Endpoint& endpoint_;
+  Bytes zone_;
+  const raft::Tail& tail_;
+  Duration stranded_after_;
+  std::list<Child> children_;
+  std::unique_ptr<io::Alarm> tick_;
+
+  Upward* upward_ = nullptr;
+  Upward* for_proposals_ = nullptr;
+  uint32_t depth_ = 0;
+  size_t fanout_ = 0;
+  std::optional<Instant> stranded_at_;
+  Instant shed_at_;
+  bool limping_ = false;
+  Instant warn_at_;
+  const Child* long_sender_ = nullptr;  // one huge proposal is taken in at a time
+  uint32_t epoch_ = 0;
+  Position through_ = 0;
+};
+
+}  // namespace lockstep::feed

@@ -1,0 +1,57 @@
+// A second way for a node's proposals, while the usual one is stalled.
+//
+// A node that writes keeps a link to a follower. When a proposal is overdue in the log, it sends that way a copy of all
+// that is not yet logged, and for a while of what follows. Each way carries the proposals in order and without gaps,
+// and the roster accepts each number once, so the first copy to arrive counts.
+#pragma once
+
+#include "log/feed/shortcut.h"
+
+namespace lockstep::feed {
+
+class Bypass {
+ public:
+  explicit Bypass(Identity& self);
+
+  void on_sent(uint64_t last_sequence, std::vector<Slice> run);  // the usual way
+  // After entries have arrived. The log has this node's proposals through `logged`, and perhaps more unless `current`.
+  void on_entries(uint64_t logged, bool current);
+  void forget_through(uint64_t logged);
+  void watch(const Uplink* usual);  // a few times a second; null while there is no way up
+
+ private:
+  struct Run {
+    uint64_t last_sequence;
+    std::vector<Slice> parts;
+    Instant sent_at;
+  };
+
+  Duration patience() const;
+  Instant due_in_silence() const;
+  void plan();
+  void divert();
+  bool copy(const Run& run);
+  Address choose(const Address& avoid);
+
+  Identity& self_;
+  Shortcut link_;
+  Address target_;
+  Instant chosen_at_;
+  std::unique_ptr<io::Alarm> overdue_;
+  std::deque<Run> unlogged_;  // bounded as the outbox is
+  Instant wrote_at_;
+  bool blameless_ = true;  // the usual way is not at fault, or another would not help
+
+  Duration usual_{};  // from sending until the entry arrives
+  Duration deviation_;
+  Instant entries_at_;
+  Instant flowing_since_;
+
+  int64_t credit_bytes_;
+  Instant diverted_at_;
+  Duration diverted_for_{};
+  Instant futile_until_;
+  bool copying_ = false;  // the link has been given every run that is unlogged
+};
+
+}  // namespace lockstep::feed

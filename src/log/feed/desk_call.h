@@ -1,0 +1,49 @@
+// A connection to one replica's desk, or to a node's RingDesk.
+#pragma once
+
+#include "log/feed/channel.h"
+#include "log/feed/protocol.h"
+
+namespace lockstep::feed {
+
+class DeskCall final : private Channel::Handler {
+ public:
+  // Each of these may destroy the call.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_reply(DeskCall& call, FromDesk reply, Slice bulk) = 0;
+    virtual void on_hung_up(DeskCall& call, const Status& cause) = 0;
+  };
+
+  DeskCall(io::Loop& loop, wire::Endpoint& endpoint, Address replica, Listener& listener,
+           wire::Service service = wire::Service::kDesk)
+      : loop_(loop),
+        replica_(std::move(replica)),
+        listener_(listener),
+        channel_(endpoint.connect(replica_, service), *this),
+        heard_(loop.now()) {}
+
+  const Address& replica() const { return replica_; }
+  ClusterId cluster() { return channel_.link().peer_cluster(); }
+  Duration quiet() const { return loop_.now() - heard_; }
+  void send(const ToDesk& request) { channel_.send(request); }
+
+ private:
+  void on_message(View head, Slice bulk) override {
+    heard_ = loop_.now();
+    auto reply = deserialize<FromDesk>(head);
+    if (!reply) return on_closed(garbled());
+    listener_.on_reply(*this, std::move(*reply), std::move(bulk));
+  }
+  void on_closed(const Status& cause) override { listener_.on_hung_up(*this, cause); }
+  void on_piece() override { heard_ = loop_.now(); }
+
+  io::Loop& loop_;
+  Address replica_;
+  Listener& listener_;
+  Channel channel_;
+  Instant heard_;
+};
+
+}  // namespace lockstep::feed

@@ -1,0 +1,123 @@
+#include "log/feed/detour.h"
+
+namespace lockstep::feed {
+namespace {
+
+constexpr Duration kPatienceMin = 3ms;
+constexpr Duration kPatienceMax = 100ms;  // a stream that is less regular than this is too thin to judge
+constexpr Duration kLateForAllMax = 20ms;
+constexpr Duration kClockStep = 1s;
+constexpr Duration kKeepOpenInterval = 1s;  // a desk drops a silent caller
+// Detours may add an eighth to the stream, or they would make it worse where every way is congested.
+constexpr int64_t kStreamBytesPerCredit = 8;
+constexpr int64_t kCreditBytesMax = 16 * kMiB;
+
+Instant time_of(const raft::Record& record) { return Instant(std::chrono::milliseconds(record.time)); }
+
+}  // namespace
+
+Detour::Detour(Identity& self, const raft::Tail& ring, Callback<void(uint32_t, raft::Records)> take)
+    : self_(self),
+      ring_(ring),
+      take_(std::move(take)),
+      overdue_(self.loop.alarm([this] { on_overdue(); })),
+      credit_bytes_(kCreditBytesMax),
+      deviation_(kPatienceMax) {}
+
+void Detour::aim(uint32_t depth, const Address& parent, const Address& top) {
+  if (std::exchange(depth_, depth) != depth) deviation_ = kPatienceMax;
+  const std::vector<Address> before = std::exchange(sources_, {});
+  if (depth == 1) sources_ = self_.replicas;
+  if (depth == 2) sources_ = self_.nearby;
+  if (depth > 2 && !top.empty()) sources_ = {top};
+  std::erase(sources_, parent);
+  if (sources_ != before) opened_at_ = {};
+  std::erase_if(lines_, [&](const auto& line) { return std::ranges::count(sources_, line.first) == 0; });
+}
+
+Duration Detour::patience() const { return std::max(4 * deviation_, kPatienceMin); }
+
+// Below the top, a stream that is late but flows is most likely late for all, and a crowd that went round it would
+// take the followers' time from commits.
+Instant Detour::due(Instant stamped) const {
+  const Instant late = stamped + age_ + patience();
+  return depth_ == 1 ? late : std::clamp(streamed_at_ + patience(), late, late + kLateForAllMax);
+}
+
+void Detour::on_streamed(const raft::Records& records) {
+  int64_t bytes = 0;
+  for (const raft::Record& record : records) bytes += static_cast<int64_t>(record.size());
+  credit_bytes_ = std::min(credit_bytes_ + (bytes / kStreamBytesPerCredit), kCreditBytesMax);
+  streamed_time_ = time_of(records.back());
+  streamed_at_ = self_.loop.now();
+}
+
+void Detour::on_entries(bool streamed) {
+  if (ring_.empty() || newest_ == ring_.end() - 1) return;
+  newest_ = ring_.end() - 1;
+  const Instant now = self_.loop.now();
+  const Instant time = time_of(ring_.at(newest_));
+  const Duration error = now - std::exchange(newest_time_, time) - age_;
+  if (std::chrono::abs(error) > kClockStep) {
+    age_ = now - time;
+    deviation_ = kPatienceMax;
+  } else if (streamed) {
+    // An episode of lateness must not soon pass for the usual.
+    const Duration bounded = std::min(error, patience());
+    age_ += bounded / 32;
+    deviation_ += (std::chrono::abs(bounded) - deviation_) / 32;
+  }
+
+  if (sources_.empty() || patience() > kPatienceMax) return overdue_->cancel();
+  if (now >= opened_at_ + kKeepOpenInterval) keep_lines_open(now);
+  retry_ = patience();
+  if (due(time) > now) return overdue_->after(due(time) - now);
+  if (std::ranges::none_of(lines_, [](const auto& line) { return line.second.waiting; })) on_overdue();
+}
+
+void Detour::keep_lines_open(Instant now) {
+  opened_at_ = now;
+  for (const Address& replica : sources_) {
+    Line& line = lines_[replica];
+    if (line.call && line.call->quiet() > 2 * kKeepOpenInterval) line = {};
+    if (!line.waiting) ask(replica, line, ring_.end());
+  }
+}
+
+// Asks the replica that was asked longest ago, and comes back ever more rarely while no entry does.
+void Detour::on_overdue() {
+  const auto line = std::ranges::min_element(
+      lines_, {}, [](const auto& each) { return std::pair(each.second.waiting, each.second.asked_at); });
+  if (line == lines_.end() || credit_bytes_ <= 0) return;
+  if (!line->second.waiting) ask(line->first, line->second, ring_.end());
+  if (retry_ <= kPatienceMax) overdue_->after(std::exchange(retry_, 2 * retry_));
+}
+
+void Detour::ask(const Address& replica, Line& line, Position from) {
+  if (!line.call) {
+    line.call = std::make_unique<DeskCall>(self_.loop, self_.endpoint, replica, static_cast<DeskCall::Listener&>(*this),
+                                           depth_ > 2 ? wire::Service::kRing : wire::Service::kDesk);
+  }
+  line.call->send(Read{self_.caller, from});
+  line.asked_at = self_.loop.now();
+  line.waiting = true;
+}
+
+void Detour::on_hung_up(DeskCall& call, const Status& /*cause*/) { lines_.erase(Address(call.replica())); }
+
+// What else a desk may say, the stream will say too.
+void Detour::on_reply(DeskCall& call, FromDesk reply, Slice bulk) {
+  Line& line = lines_.at(call.replica());
+  line.waiting = false;
+  credit_bytes_ -= std::ssize(bulk.bytes);
+  const auto* history = std::get_if<History>(&reply);
+  auto records = raft::parse_records(bulk);
+  if (history == nullptr || !records || records->empty()) return;
+  if (records->front().position() > ring_.end() || records->back().position() < ring_.end()) return;
+  // A detour may have fewer hops than the stream, and would then bring news for ever.
+  const bool wanted = self_.loop.now() >= due(streamed_time_);
+  if (credit_bytes_ > 0 && wanted) ask(call.replica(), line, records->back().position() + 1);
+  take_(history->epoch, std::move(*records));
+}
+
+}  // namespace lockstep::feed

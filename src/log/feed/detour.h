@@ -1,0 +1,60 @@
+// Gets entries from elsewhere while the stream from the parent is late.
+//
+// One connection can stall or slow down for a few hundred milliseconds: a lost packet, a congestion probe, a follower's
+// slow sync. All the node's writes would wait that long, and the reads of pooled clients behind them. So a node learns
+// how fresh its newest entry usually is, and when that is overdue it asks elsewhere, for as long as the replies bring
+// news: at the top of the tree the other replicas, one level down the followers in its zone, and below that its
+// ancestor at the top.
+#pragma once
+
+#include "log/feed/desk_call.h"
+#include "log/feed/identity.h"
+
+namespace lockstep::feed {
+
+class Detour final : private DeskCall::Listener {
+ public:
+  // `take` is given records that continue `ring`, with their epoch. It may call any of the below.
+  Detour(Identity& self, const raft::Tail& ring, Callback<void(uint32_t, raft::Records)> take);
+
+  // With depth 0 no detours are wanted. `top` is the ancestor of depth 1, or empty while that is unknown.
+  void aim(uint32_t depth, const Address& parent, const Address& top);
+  void on_streamed(const raft::Records& records);  // by the parent, new or not
+  void on_entries(bool streamed);                  // after the ring has been given any
+
+ private:
+  struct Line {
+    std::unique_ptr<DeskCall> call;
+    Instant asked_at;
+    bool waiting = false;
+  };
+
+  void on_reply(DeskCall& call, FromDesk reply, Slice bulk) override;
+  void on_hung_up(DeskCall& call, const Status& cause) override;
+  Duration patience() const;
+  Instant due(Instant stamped) const;  // for the entry after one with that stamp
+  void on_overdue();
+  void keep_lines_open(Instant now);
+  void ask(const Address& replica, Line& line, Position from);
+
+  Identity& self_;
+  const raft::Tail& ring_;
+  Callback<void(uint32_t, raft::Records)> take_;
+  uint32_t depth_ = 0;
+  std::vector<Address> sources_;
+  std::map<Address, Line> lines_;
+  Instant opened_at_;
+  std::unique_ptr<io::Alarm> overdue_;
+  Duration retry_{};
+  int64_t credit_bytes_ = 0;
+
+  Position newest_ = 0;
+  Instant newest_time_;    // its stamp, as if log time were this clock
+  Instant streamed_time_;  // likewise, of the newest that the parent has sent
+  Instant streamed_at_;
+  // How old the newest entry is when the next one comes. The mean includes the difference between the clocks.
+  Duration age_{};
+  Duration deviation_;
+};
+
+}  // namespace lockstep::feed

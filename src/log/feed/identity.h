@@ -1,0 +1,36 @@
+// Who a log client is and what it has seen: the state that its parts share.
+#pragma once
+
+#include <algorithm>
+
+#include "common/base/random.h"
+#include "log/feed/protocol.h"
+
+namespace lockstep::feed {
+
+struct Identity {
+  io::Loop& loop;
+  wire::Endpoint& endpoint;
+  Rng rng;
+  std::vector<Address> replicas;  // those it was given, and those it has heard of since
+  std::vector<Address> nearby;    // followers in its zone, the best to read old entries from
+  Caller caller;                  // it ignores epochs before `caller.epoch`
+  Vitals vitals;
+  raft::Reckoning reckoning;
+
+  void learn(const std::vector<Address>& more) {
+    for (const Address& replica : more) {
+      if (std::ranges::count(replicas, replica) == 0) replicas.push_back(replica);
+    }
+  }
+  bool joined() const { return caller.incarnation != 0; }
+  // Whether entries from that epoch may be believed. If so, they count as seen: no recovery will drop them now.
+  bool witness(uint32_t epoch, raft::Stamp last) {
+    if (epoch < caller.epoch) return false;
+    caller.epoch = epoch;
+    if (last.position > vitals.seen.position) vitals.seen = caller.seen = last;
+    return true;
+  }
+};
+
+}  // namespace lockstep::feed

@@ -1,0 +1,54 @@
+// Where a node waits while it has no good place in the tree: in touch with every replica, so that it hears of a leader
+// at once, can register, and can be called as a witness.
+#pragma once
+
+#include "log/feed/desk_call.h"
+#include "log/feed/identity.h"
+
+namespace lockstep::feed {
+
+class Lobby final : private DeskCall::Listener {
+ public:
+  // None of these may destroy the lobby.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_offers() = 0;
+    virtual void on_registered(ClusterId cluster) = 0;
+    virtual void on_dismissed(const Dismissed& dismissed) = 0;
+    virtual void on_denied(const Status& cause) = 0;
+  };
+
+  Lobby(Identity& self, Bytes description, Listener& listener);
+
+  void set_open(bool open);
+  // From the replicas that have a way to the leader.
+  std::map<Address, Offer>& offers() { return offers_; }
+  bool all_heard() const;
+
+ private:
+  struct Line {
+    std::unique_ptr<DeskCall> call;
+    bool heard = false;  // an offer or a failure
+    bool denied = false;
+  };
+
+  void on_reply(DeskCall& call, FromDesk reply, Slice bulk) override;
+  void on_hung_up(DeskCall& call, const Status& cause) override;
+  void on_offer(DeskCall& call, Offer offer);
+  void testify(DeskCall& call, const Summon& summon);
+  void greet();
+
+  Identity& self_;
+  Bytes description_;
+  Listener& listener_;
+  std::unique_ptr<io::Alarm> greet_;
+  bool open_ = false;
+  Duration interval_{};
+  std::map<Address, Line> lines_;
+  std::map<Address, Offer> offers_;
+  Instant register_at_;
+  Summon testified_;
+};
+
+}  // namespace lockstep::feed

@@ -1,0 +1,396 @@
+#include "log/feed/log_client.h"
+
+#include <algorithm>
+
+#include "log/feed/branches.h"
+#include "log/feed/bypass.h"
+#include "log/feed/detour.h"
+#include "log/feed/inbox.h"
+#include "log/feed/outbox.h"
+#include "log/feed/placer.h"
+#include "log/feed/pulse.h"
+#include "log/feed/ring_desk.h"
+#include "log/feed/shortcut.h"
+#include "log/feed/trim_gate.h"
+
+namespace lockstep::feed {
+namespace {
+
+constexpr Duration kIdleBarrierInterval = 250ms;
+constexpr Duration kBusyBarrierInterval = 100ms;  // while proposals wait, or the parent is in doubt
+constexpr Duration kWatchInterval = 100ms;
+constexpr Duration kUnreachableAfter = 1200ms;  // longer than a failover
+constexpr Duration kStrandedAfter = 600ms;
+constexpr Duration kResendAfter = 2s;
+// Without a log for this long, a node checkpoints: if the log is gone for good, that is all that will be left.
+constexpr Duration kSaveAfter = 3s;
+constexpr Duration kLagAllowed = 200ms;  // and `kWatchInterval` more a level, so that the highest node moves first
+constexpr Duration kImproveSoonest = 1s;
+constexpr Duration kImproveLatest = 64s;
+// Unsettled proposals: all members' together, and one node's. Past its share a node takes no more writes.
+constexpr size_t kClusterWindowBytes = 48 * kMiB;
+constexpr size_t kWindowBytesMin = 256 * kKiB;
+constexpr size_t kWindowBytesMax = 4 * kMiB;
+constexpr size_t kRelaySpareBytes = 8 * kMiB;  // kept for orphans, which are a failover's length behind
+constexpr size_t kLeafSpareBytes = 256 * kKiB;
+constexpr size_t kAsksMax = 256;
+
+class Client final : public LogClient, private Lobby::Listener, private Uplink::Listener {
+ public:
+  Client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options, LogClient::Listener& listener)
+      : listener_(listener),
+        self_{.loop = env.loop,
+              .endpoint = endpoint,
+              .rng = Rng(env.loop.entropy()),
+              .replicas = std::move(options.replicas),
+              .caller = {.address = options.self.peer_address,
+                         .zone = options.self.zone,
+                         .nonce = env.loop.entropy(),
+                         .bookmark = options.bookmark}},
+        donors_(self_),
+        inbox_(self_, listener, [this](Status cause) { end(std::move(cause)); }),
+        detour_(self_, inbox_.ring(),
+                [this](uint32_t epoch, raft::Records records) {
+                  if (!ended_ && epoch == inbox_.epoch() && inbox_.receive(epoch, std::move(records))) pass_on(false);
+                }),
+        ring_desk_(env.loop, endpoint, inbox_),
+        bypass_(self_),
+        pulse_(env.loop),
+        outbox_(env.loop, [this](uint64_t last, std::vector<Slice> run) { bypass_.on_sent(last, std::move(run)); }),
+        branches_(env.loop, endpoint, options.self.zone, inbox_.ring(), kStrandedAfter),
+        lobby_(self_, serialize(options.self), *this),
+        placer_(
+            self_, lobby_, [this] { return describe(); }, [this](auto uplink) { adopt(std::move(uplink)); }),
+        shortcut_(
+            self_, [this] { on_shortcut(); }, [this](const Answer& answer) { take_answer(answer, true); },
+            [this] { on_uncongested(); }),
+        watch_(env.loop.alarm([this] { watch(); })) {
+    if (options.cluster != 0) endpoint.set_cluster(options.cluster);
+    lobby_.set_open(true);
+  }
+
+  void read_from(Position next) override {
+    checkpoint_wanted_ = 0;  // it may have been asked of an earlier copy
+    inbox_.read_from(next);
+  }
+  void pause_entries(bool paused) override { inbox_.pause(paused); }
+
+  Intake intake() const override {
+    if (unreachable_) return Intake::kUnreachable;
+    return outlook_.full || outbox_.bytes() >= window_bytes_ ? Intake::kFull : Intake::kOpen;
+  }
+  uint64_t propose(Bytes payload) override { return outbox_.propose(std::move(payload)); }
+  void allow_packing() override { outbox_.allow_packing(); }
+  void settle(uint64_t sequence) override {
+    outbox_.settle(sequence);
+    inbox_.on_settled(sequence);
+  }
+  uint64_t request_barrier() override { return ask(true); }
+
+  void report(const Report& report) override {
+    const Report before = std::exchange(self_.vitals.report, report);
+    if (gate_.on_epoch(self_.caller.epoch) || report.checkpointed < before.checkpointed) checkpoint_wanted_ = 0;
+    gate_.on_checkpoint(report.checkpointed);
+    if (uplink_ && (before.checkpointed != report.checkpointed || before.state != report.state)) ask_with_vitals();
+  }
+  bool may_serve_with(Position checkpoint) const override { return gate_.admits(checkpoint); }
+  void find_donors(Callback<void(std::vector<Bytes>)> done) override { donors_.find(std::move(done)); }
+
+ private:
+  struct Ask {
+    uint64_t number;
+    uint64_t ticket;
+    bool by_shortcut;
+    Instant at;
+  };
+
+  void on_offers() override { placer_.on_offers(); }
+  void on_dismissed(const Dismissed& dismissed) override { end(dismissal(dismissed, self_.caller.address)); }
+  void on_denied(const Status& cause) override { end(cause); }
+
+  void on_registered(ClusterId cluster) override {
+    if (ended_) return;
+    self_.endpoint.set_cluster(cluster);
+    inbox_.begin();
+    outbox_.set_origin(self_.caller.incarnation);
+    unreachable_ = false;
+    waiting_since_ = self_.loop.now();
+    placer_.seek({});
+    watch_->after(kWatchInterval);
+    listener_.on_joined(cluster, self_.caller.incarnation);
+  }
+
+  void end(Status cause) {
+    if (ended_) return;
+    ended_ = std::move(cause);
+    unreachable_ = true;
+    inbox_.stop();
+    watch_->this_turn();
+  }
+
+  void finish() {
+    placer_.stop();
+    detour_.aim(0, {}, {});
+    detach();
+    branches_.dismiss_all();
+    if (ended_->ok()) return listener_.on_expelled();
+    listener_.on_refused(*ended_);
+  }
+
+  Attach describe() const {
+    return {.address = self_.caller.address,
+            .zone = self_.caller.zone,
+            .next = inbox_.ring().end(),
+            .weight = branches_.weight()};
+  }
+
+  void adopt(std::unique_ptr<Uplink> uplink) {
+    uplink_ = std::move(uplink);
+    uplink_->set_listener(*this);
+    moved_at_ = self_.loop.now();
+    improve_at_ = std::max(improve_at_, moved_at_ + kImproveSoonest);
+    on_route(*uplink_);
+  }
+
+  void detach() {
+    outbox_.reroute(nullptr);
+    branches_.reroute(nullptr, 0, 0);
+    uplink_.reset();
+    shortcut_.close();
+    asks_.clear();
+  }
+
+  void on_route(Uplink& uplink) override {
+    if (placer_.seeking()) placer_.stop();
+    self_.vitals.depth = uplink.depth();
+    detour_.aim(uplink.depth(), uplink.parent(), {});
+    routed_at_ = self_.loop.now();
+    if (uplink.depth() > 1) branches_.dismiss_up_only();
+    branches_.reroute(&uplink, uplink.depth(), kNodeFanout);
+    shortcut_.close();
+    send_again();
+  }
+
+  // A node at the top takes its subtree's proposals along.
+  void on_shortcut() {
+    if (uplink_->depth() == 1) branches_.reroute(uplink_.get(), 1, kNodeFanout, shortcut_.get());
+    send_again();
+  }
+
+  Address shortcut_target() const {
+    if (uplink_->to_follower()) return outlook_.shortcut;
+    // An ancestor of an older release leaves the leader's address there, and the leader has no time for all.
+    const bool to_top = uplink_->depth() > 2 && std::ranges::count(self_.replicas, outlook_.shortcut) == 0;
+    return to_top ? outlook_.shortcut : Address();
+  }
+
+  Uplink* quickest() { return shortcut_.get() != nullptr ? shortcut_.get() : uplink_.get(); }
+
+  void send_again() {
+    resend_at_ = self_.loop.now();
+    outbox_.reroute(quickest());
+    asks_.clear();
+    gate_.on_asks_lost();
+    ask_with_vitals();
+    ask(true);
+  }
+
+  void on_lost(Uplink& uplink, const Address& /*redirect*/) override {
+    Address parent = uplink.parent();
+    detach();
+    if (!ended_) placer_.seek(std::move(parent));
+  }
+
+  void on_uncongested() override { branches_.on_uncongested(); }
+
+  void on_entries(uint32_t epoch, raft::Records&& records) override {
+    if (ended_) return;
+    detour_.on_streamed(records);
+    if (!inbox_.receive(epoch, std::move(records))) return on_lost(*uplink_, {});
+    pass_on(true);
+  }
+
+  void pass_on(bool streamed) {
+    detour_.on_entries(streamed);
+    branches_.publish(inbox_.epoch(), inbox_.ring().end() - 1);
+    branches_.send_now();
+    inbox_.deliver();
+    bypass_.on_entries(inbox_.logged(), inbox_.next() >= inbox_.ring().end());
+    pulse_.sample();
+    release_ring();
+  }
+
+  void release_ring() {
+    inbox_.release(branches_.next_wanted(), outlook_.depth_enough > 1 ? kRelaySpareBytes : kLeafSpareBytes);
+  }
+
+  uint64_t ask(bool urgent) {
+    if (!uplink_) return asked_ + 1;  // the next route asks
+    const bool by_shortcut = urgent && shortcut_.get() != nullptr;
+    const uint64_t ticket = (by_shortcut ? shortcut_.get() : uplink_.get())->ask(urgent);
+    if (!asks_.empty() && asks_.back().ticket == ticket && asks_.back().by_shortcut == by_shortcut) return asked_;
+    if (asks_.size() == kAsksMax) asks_.pop_back();
+    const Instant now = self_.loop.now();
+    asks_.push_back({++asked_, ticket, by_shortcut, now});
+    if (!waiting_since_) waiting_since_ = now;
+    return asked_;
+  }
+
+  void ask_with_vitals() {
+    uplink_->report(self_.vitals);
+    ask(false);
+    if (gate_.has_news()) gate_.on_reported(uplink_->ask(true));
+    reported_at_ = self_.loop.now();
+  }
+
+  void want_checkpoint(Position position) {
+    if (position <= std::max(checkpoint_wanted_, self_.vitals.report.checkpointed)) return;
+    checkpoint_wanted_ = position;
+    listener_.on_checkpoint_wanted(position);
+  }
+
+  void on_answer(const Answer& answer) override {
+    if (ended_) return;
+    Answer relayed = answer;
+    if (uplink_->depth() == 1) relayed.outlook.shortcut = self_.caller.address;
+    branches_.answer(relayed);
+    outlook_ = answer.outlook;
+    outbox_.set_members(outlook_.members);
+    window_bytes_ = std::clamp(kClusterWindowBytes / std::max(1U, outlook_.members), kWindowBytesMin, kWindowBytesMax);
+    gate_.on_answer(answer.ask, answer.commit);
+    want_checkpoint(std::max(outlook_.checkpoint_wanted, gate_.checkpoint_wanted(self_.caller.incarnation)));
+    take_answer(answer, false);
+    shortcut_.aim(shortcut_target());
+    detour_.aim(uplink_->depth(), uplink_->parent(), shortcut_target());
+  }
+
+  void take_answer(const Answer& answer, bool by_shortcut) {
+    const auto answered = std::find_if(asks_.rbegin(), asks_.rend(), [&](const Ask& ask) {
+      return ask.by_shortcut == by_shortcut && ask.ticket <= answer.ask;
+    });
+    if (ended_ || answered == asks_.rend()) return;
+    const Ask latest = *answered;
+    asks_.erase(asks_.begin(), answered.base());
+    waiting_since_ = asks_.empty() ? std::nullopt : std::optional(asks_.front().at);
+    unreachable_ = false;
+    commit_ = answer.commit;
+    self_.reckoning.hear(answer.time, self_.loop.now());
+    self_.caller.time = std::max(self_.caller.time, answer.time);
+    listener_.on_barrier({latest.number, latest.at, answer.commit, answer.time, answer.present});
+  }
+
+  void watch() {
+    if (ended_) return finish();
+    const Instant now = self_.loop.now();
+    if (!uplink_ && !waiting_since_) waiting_since_ = now;
+    unreachable_ = waiting_since_ && now - *waiting_since_ > kUnreachableAfter;
+    if (waiting_since_ && now - *waiting_since_ > kSaveAfter) want_checkpoint(self_.caller.bookmark.stamp.position);
+    const bool lagging = watch_stream(now);
+    release_ring();
+    bypass_.forget_through(inbox_.logged());
+    bypass_.watch(outlook_.full ? nullptr : quickest());
+    if (!uplink_) return watch_->after(kWatchInterval);
+
+    const bool failing = uplink_->failing() || (unreachable_ && now - routed_at_ > 2 * kUnreachableAfter);
+    branches_.set_failing(failing, uplink_->stranded());
+    branches_.set_limping(pulse_.limping());
+    if (failing || lagging) {
+      placer_.seek(uplink_->parent());
+    } else if (placer_.seeking()) {
+      placer_.stop();
+    } else {
+      improve_place(now);
+    }
+    shortcut_.watch(!outbox_.empty());
+    resend_if_stuck(now);
+    const bool wary = !outbox_.empty() || (uplink_->depth() > 1 && uplink_->lately_slow());
+    const Duration interval = wary ? kBusyBarrierInterval : kIdleBarrierInterval;
+    if (now - reported_at_ >= interval) ask_with_vitals();
+    watch_->after(!wary && !lag_ && asks_.empty() ? reported_at_ + interval - now : kWatchInterval);
+  }
+
+  // A barrier overtakes entries, so it shows when the stream is late. Returns whether to blame the parent.
+  bool watch_stream(Instant now) {
+    const Position received = inbox_.ring().end() - 1;
+    if (lag_ && (lag_->first <= self_.vitals.seen.position || lag_->first > commit_)) lag_.reset();
+    if (!lag_ && commit_ > self_.vitals.seen.position) lag_ = {commit_, now};
+    if (lag_ && uplink_ && uplink_->receiving_long_message()) lag_->second += kWatchInterval / 2;
+    const bool late = lag_ && now - lag_->second >= kLagAllowed + (kWatchInterval * self_.vitals.depth);
+    const bool stalled = std::exchange(received_before_, received) == received;
+    const bool relayed = self_.vitals.depth > 1;
+    const bool blame = late && relayed && now - moved_at_ > kImproveSoonest;
+    if (late && stalled && !blame && !(uplink_ && uplink_->receiving_long_message())) inbox_.expect(commit_);
+    return blame;
+  }
+
+  // Each try doubles the wait for the next, since the fault may be this node's own, or there may be no better place.
+  void improve_place(Instant now) {
+    const bool too_deep = uplink_->depth() > outlook_.depth_enough;
+    const bool slow = uplink_->depth() > 1 && (uplink_->sluggish() || uplink_->parent_limps());
+    if (!too_deep && !slow && !placer_.insisted()) {
+      if (now - moved_at_ > 2 * improve_wait_) improve_wait_ = kImproveSoonest;
+      deep_enough_at_ = now + Duration(self_.rng.below(kImproveSoonest.count()));  // so that a crowd moves one by one
+    } else if (now >= improve_at_ && (slow || now >= deep_enough_at_)) {
+      improve_wait_ = std::min(improve_wait_ * 2, kImproveLatest);
+      improve_at_ = now + (improve_wait_ / 2) + Duration(self_.rng.below(improve_wait_.count()));
+      placer_.improve(too_deep && !slow ? uplink_->depth() : kDepthMax, uplink_->parent());
+    }
+  }
+
+  // Every loss should be followed by a Route. This is for the one that is not.
+  void resend_if_stuck(Instant now) {
+    const bool current = inbox_.next() > commit_ && self_.vitals.report.applied >= commit_ && !unreachable_;
+    const bool moving = std::exchange(settled_before_, outbox_.settled()) != outbox_.settled();
+    if (outbox_.empty() || moving || outlook_.full || quickest()->congested()) resend_at_ = now;
+    if (!current || now - resend_at_ < kResendAfter) return;
+    resend_at_ = now + kResendAfter;
+    outbox_.reroute(quickest());
+  }
+
+  LogClient::Listener& listener_;
+  Identity self_;
+  DonorSearch donors_;
+  Inbox inbox_;
+  Detour detour_;
+  RingDesk ring_desk_;
+  Bypass bypass_;
+  Pulse pulse_;
+  Outbox outbox_;
+  Branches branches_;
+  Lobby lobby_;
+  Placer placer_;
+  std::unique_ptr<Uplink> uplink_;
+  Shortcut shortcut_;
+  std::unique_ptr<io::Alarm> watch_;
+  std::optional<Status> ended_;
+
+  std::deque<Ask> asks_;
+  uint64_t asked_ = 0;
+  std::optional<Instant> waiting_since_;  // for an answer
+  Instant reported_at_;
+  bool unreachable_ = true;
+  Outlook outlook_;
+  TrimGate gate_;
+  size_t window_bytes_ = kWindowBytesMax;
+  Position checkpoint_wanted_ = 0;
+  Position commit_ = 0;
+
+  std::optional<std::pair<Position, Instant>> lag_;  // committed, and not yet received, since then
+  Position received_before_ = 0;
+  uint64_t settled_before_ = 0;
+  Instant routed_at_;
+  Instant moved_at_;
+  Instant resend_at_;
+  Instant improve_at_;
+  Instant deep_enough_at_;
+  Duration improve_wait_ = kImproveSoonest;
+};
+
+}  // namespace
+
+std::unique_ptr<LogClient> make_log_client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options,
+                                           LogClient::Listener& listener) {
+  return std::make_unique<Client>(env, endpoint, std::move(options), listener);
+}
+
+}  // namespace lockstep::feed

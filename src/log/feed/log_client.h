@@ -1,0 +1,92 @@
+// A data node's whole connection to the log: registration, committed entries in, proposals and barriers out, acting as
+// a witness, and relaying to other nodes. It finds the leader and survives its loss by itself.
+#pragma once
+
+#include <array>
+
+#include "common/wire/link.h"
+#include "log/feed/entry.h"
+
+namespace lockstep::feed {
+
+enum class NodeState : uint8_t { kCatchingUp, kServing, kCutOff, kDiverged };
+constexpr View name_of(NodeState state) {
+  constexpr std::array<View, 4> kNames{"catching_up", "serving", "cut_off", "diverged"};
+  return static_cast<size_t>(state) < kNames.size() ? kNames[static_cast<size_t>(state)] : kNames[0];
+}
+
+struct Report {
+  NodeState state = NodeState::kCatchingUp;
+  Position applied = 0;
+  Position checkpointed = 0;  // durable here. The log trims by it; it may fall, when the node discards a bad copy
+  uint64_t memory_used = 0;
+  uint64_t disk_used = 0;
+  FIELDS(state, applied, checkpointed, memory_used, disk_used)
+};
+
+// After `asked`, a leader confirmed with a majority that it led, and that the log ended at `commit`.
+struct Barrier {
+  uint64_t number = 0;  // rising; an answer also stands for all lower numbers
+  Instant asked;
+  Position commit = 0;
+  UnixMs time = 0;     // no entry after `commit` is earlier
+  UnixMs present = 0;  // what the leader would have stamped on a new entry then
+};
+
+class LogClient {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // This start's registration and admission are committed. Comes once, before everything below.
+    virtual void on_joined(ClusterId cluster, Incarnation incarnation) = 0;
+    // In order and without gaps. A delivered entry is final: no recovery drops it.
+    virtual void on_entry(Entry entry) = 0;
+    // Arrives several times a second unasked, while a majority can be reached, also while entries are paused.
+    virtual void on_barrier(const Barrier& barrier) = 0;
+    // The next entry is gone, and delivery has stopped. Install a peer's snapshot, then `read_from` again.
+    virtual void on_trimmed(Position first) = 0;
+    // This position should be checkpointed: the log is filling up, or the node cannot serve until then.
+    virtual void on_checkpoint_wanted(Position position) = 0;
+    // This incarnation is over: it was dropped as absent, or its registration was lost. The client is dead, and its
+    // unsettled proposals have unknown fates. Make a new one (not inside this call).
+    virtual void on_expelled() = 0;
+    // The node must not run: it belongs to another cluster, or was replaced or removed by an operator.
+    virtual void on_refused(const Status& cause) = 0;
+  };
+
+  virtual ~LogClient() = default;
+
+  virtual void read_from(Position next) = 0;    // starts or restarts delivery
+  virtual void pause_entries(bool paused) = 0;  // a few megabytes may still arrive
+
+  // Whether to take a new write now. kUnreachable: no leader has answered for longer than a failover takes.
+  enum class Intake : uint8_t { kOpen, kUnreachable, kFull };
+  virtual Intake intake() const = 0;
+  // Never refuses. Numbers the payload and sends it, again after each failover, until `settle` covers it.
+  virtual uint64_t propose(Bytes payload) = 0;
+  virtual void settle(uint64_t sequence) = 0;  // the roster has accepted this node's proposals up to here
+  virtual void allow_packing() {}              // every node can read packed runs (runs.h)
+
+  // The number of a barrier that is sent after this call. Many calls share one.
+  virtual uint64_t request_barrier() = 0;
+
+  virtual void report(const Report& report) = 0;  // cheap: the latest one rides on the next barrier
+  // Whether trimming counts this node, and that durable checkpoint covers all that the log may trim without a new
+  // report from it. `on_checkpoint_wanted` leads there.
+  virtual bool may_serve_with(Position checkpoint) const = 0;
+  // The peer addresses of serving members, the best donors of a snapshot first. Keeps asking until it has some.
+  virtual void find_donors(Callback<void(std::vector<Bytes>)> done) = 0;
+};
+
+struct ClientOptions {
+  std::vector<Bytes> replicas;
+  Member self;
+  ClusterId cluster = 0;  // from the node's directory, if it has one
+  Bookmark bookmark;      // from the roster in its checkpoint
+};
+
+std::unique_ptr<LogClient> make_log_client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options,
+                                           LogClient::Listener& listener);
+
+}  // namespace lockstep::feed

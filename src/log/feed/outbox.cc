@@ -1,0 +1,86 @@
+#include "log/feed/outbox.h"
+
+#include "common/base/check.h"
+#include "log/feed/runs.h"
+
+namespace lockstep::feed {
+namespace {
+
+constexpr size_t kRunBytesEnough = 64 * kKiB;
+// A proposal leaves at once if no other is in flight. Otherwise it waits for company, for a third of the time that
+// writes now take: each message costs system calls at every hop, and a longer wait would show.
+constexpr int kSendsPerRoundTrip = 3;
+
+}  // namespace
+
+Outbox::Outbox(io::Loop& loop, Callback<void(uint64_t, std::vector<Slice>)> sealed)
+    : loop_(loop), sealed_(std::move(sealed)), flush_(loop.alarm([this] { flush(); })) {}
+
+uint64_t Outbox::propose(Bytes payload) {
+  CHECK(origin_ != 0 && payload.size() <= kProposalBytesMax);
+  if (payload.size() >= kRunBytesEnough) {  // a run of its own spares the copy
+    seal();
+    Bytes length;
+    Encoder(length).varint(payload.size());
+    bytes_ += payload.size();
+    add_run(next_sequence_, 1, length, std::move(payload));
+    return next_sequence_++;
+  }
+  if (open_count_++ == 0) flush_->this_turn();
+  const size_t before = open_.size();
+  Encoder(open_).string(payload);
+  bytes_ += open_.size() - before;
+  const uint64_t sequence = next_sequence_++;
+  if (open_.size() >= kRunBytesEnough) seal();
+  return sequence;
+}
+
+void Outbox::seal() {
+  if (open_count_ == 0) return;
+  add_run(next_sequence_ - open_count_, open_count_, {}, open_);
+  open_.clear();
+  open_count_ = 0;
+}
+
+void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes payloads) {
+  Bytes header;
+  Encoder out(header);
+  put_run_header(out, origin_, first_sequence, count);
+  out.raw(length);
+  const size_t plain_bytes = payloads.size();
+  if (auto packed = packing_ ? pack_run(header, payloads, count) : std::nullopt) {
+    header.clear();
+    payloads = *std::move(packed);
+  }
+  const Run& run = runs_.emplace_back(first_sequence + count - 1, Slice::of(std::move(header)),
+                                      Slice::of(std::move(payloads)), plain_bytes, loop_.now());
+  if (uplink_ != nullptr) uplink_->submit_run({run.header, run.payloads});
+  sealed_(run.last_sequence, {run.header, run.payloads});
+}
+
+void Outbox::flush() {
+  if (open_count_ == 0) return;
+  const Instant now = loop_.now();
+  const Duration spacing = std::clamp(round_trip_ / kSendsPerRoundTrip, entry_spacing(members_), kEntrySpacingMax);
+  const Instant due = runs_.empty() ? now : runs_.back().sealed_at + spacing;
+  if (now < due) return flush_->after(due - now);
+  seal();
+}
+
+void Outbox::settle(uint64_t sequence) {
+  settled_ = std::max(settled_, sequence);
+  for (; !runs_.empty() && runs_.front().last_sequence <= sequence; runs_.pop_front()) {
+    bytes_ -= runs_.front().plain_bytes;
+    round_trip_ +=
+        (std::min(loop_.now() - runs_.front().sealed_at, 4 * kSendsPerRoundTrip * kEntrySpacingMax) - round_trip_) / 8;
+  }
+  if (runs_.empty() && open_count_ > 0) flush_->this_turn();
+}
+
+void Outbox::reroute(Uplink* uplink) {
+  uplink_ = uplink;
+  if (uplink == nullptr) return;
+  for (const Run& run : runs_) uplink->submit_run({run.header, run.payloads});
+}
+
+}  // namespace lockstep::feed

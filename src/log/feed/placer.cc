@@ -1,0 +1,125 @@
+#include "log/feed/placer.h"
+
+#include <algorithm>
+
+namespace lockstep::feed {
+namespace {
+
+constexpr Duration kStepInterval = 20ms;
+constexpr Duration kWaitForOffers = 20ms;
+constexpr Duration kWaitForOwnZone = 150ms;
+constexpr Duration kImproveFor = 1s;
+constexpr int kFailuresBeforeInsisting = 3;
+
+}  // namespace
+
+Placer::Placer(Identity& self, Lobby& lobby, Callback<Attach()> describe,
+               Callback<void(std::unique_ptr<Uplink>)> placed)
+    : self_(self),
+      lobby_(lobby),
+      describe_(std::move(describe)),
+      placed_(std::move(placed)),
+      step_(self.loop.alarm([this] { step(); })) {}
+
+void Placer::seek(Address avoid) {
+  if (seeking()) return;
+  begin(0, std::move(avoid));
+}
+
+void Placer::improve(uint32_t depth_below, Address avoid) {
+  if (!active_) begin(depth_below, std::move(avoid));
+}
+
+void Placer::begin(uint32_t depth_below, Address avoid) {
+  attempt_.reset();
+  active_ = true;
+  depth_below_ = depth_below;
+  avoid_ = std::move(avoid);
+  failures_ = 0;
+  began_ = retry_at_ = self_.loop.now();
+  lobby_.set_open(true);
+  step_->this_turn();
+}
+
+void Placer::stop() {
+  active_ = false;
+  attempt_.reset();
+  step_->cancel();
+  lobby_.set_open(false);
+}
+
+void Placer::step() {
+  if (!active_) return;
+  const Instant now = self_.loop.now();
+  if (!seeking() && (failures_ > 0 || now > began_ + kImproveFor)) return stop();
+  if (attempt_ && attempt_->failing()) fail();
+  if (!attempt_ && now >= retry_at_) {
+    if (Address replica = choose(); !replica.empty()) {
+      hops_ = 0;
+      dial(std::move(replica));
+    }
+  }
+  if (attempt_ || !lobby_.offers().empty() || !seeking()) step_->after(kStepInterval);
+}
+
+// The leader if it has much room, as it does only when it is needed; then any with room; then a follower.
+Address Placer::choose() {
+  const Bytes& zone = self_.caller.zone;
+  const auto local = [&](const Offer& offer) { return zone.empty() || offer.zone == zone; };
+  const bool any_local = std::ranges::any_of(lobby_.offers(), [&](const auto& offer) { return local(offer.second); });
+  const Duration waited = self_.loop.now() - began_;
+  if (!lobby_.all_heard() && waited < (any_local ? kWaitForOffers : kWaitForOwnZone)) return {};
+  Address best;
+  std::pair<int, uint64_t> best_score{-1, 0};
+  for (const auto& [replica, offer] : lobby_.offers()) {
+    std::pair<int, uint64_t> score{0, self_.rng.below(1000)};
+    if (failures_ >= kFailuresBeforeInsisting) {
+      score.first = 1;
+    } else if (!local(offer)) {
+      score.first = offer.leader ? 1 : 0;  // a zone without a replica hangs from one place
+    } else if (offer.room == 0) {
+      score = {2, offer.leader ? 0 : score.second + 1};
+    } else if (offer.leader) {
+      score.first = offer.room > 1 ? 5 : 3;
+    } else {
+      score = {4, (offer.room * 1000) + self_.rng.below(2000)};
+    }
+    if (score > best_score) std::tie(best_score, best) = std::pair(score, replica);
+  }
+  return best;
+}
+
+void Placer::dial(Address parent) {
+  Attach attach = describe_();
+  attach.depth_below = depth_below_;
+  attach.avoid = avoid_;
+  attach.insist = failures_ >= kFailuresBeforeInsisting;
+  attempt_ = std::make_unique<Uplink>(self_.loop, self_.endpoint, std::move(parent), attach,
+                                      static_cast<Uplink::Listener&>(*this));
+}
+
+void Placer::fail() {
+  if (hops_ == 0) lobby_.offers().erase(attempt_->parent());  // until it offers again
+  avoid_ = attempt_->parent();
+  attempt_.reset();
+  retry_at_ = self_.loop.now() + (kStepInterval * std::min(failures_++, 10));
+}
+
+void Placer::on_lost(Uplink& uplink, const Address& redirect) {
+  step_->this_turn();
+  if (const auto offer = lobby_.offers().find(uplink.parent());
+      offer != lobby_.offers().end() && std::exchange(offer->second.room, 0) > 0) {
+    return attempt_.reset();  // others took its room, but another replica may have some
+  }
+  if (redirect.empty() || ++hops_ > kDepthMax) return fail();
+  dial(redirect);
+}
+
+void Placer::on_route(Uplink& /*uplink*/) {
+  insisting_ = failures_ >= kFailuresBeforeInsisting;
+  auto uplink = std::move(attempt_);
+  stop();
+  placed_(std::move(uplink));
+}
+
+}  // namespace lockstep::feed

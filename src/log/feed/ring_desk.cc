@@ -1,0 +1,42 @@
+#include "log/feed/ring_desk.h"
+
+namespace lockstep::feed {
+namespace {
+
+constexpr Duration kDropAfter = 2s;
+constexpr size_t kHistoryBytesEnough = 256 * kKiB;
+
+}  // namespace
+
+RingDesk::RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox)
+    : loop_(loop), endpoint_(endpoint), inbox_(inbox), sweep_(loop.alarm([this] { sweep(); })) {
+  endpoint_.serve(wire::Service::kRing, [this](std::unique_ptr<wire::Link> link) {
+    guests_.emplace_back(*this, std::move(link));
+    if (!sweep_->pending()) sweep_->after(kDropAfter);
+  });
+}
+
+RingDesk::~RingDesk() { endpoint_.serve(wire::Service::kRing, nullptr); }
+
+void RingDesk::Guest::on_message(View head, Slice /*bulk*/) {
+  const auto request = deserialize<ToDesk>(head);
+  const Read* read = request ? std::get_if<Read>(&*request) : nullptr;
+  // A guest waits for each reply, which bounds what is queued for it.
+  if (read == nullptr || channel.backlog() > kHistoryBytesEnough) return on_closed(garbled());
+  heard = desk.loop_.now();
+  const raft::Tail& ring = desk.inbox_.ring();
+  const raft::Records records =
+      ring.has(read->from) ? ring.range(read->from, ring.end() - 1, kHistoryBytesEnough) : raft::Records();
+  channel.send(FromDesk(History{.epoch = desk.inbox_.epoch()}), raft::slices_of(records));
+}
+
+void RingDesk::Guest::on_closed(const Status& /*cause*/) {
+  desk.guests_.remove_if([this](const Guest& guest) { return &guest == this; });
+}
+
+void RingDesk::sweep() {
+  guests_.remove_if([&](const Guest& guest) { return loop_.now() - guest.heard > kDropAfter; });
+  if (!guests_.empty()) sweep_->after(kDropAfter);
+}
+
+}  // namespace lockstep::feed

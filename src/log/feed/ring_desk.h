@@ -1,0 +1,37 @@
+// Lets the nodes below this one read its newest entries, for their detours. It answers `Read` as a replica's desk does.
+#pragma once
+
+#include <list>
+
+#include "log/feed/channel.h"
+#include "log/feed/inbox.h"
+
+namespace lockstep::feed {
+
+class RingDesk {
+ public:
+  RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox);  // serves Service::kRing while it lives
+  ~RingDesk();
+
+ private:
+  struct Guest final : Channel::Handler {
+    Guest(RingDesk& owner, std::unique_ptr<wire::Link> link)
+        : desk(owner), channel(std::move(link), *this), heard(owner.loop_.now()) {}
+    void on_message(View head, Slice bulk) override;
+    void on_closed(const Status& cause) override;
+
+    RingDesk& desk;
+    Channel channel;
+    Instant heard;
+  };
+
+  void sweep();
+
+  io::Loop& loop_;
+  wire::Endpoint& endpoint_;
+  const Inbox& inbox_;
+  std::list<Guest> guests_;
+  std::unique_ptr<io::Alarm> sweep_;
+};
+
+}  // namespace lockstep::feed

@@ -1,0 +1,127 @@
+#include "log/feed/runs.h"
+
+#include <lz4.h>
+
+namespace lockstep::feed {
+namespace {
+
+// A packed run poses as one proposal from this origin, whose sequence number is the plain run's size.
+constexpr Incarnation kPacked = 0;
+constexpr size_t kPackedFromBytes = 128;
+constexpr size_t kPackedUpToBytes = 1 * kMiB;  // a longer one would hold up the loop, and double in memory
+// The log bounds an entry by its packed size, so this bounds what a node makes of it.
+constexpr size_t kExpansionMax = 8;
+
+// False if `runs` is malformed, perhaps after some visits.
+template <typename Visit>
+bool visit_proposals(View runs, Visit visit) {
+  Decoder in(runs);
+  while (!in.empty()) {
+    Proposal proposal{.origin = in.varint(), .sequence = in.varint()};
+    for (size_t left = in.count(); left > 0; --left, ++proposal.sequence) {
+      proposal.payload = in.string();
+      if (!in.ok()) return false;
+      visit(proposal);
+    }
+  }
+  return in.ok();
+}
+
+struct Packed {
+  explicit Packed(const Proposal& proposal) : plain_bytes(proposal.sequence) {
+    Decoder in(proposal.payload);
+    count = in.varint();
+    block = in.rest();
+    if (plain_bytes > std::min(kPackedUpToBytes, kExpansionMax * block.size()) || count > plain_bytes)
+      plain_bytes = count = 0;
+  }
+
+  size_t plain_bytes;
+  size_t count;
+  View block;
+};
+
+size_t count_in(const Proposal& proposal) { return proposal.origin == kPacked ? Packed(proposal).count : 1; }
+
+// What an entry's proposals point into once some were packed.
+struct Unpacked {
+  SharedBytes packed;
+  Bytes runs;
+};
+
+}  // namespace
+
+std::optional<Bytes> pack_run(View header, View payloads, size_t count) {
+  const size_t plain_bytes = header.size() + payloads.size();
+  if (plain_bytes < kPackedFromBytes || plain_bytes > kPackedUpToBytes) return std::nullopt;
+  Bytes plain;
+  plain.reserve(plain_bytes);
+  plain.append(header).append(payloads);
+  Bytes payload;
+  Encoder(payload).varint(count);
+  const size_t start = payload.size();
+  const size_t room = plain_bytes - (plain_bytes / 8);
+  payload.resize(start + room);
+  const size_t size =
+      LZ4_compress_default(plain.data(), &payload[start], static_cast<int>(plain_bytes), static_cast<int>(room));
+  if (size * kExpansionMax < plain_bytes) return std::nullopt;
+  payload.resize(start + size);
+  Bytes run;
+  Encoder out(run);
+  put_run_header(out, kPacked, plain_bytes, 1);
+  out.string(payload);
+  return run;
+}
+
+std::optional<size_t> count_proposals(View runs) {
+  size_t count = 0;
+  const auto add = [&](const Proposal& proposal) { count += count_in(proposal); };
+  return visit_proposals(runs, add) ? std::optional(count) : std::nullopt;
+}
+
+void unpack(Entry& entry) {
+  size_t count = 0;
+  size_t plain_bytes = 0;
+  for (const Proposal& proposal : entry.proposals) {
+    count += count_in(proposal);
+    plain_bytes += proposal.origin == kPacked ? Packed(proposal).plain_bytes : 0;
+  }
+  if (plain_bytes == 0) return;
+  const auto unpacked = std::make_shared<Unpacked>(std::move(entry.storage), Bytes(plain_bytes, '\0'));
+  entry.storage = SharedBytes(unpacked, &unpacked->runs);
+  entry.bytes += plain_bytes;
+  const std::vector<Proposal> given = std::exchange(entry.proposals, {});
+  entry.proposals.reserve(count);
+  const auto keep = [&](const Proposal& proposal) { entry.proposals.push_back(proposal); };
+  char* next = unpacked->runs.data();
+  for (const Proposal& proposal : given) {
+    if (proposal.origin != kPacked) {
+      keep(proposal);
+      continue;
+    }
+    const Packed packed(proposal);
+    const int size = static_cast<int>(packed.plain_bytes);
+    // One that is malformed is skipped by every node alike.
+    if (LZ4_decompress_safe(packed.block.data(), next, static_cast<int>(packed.block.size()), size) != size) continue;
+    visit_proposals(View(next, size), keep);
+    next += size;
+  }
+}
+
+Entry to_entry(const raft::Record& record) {
+  Entry entry{.position = record.position(),
+              .term = record.stamp.term,
+              .time = record.time,
+              .seed = record.seed,
+              .control = record.control,
+              .storage = record.whole.owner,
+              .bytes = record.size()};
+  size_t count = 0;
+  visit_proposals(record.body, [&](const Proposal&) { ++count; });
+  entry.proposals.reserve(count);
+  visit_proposals(record.body, [&](const Proposal& proposal) { entry.proposals.push_back(proposal); });
+  unpack(entry);
+  return entry;
+}
+
+}  // namespace lockstep::feed

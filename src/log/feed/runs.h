@@ -1,0 +1,25 @@
+// Proposals as bytes. A run is consecutive proposals of one node. Relays and the leader only join runs end to end, and
+// an entry's body is the result.
+#pragma once
+
+#include "log/feed/entry.h"
+#include "log/raft/record.h"
+
+namespace lockstep::feed {
+
+// What comes before the run's payloads, each of which has its length in front.
+inline void put_run_header(Encoder& out, Incarnation origin, uint64_t first_sequence, size_t count) {
+  out.varint(origin).varint(first_sequence).varint(count);
+}
+
+// The same run of `count` proposals, compressed, if that pays. To a replica it is a run like any other, but a node that
+// does not know behaviour version 2 would skip it.
+std::optional<Bytes> pack_run(View header, View payloads, size_t count);
+
+std::optional<size_t> count_proposals(View runs);  // nothing if `runs` is malformed
+
+void unpack(Entry& entry);  // replaces each packed run by its proposals
+
+Entry to_entry(const raft::Record& record);  // unpacked
+
+}  // namespace lockstep::feed

@@ -1,0 +1,162 @@
+#include "log/feed/uplink.h"
+
+#include "log/raft/leader.h"
+
+namespace lockstep::feed {
+namespace {
+
+constexpr Duration kSilenceMax = 300ms;
+constexpr Duration kUnheededMax = 500ms;
+constexpr Duration kSuspectFor = 10s;
+constexpr Duration kSlowHop = 30ms;
+constexpr Duration kTimeHopEvery = 90ms;
+constexpr int kSlowHopsOfEight = 3;
+// With one ask in flight at a time, all strict readers come to wait together, and the node stands idle meanwhile.
+constexpr int kAsksPerRoundTrip = 3;
+constexpr Duration kAskSpacingMin = 100us;
+constexpr Duration kAttachPatience = 400ms;
+constexpr Duration kRelaySpacing = 2ms;  // bounds the messages that the leader gets, however many nodes write
+constexpr size_t kRunBytesEnough = 256 * kKiB;
+constexpr size_t kBacklogBytesMax = 2 * kMiB;  // past it, the children are not read
+
+}  // namespace
+
+Uplink::Uplink(io::Loop& loop, wire::Endpoint& endpoint, Address parent, const Attach& attach, Listener& listener)
+    : loop_(loop),
+      parent_(std::move(parent)),
+      listener_(&listener),
+      channel_(endpoint.connect(parent_, wire::Service::kFeed), *this),
+      flush_(loop.alarm([this] { flush(); })),
+      runs_due_(loop.alarm([this] { flush(); })),
+      weight_(attach.weight),
+      quiet_since_(loop.now()) {
+  channel_.send(ToParent(attach));
+}
+
+bool Uplink::failing() const {
+  const Instant now = loop_.now();
+  if (!attached_) return now - quiet_since_ > kAttachPatience;
+  // Entries show that the parent lives, but not that it hears.
+  return stranded_ ||
+         (answered_ < asked_ && (now - quiet_since_ > kSilenceMax || now - unheeded_since_ > kUnheededMax));
+}
+
+void Uplink::gather(Slice runs) {
+  run_bytes_ += runs.bytes.size();
+  runs_.push_back(std::move(runs));
+}
+
+void Uplink::submit(Slice runs) {
+  gather(std::move(runs));
+  if (run_bytes_ >= kRunBytesEnough) return flush();
+  if (runs_due_->pending()) return;
+  const Duration wait = runs_sent_at_ + kRelaySpacing - loop_.now();
+  wait > 0us ? runs_due_->after(wait) : runs_due_->this_turn();
+}
+
+void Uplink::submit_run(std::vector<Slice> parts) {
+  for (Slice& part : parts) gather(std::move(part));
+  if (run_bytes_ >= kRunBytesEnough) return flush();
+  if (!runs_due_->pending()) flush_->this_turn();  // or else they leave with those that are relayed
+}
+
+uint64_t Uplink::ask(bool urgent) {
+  if (!ask_wanted_ || (urgent && !ask_urgent_)) flush_->this_turn();
+  ask_wanted_ = true;
+  ask_urgent_ |= urgent;
+  return asked_ + 1;
+}
+
+void Uplink::enroll(const Register& registration) {
+  registrations_.push_back(registration);
+  flush_->this_turn();
+}
+
+void Uplink::suspect() { suspect_until_ = loop_.now() + kSuspectFor; }
+
+Instant Uplink::ask_due() const {
+  if (!ask_urgent_) return asked_at_ + raft::kPatientSpacing;
+  if (answered_ == asked_) return asked_at_;
+  return asked_at_ + std::clamp(ask_time_ / kAsksPerRoundTrip, kAskSpacingMin, raft::kUrgentSpacing);
+}
+
+void Uplink::flush() {
+  const Instant now = loop_.now();
+  const Up bare{.sluggish = sluggish_, .suspect = now < suspect_until_, .weight = weight_};
+  Up up = bare;
+  up.registrations = std::exchange(registrations_, {});
+  if (ask_wanted_ && now >= ask_due()) {
+    if (answered_ == asked_) quiet_since_ = unheeded_since_ = now;
+    up.ask = ++asked_;
+    up.urgent = std::exchange(ask_urgent_, false);
+    ask_wanted_ = false;
+    asked_at_ = now;
+    if (timed_ask_ <= answered_ && now - timed_from_ >= kTimeHopEvery)
+      std::tie(timed_ask_, timed_from_) = std::pair(asked_, now);
+    for (const auto& [incarnation, vitals] : vitals_) up.vitals.push_back(vitals);
+    vitals_.clear();
+  }
+  if (ask_wanted_) flush_->after(ask_due() - now);
+  if (up.ask == 0 && up.registrations.empty() && runs_.empty()) return;
+  // An ask travels alone when proposals are queued, so that it need not wait behind them.
+  if (!runs_.empty() && up.ask != 0 && channel_.backlog() + run_bytes_ > kRunBytesEnough) {
+    channel_.send(ToParent(std::exchange(up, bare)));
+  }
+  if (std::exchange(run_bytes_, 0) > 0) runs_sent_at_ = now;
+  runs_due_->cancel();
+  channel_.send(ToParent(std::move(up)), std::exchange(runs_, {}));
+  if (channel_.backlog() > kBacklogBytesMax && !std::exchange(congested_, true)) channel_.watch_drain();
+}
+
+void Uplink::time_hop(const Answer& answer) {
+  ask_time_ = loop_.now() - timed_from_;
+  const bool slow = ask_time_ - kSlowHop > Duration(std::min<uint64_t>(answer.held_us, INT64_MAX));
+  slow_hops_ = static_cast<uint8_t>(slow_hops_ << 1 | (slow ? 1 : 0));
+  sluggish_ = std::popcount(slow_hops_) >= kSlowHopsOfEight;
+}
+
+void Uplink::on_drained() {
+  congested_ = false;
+  listener_->on_uncongested();
+}
+
+void Uplink::on_message(View head, Slice bulk) {
+  const auto message = deserialize<ToChild>(head);
+  const bool opening =
+      message && (std::holds_alternative<Route>(*message) || std::holds_alternative<Redirect>(*message));
+  if (!message || !(attached_ || opening)) return on_closed(garbled());
+  quiet_since_ = loop_.now();
+  if (!std::holds_alternative<Entries>(*message)) unheeded_since_ = quiet_since_;
+  std::visit(Cases{
+                 [&](const Route& route) {
+                   if (route.depth > kDepthMax) return listener_->on_lost(*this, {});
+                   attached_ = true;
+                   stranded_ = false;
+                   route_ = route;
+                   answered_ = asked_;
+                   listener_->on_route(*this);
+                 },
+                 [&](const Redirect& redirect) {
+                   if (!attached_) return listener_->on_lost(*this, redirect.address);
+                   limps_until_ = quiet_since_ + 2 * kLimpingRepeatedEvery;
+                 },
+                 [&](Answer answer) {
+                   answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
+                   if (answer.ask <= answered_ || answer.ask > asked_) return;
+                   answered_ = answer.ask;
+                   if (answer.ask == timed_ask_) time_hop(answer);
+                   stranded_ = false;
+                   if (ask_urgent_) flush_->this_turn();
+                   listener_->on_answer(answer);
+                 },
+                 [&](const Waiting& waiting) { stranded_ = waiting.stranded; },
+                 [&](const Entries& entries) {
+                   auto records = raft::parse_records(bulk);
+                   if (!records || records->empty()) return on_closed(garbled());
+                   listener_->on_entries(entries.epoch, std::move(*records));
+                 },
+             },
+             *message);
+}
+
+}  // namespace lockstep::feed

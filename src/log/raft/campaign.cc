@@ -1,0 +1,202 @@
+#include "log/raft/campaign.h"
+
+#include <algorithm>
+
+namespace lockstep::raft {
+namespace {
+
+constexpr Duration kOpinionLife = 400ms;
+constexpr Duration kAskAgainSoonest = 10ms;
+constexpr Duration kAskAgainLatest = 100ms;
+constexpr Duration kDeferToBetterFor = 200ms;  // a better-placed replica gets this long to stand first
+// A recovery without some replica waits this long, since that replica may be trusted and only slow to answer.
+constexpr Duration kWitnessesAfter = 700ms;
+// Replicas that lack the latest change of the list may not see themselves as a majority, and so hold no election.
+constexpr Duration kStalemateAfter = 2s;
+constexpr Duration kCloseVotersAfter = 300ms;
+
+// The members that have not testified. A witness whose entry this log lacks does not count.
+std::vector<Address> missing_witnesses(const Log& log, const Witnesses& witnesses) {
+  Position shown = 0;
+  for (const auto& [address, witness] : witnesses) {
+    if (log.holds(witness.seen)) shown = std::max(shown, witness.seen.position);
+  }
+  std::vector<Address> missing = log.witnesses_needed(shown);
+  std::erase_if(missing, [&](const Address& address) {
+    const auto found = witnesses.find(address);
+    return found != witnesses.end() && log.holds(found->second.seen);
+  });
+  return missing;
+}
+
+bool witnessed(const Log& log, const Witnesses& witnesses) {
+  return std::ranges::any_of(witnesses, [&](const auto& witness) { return log.holds(witness.second.seen); }) &&
+         missing_witnesses(log, witnesses).empty();
+}
+
+// With every replica's vote no witness is needed, unless so many are known to have lost entries that all copies of one
+// may be gone. Before the first member nothing can be lost.
+bool unanimous(const State& state, size_t voters, size_t damaged) {
+  return voters == state.replicas().size() && (damaged < state.majority() || state.log.latest().seats.empty());
+}
+
+// A replica that its disk says is alone needs no vote, so nothing would stop a disk from before the cluster grew. Only
+// its command line can tell, and so it first hears from all that are listed there.
+bool doubts_being_alone(const State& state) { return state.replicas().size() == 1 && state.listed.size() > 1; }
+
+const std::vector<Address>& consulted(const State& state) {
+  return doubts_being_alone(state) ? state.listed : state.replicas();
+}
+
+}  // namespace
+
+void PreVoter::on_opinion(const Address& from, const Opinion& opinion) {
+  opinions_[from] = {opinion, state_.now.steady};
+}
+
+const Opinion* PreVoter::opinion_of(const Address& replica) const {
+  const auto found = opinions_.find(replica);
+  const bool fresh = found != opinions_.end() && state_.now.steady - found->second.at < kOpinionLife;
+  return fresh ? &found->second.opinion : nullptr;
+}
+
+void PreVoter::flush() {
+  const Instant now = state_.now.steady;
+  if (now < ask_at_) return;
+  const Duration wait = std::clamp((now - began_) / 2, kAskAgainSoonest, kAskAgainLatest);
+  ask_at_ = now + wait + state_.jitter(wait / 2);
+  for (const Address& replica : consulted(state_)) {
+    if (replica != state_.self) state_.send(replica, PreVote{});
+  }
+}
+
+std::optional<PreVoter::Plan> PreVoter::plan() const {
+  if (!state_.log.latest().has_replica(state_.self)) return std::nullopt;
+  const Stamp last = state_.log.last();
+  const auto agrees = [&](const Address& replica) {
+    const Opinion* opinion = opinion_of(replica);
+    return replica == state_.self || (opinion != nullptr && !opinion->led && opinion->last <= last);
+  };
+  if (doubts_being_alone(state_) && !std::ranges::all_of(state_.listed, agrees)) return std::nullopt;
+  size_t willing = 1;
+  size_t trusted = state_.trusted ? 1 : 0;
+  size_t trusted_willing = trusted;
+  size_t damaged = state_.hard_state.lost > last ? 1 : 0;
+  bool outranked = false;
+  bool outranked_by_trusted = false;
+  bool leader_heard = false;
+  for (const Address& replica : state_.replicas()) {
+    const Opinion* opinion = opinion_of(replica);
+    if (opinion == nullptr) continue;
+    trusted += opinion->trusted ? 1 : 0;
+    leader_heard |= opinion->led;
+    if (opinion->led) continue;
+    const bool better = opinion->last > last || (opinion->last == last && replica < state_.self);
+    outranked |= better;
+    outranked_by_trusted |= better && opinion->trusted;
+    if (opinion->last > last) continue;
+    ++willing;
+    trusted_willing += opinion->trusted ? 1 : 0;
+    damaged += opinion->lost > last ? 1 : 0;
+  }
+  const Duration waited = state_.now.steady - began_;
+  const Term term = state_.term();
+  if (state_.trusted && trusted_willing >= state_.majority()) {
+    if (outranked_by_trusted && waited < kDeferToBetterFor) return std::nullopt;
+    return Plan{{term.epoch, term.round + 1}, trusted_willing};
+  }
+  const bool election_likely = trusted >= state_.majority() && (outranked || waited < kStalemateAfter);
+  if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
+  const auto lacks = [&](const auto& witness) { return !state_.log.holds(witness.second.seen); };
+  if (!state_.log.latest().seats.empty() && std::ranges::any_of(state_.in_touch, lacks)) return std::nullopt;
+  const Duration deference = outranked ? kWitnessesAfter : 0us;
+  if (unanimous(state_, willing, damaged)) {
+    if (waited < deference) return std::nullopt;
+  } else if (waited < kWitnessesAfter + deference || !witnessed(state_.log, state_.in_touch)) {
+    return std::nullopt;
+  }
+  uint32_t epoch = term.epoch;
+  for (const auto& [address, witness] : state_.in_touch) epoch = std::max(epoch, witness.epoch);
+  return Plan{{epoch + 1, 0}, willing};
+}
+
+PreVoter::Awaited PreVoter::awaited() const {
+  Awaited awaited;
+  if (!doubts_being_alone(state_)) awaited.nodes = missing_witnesses(state_.log, state_.in_touch);
+  for (const Address& replica : consulted(state_)) {
+    const Opinion* opinion = opinion_of(replica);
+    if (opinion == nullptr && replica != state_.self) {
+      awaited.replicas.push_back(replica);
+      continue;
+    }
+    ++awaited.answering;
+    awaited.damaged += (opinion != nullptr ? opinion->lost : state_.hard_state.lost) > state_.log.last() ? 1 : 0;
+  }
+  return awaited;
+}
+
+Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
+    : state_(state),
+      voters_expected_(plan.voters),
+      close_at_(state.now.steady + kCloseVotersAfter),
+      give_up_at_(state.now.steady + patience),
+      ask_at_(state.now.steady) {
+  state_.enter(plan.term);
+  state_.hard_state.vote = state_.life;
+  state_.save_hard_state();
+  voters_[state_.self] = {state_.life, state_.hard_state.lost > state_.log.last(), true};
+}
+
+void Candidate::on_vote(const Address& from, Life life, const Vote& vote) {
+  if (!state_.log.latest().has_replica(from)) return;
+  state_.clock.raise_floor(vote.time_floor);
+  state_.clock.hear_voter(from, vote.time_reckoned);
+  if (phase_ == Phase::kVotes) {
+    if (!vote.confirming) voters_.try_emplace(from, Voter{life, vote.damaged});
+  } else if (const auto voter = voters_.find(from); voter != voters_.end()) {
+    voter->second.confirmed |= phase_ == Phase::kConfirmations && vote.confirming && voter->second.life == life;
+  }
+}
+
+void Candidate::on_testimony(const Address& node, Stamp seen) {
+  if (phase_ == Phase::kWitnesses) new_testimony_ |= testimony_.try_emplace(node, Witness{.seen = seen}).second;
+}
+
+void Candidate::enter(Phase phase) {
+  phase_ = phase;
+  ask_at_ = state_.now.steady;
+}
+
+void Candidate::flush() {
+  const Instant now = state_.now.steady;
+  if (phase_ == Phase::kVotes && recovering() && state_.hard_state_synced() && voters_.size() >= state_.majority() &&
+      (voters_.size() >= voters_expected_ || now >= close_at_)) {
+    const size_t damaged = std::ranges::count_if(voters_, [](const auto& voter) { return voter.second.damaged; });
+    enter(unanimous(state_, voters_.size(), damaged) ? Phase::kConfirmations : Phase::kWitnesses);
+  }
+  if (std::exchange(new_testimony_, false) && witnessed(state_.log, testimony_)) enter(Phase::kConfirmations);
+  if (now < ask_at_) return;
+  ask_at_ = now + kAskAgainLatest;
+  state_.effects.summon |= phase_ == Phase::kWitnesses;
+  // Asking binds this replica to nothing, so its own vote is synced meanwhile.
+  // While the witnesses are heard, asking again for votes keeps the voters from starting a campaign of their own.
+  for (const Address& replica : state_.replicas()) {
+    if (replica != state_.self) state_.send(replica, VoteRequest{state_.log.last(), phase_ == Phase::kConfirmations});
+  }
+}
+
+bool Candidate::won() const {
+  if (!state_.hard_state_synced()) return false;
+  if (!recovering()) return voters_.size() >= state_.majority();
+  return phase_ == Phase::kConfirmations &&
+         std::ranges::all_of(voters_, [](const auto& voter) { return voter.second.confirmed; });
+}
+
+std::vector<Life> Candidate::recovered_voters() const {
+  std::vector<Life> lives;
+  if (!recovering()) return lives;
+  for (const auto& [address, voter] : voters_) lives.push_back(voter.life);
+  return lives;
+}
+
+}  // namespace lockstep::raft

@@ -1,0 +1,84 @@
+// How a replica without a leader gets one. It holds a pre-vote first, and stands only if it would win: in an ordinary
+// election if a trusted majority answers, and otherwise in a recovery, which needs every replica or else every data
+// node.
+#pragma once
+
+#include "log/raft/state.h"
+
+namespace lockstep::raft {
+
+class PreVoter {
+ public:
+  explicit PreVoter(State& state) : state_(state), began_(state.now.steady), ask_at_(began_) {}
+
+  void on_opinion(const Address& from, const Opinion& opinion);
+  void flush();
+  Instant deadline() const { return ask_at_; }
+
+  struct Plan {
+    Term term;
+    size_t voters = 0;  // how many are expected
+  };
+  std::optional<Plan> plan() const;
+
+  // Whom a recovery would have to wait for, for an operator. Either list, once emptied, is enough.
+  struct Awaited {
+    std::vector<Address> replicas;
+    std::vector<Address> nodes;
+    size_t answering = 0;  // replicas, this one too
+    size_t damaged = 0;
+    FIELDS(replicas, nodes, answering, damaged)
+  };
+  Awaited awaited() const;
+
+ private:
+  struct Heard {
+    Opinion opinion;
+    Instant at;
+  };
+
+  const Opinion* opinion_of(const Address& replica) const;
+
+  State& state_;
+  Instant began_;
+  Instant ask_at_;
+  std::map<Address, Heard> opinions_;
+};
+
+class Candidate {
+ public:
+  // Enters the plan's term. Gives up after `patience`.
+  Candidate(State& state, PreVoter::Plan plan, Duration patience);
+
+  void on_vote(const Address& from, Life life, const Vote& vote);
+  void on_testimony(const Address& node, Stamp seen);
+  void flush();
+  Instant deadline() const { return std::min(ask_at_, give_up_at_); }
+
+  bool won() const;
+  bool gave_up() const { return state_.now.steady >= give_up_at_; }
+  std::vector<Life> recovered_voters() const;
+
+ private:
+  enum class Phase : uint8_t { kVotes, kWitnesses, kConfirmations };
+  struct Voter {
+    Life life = 0;
+    bool damaged = false;
+    bool confirmed = false;
+  };
+
+  bool recovering() const { return state_.term().round == 0; }
+  void enter(Phase phase);
+
+  State& state_;
+  size_t voters_expected_;
+  Instant close_at_;
+  Instant give_up_at_;
+  Instant ask_at_;
+  Phase phase_ = Phase::kVotes;
+  std::map<Address, Voter> voters_;
+  Witnesses testimony_;
+  bool new_testimony_ = false;
+};
+
+}  // namespace lockstep::raft

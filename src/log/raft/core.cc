@@ -1,0 +1,242 @@
+#include "log/raft/core.h"
+
+#include <algorithm>
+
+#include "common/base/planted.h"
+
+namespace lockstep::raft {
+namespace {
+
+constexpr size_t kTailBytesMax = 24 * kMiB;  // older entries are read from disk
+constexpr Duration kElectionPatience = 150ms;
+constexpr Duration kRecoveryPatience = 1s;
+constexpr Duration kCandidacyMax = 2s;
+// Followers hear the leader's last word at different moments, so each helps a rival a little before it holds a pre-vote
+// itself.
+constexpr int kHelpsEarlierDivisor = 5;
+constexpr int kJitterDivisor = 10;
+
+}  // namespace
+
+Core::Core(Address self, HardState hard_state, Log log, Now now, uint64_t seed, Planted planted)
+    : state_(std::move(self), hard_state, std::move(log), now, seed) {
+  state_.acks_unsynced = planted.ack_before_fsync;
+  state_.trusted = strikes(planted.vote_from_old_disk);
+  step_down(0us);
+}
+
+// A silence counts only while this replica runs, since what stopped it may have stopped the leader too.
+void Core::set_time(Now now) {
+  state_.now = now;
+  state_.clock.tick(now);
+  const Duration stall = std::min(state_.vigil.tick(now.steady), extension_left_);
+  if (pre_voter_ || pre_vote_at_ <= heeded_until_) return;
+  extension_left_ -= stall;
+  heeded_until_ += stall;
+  pre_vote_at_ += stall;
+}
+
+void Core::step_down(Duration pre_vote_after) {
+  leader_.reset();
+  candidate_.reset();
+  pre_voter_.reset();
+  follower_.emplace(state_);
+  heeded_until_ = state_.now.steady;
+  pre_vote_at_ = state_.now.steady + pre_vote_after;
+  extension_left_ = 0us;
+}
+
+void Core::heed(Duration patience) {
+  pre_voter_.reset();
+  heeded_until_ = state_.now.steady + patience - patience / kHelpsEarlierDivisor;
+  pre_vote_at_ = state_.now.steady + patience + state_.jitter(patience / kJitterDivisor);
+  extension_left_ = kPatienceMax - patience;
+}
+
+Follower* Core::follow(const Address& leader, UnixMs sent) {
+  if (leader_) return nullptr;
+  if (!follower_) step_down(0us);
+  candidacies_ = 0;
+  state_.vigil.on_word(leader, sent);
+  heed(state_.vigil.patience());
+  return follower_ ? &*follower_ : nullptr;
+}
+
+bool Core::led() const { return !follower_ || state_.now.steady < heeded_until_; }
+
+Opinion Core::opinion() const { return {led(), state_.trusted, state_.log.last(), state_.hard_state.lost}; }
+
+View Core::leader_address() const {
+  if (leader_) return state_.self;
+  return follower_ && !pre_voter_ ? View(follower_->leader()) : View();
+}
+
+std::optional<PreVoter::Awaited> Core::awaited() const {
+  return pre_voter_ ? std::optional(pre_voter_->awaited()) : std::nullopt;
+}
+
+void Core::on_heard(const Address& from) {
+  if (leader_) leader_->on_heard(from);
+  if (!follower_ || follower_->leader() != from) return;
+  state_.vigil.on_word(from, std::nullopt);
+  heed(state_.vigil.patience());
+}
+
+void Core::on_requests_lost(const Address& to) {
+  if (leader_) leader_->on_disconnected(to);
+}
+
+void Core::on_hung_up(const Address& from) {
+  if (follower_ && follower_->leader() == from) heeded_until_ = pre_vote_at_ = state_.now.steady;
+}
+
+void Core::on_loaded(const Address& to, Records records) {
+  if (leader_) leader_->on_loaded(to, std::move(records));
+}
+
+void Core::on_testimony(const Address& node, Life candidate, const Witness& witness) {
+  if (candidate_ && candidate == state_.life && witness.epoch == state_.term().epoch) {
+    candidate_->on_testimony(node, witness.seen);
+  }
+}
+
+void Core::on_pre_vote(const Address& from, Life life) {
+  if (follower_ && follower_->leader() == from) heeded_until_ = state_.now.steady;  // it has stepped down
+  if (!led()) pre_vote_at_ = std::min(pre_vote_at_, state_.now.steady);  // this replica may be the better placed
+  state_.send(from, opinion(), life);
+}
+
+void Core::on_vote_request(const Address& from, Life life, const VoteRequest& request) {
+  HardState& hard_state = state_.hard_state;
+  if (!follower_ || request.last < state_.log.last() || (hard_state.term.round > 0 && !state_.trusted)) return;
+  if (hard_state.vote == 0 && !request.confirming) {
+    hard_state.vote = life;
+    state_.save_hard_state();
+  }
+  if (hard_state.vote != life) return;
+  heed(kPatienceMax);
+  const LogClock& clock = state_.clock;
+  state_.promise(from, Vote{request.confirming, hard_state.lost > request.last, clock.floor(), clock.reckoned()}, life);
+}
+
+void Core::receive(const Address& from, Message message, Records records) {
+  if (from == state_.self || (message.asker != 0 && message.asker != state_.life)) return;
+  const Life life = message.sender;
+  state_.clock.hear_wall(from, message.wall);
+  state_.vigil.on_message(from);
+  if (std::holds_alternative<PreVote>(message.body)) return on_pre_vote(from, life);
+  if (message.term > state_.term()) {
+    state_.enter(message.term);
+    step_down(std::holds_alternative<Opinion>(message.body) ? 0us : kElectionPatience);
+  } else if (message.term < state_.term()) {
+    if (auto* older = std::get_if<Opinion>(&message.body)) {
+      older->trusted &= message.term.epoch == state_.term().epoch;
+    } else {
+      if (message.asker == 0) state_.send(from, opinion(), life);  // the reply bears the term
+      return;
+    }
+  }
+  std::visit(Cases{
+                 [](const PreVote&) {},
+                 [&](const Opinion& opinion) {
+                   if (pre_voter_) pre_voter_->on_opinion(from, opinion);
+                 },
+                 [&](const VoteRequest& request) { on_vote_request(from, life, request); },
+                 [&](const Vote& vote) {
+                   if (candidate_) candidate_->on_vote(from, life, vote);
+                 },
+                 [&](const Beat& beat) {
+                   if (Follower* follower = follow(from, message.wall)) follower->on_beat(from, life, beat);
+                 },
+                 [&](const Append& append) {
+                   if (Follower* follower = follow(from, message.wall))
+                     follower->on_append(from, life, append, std::move(records));
+                 },
+                 [&](Rebase& rebase) {
+                   if (Follower* follower = follow(from, message.wall))
+                     follower->on_rebase(from, life, std::move(rebase.base));
+                 },
+                 [&](const Ack& ack) {
+                   if (leader_) leader_->on_ack(from, life, ack);
+                 },
+                 [&](const Handover&) {
+                   if (leader_) leader_->on_complaint(from);
+                   const bool from_leader = follower_ && follower_->leader() == from;
+                   if (from_leader && state_.trusted) stand({{state_.term().epoch, state_.term().round + 1}});
+                 },
+             },
+             message.body);
+}
+
+void Core::stand(PreVoter::Plan plan) {
+  if (retired_) return;
+  follower_.reset();
+  pre_voter_.reset();
+  // Each failure doubles the patience, so that slow disks can finish an election too.
+  const Duration least = plan.term.round == 0 ? kRecoveryPatience : kElectionPatience;
+  const Duration patience = std::min(least * (1 << std::min(candidacies_++, 8)), kCandidacyMax);
+  candidate_.emplace(state_, plan, patience + state_.jitter(patience));
+}
+
+void Core::retire() {
+  retired_ = true;
+  if (leader_) leader_->hand_over();
+}
+
+void Core::advance() {
+  if (leader_ && !leader_->has_quorum()) step_down(0us);
+  if (candidate_ && candidate_->gave_up()) step_down(0us);
+  if (follower_) {
+    follower_->flush();
+    if (!pre_voter_ && state_.now.steady >= pre_vote_at_) pre_voter_.emplace(state_);
+  }
+  if (pre_voter_) {
+    pre_voter_->flush();
+    if (const auto plan = pre_voter_->plan()) stand(*plan);
+  }
+  if (candidate_) {
+    candidate_->flush();
+    if (candidate_->won()) {
+      leader_.emplace(state_, candidate_->recovered_voters());
+      candidate_.reset();
+      candidacies_ = 0;
+      if (retired_) leader_->hand_over();
+    }
+  }
+  if (leader_) leader_->advance();
+}
+
+Effects Core::flush() {
+  advance();
+  if (leader_) leader_->flush();
+  state_.log.evict(kTailBytesMax, leader_ ? std::min(state_.synced, state_.log.commit()) : state_.synced);
+  return std::exchange(state_.effects, {});
+}
+
+Instant Core::deadline() const {
+  const Instant tick = state_.vigil.deadline();
+  if (leader_) return std::min(tick, leader_->deadline());
+  if (candidate_) return std::min(tick, candidate_->deadline());
+  return std::min({tick, follower_ ? follower_->deadline() : tick, pre_voter_ ? pre_voter_->deadline() : pre_vote_at_});
+}
+
+void Core::set_trimmable(Position position) {
+  state_.trimmable = std::max(state_.trimmable, std::min(position, state_.log.commit()));
+}
+
+void Core::set_shown(Position position) {
+  state_.shown = std::max(state_.shown, std::min(position, state_.log.commit()));
+}
+
+void Core::rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& order) {
+  state_.enter({epoch, 0});
+  state_.trimmable = state_.shown = 0;
+  if (base) state_.rebase(std::move(*base));
+  const Stamp stamp{state_.term(), state_.log.last().position + 1};
+  state_.append(make_record(stamp, state_.clock.floor(), state_.rng(), serialize(Control(order)), {}));
+  step_down(0us);
+}
+
+Position Core::trimmable() const { return std::min({state_.trimmable, state_.log.commit(), state_.synced}); }
+
+}  // namespace lockstep::raft

@@ -1,0 +1,106 @@
+#include "log/raft/follower.h"
+
+#include <algorithm>
+
+namespace lockstep::raft {
+namespace {
+
+constexpr Duration kLagAllowed = 300ms;
+constexpr Duration kCaughtUpWithin = 10ms;
+
+}  // namespace
+
+bool Follower::current() const {
+  return !late_ && !(chased_since_ && state_.now.steady - *chased_since_ > kLagAllowed);
+}
+
+void Follower::on_beat(const Address& from, Life life, const Beat& beat) {
+  leader_ = from;
+  leader_life_ = life;
+  ack_due_ |= beat.round > heard_.round;
+  heard_.round = std::max(heard_.round, beat.round);
+  heard_.commit = std::max(heard_.commit, beat.commit);
+  heard_.synced = std::max(heard_.synced, beat.synced);
+  heard_.trimmable = std::max(heard_.trimmable, beat.trimmable);
+  heard_.shown = std::max(heard_.shown, beat.shown);
+  state_.clock.follow(beat.time);
+  remind_at_ = state_.now.steady + kBeatOverdueAfter;
+}
+
+void Follower::on_append(const Address& from, Life life, const Append& append, Records records) {
+  on_beat(from, life, append.beat);
+  if (!records.empty() && records.front().position() != append.previous.position + 1) return;
+  if (!state_.log.holds(append.previous)) {
+    if (append.attempt < ack_.rejected_attempt) return;
+    ack_.rejected_attempt = append.attempt;
+    ack_.hint = state_.log.last_within(append.previous);
+    ack_due_ = true;
+    return;
+  }
+  matched_ = std::max(matched_, append.previous.position + records.size());
+  for (Record& record : records) {
+    if (!state_.log.holds(record.stamp)) store(std::move(record));
+  }
+  ack_due_ |= records.empty();
+}
+
+void Follower::store(Record record) {
+  const Position position = record.position();
+  const Control* control = state_.append(std::move(record));
+  if (control == nullptr || state_.trusted || trusted_at_ != 0) return;
+  if (const auto* lead = std::get_if<Lead>(control)) {
+    if (std::ranges::count(lead->voters, state_.life) > 0) trusted_at_ = position;
+  } else if (const auto* rejoin = std::get_if<Rejoin>(control); rejoin != nullptr && rejoin->life == state_.life) {
+    trusted_at_ = position;
+    trust_needs_commit_ = true;
+  }
+}
+
+void Follower::on_rebase(const Address& from, Life life, Base base) {
+  on_beat(from, life, {.time = base.time});
+  matched_ = std::max(matched_, base.stamp.position);
+  if (!state_.log.holds(base.stamp)) state_.rebase(std::move(base));
+  ack_due_ = true;
+}
+
+void Follower::flush() {
+  if (leader_.empty()) return;
+  Log& log = state_.log;
+  log.commit_through(std::min(heard_.commit, matched_));
+  const Position stored = std::min(matched_, state_.synced);
+  if (const Position on_both = std::min(stored, heard_.synced);
+      state_.trusted && on_both > log.commit() && log.stamp_at(on_both).term == state_.term()) {
+    log.commit_through(on_both);
+  }
+  if (log.commit() >= chased_) {
+    const bool behind = log.commit() < heard_.commit;
+    if (chased_since_) late_ = state_.now.steady - *chased_since_ > (late_ ? kCaughtUpWithin : kLagAllowed);
+    late_ &= behind;
+    chased_ = heard_.commit;
+    chased_since_ = behind ? std::optional(state_.now.steady) : std::nullopt;
+  }
+  state_.trimmable = std::max(state_.trimmable, std::min(heard_.trimmable, log.commit()));
+  state_.shown = std::max(state_.shown, std::min(heard_.shown, log.commit()));
+
+  if (trusted_at_ != 0 && trusted_at_ <= stored && (!trust_needs_commit_ || trusted_at_ <= log.commit())) {
+    trusted_at_ = 0;
+    state_.trust();
+  }
+  if (state_.now.steady >= complain_at_ && state_.trusted && current() && state_.vigil.would_lead_better()) {
+    complain_at_ = state_.now.steady + kComplaintInterval;
+    state_.send(leader_, Handover{}, leader_life_);
+  }
+  // A leader whose clocks stand still while it is paused learns the time from these when it wakes.
+  if (state_.now.steady >= remind_at_) {
+    remind_at_ = state_.now.steady + kBeatInterval;
+    ack_due_ = true;
+  }
+  if (!state_.hard_state_synced() || !(ack_due_ || stored != ack_.stored || state_.trusted != ack_.trusted)) return;
+  ack_.trusted = state_.trusted;
+  ack_.round = heard_.round;
+  ack_.stored = stored;
+  ack_due_ = false;
+  state_.send(leader_, ack_, leader_life_);
+}
+
+}  // namespace lockstep::raft

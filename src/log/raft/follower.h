@@ -1,0 +1,42 @@
+// The follower's role in one term: it stores the leader's entries, and earns trust by them.
+#pragma once
+
+#include "log/raft/state.h"
+
+namespace lockstep::raft {
+
+class Follower {
+ public:
+  explicit Follower(State& state) : state_(state) {}
+
+  const Address& leader() const { return leader_; }  // empty until one is heard
+
+  // It has all that the leader had committed a moment ago.
+  bool current() const;
+
+  void on_beat(const Address& from, Life life, const Beat& beat);
+  void on_append(const Address& from, Life life, const Append& append, Records records);
+  void on_rebase(const Address& from, Life life, Base base);
+  void flush();
+  Instant deadline() const { return remind_at_; }
+
+ private:
+  void store(Record record);
+
+  State& state_;
+  Address leader_;
+  Life leader_life_ = 0;
+  Beat heard_;            // the greatest of each field
+  Position matched_ = 0;  // the log is known to equal the leader's up to here
+  Ack ack_;               // the last one sent
+  bool ack_due_ = false;
+  Instant remind_at_ = Instant::max();
+  Instant complain_at_;
+  Position chased_ = 0;  // a commit position, and when it was heard
+  std::optional<Instant> chased_since_;
+  bool late_ = true;         // for the one before
+  Position trusted_at_ = 0;  // the entry that names this life, or 0
+  bool trust_needs_commit_ = false;
+};
+
+}  // namespace lockstep::raft

@@ -1,0 +1,302 @@
+#include "log/raft/leader.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace lockstep::raft {
+namespace {
+
+constexpr size_t kAppendBytes = 512 * kKiB;
+constexpr size_t kInFlightBytesMax = 8 * kMiB;  // to one follower; when full, entries wait in the log
+constexpr size_t kInFlightAppendsMax = 1024;
+constexpr Duration kYieldRetryAfter = 30s;  // a handover that fails stops writes for a while
+constexpr size_t kRoundsMax = 256;
+constexpr size_t kRoundStartsMax = 4096;
+
+}  // namespace
+
+Leader::Leader(State& state, std::vector<Life> voters)
+    : state_(state), voters_(std::move(voters)), backlog_after_(state.log.last().position) {
+  state_.trust();
+  state_.clock.begin_leading();
+  match_peers_to_replicas();
+  for (Peer& peer : peers_) peer.streaming = true;  // most likely their logs match, and then the first entry fits
+  first_ = append(Lead{voters_});
+  start_round();
+}
+
+Leader::Peer* Leader::find(const Address& address) {
+  const auto found = std::ranges::find(peers_, address, &Peer::address);
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+void Leader::match_peers_to_replicas() {
+  std::vector<Address> wanted = state_.replicas();
+  if (!learner_.empty()) wanted.push_back(learner_);
+  for (const Peer& peer : peers_) synced_sent_before_ = std::max(synced_sent_before_, peer.synced_sent);
+  std::erase_if(peers_, [&](const Peer& peer) { return std::ranges::count(wanted, peer.address) == 0; });
+  for (Address& address : wanted) {
+    if (address == state_.self || find(address) != nullptr) continue;
+    peers_.push_back({.address = std::move(address),
+                      .heard = state_.now.steady,
+                      .next = state_.log.last().position + 1,
+                      .attempt = ++attempts_});
+  }
+}
+
+void Leader::set_learner(Address address) {
+  learner_ = std::move(address);
+  match_peers_to_replicas();
+}
+
+Position Leader::append(View control, std::span<const Slice> body) {
+  const Stamp stamp{state_.term(), state_.log.last().position + 1};
+  const UnixMs time = state_.clock.read(state_.self, state_.replicas());
+  Record record = make_record(stamp, time, state_.rng(), control, body);
+  backlog_bytes_ += record.size();
+  state_.append(std::move(record));
+  return stamp.position;
+}
+
+Position Leader::append(std::span<const Slice> body) { return append({}, body); }
+
+Position Leader::append(const Control& control) {
+  const Position position = append(serialize(control), {});
+  if (std::holds_alternative<SetReplicas>(control)) match_peers_to_replicas();
+  return position;
+}
+
+template <typename Value>
+uint64_t Leader::reached_by_majority(uint64_t own, Value value) const {
+  absl::InlinedVector<uint64_t, 8> values{own};
+  for (const Peer& peer : peers_) {
+    if (state_.log.latest().has_replica(peer.address)) values.push_back(std::invoke(value, peer));
+  }
+  std::ranges::sort(values, std::greater{});
+  return values[state_.majority() - 1];
+}
+
+Position Leader::stored_everywhere() const {
+  Position position = std::min(state_.synced, state_.log.commit());
+  for (const Peer& peer : peers_) {
+    if (state_.log.latest().has_replica(peer.address)) position = std::min(position, peer.stored);
+  }
+  return position;
+}
+
+bool Leader::has_quorum() const {
+  // A voter in a recovery may need long to reach the entry that makes it trusted. A peer not yet heard gets one period.
+  return reached_by_majority(1, [&](const Peer& peer) {
+           const bool counts = peer.trusted || peer.life == 0 || std::ranges::count(voters_, peer.life) > 0;
+           return counts && state_.now.steady - peer.heard < kQuorumLostAfter;
+         }) != 0;
+}
+
+void Leader::on_heard(const Address& from) {
+  if (Peer* peer = find(from); peer != nullptr && peer->life != 0) peer->heard = state_.now.steady;
+}
+
+// One follower alone may be blaming the leader for its own network, so a majority must agree. The leader is one of it
+// if it has noticed its own stalls.
+void Leader::on_complaint(const Address& from) {
+  Peer* peer = find(from);
+  const Instant now = state_.now.steady;
+  if (peer == nullptr || !state_.log.latest().has_replica(from)) return;
+  peer->complains_until = now + 2 * kComplaintInterval;
+  const auto complains = [&](const Peer& other) { return now < other.complains_until; };
+  if (now < yield_again_at_ || handing_over() || reached_by_majority(state_.vigil.own().limps(now), complains) == 0)
+    return;
+  yield_again_at_ = now + kYieldRetryAfter;
+  state_.vigil.on_yielded();
+  hand_over(from);
+}
+
+size_t Leader::sound_followers() const {
+  const Instant now = state_.now.steady;
+  return std::ranges::count_if(peers_, [&](const Peer& peer) {
+    return peer.streaming && peer.trusted && now - peer.heard < kQuorumLostAfter &&
+           !peer.stalls.limps_beside(state_.vigil.own(), now);
+  });
+}
+
+void Leader::on_disconnected(const Address& from) {
+  if (Peer* peer = find(from)) peer->streaming = false;
+}
+
+// The entry that makes this peer trusted, or 0. Once that is trimmed the peer may never see it, and needs another.
+Position Leader::admission_of(const Peer& peer) const {
+  if (peer.rejoin_logged == peer.life) return peer.rejoin_position;
+  return std::ranges::count(voters_, peer.life) > 0 ? first_ : 0;
+}
+
+void Leader::time_answer(const Peer& peer, uint64_t round) {
+  if (round > round_ || round_ - round >= round_starts_.size()) return;
+  state_.clock.note_answer(peer.address, round_starts_[round_starts_.size() - 1 - (round_ - round)]);
+}
+
+void Leader::on_ack(const Address& from, Life life, const Ack& ack) {
+  Peer* peer = find(from);
+  const Position last = state_.log.last().position;
+  if (peer == nullptr || ack.stored > last) return;
+  const bool reborn = std::exchange(peer->life, life) != life;
+  if (reborn) peer->stored = peer->counted = 0;
+  if (reborn || ack.round > peer->last_ack.round) time_answer(*peer, ack.round);
+  // A follower repeats itself when it hears nothing, so that is no sign of a quorum.
+  if (reborn || ack != peer->last_ack) {
+    peer->stalls.note(state_.vigil.quiet_since(peer->heard), state_.now.steady);
+    peer->heard = state_.now.steady;
+  }
+  peer->last_ack = ack;
+  peer->trusted = ack.trusted;
+  peer->stored = std::max(peer->stored, ack.stored);
+  if (ack.trusted) {
+    peer->counted = std::max(peer->counted, ack.stored);
+    peer->round = std::max(peer->round, ack.round);
+  } else if (admission_of(*peer) <= state_.log.base().stamp.position && !handing_over()) {
+    peer->rejoin_logged = life;
+    peer->rejoin_position = append(Rejoin{life});
+  }
+  for (; !peer->in_flight.empty() && peer->in_flight.front().first <= peer->stored; peer->in_flight.pop_front()) {
+    peer->in_flight_bytes -= peer->in_flight.front().second;
+  }
+  if (!peer->streaming) {
+    probe(*peer, last + 1);
+  } else if (ack.rejected_attempt == peer->attempt) {
+    const bool trimmed =
+        ack.hint.position < state_.log.base().stamp.position || ack.hint.term < state_.log.base().stamp.term;
+    probe(*peer, trimmed ? 0 : state_.log.last_within(ack.hint).position + 1);
+  }
+}
+
+void Leader::probe(Peer& peer, Position next) {
+  peer.streaming = true;
+  peer.attempt = ++attempts_;
+  peer.next = next;
+  peer.in_flight.clear();
+  peer.in_flight_bytes = 0;
+  if (next > state_.log.base().stamp.position) send_records(peer, {});
+}
+
+Position Leader::synced_for(const Peer& peer) const {
+  const Log& log = state_.log;
+  const bool pair_suffices = state_.majority() == 2 && log.controls_settled() && log.latest().has_replica(peer.address);
+  return pair_suffices && peer.streaming && peer.trusted ? state_.synced : 0;
+}
+
+Beat Leader::beat_for(Peer& peer) {
+  peer.synced_sent = std::max(peer.synced_sent, synced_for(peer));
+  peer.round_sent = round_;
+  peer.commit_sent = state_.log.commit();
+  return {round_, state_.log.commit(), synced_for(peer), state_.trimmable, state_.shown, state_.clock.floor()};
+}
+
+void Leader::send_records(Peer& peer, Records records) {
+  const Append append{beat_for(peer), state_.log.stamp_at(peer.next - 1), peer.attempt};
+  size_t bytes = 0;
+  for (const Record& record : records) bytes += record.size();
+  peer.next += records.size();
+  if (!records.empty()) peer.in_flight.emplace_back(peer.next - 1, bytes);
+  peer.in_flight_bytes += bytes;
+  state_.send(peer.address, append, 0, std::move(records));
+}
+
+void Leader::stream(Peer& peer) {
+  const Log& log = state_.log;
+  while (peer.streaming && !peer.loading && peer.next < log.tail().end() && peer.in_flight_bytes < kInFlightBytesMax &&
+         peer.in_flight.size() < kInFlightAppendsMax) {
+    if (peer.next <= log.base().stamp.position) {
+      state_.send(peer.address, Rebase{log.base()});
+      probe(peer, log.base().stamp.position + 1);
+    } else if (log.tail().has(peer.next)) {
+      send_records(peer, log.tail().range(peer.next, log.last().position, kAppendBytes));
+    } else {
+      peer.loading = true;
+      state_.effects.loads.push_back({peer.address, peer.next});
+    }
+  }
+}
+
+void Leader::on_loaded(const Address& to, Records records) {
+  Peer* peer = find(to);
+  if (peer == nullptr || !std::exchange(peer->loading, false) || !peer->streaming || records.empty()) return;
+  const bool wanted = records.front().position() == peer->next && peer->next > state_.log.base().stamp.position;
+  if (wanted && state_.log.holds(records.back().stamp)) send_records(*peer, std::move(records));
+}
+
+void Leader::hand_over(Address successor) {
+  if (handing_over()) return;
+  successor_ = std::move(successor);
+  handover_until_ = state_.now.steady + kHandoverPatience;
+  handed_over_ = false;
+}
+
+uint64_t Leader::request_round(bool urgent) {
+  demand_ = std::max(demand_, urgent ? Demand::kUrgent : Demand::kPatient);
+  return round_ + 1;
+}
+
+void Leader::start_round() {
+  if (round_starts_.size() == kRoundStartsMax) round_starts_.pop_front();
+  round_starts_.push_back(state_.now.steady);
+  const UnixMs time = state_.clock.read(state_.self, state_.replicas());
+  ++round_;
+  if (!established() || !keeps_time()) return;
+  demand_ = Demand::kNone;
+  if (rounds_.size() == kRoundsMax) rounds_.pop_back();
+  rounds_.push_back({round_, state_.synced, time});
+}
+
+// A follower may have committed entries before this replica heard of it, and a barrier must cover those. Its answer to
+// the round shows how far it had come; failing that, the commit position must pass all that it could have.
+bool Leader::confirms(const Round& round) const {
+  return state_.log.commit() >= synced_sent_before_ && std::ranges::all_of(peers_, [&](const Peer& peer) {
+           return peer.round >= round.number || state_.log.commit() >= std::min(round.synced, peer.synced_sent);
+         });
+}
+
+Instant Leader::deadline() const {
+  const Instant started = round_starts_.back();
+  const Duration beat = state_.vigil.beat_interval();
+  if (demand_ == Demand::kNone || !established() || !keeps_time()) return started + beat;
+  if (demand_ == Demand::kPatient) return started + std::min(beat, kPatientSpacing);
+  return started + (rounds_.empty() ? 0us : kUrgentSpacing);
+}
+
+void Leader::advance() {
+  state_.clock.settle_doubt(state_.self, state_.replicas());
+  Log& log = state_.log;
+  if (const Position position = reached_by_majority(state_.synced, &Peer::counted); position >= first_) {
+    log.commit_through(position);
+  }
+  for (; backlog_after_ < std::min(log.commit(), state_.synced); ++backlog_after_) {
+    backlog_bytes_ -= log.tail().at(backlog_after_ + 1).size();
+  }
+  const uint64_t round = reached_by_majority(round_, &Peer::round);
+  for (; !rounds_.empty() && rounds_.front().number <= round && confirms(rounds_.front()); rounds_.pop_front()) {
+    confirmed_ = {rounds_.front().number, log.commit(), rounds_.front().time, rounds_.front().time};
+    // An entry in flight could revive a key that a later time would show as expired.
+    if (log.tail().has(log.commit() + 1))
+      confirmed_.time = std::min(confirmed_.time, log.tail().at(log.commit() + 1).time);
+  }
+}
+
+void Leader::flush() {
+  if (state_.now.steady >= deadline()) start_round();
+  advance();
+  for (Peer& peer : peers_) {
+    stream(peer);
+    const Position commit = state_.log.commit();
+    const Position known = std::max(peer.commit_sent, std::min(peer.counted, peer.synced_sent));
+    const bool news = peer.streaming && (known < commit || synced_for(peer) > std::max(peer.synced_sent, commit));
+    if (news || peer.round_sent != round_) state_.send(peer.address, beat_for(peer));
+    const bool wanted = successor_.empty() || successor_ == peer.address;
+    if (handing_over() && !handed_over_ && wanted && peer.streaming && peer.trusted &&
+        peer.stored == state_.log.last().position && state_.log.latest().has_replica(peer.address)) {
+      handed_over_ = true;
+      state_.send(peer.address, Handover{});
+    }
+  }
+}
+
+}  // namespace lockstep::raft

@@ -1,0 +1,110 @@
+#include "log/raft/log.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+
+namespace lockstep::raft {
+
+Log::Log(Base base)
+    : base_(std::move(base)),
+      runs_{base_.stamp},
+      latest_time_(base_.time),
+      commit_(base_.stamp.position),
+      latest_(base_.membership),
+      committed_(base_.membership) {
+  tail_.restart(base_.stamp.position + 1);
+}
+
+Stamp Log::stamp_at(Position position) const {
+  CHECK(position >= base_.stamp.position && position < tail_.end());
+  return {std::prev(std::ranges::upper_bound(runs_, position, {}, &Stamp::position))->term, position};
+}
+
+bool Log::holds(Stamp stamp) const {
+  if (stamp.position < base_.stamp.position) {
+    return std::ranges::none_of(latest_.rebuilds, [&](Stamp rebuild) {
+      return stamp.term < rebuild.term && stamp.position >= rebuild.position;
+    });
+  }
+  return stamp.position < tail_.end() && stamp_at(stamp.position) == stamp;
+}
+
+Stamp Log::last_within(Stamp bound) const {
+  Position position = std::min(bound.position, last().position);
+  const auto later = std::ranges::upper_bound(runs_, bound.term, {}, &Stamp::term);
+  if (later == runs_.begin()) return base_.stamp;
+  if (later != runs_.end()) position = std::min(position, later->position - 1);
+  return stamp_at(std::max(position, base_.stamp.position));
+}
+
+size_t Log::replay(Membership& membership, Position after, Position through) const {
+  size_t count = 0;
+  for (auto next = controls_.upper_bound(after); next != controls_.end() && next->first <= through; ++next) {
+    membership.apply(stamp_at(next->first), next->second);
+    ++count;
+  }
+  return count;
+}
+
+Membership Log::membership_at(Position position) const {
+  Membership membership = base_.membership;
+  replay(membership, base_.stamp.position, position);
+  return membership;
+}
+
+std::vector<Address> Log::witnesses_needed(Position shown) const {
+  Membership membership = membership_at(shown);
+  for (auto next = controls_.upper_bound(shown); next != controls_.end(); ++next) {
+    if (std::holds_alternative<Join>(next->second)) membership.apply(stamp_at(next->first), next->second);
+  }
+  std::vector<Address> addresses;
+  addresses.reserve(membership.seats.size());
+  for (const auto& [address, seat] : membership.seats) addresses.push_back(address);
+  return addresses;
+}
+
+const Control* Log::append(Record record) {
+  const Stamp stamp = record.stamp;
+  const View encoded = record.control;
+  CHECK(stamp.term >= runs_.back().term);
+  if (stamp.term != runs_.back().term) runs_.push_back(stamp);
+  latest_time_ = std::max(latest_time_, record.time);
+  tail_.push(std::move(record));
+  if (encoded.empty()) return nullptr;
+  auto control = deserialize<Control>(encoded);
+  if (!control) DIE("the log holds a control entry that this release does not know");
+  latest_.apply(stamp, *control);
+  return &(controls_[stamp.position] = std::move(*control));
+}
+
+void Log::drop_from(Position position) {
+  CHECK(position > commit_);
+  tail_.drop_from(position);
+  while (runs_.back().position >= position) runs_.pop_back();
+  controls_.erase(controls_.lower_bound(position), controls_.end());
+  latest_ = membership_at(position);
+}
+
+void Log::commit_through(Position position) {
+  if (position <= commit_) return;
+  CHECK(position < tail_.end());
+  controls_committed_ += replay(committed_, commit_, position);
+  commit_ = position;
+}
+
+void Log::forget_commit() {
+  commit_ = base_.stamp.position;
+  committed_ = base_.membership;
+}
+
+void Log::trim_through(Position position) {
+  CHECK(position >= base_.stamp.position && position <= commit_);
+  base_ = {stamp_at(position), latest_time_, membership_at(position)};
+  std::erase_if(runs_, [&](const Stamp& run) { return run.position <= position; });
+  runs_.insert(runs_.begin(), base_.stamp);
+  controls_.erase(controls_.begin(), controls_.upper_bound(position));
+  tail_.shrink(0, position);
+}
+
+}  // namespace lockstep::raft

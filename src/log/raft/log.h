@@ -1,0 +1,60 @@
+// What consensus knows of a replica's log without reading the disk: each entry's term, every control entry since the
+// base, and the newest records.
+#pragma once
+
+#include "log/raft/membership.h"
+#include "log/raft/record.h"
+
+namespace lockstep::raft {
+
+class Log {
+ public:
+  explicit Log(Base base);
+
+  const Base& base() const { return base_; }
+  // Whether the node is among those of which a majority must checkpoint an entry before it is trimmed. One that is
+  // still fetching a copy is not. But until the first trim every node has one, though it may die before it can say so.
+  bool trims_by(const Seat& seat) const { return seat.holder || (seat.admitted && base_.stamp.position == 0); }
+  Stamp last() const { return stamp_at(tail_.end() - 1); }
+  UnixMs latest_time() const { return latest_time_; }
+  Position commit() const { return commit_; }
+  const Tail& tail() const { return tail_; }
+
+  Stamp stamp_at(Position position) const;  // from the base to the last
+  // Only entries that a data node has seen are trimmed, and those are in every history: so all below the base are held,
+  // unless a rebuild gave them up.
+  bool holds(Stamp stamp) const;
+  // The last entry that is after neither `bound`'s position nor its term; the base if there is none.
+  Stamp last_within(Stamp bound) const;
+
+  const Membership& latest() const { return latest_; }
+  const Membership& committed() const { return committed_; }
+  bool controls_settled() const { return controls_.empty() || controls_.rbegin()->first <= commit_; }
+  uint64_t controls_committed() const { return controls_committed_; }  // changes whenever `committed` may have
+  Membership membership_at(Position position) const;
+  // The members as of `shown`, and all that join later: those who must testify before a recovery.
+  std::vector<Address> witnesses_needed(Position shown) const;
+
+  // Returns the entry's control, if it has one.
+  const Control* append(Record record);
+  void drop_from(Position position);
+  void commit_through(Position position);
+  void forget_commit();
+  void trim_through(Position position);
+  void evict(size_t bytes_max, Position through) { tail_.shrink(bytes_max, through); }
+
+ private:
+  size_t replay(Membership& membership, Position after, Position through) const;
+
+  Base base_;
+  std::vector<Stamp> runs_;  // the first entry of each term, beginning with the base
+  std::map<Position, Control> controls_;
+  Tail tail_;
+  UnixMs latest_time_;
+  Position commit_;
+  uint64_t controls_committed_ = 0;
+  Membership latest_;
+  Membership committed_;
+};
+
+}  // namespace lockstep::raft

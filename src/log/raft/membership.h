@@ -1,0 +1,80 @@
+// The log's own replicated state, which is who the replicas and the data nodes are, and the entries that change it.
+#pragma once
+
+#include "log/raft/types.h"
+
+namespace lockstep::raft {
+
+// A leader's first entry. After a recovery, each of the voters is trusted once it stores this.
+struct Lead {
+  std::vector<Life> voters;
+  FIELDS(voters)
+};
+// This life is trusted once it stores this entry and hears that it is committed.
+struct Rejoin {
+  Life life = 0;
+  FIELDS(life)
+};
+// Takes effect when it is stored. Differs from the set before by one replica at most.
+struct SetReplicas {
+  std::vector<Address> replicas;
+  FIELDS(replicas)
+};
+// One start of a data node. It replaces the member at that address, and the entry's position is its incarnation.
+struct Join {
+  Address address;
+  uint64_t nonce = 0;  // by which the node knows the entry for its own
+  Bytes description;   // opaque to consensus
+  FIELDS(address, nonce, description)
+};
+// No later recovery can overlook the nodes that joined up to this position, so they may serve.
+struct Admit {
+  Position through = 0;
+  FIELDS(through)
+};
+// These members have held a copy of the data, so from now on trimming waits for a majority that counts them.
+struct Hold {
+  std::vector<Address> addresses;
+  FIELDS(addresses)
+};
+struct Remove {
+  Address address;
+  bool by_operator = false;
+  FIELDS(address, by_operator)
+};
+// An operator has declared the log lost beyond the entry before this one. Every data node must join again.
+struct Rebuild {
+  std::vector<Address> replicas;
+  FIELDS(replicas)
+};
+using Control = std::variant<Lead, Rejoin, SetReplicas, Join, Admit, Hold, Remove, Rebuild>;
+
+struct Seat {
+  Position incarnation = 0;
+  uint64_t nonce = 0;
+  Bytes description;
+  bool admitted = false;  // this and `holder` outlast the node's restarts
+  bool holder = false;
+  FIELDS(incarnation, nonce, description, admitted, holder)
+};
+
+struct Membership {
+  std::vector<Address> replicas;
+  std::map<Address, Seat, std::less<>> seats;
+  std::vector<Stamp> rebuilds;
+  FIELDS(replicas, seats, rebuilds)
+
+  void apply(Stamp stamp, const Control& control);
+  bool has_replica(View address) const;
+  const Seat* find_seat(View address) const;
+};
+
+// What stands in for the entries that were trimmed.
+struct Base {
+  Stamp stamp;
+  UnixMs time = 0;  // no earlier than that entry's
+  Membership membership;
+  FIELDS(stamp, time, membership)
+};
+
+}  // namespace lockstep::raft

@@ -1,0 +1,100 @@
+// What a replica's roles share, and the work that they leave for the driver.
+#pragma once
+
+#include "common/base/random.h"
+#include "log/raft/log.h"
+#include "log/raft/log_clock.h"
+#include "log/raft/messages.h"
+#include "log/raft/vigil.h"
+
+namespace lockstep::raft {
+
+static_assert(kBeatOverdueAfter < LogClock::kGapMin);
+constexpr Duration kQuorumLostAfter = 600ms;
+constexpr Duration kComplaintInterval = 200ms;
+constexpr Duration kHandoverPatience = 500ms;
+
+// A record whose position is not past the log's end replaces that entry and all after it. A base replaces the log.
+using Write = std::variant<HardState, Record, Base>;
+
+struct Envelope {
+  Address to;
+  Message message;
+  Records records;
+};
+
+// Entries that are no longer in memory, wanted for a follower.
+struct Load {
+  Address peer;
+  Position from = 0;
+};
+
+struct Effects {
+  std::vector<Write> writes;  // to be made durable in this order
+  std::vector<Envelope> sends;
+  std::vector<Load> loads;
+  bool summon = false;  // ask every data node to testify, for this term's epoch and this life
+};
+
+// What a serving data node knows.
+struct Witness {
+  uint32_t epoch = 0;  // it ignores those before
+  Stamp seen;
+  FIELDS(epoch, seen)
+};
+using Witnesses = std::map<Address, Witness, std::less<>>;
+
+struct State {
+  State(Address address, HardState stored_hard_state, Log stored_log, Now start, uint64_t seed);
+
+  Address self;
+  HardState hard_state;
+  Log log;
+  Now now;
+  Rng rng;
+  LogClock clock;
+  Vigil vigil;
+  Life life;
+  bool trusted = false;
+  Position synced;              // the log is on this disk up to here
+  Position trimmable = 0;       // a majority of data nodes has checkpointed this far
+  Position shown = 0;           // a serving data node has seen this far, so no recovery will drop it
+  Witnesses in_touch;           // the serving data nodes that could be asked now
+  std::vector<Address> listed;  // the replicas as its command line has them
+  bool acks_unsynced = false;   // a planted bug
+  Effects effects;
+
+  Term term() const { return hard_state.term; }
+  const std::vector<Address>& replicas() const { return log.latest().replicas; }
+  size_t majority() const { return majority_of(replicas().size()); }
+  Duration jitter(Duration most) { return Duration(rng.below(most.count())); }
+
+  // Takes a later term. A new epoch also means a new life, untrusted and with no commit position.
+  void enter(Term later);
+  void trust();
+  void save_hard_state();
+  bool hard_state_synced() const { return hard_state_ticket_ <= writes_synced_; }
+  const Control* append(Record record);
+  void rebase(Base base);
+  void on_synced(size_t writes);
+
+  void send(const Address& to, Message::Body body, Life asker = 0, Records records = {});
+  // For a message that binds this replica: it leaves once the hard state is on disk.
+  void promise(const Address& to, Message::Body body, Life asker = 0);
+
+ private:
+  struct Unsynced {
+    uint64_t ticket;
+    Position position;
+  };
+
+  void queue(Write write);
+
+  uint64_t writes_queued_ = 0;
+  uint64_t writes_synced_ = 0;
+  uint64_t hard_state_ticket_ = 0;
+  std::deque<Unsynced> unsynced_;   // bounded by the leader's windows
+  std::vector<Envelope> promises_;  // one a peer
+};
+
+}  // namespace lockstep::raft

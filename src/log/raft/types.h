@@ -1,0 +1,50 @@
+// The terms of the consensus protocol.
+#pragma once
+
+#include <compare>
+
+#include "common/base/serial.h"
+
+namespace lockstep::raft {
+
+using Address = Bytes;
+
+// Ordinary elections raise the round. A recovery, which needs no trusted majority, raises the epoch.
+struct Term {
+  uint32_t epoch = 0;
+  uint32_t round = 0;
+  auto operator<=>(const Term&) const = default;
+  FIELDS(epoch, round)
+};
+
+// Names one entry, and so all before it. Of two logs, the one whose last stamp is greater is the better.
+struct Stamp {
+  Term term;
+  Position position = 0;
+  auto operator<=>(const Stamp&) const = default;
+  FIELDS(term, position)
+};
+
+constexpr Stamp kAnyStamp{{UINT32_MAX, UINT32_MAX}, UINT64_MAX};
+
+// A replica's random name, drawn anew at every start and in every epoch. What was promised to or by one life binds no
+// other, because the disk may have gone back in time between them. Never 0.
+using Life = uint64_t;
+
+// What a replica must remember besides its log.
+struct HardState {
+  Term term;
+  Life vote = 0;
+  // It began empty or was cut at corruption, and has not caught up since. Its log may once have reached this far.
+  std::optional<Stamp> lost;
+  FIELDS(term, vote, lost)
+};
+
+struct Now {
+  Instant steady;
+  UnixMs wall = 0;
+};
+
+constexpr size_t majority_of(size_t count) { return (count / 2) + 1; }
+
+}  // namespace lockstep::raft

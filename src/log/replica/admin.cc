@@ -1,0 +1,259 @@
+#include "log/replica/admin.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace lockstep::log {
+namespace {
+
+constexpr Duration kInquiryPatience = 700ms;
+constexpr Duration kOrderPatience = 10s;
+constexpr Duration kListenPatience = 5s;
+constexpr Duration kProgressPatience = 15s;
+constexpr Duration kRetryAfter = 25ms;
+
+std::vector<raft::Address> sorted(std::vector<raft::Address> addresses) {
+  std::ranges::sort(addresses);
+  return addresses;
+}
+
+// Unavailable while waiting may help.
+Status check_all_empty(const Survey& survey) {
+  std::vector<raft::Address> own;
+  for (const auto& [address, standing] : survey) {
+    if (absl::IsPermissionDenied(standing.status())) return standing.status();
+    if (standing.ok() && standing->cluster != 0) {
+      return absl::AlreadyExistsError(
+          fmt::format("{} is not empty: it belongs to cluster {:016x}", address, standing->cluster));
+    }
+    if (standing.ok()) own.push_back(standing->address);
+  }
+  for (const auto& [address, standing] : survey) {
+    if (standing.ok()) continue;
+    return absl::UnavailableError(fmt::format("{} does not answer: {}", address, message_of(standing.status())));
+  }
+  for (const auto& [address, standing] : survey) {
+    if (sorted(standing->replicas) == sorted(own)) continue;
+    return absl::InvalidArgumentError(fmt::format("{} was started with --log {}, but the replicas are {}", address,
+                                                  fmt::join(standing->replicas, ","), fmt::join(own, ",")));
+  }
+  return {};
+}
+
+// The leader's replicas. Failing that, whom the others follow: it may have been added since the list was written.
+std::vector<raft::Address> named_in(const Survey& survey) {
+  if (const Standing* leader = leader_in(survey)) return leader->replicas;
+  std::vector<raft::Address> followed;
+  for (const auto& [address, standing] : survey) {
+    if (standing.ok() && !standing->leader.empty()) followed.push_back(standing->leader);
+  }
+  return followed;
+}
+
+// Fails if the request is to remove something that the leader does not know.
+Status find_subject(const AdminRequest& request, const Standing& leader) {
+  const auto* removal = std::get_if<RemoveNode>(&request);
+  const auto is_it = [&](const NodeStanding& node) { return node.member.peer_address == removal->address; };
+  if (removal != nullptr && std::ranges::none_of(leader.nodes, is_it)) {
+    return failure("no member has the peer address {}; see `lockstep status`", removal->address);
+  }
+  const auto* change = std::get_if<ChangeReplica>(&request);
+  if (change != nullptr && !change->add && std::ranges::count(leader.replicas, change->address) == 0) {
+    return failure("{} is not one of the replicas, which are {}", change->address, fmt::join(leader.replicas, ","));
+  }
+  return {};
+}
+
+// Or it may have been deposed without knowing, and know nothing of the members that were added since.
+bool is_followed(const Standing& leader, const Survey& survey) {
+  const size_t in_its_term = std::ranges::count_if(survey, [&](const auto& answer) {
+    const auto& [address, standing] = answer;
+    return standing.ok() && standing->term == leader.term && std::ranges::count(leader.replicas, standing->address) > 0;
+  });
+  return in_its_term >= raft::majority_of(leader.replicas.size());
+}
+
+}  // namespace
+
+const Standing* leader_in(const Survey& survey) {
+  const Standing* leader = nullptr;
+  for (const auto& [address, standing] : survey) {
+    if (standing.ok() && standing->leads() && (leader == nullptr || standing->term > leader->term)) leader = &*standing;
+  }
+  if (leader == nullptr) return nullptr;
+  const size_t past = std::ranges::count_if(survey, [&](const auto& other) {
+    return other.second.ok() && other.second->cluster == leader->cluster && other.second->term > leader->term;
+  });
+  return past >= raft::majority_of(leader->replicas.size()) ? nullptr : leader;
+}
+
+void tell_room(std::unique_ptr<wire::Link> link, const Room& room) {
+  struct Deaf final : feed::Channel::Handler {
+    void on_message(View /*head*/, raft::Slice /*bulk*/) override {}
+    void on_closed(const Status& /*cause*/) override {}
+  } handler;
+  feed::Channel(std::move(link), handler).send(AdminReply(room));
+}
+
+Admin::Call::Call(Admin& owner, const raft::Address& to, wire::Service service, Callback<void(Result<AdminReply>)> then)
+    : admin(owner),
+      channel(owner.endpoint_.connect(to, service), *this),
+      limit(owner.loop_.alarm([this] { finish(absl::UnavailableError("no reply in time")); })),
+      done(std::move(then)) {}
+
+void Admin::Call::on_message(View head, raft::Slice /*bulk*/) {
+  auto reply = deserialize<AdminReply>(head);
+  finish(reply ? Result<AdminReply>(std::move(*reply)) : feed::garbled());
+}
+
+void Admin::Call::finish(Result<AdminReply> reply) {
+  auto then = std::move(done);
+  admin.calls_.remove_if([this](const Call& other) { return &other == this; });
+  then(std::move(reply));
+}
+
+Admin::Admin(io::Loop& loop, wire::Endpoint& endpoint, std::vector<raft::Address> replicas)
+    : loop_(loop),
+      endpoint_(endpoint),
+      replicas_(std::move(replicas)),
+      later_(loop.alarm([this] { std::exchange(later_task_, nullptr)(); })) {}
+
+void Admin::later(Task task) {
+  later_task_ = std::move(task);
+  later_->after(kRetryAfter);
+}
+
+void Admin::ask(const raft::Address& replica, const AdminRequest& request, Duration patience,
+                Callback<void(Result<AdminReply>)> done) {
+  Call& call = calls_.emplace_back(*this, replica, wire::Service::kAdmin, std::move(done));
+  call.channel.send(request);
+  call.limit->after(patience);
+}
+
+void Admin::order(const raft::Address& replica, const AdminRequest& request, Callback<void(Status)> done) {
+  ask(replica, request, kOrderPatience, [done = std::move(done)](Result<AdminReply> reply) mutable {
+    if (!reply.ok()) return done(absl::UnavailableError(reply.status().message()));
+    const auto* outcome = std::get_if<Outcome>(&*reply);
+    done(outcome == nullptr ? feed::garbled() : Status(outcome->code, outcome->message));
+  });
+}
+
+void Admin::survey(Callback<void(Survey)> done) {
+  surveyed_ = std::move(done);
+  for (const raft::Address& replica : replicas_) inquire(replica);
+}
+
+void Admin::inquire(const raft::Address& replica) {
+  ++awaited_;
+  survey_.emplace_back(replica, absl::UnavailableError("not asked yet"));
+  ask(replica, Inquire{true}, kInquiryPatience, [this, index = survey_.size() - 1](Result<AdminReply> reply) {
+    auto* standing = reply.ok() ? std::get_if<Standing>(&*reply) : nullptr;
+    survey_[index].second = standing != nullptr ? Result<Standing>(std::move(*standing))
+                            : reply.ok()        ? feed::garbled()
+                                                : reply.status();
+    if (--awaited_ > 0) return;
+    for (const raft::Address& other : named_in(survey_)) {
+      const auto is_it = [&](const auto& asked) {
+        return asked.first == other || (asked.second.ok() && asked.second->address == other);
+      };
+      if (std::ranges::none_of(survey_, is_it)) inquire(other);
+    }
+    if (awaited_ == 0) std::exchange(surveyed_, nullptr)(std::exchange(survey_, {}));
+  });
+}
+
+void Admin::survey_until(Instant deadline, Judge judge) {
+  survey([this, deadline, judge = std::move(judge)](const Survey& survey) mutable {
+    if (judge(survey, loop_.now() >= deadline)) return;
+    later([this, deadline, judge = std::move(judge)]() mutable { survey_until(deadline, std::move(judge)); });
+  });
+}
+
+void Admin::ask_room(std::vector<raft::Address> nodes, Callback<void(std::optional<Room>)> done) {
+  if (nodes.empty()) return done(std::nullopt);
+  const raft::Address node = nodes.front();
+  nodes.erase(nodes.begin());
+  auto then = [this, nodes = std::move(nodes), done = std::move(done)](const Result<AdminReply>& reply) mutable {
+    const auto* room = reply.ok() ? std::get_if<Room>(&*reply) : nullptr;
+    room != nullptr ? done(*room) : ask_room(std::move(nodes), std::move(done));
+  };
+  calls_.emplace_back(*this, node, wire::Service::kRoom, std::move(then)).limit->after(kInquiryPatience);
+}
+
+void Admin::init(Callback<void(Result<ClusterId>)> done) {
+  const ClusterId cluster = loop_.entropy() | 1;
+  form({.cluster = cluster}, [cluster, done = std::move(done)](const Status& status) mutable {
+    done(status.ok() ? Result<ClusterId>(cluster) : status);
+  });
+}
+
+void Admin::found(const raft::Address& replica, const AdminRequest& request, Callback<void(Status)> done) {
+  order(replica, request, [this, done = std::move(done)](const Status& status) mutable {
+    if (!status.ok()) return done(status);
+    survey_until(loop_.now() + kProgressPatience, [done = std::move(done)](const Survey& survey, bool last) mutable {
+      const bool led = leader_in(survey) != nullptr;
+      if (led || last)
+        done(led ? Status() : failure("the log is formed, but has no leader yet; see `lockstep status`"));
+      return led || last;
+    });
+  });
+}
+
+void Admin::form(Form form, Callback<void(Status)> done) {
+  survey_until(loop_.now() + kListenPatience, [this, form = std::move(form), done = std::move(done)](
+                                                  const Survey& survey, bool last) mutable {
+    const Status empty = check_all_empty(survey);
+    if (absl::IsUnavailable(empty) && !last) return false;
+    if (!empty.ok()) {
+      done(empty);
+      return true;
+    }
+    // Always the same replica, so that of two commands at once one is refused.
+    const auto& first = *std::ranges::min_element(survey, {}, [](const auto& asked) { return asked.second->address; });
+    form.base.membership.replicas = first.second->replicas;
+    found(first.first, form, std::move(done));
+    return true;
+  });
+}
+
+void Admin::command(AdminRequest request, Callback<void(View)> progress, Callback<void(Status)> done) {
+  struct Errand {
+    Admin& admin;
+    AdminRequest request;
+    Callback<void(View)> progress;
+    Callback<void(Status)> done;
+    Status last;
+    Instant news_at;
+    bool begun = false;  // after that, what is missing may be this errand's own work
+
+    static void step(const std::shared_ptr<Errand>& errand) {
+      errand->admin.survey([errand](const Survey& survey) {
+        const Standing* leader = leader_in(survey);
+        if (leader == nullptr)
+          return judge(errand, absl::UnavailableError("there is no leader; see `lockstep status`"));
+        const Status found = errand->begun ? Status() : find_subject(errand->request, *leader);
+        if (!found.ok()) {
+          const Status unsure =
+              absl::UnavailableError("most replicas do not confirm the leader; see `lockstep status`");
+          return judge(errand, is_followed(*leader, survey) ? found : unsure);
+        }
+        errand->begun = true;
+        errand->admin.order(leader->address, errand->request,
+                            [errand](const Status& status) { judge(errand, status); });
+      });
+    }
+    static void judge(const std::shared_ptr<Errand>& errand, const Status& status) {
+      const Instant now = errand->admin.loop_.now();
+      if (absl::IsUnavailable(status) && std::exchange(errand->last, status) != status) {
+        errand->news_at = now;
+        errand->progress(message_of(status));
+      }
+      if (!absl::IsUnavailable(status) || now - errand->news_at > kProgressPatience) return errand->done(status);
+      errand->admin.later([errand] { step(errand); });
+    }
+  };
+  Errand::step(std::make_shared<Errand>(*this, std::move(request), std::move(progress), std::move(done)));
+}
+
+}  // namespace lockstep::log

@@ -1,0 +1,72 @@
+// The asking side of the admin service. Each operation calls its `done` once, on the loop, unless the client is
+// destroyed first. One runs at a time.
+#pragma once
+
+#include <list>
+
+#include "log/feed/channel.h"
+#include "log/replica/admin_protocol.h"
+
+namespace lockstep::log {
+
+// What each replica said, under the address by which it was asked.
+using Survey = std::vector<std::pair<raft::Address, Result<Standing>>>;
+
+// The leader of the latest term, unless a majority has moved past it.
+const Standing* leader_in(const Survey& survey);
+
+// A data node's side of `Admin::ask_room`.
+void tell_room(std::unique_ptr<wire::Link> link, const Room& room);
+
+class Admin {
+ public:
+  Admin(io::Loop& loop, wire::Endpoint& endpoint, std::vector<raft::Address> replicas);
+
+  // Asks the listed replicas, and any others that those name.
+  void survey(Callback<void(Survey)> done);
+  // Surveys again and again until `judge` is satisfied, which it must be when told that the deadline has passed.
+  using Judge = Callback<bool(const Survey&, bool last)>;
+  void survey_until(Instant deadline, Judge judge);
+  // Asks these data nodes in turn, until one says.
+  void ask_room(std::vector<raft::Address> nodes, Callback<void(std::optional<Room>)> done);
+  // Forms a cluster from empty replicas, and waits for its first leader.
+  void init(Callback<void(Result<ClusterId>)> done);
+  // As `init`, but the log begins after `base`, in a cluster that has data nodes already.
+  void form(Form form, Callback<void(Status)> done);
+  // Gives that replica the order, and waits for a leader.
+  void found(const raft::Address& replica, const AdminRequest& request, Callback<void(Status)> done);
+  // Repeats the request to the leader until it is done or refused, or has reported nothing new for a while.
+  void command(AdminRequest request, Callback<void(View progress)> progress, Callback<void(Status)> done);
+
+ private:
+  struct Call final : feed::Channel::Handler {
+    Call(Admin& owner, const raft::Address& to, wire::Service service, Callback<void(Result<AdminReply>)> then);
+    void on_message(View head, raft::Slice bulk) override;
+    void on_closed(const Status& cause) override { finish(cause); }
+    void finish(Result<AdminReply> reply);
+
+    Admin& admin;
+    feed::Channel channel;
+    std::unique_ptr<io::Alarm> limit;
+    Callback<void(Result<AdminReply>)> done;
+  };
+
+  void ask(const raft::Address& replica, const AdminRequest& request, Duration patience,
+           Callback<void(Result<AdminReply>)> done);
+  void order(const raft::Address& replica, const AdminRequest& request, Callback<void(Status)> done);
+  void inquire(const raft::Address& replica);
+
+  void later(Task task);
+
+  io::Loop& loop_;
+  wire::Endpoint& endpoint_;
+  std::vector<raft::Address> replicas_;
+  std::list<Call> calls_;
+  Survey survey_;
+  size_t awaited_ = 0;
+  Callback<void(Survey)> surveyed_;
+  Task later_task_;
+  std::unique_ptr<io::Alarm> later_;
+};
+
+}  // namespace lockstep::log

@@ -1,0 +1,114 @@
+// What admin commands ask of a replica (Service::kAdmin): one request, one reply.
+#pragma once
+
+#include "log/feed/protocol.h"
+#include "log/raft/campaign.h"
+
+namespace lockstep::log {
+
+struct Inquire {
+  bool with_nodes = false;
+  FIELDS(with_nodes)
+};
+// Begins a log, on a replica that is empty. The others learn of it from this one.
+struct Form {
+  ClusterId cluster = 0;
+  raft::Base base;
+  FIELDS(cluster, base)
+};
+// Makes this replica's log, or else `base`, the history from now on.
+struct Restart {
+  ClusterId cluster = 0;
+  uint32_t epoch = 0;
+  std::optional<raft::Base> base;
+  raft::Rebuild order;
+  FIELDS(cluster, epoch, base, order)
+};
+// The rest are for the leader, and are answered once they are committed.
+struct RemoveNode {
+  raft::Address address;
+  bool force = false;
+  FIELDS(address, force)
+};
+struct ChangeReplica {
+  raft::Address address;
+  bool add = false;
+  FIELDS(address, add)
+};
+using AdminRequest = std::variant<Inquire, Form, Restart, RemoveNode, ChangeReplica>;
+
+// Since this process began.
+struct Counters {
+  uint64_t terms_led = 0;
+  uint64_t proposals = 0;  // received while leading, repeats too
+  uint64_t entries_written = 0;
+  uint64_t bytes_written = 0;
+  uint64_t syncs = 0;
+  uint64_t disk_reads = 0;
+  uint64_t bytes_replicated = 0;
+  uint64_t trims = 0;
+  FIELDS(terms_led, proposals, entries_written, bytes_written, syncs, disk_reads, bytes_replicated, trims)
+};
+
+struct NodeStanding {
+  feed::Member member;
+  bool admitted = false;
+  bool holder = false;                 // as far as trimming goes
+  std::optional<feed::Vitals> vitals;  // its last word
+  uint64_t silent_ms = 0;              // since then
+  FIELDS(member, admitted, holder, vitals, silent_ms)
+};
+
+// A data node that is looking for a leader.
+struct Waiter {
+  raft::Address address;
+  ClusterId cluster = 0;
+  uint32_t epoch = 0;
+  feed::Bookmark bookmark;
+  Position checkpointed = 0;
+  bool held = false;  // this replica's log has all that the node has
+  FIELDS(address, cluster, epoch, bookmark, checkpointed, held)
+};
+
+// One replica's view.
+struct Standing {
+  raft::Address address;
+  Bytes zone;
+  ClusterId cluster = 0;  // 0 while it is empty
+  std::vector<raft::Address> replicas;
+  raft::Address leader;
+  raft::Term term;
+  bool trusted = false;
+  bool full = false;
+  Position first = 1;
+  Position commit = 0;
+  raft::Stamp last;
+  UnixMs log_time = 0;
+  UnixMs wall_time = 0;
+  uint64_t log_bytes = 0;
+  uint64_t retain_bytes = 0;
+  Position checkpoint_wanted = 0;
+  std::optional<raft::PreVoter::Awaited> awaited;
+  Counters counters;
+  std::vector<NodeStanding> nodes;
+  std::vector<Waiter> waiters;
+  std::vector<raft::Stamp> rebuilds;
+  FIELDS(address, zone, cluster, replicas, leader, term, trusted, full, first, commit, last, log_time, wall_time,
+         log_bytes, retain_bytes, checkpoint_wanted, awaited, counters, nodes, waiters, rebuilds)
+
+  bool leads() const { return cluster != 0 && leader == address; }
+};
+struct Outcome {
+  absl::StatusCode code = absl::StatusCode::kOk;  // kUnavailable: ask again, perhaps another replica
+  Bytes message;
+  FIELDS(code, message)
+};
+// What a data node says, unasked, on Service::kRoom. Past the limit, writes that add data are refused.
+struct Room {
+  uint64_t stored_bytes = 0;
+  uint64_t limit_bytes = 0;
+  FIELDS(stored_bytes, limit_bytes)
+};
+using AdminReply = std::variant<Standing, Outcome, Room>;
+
+}  // namespace lockstep::log

@@ -1,0 +1,247 @@
+#include "log/replica/desk.h"
+
+#include <algorithm>
+
+namespace lockstep::log {
+namespace {
+
+constexpr Duration kSweepInterval = 500ms;
+constexpr Duration kDropAfter = 2s;
+constexpr size_t kReadsMax = 4;  // each holds an extent in memory; others wait their turn
+constexpr size_t kHistoryBytesEnough = 1 * kMiB;
+constexpr size_t kDonorsMin = 2;
+constexpr size_t kDonorsMax = 8;
+constexpr size_t kCallersPerDonor = 4;
+constexpr Position kBusyEntries = 50;  // received and not applied
+
+}  // namespace
+
+Desk::Desk(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const feed::Branches& branches, Census& census,
+           const Options& options, Host& host)
+    : loop_(loop),
+      endpoint_(endpoint),
+      core_(core),
+      branches_(branches),
+      census_(census),
+      options_(options),
+      host_(host),
+      rng_(loop.entropy()),
+      sweep_(loop.alarm([this] { sweep(); })) {
+  endpoint_.serve(wire::Service::kDesk, [this](std::unique_ptr<wire::Link> link) {
+    const uint64_t number = ++guests_seen_;
+    guests_.try_emplace(number, *this, number, std::move(link));
+    if (!sweep_->pending()) sweep_->after(kSweepInterval);
+  });
+}
+
+Desk::~Desk() { endpoint_.serve(wire::Service::kDesk, nullptr); }
+
+void Desk::Guest::on_message(View head, raft::Slice /*bulk*/) {
+  heard = desk.loop_.now();
+  auto request = deserialize<feed::ToDesk>(head);
+  if (!request) return desk.drop(*this);
+  std::visit(Cases{
+                 [&](feed::Hello& hello) { desk.on_hello(*this, std::move(hello)); },
+                 [&](const feed::Register& registration) {
+                   if (feed::Upward* upward = desk.host_.upward()) upward->enroll(registration);
+                 },
+                 [&](const feed::Testimony& testimony) {
+                   desk.host_.wake();
+                   if (in_lobby) desk.core_.on_testimony(caller.address, testimony.candidate, testimony.witness);
+                 },
+                 [&](feed::Read& read) {
+                   caller = std::move(read.caller);
+                   if (!std::exchange(wants, read.from) && !reading) desk.read_queue_.push_back(number);
+                   desk.start_reads();
+                 },
+                 [&](const feed::FindDonors& find) { send(desk.donors_for(find.caller)); },
+             },
+             *request);
+}
+
+void Desk::on_hello(Guest& guest, feed::Hello hello) {
+  guest.caller = std::move(hello.caller);
+  if (dismiss_stranger(guest)) return;
+  guest.in_lobby = true;
+  guest.checkpointed = hello.vitals.report.checkpointed;
+  if (guest.caller.incarnation != 0) {
+    census_.hear(hello.vitals, guest.heard);
+    host_.wake();
+    core_.clock().raise_floor(guest.caller.time);
+    core_.clock().hear_node(guest.caller.address, hello.time_reckoned);
+    core_.witnesses_in_touch()[guest.caller.address] = {guest.caller.epoch, hello.vitals.seen};
+  }
+  offer(guest);
+  settle_membership(guest);
+}
+
+// One from before a rebuild, or one whose copy is not of this history.
+bool Desk::dismiss_stranger(Guest& guest) {
+  const feed::Caller& caller = guest.caller;
+  const raft::Log& log = core_.log();
+  const auto& rebuilds = log.latest().rebuilds;
+  if (caller.incarnation != 0 && !rebuilds.empty() && caller.seen.term < rebuilds.back().term) {
+    guest.send(feed::Dismissed{});
+    return true;
+  }
+  // The log holds every entry that was ever shown in a term before that of its last committed entry.
+  const raft::Stamp claimed = std::max(caller.seen, caller.bookmark.stamp);
+  if (claimed.term >= log.stamp_at(log.commit()).term || log.holds(claimed)) return false;
+  guest.send(feed::Dismissed{feed::Dismissed::Cause::kForked});
+  return true;
+}
+
+std::vector<Waiter> Desk::waiters(ClusterId cluster) const {
+  std::vector<Waiter> waiters;
+  for (const auto& [number, guest] : guests_) {
+    if (!guest.in_lobby) continue;
+    const feed::Bookmark& bookmark = guest.caller.bookmark;
+    waiters.push_back({guest.caller.address, cluster, guest.caller.epoch, bookmark, guest.checkpointed,
+                       core_.log().holds(bookmark.stamp)});
+  }
+  return waiters;
+}
+
+void Desk::offer(Guest& guest) {
+  const raft::Membership& membership = core_.log().latest();
+  const raft::Seat* seat = membership.find_seat(guest.caller.address);
+  const bool believed = core_.state().term().epoch >= guest.caller.epoch;
+  guest.send(feed::Offer{.routed = believed && host_.upward() != nullptr && !core_.lagging(),
+                         .leader = core_.leader() != nullptr,
+                         .zone = options_.zone,
+                         .room = branches_.room_for(guest.caller.zone),
+                         .seat = seat == nullptr ? 0 : seat->incarnation,
+                         .replicas = membership.replicas});
+}
+
+void Desk::offer_to_all() {
+  for (auto& [number, guest] : guests_) {
+    if (guest.in_lobby && !dismiss_stranger(guest)) offer(guest);
+  }
+}
+
+void Desk::summon_all() {
+  for (auto& [number, guest] : guests_) {
+    if (guest.in_lobby) guest.send(feed::Summon{core_.state().term().epoch, core_.state().life});
+  }
+}
+
+void Desk::on_controls_committed() {
+  for (auto& [number, guest] : guests_) {
+    if (guest.in_lobby && guest.caller.incarnation == 0) settle_membership(guest);
+  }
+}
+
+// Tells a guest that it has joined, or that it no longer is a member. Returns whether it is one, as of the commit
+// position.
+bool Desk::settle_membership(Guest& guest) {
+  const raft::Log& log = core_.log();
+  feed::Caller& caller = guest.caller;
+  const uint32_t epoch = core_.state().term().epoch;
+  if (epoch < caller.epoch || dismiss_stranger(guest) || log.commit() < caller.incarnation) return false;
+  const raft::Seat* seat = log.committed().find_seat(caller.address);
+  if (caller.incarnation == 0) {
+    if (seat == nullptr || seat->nonce != caller.nonce || !seat->admitted) return false;
+    if (!log.holds(caller.bookmark.stamp)) {
+      guest.send(feed::Dismissed{feed::Dismissed::Cause::kForked});
+      return false;
+    }
+    caller.incarnation = seat->incarnation;
+    guest.send(feed::Registered{seat->incarnation, {epoch, log.stamp_at(log.commit())}});
+    return true;
+  }
+  if (seat != nullptr && seat->incarnation == caller.incarnation) return true;
+  const bool replaced = seat != nullptr && seat->nonce != caller.nonce;
+  guest.send(feed::Dismissed{replaced ? feed::Dismissed::Cause::kReplaced : feed::Dismissed::Cause::kDropped});
+  return false;
+}
+
+// A member is a witness of what it reads. Anyone else gets only what some member has seen.
+Position Desk::readable(const Guest& guest) const {
+  const raft::Log& log = core_.log();
+  if (!guest.caller.address.empty()) return log.commit();
+  return std::clamp(core_.state().shown, log.base().stamp.position, log.commit());
+}
+
+void Desk::start_reads() {
+  while (reads_ < kReadsMax && !read_queue_.empty()) {
+    const auto found = guests_.find(read_queue_.front());
+    read_queue_.pop_front();
+    if (found == guests_.end()) continue;
+    Guest& guest = found->second;
+    const Position from = *std::exchange(guest.wants, std::nullopt);
+    guest.reading = true;
+    ++reads_;
+    const raft::Log& log = core_.log();
+    if (from <= log.base().stamp.position || from > readable(guest) || log.tail().has(from)) {
+      reply_with_history(guest, log.tail().range(from, readable(guest), kHistoryBytesEnough));
+      continue;
+    }
+    host_.read(from, [this, number = guest.number](raft::Records records) {
+      if (const auto reader = guests_.find(number); reader != guests_.end())
+        reply_with_history(reader->second, std::move(records));
+    });
+  }
+}
+
+void Desk::reply_with_history(Guest& guest, raft::Records records) {
+  const raft::Log& log = core_.log();
+  std::erase_if(records, [&](const raft::Record& record) { return record.position() > readable(guest); });
+  const bool member = guest.caller.address.empty() ? !dismiss_stranger(guest) : settle_membership(guest);
+  if (!member || (!records.empty() && !log.holds(records.back().stamp))) records.clear();
+  guest.send(feed::History{core_.state().term().epoch, log.base().stamp.position + 1, readable(guest),
+                           host_.upward() != nullptr && !core_.lagging()},
+             raft::slices_of(records));
+  guest.heard = loop_.now();
+  guest.channel.watch_drain();
+}
+
+void Desk::finish_reading(Guest& guest) {
+  if (!std::exchange(guest.reading, false)) return;
+  --reads_;
+  if (guest.wants) read_queue_.push_back(guest.number);
+  start_reads();
+}
+
+// In random order, so that a crowd spreads over all who serve; those in the caller's zone come first, and
+// then those with time to spare. A caller uses all that it is given, so in a crowd each is given few.
+feed::Donors Desk::donors_for(const feed::Caller& caller) {
+  const bool leads = core_.leader() != nullptr;
+  std::vector<std::pair<uint64_t, View>> ranked;
+  size_t callers = 1;
+  for (const auto& [address, seat] : core_.log().committed().seats) {
+    const feed::Vitals* vitals = census_.recent(seat, loop_.now());
+    const bool serves = vitals != nullptr && vitals->report.state == feed::NodeState::kServing;
+    callers += leads && vitals != nullptr && !serves && address != caller.address ? 1 : 0;
+    if (address == caller.address || !(leads ? serves : seat.holder)) continue;
+    const auto member = deserialize<feed::Member>(seat.description);
+    const uint64_t far = member && member->zone == caller.zone ? 0 : uint64_t{1} << 63;
+    const uint64_t busy =
+        serves && vitals->report.applied + kBusyEntries >= vitals->seen.position ? 0 : uint64_t{1} << 62;
+    ranked.emplace_back(far | busy | rng_() >> 2, address);
+  }
+  std::ranges::sort(ranked);
+  feed::Donors donors{.from_leader = leads};
+  const size_t count = std::clamp(ranked.size() * kCallersPerDonor / callers, kDonorsMin, kDonorsMax);
+  for (size_t i = 0; i < std::min(ranked.size(), count); ++i) donors.addresses.emplace_back(ranked[i].second);
+  return donors;
+}
+
+void Desk::drop(Guest& guest) {
+  if (guest.in_lobby) core_.witnesses_in_touch().erase(guest.caller.address);
+  reads_ -= guest.reading ? 1 : 0;
+  guests_.erase(uint64_t{guest.number});
+  start_reads();
+}
+
+void Desk::sweep() {
+  for (auto next = guests_.begin(); next != guests_.end();) {
+    Guest& guest = (next++)->second;
+    const size_t backlog = guest.channel.backlog();
+    if (std::exchange(guest.backlog_before, backlog) != backlog) guest.heard = loop_.now();
+    if (loop_.now() - guest.heard > kDropAfter && (guest.reading || !guest.wants)) drop(guest);
+  }
+  if (!guests_.empty()) sweep_->after(kSweepInterval);
+}
+
+}  // namespace lockstep::log

@@ -1,0 +1,81 @@
+// Serves what a data node needs of a replica outside the tree: offers of a place, registration, being heard as a
+// witness, old entries, and donors of a snapshot.
+#pragma once
+
+#include "log/feed/branches.h"
+#include "log/raft/core.h"
+#include "log/replica/admin_protocol.h"
+#include "log/replica/census.h"
+#include "log/replica/options.h"
+#include "log/replica/storage.h"
+
+namespace lockstep::log {
+
+class Desk {
+ public:
+  class Host {
+   public:
+    virtual ~Host() = default;
+    virtual void wake() = 0;             // before the core is told anything
+    virtual feed::Upward* upward() = 0;  // null while there is no way to a leader
+    virtual void read(Position from, Callback<void(raft::Records)> done) = 0;
+  };
+
+  Desk(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const feed::Branches& branches, Census& census,
+       const Options& options, Host& host);
+  ~Desk();
+
+  void offer_to_all();
+  void summon_all();
+  void on_controls_committed();
+  std::vector<Waiter> waiters(ClusterId cluster) const;
+
+ private:
+  struct Guest final : feed::Channel::Handler {
+    Guest(Desk& owner, uint64_t guest_number, std::unique_ptr<wire::Link> link)
+        : desk(owner), number(guest_number), channel(std::move(link), *this), heard(owner.loop_.now()) {}
+    void on_message(View head, raft::Slice bulk) override;
+    void on_closed(const Status& /*cause*/) override { desk.drop(*this); }
+    void on_drained() override { desk.finish_reading(*this); }
+    void send(const feed::FromDesk& reply, std::vector<raft::Slice> bulk = {}) { channel.send(reply, std::move(bulk)); }
+
+    Desk& desk;
+    uint64_t number;
+    feed::Channel channel;
+    Instant heard;
+    feed::Caller caller;
+    size_t backlog_before = 0;  // at the last sweep: a slow reader is not a dead one
+    bool in_lobby = false;
+    Position checkpointed = 0;
+    std::optional<Position> wants;  // a read that has not begun
+    bool reading = false;           // holds one of `kReadsMax` until its reply has left
+  };
+
+  void on_hello(Guest& guest, feed::Hello hello);
+  bool dismiss_stranger(Guest& guest);
+  void offer(Guest& guest);
+  Position readable(const Guest& guest) const;
+  bool settle_membership(Guest& guest);
+  void start_reads();
+  void reply_with_history(Guest& guest, raft::Records records);
+  void finish_reading(Guest& guest);
+  feed::Donors donors_for(const feed::Caller& caller);
+  void drop(Guest& guest);
+  void sweep();
+
+  io::Loop& loop_;
+  wire::Endpoint& endpoint_;
+  raft::Core& core_;
+  const feed::Branches& branches_;
+  Census& census_;
+  const Options& options_;
+  Host& host_;
+  Rng rng_;
+  std::map<uint64_t, Guest> guests_;
+  uint64_t guests_seen_ = 0;
+  std::deque<uint64_t> read_queue_;  // one item a guest
+  size_t reads_ = 0;
+  std::unique_ptr<io::Alarm> sweep_;
+};
+
+}  // namespace lockstep::log

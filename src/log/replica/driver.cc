@@ -1,0 +1,285 @@
+#include "log/replica/driver.h"
+
+#include "common/base/logging.h"
+
+namespace lockstep::log {
+namespace {
+
+constexpr Duration kStrandedAfter = 200ms;
+constexpr Duration kLearnerKeptFor = 10s;  // after the last request to add it
+constexpr Position kCaughtUpWithin = 1000;
+
+raft::Planted planted(io::Chaos& chaos) {
+  return {.ack_before_fsync = chaos.planted("ack-before-fsync"),
+          .vote_from_old_disk = chaos.planted("vote-from-old-disk")};
+}
+
+}  // namespace
+
+Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, Storage& storage, Storage::Stored stored,
+               Counters& counters, Task damaged)
+    : env_(env),
+      endpoint_(endpoint),
+      options_(options),
+      storage_(storage),
+      counters_(counters),
+      damaged_(std::move(damaged)),
+      core_(options.address, stored.hard_state, std::move(stored.log), now(), env.loop.entropy(), planted(env.chaos)),
+      peers_(env.loop, endpoint, core_, [this] { wake(); }),
+      branches_(env.loop, endpoint, options.zone, core_.log().tail(), kStrandedAfter),
+      desk_(env.loop, endpoint, core_, branches_, census_, options, *this),
+      work_(env.loop.alarm([this] { work(); })),
+      timer_(env.loop.alarm([this] { wake(); })),
+      epoch_(core_.state().term().epoch) {
+  core_.set_listed(options.replicas);
+  wake();
+}
+
+void Driver::wake() {
+  core_.set_time(now());
+  work_->this_turn();
+}
+
+void Driver::on_synced(size_t writes) {
+  wake();
+  ++counters_.syncs;
+  core_.on_synced(writes);
+}
+
+feed::Upward* Driver::upward() {
+  if (retired_) return nullptr;
+  if (sequencer_) return &*sequencer_;
+  return forwarder_ ? forwarder_->upward() : nullptr;
+}
+
+void Driver::read(Position from, Callback<void(raft::Records)> done) {
+  ++counters_.disk_reads;
+  storage_.read(from, [this, done = std::move(done)](Result<raft::Records> records) mutable {
+    wake();
+    if (records.ok()) return done(std::move(*records));
+    log_error("cannot read the log: {}", message_of(records.status()));
+    damaged_();
+  });
+}
+
+void Driver::work() {
+  const auto sequencing = [this] { return sequencer_ && core_.leader()->keeps_time(); };
+  core_.set_time(now());
+  core_.advance();
+  follow_role();
+  if (sequencing()) sequencer_->work();
+  raft::Effects effects = core_.flush();
+  follow_role();
+  feed_nodes();  // first, because a client waits for this, and none for word to a follower
+  carry_out(std::move(effects));
+  trim();
+  census_.prune(core_.log().latest());
+
+  // An early wake costs less than setting the timer in every turn.
+  const Instant due = std::min(core_.deadline(), sequencing() ? sequencer_->deadline() : Instant::max());
+  if (timer_->pending() && timer_at_ <= due) return;
+  timer_at_ = due;
+  timer_->after(std::max(due - core_.state().now.steady, 0us));
+}
+
+void Driver::follow_role() {
+  const raft::State& state = core_.state();
+  if (std::exchange(epoch_, state.term().epoch) != epoch_) branches_.dismiss_all();
+  if (sequencer_ && (core_.leader() == nullptr || sequencer_->term() != state.term())) {
+    log_info("no longer the leader");
+    branches_.reroute(nullptr, 0, 0);
+    branches_.dismiss_up_only();
+    counters_.proposals += sequencer_->proposals();
+    sequencer_.reset();
+    desk_.offer_to_all();
+  }
+  const View leader = core_.leader() == nullptr ? core_.leader_address() : View();
+  if (forwarder_ && forwarder_->leader() != leader) {
+    forwarder_.reset();
+    desk_.offer_to_all();
+  }
+  if (!forwarder_ && !leader.empty() && !retired_) {
+    log_info("following {} in term {}.{}", leader, state.term().epoch, state.term().round);
+    forwarder_.emplace(env_.loop, endpoint_, branches_, options_.address, Bytes(leader),
+                       [this] { desk_.offer_to_all(); });
+  }
+  if (!sequencer_ && core_.leader() != nullptr) {
+    log_info("leading in term {}.{}, from position {}", state.term().epoch, state.term().round,
+             state.log.last().position);
+    ++counters_.terms_led;
+    sequencer_.emplace(core_, storage_, census_, options_, [this] { wake(); });
+    branches_.reroute(&*sequencer_, 0, feed::kLeaderFanout);
+    desk_.offer_to_all();
+  }
+  if (std::exchange(trusted_, state.trusted) != trusted_ && trusted_ && !sequencer_) log_info("caught up, and voting");
+  if (sequencer_ && state.now.steady > learner_until_) {
+    learner_until_ = Instant::max();
+    core_.leader()->set_learner({});
+  }
+}
+
+void Driver::carry_out(raft::Effects effects) {
+  for (const raft::Write& write : effects.writes) {
+    if (const auto* record = std::get_if<raft::Record>(&write)) {
+      ++counters_.entries_written;
+      counters_.bytes_written += record->size();
+    }
+  }
+  storage_.write(std::move(effects.writes));
+  for (raft::Envelope& envelope : effects.sends) peers_.send(std::move(envelope));
+  for (raft::Load& load : effects.loads) {
+    read(load.from,
+         [this, peer = std::move(load.peer)](raft::Records records) { core_.on_loaded(peer, std::move(records)); });
+  }
+  if (effects.summon) desk_.summon_all();
+}
+
+void Driver::feed_nodes() {
+  const raft::Log& log = core_.log();
+  branches_.publish(epoch_, log.commit());
+  if (std::exchange(controls_committed_, log.controls_committed()) != controls_committed_)
+    desk_.on_controls_committed();
+  const bool lagging = upward() != nullptr && core_.lagging();
+  if (forwarder_ && upward() != nullptr) branches_.set_failing(lagging, true);
+  if (std::exchange(lagging_, lagging) != lagging) desk_.offer_to_all();
+  if (!sequencer_) return;
+  if (const auto answer = sequencer_->take_answer()) branches_.answer(*answer);
+  if (sequencer_->take_reopened()) branches_.reroute(&*sequencer_, 0, feed::kLeaderFanout);
+  branches_.set_fanout(sequencer_->member_manager().leader_fanout());
+  if (!sequencer_->congested()) branches_.on_uncongested();
+}
+
+void Driver::trim() {
+  // The spare segment and a recyclable one count toward what is retained.
+  while (true) {
+    const auto position = storage_.next_trim();
+    if (!position || *position > core_.trimmable() || *position < core_.log().base().stamp.position) return;
+    if (storage_.bytes() + 3 * options_.segment_bytes() <= options_.retain_bytes) return;
+    core_.trim_through(*position);
+    storage_.trim(core_.log().base());
+    ++counters_.trims;
+  }
+}
+
+Status Driver::restart(const Restart& request) {
+  if (request.cluster != storage_.cluster() || request.epoch <= core_.state().term().epoch ||
+      !core_.leader_address().empty()) {
+    return absl::FailedPreconditionError("the log has changed meanwhile; look at `lockstep status`, and try again");
+  }
+  wake();
+  log_warning("rebuilding the log on an operator's order");
+  core_.rebuild(request.epoch, request.base, request.order);
+  return {};
+}
+
+void Driver::retire() {
+  wake();
+  led_when_retired_ = core_.leader() != nullptr && core_.state().replicas().size() > 1;
+  core_.retire();
+  retired_ = true;
+  branches_.reroute(nullptr, 0, 0);
+  branches_.dismiss_all();  // they find new parents during the handover, not after it
+}
+
+bool Driver::still_needed() const {
+  return led_when_retired_ && (core_.leader() != nullptr || core_.leader_address().empty());
+}
+
+void Driver::describe(Standing& standing, bool with_nodes) {
+  const raft::State& state = core_.state();
+  standing.cluster = storage_.cluster();
+  standing.replicas = state.replicas();
+  standing.leader = core_.leader_address();
+  if (core_.leader() != nullptr && !core_.leader()->established()) standing.leader.clear();
+  standing.term = state.term();
+  standing.trusted = state.trusted;
+  standing.first = state.log.base().stamp.position + 1;
+  standing.commit = state.log.commit();
+  standing.last = state.log.last();
+  standing.log_time = state.clock.floor();
+  standing.log_bytes = storage_.bytes();
+  standing.awaited = core_.awaited();
+  standing.counters.bytes_replicated = peers_.bytes_sent();
+  if (sequencer_) {
+    standing.full = sequencer_->member_manager().outlook().full;
+    standing.checkpoint_wanted = sequencer_->member_manager().outlook().checkpoint_wanted;
+    standing.counters.proposals += sequencer_->proposals();
+  }
+  if (!with_nodes) return;
+  standing.waiters = desk_.waiters(standing.cluster);
+  standing.rebuilds = state.log.latest().rebuilds;
+  for (const auto& [address, seat] : state.log.latest().seats) {
+    NodeStanding& node = standing.nodes.emplace_back(
+        deserialize<feed::Member>(seat.description).value_or(feed::Member{}), seat.admitted, state.log.trims_by(seat));
+    node.member.peer_address = address;
+    node.member.incarnation = seat.incarnation;
+    if (const Census::Word* word = census_.find(seat)) {
+      node.vitals = word->vitals;
+      node.silent_ms = (env_.loop.now() - word->at) / 1ms;
+    }
+  }
+}
+
+Result<raft::Leader*> Driver::settled_leader() {
+  wake();
+  raft::Leader* leader = core_.leader();
+  if (leader == nullptr || !sequencer_ || !leader->established() || leader->handing_over()) {
+    return absl::UnavailableError("there is no leader");
+  }
+  if (!core_.log().controls_settled()) return absl::UnavailableError("a change of members is not committed yet");
+  return leader;
+}
+
+Status Driver::remove_node(const RemoveNode& request) {
+  const auto leader = settled_leader();
+  if (!leader.ok()) return leader.status();
+  if (core_.log().latest().find_seat(request.address) == nullptr) return {};
+  if (!request.force) RETURN_IF_ERROR(sequencer_->member_manager().check_removal(request.address));
+  (*leader)->append(raft::Remove{request.address, true});
+  return absl::UnavailableError("the removal is not committed yet");
+}
+
+Status Driver::change_replica(const ChangeReplica& request) {
+  const auto settled = settled_leader();
+  if (!settled.ok()) return settled.status();
+  raft::Leader& leader = **settled;
+  const raft::Log& log = core_.log();
+  if (log.latest().has_replica(request.address) == request.add) return {};
+  std::vector<raft::Address> replicas = log.latest().replicas;
+  if (request.add) {
+    replicas.push_back(request.address);
+    leader.set_learner(request.address);
+    learner_until_ = env_.loop.now() + kLearnerKeptFor;
+  } else {
+    std::erase(replicas, request.address);
+  }
+  size_t able = std::ranges::count(replicas, options_.address);
+  for (const raft::Leader::Peer& peer : leader.peers()) {
+    const bool current = peer.streaming && peer.trusted && peer.stored + kCaughtUpWithin >= log.commit() &&
+                         env_.loop.now() - peer.heard < raft::kPatienceMax;
+    able += current && std::ranges::count(replicas, peer.address) > 0 ? 1 : 0;
+    if (!request.add || peer.address != request.address || current) continue;
+    return absl::UnavailableError(
+        peer.streaming ? fmt::format("{} has copied up to position {} of {}", peer.address, peer.stored, log.commit())
+                       : fmt::format("{} does not answer", peer.address));
+  }
+  if (able < raft::majority_of(replicas.size())) {
+    return absl::FailedPreconditionError(
+        fmt::format("only {} of the {} replicas would then be working, which is no majority", able, replicas.size()));
+  }
+  // A replica that is away may miss this change and the one before. With the removed one emptied, and a minority on old
+  // disks, a whole earlier set of replicas could then know of neither, and recover without the others' entries.
+  const size_t away = replicas.size() - able;
+  if (!request.add && away > 0 && 1 + away + ((replicas.size() - 1) / 2) >= replicas.size()) {
+    return absl::UnavailableError(
+        fmt::format("{} of the {} replicas that would stay must first answer and catch up", away, replicas.size()));
+  }
+  if (request.address == options_.address) {
+    leader.hand_over();
+    return absl::UnavailableError("the leader is handing over");
+  }
+  leader.append(raft::SetReplicas{std::move(replicas)});
+  return absl::UnavailableError("the change is not committed yet");
+}
+
+}  // namespace lockstep::log

@@ -1,0 +1,68 @@
+// A formed replica at work. It connects the consensus core to the disk, the other replicas and the data nodes: events
+// go into the core as they come, and once a turn its work is carried out.
+#pragma once
+
+#include "log/replica/admin_protocol.h"
+#include "log/replica/desk.h"
+#include "log/replica/forwarder.h"
+#include "log/replica/peers.h"
+#include "log/replica/sequencer.h"
+
+namespace lockstep::log {
+
+class Driver final : private Desk::Host {
+ public:
+  // `damaged` is called when a read finds the disk corrupt. It must not destroy the driver at once.
+  Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, Storage& storage, Storage::Stored stored,
+         Counters& counters, Task damaged);
+
+  void on_synced(size_t writes);
+  void describe(Standing& standing, bool with_nodes);
+  // Each takes the next step, and gives Unavailable until the change is committed; so the asker repeats it.
+  Status remove_node(const RemoveNode& request);
+  Status change_replica(const ChangeReplica& request);
+
+  Status restart(const Restart& request);
+  void retire();
+  bool still_needed() const;  // by a handover
+  const raft::Core& core() const { return core_; }
+
+ private:
+  void wake() override;
+  feed::Upward* upward() override;
+  void read(Position from, Callback<void(raft::Records)> done) override;
+
+  raft::Now now() { return {env_.loop.now(), env_.loop.wall_ms()}; }
+  void work();
+  void follow_role();
+  void carry_out(raft::Effects effects);
+  void feed_nodes();
+  void trim();
+  Result<raft::Leader*> settled_leader();
+
+  io::Env& env_;
+  wire::Endpoint& endpoint_;
+  const Options& options_;
+  Storage& storage_;
+  Counters& counters_;
+  Task damaged_;
+  raft::Core core_;
+  Census census_;
+  Peers peers_;
+  feed::Branches branches_;
+  Desk desk_;
+  std::optional<Sequencer> sequencer_;
+  std::optional<Forwarder> forwarder_;
+  std::unique_ptr<io::Alarm> work_;
+  std::unique_ptr<io::Alarm> timer_;
+  Instant timer_at_;
+  uint64_t controls_committed_ = 0;
+  uint32_t epoch_;
+  bool trusted_ = false;
+  bool lagging_ = false;
+  bool retired_ = false;
+  bool led_when_retired_ = false;
+  Instant learner_until_ = Instant::max();
+};
+
+}  // namespace lockstep::log

@@ -1,0 +1,52 @@
+#include "log/replica/forwarder.h"
+
+namespace lockstep::log {
+namespace {
+
+constexpr Duration kWatchInterval = 500ms;
+constexpr Duration kRedialAfter = 20ms;
+
+}  // namespace
+
+Forwarder::Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& branches, feed::Address self,
+                     feed::Address leader, Task changed)
+    : loop_(loop),
+      endpoint_(endpoint),
+      branches_(branches),
+      self_(std::move(self)),
+      leader_(std::move(leader)),
+      changed_(std::move(changed)),
+      watch_(loop.alarm([this] { watch(); })) {
+  watch();
+}
+
+Forwarder::~Forwarder() { branches_.reroute(nullptr, 0, 0); }
+
+void Forwarder::watch() {
+  watch_->after(kWatchInterval);
+  if (!uplink_) {
+    uplink_ = std::make_unique<feed::Uplink>(loop_, endpoint_, leader_, feed::Attach{.address = self_, .up_only = true},
+                                             static_cast<feed::Uplink::Listener&>(*this));
+    watches_failing_ = 0;
+    return;
+  }
+  // A silent leader is for consensus to notice. Twice in a row, with no election, means that this link is stuck.
+  watches_failing_ = uplink_->failing() ? watches_failing_ + 1 : 0;
+  if (watches_failing_ >= 2) return on_lost(*uplink_, {});
+  if (uplink_->attached()) uplink_->ask(false);
+}
+
+void Forwarder::on_route(feed::Uplink& uplink) {
+  if (uplink.to_follower()) return on_lost(uplink, {});  // it leads no more, and might forward to this replica
+  branches_.reroute(&uplink, 0, feed::kFollowerFanout);
+  changed_();
+}
+
+void Forwarder::on_lost(feed::Uplink& /*uplink*/, const feed::Address& /*redirect*/) {
+  branches_.reroute(nullptr, 0, 0);
+  uplink_.reset();
+  watch_->after(kRedialAfter);
+  changed_();
+}
+
+}  // namespace lockstep::log

@@ -1,0 +1,36 @@
+// A follower's way up: it passes its children's proposals and barriers to the leader, as any relay does.
+#pragma once
+
+#include "log/feed/branches.h"
+
+namespace lockstep::log {
+
+class Forwarder final : private feed::Uplink::Listener {
+ public:
+  // `changed` is called when it gains or loses the way.
+  Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& branches, feed::Address self,
+            feed::Address leader, Task changed);
+  ~Forwarder() override;
+
+  const feed::Address& leader() const { return leader_; }
+  feed::Upward* upward() { return uplink_ && uplink_->attached() ? uplink_.get() : nullptr; }
+
+ private:
+  void on_route(feed::Uplink& uplink) override;
+  void on_lost(feed::Uplink& uplink, const feed::Address& redirect) override;
+  void on_answer(const feed::Answer& answer) override { branches_.answer(answer); }
+  void on_uncongested() override { branches_.on_uncongested(); }
+  void watch();
+
+  io::Loop& loop_;
+  wire::Endpoint& endpoint_;
+  feed::Branches& branches_;
+  feed::Address self_;
+  feed::Address leader_;
+  Task changed_;
+  std::unique_ptr<feed::Uplink> uplink_;
+  std::unique_ptr<io::Alarm> watch_;
+  int watches_failing_ = 0;
+};
+
+}  // namespace lockstep::log

@@ -1,0 +1,200 @@
+#include "log/replica/member_manager.h"
+
+#include <algorithm>
+
+#include "common/base/logging.h"
+
+namespace lockstep::log {
+namespace {
+
+constexpr Duration kReviewInterval = 100ms;
+constexpr size_t kCopiesMin = 2;
+
+}  // namespace
+
+MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Census& census, const Options& options)
+    : core_(core), storage_(storage), census_(census), options_(options), began_(now()) {
+  outlook_.shortcut = options_.address;
+  outlook_.checkpoint_wanted = core_.log().base().stamp.position;  // or a restart would need a snapshot
+  for (const auto& [address, seat] : core_.log().latest().seats) {
+    if (!seat.admitted) unadmitted_ = std::min(unadmitted_, seat.incarnation);
+  }
+}
+
+// A deposed leader may hear from nodes that have followed another history.
+const feed::Vitals* MemberManager::believed(const raft::Seat& seat) const {
+  const Census::Word* word = census_.find(seat);
+  return word != nullptr && core_.log().holds(word->vitals.seen) ? &word->vitals : nullptr;
+}
+
+bool MemberManager::has_held_copy(const raft::Seat& seat) const {
+  const feed::Vitals* vitals = seat.holder ? nullptr : believed(seat);
+  return seat.holder || newcomers_.contains(seat.incarnation) ||
+         (vitals != nullptr && (vitals->report.checkpointed > 0 || vitals->report.state == feed::NodeState::kServing));
+}
+
+void MemberManager::enroll(const feed::Register& registration) {
+  const raft::Seat* seat = core_.log().latest().find_seat(registration.join.address);
+  if (seat != nullptr && (seat->nonce == registration.join.nonce || seat->incarnation != registration.replaces)) return;
+  const bool admitted = seat != nullptr && seat->admitted;
+  const Position position = leader().append(registration.join);
+  if (!admitted) unadmitted_ = std::min(unadmitted_, position);
+}
+
+void MemberManager::on_report(const feed::Vitals& vitals) {
+  const bool newcomer = vitals.report.checkpointed > 0 && !holders_.contains(vitals.incarnation);
+  if (newcomer || outlook_.full) review_at_ = {};
+  if (!newcomer) return;
+  newcomers_.insert(vitals.incarnation);
+  if (!newcomers_round_) newcomers_round_ = leader().request_round(false);
+}
+
+raft::Confirmation MemberManager::vouch_for(raft::Confirmation confirmed) {
+  for (; !uncommitted_.empty() && uncommitted_.front().position <= core_.log().commit(); uncommitted_.pop_front()) {
+    counted_through_ = uncommitted_.front().position;
+  }
+  const std::optional<uint64_t> withheld = uncommitted_.empty() ? newcomers_round_ : uncommitted_.front().round;
+  if (withheld) confirmed.round = std::min(confirmed.round, *withheld - 1);
+  confirmed.commit = std::max(confirmed.commit, counted_through_);
+  return confirmed;
+}
+
+void MemberManager::work() {
+  if (!leader().established() || leader().handing_over()) return;
+  if (now() >= review_at_) {
+    // Nobody was absent while this replica was paused, or its clock jumped.
+    if (now() - review_at_ > Census::kUnreachableAfter) {
+      began_ = now();
+      unheard_since_.clear();
+    }
+    review_at_ = now() + kReviewInterval;
+    note_holders();
+    find_trimmable();
+    drop_absent();
+    outlook_.members = core_.log().latest().seats.size();
+    outlook_.depth_enough = depth_enough();
+  }
+  admit();
+  watch_space();
+}
+
+void MemberManager::admit() {
+  const Position through = std::max(core_.state().shown, leader().stored_everywhere());
+  if (through < unadmitted_) return;
+  leader().append(raft::Admit{through});
+  unadmitted_ = UINT64_MAX;
+  for (const auto& [address, seat] : core_.log().latest().seats) {
+    if (!seat.admitted) unadmitted_ = std::min(unadmitted_, seat.incarnation);
+  }
+}
+
+void MemberManager::note_holders() {
+  raft::Hold hold;
+  holders_.clear();
+  for (const auto& [address, seat] : core_.log().latest().seats) {
+    if (const feed::Vitals* vitals = believed(seat)) core_.set_shown(vitals->seen.position);
+    if (!has_held_copy(seat)) continue;
+    holders_.insert(seat.incarnation);
+    if (!seat.holder) hold.addresses.push_back(address);
+  }
+  if (!hold.addresses.empty()) {
+    uncommitted_.push_back({newcomers_round_.value_or(leader().request_round(false)), leader().append(hold)});
+  }
+  newcomers_.clear();
+  newcomers_round_.reset();
+}
+
+void MemberManager::find_trimmable() {
+  if (!core_.log().controls_settled()) return;  // the majority is one of committed members
+  std::vector<Position> checkpoints;
+  for (const auto& [address, seat] : core_.log().latest().seats) {
+    const feed::Vitals* vitals = believed(seat);
+    if (core_.log().trims_by(seat)) checkpoints.push_back(vitals == nullptr ? 0 : vitals->report.checkpointed);
+  }
+  if (checkpoints.empty()) return;
+  std::ranges::sort(checkpoints, std::greater{});
+  core_.set_trimmable(checkpoints[raft::majority_of(checkpoints.size()) - 1]);
+}
+
+void MemberManager::watch_space() {
+  const Position trimmable = std::max(core_.state().trimmable, core_.log().base().stamp.position);
+  const uint64_t pinned = storage_.bytes_from(trimmable + 1);
+  const bool full = pinned > options_.retain_bytes + options_.headroom_bytes();
+  if (full && !outlook_.full)
+    log_warning("the log is full, and refuses writes until most data nodes have checkpointed");
+  if (!full && outlook_.full) log_info("the log takes writes again");
+  outlook_.full = full;
+  // A node may have restarted since it was asked, so the request moves on only when it was met or is far behind.
+  const bool met = outlook_.checkpoint_wanted <= trimmable;
+  if (pinned > options_.retain_bytes / 2 &&
+      (met || storage_.bytes_from(outlook_.checkpoint_wanted + 1) > options_.retain_bytes / 2)) {
+    outlook_.checkpoint_wanted = core_.log().commit();
+  }
+}
+
+Status MemberManager::check_removal(View address) {
+  const raft::Seat* leaving = core_.log().latest().find_seat(address);
+  if (leaving == nullptr) return absl::NotFoundError(fmt::format("no member has the peer address {}", quoted(address)));
+  if (!has_held_copy(*leaving)) return {};
+  const Position trimmed = std::max(core_.state().trimmable, core_.log().base().stamp.position);
+  // No minority of those that stay may have every copy. But the absent must be let go, however many they are.
+  const bool absent = census_.recent(*leaving, now()) == nullptr;
+  size_t staying = 0;
+  size_t running = 0;
+  size_t copies = 0;
+  for (const auto& [other, seat] : core_.log().latest().seats) {
+    if (other == address || !has_held_copy(seat)) continue;
+    const feed::Vitals* vitals = census_.recent(seat, now());
+    staying += vitals != nullptr || !absent ? 1 : 0;
+    running += vitals != nullptr ? 1 : 0;
+    copies += vitals != nullptr && vitals->report.checkpointed >= trimmed ? 1 : 0;
+  }
+  const size_t needed = std::max(kCopiesMin, (staying + 1) / 2);
+  if (copies >= needed) return {};
+  outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, trimmed);
+  return Status(
+      running >= needed ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
+      fmt::format("without {}, {} running node(s) would hold the data that the log has trimmed, and at least {} should",
+                  address, copies, needed));
+}
+
+void MemberManager::drop_absent() {
+  std::map<feed::Incarnation, Instant> unheard;
+  std::vector<raft::Address> absent;
+  for (const auto& [address, seat] : core_.log().latest().seats) {
+    Instant heard = now();
+    if (const Census::Word* word = census_.find(seat)) {
+      heard = std::max(word->at, began_);
+    } else {
+      heard = unheard[seat.incarnation] = unheard_since_.try_emplace(seat.incarnation, now()).first->second;
+    }
+    if (now() - heard > options_.drop_absent_after) absent.push_back(address);
+  }
+  unheard_since_ = std::move(unheard);
+  for (const raft::Address& address : absent) {
+    if (!check_removal(address).ok()) break;
+    log_info("dropping the data node {}, which has long been absent", address);
+    leader().append(raft::Remove{address});
+  }
+}
+
+// The leader has all the proposals to receive. So it feeds nodes only while it is short of followers to do that, or
+// they may be in other zones.
+size_t MemberManager::leader_fanout() const {
+  const size_t followers = core_.leader()->sound_followers();
+  const bool enough = followers > 1 || core_.log().latest().seats.size() <= followers * feed::kFollowerFanout;
+  return enough && options_.zone.empty() ? 0 : feed::kLeaderFanout;
+}
+
+uint32_t MemberManager::depth_enough() const {
+  size_t level = leader_fanout();
+  for (const raft::Leader::Peer& peer : core_.leader()->peers()) level += peer.streaming ? feed::kFollowerFanout : 0;
+  if (outlook_.members <= level || level == 0) return 1;
+  // Parents are chosen by weight alone, so leave a quarter of the places spare.
+  uint32_t depth = 1;
+  for (size_t places = level; places * 3 < size_t{outlook_.members} * 4; places += level, ++depth)
+    level *= feed::kNodeFanout;
+  return depth;
+}
+
+}  // namespace lockstep::log

@@ -1,0 +1,64 @@
+// The leader's care of the data nodes, for one term: it seats, admits and drops them, and decides from their
+// checkpoints how far the log may be trimmed.
+#pragma once
+
+#include <set>
+
+#include "log/raft/core.h"
+#include "log/replica/census.h"
+#include "log/replica/options.h"
+#include "log/replica/storage.h"
+
+namespace lockstep::log {
+
+class MemberManager {
+ public:
+  MemberManager(raft::Core& core, const Storage& storage, const Census& census, const Options& options);
+
+  void enroll(const feed::Register& registration);
+  void on_report(const feed::Vitals& vitals);
+  // A node takes the answer to a barrier that carried its checkpoint to mean that it counts for trimming
+  // (feed/trim_gate.h). This cuts a confirmation down to the rounds of which that is true.
+  raft::Confirmation vouch_for(raft::Confirmation confirmed);
+  void work();
+  const feed::Outlook& outlook() const { return outlook_; }
+  size_t leader_fanout() const;
+
+  // Why that member cannot go without leaving trimmed entries on too few disks; OK if it can.
+  // Unavailable: it can once the others have checkpointed, which they are now asked to.
+  Status check_removal(View address);
+
+ private:
+  raft::Leader& leader() { return *core_.leader(); }
+  Instant now() const { return core_.state().now.steady; }
+  const feed::Vitals* believed(const raft::Seat& seat) const;
+  bool has_held_copy(const raft::Seat& seat) const;
+  void admit();
+  void note_holders();
+  void drop_absent();
+  void find_trimmable();
+  void watch_space();
+  uint32_t depth_enough() const;
+
+  raft::Core& core_;
+  const Storage& storage_;
+  const Census& census_;
+  const Options& options_;
+  Instant began_;
+  Instant review_at_;
+  Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
+  std::map<feed::Incarnation, Instant> unheard_since_;
+  feed::Outlook outlook_;
+
+  struct Counting {
+    uint64_t round;     // the first that may stand for a newcomer's report
+    Position position;  // of the Hold that counts it
+  };
+  std::set<feed::Incarnation> holders_;    // as of the last review
+  std::set<feed::Incarnation> newcomers_;  // have reported a checkpoint since, and were none of those
+  std::optional<uint64_t> newcomers_round_;
+  std::deque<Counting> uncommitted_;
+  Position counted_through_ = 0;
+};
+
+}  // namespace lockstep::log

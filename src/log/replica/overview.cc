@@ -1,0 +1,322 @@
+#include "log/replica/overview.h"
+
+#include <absl/strings/strip.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/base/size.h"
+#include "log/replica/census.h"
+
+namespace lockstep::log {
+namespace {
+
+constexpr size_t kNamesMax = 5;
+constexpr size_t kNodesAskedMax = 3;
+constexpr UnixMs kClockErrorNoted = 2000;
+
+Bytes some_of(const std::vector<Bytes>& names) {
+  const auto shown = std::span(names).first(std::min(names.size(), kNamesMax));
+  const size_t more = names.size() - shown.size();
+  return fmt::format("{}{}", fmt::join(shown, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
+}
+
+// Pads each column to its widest cell.
+Bytes table(const std::vector<std::vector<Bytes>>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const auto& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  Bytes text;
+  for (const auto& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) text += fmt::format("{:{}}", row[i], widths[i] + 2);
+    text.erase(text.find_last_not_of(' ') + 1).push_back('\n');
+  }
+  return text;
+}
+
+}  // namespace
+
+Overview::Overview(Survey survey) : survey_(std::move(survey)), leader_(leader_in(survey_)), best_(leader_) {
+  for (const auto& [address, standing] : survey_) {
+    if (leader_ == nullptr && standing.ok() && standing->cluster != 0 &&
+        (best_ == nullptr || standing->last > best_->last)) {
+      best_ = &*standing;
+    }
+  }
+  if (best_ == nullptr) return;
+  nodes_ = best_->nodes;
+  for (const auto& [address, standing] : survey_) {
+    if (!standing.ok() || standing->cluster != best_->cluster) continue;
+    commit_ = std::max(commit_, standing->commit);
+    for (const NodeStanding& other : standing->nodes) {
+      const auto node =
+          std::ranges::lower_bound(nodes_, other.member.peer_address, {},
+                                   [](const NodeStanding& known) -> const Bytes& { return known.member.peer_address; });
+      if (node == nodes_.end() || node->member.incarnation != other.member.incarnation || !other.vitals) continue;
+      if (!node->vitals || other.silent_ms < node->silent_ms) *node = other;
+    }
+  }
+}
+
+std::vector<raft::Address> Overview::nodes_to_ask() const {
+  std::vector<const feed::Member*> serving;
+  for (const NodeStanding& node : nodes_) {
+    if (state_of(node) == "serving") serving.push_back(&node.member);
+  }
+  std::ranges::sort(serving, std::greater{}, &feed::Member::behaviour_version);
+  std::vector<raft::Address> addresses(std::min(serving.size(), kNodesAskedMax));
+  for (size_t i = 0; i < addresses.size(); ++i) addresses[i] = serving[i]->peer_address;
+  return addresses;
+}
+
+void Overview::take_rates_from(const Overview& earlier, Duration elapsed) {
+  if (leader_ == nullptr || earlier.leader_ == nullptr || leader_->term != earlier.leader_->term) return;
+  const auto rate = [&](uint64_t Counters::* counter) {
+    return static_cast<double>(leader_->counters.*counter - earlier.leader_->counters.*counter) /
+           std::chrono::duration<double>(elapsed).count();
+  };
+  rates_ = {rate(&Counters::proposals), rate(&Counters::entries_written), rate(&Counters::bytes_written)};
+}
+
+View Overview::state_of(const Result<Standing>& replica) const {
+  if (!replica.ok()) return "unreachable";
+  if (&*replica == leader_) return "leader";
+  return replica->trusted && replica->cluster == best_->cluster ? "follower" : "recovering";
+}
+
+View Overview::state_of(const NodeStanding& node) {
+  if (!node.vitals) return node.admitted ? "unreachable" : "catching_up";
+  if (std::chrono::milliseconds(node.silent_ms) >= Census::kUnreachableAfter) return "unreachable";
+  switch (node.vitals->report.state) {
+    case feed::NodeState::kServing:
+      return "serving";
+    case feed::NodeState::kCutOff:
+      return "cut_off";
+    case feed::NodeState::kDiverged:
+      return "diverged";
+    default:
+      return "catching_up";
+  }
+}
+
+Position Overview::lag_of(const NodeStanding& node) const {
+  return commit_ - std::min(commit_, node.vitals ? node.vitals->report.applied : 0);
+}
+
+void Overview::explain_no_leader(std::vector<Bytes>& problems) const {
+  const auto has_old_nodes = [](const auto& asked) {
+    return asked.second.ok() &&
+           std::ranges::any_of(asked.second->waiters, [](const Waiter& node) { return node.cluster != 0; });
+  };
+  if (best_ == nullptr && std::ranges::any_of(survey_, has_old_nodes)) {
+    problems.emplace_back(
+        "Every replica that answers is empty, but data nodes of an existing cluster are waiting. Give the replicas "
+        "their directories back or, if those are lost, see `lockstep rebuild --help`.");
+    return;
+  }
+  if (best_ == nullptr) {
+    const bool any = std::ranges::any_of(survey_, [](const auto& asked) { return asked.second.ok(); });
+    problems.emplace_back(any ? "Every replica that answers is empty. For a new cluster, run `lockstep init`."
+                              : "No replica answers. Check --log, and that `lockstep log` is running.");
+    return;
+  }
+  const auto& awaited = best_->awaited;
+  const auto ahead = std::ranges::find(best_->waiters, false, &Waiter::held);
+  if (awaited && awaited->replicas.empty() && ahead != best_->waiters.end()) {
+    problems.push_back(
+        fmt::format("There is no leader: the data node {} has entries that no replica has, so most replicas have lost "
+                    "their disks or gone back in time. See `lockstep rebuild --help`.",
+                    ahead->address));
+  } else if (awaited && awaited->answering < raft::majority_of(best_->replicas.size())) {
+    problems.push_back(
+        fmt::format("There is no leader: only {} of {} replicas are in touch, and it is waiting for {}. If a "
+                    "majority is gone for good, see `lockstep rebuild --help`.",
+                    awaited->answering, best_->replicas.size(), some_of(awaited->replicas)));
+  } else if (awaited && !awaited->replicas.empty()) {
+    problems.push_back(fmt::format(
+        "There is no leader: replicas have restarted, and cannot prove alone that their disks are current. It is "
+        "waiting for {}{}. "
+        "A replica may start on an empty directory.",
+        some_of(awaited->replicas),
+        awaited->nodes.empty() ? ""
+                               : ", or else for the data nodes " + some_of(awaited->nodes) + " as they ran before"));
+  } else if (awaited && awaited->damaged >= raft::majority_of(best_->replicas.size())) {
+    problems.emplace_back(
+        "There is no leader: most replicas are empty or damaged, and the rest may lack acknowledged writes. See "
+        "`lockstep rebuild --help`.");
+  } else {
+    problems.emplace_back(
+        "There is no leader, and an election is under way. If this lasts, check the network between the replicas.");
+  }
+}
+
+void Overview::explain_replicas(std::vector<Bytes>& problems) const {
+  for (const auto& [address, standing] : survey_) {
+    const bool member =
+        best_ == nullptr || std::ranges::count(best_->replicas, standing.ok() ? standing->address : address) > 0;
+    if (!standing.ok()) {
+      const View cause = from_absl(absl::StripPrefix(standing.status().message(), address + ": "));
+      problems.push_back(
+          member ? fmt::format("Replica {} does not answer ({}). Start it again, on its old directory or an empty one.",
+                               address, cause)
+                 : fmt::format("{} does not answer, and is no replica of this cluster. Correct --log.", address));
+    } else if (best_ != nullptr && standing->cluster != 0 && standing->cluster != best_->cluster) {
+      problems.push_back(
+          fmt::format("{} belongs to cluster {:016x}, not {:016x}. Give it the right directory, or an empty one.",
+                      address, standing->cluster, best_->cluster));
+    } else if (!member) {
+      problems.push_back(
+          fmt::format("{} is no replica of this cluster. Stop it, or run `lockstep replica add`.", address));
+    } else if (leader_ != nullptr && !standing->trusted) {
+      problems.push_back(fmt::format("Replica {} is catching up, at position {}, and does not vote yet.", address,
+                                     standing->last.position));
+    } else if (leader_ != nullptr && std::abs(standing->wall_time - leader_->log_time) > kClockErrorNoted) {
+      problems.push_back(
+          fmt::format("The clock of {} is {:+.1f} s from log time. Set it right: a majority of wrong clocks would "
+                      "expire keys early or late.",
+                      address, static_cast<double>(standing->wall_time - leader_->log_time) / 1000));
+    }
+  }
+}
+
+void Overview::explain_nodes(std::vector<Bytes>& problems) const {
+  std::map<View, std::vector<Bytes>> by_state;
+  std::vector<Bytes> unadmitted;
+  std::vector<Bytes> not_checkpointed;
+  for (const NodeStanding& node : nodes_) {
+    const Bytes& address = node.member.peer_address;
+    (node.admitted ? by_state[state_of(node)] : unadmitted).push_back(address);
+    if (node.holder && (!node.vitals || node.vitals->report.checkpointed < best_->checkpoint_wanted))
+      not_checkpointed.push_back(address);
+  }
+  if (best_->full) {
+    problems.push_back(fmt::format(
+        "The log is full and refuses writes. It trims once most data nodes have checkpointed, and is waiting for {}. "
+        "Bring them back, or drop those that are gone with `lockstep remove-node`.",
+        some_of(not_checkpointed)));
+  }
+  if (room_ && room_->stored_bytes > room_->limit_bytes) {
+    problems.push_back(fmt::format(
+        "The cluster is full: it stores {} of the {} allowed, and refuses writes that add data. Delete keys, or "
+        "restart the smallest nodes with a larger --disk.",
+        rough_size(room_->stored_bytes), rough_size(room_->limit_bytes)));
+  }
+  if (leader_ != nullptr && nodes_.empty()) problems.emplace_back("There is no data node. Start one: `lockstep node`.");
+  const auto note = [&](const std::vector<Bytes>& addresses, View what) {
+    if (!addresses.empty()) problems.push_back(fmt::format("{}: {}", some_of(addresses), what));
+  };
+  note(unadmitted, "waiting to be admitted, which takes a running data node or else every replica.");
+  note(by_state["unreachable"], "not heard from. Restart, or if gone for good run `lockstep remove-node`.");
+  note(by_state["diverged"], "found to differ from the other copies, and fetching a good one. Check the hardware.");
+  note(by_state["catching_up"], "catching up, and answering LOADING until then.");
+  if (leader_ != nullptr)
+    note(by_state["cut_off"], "cut off from the log or far behind it. Check the network and the load.");
+}
+
+std::vector<Bytes> Overview::problems() const {
+  std::vector<Bytes> problems;
+  if (leader_ == nullptr) explain_no_leader(problems);
+  explain_replicas(problems);
+  if (best_ != nullptr) explain_nodes(problems);
+  return problems;
+}
+
+Bytes Overview::json() const {
+  using Json = nlohmann::ordered_json;
+  Json logs = Json::array();
+  for (const auto& [address, standing] : survey_) {
+    Json& log = logs.emplace_back(Json{{"address", address}, {"state", state_of(standing)}});
+    if (!standing.ok()) continue;
+    log.update({{"zone", standing->zone}, {"last", standing->last.position}, {"log_bytes", standing->log_bytes}});
+  }
+  Json nodes = Json::array();
+  for (const NodeStanding& node : nodes_) {
+    const feed::Vitals vitals = node.vitals.value_or(feed::Vitals{});
+    nodes.push_back({{"address", node.member.peer_address},
+                     {"state", state_of(node)},
+                     {"applied", vitals.report.applied},
+                     {"client_address", node.member.client_address},
+                     {"zone", node.member.zone},
+                     {"checkpointed", vitals.report.checkpointed},
+                     {"depth", vitals.depth},
+                     {"memory_bytes", vitals.report.memory_used},
+                     {"disk_bytes", vitals.report.disk_used}});
+  }
+  const auto leader =
+      std::ranges::find_if(survey_, [&](const auto& asked) { return state_of(asked.second) == "leader"; });
+  Json all{{"leader", leader == survey_.end() ? Json() : Json(leader->first)},
+           {"first", best_ == nullptr ? 0 : best_->first},
+           {"commit", commit_},
+           {"logs", std::move(logs)},
+           {"nodes", std::move(nodes)},
+           {"problems", problems()}};
+  if (best_ != nullptr) {
+    all.update({{"cluster", fmt::format("{:016x}", best_->cluster)},
+                {"epoch", best_->term.epoch},
+                {"round", best_->term.round}});
+  }
+  if (room_) all.update({{"stored_bytes", room_->stored_bytes}, {"stored_limit_bytes", room_->limit_bytes}});
+  if (rates_)
+    all.update({{"writes_per_s", rates_->writes}, {"entries_per_s", rates_->entries}, {"bytes_per_s", rates_->bytes}});
+  return all.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+Bytes Overview::text(size_t nodes_max) const {
+  Bytes text;
+  if (best_ != nullptr) {
+    text = fmt::format("cluster {:016x}, {}, term {}.{}\nlog     positions {} to {}, {} of {}\n", best_->cluster,
+                       leader_ != nullptr ? "led by " + leader_->address : "no leader", best_->term.epoch,
+                       best_->term.round, best_->first, commit_, rough_size(best_->log_bytes),
+                       rough_size(best_->retain_bytes));
+    if (room_)
+      text += fmt::format("data    {} of {}\n", rough_size(room_->stored_bytes), rough_size(room_->limit_bytes));
+    if (rates_) {
+      text += fmt::format("rates   {:.0f} writes/s in {:.0f} entries/s, {}/s\n", rates_->writes, rates_->entries,
+                          rough_size(static_cast<uint64_t>(rates_->bytes)));
+    }
+    text += '\n';
+  }
+  std::vector<std::vector<Bytes>> rows{{"REPLICA", "STATE", "BEHIND", "DISK", "ZONE"}};
+  for (const auto& [address, standing] : survey_) {
+    rows.push_back({address, Bytes(state_of(standing))});
+    if (!standing.ok()) continue;
+    rows.back().insert(rows.back().end(), {std::to_string(commit_ - std::min(commit_, standing->last.position)),
+                                           rough_size(standing->log_bytes), standing->zone});
+  }
+  text += table(rows);
+
+  std::vector<const NodeStanding*> shown;
+  std::map<View, size_t> counts;
+  for (const NodeStanding& node : nodes_) {
+    shown.push_back(&node);
+    ++counts[state_of(node)];
+  }
+  if (shown.size() > nodes_max) {
+    std::ranges::sort(shown, std::greater{},
+                      [&](const NodeStanding* node) { return std::pair(state_of(*node) != "serving", lag_of(*node)); });
+    shown.resize(nodes_max);
+  }
+  rows = {{"NODE", "CLIENTS", "STATE", "BEHIND", "MEMORY", "DISK", "DEPTH", "ZONE"}};
+  for (const NodeStanding* node : shown) {
+    rows.push_back({node->member.peer_address, node->member.client_address, Bytes(state_of(*node))});
+    if (!node->vitals) continue;
+    const feed::Report& report = node->vitals->report;
+    rows.back().insert(rows.back().end(),
+                       {std::to_string(lag_of(*node)), rough_size(report.memory_used), rough_size(report.disk_used),
+                        std::to_string(node->vitals->depth), node->member.zone});
+  }
+  if (!shown.empty()) text += '\n' + table(rows);
+  if (shown.size() < nodes_.size()) {
+    std::vector<Bytes> parts;
+    parts.reserve(counts.size());
+    for (const auto& [state, count] : counts) parts.push_back(fmt::format("{} {}", count, state));
+    text += fmt::format("These are the worst of {} nodes: {}. --all lists every one.\n", nodes_.size(),
+                        fmt::join(parts, ", "));
+  }
+  const std::vector<Bytes> wrong = problems();
+  return text + (wrong.empty() ? "\nAll is well.\n" : fmt::format("\n{}\n", fmt::join(wrong, "\n")));
+}
+
+}  // namespace lockstep::log

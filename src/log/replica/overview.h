@@ -1,0 +1,49 @@
+// The cluster at a glance, put together from what each replica says: as JSON, and as text that also explains in plain
+// words what is wrong.
+#pragma once
+
+#include "log/replica/admin.h"
+
+namespace lockstep::log {
+
+class Overview {
+ public:
+  explicit Overview(Survey survey);
+  Overview(const Overview&) = delete;
+  Overview& operator=(const Overview&) = delete;
+
+  bool has_leader() const { return leader_ != nullptr; }
+  // A few serving nodes, the newest release's first. All store the same, so any can say how much.
+  std::vector<raft::Address> nodes_to_ask() const;
+  void set_room(std::optional<Room> room) { room_ = room; }
+  void take_rates_from(const Overview& earlier, Duration elapsed);
+
+  Bytes json() const;
+  // Lists the `nodes_max` nodes that most need attention.
+  Bytes text(size_t nodes_max) const;
+  std::vector<Bytes> problems() const;
+
+ private:
+  struct Rates {
+    double writes = 0;
+    double entries = 0;
+    double bytes = 0;
+  };
+
+  View state_of(const Result<Standing>& replica) const;
+  static View state_of(const NodeStanding& node);
+  Position lag_of(const NodeStanding& node) const;
+  void explain_no_leader(std::vector<Bytes>& problems) const;
+  void explain_replicas(std::vector<Bytes>& problems) const;
+  void explain_nodes(std::vector<Bytes>& problems) const;
+
+  Survey survey_;
+  const Standing* leader_;
+  const Standing* best_;  // the leader, or else the replica with the best log; null if all are empty or silent
+  Position commit_ = 0;
+  std::vector<NodeStanding> nodes_;
+  std::optional<Rates> rates_;
+  std::optional<Room> room_;
+};
+
+}  // namespace lockstep::log

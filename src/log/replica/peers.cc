@@ -1,0 +1,95 @@
+#include "log/replica/peers.h"
+
+#include "common/base/logging.h"
+
+namespace lockstep::log {
+namespace {
+
+constexpr Duration kRedialAfter = 20ms;
+constexpr Duration kStuckAfter = 1s;
+constexpr Duration kComplaintGap = 30s;
+
+}  // namespace
+
+Peers::Peers(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, Task wake)
+    : loop_(loop), endpoint_(endpoint), core_(core), wake_(std::move(wake)) {
+  endpoint_.serve(wire::Service::kRaft, [this](std::unique_ptr<wire::Link> link) {
+    lines_.emplace_back(*this, std::move(link), raft::Address(), false);
+  });
+}
+
+Peers::~Peers() { endpoint_.serve(wire::Service::kRaft, nullptr); }
+
+Peers::Line* Peers::find(View address, bool dialled) {
+  const auto found = std::ranges::find_if(
+      lines_, [&](const Line& line) { return line.dialled == dialled && line.address == address; });
+  return found == lines_.end() ? nullptr : &*found;
+}
+
+Peers::Line* Peers::dial(const raft::Address& address) {
+  const Instant now = loop_.now();
+  Line* line = find(address, true);
+  if (line != nullptr && line->unanswered_since && now - *line->unanswered_since > kStuckAfter) {
+    close(*std::exchange(line, nullptr), {});
+  } else if (line == nullptr && now < redial_at_[address]) {
+    core_.on_requests_lost(address);
+    return nullptr;
+  }
+  if (line == nullptr) {
+    line = &lines_.emplace_back(*this, endpoint_.connect(address, wire::Service::kRaft), address, true);
+    line->channel.send(Packet(Greeting{core_.state().self, core_.state().replicas()}));
+  }
+  if (!line->unanswered_since) line->unanswered_since = now;
+  return line;
+}
+
+void Peers::send(raft::Envelope envelope) {
+  Line* line = envelope.message.asker == 0 ? dial(envelope.to) : find(envelope.to, false);
+  if (line == nullptr) return;
+  for (const raft::Record& record : envelope.records) bytes_sent_ += record.size();
+  line->channel.send(Packet(std::move(envelope.message)), raft::slices_of(envelope.records));
+}
+
+void Peers::close(Line& line, const Status& cause) {
+  if (absl::IsPermissionDenied(cause) && loop_.now() >= complain_at_) {
+    complain_at_ = loop_.now() + kComplaintGap;
+    log_warning("{}", message_of(cause));
+  }
+  wake_();
+  if (line.dialled) {
+    redial_at_[line.address] = loop_.now() + kRedialAfter;
+    core_.on_requests_lost(line.address);
+  } else if (!line.address.empty()) {
+    core_.on_hung_up(line.address);
+  }
+  lines_.remove_if([&](const Line& other) { return &other == &line; });
+}
+
+void Peers::Line::on_piece() {
+  peers.wake_();
+  peers.core_.on_heard(address);
+  channel.send(Packet(Progress{}));
+}
+
+void Peers::Line::on_message(View head, raft::Slice bulk) {
+  auto packet = deserialize<Packet>(head);
+  auto records = raft::parse_records(bulk);
+  if (!packet || !records || std::holds_alternative<Greeting>(*packet) != address.empty())
+    return on_closed(feed::garbled());
+  unanswered_since.reset();
+  if (auto* greeting = std::get_if<Greeting>(&*packet)) {
+    if (greeting->address.empty()) return on_closed(feed::garbled());
+    peers.lines_.remove_if([&](const Line& other) { return !other.dialled && other.address == greeting->address; });
+    address = std::move(greeting->address);
+    peers.redial_at_.erase(address);
+    return;
+  }
+  peers.wake_();
+  if (auto* message = std::get_if<raft::Message>(&*packet)) {
+    peers.core_.receive(address, std::move(*message), std::move(*records));
+  } else {
+    peers.core_.on_heard(address);
+  }
+}
+
+}  // namespace lockstep::log

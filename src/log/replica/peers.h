@@ -1,0 +1,60 @@
+// Carries consensus messages between replicas. Each dials the others for its own requests, and replies on the link by
+// which a request came; so a link that stays silent is known to be stuck, and is dialled again.
+#pragma once
+
+#include <list>
+
+#include "log/feed/channel.h"
+#include "log/raft/core.h"
+
+namespace lockstep::log {
+
+// Opens a link. It tells a replica on an empty directory who its peers are.
+struct Greeting {
+  raft::Address address;
+  std::vector<raft::Address> replicas;
+  FIELDS(address, replicas)
+};
+// Answers each piece of a long message, whose sender would otherwise hear nothing until its end.
+struct Progress {};
+using Packet = std::variant<Greeting, raft::Message, Progress>;
+
+class Peers {
+ public:
+  // `wake` is called before each event is passed to the core.
+  Peers(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, Task wake);
+  ~Peers();
+
+  void send(raft::Envelope envelope);
+  uint64_t bytes_sent() const { return bytes_sent_; }
+
+ private:
+  struct Line final : feed::Channel::Handler {
+    Line(Peers& owner, std::unique_ptr<wire::Link> link, raft::Address peer, bool ours)
+        : peers(owner), address(std::move(peer)), dialled(ours), channel(std::move(link), *this) {}
+    void on_message(View head, raft::Slice bulk) override;
+    void on_closed(const Status& cause) override { peers.close(*this, cause); }
+    void on_piece() override;
+
+    Peers& peers;
+    raft::Address address;  // empty until an accepted link has greeted
+    bool dialled;
+    feed::Channel channel;
+    std::optional<Instant> unanswered_since;
+  };
+
+  Line* find(View address, bool dialled);
+  Line* dial(const raft::Address& address);
+  void close(Line& line, const Status& cause);
+
+  io::Loop& loop_;
+  wire::Endpoint& endpoint_;
+  raft::Core& core_;
+  Task wake_;
+  std::list<Line> lines_;
+  std::map<raft::Address, Instant> redial_at_;
+  Instant complain_at_;
+  uint64_t bytes_sent_ = 0;
+};
+
+}  // namespace lockstep::log

@@ -1,0 +1,118 @@
+#include "log/replica/rebuild.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+namespace lockstep::log {
+namespace {
+
+constexpr Duration kNodesCallWithin = 2s;
+constexpr Duration kPatience = 15s;
+constexpr uint32_t kEpochMargin = 100;  // the lost replicas and absent nodes may know later epochs than any heard of
+
+struct Evidence {
+  std::set<ClusterId> clusters;
+  uint32_t epoch = 0;
+  const std::pair<raft::Address, Result<Standing>>* best_log = nullptr;
+  std::map<raft::Address, const Waiter*> nodes;
+  const Waiter* furthest = nullptr;
+};
+
+Result<Evidence> gather(const Survey& survey) {
+  Evidence found;
+  for (const auto& asked : survey) {
+    const auto& [address, standing] = asked;
+    if (!standing.ok()) {
+      return absl::UnavailableError(fmt::format(
+          "{} does not answer: {}. Start every replica in --log first, on an empty directory if its own is lost",
+          address, message_of(standing.status())));
+    }
+    if (!standing->leader.empty())
+      return failure("the log has a leader, {}, and needs no rebuilding", standing->leader);
+    if (found.best_log == nullptr || standing->last > found.best_log->second->last) found.best_log = &asked;
+    found.clusters.insert(standing->cluster);
+    found.epoch = std::max(found.epoch, standing->term.epoch);
+    for (const Waiter& node : standing->waiters) {
+      found.clusters.insert(node.cluster);
+      found.epoch = std::max({found.epoch, node.epoch, node.bookmark.stamp.term.epoch});
+      found.nodes[node.address] = &node;
+      if (found.furthest == nullptr || node.bookmark.stamp > found.furthest->bookmark.stamp) found.furthest = &node;
+    }
+  }
+  found.clusters.erase(0);
+  if (found.clusters.size() > 1) {
+    return failure("the replicas and nodes belong to different clusters: {:016x}", fmt::join(found.clusters, ", "));
+  }
+  if (found.furthest == nullptr || found.clusters.empty()) {
+    return absl::UnavailableError(
+        "no data node with a copy is in touch. Start the nodes, with these replicas as their --log");
+  }
+  return found;
+}
+
+Bytes describe_risk(const Evidence& found) {
+  std::vector<raft::Address> absent;
+  for (const NodeStanding& node : found.best_log->second->nodes) {
+    if (node.admitted && !found.nodes.contains(node.member.peer_address)) absent.push_back(node.member.peer_address);
+  }
+  return fmt::format(
+      "{} data node(s) are in touch.{}\nAny later write is lost, even if it was acknowledged. There can be one only if "
+      "a node is "
+      "absent, or crashed after the log was lost. An absent node that has such writes will be refused until its "
+      "directory is "
+      "emptied, so first start every node that can be started.\nThe lost replicas must never run again on their old "
+      "directories.\n",
+      found.nodes.size(), absent.empty() ? "" : fmt::format(" These members are not: {}.", fmt::join(absent, ", ")));
+}
+
+// Unavailable if it is too early to tell.
+Result<RebuildPlan> plan_from(const Survey& survey) {
+  const auto found = gather(survey);
+  if (!found.ok()) return found.status();
+  const Standing& best = *found->best_log->second;
+  const Waiter& furthest = *found->furthest;
+  const Position position = furthest.bookmark.stamp.position;
+  RebuildPlan plan{found->best_log->first, {.cluster = *found->clusters.begin(), .epoch = found->epoch + kEpochMargin}};
+  for (const auto& [address, standing] : survey) plan.order.order.replicas.push_back(standing->address);
+
+  const auto its_view = std::ranges::find(best.waiters, furthest.address, &Waiter::address);
+  if (best.cluster != 0 && its_view == best.waiters.end()) {
+    return absl::UnavailableError(fmt::format("the node {} is not in touch with {}", furthest.address, best.address));
+  }
+  if (best.cluster != 0 && its_view->held) {
+    if (position + 1 < best.first) {
+      return failure(
+          "the log begins at position {}, and no node in touch has come further than {}. Start the other nodes",
+          best.first, position);
+    }
+    plan.account = fmt::format("The log of {} is kept, through position {}. It has all that any node in touch has.\n",
+                               best.address, best.last.position);
+  } else {
+    if (furthest.checkpointed < position) {
+      return absl::UnavailableError(fmt::format("the node {} is still saving what it has applied", furthest.address));
+    }
+    plan.order.base = {furthest.bookmark.stamp, furthest.bookmark.time, {.rebuilds = best.rebuilds}};
+    plan.account = fmt::format(
+        "The data of the node {} is kept, as of position {}. No surviving log reaches that far. Nodes that are "
+        "behind it will copy from a peer.\n",
+        furthest.address, position);
+  }
+  plan.account += describe_risk(*found);
+  return plan;
+}
+
+}  // namespace
+
+void plan_rebuild(io::Loop& loop, Admin& admin, Callback<void(Result<RebuildPlan>)> done) {
+  admin.survey_until(loop.now() + kPatience, [&loop, settled_at = loop.now() + kNodesCallWithin,
+                                              done = std::move(done)](const Survey& survey, bool last) mutable {
+    Result<RebuildPlan> plan = plan_from(survey);
+    if (plan.ok() ? loop.now() < settled_at : absl::IsUnavailable(plan.status()) && !last) return false;
+    done(std::move(plan));
+    return true;
+  });
+}
+
+}  // namespace lockstep::log

@@ -1,0 +1,137 @@
+#include "log/replica/scan.h"
+
+#include <algorithm>
+
+namespace lockstep::log {
+namespace {
+
+constexpr size_t kExtentBytes = 512 * kKiB;
+
+class Scanner {
+ public:
+  Scanner(Contents& contents, Visitor<void(const raft::Record&)> visit) : contents_(contents), visit_(visit) {}
+
+  // Takes the frames that continue the log. Any other good frame proves that something before it was lost.
+  void read(ClusterId cluster, uint64_t segment, const raft::Slice& bytes, size_t offset) {
+    for (size_t expected = offset; offset < bytes.bytes.size();) {
+      const auto frame = parse_frame({bytes.owner, bytes.bytes.substr(offset)}, cluster, segment);
+      if (frame && contents_.damage.empty() && (offset != expected || !continues_log(*frame))) {
+        contents_.damage = fmt::format("what follows position {} in segment {} is damaged",
+                                       contents_.log.last().position, contents_.end.segment);
+      }
+      if (frame && contents_.damage.empty()) {
+        take(*frame, offset);
+        expected = offset + frame->bytes();
+      } else if (frame) {
+        beyond_damage_ = std::max(beyond_damage_, {frame->records.back().stamp});
+      }
+      offset += frame ? frame->bytes() : io::kBlockBytes;
+    }
+  }
+  std::optional<raft::Stamp> beyond_damage() const { return beyond_damage_; }
+
+ private:
+  bool continues_log(const Frame& frame) const {
+    const raft::Log& log = contents_.log;
+    const Position first = frame.records.front().position();
+    return (contents_.last_checksum == 0 || frame.previous == contents_.last_checksum) &&
+           first > log.base().stamp.position && first <= log.last().position + 1;
+  }
+
+  void take(const Frame& frame, size_t offset) {
+    raft::Log& log = contents_.log;
+    const Position first = frame.records.front().position();
+    if (first <= log.last().position) log.drop_from(first);
+    for (const raft::Record& record : frame.records) {
+      visit_(record);
+      log.append(record);
+    }
+    log.evict(0, log.last().position);
+    contents_.extents.add(frame, offset);
+    contents_.last_checksum = frame.checksum();
+    contents_.end = {frame.segment, offset + frame.bytes()};
+  }
+
+  Contents& contents_;
+  Visitor<void(const raft::Record&)> visit_;
+  std::optional<raft::Stamp> beyond_damage_;
+};
+
+}  // namespace
+
+void Extents::add(const Frame& frame, uint64_t offset) {
+  const Position first = frame.records.front().position();
+  const Position end = frame.records.back().position() + 1;
+  while (!extents_.empty() && extents_.back().first >= first) extents_.pop_back();
+  if (!extents_.empty()) {
+    Extent& last = extents_.back();
+    if (last.end == first && last.place.segment == frame.segment && last.place.offset + last.bytes == offset &&
+        last.bytes + frame.bytes() <= kExtentBytes) {
+      last.end = end;
+      last.bytes += frame.bytes();
+      return;
+    }
+    last.end = first;
+  }
+  extents_.push_back({first, end, {frame.segment, offset}, frame.bytes()});
+}
+
+const Extents::Extent* Extents::find(Position position) const {
+  const auto found = std::ranges::upper_bound(extents_, position, {}, &Extent::end);
+  return found != extents_.end() && found->first <= position ? &*found : nullptr;
+}
+
+const Extents::Extent* Extents::first_after_segment(uint64_t segment) const {
+  const auto found =
+      std::ranges::upper_bound(extents_, segment, {}, [](const Extent& extent) { return extent.place.segment; });
+  return found == extents_.end() ? nullptr : &*found;
+}
+
+void Extents::drop_through(Position position) {
+  while (!extents_.empty() && extents_.front().first <= position) extents_.pop_front();
+}
+
+Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::Record&)> visit) {
+  Contents contents;
+  const auto names = disk.list(directory);
+  if (!names.ok()) return names.status();
+  for (const Bytes& name : *names) {
+    if (const auto number = segment_number(name)) contents.unused.push_back(*number);
+  }
+  auto root = read_root(disk, directory);
+  if (absl::IsNotFound(root.status())) return contents;
+  if (!root.ok() && !absl::IsDataLoss(root.status())) return root.status();
+  contents.root = root.value_or(Root{});
+  contents.log = raft::Log(contents.root.base);
+  const Place start = contents.end = contents.root.start;
+  if (!root.ok()) {
+    contents.damage = message_of(root.status());
+  } else if (std::ranges::count(contents.unused, start.segment) == 0) {
+    contents.damage = fmt::format("segment {} is missing", start.segment);
+  }
+  const auto hard_state_file = disk.open(hard_state_path(directory), io::Access::kDirect);
+  auto saved = hard_state_file.ok() ? read_hard_state(**hard_state_file) : std::nullopt;
+  if (saved && root.ok() && saved->cluster != root->cluster) saved.reset();
+  contents.saved = saved.value_or(SavedHardState{.cluster = contents.root.cluster});
+
+  Scanner scanner(contents, visit);
+  for (const uint64_t segment : contents.unused) {
+    if (segment < start.segment) continue;
+    const auto file = disk.open(segment_path(directory, segment), io::Access::kDirect);
+    if (!file.ok()) return file.status();
+    const auto bytes = read_blocks(**file, 0, (*file)->size());
+    if (!bytes.ok()) return bytes.status();
+    scanner.read(contents.saved.cluster, segment, *bytes, segment == start.segment ? start.offset : 0);
+    if (contents.end.segment == segment) contents.segments.push_back(segment);
+  }
+  std::erase_if(contents.unused,
+                [&](uint64_t segment) { return std::ranges::binary_search(contents.segments, segment); });
+  contents.reached = scanner.beyond_damage().value_or(raft::kAnyStamp);
+  if (!saved && contents.damage.empty()) {
+    contents.damage = "the hard state is damaged or missing";
+    contents.reached = contents.log.last();
+  }
+  return contents;
+}
+
+}  // namespace lockstep::log

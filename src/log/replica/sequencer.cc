@@ -1,0 +1,115 @@
+#include "log/replica/sequencer.h"
+
+#include "common/base/logging.h"
+#include "log/feed/runs.h"
+
+namespace lockstep::log {
+namespace {
+
+constexpr size_t kEntryBytesEnough = 256 * kKiB;
+constexpr size_t kGatheredBytesMax = 2 * kMiB;  // past it, the children are not read
+constexpr size_t kBacklogBytesMax = 8 * kMiB;   // past it, proposals gather
+// While an entry is uncommitted the next waits for about the time that a commit takes, and at least this. But far
+// replicas need several in flight, so never for longer than `kEntrySpacingMax`.
+constexpr Duration kOverlapAfterMin = 1ms;
+constexpr Duration kSlowDiskAfter = 300ms;
+
+}  // namespace
+
+Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, const Options& options, Task wake)
+    : core_(core),
+      census_(census),
+      wake_(std::move(wake)),
+      term_(core.state().term()),
+      member_manager_(core, storage, census, options) {}
+
+void Sequencer::submit(raft::Slice runs) {
+  dropped_ |= member_manager_.outlook().full;
+  const std::optional<size_t> count = feed::count_proposals(runs.bytes);
+  if (dropped_ || !count) return;
+  proposals_ += *count;
+  gathered_bytes_ += runs.bytes.size();
+  gathered_.push_back(std::move(runs));
+  wake_();
+}
+
+uint64_t Sequencer::ask(bool urgent) {
+  wake_();
+  return leader() != nullptr ? leader()->request_round(urgent) : UINT64_MAX;
+}
+
+void Sequencer::report(const feed::Vitals& vitals) {
+  if (leader() != nullptr) member_manager_.on_report(vitals);
+  census_.hear(vitals, core_.state().now.steady);
+}
+
+void Sequencer::enroll(const feed::Register& registration) {
+  wake_();
+  if (leader() != nullptr && !leader()->handing_over()) member_manager_.enroll(registration);
+}
+
+bool Sequencer::congested() const { return gathered_bytes_ > kGatheredBytesMax; }
+
+void Sequencer::append_entry() {
+  std::vector<raft::Slice> body;
+  size_t bytes = 0;
+  for (; !gathered_.empty() && (body.empty() || bytes + gathered_.front().bytes.size() <= 2 * kEntryBytesEnough);
+       gathered_.pop_front()) {
+    bytes += gathered_.front().bytes.size();
+    body.push_back(std::move(gathered_.front()));
+  }
+  gathered_bytes_ -= bytes;
+  appended_ = leader()->append(body);
+  appended_at_ = core_.state().now.steady;
+  crowded_ = body.size() > 1;
+  if (!timed_) timed_.emplace(appended_, appended_at_);
+}
+
+Instant Sequencer::deadline() const {
+  if (gathered_.empty() || leader()->handing_over() || leader()->backlog_bytes() >= kBacklogBytesMax)
+    return Instant::max();
+  if (gathered_bytes_ >= kEntryBytesEnough) return Instant();
+  Duration spacing = crowded_ || gathered_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members) : 0us;
+  if (appended_ > core_.log().commit()) spacing = std::max({spacing, commit_time_, kOverlapAfterMin});
+  return appended_at_ + std::min(spacing, feed::kEntrySpacingMax);
+}
+
+void Sequencer::work() {
+  member_manager_.work();
+  if (dropped_ && !member_manager_.outlook().full) {
+    dropped_ = false;
+    reopened_ = true;
+  }
+  if (timed_ && timed_->first <= core_.log().commit()) {
+    commit_time_ +=
+        (std::min(core_.state().now.steady - timed_->second, 2 * feed::kEntrySpacingMax) - commit_time_) / 8;
+    timed_.reset();
+  }
+  while (deadline() <= core_.state().now.steady) append_entry();
+  yield_if_disk_is_slow();
+  if (!std::exchange(yielding_, leader()->yields_for_limping()) && yielding_)
+    log_warning("this replica stalls much more often than another, so that one should lead");
+}
+
+// The followers have committed everything, and writes wait for this disk alone.
+void Sequencer::yield_if_disk_is_slow() {
+  const Instant now = core_.state().now.steady;
+  const bool holding_up =
+      leader()->backlog_bytes() >= kBacklogBytesMax && core_.log().commit() == core_.log().last().position;
+  if (!holding_up) held_up_at_ = now;
+  if (now - held_up_at_ < kSlowDiskAfter || leader()->handing_over()) return;
+  log_warning("this disk is much slower than the other replicas', so another should lead");
+  leader()->hand_over();
+}
+
+std::optional<feed::Answer> Sequencer::take_answer() {
+  const raft::Confirmation confirmed = member_manager_.vouch_for(leader()->confirmed());
+  if (std::exchange(answered_, confirmed.round) == confirmed.round) return std::nullopt;
+  return feed::Answer{.ask = confirmed.round,
+                      .commit = confirmed.commit,
+                      .time = confirmed.time,
+                      .outlook = member_manager_.outlook(),
+                      .present = confirmed.present};
+}
+
+}  // namespace lockstep::log

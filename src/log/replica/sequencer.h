@@ -1,0 +1,56 @@
+// The root of the tree, on the leader: it turns the proposals that have gathered into entries, and barriers into
+// rounds of heartbeats.
+#pragma once
+
+#include "log/feed/uplink.h"
+#include "log/replica/member_manager.h"
+
+namespace lockstep::log {
+
+class Sequencer final : public feed::Upward {
+ public:
+  // `wake` asks for `work` to be called in this turn.
+  Sequencer(raft::Core& core, const Storage& storage, Census& census, const Options& options, Task wake);
+
+  void submit(raft::Slice runs) override;
+  uint64_t ask(bool urgent) override;
+  void report(const feed::Vitals& vitals) override;
+  void enroll(const feed::Register& registration) override;
+  bool is_root() const override { return true; }
+  bool congested() const override;
+
+  void work();
+  Instant deadline() const;
+  std::optional<feed::Answer> take_answer();
+  bool take_reopened() { return std::exchange(reopened_, false); }  // it has dropped proposals, and takes them again
+
+  raft::Term term() const { return term_; }
+  MemberManager& member_manager() { return member_manager_; }
+  uint64_t proposals() const { return proposals_; }
+
+ private:
+  raft::Leader* leader() const { return core_.state().term() == term_ ? core_.leader() : nullptr; }
+  void append_entry();
+  void yield_if_disk_is_slow();
+
+  raft::Core& core_;
+  Census& census_;
+  Task wake_;
+  raft::Term term_;
+  MemberManager member_manager_;
+  std::deque<raft::Slice> gathered_;
+  size_t gathered_bytes_ = 0;
+  Position appended_ = 0;
+  Instant appended_at_;
+  bool crowded_ = false;                               // the last entry joined several senders' runs
+  std::optional<std::pair<Position, Instant>> timed_;  // an uncommitted entry
+  Duration commit_time_{};                             // a running mean
+  Instant held_up_at_;
+  uint64_t answered_ = 0;
+  bool yielding_ = false;
+  bool dropped_ = false;
+  bool reopened_ = false;
+  uint64_t proposals_ = 0;
+};
+
+}  // namespace lockstep::log

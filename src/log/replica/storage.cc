@@ -1,0 +1,272 @@
+#include "log/replica/storage.h"
+
+#include <algorithm>
+
+#include "common/base/logging.h"
+
+namespace lockstep::log {
+namespace {
+
+constexpr size_t kFrameBytesEnough = 2 * kMiB;
+constexpr size_t kBufferBytes = 1 * kMiB;
+constexpr Duration kPrepareRetry = 1s;
+
+// Overwriting blocks that exist spares each fdatasync the file system's journal.
+Status fill_with_zeros(io::File& file, size_t bytes) {
+  if (file.size() > bytes) RETURN_IF_ERROR(file.resize(bytes));
+  const Blocks zeros(256 * kKiB);
+  for (size_t offset = file.size() / io::kBlockBytes * io::kBlockBytes; offset < bytes; offset += zeros.span().size()) {
+    RETURN_IF_ERROR(file.write(offset, zeros.slice().bytes.substr(0, bytes - offset)));
+  }
+  return file.sync();
+}
+
+Result<raft::Records> read_extent(io::File& file, ClusterId cluster, const Extents::Extent& extent, Position from) {
+  auto rest = read_blocks(file, extent.place.offset, extent.bytes);
+  if (!rest.ok()) return rest.status();
+  raft::Records records;
+  while (from < extent.end) {
+    auto frame = parse_frame(*rest, cluster, extent.place.segment);
+    if (!frame) return absl::DataLossError(fmt::format("segment {} is damaged", extent.place.segment));
+    rest->bytes.remove_prefix(frame->bytes());
+    for (raft::Record& record : frame->records) {
+      if (record.position() != from || from == extent.end) continue;
+      records.push_back(std::move(record));
+      ++from;
+    }
+  }
+  return records;
+}
+
+}  // namespace
+
+Storage::Storage(io::Env& env, Bytes directory, size_t segment_bytes, Callback<void(size_t)> on_synced)
+    : env_(env),
+      directory_(std::move(directory)),
+      segment_bytes_(segment_bytes / io::kBlockBytes * io::kBlockBytes),
+      on_synced_(std::move(on_synced)),
+      buffer_(std::min(kBufferBytes, segment_bytes_)),
+      writer_(env.loop.worker("log-write", io::Urgency::kPrompt)),
+      reader_(env.loop.worker("log-read", io::Urgency::kPrompt)),
+      keeper_(env.loop.worker("log-segments", io::Urgency::kPrompt)) {}
+
+Status Storage::remove_segments(std::span<const uint64_t> numbers) {
+  for (const uint64_t number : numbers) RETURN_IF_ERROR(env_.disk.remove(segment_path(directory_, number)));
+  return env_.disk.sync_directory(directory_);
+}
+
+Result<std::optional<Storage::Stored>> Storage::open() {
+  auto contents = scan(env_.disk, directory_, [](const raft::Record&) {});
+  if (!contents.ok()) return contents.status();
+  const bool damaged = !contents->damage.empty();
+  lost_ = damaged ? std::max(contents->saved.hard_state.lost, {contents->reached}) : std::nullopt;
+  if (damaged) log_warning("{}: {}; the other replicas will repair it", directory_, contents->damage);
+  if (contents->root.cluster == 0) return std::nullopt;
+  RETURN_IF_ERROR(adopt(*contents));
+  return Stored{contents->saved.hard_state, std::move(contents->log)};
+}
+
+Status Storage::adopt(Contents& contents) {
+  io::Disk& disk = env_.disk;
+  cluster_ = contents.saved.cluster = contents.root.cluster;
+  const auto open_or_create = [&](const Bytes& path) {
+    auto file = disk.open(path, io::Access::kDirect);
+    return absl::IsNotFound(file.status()) ? disk.create(path, io::Access::kDirect) : std::move(file);
+  };
+  auto hard_state_file = open_or_create(hard_state_path(directory_));
+  if (!hard_state_file.ok()) return hard_state_file.status();
+  hard_state_file_ = std::move(*hard_state_file);
+  const bool damaged = !contents.damage.empty();
+  contents.saved.hard_state.lost = std::max(contents.saved.hard_state.lost, lost_);
+  hard_states_ = ++contents.saved.count;
+  RETURN_IF_ERROR(write_hard_state(*hard_state_file_, contents.saved));
+
+  if (contents.segments.empty()) contents.segments.push_back(contents.end.segment);
+  for (const uint64_t number : contents.segments) {
+    auto file = open_or_create(segment_path(directory_, number));
+    if (!file.ok()) return file.status();
+    const uint64_t size = (*file)->size();
+    segments_.push_back({number, std::move(*file), size});
+  }
+  offset_ = contents.end.offset;
+  last_checksum_ = contents.last_checksum;
+  extents_ = std::move(contents.extents);
+  Segment& last = segments_.back();
+  if (damaged) RETURN_IF_ERROR(last.file->resize(last.size = offset_));
+  RETURN_IF_ERROR(last.file->sync());  // the process before may have died between its write and its fsync
+  highest_number_ = std::max(last.number, contents.unused.empty() ? 0 : contents.unused.back());
+  if (!damaged && !contents.unused.empty()) {
+    recyclable_ = {contents.unused.back()};
+    contents.unused.pop_back();
+  }
+  RETURN_IF_ERROR(remove_segments(contents.unused));
+  prepare_spare();
+  return {};
+}
+
+Result<Storage::Stored> Storage::format(ClusterId cluster, raft::Base base) {
+  const auto names = env_.disk.list(directory_);
+  if (!names.ok()) return names.status();
+  Contents contents;
+  for (const Bytes& name : *names) {
+    if (const auto number = segment_number(name)) contents.unused.push_back(*number);
+  }
+  contents.end = {contents.unused.empty() ? 1 : contents.unused.back() + 1, 0};
+  contents.root = {.cluster = cluster, .base = std::move(base), .start = contents.end};
+  lost_ = lost_.value_or(raft::kAnyStamp);
+  const auto hard_state_file = env_.disk.create(hard_state_path(directory_), io::Access::kDirect);
+  if (!hard_state_file.ok()) return hard_state_file.status();
+  RETURN_IF_ERROR(fill_with_zeros(**hard_state_file, 2 * io::kBlockBytes));
+  RETURN_IF_ERROR(adopt(contents));
+  RETURN_IF_ERROR(write_root(env_.disk, directory_, contents.root));
+  return Stored{contents.saved.hard_state, raft::Log(std::move(contents.root.base))};
+}
+
+void Storage::run_or_stop(io::Worker& worker, Job job, Task done) {
+  auto outcome = std::make_shared<Status>();
+  worker.run([outcome, job = std::move(job)]() mutable { *outcome = job(); },
+             [this, outcome, done = std::move(done)]() mutable {
+               if (outcome->ok()) return done();
+               log_error("the log cannot be written, so this replica stops: {}", message_of(*outcome));
+               env_.loop.stop(1);
+             });
+}
+
+void Storage::write(std::vector<raft::Write> writes) {
+  std::ranges::move(writes, std::back_inserter(queue_));
+  write_next();
+}
+
+void Storage::write_next() {
+  if (writing_ || queue_.empty()) return;
+  writing_ = true;
+  if (std::holds_alternative<raft::Record>(queue_.front())) return write_records();
+  const raft::Write write = std::move(queue_.front());
+  queue_.pop_front();
+  if (const auto* hard_state = std::get_if<raft::HardState>(&write)) {
+    const SavedHardState saved{.cluster = cluster_, .count = ++hard_states_, .hard_state = *hard_state};
+    run_or_stop(
+        *writer_, [this, saved] { return write_hard_state(*hard_state_file_, saved); }, [this] { finish_write(1); });
+  } else {
+    extents_.clear();
+    move_root(std::get<raft::Base>(write), {segments_.back().number, offset_}, [this] { finish_write(1); });
+  }
+}
+
+void Storage::write_records() {
+  auto frame = std::make_shared<Frame>(Frame{.cluster = cluster_, .previous = last_checksum_});
+  raft::Records& records = frame->records;
+  for (size_t bytes = 0; !queue_.empty() && bytes < std::min(kFrameBytesEnough, segment_bytes_ / 2);
+       queue_.pop_front()) {
+    auto* record = std::get_if<raft::Record>(&queue_.front());
+    if (record == nullptr || (!records.empty() && record->position() != records.back().position() + 1)) break;
+    bytes += record->size();
+    records.push_back(std::move(*record));
+  }
+  // Without a spare the segment grows, which is slower than overwriting but faster than waiting.
+  if (spare_ && offset_ + frame->bytes() > segments_.back().size) {
+    segments_.push_back(*std::exchange(spare_, std::nullopt));
+    offset_ = 0;
+  }
+  Segment& segment = segments_.back();
+  frame->segment = segment.number;
+  last_checksum_ = frame->checksum();
+  const uint64_t offset = std::exchange(offset_, offset_ + frame->bytes());
+  segment.size = std::max(segment.size, offset_);
+  run_or_stop(
+      *writer_, [this, file = segment.file, offset, frame] { return write_frame(*file, offset, *frame, buffer_); },
+      [this, offset, frame] {
+        extents_.add(*frame, offset);
+        finish_write(frame->records.size());
+      });
+  prepare_spare();
+}
+
+void Storage::finish_write(size_t count) {
+  writing_ = false;
+  write_next();
+  on_synced_(count);
+}
+
+void Storage::prepare_spare() {
+  if (spare_ || preparing_ || env_.loop.now() < prepare_after_) return;
+  preparing_ = true;
+  const uint64_t number = ++highest_number_;
+  const Bytes recycled = recyclable_.empty() ? Bytes() : segment_path(directory_, recyclable_.back());
+  if (!recyclable_.empty()) recyclable_.pop_back();
+  auto file = std::make_shared<Result<std::unique_ptr<io::File>>>();
+  const auto prepare = [&disk = env_.disk, directory = directory_, bytes = segment_bytes_, recycled,
+                        path = segment_path(directory_, number)]() -> Result<std::unique_ptr<io::File>> {
+    if (!recycled.empty()) RETURN_IF_ERROR(disk.rename(recycled, path));
+    auto made = recycled.empty() ? disk.create(path, io::Access::kDirect) : disk.open(path, io::Access::kDirect);
+    if (!made.ok()) return made.status();
+    RETURN_IF_ERROR(fill_with_zeros(**made, bytes));
+    RETURN_IF_ERROR(disk.sync_directory(directory));
+    return made;
+  };
+  keeper_->run([file, prepare] { *file = prepare(); },
+               [this, file, number] {
+                 preparing_ = false;
+                 if (file->ok()) {
+                   spare_ = {number, std::move(**file), segment_bytes_};
+                   return;
+                 }
+                 log_warning("cannot prepare a log segment: {}", message_of(file->status()));
+                 env_.disk.remove(segment_path(directory_, number)).IgnoreError();  // it may not have been made
+                 prepare_after_ = env_.loop.now() + kPrepareRetry;
+               });
+}
+
+void Storage::read(Position from, Callback<void(Result<raft::Records>)> done) {
+  const Extents::Extent* extent = extents_.find(from);
+  if (extent == nullptr) return reader_->run([] {}, [done = std::move(done)]() mutable { done(raft::Records()); });
+  const uint64_t number = extent->place.segment;
+  auto records = std::make_shared<Result<raft::Records>>();
+  reader_->run([records, file = std::ranges::find(segments_, number, &Segment::number)->file, cluster = cluster_,
+                extent = *extent, from] { *records = read_extent(*file, cluster, extent, from); },
+               [this, records, number, done = std::move(done)]() mutable {
+                 const bool recycled_meanwhile = number < segments_.front().number;
+                 done(recycled_meanwhile && !records->ok() ? raft::Records() : std::move(*records));
+               });
+}
+
+uint64_t Storage::bytes_from(Position position) const {
+  const Extents::Extent* extent = extents_.find(position);
+  if (extent == nullptr && position != 0) return 0;
+  uint64_t bytes = offset_;
+  for (const Segment& segment : segments_) {
+    const bool needed = extent == nullptr || segment.number >= extent->place.segment;
+    if (needed && &segment != &segments_.back()) bytes += segment.size;
+  }
+  return bytes;
+}
+
+std::optional<Position> Storage::next_trim() const {
+  const Extents::Extent* kept = extents_.first_after_segment(segments_.front().number);
+  return kept == nullptr ? std::nullopt : std::optional(kept->first - 1);
+}
+
+void Storage::trim(const raft::Base& base) {
+  const Place start = extents_.find(base.stamp.position + 1)->place;
+  extents_.drop_through(base.stamp.position);
+  move_root(base, start, [] {});
+}
+
+void Storage::move_root(const raft::Base& base, Place start, Task done) {
+  std::vector<uint64_t> freed;
+  for (; segments_.front().number < start.segment; segments_.pop_front()) freed.push_back(segments_.front().number);
+  // The keeper runs its jobs in order, so it renames this file only once the new root is durable.
+  if (recyclable_.empty() && !freed.empty()) {
+    recyclable_.push_back(freed.back());
+    freed.pop_back();
+  }
+  run_or_stop(
+      *keeper_,
+      [this, freed, root = Root{.cluster = cluster_, .base = base, .start = start}] {
+        RETURN_IF_ERROR(write_root(env_.disk, directory_, root));
+        return freed.empty() ? Status() : remove_segments(freed);
+      },
+      std::move(done));
+}
+
+}  // namespace lockstep::log

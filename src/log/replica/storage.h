@@ -1,0 +1,83 @@
+// A replica's directory while it runs: group commit, reading old entries, and recycling trimmed segments. Only `open`
+// and `format` block. A failed write or fsync stops the process, since what the disk holds is then unknown.
+#pragma once
+
+#include "common/io/env.h"
+#include "log/raft/state.h"
+#include "log/replica/scan.h"
+
+namespace lockstep::log {
+
+class Storage {
+ public:
+  struct Stored {
+    raft::HardState hard_state;
+    raft::Log log;
+  };
+
+  // `on_synced` is told how many more writes are durable.
+  Storage(io::Env& env, Bytes directory, size_t segment_bytes, Callback<void(size_t)> on_synced);
+
+  // Cuts the log at a torn tail or at damage. Nothing, if the directory holds no replica yet.
+  Result<std::optional<Stored>> open();
+  // Replaces whatever the directory holds by an empty log.
+  Result<Stored> format(ClusterId cluster, raft::Base base);
+  ClusterId cluster() const { return cluster_; }
+
+  // The caller bounds what is queued. All that gathers during one fsync shares the next.
+  void write(std::vector<raft::Write> writes);
+  // Some records, from that position on; none if it is not on disk. An error means that the disk is damaged.
+  void read(Position from, Callback<void(Result<raft::Records>)> done);
+
+  uint64_t bytes_from(Position position) const;  // in the segments that it and later entries need
+  uint64_t bytes() const { return bytes_from(0); }
+  // The position through which to trim to free the oldest segment, unless that is the one being written.
+  std::optional<Position> next_trim() const;
+  void trim(const raft::Base& base);  // at that position
+
+ private:
+  struct Segment {
+    uint64_t number = 0;
+    std::shared_ptr<io::File> file;
+    uint64_t size = 0;
+  };
+  using Job = Callback<Status()>;
+
+  Status adopt(Contents& contents);
+  Status remove_segments(std::span<const uint64_t> numbers);
+  void run_or_stop(io::Worker& worker, Job job, Task done);
+  void write_next();
+  void write_records();
+  void finish_write(size_t count);
+  void move_root(const raft::Base& base, Place start, Task done);
+  void prepare_spare();
+
+  io::Env& env_;
+  Bytes directory_;
+  size_t segment_bytes_;
+  Callback<void(size_t)> on_synced_;
+  ClusterId cluster_ = 0;
+  std::optional<raft::Stamp> lost_;  // to damage found by `open`
+
+  std::unique_ptr<io::File> hard_state_file_;
+  uint64_t hard_states_ = 0;
+  std::deque<Segment> segments_;
+  uint64_t offset_ = 0;  // in the last of them
+  uint64_t last_checksum_ = 0;
+  Extents extents_;
+  std::optional<Segment> spare_;
+  bool preparing_ = false;
+  Instant prepare_after_;
+  uint64_t highest_number_ = 0;
+  std::vector<uint64_t> recyclable_;
+
+  std::deque<raft::Write> queue_;
+  bool writing_ = false;
+  Blocks buffer_;
+  // Last, so that their jobs end before what those use.
+  std::unique_ptr<io::Worker> writer_;
+  std::unique_ptr<io::Worker> reader_;
+  std::unique_ptr<io::Worker> keeper_;
+};
+
+}  // namespace lockstep::log

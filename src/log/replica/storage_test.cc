@@ -1,0 +1,151 @@
+#include "log/replica/storage.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "common/io/files.h"
+#include "common/io/system.h"
+#include "log/replica/inspect.h"
+#include "sim/world.h"
+#include "testing/quiet.h"
+
+namespace lockstep::log {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr View kDirectory = "/log";
+constexpr size_t kSegmentBytes = 64 * kKiB;
+
+struct Program {
+  explicit Program(io::Env& env)
+      : storage(env, Bytes(kDirectory), kSegmentBytes, [this](size_t count) { synced += count; }) {
+    CHECK(env.disk.make_directory(kDirectory).ok());
+    stored = *storage.open();
+    if (!stored) stored = *storage.format(7, {});
+  }
+
+  Storage storage;
+  std::optional<Storage::Stored> stored;
+  size_t synced = 0;
+};
+
+class Rig {
+ public:
+  explicit Rig(uint64_t seed) : world(seed) {
+    lockstep::testing::quiet_logs();
+    machine.boot([](io::Env& env) { return std::make_unique<Program>(env); });
+  }
+
+  Program& program() { return *machine.program<Program>(); }
+  raft::Record write(Position position, uint32_t round, size_t bytes) {
+    const raft::Slice body = raft::Slice::of(Bytes(bytes, 'x'));
+    raft::Record record = raft::make_record({{1, round}, position}, 0, world.rng()(), {}, std::span(&body, 1));
+    program().storage.write({record});
+    return record;
+  }
+  void write_synced(Position count) {
+    for (Position position = 1; position <= count; ++position) {
+      write(position, 0, 5000);
+      world.run_for(5ms);
+    }
+  }
+  std::vector<uint64_t> checksums_on_disk() {
+    std::vector<uint64_t> checksums;
+    const raft::Log& log = program().stored->log;
+    for (Position next = log.base().stamp.position + 1; next <= log.last().position;) {
+      std::optional<raft::Records> read;
+      program().storage.read(next, [&](const Result<raft::Records>& records) { read = *records; });
+      CHECK(world.run_until([&] { return read.has_value(); }, 1s) && !read->empty());
+      for (const raft::Record& record : *read) checksums.push_back(record.checksum);
+      next += read->size();
+    }
+    return checksums;
+  }
+
+  sim::World world;
+  sim::Machine& machine = world.add_machine("log");
+};
+
+// After any crash the log is as it was after some write no earlier than the last synced one, and is not called damaged.
+TEST(Storage, ACrashLosesOnlyWhatWasNotSynced) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    Rig rig(seed);
+    Rng& rng = rig.world.rng();
+    std::vector<uint64_t> log;  // checksums, from position 1
+    uint32_t round = 0;
+    for (int life = 0; life < 5; ++life) {
+      Storage& storage = rig.program().storage;
+      std::vector<std::vector<uint64_t>> versions{log};
+      Position fixed = log.size();  // never replaced, so it may be trimmed
+      for (size_t writes = rng.below(40); writes > 0; --writes) {
+        if (rng.chance(0.1) && log.size() > fixed) {
+          log.resize(fixed + rng.below(log.size() - fixed));
+          ++round;
+        }
+        log.push_back(rig.write(log.size() + 1, round, rng.below(rng.chance(0.05) ? 100'000 : 6000)).checksum);
+        versions.push_back(log);
+        rig.world.run_for(rig.world.between(0us, 1ms));
+        if (const auto trim = storage.next_trim(); trim && *trim <= fixed && rng.chance(0.2))
+          storage.trim({{{1, 0}, *trim}});
+      }
+      const size_t synced = rig.program().synced;
+      rng.chance(0.7) ? rig.machine.power_off() : rig.machine.kill();
+      ASSERT_EQ(inspect(rig.machine.disk(), kDirectory, false, [](View) {})->damage, "") << seed;
+      rig.machine.start();
+      const Position base = rig.program().stored->log.base().stamp.position;
+      const std::vector<uint64_t> found = rig.checksums_on_disk();
+      const auto version = std::ranges::find_if(versions.begin() + synced, versions.end(), [&](const auto& one) {
+        return std::ranges::equal(std::span(one).subspan(base), found);
+      });
+      ASSERT_NE(version, versions.end()) << seed;
+      log = *version;
+    }
+  }
+}
+
+TEST(Storage, DamageInTheMiddleIsToldFromATornTail) {
+  Rig rig(1);
+  rig.program().storage.write({raft::HardState{}});
+  rig.write_synced(30);
+  rig.machine.kill();
+  const Contents whole = *scan(rig.machine.disk(), kDirectory, [](const raft::Record&) {});
+  const sim::DiskImage image = rig.machine.disk().copy();
+
+  rig.machine.disk().flip_bit(segment_path(kDirectory, whole.end.segment), whole.end.offset - 4096);
+  rig.machine.start();
+  EXPECT_EQ(rig.program().stored->log.last().position, 29);
+  EXPECT_EQ(rig.program().stored->hard_state.lost, std::nullopt);
+
+  rig.machine.kill();
+  rig.machine.disk().restore(image);
+  const Extents::Extent middle = *whole.extents.find(15);
+  rig.machine.disk().flip_bit(segment_path(kDirectory, middle.place.segment), middle.place.offset + 200);
+  for (int starts = 0; starts < 2; ++starts) {
+    rig.machine.restart();
+    EXPECT_EQ(rig.program().stored->log.last().position, middle.first - 1);
+    EXPECT_EQ(rig.program().stored->hard_state.lost, whole.log.last());
+  }
+}
+
+TEST(Storage, ALaterFormatIsRefusedByName) {
+  Rig rig(1);
+  ASSERT_TRUE(write_root(rig.machine.disk(), kDirectory, {.version = kFormatVersion + 1, .cluster = 7}).ok());
+  EXPECT_THAT(message_of(inspect(rig.machine.disk(), kDirectory, false, [](View) {}).status()),
+              HasSubstr("log format 2"));
+}
+
+// Written by the first release. Every later one must read all of it.
+TEST(Storage, ReadsTheStoredSampleOfFormat1) {
+  const auto system = io::make_system();
+  Bytes entries;
+  const auto found = inspect(system->env().disk, LOCKSTEP_SOURCE_DIR "/src/log/replica/samples/format-1", false,
+                             [&](View line) { entries += fmt::format("{}\n", line); });
+  ASSERT_TRUE(found.ok()) << found.status();
+  EXPECT_EQ(found->damage, "");
+  EXPECT_EQ(entries + found->text,
+            *io::read_file(system->env().disk, LOCKSTEP_SOURCE_DIR "/src/log/replica/samples/format-1.txt"));
+}
+
+}  // namespace
+}  // namespace lockstep::log

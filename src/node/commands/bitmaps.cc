@@ -1,0 +1,336 @@
+// Strings as arrays of bits. Bit 0 is the most significant of the first byte, and bits past the end read as zeros.
+#include <bit>
+
+#include "node/commands/arguments.h"
+#include "node/commands/families.h"
+#include "node/commands/string_value.h"
+
+namespace lockstep::commands {
+namespace {
+
+using Wide = __int128_t;  // holds any field's value plus any increment
+
+constexpr View kBadOffset = "ERR bit offset is not an integer or out of range";
+constexpr int64_t kOffsetMax = UINT32_MAX;  // as in Redis; a write is limited further by the size of a string
+
+// Up to 64 bits anywhere in a string.
+struct Field {
+  uint64_t offset = 0;
+  int width = 1;
+  bool is_signed = false;
+
+  uint64_t first_byte() const { return offset / 8; }
+  uint64_t end_byte() const { return (offset + width + 7) / 8; }
+  int bits_behind() const { return static_cast<int>(end_byte() * 8 - offset - width); }
+  Wide mask() const { return (Wide{1} << width) - 1; }
+  Wide most() const { return is_signed ? mask() >> 1 : mask(); }
+  Wide least() const { return most() - mask(); }
+  Wide wrap(Wide value) const { return ((value - least()) & mask()) + least(); }
+
+  uint64_t bytes() const { return end_byte() - first_byte(); }
+  Wide number_of(View around) const {
+    Wide number = 0;
+    for (uint64_t at = 0; at < bytes(); ++at) {
+      number = number << 8 | (at < around.size() ? static_cast<uint8_t>(around[at]) : 0);
+    }
+    return number;
+  }
+  int64_t value_in(View around) const { return static_cast<int64_t>(wrap(number_of(around) >> bits_behind())); }
+  int64_t read(View string) const { return value_in(string.substr(std::min<uint64_t>(first_byte(), string.size()))); }
+  int64_t read(String& string) const { return value_in(string.read(first_byte(), bytes())); }
+
+  // The string is long enough. Returns whether it changed.
+  bool write(String& string, Wide value) const {
+    const Wide before = number_of(string.read(first_byte(), bytes()));
+    Wide after = (before & ~(mask() << bits_behind())) | (value & mask()) << bits_behind();
+    if (after == before) return false;
+    Bytes around(bytes(), '\0');
+    for (auto byte = around.rbegin(); byte != around.rend(); ++byte, after >>= 8) *byte = static_cast<char>(after);
+    string.overwrite(first_byte(), around);
+    return true;
+  }
+};
+
+bool pad(String& string, uint64_t bytes) {
+  check_value_size(bytes);
+  return string.pad(bytes);
+}
+
+Field to_bit(View argument) {
+  return {.offset = static_cast<uint64_t>(to_integer_in(argument, 0, kOffsetMax, kBadOffset))};
+}
+
+void getbit(Call& call) {
+  const Field bit = to_bit(call.args[2]);
+  String string(call.db, call.args[1]);
+  call.reply.integer(bit.read(string));
+}
+
+void setbit(Call& call) {
+  const View key = call.args[1];
+  const Field bit = to_bit(call.args[2]);
+  const int64_t value = to_integer_in(call.args[3], 0, 1, "ERR bit is not an integer or out of range");
+  String string(call.db, key);
+  const bool grew = pad(string, bit.end_byte());
+  call.reply.integer(bit.read(string));
+  if (bit.write(string, value) || grew) call.db.notify(keyspace::kString, "setbit", key);
+}
+
+// "[start [end [BYTE | BIT]]]"
+struct Bounds {
+  int64_t first = 0;
+  std::optional<int64_t> last;
+  bool in_bits = false;
+
+  static Bounds parse(Args args) {
+    if (args.size() > 3) refuse(kSyntaxError);
+    Bounds bounds;
+    if (!args.empty()) bounds.first = to_integer(args[0]);
+    bounds.in_bits = args.size() > 2 && is_word(args[2], "bit");
+    if (args.size() > 2 && !bounds.in_bits && !is_word(args[2], "byte")) refuse(kSyntaxError);
+    if (args.size() > 1) bounds.last = to_integer(args[1]);
+    return bounds;
+  }
+
+  Extent bits_of(const String& string) const {
+    const uint64_t scale = in_bits ? 1 : 8;
+    const Extent extent = clamp_extent(first, last.value_or(-1), string.size() * 8 / scale);
+    return {extent.first * scale, extent.count * scale};
+  }
+};
+
+// Bits as whole words in the middle, and what is left at either end.
+struct Split {
+  explicit Split(Extent bits) {
+    const uint64_t end = bits.first + bits.count;
+    const uint64_t start = std::min((bits.first + 7) / 8 * 8, end);
+    head = {bits.first, static_cast<int>(start - bits.first)};
+    first_byte = start / 8;
+    words = (end - start) / 64;
+    tail = {start + words * 64, static_cast<int>((end - start) % 64)};
+  }
+  uint64_t word(View string, uint64_t index) const { return load<uint64_t>(string.data() + first_byte + index * 8); }
+
+  Field head;
+  uint64_t first_byte;
+  uint64_t words;
+  Field tail;
+};
+
+// The offset of the first bit that is as wanted, or else of the end.
+uint64_t find_bit(View string, Extent bits, bool wanted) {
+  const Split split(bits);
+  const uint64_t unwanted = wanted ? 0 : UINT64_MAX;
+  uint64_t word = 0;
+  while (word < split.words && split.word(string, word) == unwanted) ++word;
+  const Field middle{(split.first_byte + word * 8) * 8, word < split.words ? 64 : 0};
+  for (const Field& field : {split.head, middle, split.tail}) {
+    const auto hits = static_cast<uint64_t>((field.read(string) ^ unwanted) & field.mask());
+    if (hits != 0) return field.offset + field.width - std::bit_width(hits);
+  }
+  return bits.first + bits.count;
+}
+
+int64_t count_ones(View string, Extent bits) {
+  const Split split(bits);
+  int64_t ones = 0;
+  for (const Field& field : {split.head, split.tail}) ones += std::popcount(static_cast<uint64_t>(field.read(string)));
+  for (uint64_t word = 0; word < split.words; ++word) ones += std::popcount(split.word(string, word));
+  return ones;
+}
+
+// Visits each part of the string that holds some of those bits, with their place in it, until `visit` returns false.
+void each_part(String& string, Extent bits, Visitor<bool(View part, Extent within)> visit) {
+  if (bits.count == 0) return;
+  uint64_t skipped = bits.first % 8;
+  for (const View part : string.read_parts(bits.first / 8, (skipped + bits.count + 7) / 8)) {
+    const Extent within{skipped, std::min(bits.count, part.size() * 8 - skipped)};
+    if (!visit(part, within)) return;
+    bits.count -= within.count;
+    skipped = 0;
+  }
+}
+
+void bitcount(Call& call) {
+  const Bounds bounds = Bounds::parse(call.args.subspan(2));
+  String string(call.db, call.args[1]);
+  if (bounds.first < 0 && bounds.first > bounds.last.value_or(-1)) return call.reply.integer(0);
+  const Extent bits = bounds.bits_of(string);
+  charge_pass(call, bits.count / 8);
+  int64_t ones = 0;
+  each_part(string, bits, [&](View part, Extent within) {
+    ones += count_ones(part, within);
+    return true;
+  });
+  call.reply.integer(ones);
+}
+
+void bitpos(Call& call) {
+  const int64_t wanted = to_integer(call.args[2]);
+  if (wanted != 0 && wanted != 1) refuse("ERR The bit argument must be 1 or 0.");
+  const Bounds bounds = Bounds::parse(call.args.subspan(3));
+  String string(call.db, call.args[1]);
+  if (!string) return call.reply.integer(wanted == 1 ? -1 : 0);
+  const Extent bits = bounds.bits_of(string);
+  const bool may_lie_past_end = wanted == 0 && !bounds.last && bits.count > 0;
+  uint64_t passed = 0;
+  each_part(string, bits, [&](View part, Extent within) {
+    const uint64_t unwanted = find_bit(part, within, wanted == 1) - within.first;
+    passed += unwanted;
+    return unwanted == within.count;
+  });
+  charge_pass(call, passed / 8);
+  call.reply.integer(passed < bits.count || may_lie_past_end ? static_cast<int64_t>(bits.first + passed) : -1);
+}
+
+template <typename Operator>
+void combine(Bytes& result, String operand) {
+  result.resize(std::max(result.size(), operand.size()));
+  auto rest = result.begin();
+  for (const View part : operand.read_parts()) rest = std::transform(part.begin(), part.end(), rest, rest, Operator());
+  std::transform(rest, result.end(), rest, [](char byte) { return Operator()(byte, '\0'); });
+}
+
+void bitop(Call& call) {
+  const View name = call.args[1];
+  const View destination = call.args[2];
+  const Args sources = call.args.subspan(3);
+  const bool negate = is_word(name, "not");
+  void (*operation)(Bytes&, String) = nullptr;
+  if (is_word(name, "and")) operation = combine<std::bit_and<char>>;
+  if (is_word(name, "or")) operation = combine<std::bit_or<char>>;
+  if (is_word(name, "xor")) operation = combine<std::bit_xor<char>>;
+  if (operation == nullptr && !negate) refuse(kSyntaxError);
+  if (negate && sources.size() > 1) refuse("ERR BITOP NOT must be called with a single source key.");
+
+  Bytes result;
+  combine<std::bit_or<char>>(result, {call.db, sources[0]});
+  if (negate) std::ranges::transform(result, result.begin(), std::bit_not<char>());
+  for (size_t i = 1; operation != nullptr && i < sources.size(); ++i) {
+    operation(result, {call.db, sources[i]});
+    charge_pass(call, result.size() / 4);
+  }
+  if (result.empty()) {
+    delete_key(call, destination);
+  } else {
+    String::put(call.db, destination, result);
+    call.db.notify(keyspace::kString, "set", destination);
+  }
+  call.reply.integer(std::ssize(result));
+}
+
+enum class Overflow : uint8_t { kWrap, kSaturate, kFail };
+enum class Action : uint8_t { kGet, kSet, kAdd };
+
+struct FieldStep {
+  Action action = Action::kGet;
+  Field field;
+  Overflow overflow = Overflow::kWrap;
+  int64_t operand = 0;
+
+  std::optional<Wide> result(int64_t before) const {
+    Wide value = action == Action::kAdd ? Wide{before} + operand : operand;
+    if (action == Action::kSet && !field.is_signed) value = static_cast<uint64_t>(operand);
+    if (overflow == Overflow::kWrap) return field.wrap(value);
+    const Wide clamped = std::clamp(value, field.least(), field.most());
+    return clamped == value || overflow == Overflow::kSaturate ? std::optional(clamped) : std::nullopt;
+  }
+};
+
+Field to_field(View type, View offset) {
+  constexpr View kBadType =
+      "ERR Invalid bitfield type. Use something like i16 u8. Note that u64 is not supported but i64 is.";
+  const bool is_signed = type.starts_with('i');
+  if (!is_signed && !type.starts_with('u')) refuse(kBadType);
+  const int64_t width = to_integer_in(type.substr(1), 1, is_signed ? 64 : 63, kBadType);
+  const bool in_fields = offset.starts_with('#');
+  const int64_t scale = in_fields ? width : 1;
+  const int64_t start = to_integer_in(offset.substr(in_fields ? 1 : 0), 0, kOffsetMax / scale, kBadOffset) * scale;
+  return {static_cast<uint64_t>(start), static_cast<int>(width), is_signed};
+}
+
+Overflow to_overflow(View argument) {
+  if (is_word(argument, "wrap")) return Overflow::kWrap;
+  if (is_word(argument, "sat")) return Overflow::kSaturate;
+  if (is_word(argument, "fail")) return Overflow::kFail;
+  refuse("ERR Invalid OVERFLOW type specified");
+}
+
+std::vector<FieldStep> parse_field_steps(Args args) {
+  std::vector<FieldStep> steps;
+  FieldStep step;
+  for (Options options(args, 2); options.more();) {
+    if (options.take("overflow", 1)) {
+      step.overflow = to_overflow(options.next());
+      continue;
+    }
+    if (options.take("get", 2)) {
+      step.action = Action::kGet;
+    } else if (options.take("set", 3)) {
+      step.action = Action::kSet;
+    } else if (options.take("incrby", 3)) {
+      step.action = Action::kAdd;
+    } else {
+      refuse(kSyntaxError);
+    }
+    const View type = options.next();
+    step.field = to_field(type, options.next());
+    if (step.action != Action::kGet) step.operand = to_integer(options.next());
+    steps.push_back(step);
+  }
+  return steps;
+}
+
+template <bool kMayWrite>
+void bitfield(Call& call) {
+  const View key = call.args[1];
+  call.txn().charge(call.args.size() / 4);
+  const std::vector<FieldStep> steps = parse_field_steps(call.args);
+  uint64_t written_end = 0;
+  for (const FieldStep& step : steps) {
+    if (step.action != Action::kGet) written_end = std::max(written_end, step.field.end_byte());
+  }
+  if (written_end > 0 && !kMayWrite) refuse("ERR BITFIELD_RO only supports the GET subcommand");
+  String string(call.db, key);
+  const bool grew = written_end > 0 && pad(string, written_end);
+  bool changed = false;
+
+  call.reply.array(steps.size());
+  for (const FieldStep& step : steps) {
+    const int64_t before = step.field.read(string);
+    if (step.action == Action::kGet) {
+      call.reply.integer(before);
+    } else if (const std::optional<Wide> after = step.result(before)) {
+      changed |= step.field.write(string, *after) || grew;
+      call.reply.integer(step.action == Action::kSet ? before : static_cast<int64_t>(*after));
+    } else {
+      call.reply.null();
+    }
+  }
+  if (changed) call.db.notify(keyspace::kString, "setbit", key);
+}
+
+constexpr auto kCommands = std::to_array<Command>({
+    {"bitcount", bitcount, -2, kRead, kOneKey, "key [start [end [BYTE | BIT]]]", "Counts the bits that are set."},
+    {"bitfield", bitfield<true>, -2, kWrite | kGrows, kOneKey,
+     "key [GET type offset | SET type offset value | INCRBY type offset increment | OVERFLOW <WRAP | SAT | FAIL> ...]",
+     "Reads and changes integers of any width at any bit."},
+    {"bitfield_ro", bitfield<false>, -2, kRead | kFast, kOneKey, "key [GET type offset ...]",
+     "Reads integers of any width at any bit."},
+    {"bitop",
+     bitop,
+     -4,
+     kWrite | kGrows,
+     {2, -1, 1},
+     "<AND | OR | XOR | NOT> destination key [key ...]",
+     "Combines strings bit by bit."},
+    {"bitpos", bitpos, -3, kRead, kOneKey, "key bit [start [end [BYTE | BIT]]]", "Finds the first set or clear bit."},
+    {"getbit", getbit, 3, kRead | kFast, kOneKey, "key offset", "Gives one bit."},
+    {"setbit", setbit, 4, kWrite | kGrows, kOneKey, "key offset value", "Sets one bit, and gives what it was."},
+});
+
+}  // namespace
+
+Family bitmap_family() { return {"bitmap", kCommands}; }
+
+}  // namespace lockstep::commands

@@ -1,0 +1,178 @@
+#include "node/commands/command.h"
+
+#include <absl/strings/ascii.h>
+
+#include <array>
+
+#include "common/base/check.h"
+#include "node/commands/arguments.h"
+
+namespace lockstep::commands {
+namespace {
+
+constexpr size_t kBytesPerError = 8 * kKiB;  // wording and throwing one takes as long as passing over that many
+constexpr size_t kBytesPerArgument = 64;     // looking at one takes as long as passing over that many
+
+// Finds a top-level name in about one probe, without copying it.
+class Table {
+ public:
+  struct Entry {
+    View name;
+    const Command* command = nullptr;
+    std::vector<const Command*> subcommands;
+
+    const Command* subcommand(View word) const {
+      for (const Command* candidate : subcommands) {
+        if (is_word(word, candidate->name.substr(name.size() + 1))) return candidate;
+      }
+      return nullptr;
+    }
+  };
+
+  Table() {
+    for (const Family& family : families()) {
+      for (const Command& command : family.commands) add(command);
+    }
+  }
+
+  const Entry* find(View name) const {
+    if (name.empty()) return nullptr;
+    const uint16_t number = slots_[slot_of(name)];
+    return number == 0 ? nullptr : &entries_[number - 1];
+  }
+
+ private:
+  static constexpr int kSlotBits = 11;
+
+  // The slot that holds the name, or the empty one where it belongs.
+  size_t slot_of(View name) const {
+    const auto folded = [&](size_t index) -> uint64_t { return static_cast<uint8_t>(name[index]) | 0x20U; };
+    const size_t last = name.size() - 1;
+    const uint64_t sample = last << 32 | folded(0) << 24 | folded(std::min<size_t>(1, last)) << 16 |
+                            folded(last / 2 + last % 2) << 8 | folded(last);
+    size_t slot = sample * 0x9e3779b97f4a7c15 >> (64 - kSlotBits);
+    while (slots_[slot] != 0 && !is_word(name, entries_[slots_[slot] - 1].name)) slot = (slot + 1) % slots_.size();
+    return slot;
+  }
+
+  void add(const Command& command) {
+    const View name = command.name.substr(0, command.name.find('|'));
+    uint16_t& number = slots_[slot_of(name)];
+    if (number == 0) {
+      entries_.push_back({.name = name});
+      number = entries_.size();
+    }
+    Entry& entry = entries_[number - 1];
+    if (name != command.name) {
+      entry.subcommands.push_back(&command);
+    } else {
+      CHECK(entry.command == nullptr);
+      entry.command = &command;
+    }
+  }
+
+  std::array<uint16_t, 1 << kSlotBits> slots_{};  // 1 + an index into entries_, or 0
+  std::vector<Entry> entries_;
+};
+
+const Table& table() {
+  static const Table instance;
+  return instance;
+}
+
+const Command* named_by(const Table::Entry& entry, Args args) {
+  return entry.subcommands.empty() || args.size() == 1 ? entry.command : entry.subcommand(args[1]);
+}
+
+// Redis prints names with "%.128s".
+View clipped(View text, size_t bytes = 128) { return text.substr(0, std::min(bytes, text.find('\0'))); }
+
+}  // namespace
+
+const Command* lookup(Args args) {
+  const Table::Entry* entry = args.empty() ? nullptr : table().find(args[0]);
+  const Command* command = entry == nullptr ? nullptr : named_by(*entry, args);
+  if (command == nullptr) return nullptr;
+  const auto count = static_cast<int64_t>(args.size());
+  return (command->arity < 0 ? count >= -command->arity : count == command->arity) ? command : nullptr;
+}
+
+Bytes unknown(Args args) {
+  const View name = args.empty() ? View() : args[0];
+  if (const Table::Entry* entry = table().find(name)) {
+    if (const Command* command = named_by(*entry, args)) return wrong_arity(command->name);
+    if (args.size() == 1) return wrong_arity(entry->name);
+    return fmt::format("ERR unknown subcommand '{}'. Try {} HELP.", clipped(args[1]),
+                       absl::AsciiStrToUpper(to_absl(name)));
+  }
+  Bytes shown;
+  for (size_t i = 1; i < args.size() && shown.size() < 128; ++i) {
+    shown += fmt::format("'{}' ", clipped(args[i], 128 - shown.size()));
+  }
+  return fmt::format("ERR unknown command '{}', with args beginning with: {}", clipped(name), shown);
+}
+
+const Command* find_command(View name) {
+  const size_t bar = name.find('|');
+  const Table::Entry* entry = table().find(name.substr(0, bar));
+  if (entry == nullptr) return nullptr;
+  return bar == View::npos ? entry->command : entry->subcommand(name.substr(bar + 1));
+}
+
+std::span<const Command* const> subcommands(View container) {
+  const Table::Entry* entry = table().find(container);
+  if (entry == nullptr) return {};
+  return entry->subcommands;
+}
+
+void for_each_key(const Command& command, Args args, Visitor<void(size_t index)> visit) {
+  const KeySpec& keys = command.keys;
+  if (keys.find != nullptr) return keys.find(args, visit);
+  if (keys.first == 0) return;
+  const auto count = static_cast<int64_t>(args.size());
+  const int64_t last = keys.last < 0 ? count + keys.last : std::min<int64_t>(keys.last, count - 1);
+  for (int64_t index = keys.first; index <= last; index += keys.step) visit(index);
+}
+
+std::optional<Bytes> forbidden(const Command& command, Privilege privilege) {
+  if (privilege == Privilege::kAdmin) return std::nullopt;
+  if (!command.has(kAdmin) && (privilege == Privilege::kReadWrite || !command.has(kWrite))) return std::nullopt;
+  return fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name);
+}
+
+bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
+  keyspace::Context& context = scope.context;
+  const cache::Txn::Savepoint savepoint = context.txn.mark();
+  const resp::Reply::Mark reply_start = reply.mark();
+  const size_t events_before = context.events == nullptr ? 0 : context.events->size();
+  const uint64_t room = reply.room();
+  try {
+    if (const auto error = forbidden(command, scope.privilege)) refuse(*error);
+    if (context.full && command.has(kGrows)) {
+      context.met_full = true;
+      refuse(kFullError);
+    }
+    context.txn.charge(1);
+    size_t bytes = 0;
+    for (const View arg : args) bytes += kBytesPerArgument + arg.size();
+    context.txn.charge_pass(bytes);
+    Call call{args, scope, keyspace::Database(context, scope.database), reply};
+    command.run(call);
+    context.txn.charge_pass(room - std::min(room, reply.room()));
+    context.txn.release(savepoint);
+    return true;
+  } catch (const resp::Reply::TooHeavy&) {
+    if (context.catalog.behaviour >= 2) context.txn.charge_bytes(room - std::min(room, reply.room()));
+    throw;
+  } catch (const CommandError& error) {
+    context.txn.rollback(savepoint);
+    context.txn.release(savepoint);
+    if (context.events != nullptr) context.events->truncate(events_before);
+    reply.rewind(reply_start);
+    reply.error(error.text);
+    context.txn.charge_pass(kBytesPerError);
+    return false;
+  }
+}
+
+}  // namespace lockstep::commands

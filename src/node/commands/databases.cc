@@ -1,0 +1,114 @@
+// Commands on whole databases and the cluster, and the few that touch no data but may run in a transaction or script.
+#include "node/commands/arguments.h"
+#include "node/commands/families.h"
+
+namespace lockstep::commands {
+namespace {
+
+using keyspace::Database;
+using keyspace::kDatabases;
+
+void dbsize(Call& call) { call.reply.integer(static_cast<int64_t>(call.db.size())); }
+
+void check_flush_mode(Args args) {
+  if (args.size() > 2 || (args.size() == 2 && !is_word(args[1], "sync") && !is_word(args[1], "async"))) {
+    refuse(kSyntaxError);
+  }
+}
+
+void flushdb(Call& call) {
+  check_flush_mode(call.args);
+  call.db.flush();
+  call.reply.ok();
+}
+
+void flushall(Call& call) {
+  check_flush_mode(call.args);
+  for (int index = 0; index < kDatabases; ++index) Database(call.context(), index).flush();
+  call.reply.ok();
+}
+
+void swapdb(Call& call) {
+  to_integer_in(call.args[1], INT32_MIN, INT32_MAX, "ERR invalid first DB index");
+  to_integer_in(call.args[2], INT32_MIN, INT32_MAX, "ERR invalid second DB index");
+  Database(call.context(), to_database(call.args[1])).swap(Database(call.context(), to_database(call.args[2])));
+  call.reply.ok();
+}
+
+void time(Call& call) {
+  const UnixMs clock = call.context().clock;
+  call.reply.array(2);
+  call.reply.bulk(IntegerText(clock / 1000).view());
+  call.reply.bulk(IntegerText(clock % 1000 * 1000).view());
+}
+
+void set_settings(Call& call) {
+  if (call.args.size() % 2 != 0) refuse(wrong_arity("lockstep|set"));
+  const std::span<const keyspace::Setting> known = keyspace::all_settings();
+  keyspace::Settings settings = call.context().catalog.settings;
+  for (Options options(call.args, 2); options.more();) {
+    const View name = options.next();
+    const auto setting =
+        std::ranges::find_if(known, [&](const auto& candidate) { return is_word(name, candidate.name); });
+    if (setting == known.end())
+      refuse(fmt::format("ERR Unknown option or number of arguments for CONFIG SET - '{}'", name));
+    const View problem = setting->set(settings, options.next());
+    if (!problem.empty())
+      refuse(fmt::format("ERR CONFIG SET failed (possibly related to argument '{}') - {}", name, problem));
+  }
+  keyspace::assign(call.txn(), call.context().catalog.settings, settings);
+  call.reply.ok();
+}
+
+void select(Call& call) {
+  call.scope.database = to_database(call.args[1]);
+  call.reply.ok();
+}
+
+void echo(Call& call) { call.reply.bulk(call.args[1]); }
+
+void ping(Call& call) {
+  if (call.args.size() > 2) refuse(wrong_arity("ping"));
+  return call.args.size() == 2 ? echo(call) : call.reply.status("PONG");
+}
+
+// Subscribers are not replicated state, so the count in the log is 0; the node that replies puts in its own.
+template <keyspace::EventClass kKind>
+void publish(Call& call) {
+  call.txn().charge_bytes(call.args[1].size() + call.args[2].size());
+  call.context().emit(kKind, call.db.index(), call.args[1], call.args[2]);
+  call.reply.integer(0);
+}
+
+constexpr auto kServerCommands = std::to_array<Command>({
+    {"dbsize", dbsize, 1, kRead | kFast | kHidden, kNoKeys, "", "Counts the selected database's keys."},
+    {"flushall", flushall, -1, kWrite | kHidden, kNoKeys, "[ASYNC | SYNC]",
+     "Deletes all keys of all databases, in constant time."},
+    {"flushdb", flushdb, -1, kWrite | kHidden, kNoKeys, "[ASYNC | SYNC]",
+     "Deletes the selected database's keys, in constant time."},
+    {"lockstep|set", set_settings, -4, kWrite | kAdmin | kNoScript, kNoKeys, "name value [name value ...]",
+     "Changes settings of the whole cluster, as CONFIG SET does."},
+    {"swapdb", swapdb, 3, kWrite | kFast | kHidden, kNoKeys, "index1 index2", "Swaps two databases."},
+    {"time", time, 1, kFast, kNoKeys, "", "Gives the cluster's time, to the millisecond."},
+});
+
+constexpr auto kConnectionCommands = std::to_array<Command>({
+    {"echo", echo, 2, kFast, kNoKeys, "message", "Gives the message back."},
+    {"ping", ping, -1, kFast, kNoKeys, "[message]", "Gives PONG, or the message."},
+    {"select", select, 2, kFast, kNoKeys, "index", "Selects one of the 16 databases."},
+});
+
+constexpr auto kPublishCommands = std::to_array<Command>({
+    {"publish", publish<keyspace::kMessage>, 3, kWrite | kFast, kNoKeys, "channel message",
+     "Sends a message to a channel's subscribers on every node."},
+    {"spublish", publish<keyspace::kShardMessage>, 3, kWrite | kFast, kNoKeys, "shardchannel message",
+     "Sends a message to a shard channel's subscribers on every node."},
+});
+
+}  // namespace
+
+Family database_family() { return {"server", kServerCommands}; }
+Family echo_family() { return {"connection", kConnectionCommands}; }
+Family publish_family() { return {"pubsub", kPublishCommands}; }
+
+}  // namespace lockstep::commands

@@ -1,0 +1,150 @@
+#include <cmath>
+
+#include "node/commands/collections.h"
+#include "node/commands/families.h"
+#include "node/data/types/hash.h"
+
+namespace lockstep::commands {
+namespace {
+
+using types::Hash;
+
+int64_t set_fields(Call& call, View name) {
+  if (call.args.size() % 2 != 0) refuse(wrong_arity(name));
+  check_element_sizes(call.args.subspan(2));
+  Hash hash(call.db, call.args[1]);
+  int64_t added = 0;
+  for (size_t index = 2; index < call.args.size(); index += 2) {
+    added += hash.set(call.args[index], call.args[index + 1]) ? 1 : 0;
+  }
+  hash.changed("hset");
+  return added;
+}
+
+void hset(Call& call) { call.reply.integer(set_fields(call, "hset")); }
+
+void hmset(Call& call) {
+  set_fields(call, "hmset");
+  call.reply.ok();
+}
+
+void hsetnx(Call& call) {
+  call.reply.integer(Hash(call.db, call.args[1]).get(call.args[2]) ? 0 : set_fields(call, "hsetnx"));
+}
+
+void reply_value(Call& call, const Hash& hash, View field) {
+  if (const std::optional<View> value = hash.get(field)) {
+    call.reply.bulk(*value);
+  } else {
+    call.reply.null();
+  }
+}
+
+void hget(Call& call) { reply_value(call, Hash(call.db, call.args[1]), call.args[2]); }
+
+void hmget(Call& call) {
+  const Hash hash(call.db, call.args[1]);
+  call.reply.array(call.args.size() - 2);
+  for (const View field : call.args.subspan(2)) reply_value(call, hash, field);
+}
+
+void hgetall(Call& call) {
+  const Hash hash(call.db, call.args[1]);
+  call.reply.map(hash.size());
+  hash.each({}, [&](View field, View value) {
+    call.reply.bulk(field);
+    call.reply.bulk(value);
+  });
+}
+
+void hkeys(Call& call) {
+  const Hash hash(call.db, call.args[1]);
+  call.reply.array(hash.size());
+  hash.each({}, [&](View field, View) { call.reply.bulk(field); });
+}
+
+void hvals(Call& call) {
+  const Hash hash(call.db, call.args[1]);
+  call.reply.array(hash.size());
+  hash.each({}, [&](View, View value) { call.reply.bulk(value); });
+}
+
+void hlen(Call& call) { reply_count(call, Hash(call.db, call.args[1]).size()); }
+
+void hexists(Call& call) { call.reply.integer(Hash(call.db, call.args[1]).get(call.args[2]) ? 1 : 0); }
+
+void hstrlen(Call& call) { reply_count(call, Hash(call.db, call.args[1]).get(call.args[2]).value_or("").size()); }
+
+void hdel(Call& call) { erase_elements<Hash>(call, "hdel"); }
+
+void hincrby(Call& call) {
+  const int64_t increment = to_integer(call.args[3]);
+  check_value_size(call.args[2].size());
+  Hash hash(call.db, call.args[1]);
+  const int64_t sum =
+      checked_sum(to_integer(hash.get(call.args[2]).value_or("0"), "ERR hash value is not an integer"), increment);
+  hash.set(call.args[2], IntegerText(sum).view());
+  hash.changed("hincrby");
+  call.reply.integer(sum);
+}
+
+void hincrbyfloat(Call& call) {
+  const long double increment = to_long_double(call.args[3]);
+  if (!std::isfinite(increment)) refuse("ERR value is NaN or Infinity");
+  check_value_size(call.args[2].size());
+  Hash hash(call.db, call.args[1]);
+  const long double sum =
+      to_long_double(hash.get(call.args[2]).value_or("0"), "ERR hash value is not a float") + increment;
+  if (!std::isfinite(sum)) refuse(kNotFinite);
+  const Bytes text = format_long_double(sum);
+  call.txn().charge_pass(text.size() * kKiB / 4);  // printing digits is slow
+  hash.set(call.args[2], text);
+  hash.changed("hincrbyfloat");
+  call.reply.bulk(text);
+}
+
+void hrandfield(Call& call) {
+  const Sample sample = Sample::parse(call.args, "withvalues");
+  const Hash hash(call.db, call.args[1]);
+  sample.reply(call, hash.size(), [&](Range range) {
+    hash.each(range, [&](View field, View value) {
+      if (sample.with_detail) call.reply.pair();
+      call.reply.bulk(field);
+      if (sample.with_detail) call.reply.bulk(value);
+    });
+  });
+}
+
+void hscan(Call& call) {
+  const uint64_t cursor = to_cursor(call.args[2]);
+  const Hash hash(call.db, call.args[1]);
+  reply_scan(call, hash, [&](uint64_t count, AddScanned add) { return hash.scan(cursor, count, add); });
+}
+
+constexpr uint32_t kAdds = kWrite | kGrows | kFast;
+
+constexpr Command kCommands[] = {
+    {"hdel", hdel, -3, kWrite | kFast, kOneKey, "key field [field ...]", "Removes fields from a hash."},
+    {"hexists", hexists, 3, kRead | kFast, kOneKey, "key field", "Tells whether a hash has a field."},
+    {"hget", hget, 3, kRead | kFast, kOneKey, "key field", "Returns one field's value."},
+    {"hgetall", hgetall, 2, kRead, kOneKey, "key", "Returns all fields and values of a hash."},
+    {"hincrby", hincrby, 4, kAdds, kOneKey, "key field increment", "Adds an integer to a field's value."},
+    {"hincrbyfloat", hincrbyfloat, 4, kAdds, kOneKey, "key field increment", "Adds a number to a field's value."},
+    {"hkeys", hkeys, 2, kRead, kOneKey, "key", "Returns all fields of a hash."},
+    {"hlen", hlen, 2, kRead | kFast, kOneKey, "key", "Counts the fields of a hash."},
+    {"hmget", hmget, -3, kRead | kFast, kOneKey, "key field [field ...]", "Returns several fields' values."},
+    {"hmset", hmset, -4, kAdds, kOneKey, "key field value [field value ...]", "Sets fields, and replies OK."},
+    {"hrandfield", hrandfield, -2, kRead, kOneKey, "key [count [WITHVALUES]]", "Returns random fields of a hash."},
+    {"hscan", hscan, -3, kRead, kOneKey, "key cursor [MATCH pattern] [COUNT count] [NOVALUES]",
+     "Steps through a hash."},
+    {"hset", hset, -4, kAdds, kOneKey, "key field value [field value ...]", "Sets fields, and counts the new ones."},
+    {"hsetnx", hsetnx, 4, kAdds, kOneKey, "key field value", "Sets a field unless it exists."},
+    {"hstrlen", hstrlen, 3, kRead | kFast, kOneKey, "key field", "Returns the length of a field's value."},
+    {"hvals", hvals, 2, kRead, kOneKey, "key", "Returns all values of a hash."},
+};
+
+}  // namespace
+
+Family hash_family() { return {"hash", kCommands}; }
+
+}  // namespace lockstep::commands

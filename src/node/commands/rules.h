@@ -1,0 +1,48 @@
+// What a user may do, in Redis's ACL notation: `+@all -flushall ~game:* %R~config:* &news:*`. It starts with nothing.
+#pragma once
+
+#include "common/base/status.h"
+#include "node/commands/categories.h"
+
+namespace lockstep::commands {
+
+class Rules {
+ public:
+  // Words between single spaces. Safe on any input.
+  static Result<Rules> parse(View text);
+  static Rules of(const Scope& scope) { return parse(scope.rules).value_or(Rules()); }
+  // An error does not quote the word, which may be a misplaced password.
+  Status add(View word);
+
+  const Bytes& text() const { return text_; }
+  // The NOPERM error, unless they allow the command with these keys and channels.
+  std::optional<Bytes> forbidden(const Command& command, Args args) const;
+  bool allows_every_key() const { return reads_every_key_; }  // to be read
+
+  bool operator==(const Rules& other) const { return text_ == other.text_; }
+
+ private:
+  struct CommandRule {
+    bool allows = false;
+    Categories categories = 0;
+    Bytes name;  // if it has no categories: of a command, or a container of them
+  };
+  struct KeyRule {
+    Bytes pattern;
+    bool writes = false;
+  };
+
+  Status add_commands(bool allows, View name);
+  void add_keys(View pattern, bool writes);
+  bool allows(const Command& command) const;
+  bool allows_key(View key, bool writes) const;
+  bool allows_channels(const Command& command, Args args) const;
+
+  Bytes text_;
+  std::vector<CommandRule> commands_;  // the last that applies decides
+  std::vector<KeyRule> keys_;
+  std::vector<Bytes> channels_;
+  bool reads_every_key_ = false;
+};
+
+}  // namespace lockstep::commands

@@ -1,0 +1,22 @@
+// What the families that keep their data in strings share.
+#pragma once
+
+#include "node/commands/command.h"
+#include "node/data/keyspace/string.h"
+
+namespace lockstep::commands {
+
+using keyspace::String;
+
+// Bytes or bits from `first` to `last`, which count from the end if negative. Unlike a list's, a `last` that lies
+// before the start means the first one.
+struct Extent {
+  uint64_t first = 0;
+  uint64_t count = 0;
+};
+Extent clamp_extent(int64_t first, int64_t last, uint64_t size);
+
+// For one pass over that many bytes.
+inline void charge_pass(Call& call, uint64_t bytes) { call.txn().charge(bytes / kKiB); }
+
+}  // namespace lockstep::commands

@@ -1,0 +1,41 @@
+// Places on Earth as the scores of a sorted set, with Redis's grid and sphere so that data and answers carry over.
+// A score interleaves 26 bits of longitude and 26 of latitude, so each cell of a coarser grid is a range of scores.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/base/bytes.h"
+
+namespace lockstep::geo {
+
+struct Point {
+  double longitude = 0;
+  double latitude = 0;
+};
+
+bool on_map(Point point);  // the poles are not
+double score_of(Point point);
+Point point_of(double score);   // the middle of its cell
+Bytes geohash_of(Point point);  // the standard text of 11 characters
+
+double distance_m(Point from, Point to);
+
+// A circle, or a box whose sides follow the compass.
+struct Area {
+  Point center;
+  std::optional<double> radius_m;
+  double width_m = 0;
+  double height_m = 0;
+
+  std::optional<double> distance_if_inside_m(Point point) const;
+
+  struct Scores {
+    double first = 0;
+    double end = 0;
+    bool operator==(const Scores&) const = default;
+  };
+  std::vector<Scores> cover() const;  // up to nine distinct cells, the center's first
+};
+
+}  // namespace lockstep::geo

@@ -1,0 +1,42 @@
+// How much the cluster may store. It follows from its members' smallest disk and memory, through the log.
+#pragma once
+
+#include "node/storage/cache/cache.h"
+
+namespace lockstep::keyspace {
+
+// Parts of the capacity, in 32nds. What FLUSHALL leaves behind comes to less than half, so it always makes room.
+enum class Share : uint8_t {
+  kOnceShelfSpace = 1,  // each of four
+  kEvaluatedScripts = 1,
+  kScripts = 2,
+  kFunctions = 2,
+  kNewOnceIds = 3,
+  kOnceIds = 4,
+  kOldOnceRecords = 4,
+  kOneWrite = 8,  // the records that an operation changes lie on disk beside their old versions for a while
+  kCeiling = 34,  // a full cluster still takes commands that add a little, such as EXPIRE, up to here
+};
+
+struct Capacity {
+  uint64_t stored_bytes = UINT64_MAX;
+  uint64_t index_bytes = UINT64_MAX;   // of the store's index, which is in memory
+  uint64_t memory_bytes = UINT64_MAX;  // of the smallest member
+
+  void fit_disk(uint64_t disk_bytes);
+  void fit_memory(uint64_t member_bytes);
+
+  bool holds(cache::SpaceSize size) const {
+    return size.stored_bytes() <= stored_bytes && size.index_bytes() <= index_bytes;
+  }
+  Capacity share(Share share) const {
+    const auto of = [&](uint64_t whole) { return std::min(whole / 32, UINT64_MAX / 64) * static_cast<uint8_t>(share); };
+    return {of(stored_bytes), of(index_bytes)};
+  }
+  // The stored bytes at which it is full. Once the index is half used, also if records stay as small as these.
+  uint64_t limit_bytes(cache::SpaceSize size) const;
+  // Whether a change from `before` to `after` has added something that passes the ceiling.
+  bool is_outgrown(cache::SpaceSize before, cache::SpaceSize after) const;
+};
+
+}  // namespace lockstep::keyspace

@@ -1,0 +1,39 @@
+#include "node/data/keyspace/catalog.h"
+
+#include "node/data/keyspace/error.h"
+
+namespace lockstep::keyspace {
+
+Catalog::Catalog() : databases(kDatabases), upheavals(kDatabases), scripts(++last_space), functions(++last_space) {
+  for (Contents& contents : databases) contents = {.keys = ++last_space, .pages = ++last_space};
+}
+
+Space Catalog::new_space(cache::Txn& txn) {
+  if (last_space == UINT32_MAX) refuse("ERR this cluster has been flushed too often to be flushed again");
+  assign(txn, last_space, last_space + 1);
+  return last_space;
+}
+
+Bytes Catalog::encode() const {
+  return behaviour < 2 ? '\1' + serialize(*this) : '\2' + serialize(*this) + serialize(since2);
+}
+
+Result<Catalog> Catalog::decode(View bytes) {
+  const char format = bytes.empty() ? '\0' : bytes[0];
+  if (format != 1 && format != 2) return failure("the keyspace has a format that this release does not know");
+  Catalog catalog;
+  catalog.databases.clear();
+  catalog.upheavals.clear();
+  catalog.removals.versions.clear();
+  catalog.removals.deadlines.clear();
+  Decoder in(bytes.substr(1));
+  Serial<Catalog>::get(in, catalog);
+  if (format == 2) Serial<Since2>::get(in, catalog.since2);
+  if (!in.finished() || catalog.databases.size() != kDatabases || catalog.upheavals.size() != kDatabases ||
+      catalog.removals.versions.size() != Removals::kSlots || catalog.removals.deadlines.size() != Removals::kSlots) {
+    return absl::DataLossError("the keyspace's catalog is damaged");
+  }
+  return catalog;
+}
+
+}  // namespace lockstep::keyspace

@@ -1,0 +1,86 @@
+// The small part of the replicated keyspace that is always in memory and goes whole into each checkpoint.
+#pragma once
+
+#include <vector>
+
+#include "common/base/serial.h"
+#include "common/base/status.h"
+#include "node/data/keyspace/assign.h"
+#include "node/data/keyspace/capacity.h"
+#include "node/data/keyspace/removals.h"
+#include "node/data/keyspace/settings.h"
+#include "node/storage/cache/txn.h"
+
+namespace lockstep::keyspace {
+
+using store::Space;
+
+constexpr int kDatabases = 16;
+constexpr Space kOnceSpace = 1;  // ONCE's records of behaviour 1
+constexpr UnixMs kNever = INT64_MAX;
+
+// What FLUSHDB replaces and SWAPDB swaps.
+struct Contents {
+  Space keys = 0;                 // one record a key, named by the key alone
+  Space pages = 0;                // the rest of large collections, the expiry index, what awaits reclaiming
+  uint64_t deadlines = 0;         // keys that have one
+  UnixMs first_indexed = kNever;  // no item of the expiry index is earlier
+  uint64_t remains = 0;           // records on the stack of pages to reclaim
+  FIELDS(keys, pages, deadlines, first_indexed, remains)
+};
+
+// For WATCH: the last operations that changed a database wholesale.
+struct Upheavals {
+  Version swap = 0;
+  Version unlisted_removal = 0;  // a flush or swap of too many keys to note each in `Catalog::removals`
+  FIELDS(swap, unlisted_removal)
+};
+
+// Where ONCE keeps its records (machine/once.h). A space is 0 until it is first needed.
+struct OnceSpaces {
+  struct Shelf {
+    Space newer = 0;
+    Space older = 0;
+    FIELDS(newer, older)
+  };
+  Space ids = 0;
+  Shelf small_replies;
+  Shelf large_replies;
+  std::optional<uint64_t> converted_to;  // the hash in kOnceSpace from which sweeps go on, while they have to
+  FIELDS(ids, small_replies, large_replies, converted_to)
+};
+
+// Whoever changes it inside a transaction does so with `assign`.
+struct Catalog {
+  Catalog();
+
+  Space last_space = kOnceSpace;
+  uint64_t last_id = 0;
+  std::vector<Contents> databases;
+  std::vector<Upheavals> upheavals;
+  Space scripts = 0;
+  Space functions = 0;
+  Settings settings;
+  Removals removals;
+  FIELDS(last_space, last_id, databases, upheavals, scripts, functions, settings, removals)
+  uint32_t behaviour = 1;  // the version in force (machine/behaviour.h); a checkpoint keeps it as its format
+
+  // Stays as it is, and is not encoded, until behaviour 2.
+  struct Since2 {
+    OnceSpaces once;
+    std::map<Bytes, uint64_t> memory_bytes;  // of each member that has said, by its peer address
+    FIELDS(memory_bytes, once)
+  } since2;
+
+  Capacity capacity;  // not encoded: the applier derives it
+
+  Space new_space(cache::Txn& txn);
+  bool exceeds(const cache::Txn& txn, Space space, Share share) const {
+    return behaviour >= 2 && !capacity.share(share).holds(txn.size(space));
+  }
+
+  Bytes encode() const;
+  static Result<Catalog> decode(View bytes);
+};
+
+}  // namespace lockstep::keyspace

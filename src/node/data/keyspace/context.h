@@ -1,0 +1,56 @@
+// All that one operation (a command, a transaction or a script) may see and touch.
+#pragma once
+
+#include "common/base/random.h"
+#include "node/data/keyspace/catalog.h"
+#include "node/data/keyspace/events.h"
+
+namespace lockstep::keyspace {
+
+// For INFO. Hits and misses are counted only in reads.
+struct KeyCounts {
+  uint64_t hits = 0;
+  uint64_t misses = 0;
+  uint64_t expired = 0;
+
+  void add(const KeyCounts& other) { *this = {hits + other.hits, misses + other.misses, expired + other.expired}; }
+};
+
+// Neighbouring keys that were listed for one RANDOMKEY and can serve the next ones. Their hashes make them a fair
+// sample.
+struct Stretch {
+  Space space = 0;
+  uint64_t cursor = 0;
+  size_t keys_left = 0;
+};
+
+struct Context {
+  cache::Txn& txn;
+  Catalog& catalog;
+  UnixMs now = 0;  // log time: it alone decides what has expired
+  // For TTL and TIME. Equal to `now` in the log; in a local read it is this node's estimate, and may be ahead.
+  UnixMs clock = 0;
+  int64_t clock_doubt_ms = 0;  // how far the true log time may be ahead of `clock`
+  Version version = 0;         // of this operation; in a local read, of the last one applied
+  Rng rng{0};
+  bool writable = false;  // a local read changes nothing, not even an expired key
+  bool dry = false;       // it will be undone
+  // A dry run of a lone command, which only has to meet its records: nothing will see its writes, so it may skip them.
+  bool scouting = false;
+  bool full = false;      // the cluster is at its limit of stored data: commands that can add data are refused
+  bool met_full = false;  // one was, so the whole operation is undone: its OOM promises no effect
+  // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
+  // the log.
+  bool needs_time = false;
+  // Set by a local DBSIZE that has too many overdue keys to discount one by one. It is run again after a later sweep.
+  bool needs_sweep = false;
+  Events* events = nullptr;    // null when nobody here listens
+  Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
+  KeyCounts counts;
+
+  void emit(EventClass kind, int database, View subject, View text) const {
+    if (events != nullptr) events->add({kind, database, subject, text});
+  }
+};
+
+}  // namespace lockstep::keyspace

@@ -1,0 +1,277 @@
+#include "node/data/keyspace/database.h"
+
+#include "node/data/keyspace/expiry_index.h"
+#include "node/data/keyspace/remains.h"
+#include "node/data/keyspace/string.h"
+
+namespace lockstep::keyspace {
+namespace {
+
+constexpr uint64_t kKeysNotedSinglyMax = 256;
+constexpr uint64_t kDueKeysCheckedMax = 2048;
+constexpr UnixMs kCountedAfterDeadlineMs = 1000;
+constexpr size_t kExpiredBytesPerStep = 2 * kMiB;
+constexpr size_t kUnreadDiscount = 32;  // a piece of a string is erased without being read
+constexpr size_t kFirstWaveKeys = 16;
+constexpr size_t kWaveGrowth = 8;
+
+void free_pages(const Database& db, Type type, View body) {
+  type == Type::kString ? erase_pieces(db, body) : leave_remains(db, type, body);
+}
+
+}  // namespace
+
+View name_of(Type type) {
+  constexpr auto kNames = std::to_array<View>({"string", "list", "set", "zset", "hash", "stream"});
+  return kNames.at(static_cast<size_t>(type));
+}
+
+void Object::write_header(const Header& header) {
+  Header::Buffer buffer;
+  record_.splice(0, this->header().size(), header.write(buffer));
+}
+
+void Object::set_body(View body) {
+  Header changed = header();
+  changed.version = context_->version;
+  Header::Buffer buffer;
+  record_.assign(changed.write(buffer), body);
+}
+
+void Object::splice(size_t offset, size_t removed, View inserted) {
+  record_.splice(header().size() + offset, removed, inserted);
+  touch();
+}
+
+void Object::touch() {
+  Header changed = header();
+  if (std::exchange(changed.version, context_->version) != context_->version) write_header(changed);
+}
+
+void Object::set_paged(bool paged) {
+  Header changed = header();
+  changed.paged = paged;
+  write_header(changed);
+}
+
+Object Database::find(View key) {
+  const Object object = open(key);
+  const Header header = object.header();
+  if (header.expired(context_->clock + context_->clock_doubt_ms) && !header.expired(context_->now))
+    context_->needs_time = true;
+  if (!context_->writable) ++(object ? context_->counts.hits : context_->counts.misses);
+  return object;
+}
+
+Object Database::find(View key, Type type) {
+  const Object object = find(key);
+  if (object.type() != type && object) refuse(kWrongType);
+  return object;
+}
+
+Object Database::create(View key, Type type, View body, UnixMs deadline) {
+  if (key.size() > kKeyBytesMax) refuse("ERR key is longer than the limit of 65536 bytes");
+  Object object = open(key);
+  Header header = object.header();
+  if (header.expired(context_->now)) note_expiry(key);
+  if ((context_->catalog.settings.notified_events & kNewKey) != 0 && !object) notify(kNewKey, "new", key);
+  if (header.paged) free_pages(*this, header.type, object.body());
+
+  move_deadline(key, header, deadline);
+  header.type = type;
+  header.paged = false;
+  header.version = context_->version;
+  Header::Buffer buffer;
+  object.record_.assign(header.write(buffer), body);
+  return object;
+}
+
+void Database::erase(Object& object) {
+  if (!object.record_.exists()) return;
+  const Header header = object.header();
+  if (header.indexed != 0) ExpiryIndex(*this).erase(header.indexed, object.record_.name());
+  remove(object, header);
+}
+
+// The key is out of the expiry index already.
+void Database::remove(Object& object, Header header) {
+  const View key = object.record_.name();
+  if (header.expired(context_->now)) note_expiry(key);
+  if (header.paged) free_pages(*this, header.type, object.body());
+  if (header.deadline != kNoDeadline) assign(txn(), contents().deadlines, contents().deadlines - 1);
+  note_removal(key, header);
+  object.record_.erase();
+}
+
+void Database::rename(Object& object, View key) {
+  Object renamed = create(key, object.type(), object.body(), object.deadline());
+  if (object.paged()) {
+    renamed.set_paged(true);
+    object.set_paged(false);
+  }
+  erase(object);
+}
+
+void Database::set_deadline(Object& object, UnixMs deadline) {
+  Header header = object.header();
+  move_deadline(object.record_.name(), header, deadline);
+  header.version = context_->version;
+  object.write_header(header);
+}
+
+// Only a deadline earlier than the key's item touches the index. Otherwise the sweep that meets the item moves it.
+void Database::move_deadline(View key, Header& header, UnixMs deadline) {
+  if ((header.deadline == kNoDeadline) != (deadline == kNoDeadline)) {
+    const uint64_t deadlines = contents().deadlines;
+    assign(txn(), contents().deadlines, deadline == kNoDeadline ? deadlines - 1 : deadlines + 1);
+  }
+  header.deadline = deadline;
+  if (deadline == kNoDeadline || (header.indexed != 0 && header.indexed <= deadline)) return;
+  ExpiryIndex index(*this);
+  if (header.indexed != 0) index.erase(header.indexed, key);
+  header.indexed = std::clamp<UnixMs>(deadline, 1, Header::kIndexedTimeMax);
+  index.insert(header.indexed, key);
+  if (header.indexed < contents().first_indexed) assign(txn(), contents().first_indexed, header.indexed);
+}
+
+uint64_t Database::new_id() {
+  uint64_t& last_id = context_->catalog.last_id;
+  assign(txn(), last_id, last_id + 1);
+  return last_id;
+}
+
+uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Type type)> visit) {
+  if (cursor >= kCursors) return 0;
+  // The last record listed only marks where to go on, so that a cursor never falls between two of the same top bits.
+  for (size_t listed = count + 1;; listed *= 2) {
+    std::vector<std::pair<Bytes, Type>> found;
+    const uint64_t end = txn().scan(contents().keys, cursor << kCursorShift, listed, [&](View key, View head) {
+      const Header header = Header::read(head);
+      if (!header.expired(context_->now)) found.emplace_back(key, header.type);
+    });
+    const uint64_t next = end == 0 ? 0 : (end - 1) >> kCursorShift;
+    if (end != 0 && next == cursor) continue;
+    while (end != 0 && !found.empty() && hash64(found.back().first) >> kCursorShift == next) found.pop_back();
+    for (const auto& [key, type] : found) visit(key, type);
+    return next;
+  }
+}
+
+uint64_t Database::size() {
+  uint64_t keys = txn().size(contents().keys).records;
+  const UnixMs now = context_->now;
+  if (contents().first_indexed >= now) return keys;
+  ExpiryIndex index(*this);
+  const uint64_t due = index.count_before(now);
+  if (due > kDueKeysCheckedMax) {
+    if (index.count_before(now - kCountedAfterDeadlineMs) == 0) return keys;
+    if (!context_->writable) {
+      context_->needs_sweep = true;
+      return keys;
+    }
+  }
+  index.search(due, [&](View key) {
+    if (open(key).header().expired(now)) --keys;
+    return true;
+  });
+  return keys;
+}
+
+void Database::flush() {
+  const Contents old = contents();
+  context_->emit(kDatabase, index_, {}, "flushdb");
+  if (txn().size(old.keys).records == 0 && old.remains == 0) return;
+  note_removal_of_all(*this);
+  txn().drop(old.keys);
+  txn().drop(old.pages);
+  Catalog& catalog = context_->catalog;
+  assign(txn(), contents(), {.keys = catalog.new_space(txn()), .pages = catalog.new_space(txn())});
+}
+
+void Database::swap(Database other) {
+  if (other.index_ == index_) return;
+  note_removal_of_all(other);
+  other.note_removal_of_all(*this);
+  const Contents mine = contents();
+  assign(txn(), contents(), other.contents());
+  assign(txn(), other.contents(), mine);
+  for (const int index : {index_, other.index_}) {
+    assign(txn(), context_->catalog.upheavals[index].swap, context_->version);
+    context_->emit(kDatabase, index, {}, "swapdb");
+  }
+}
+
+void Database::note_expiry(View key) {
+  notify(kExpired, "expired", key);
+  ++context_->counts.expired;
+}
+
+void Database::note_removal(View key, const Header& header) {
+  Removals& removals = context_->catalog.removals;
+  if (header.expired(context_->now)) {
+    removals.note(txn(), index_, key, header.version, header.deadline);
+  } else {
+    removals.note(txn(), index_, key, context_->version);
+  }
+}
+
+// Keys that arrive in `destination` are noted there too, in case they expire before an EXEC looks for them.
+void Database::note_removal_of_all(Database destination) {
+  if (txn().size(contents().keys).records > kKeysNotedSinglyMax) {
+    for (const int index : {index_, destination.index_}) {
+      assign(txn(), context_->catalog.upheavals[index].unlisted_removal, context_->version);
+    }
+    return;
+  }
+  txn().scan(contents().keys, 0, kKeysNotedSinglyMax, [&](View key, View head) {
+    const Header header = Header::read(head);
+    note_removal(key, header);
+    if (!header.expired(context_->now)) destination.note_removal(key, header);
+  });
+}
+
+bool Database::changed_since(View key, Version version, UnixMs time) {
+  const Object object = find(key);
+  const Header header = object.header();
+  const Catalog& catalog = context_->catalog;
+  if (header.version > version) return true;
+  if (object) return catalog.upheavals[index_].swap > version;
+  if (header.deadline != kNoDeadline && !header.expired(time)) return true;
+  return catalog.upheavals[index_].unlisted_removal > version || catalog.removals.any_since(index_, key, version, time);
+}
+
+size_t Database::expire_due(size_t limit) {
+  const UnixMs now = context_->now;
+  if (contents().first_indexed >= now || limit == 0) return 0;
+  ExpiryIndex index(*this);
+  std::vector<Object> due;
+  size_t bytes = 0;
+  size_t unread = 0;
+  index.search(std::min<uint64_t>(limit, index.count_before(now)), [&](View key) {
+    const Object& object = due.emplace_back(open(key));
+    bytes += object.stored_bytes();
+    if (object.paged() && object.type() == Type::kString) bytes += length_in_pieces(object.body()) / kUnreadDiscount;
+    unread += object.record_.exists() ? 0 : 1;
+    // A cold record may be of any size, so they are asked for in growing waves, and taken to be like those seen.
+    const size_t seen = due.size() - unread;
+    return unread < kFirstWaveKeys + kWaveGrowth * seen &&
+           bytes + unread * bytes / std::max<size_t>(seen, 1) < kExpiredBytesPerStep;
+  });
+  if (txn().cold()) return due.size();
+
+  index.erase_first(due.size());
+  for (Object& object : due) {
+    Header header = object.header();
+    if (header.expired(now)) {
+      remove(object, header);
+      continue;
+    }
+    header.indexed = 0;
+    move_deadline(object.record_.name(), header, header.deadline);
+    object.write_header(header);
+  }
+  assign(txn(), contents().first_indexed, index.first_time());
+  return due.size();
+}
+
+}  // namespace lockstep::keyspace

@@ -1,0 +1,100 @@
+// Keys with types, deadlines and versions, on top of records.
+#pragma once
+
+#include "node/data/keyspace/context.h"
+#include "node/data/keyspace/error.h"
+
+namespace lockstep::keyspace {
+
+constexpr size_t kKeyBytesMax = 64 * kKiB;
+
+View name_of(Type type);  // as TYPE replies
+
+// A handle on one key, valid until the operation ends. Its record is a header and then the body, which belongs to
+// the type. Each change through it marks the key as modified, for WATCH.
+class Object {
+ public:
+  Object() = default;
+  // Whether the key exists.
+  explicit operator bool() const { return context_ != nullptr && record_.exists() && !header().expired(context_->now); }
+
+  Type type() const { return header().type; }
+  UnixMs deadline() const { return header().deadline; }
+  // Ends with the next change to this key.
+  View body() const { return record_.exists() ? record_.value().substr(header().size()) : View(); }
+  size_t stored_bytes() const { return record_.name().size() + record_.value().size(); }  // without its pages
+
+  void set_body(View body);
+  void splice(size_t offset, size_t removed, View inserted);  // in the body; see cache::Record::splice
+  void touch();                                               // for a change that lies in pages alone
+
+  // A large collection has further records in `page_space()`, named by its type from an id given by
+  // `Database::new_id`. When a key that is marked as paged goes away, sweeps reclaim them.
+  bool paged() const { return header().paged; }
+  void set_paged(bool paged);
+  Space page_space() const { return context_->catalog.databases[database_].pages; }
+  Context& context() const { return *context_; }
+
+ private:
+  friend class Database;
+  Object(Context& context, int database, cache::Record record)
+      : context_(&context), record_(record), database_(database) {}
+  Header header() const { return Header::read(record_.value()); }
+  void write_header(const Header& header);
+
+  Context* context_ = nullptr;
+  cache::Record record_;
+  int database_ = 0;
+};
+
+class Database {
+ public:
+  static constexpr int kCursorShift = 18;  // a cursor of `scan` is the top bits of a hash
+  static constexpr uint64_t kCursors = uint64_t{1} << (64 - kCursorShift);
+
+  Database(Context& context, int index) : context_(&context), index_(index) {}
+  int index() const { return index_; }
+  Context& context() const { return *context_; }
+
+  // An expired key does not exist. Finding one changes nothing: a sweep or the next `create` removes its record.
+  Object find(View key);
+  Object find(View key, Type type);  // throws WRONGTYPE
+  // Replaces whatever was there, its deadline included.
+  Object create(View key, Type type, View body, UnixMs deadline = kNoDeadline);
+  void erase(Object& object);             // in constant time, whatever its size
+  void rename(Object& object, View key);  // likewise; `key` is another key, and is replaced
+  void set_deadline(Object& object, UnixMs deadline);
+  uint64_t new_id();  // never given out before
+
+  void notify(EventClass kind, View event, View key) const { context_->emit(kind, index_, key, event); }
+
+  // Visits about `count` keys, less those that have expired, and returns the next cursor: 0 at the start and the end.
+  // No key comes twice. Cursors have at most 14 digits, so they survive clients that keep them as floating point.
+  uint64_t scan(uint64_t cursor, size_t count, Visitor<void(View key, Type type)> visit);
+  uint64_t size();
+
+  // Both take constant time.
+  void flush();
+  void swap(Database other);
+
+  // Works through the earliest of the expiry index's due items, at most `limit`, and returns how many there were.
+  size_t expire_due(size_t limit);
+  // Whether the key may have been written or removed, or has expired, since that operation and time.
+  bool changed_since(View key, Version version, UnixMs time);
+
+ private:
+  cache::Txn& txn() const { return context_->txn; }
+  Contents& contents() const { return context_->catalog.databases[index_]; }
+  Object open(View key) const { return {*context_, index_, txn().find(contents().keys, key)}; }
+
+  void move_deadline(View key, Header& header, UnixMs deadline);
+  void remove(Object& object, Header header);
+  void note_expiry(View key);
+  void note_removal(View key, const Header& header);
+  void note_removal_of_all(Database destination);
+
+  Context* context_;
+  int index_;
+};
+
+}  // namespace lockstep::keyspace

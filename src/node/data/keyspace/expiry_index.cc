@@ -1,0 +1,64 @@
+#include "node/data/keyspace/expiry_index.h"
+
+namespace lockstep::keyspace {
+namespace {
+
+constexpr View kRootName = "expiry";
+constexpr size_t kTimeBytes = Header::kIndexedTimeBytes;
+constexpr tree::Shape kShape{.ordered = true, .leaf_bytes = 1024, .root_bytes = 1024};
+
+// The time, most significant byte first, and then the key.
+class Item {
+ public:
+  Item(UnixMs time, View key) {
+    const uint64_t swapped = __builtin_bswap64(time);
+    const View prefix = bytes_of(swapped).substr(sizeof swapped - kTimeBytes);
+    bytes_.assign(prefix.begin(), prefix.end());
+    bytes_.insert(bytes_.end(), key.begin(), key.end());
+  }
+  View view() const { return {bytes_.data(), bytes_.size()}; }
+
+ private:
+  absl::InlinedVector<char, 128> bytes_;
+};
+
+UnixMs time_of(View item) {
+  UnixMs time = 0;
+  for (const char byte : item.substr(0, kTimeBytes)) time = time << 8 | static_cast<uint8_t>(byte);
+  return time;
+}
+
+}  // namespace
+
+ExpiryIndex::ExpiryIndex(const Database& db) : home_(db, kRootName), tree_(home_, kShape) {}
+
+void ExpiryIndex::insert(UnixMs time, View key) {
+  const Item item(time, key);
+  tree_.insert(tree_.seek(item.view()));
+}
+
+void ExpiryIndex::erase(UnixMs time, View key) {
+  const Item item(time, key);
+  const tree::Spot spot = tree_.seek(item.view());
+  if (spot.rest() == View()) tree_.erase(spot);
+}
+
+void ExpiryIndex::erase_first(uint64_t count) { tree_.erase(tree::Range{0, count}); }
+
+uint64_t ExpiryIndex::count_before(UnixMs time) const {
+  const Item item(std::max<UnixMs>(time, 0), {});
+  const tree::Spot spot = tree_.seek(item.view());
+  return spot.reached() ? spot.rank() : 0;
+}
+
+UnixMs ExpiryIndex::first_time() const {
+  UnixMs first = kNever;
+  tree_.each({0, 1}, tree::Direction::kForward, [&](View item) { first = time_of(item); });
+  return first;
+}
+
+void ExpiryIndex::search(uint64_t count, Visitor<bool(View key)> visit) const {
+  tree_.search({0, count}, tree::Direction::kForward, [&](View item) { return visit(item.substr(kTimeBytes)); });
+}
+
+}  // namespace lockstep::keyspace

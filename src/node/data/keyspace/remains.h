@@ -1,0 +1,12 @@
+// The pages of deleted collections wait on a stack of records, so deleting is quick and sweeps do the rest.
+#pragma once
+
+#include "node/data/keyspace/database.h"
+
+namespace lockstep::keyspace {
+
+void leave_remains(const Database& db, Type type, View body);
+void leave_pages(const Database& db, View remains);  // as `tree::reclaim` takes them
+void reclaim_remains(const Database& db);            // one bounded step
+
+}  // namespace lockstep::keyspace

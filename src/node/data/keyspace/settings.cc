@@ -1,0 +1,86 @@
+#include "node/data/keyspace/settings.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/base/numbers.h"
+#include "common/base/size.h"
+
+namespace lockstep::keyspace {
+namespace {
+
+// Accepted so that a Redis configuration carries over; nothing is ever published for them.
+constexpr uint32_t kEvicted = 1 << 18;
+constexpr uint32_t kModule = 1 << 19;
+constexpr uint32_t kKeyMiss = 1 << 20;
+constexpr uint32_t kAllClasses =
+    kGeneric | kString | kList | kSet | kHash | kSortedSet | kExpired | kStream | kEvicted | kModule;
+
+struct Letter {
+  char letter;
+  uint32_t bits;
+};
+constexpr auto kLetters = std::to_array<Letter>({{'A', kAllClasses},
+                                                 {'g', kGeneric},
+                                                 {'$', kString},
+                                                 {'l', kList},
+                                                 {'s', kSet},
+                                                 {'h', kHash},
+                                                 {'z', kSortedSet},
+                                                 {'x', kExpired},
+                                                 {'e', kEvicted},
+                                                 {'t', kStream},
+                                                 {'d', kModule},
+                                                 {'n', kNewKey},
+                                                 {'K', kKeyspaceChannel},
+                                                 {'E', kKeyeventChannel},
+                                                 {'m', kKeyMiss}});
+
+Bytes get_events(const Settings& settings) {
+  Bytes text;
+  uint32_t left = settings.notified_events;
+  for (const auto [letter, bits] : kLetters) {
+    if ((left & bits) != bits) continue;
+    text += letter;
+    left &= ~bits;
+  }
+  return text;
+}
+
+View set_events(Settings& settings, View text) {
+  uint32_t bits = 0;
+  for (const char letter : text) {
+    const auto* found = std::ranges::find(kLetters, letter, &Letter::letter);
+    if (found == kLetters.end()) return "Invalid event class character. Use 'Ag$lshzxeKEtmdn'.";
+    bits |= found->bits;
+  }
+  settings.notified_events = bits;
+  return {};
+}
+
+// The least values leave room for the command that raises them again.
+View set_units(Settings& settings, View text) {
+  const int64_t units = parse_integer(text).value_or(0);
+  if (units < 1000 || units > 1'000'000'000) return "argument must be between 1000 and 1000000000 inclusive";
+  settings.work.units = units;
+  return {};
+}
+
+View set_bytes(Settings& settings, View text) {
+  const uint64_t bytes = parse_size(text).value_or(0);
+  if (bytes < kMiB || bytes > 2 * kGiB) return "argument must be a memory value between 1mb and 2gb inclusive";
+  settings.work.bytes = bytes;
+  return {};
+}
+
+constexpr auto kSettings = std::to_array<Setting>({
+    {"notify-keyspace-events", get_events, set_events},
+    {"work-limit-units", [](const Settings& settings) { return std::to_string(settings.work.units); }, set_units},
+    {"work-limit-bytes", [](const Settings& settings) { return std::to_string(settings.work.bytes); }, set_bytes},
+});
+
+}  // namespace
+
+std::span<const Setting> all_settings() { return kSettings; }
+
+}  // namespace lockstep::keyspace

@@ -1,0 +1,45 @@
+// The settings that are changed only through the log, since they decide outcomes.
+#pragma once
+
+#include <span>
+
+#include "common/base/serial.h"
+#include "node/storage/cache/txn.h"
+
+namespace lockstep::keyspace {
+
+// Redis's classes of keyspace notification, and kMessage for PUBLISH.
+enum EventClass : uint32_t {
+  kGeneric = 1 << 0,
+  kString = 1 << 1,
+  kList = 1 << 2,
+  kSet = 1 << 3,
+  kHash = 1 << 4,
+  kSortedSet = 1 << 5,
+  kExpired = 1 << 6,
+  kStream = 1 << 7,
+  kNewKey = 1 << 8,
+  kDatabase = 1 << 9,  // FLUSHDB, FLUSHALL, SWAPDB: no key, and not published
+  kMessage = 1 << 10,
+  kShardMessage = 1 << 11,
+};
+
+// Beside the classes in `Settings::notified_events`: the channels on which they are published.
+constexpr uint32_t kKeyspaceChannel = 1 << 16;
+constexpr uint32_t kKeyeventChannel = 1 << 17;
+
+struct Settings {
+  cache::WorkLimit work;
+  uint32_t notified_events = 0;  // notify-keyspace-events
+  FIELDS(work.units, work.bytes, notified_events)
+};
+
+// One of them, as CONFIG names and spells it.
+struct Setting {
+  View name;
+  Bytes (*get)(const Settings& settings);
+  View (*set)(Settings& settings, View text);  // returns what is wrong with the text, or nothing
+};
+std::span<const Setting> all_settings();
+
+}  // namespace lockstep::keyspace

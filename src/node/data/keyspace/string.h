@@ -1,0 +1,51 @@
+// The value of a string key.
+//
+// A short one is its key's body. A long one lies in *pieces* among the database's pages, and the body only says where
+// and how long, so that whatever does not need the bytes does not read them, and an edit touches one piece. It costs a
+// cold read a second trip to the disk, which is why strings of a middling length stay whole.
+#pragma once
+
+#include "node/data/keyspace/database.h"
+
+namespace lockstep::keyspace {
+
+class String {
+ public:
+  static constexpr size_t kWholeBytesMax = 32 * kKiB;
+  static constexpr size_t kPieceBytes = 32 * kKiB - 128;  // with its framing, just within a size that allocators like
+
+  String(Database db, View key) : String(db, key, db.find(key, Type::kString)) {}      // throws WRONGTYPE
+  String(Database db, View key, Object found) : db_(db), key_(key), object_(found) {}  // a string, or absent
+  // Replaces whatever the key held, its deadline included.
+  static Object put(Database db, View key, View value, UnixMs deadline = kNoDeadline);
+
+  explicit operator bool() const { return static_cast<bool>(object_); }
+  uint64_t size() const;  // 0 if absent
+
+  // Both stop at the string's end. The views last until the next call.
+  View read(uint64_t offset = 0, uint64_t count = UINT64_MAX);
+  std::span<const View> read_parts(uint64_t offset = 0, uint64_t count = UINT64_MAX);
+
+  // Both create the key if it is absent, and otherwise keep its deadline.
+  void assign(View value);
+  bool pad(uint64_t bytes);  // with zeros, to that length; whether it changed
+
+  // The key exists.
+  void append(View bytes);
+  void overwrite(uint64_t offset, View bytes);  // within the string
+
+ private:
+  Database db_;
+  View key_;
+  Object object_;
+  View whole_;
+  std::vector<View> parts_;
+  Bytes joined_;
+};
+
+// These take the body of a string that is in pieces.
+uint64_t length_in_pieces(View body);
+void erase_pieces(const Database& db, View body);  // reads none of them
+Result<Bytes> join_pieces(const store::Snapshot& snapshot, Space pages, View body);
+
+}  // namespace lockstep::keyspace

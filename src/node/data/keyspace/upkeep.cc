@@ -1,0 +1,39 @@
+#include "node/data/keyspace/upkeep.h"
+
+#include "node/data/keyspace/remains.h"
+
+namespace lockstep::keyspace {
+namespace {
+
+constexpr size_t kKeysPerSweep = 1024;
+
+}  // namespace
+
+void sweep(Context& context) {
+  std::vector<Contents>& databases = context.catalog.databases;
+  // The most overdue database goes first, so that none starves.
+  size_t keys_left = kKeysPerSweep;
+  for (int round = 0; round < kDatabases && keys_left > 0 && !context.txn.cold(); ++round) {
+    const auto first = std::ranges::min_element(databases, {}, &Contents::first_indexed);
+    if (first->first_indexed >= context.now) break;
+    keys_left -= Database(context, static_cast<int>(first - databases.begin())).expire_due(keys_left);
+    if (first->first_indexed < context.now) break;  // it had more than one step may do
+  }
+  const auto littered = std::ranges::max_element(databases, {}, &Contents::remains);
+  if (littered->remains > 0) reclaim_remains(Database(context, static_cast<int>(littered - databases.begin())));
+}
+
+std::optional<UnixMs> next_sweep(const Catalog& catalog) {
+  UnixMs first = catalog.since2.once.converted_to ? 0 : kNever;
+  for (const Contents& contents : catalog.databases) {
+    first = std::min(first, contents.remains > 0 ? 0 : contents.first_indexed);
+  }
+  if (first == kNever) return std::nullopt;
+  return first + 1;
+}
+
+bool changed_since(Context& context, const Watch& watch) {
+  return Database(context, watch.database).changed_since(watch.key, watch.version, watch.time);
+}
+
+}  // namespace lockstep::keyspace

@@ -1,0 +1,26 @@
+// What the state machine needs of the keyspace besides running commands.
+#pragma once
+
+#include <optional>
+
+#include "node/data/keyspace/database.h"
+
+namespace lockstep::keyspace {
+
+// Keys are deleted at their deadlines, and the pages of deleted collections freed, by logged sweeps, so every node
+// holds the same records. A sweep does a bounded step (a millisecond or two) of whatever is due at `context.now`.
+// It bounds its own work, so it is run with no work limit.
+void sweep(Context& context);
+// The earliest log time at which a sweep has work; possibly too early, never too late.
+std::optional<UnixMs> next_sweep(const Catalog& catalog);
+
+struct Watch {
+  int database = 0;
+  View key;
+  Version version = 0;  // the last operation applied when WATCH ran
+  UnixMs time = 0;      // and log time then
+};
+// Whether the key was since written, deleted, flushed or swapped, or has expired.
+bool changed_since(Context& context, const Watch& watch);
+
+}  // namespace lockstep::keyspace

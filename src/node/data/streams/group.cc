@@ -1,0 +1,150 @@
+#include "node/data/streams/group.h"
+
+namespace lockstep::streams {
+namespace {
+
+template <typename T>
+std::optional<T> decoded(std::optional<View> bytes) {
+  if (!bytes) return std::nullopt;
+  return Decoder(*bytes).fixed<T>();
+}
+
+}  // namespace
+
+Pending read_pending(Id id, Decoder& in) {
+  Pending pending{.id = id};
+  pending.delivered = static_cast<UnixMs>(in.varint());
+  pending.deliveries = static_cast<int64_t>(in.varint());
+  pending.consumer = in.rest();
+  return pending;
+}
+
+Group::Group(Stream& stream, View name)
+    : stream_(stream), key_(ItemKey(Section::kGroup).with(name)), inside_(ItemKey(Section::kInGroup).with(name)) {}
+
+std::optional<Progress> Group::progress() const { return decoded<Progress>(stream_.get(key_)); }
+
+void Group::set_progress(const Progress& progress) { stream_.put(key_, bytes_of(progress)); }
+
+void Group::destroy() {
+  stream_.tree_.erase(stream_.locate(inside_));
+  stream_.remove(key_);
+}
+
+bool Group::counts_passed_gaps() const { return stream_.db_.context().catalog.behaviour >= 2; }
+
+std::optional<uint64_t> Group::read_up_to(Id id) const {
+  const Totals totals = stream_.totals();
+  if (counts_passed_gaps() && totals.length > 0 && id != kLeastId && id < totals.greatest_deleted) return std::nullopt;
+  return totals.added_up_to(id);
+}
+
+void Group::advance(Progress& progress, Id delivered) const {
+  // Counting on is right only if no entry has gone between the last one delivered and this one.
+  const Totals totals = stream_.totals();
+  const bool next_in_line = counts_passed_gaps() ? progress.last_delivered >= totals.first &&
+                                                       !totals.has_gaps_from(progress.last_delivered, true)
+                                                 : !totals.has_gaps_from(delivered, false);
+  if (progress.entries_read != Progress::kUnknown && next_in_line) {
+    if (progress.entries_read < INT64_MAX) ++progress.entries_read;
+  } else {
+    progress.entries_read = static_cast<int64_t>(read_up_to(delivered).value_or(Progress::kUnknown));
+  }
+  progress.last_delivered = delivered;
+}
+
+std::optional<int64_t> Group::lag(const Progress& progress) const {
+  const Totals totals = stream_.totals();
+  const uint64_t added = totals.entries_added;
+  const bool gaps = totals.has_gaps_from(progress.last_delivered, counts_passed_gaps());
+  const bool counted = added > 0 && progress.entries_read != Progress::kUnknown && !gaps;
+  const std::optional<uint64_t> read = counted ? progress.entries_read : read_up_to(progress.last_delivered);
+  if (!read) return std::nullopt;
+  return static_cast<int64_t>(added - *read);
+}
+
+std::optional<Activity> Group::consumer(View name) const {
+  return decoded<Activity>(stream_.get(inside_.with(Part::kConsumer).with(name)));
+}
+
+void Group::set_consumer(View name, const Activity& activity) {
+  stream_.put(inside_.with(Part::kConsumer).with(name), bytes_of(activity));
+}
+
+void Group::erase_consumer(View name) {
+  for (const Pending& owned : pending({}, UINT64_MAX, name)) erase_pending(owned.id);
+  stream_.remove(inside_.with(Part::kConsumer).with(name));
+}
+
+std::vector<std::pair<Bytes, Activity>> Group::consumers() const {
+  const ItemKey prefix = inside_.with(Part::kConsumer);
+  std::vector<std::pair<Bytes, Activity>> found;
+  stream_.read(stream_.locate(prefix), prefix, Direction::kForward, [&](Decoder& in) {
+    Bytes name = read_name(in);
+    stream_.home_.txn().charge_bytes(sizeof found[0] + name.size());
+    found.emplace_back(std::move(name), in.fixed<Activity>());
+  });
+  return found;
+}
+
+ItemKey Group::pending_prefix(std::optional<View> consumer) const {
+  return consumer ? inside_.with(Part::kOwned).with(*consumer) : inside_.with(Part::kPending);
+}
+
+uint64_t Group::pending_count(std::optional<View> consumer) const {
+  return stream_.locate(pending_prefix(consumer)).count;
+}
+
+std::vector<Pending> Group::pending(Interval interval, uint64_t limit, std::optional<View> consumer) const {
+  const ItemKey prefix = pending_prefix(consumer);
+  Range range = stream_.locate(prefix, interval);
+  range.count = std::min(range.count, limit);
+  stream_.home_.txn().charge_bytes(range.count * sizeof(Pending));
+  std::vector<Pending> found;
+  stream_.read(range, prefix, Direction::kForward, [&](Decoder& in) {
+    const Id id = read_id(in);
+    found.push_back(read_pending(id, in));
+  });
+  // A consumer's own list has only the ids.
+  if (consumer) {
+    for (Pending& owned : found) owned = find_pending(owned.id).value_or(owned);
+  }
+  return found;
+}
+
+Id Group::last_pending() const {
+  const ItemKey prefix = pending_prefix();
+  const Range all = stream_.locate(prefix);
+  Id last;
+  if (all.count > 0) {
+    stream_.read({all.first + all.count - 1, 1}, prefix, Direction::kForward, [&](Decoder& in) { last = read_id(in); });
+  }
+  return last;
+}
+
+std::optional<Pending> Group::find_pending(Id id) const {
+  const std::optional<View> bytes = stream_.get(pending_prefix().with(id));
+  if (!bytes) return std::nullopt;
+  Decoder in(*bytes);
+  return read_pending(id, in);
+}
+
+void Group::set_pending(const Pending& pending) {
+  const std::optional<Pending> before = find_pending(pending.id);
+  if (!before || before->consumer != pending.consumer) {
+    if (before) stream_.remove(pending_prefix(before->consumer).with(pending.id));
+    stream_.put(pending_prefix(pending.consumer).with(pending.id), {});
+  }
+  Bytes value;
+  Encoder(value).varint(pending.delivered).varint(pending.deliveries).raw(pending.consumer);
+  stream_.put(pending_prefix().with(pending.id), value);
+}
+
+bool Group::erase_pending(Id id) {
+  const std::optional<Pending> pending = find_pending(id);
+  if (!pending) return false;
+  stream_.remove(pending_prefix(pending->consumer).with(id));
+  return stream_.remove(pending_prefix().with(id));
+}
+
+}  // namespace lockstep::streams

@@ -1,0 +1,104 @@
+#include "node/data/types/entries.h"
+
+#include "node/data/keyspace/homes.h"
+#include "node/data/types/layout.h"
+#include "node/data/types/table.h"
+
+namespace lockstep::types {
+namespace {
+
+template <bool kValued>
+View next_value(Packed& packed) {
+  return kValued ? packed.next() : View();
+}
+
+}  // namespace
+
+template <bool kValued>
+std::optional<typename Entries<kValued>::Found> Entries<kValued>::find_packed(View body, View name) const {
+  Packed packed(body);
+  charge_search(txn(), packed.entries());
+  while (packed.more()) {
+    const size_t offset = packed.offset();
+    const View stored = packed.next();
+    const size_t value_offset = packed.offset();
+    const View value = next_value<kValued>(packed);
+    if (same(stored, name)) return Found{offset, value_offset, packed.offset(), value};
+  }
+  return std::nullopt;
+}
+
+template <bool kValued>
+uint64_t Entries<kValued>::size() const {
+  if (layout_of(body()) != Layout::kTree) return Packed(body()).entries();
+  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  return Table(home).size();
+}
+
+template <bool kValued>
+std::optional<View> Entries<kValued>::get(View name) const {
+  txn().charge(1);
+  if (const View packed = body(); layout_of(packed) != Layout::kTree) {
+    const std::optional<Found> found = find_packed(packed, name);
+    return found ? std::optional(found->value) : std::nullopt;
+  }
+  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  return Table(home).get(name);
+}
+
+template <bool kValued>
+void Entries<kValued>::each(Range range, Visit visit) const {
+  if (layout_of(body()) == Layout::kTree) {
+    keyspace::BodyHome home(db_, object_, kTreeOffset);
+    Table(home).each(range, visit);
+    return;
+  }
+  Packed packed(body());
+  charge_search(txn(), packed.entries());
+  txn().charge(std::min<uint64_t>(range.count, packed.entries()) / 4);
+  for (uint64_t index = 0; packed.more() && index < range.first + range.count; ++index) {
+    const View name = packed.next();
+    const View value = next_value<kValued>(packed);
+    if (index >= range.first) visit(name, value);
+  }
+}
+
+template <bool kValued>
+uint64_t Entries<kValued>::scan(uint64_t cursor, uint64_t count, Visit visit) const {
+  if (layout_of(body()) != Layout::kTree) {
+    each({}, visit);
+    return 0;
+  }
+  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  return Table(home).scan(cursor, count, visit);
+}
+
+template <bool kValued>
+bool Entries<kValued>::erase(View name) {
+  txn().charge(1);
+  if (layout_of(body()) == Layout::kTree) {
+    keyspace::BodyHome home(db_, object_, kTreeOffset);
+    return Table(home).erase(name);
+  }
+  const std::optional<Found> found = find_packed(body(), name);
+  if (found) splice_packed(object_, found->offset, found->end - found->offset, {}, -1);
+  return found.has_value();
+}
+
+template <bool kValued>
+void Entries<kValued>::move_to_table() {
+  const Bytes old(body());
+  object_.set_body(kEmptyTree);
+  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  Table(home).fill([&](Table::Visit add) {
+    for (Packed packed(old); packed.more();) {
+      const View name = packed.next();
+      add(name, next_value<kValued>(packed));
+    }
+  });
+}
+
+template class Entries<false>;
+template class Entries<true>;
+
+}  // namespace lockstep::types

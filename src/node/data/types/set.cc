@@ -1,0 +1,61 @@
+#include "node/data/types/set.h"
+
+#include "common/base/numbers.h"
+#include "node/data/keyspace/homes.h"
+#include "node/data/types/layout.h"
+#include "node/data/types/table.h"
+
+namespace lockstep::types {
+namespace {
+
+// For two different integers as they are printed.
+bool less_integer(View left, View right) {
+  const bool negative = left[0] == '-';
+  if (negative != (right[0] == '-')) return negative;
+  return (left.size() != right.size() ? left.size() < right.size() : left < right) != negative;
+}
+
+size_t offset_for_integer(View body, View member) {
+  for (Packed packed(body); packed.more();) {
+    const size_t offset = packed.offset();
+    if (less_integer(member, packed.next())) return offset;
+  }
+  return body.size();
+}
+
+}  // namespace
+
+bool Set::add(View member) {
+  txn().charge(1);
+  create_if_absent(kEmptyIntegers);
+  if (const View packed = body(); layout_of(packed) != Layout::kTree) {
+    if (find_packed(packed, member)) return false;
+    if (fits_packed(Packed(packed).entries() + 1, packed.size() + member.size(), member.size())) {
+      size_t offset = packed.size();
+      if (layout_of(packed) == Layout::kIntegers && parse_integer(member)) {
+        offset = offset_for_integer(packed, member);
+      } else if (layout_of(packed) == Layout::kIntegers) {
+        object_.splice(0, 1, bytes_of(Layout::kPacked));
+      }
+      splice_packed(object_, offset, 0, tree::Scratch().string(member).view(), 1);
+      return true;
+    }
+    move_to_table();
+  }
+  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  return Table(home).set(member, {});
+}
+
+void Set::fill(std::span<const View> members) {
+  if (members.size() <= kPackedEntriesMax) {
+    for (const View member : members) add(member);
+    return;
+  }
+  create_if_absent(kEmptyTree);
+  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  Table(home).fill([&](Table::Visit add) {
+    for (const View member : members) add(member, {});
+  });
+}
+
+}  // namespace lockstep::types

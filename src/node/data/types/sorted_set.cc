@@ -1,0 +1,373 @@
+#include "node/data/types/sorted_set.h"
+
+#include <algorithm>
+
+#include "node/data/keyspace/homes.h"
+#include "node/data/types/layout.h"
+#include "node/data/types/score.h"
+#include "node/data/types/strings.h"
+#include "node/data/types/table.h"
+
+namespace lockstep::types {
+namespace {
+
+constexpr uint64_t kUnindexedMembersMax = 128;
+constexpr uint64_t kUnitsPerMember = 2;
+constexpr uint64_t kUnitsPerBufferedMember = 16;  // its three pages are seldom in the processor's caches
+constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - Table::kKeyOverheadBytes;
+static_assert(tree::kShortKeyBytesMax + ScoreBytes::kBytesMax <= tree::kChangeBytesMax);
+
+// A set is buffered once its members, at about 32 bytes each, would take a quarter of the smallest node's memory.
+constexpr uint64_t kMemoryBytesPerMemberLeast = 128;
+
+bool is_buffered(const keyspace::Object& object) { return layout_of(object.body()) == Layout::kBuffered; }
+
+uint64_t memory_per_member(const keyspace::Object& object) {
+  const uint64_t members = tree::Tree::size_of(object.body().substr(kIndexedOffset));
+  return object.context().catalog.capacity.memory_bytes / std::max<uint64_t>(members, 1);
+}
+
+// Large leaves keep the pages above them few. The changes that wait for leaves get about a sixth of memory.
+tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
+  if (!object || !is_buffered(object)) return {};
+  constexpr uint32_t kPendingBytesMax = 400;
+  const auto for_leaf =
+      static_cast<uint32_t>(15 * std::clamp<uint64_t>(memory_per_member(object), 6, kPendingBytesMax / 15));
+  return {.leaf_bytes = 4 * kKiB,
+          .pending_bytes = {for_leaf, kPendingBytesMax},
+          .filter_by = of_index ? Table::key_of : nullptr};
+}
+
+bool is_short(View member) { return member.size() <= kBufferedMemberBytesMax; }
+
+tree::Scratch joined(View head, View tail) {
+  tree::Scratch item;
+  item.raw(head).raw(tail);
+  return item;
+}
+
+// Erases one item and adds another; either may be empty for none.
+void swap_items(tree::Tree tree, View erased, View added, tree::Writing writing) {
+  std::array<tree::Change, 2> changes{{{erased, false}, {added, true}}};
+  if (added < erased) std::swap(changes[0], changes[1]);
+  tree.apply(std::span(changes).last(changes[0].item.empty() ? 1 : 2), writing);
+}
+
+// Many changes to one tree, in any order.
+class Gathered {
+ public:
+  explicit Gathered(cache::Txn& txn) : items_(txn) {}
+
+  void add(View head, View tail, bool adds) {
+    items_.add(head, tail);
+    adds_.push_back(adds);
+  }
+  void apply_to(tree::Tree tree, tree::Writing writing) const {
+    std::vector<tree::Change> changes;
+    changes.reserve(items_.size());
+    for (const uint32_t index : items_.order()) changes.push_back({items_[index], adds_[index]});
+    tree.apply(changes, writing);
+  }
+
+ private:
+  Strings items_;
+  std::vector<bool> adds_;
+};
+
+// The members by score, and then by their bytes.
+class Order {
+ public:
+  Order(const keyspace::Database& db, keyspace::Object& object)
+      : home_(db, object, object ? contents_offset(object.body()) : 0), object_(object) {}
+
+  tree::Tree tree() { return {home_, {}}; }  // to read
+  tree::Tree to_edit() { return {home_, shape_for(object_, false)}; }
+
+  uint64_t rank(double score, View member) { return tree().seek(item(score, member).view()).rank(); }
+  void erase(double score, View member, View next_key = {}) {
+    const tree::Scratch key = item(score, member);
+    settle(key.view());
+    if (const tree::Spot spot = tree().seek(key.view(), next_key); spot.rest() == View()) to_edit().erase(spot);
+  }
+  void move(View member, std::optional<double> from, double to) {
+    const tree::Scratch key = item(to, member);
+    if (from) erase(*from, member, key.view());
+    settle(key.view());
+    to_edit().insert(tree().seek(key.view()));
+  }
+  // Meets the pages that `move` needs.
+  void scout_move(View member, std::optional<double> from, double to) {
+    tree().seek(item(to, member).view());
+    if (!from) return;
+    const tree::Scratch key = item(*from, member);
+    if (const tree::Spot spot = tree().seek(key.view()); tree().erasing_may_join(spot)) to_edit().erase(spot);
+  }
+
+  std::optional<double> search(View member) {
+    std::optional<double> score;
+    tree().search({}, Direction::kForward, [&](View item) {
+      if (item.size() <= member.size() || !same(item.substr(item.size() - member.size()), member)) return true;
+      if (const Scored scored = Scored::unpack(item); scored.member.size() == member.size()) score = scored.score;
+      return !score;
+    });
+    return score;
+  }
+
+ private:
+  void settle(View key) {
+    if (object_ && is_buffered(object_)) to_edit().settle(key);
+  }
+  static tree::Scratch item(double score, View member) { return joined(ScoreBytes(score).view(), member); }
+
+  keyspace::BodyHome home_;
+  const keyspace::Object& object_;
+};
+
+std::optional<double> score_of(const std::optional<View>& bytes) {
+  return bytes ? std::optional(Scored::unpack(*bytes).score) : std::nullopt;
+}
+
+}  // namespace
+
+bool SortedSet::indexed() const { return keyspace::has_index(body()); }
+
+bool SortedSet::in_batches() const { return db_.context().catalog.behaviour >= 2 && indexed(); }
+
+bool SortedSet::buffers(View member) const { return is_buffered(object_) && is_short(member); }
+
+void SortedSet::settle(Table& index, View member) const {
+  if (tree::Scratch key; is_buffered(object_)) index.tree().settle(Table::write_key(key, member));
+}
+
+void SortedSet::buffer_if_huge() {
+  if (!in_batches() || is_buffered(object_) || memory_per_member(object_) >= kMemoryBytesPerMemberLeast) return;
+  object_.splice(0, sizeof(Layout), bytes_of(Layout::kBuffered));
+}
+
+void SortedSet::move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from,
+                              std::optional<double> to) {
+  tree::Scratch indexed_from, indexed_to, ordered_from, ordered_to;  // NOLINT(readability-isolate-declaration)
+  const auto write = [&](ScoreBytes score, tree::Scratch& indexed, tree::Scratch& ordered) {
+    indexed.raw(key).raw(score.view());
+    ordered.raw(score.view()).raw(member);
+  };
+  if (from) write(ScoreBytes(*from), indexed_from, ordered_from);
+  if (to) write(ScoreBytes(*to), indexed_to, ordered_to);
+  const tree::Writing writing = db_.context().scouting && to ? tree::Writing::kNever : tree::Writing::kAlways;
+  swap_items({index_home, shape_for(object_, true)}, indexed_from.view(), indexed_to.view(), writing);
+  swap_items(Order(db_, object_).to_edit(), ordered_from.view(), ordered_to.view(), writing);
+}
+
+uint64_t SortedSet::size() const { return Order(db_, object_).tree().size(); }
+
+std::optional<double> SortedSet::score(View member) const {
+  txn().charge(1);
+  if (!indexed()) return Order(db_, object_).search(member);
+  keyspace::RecordHome home(db_, index_name(body()));
+  return score_of(Table(home).get(member));
+}
+
+uint64_t SortedSet::rank(double score, View member) const { return Order(db_, object_).rank(score, member); }
+
+uint64_t SortedSet::count_below(double score) const { return rank(score, {}); }
+
+uint64_t SortedSet::count_up_to(double score) const {
+  return Order(db_, object_).tree().seek(ScoreBytes(score).past().view()).rank();
+}
+
+void SortedSet::each(Range range, Direction direction, Visit visit) const {
+  Order(db_, object_).tree().each(range, direction, [&](View item) {
+    const Scored scored = Scored::unpack(item);
+    visit(scored.member, scored.score);
+  });
+}
+
+uint64_t SortedSet::scan(uint64_t cursor, uint64_t count, Visit visit) const {
+  if (!indexed()) {
+    each({}, Direction::kForward, visit);
+    return 0;
+  }
+  keyspace::RecordHome home(db_, index_name(body()));
+  return Table(home).scan(cursor, count, [&](View member, View score) { visit(member, Scored::unpack(score).score); });
+}
+
+void SortedSet::each_by_key(Visitor<void(View key, double score)> visit) const {
+  keyspace::RecordHome home(db_, index_name(body()));
+  Table(home).tree().each({}, Direction::kForward, [&](View item) {
+    const View key = Table::key_of(item);
+    visit(key, Scored::unpack(item.substr(key.size())).score);
+  });
+}
+
+View SortedSet::member_of(View key) { return Table::name_of(key); }
+
+void SortedSet::update(View member, Rescore rescore) {
+  txn().charge(1);
+  const bool scouting = db_.context().scouting;
+  if (!indexed()) {
+    if (scouting) return;
+    const std::optional<double> before = Order(db_, object_).search(member);
+    const std::optional<double> after = rescore(before);
+    if (!after || after == before) return;
+    create_if_absent(kEmptyTree);
+    Order(db_, object_).move(member, before, *after);
+    index_if_large();
+    return;
+  }
+  keyspace::RecordHome home(db_, index_name(body()));
+  if (buffers(member)) {
+    tree::Scratch key;
+    const tree::Found found = Table(home).tree().get(Table::write_key(key, member));
+    const std::optional<double> before = score_of(found.rest);
+    const std::optional<double> after = rescore(before);
+    if (!after || after == before || !found.reached || home.root().empty()) return;
+    move_buffered(home, key.view(), member, before, after);
+    return;
+  }
+  Table index(home, shape_for(object_, true));
+  settle(index, member);
+  const Table::Place place(index, member);
+  const std::optional<double> before = score_of(place.value());
+  const std::optional<double> after = rescore(before);
+  // With the old score unknown, a guess at the new one would only read the wrong pages.
+  if (!after || after == before || !place.reached() || home.root().empty()) return;
+  if (scouting) {
+    Order(db_, object_).scout_move(member, before, *after);
+    return;
+  }
+  index.set(place, ScoreBytes(*after).view());
+  Order(db_, object_).move(member, before, *after);
+  if (!before) buffer_if_huge();
+}
+
+void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
+  Strings keys(txn());
+  std::vector<uint32_t> places;
+  for (uint32_t place = 0; place < count; ++place) {
+    const View member = member_at(place);
+    if (count == 1 || !in_batches() || !is_short(member)) {
+      update(member, [&](std::optional<double> score) { return rescore(place, score); });
+      continue;
+    }
+    tree::Scratch key;
+    keys.add(Table::write_key(key, member));
+    places.push_back(place);
+  }
+  if (places.empty()) return;
+
+  // Paid first, so that a run which is to be stopped and tried again stops before its work.
+  txn().charge(places.size() * (is_buffered(object_) ? kUnitsPerBufferedMember : kUnitsPerMember));
+  keyspace::RecordHome home(db_, index_name(body()));
+  const tree::Tree index(home, shape_for(object_, true));
+  Gathered indexed(txn());
+  Gathered ordered(txn());
+  const std::vector<uint32_t> order = keys.order();
+  std::vector<View> distinct;
+  for (const uint32_t at : order) {
+    if (distinct.empty() || distinct.back() != keys[at]) distinct.push_back(keys[at]);
+  }
+  auto next = order.begin();
+  index.get_each(distinct, [&](size_t at, std::optional<View> rest) {
+    constexpr size_t kAhead = 8;  // sorted views point anywhere
+    if (at + kAhead < distinct.size()) __builtin_prefetch(distinct[at + kAhead].data());
+    const View member = Table::name_of(distinct[at]);
+    const std::optional<double> before = score_of(rest);
+    std::optional<double> after = before;
+    for (; next != order.end() && keys[*next] == distinct[at]; ++next) {
+      if (const std::optional<double> score = rescore(places[*next], after)) after = score;
+    }
+    for (const auto& [score, adds] : {std::pair(before, false), std::pair(after, true)}) {
+      if (!score || after == before) continue;
+      indexed.add(distinct[at], ScoreBytes(*score).view(), adds);
+      ordered.add(ScoreBytes(*score).view(), member, adds);
+    }
+  });
+  if (home.root().empty()) return;
+  const tree::Writing writing = db_.context().scouting ? tree::Writing::kNever : tree::Writing::kWhileWarm;
+  indexed.apply_to({home, shape_for(object_, true)}, writing);
+  ordered.apply_to(Order(db_, object_).to_edit(), writing);
+  buffer_if_huge();
+}
+
+void SortedSet::set(View member, double score) {
+  update(member, [&](std::optional<double>) { return std::optional(score); });
+}
+
+bool SortedSet::erase(View member) {
+  const std::optional<double> before = score(member);
+  if (!before) return false;
+  if (is_buffered(object_) && size() == 1) {  // its trees may have pages still
+    clear();
+    return true;
+  }
+  if (indexed()) {
+    keyspace::RecordHome home(db_, index_name(body()));
+    if (buffers(member)) {
+      tree::Scratch key;
+      move_buffered(home, Table::write_key(key, member), member, before, std::nullopt);
+      return true;
+    }
+    Table index(home, shape_for(object_, true));
+    settle(index, member);
+    index.erase(member);
+  }
+  Order(db_, object_).erase(*before, member);
+  return true;
+}
+
+void SortedSet::erase(Range range) {
+  if (range.first == 0 && range.count >= size()) {
+    clear();
+    return;
+  }
+  if (indexed()) {
+    keyspace::RecordHome home(db_, index_name(body()));
+    Table index(home, shape_for(object_, true));
+    Gathered erased(txn());
+    each(range, Direction::kForward, [&](View member, double score) {
+      if (tree::Scratch key; buffers(member) || (is_short(member) && in_batches() && range.count > 1)) {
+        txn().charge(1);
+        erased.add(Table::write_key(key, member), ScoreBytes(score).view(), false);
+      } else {
+        settle(index, member);
+        index.erase(member);
+      }
+    });
+    erased.apply_to(index.tree(), tree::Writing::kWhileWarm);
+  }
+  Order(db_, object_).to_edit().erase(range);
+}
+
+void SortedSet::fill(Visitor<void(Visit add)> source) {
+  Strings strings(txn());
+  source([&](View member, double score) { strings.add(ScoreBytes(score).view(), member); });
+  if (strings.size() == 0) return;
+  create_if_absent(kEmptyTree);
+  Order(db_, object_).to_edit().fill(strings.sorted());
+  if (db_.context().catalog.behaviour < 2) return index_if_large();
+  // They have often come in the order of the index.
+  index_if_large([&](Visit add) {
+    for (size_t index = 0; index < strings.size(); ++index) {
+      const Scored scored = Scored::unpack(strings[index]);
+      add(scored.member, scored.score);
+    }
+  });
+}
+
+void SortedSet::index_if_large() {
+  index_if_large([&](Visit add) { each({}, Direction::kForward, add); });
+}
+
+void SortedSet::index_if_large(Source members) {
+  if (Order order(db_, object_); !order.tree().paged() && order.tree().size() <= kUnindexedMembersMax) return;
+  const tree::PageId id = db_.new_id();
+  txn().fresh(object_.page_space(), bytes_of(id));
+  object_.splice(0, kTreeOffset, tree::Scratch().raw(bytes_of(Layout::kIndexed)).raw(bytes_of(id)).view());
+  object_.set_paged(true);
+  keyspace::RecordHome home(db_, bytes_of(id));
+  Table(home, shape_for(object_, true)).fill([&](Table::Visit add) {
+    members([&](View member, double score) { add(member, ScoreBytes(score).view()); });
+  });
+}
+
+}  // namespace lockstep::types

@@ -1,0 +1,100 @@
+#include "node/data/values/values.h"
+
+#include "common/base/numbers.h"
+#include "node/data/keyspace/body.h"
+#include "node/data/keyspace/string.h"
+#include "node/data/streams/stream.h"
+#include "node/data/types/any.h"
+#include "node/data/types/hash.h"
+#include "node/data/types/list.h"
+#include "node/data/types/set.h"
+#include "node/data/types/sorted_set.h"
+#include "node/storage/tree/whole.h"
+
+namespace lockstep::values {
+namespace {
+
+constexpr size_t kTotalsBytes = sizeof(streams::Totals);
+static_assert(kTotalsBytes == keyspace::kStreamTreeOffset);
+
+Object copy_stream(const Database& source_db, Object source, Database destination, View key) {
+  Object copy = destination.create(key, Type::kStream, source.body().substr(0, kTotalsBytes));
+  keyspace::BodyHome home(destination, copy, kTotalsBytes);
+  tree::copy(keyspace::BodyHome(source_db, source, kTotalsBytes), home);
+  return copy;
+}
+
+}  // namespace
+
+void copy(const Database& source_db, Object source, Database destination, View key) {
+  if (!source.paged()) {
+    destination.create(key, source.type(), source.body(), source.deadline());
+    return;
+  }
+  if (source.type() == Type::kString) {
+    keyspace::String::put(destination, key, keyspace::String(source_db, {}, source).read(), source.deadline());
+    return;
+  }
+  Object copy = (source.type() == Type::kStream ? copy_stream : types::copy)(source_db, source, destination, key);
+  destination.set_deadline(copy, source.deadline());
+}
+
+Status walk(const store::Snapshot& snapshot, store::Space pages, View record,
+            Visitor<void(View part, View detail)> visit) {
+  const auto header = keyspace::Header::read(record);
+  const Type type = header.type;
+  const View body = record.substr(header.size());
+  if (type == Type::kString) {
+    const Result<Bytes> joined = header.paged ? keyspace::join_pieces(snapshot, pages, body) : Bytes();
+    if (joined.ok()) visit(header.paged ? View(*joined) : body, {});
+    return joined.status();
+  }
+  if (type != Type::kStream) return types::walk(snapshot, pages, type, body, visit);
+  visit({}, body.substr(0, kTotalsBytes));
+  return tree::walk(snapshot, pages, body.substr(kTotalsBytes), [&](View item) { visit(item, {}); });
+}
+
+uint64_t estimated_bytes(const Database& db, View key, const Object& object) {
+  if (!object.paged()) return object.stored_bytes();
+  if (object.type() == Type::kString) return object.stored_bytes() + keyspace::length_in_pieces(object.body());
+  constexpr tree::Range kSample{0, 16};
+  constexpr auto kForward = tree::Direction::kForward;
+  constexpr size_t kFramingBytes = 4;
+  uint64_t elements = 0;
+  uint64_t sampled_bytes = 0;
+  const auto add = [&](size_t bytes) { sampled_bytes += kFramingBytes + bytes; };
+  if (object.type() == Type::kList) {
+    const types::List list(db, key);
+    elements = list.size();
+    list.each(kSample, kForward, [&](View element) { add(element.size()); });
+  } else if (object.type() == Type::kSet) {
+    const types::Set set(db, key);
+    elements = set.size();
+    set.each(kSample, [&](View member) { add(member.size()); });
+  } else if (object.type() == Type::kHash) {
+    const types::Hash hash(db, key);
+    elements = hash.size();
+    hash.each(kSample, [&](View field, View value) { add(field.size() + value.size()); });
+  } else if (object.type() == Type::kSortedSet) {
+    const types::SortedSet members(db, key);
+    elements = members.size();
+    // Each is stored twice: by score and by name.
+    members.each(kSample, kForward, [&](View member, double score) { add(2 * (member.size() + sizeof score)); });
+  } else {
+    const streams::Stream stream(db, key);
+    elements = stream.totals().length;
+    stream.each(stream.locate({}, kSample.count), kForward,
+                [&](const streams::Entry& entry) { add(entry.encoded.size()); });
+  }
+  return object.stored_bytes() + sampled_bytes * elements / std::clamp<uint64_t>(elements, 1, kSample.count);
+}
+
+View encoding_of(const Object& object) {
+  constexpr size_t kEmbeddedBytesMax = 44;
+  if (object.type() == Type::kStream) return "stream";
+  if (object.type() != Type::kString) return types::encoding(object.type(), object.body());
+  if (object.paged() || object.body().size() > kEmbeddedBytesMax) return "raw";
+  return parse_integer(object.body()) ? "int" : "embstr";
+}
+
+}  // namespace lockstep::values

@@ -1,0 +1,320 @@
+#include "node/machine/admission.h"
+
+#include <queue>
+
+#include "common/base/check.h"
+
+namespace lockstep::machine {
+namespace {
+
+constexpr uint64_t kWindowUnits = Allowances::kOrdinaryUnits;
+constexpr uint8_t kModestScale = 9;  // all that an unknown request asks for while others wait
+constexpr uint8_t kScaleStep = 3;
+// A request tolerates one more window of other work for each time that it came too late, so no node always loses.
+constexpr uint64_t kWindowsMax = 3;
+constexpr uint64_t kWindowsMaxIfModest = 5;
+constexpr Duration kHandicapPerUnit = 4us;  // how long a dearer request lets cheaper ones pass
+constexpr Duration kHeavyRun = 300ms;       // a heavy request is refused that much sooner, or it would end in doubt
+constexpr Duration kLinger = 200ms;  // a costly connection keeps its empty queue, so that its next burst is paced
+constexpr size_t kLoggedFootprintBytesMax = 256 * kKiB;
+constexpr Duration kPeriod = 25ms;
+
+uint8_t scale_above(uint64_t units) {
+  return std::clamp<uint8_t>(std::bit_width(units) - 1 + kScaleStep, kModestScale, Terms::kOrdinaryScale);
+}
+
+bool hides_keys(const Request& request) {
+  return std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kHidden); });
+}
+
+bool names_many_keys(const Request& request) {
+  size_t arguments = 0;
+  for (const Step& step : request.steps) arguments += step.args.size();
+  if (arguments <= Allowances::kOrdinaryRecords) return false;
+  size_t keys = 0;
+  for (const Step& step : request.steps) commands::for_each_key(*step.command, step.args, [&](size_t) { ++keys; });
+  return keys > Allowances::kOrdinaryRecords;
+}
+
+}  // namespace
+
+Admission::Admission(const DryRun::Ground& ground, Listener& listener)
+    : loop_(ground.env.loop),
+      state_(ground.state),
+      listener_(listener),
+      chaos_(ground.env.chaos),
+      turns_(ground, *this),
+      surveyor_(ground, [this] { alarm_->this_turn(); }),
+      alarm_(ground.env.loop.alarm([this] { advance(); })) {
+  alarm_->after(kPeriod);
+}
+
+void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
+  if (state_.catalog.behaviour < 2 || request.connection == 0) return outbox.add(request, ticket);
+  const bool surveyed = needs_survey(request);
+  if (surveyed || queues_.contains(request.connection)) {
+    Waiting waiting{Outbox::submission_of(request, ticket)};
+    if (waiting.submission.read.empty()) waiting.operation = operation_of(request);
+    if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
+    waiting.submission.surveyed = surveyed;
+    Queue& queue = queue_of(request.connection);
+    return wait(queue, queue.waiting.size(), std::move(waiting));
+  }
+  if (!writes(request)) return outbox.add(request, ticket);
+  request.terms = {.connection = request.connection,
+                   .scale = waiting_operations_ > 0 ? kModestScale : Terms::kOrdinaryScale,
+                   .until = state_.allowances.mark(kWindowUnits)};
+  if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
+  outbox.add(request, ticket);
+}
+
+bool Admission::needs_survey(const Request& request) {
+  const bool foreseen = names_many_keys(request) || (hides_keys(request) && strays_.spend(Depths::kind_of(request)));
+  return (foreseen || chaos_.sometimes("a write is surveyed")) && writes(request);
+}
+
+void Admission::abandon() {
+  for (auto& [connection, queue] : std::exchange(queues_, {})) {
+    while (!queue.waiting.empty()) listener_.on_lost(*take_first(queue).submission.ticket);
+  }
+}
+
+void Admission::on_return(Outbox::Submission& own, std::optional<uint64_t> units) {
+  if (std::exchange(own.probe, false)) probing_ = false;
+  units_on_their_way_ -= std::min<uint64_t>(units_on_their_way_, own.expected_units);
+  alarm_->this_turn();
+  const auto found = queues_.find(own.connection);
+  if (found == queues_.end()) return;
+  Queue& queue = found->second;
+  if (own.expected_units > 0 && queue.sent > 0) --queue.sent;
+  if (!units) return;
+  queue.cost = *units;
+  queue.moved_at = loop_.now();
+}
+
+Admission::Queue& Admission::queue_of(uint32_t connection) {
+  const auto [queue, is_new] = queues_.try_emplace(connection);
+  if (is_new) queue->second.moved_at = loop_.now();
+  return queue->second;
+}
+
+void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, bool strayed) {
+  ++counters_.bounces;
+  own.surveyed = own.surveyed || strayed;
+  if (!strayed) {
+    if (granted_units < uint64_t{1} << own.scale && own.times_late < UINT8_MAX) ++own.times_late;
+    const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
+    own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));
+  }
+  if (chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
+  Queue& queue = queue_of(own.connection);
+  queue.cost = std::max(granted_units, Allowances::kSmallUnits) + 1;
+  queue.bounced = true;
+  queue.returned = 0;
+  on_voided(own, operation);
+}
+
+// Unless the request that bounced is here too, this one must not run: that one was lost with an earlier copy.
+void Admission::on_voided(Outbox::Submission& own, View operation) {
+  on_return(own, std::nullopt);
+  own.expected_units = 0;
+  Queue& queue = queue_of(own.connection);
+  if (!queue.bounced) return listener_.on_lost(*std::exchange(own.ticket, std::nullopt));
+  Waiting waiting{std::exchange(own, {}), Bytes(operation)};
+  if (waiting.submission.surveyed) {
+    CHECK(operation_.decode(operation));
+    waiting.survey = surveyor_.survey(operation_.request, queue.returned == 0 || names_many_keys(operation_.request));
+  }
+  wait(queue, queue.returned++, std::move(waiting));
+}
+
+void Admission::on_word(feed::Incarnation origin, Word word) {
+  if (const auto* fence = std::get_if<Fence>(&word); fence != nullptr && origin == incarnation()) on_fence(*fence);
+  turns_.on_word(origin, std::move(word));
+  if (!queues_.empty()) alarm_->this_turn();
+}
+
+void Admission::on_fence(const Fence& fence) {
+  const auto found = queues_.find(fence.connection);
+  if (found == queues_.end() || state_.allowances.voids(incarnation(), fence.connection)) return;
+  Queue& queue = found->second;
+  if (queue.fence != fence.bounced && !queue.bounced) return;
+  queue.fence.reset();
+  queue.bounced = false;
+  queue.quiet = true;
+}
+
+bool Admission::say(const Word& word) {
+  Outbox* outbox = listener_.outbox();
+  if (outbox != nullptr) outbox->add_signal(Kind::kAdmission, serialize(word));
+  return outbox != nullptr;
+}
+
+void Admission::wait(Queue& queue, size_t place, Waiting waiting) {
+  waiting_bytes_ += waiting.bytes();
+  ++waiting_operations_;
+  queue.waiting.insert(queue.waiting.begin() + static_cast<ptrdiff_t>(place), std::move(waiting));
+  alarm_->this_turn();
+}
+
+Admission::Waiting Admission::take_first(Queue& queue) {
+  Waiting first = std::move(queue.waiting.front());
+  queue.waiting.pop_front();
+  waiting_bytes_ -= first.bytes();
+  --waiting_operations_;
+  return first;
+}
+
+void Admission::advance() {
+  if (listener_.outbox() != nullptr) {
+    const Instant now = loop_.now();
+    fence_bounces();
+    for (auto& [connection, queue] : queues_) {
+      plan_first(queue);
+      refuse_if_late(connection, queue, now);
+    }
+    if (longest_waiting(true) != nullptr) turns_.call();
+    send_ordinary();
+    std::erase_if(queues_, [&](const auto& entry) {
+      const Queue& queue = entry.second;
+      return queue.waiting.empty() && !queue.fence &&
+             (queue.cost <= Allowances::kSmallUnits || (queue.sent == 0 && now - queue.moved_at > kLinger));
+    });
+  }
+  const bool idle = queues_.empty() && state_.allowances.bounces_of(incarnation()).empty();
+  if (!idle && !alarm_->pending()) alarm_->after(kPeriod);
+}
+
+void Admission::plan_first(Queue& queue) {
+  if (queue.waiting.empty()) return;
+  Waiting& first = queue.waiting.front();
+  if (first.survey && first.survey->too_long) {  // it will bounce, and then be surveyed as the first of its connection
+    first.survey.reset();
+    first.submission.surveyed = false;
+  }
+  if (!first.survey || !first.survey->findings || std::exchange(first.planned, true)) return;
+  const DryRun::Findings& found = *first.survey->findings;
+  const bool heavy = found.records > Allowances::kOrdinaryRecords || found.units > Allowances::kOrdinaryUnits ||
+                     found.footprint.size() > kLoggedFootprintBytesMax;
+  first.submission.scale =
+      std::max(first.submission.scale, heavy ? Terms::kUnlimitedScale : scale_above(found.units + 1));
+  queue.cost = found.units;
+  CHECK(operation_.decode(first.operation));
+  operation_.request.terms.reset();
+  if (found.records > Allowances::grant_records(operation_.request))
+    strays_.went_deep(Depths::kind_of(operation_.request));
+}
+
+void Admission::fence_bounces() {
+  for (const auto& [connection, version] : state_.allowances.bounces_of(incarnation())) {
+    if (std::exchange(queue_of(connection).fence, version) != version) say(Fence{connection, version});
+  }
+}
+
+// Answers keep their order, so a fence first shows that all which the connection sent before has been answered.
+void Admission::refuse_if_late(uint32_t connection, Queue& queue, Instant now) {
+  if (queue.waiting.empty() || queue.fence) return;
+  if (now + (may_send(queue, true) ? kHeavyRun : 0us) < queue.waiting.front().submission.expires) return;
+  if (!queue.quiet) return void(say(Fence{connection, queue.fence.emplace(state_.version)}));
+  while (!queue.waiting.empty()) listener_.on_refused(*take_first(queue).submission.ticket);
+}
+
+bool Admission::may_send(const Queue& queue, bool heavy) {
+  if (queue.waiting.empty() || queue.fence || queue.bounced) return false;
+  const Waiting& first = queue.waiting.front();
+  return (!first.survey || first.planned) && (first.submission.scale > Terms::kOrdinaryScale) == heavy;
+}
+
+uint64_t Admission::expected_units(const Queue& queue) {
+  return std::clamp(queue.cost, Allowances::kSmallUnits, kWindowUnits / 2);
+}
+
+Admission::Queue* Admission::longest_waiting(bool heavy) {
+  Queue* longest = nullptr;
+  for (auto& [connection, queue] : queues_) {
+    if (may_send(queue, heavy) && (longest == nullptr || queue.moved_at < longest->moved_at)) longest = &queue;
+  }
+  return longest;
+}
+
+void Admission::send_ordinary() {
+  const bool holds_back = turns_.has_right_of_way(loop_.now());
+  // If all went up step by step, a crowd of heavy requests would run out of time before any had proved heavy.
+  if (Queue* queue = !probing_ && !holds_back && longest_waiting(true) == nullptr ? longest_waiting(false) : nullptr) {
+    probing_ = queue->waiting.front().submission.probe = true;
+    send_first(*queue, Terms::kOrdinaryScale);
+  }
+  using Due = std::pair<Instant, uint32_t>;
+  std::priority_queue<Due, std::vector<Due>, std::greater<>> order;
+  const auto enqueue = [&](uint32_t connection, const Queue& queue) {
+    if (holds_back && queue.cost > uint64_t{1} << kModestScale) return;
+    if (may_send(queue, false)) order.emplace(queue.moved_at + kHandicapPerUnit * expected_units(queue), connection);
+  };
+  for (const auto& [connection, queue] : queues_) enqueue(connection, queue);
+  while (!order.empty()) {
+    const uint32_t connection = order.top().second;
+    order.pop();
+    Queue& queue = queues_.at(connection);
+    if (units_on_their_way_ + expected_units(queue) > kWindowUnits) return;
+    send_first(queue, std::max(queue.waiting.front().submission.scale, scale_above(queue.cost + 1)));
+    plan_first(queue);
+    enqueue(connection, queue);
+  }
+}
+
+std::optional<Bytes> Admission::choose_heavy() {
+  const Queue* queue = longest_waiting(true);
+  if (queue == nullptr) return std::nullopt;
+  const Surveyor::SurveyPtr& survey = queue->waiting.front().survey;
+  chosen_ = survey;
+  return survey ? survey->findings->footprint : Bytes();
+}
+
+// One that has no footprint can use any turn.
+bool Admission::take_turn() {
+  if (listener_.outbox() == nullptr) return false;
+  const Surveyor::SurveyPtr chosen = chosen_.lock();
+  Queue* taker = nullptr;
+  const auto rank = [&](const Queue& queue) {
+    return std::pair(queue.waiting.front().survey != chosen, queue.moved_at);
+  };
+  for (auto& [connection, queue] : queues_) {
+    refuse_if_late(connection, queue, loop_.now());
+    if (!may_send(queue, true) || (queue.waiting.front().survey && queue.waiting.front().survey != chosen)) continue;
+    if (taker == nullptr || rank(queue) < rank(*taker)) taker = &queue;
+  }
+  if (taker == nullptr) return false;
+  ++counters_.heavy_writes;
+  // The same write from another connection may take another way after this one.
+  for (auto& [connection, queue] : queues_) {
+    if (&queue == taker || queue.waiting.empty() || !chosen || queue.waiting.front().survey != chosen) continue;
+    queue.waiting.front().survey.reset();
+  }
+  send_first(*taker, Terms::kUnlimitedScale);
+  return true;
+}
+
+void Admission::send_first(Queue& queue, uint8_t scale) {
+  const uint64_t expected = expected_units(queue);
+  auto [submission, operation, survey, planned] = take_first(queue);
+  if (submission.scale == 0) queue.moved_at = loop_.now();
+  queue.quiet = false;
+  ++queue.sent;
+  units_on_their_way_ += submission.expected_units = expected;
+  if (submission.read.empty()) {
+    CHECK(operation_.decode(operation));
+    const uint64_t windows_max = scale <= kModestScale + kScaleStep ? kWindowsMaxIfModest : kWindowsMax;
+    const uint64_t windows =
+        submission.probe ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
+    operation_.request.terms = {submission.connection, scale, state_.allowances.mark(windows * kWindowUnits)};
+    if (survey) {
+      const DryRun::Findings& found = *survey->findings;
+      const bool fetched = operation_.request.terms->heavy();
+      operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
+      surveyor_.use_up(survey);
+    }
+  }
+  listener_.outbox()->add(operation_.request, std::move(submission));
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,109 @@
+// Decides when each of this node's requests goes to the log, and on what terms (allowances.h).
+//
+// Nearly all go at once. When one bounces, its connection gets a *queue*, where it waits with those behind it. It is
+// sent again with a larger allowance, with the names of its records if it met too many (surveyor.h), or in a turn of
+// its own (turns.h) once it has proved heavy. Queues are served cheapest first, by what their requests were measured to
+// cost, with a bounded amount of work on its way at a time.
+#pragma once
+
+#include "node/machine/depths.h"
+#include "node/machine/outbox.h"
+#include "node/machine/surveyor.h"
+#include "node/machine/turns.h"
+
+namespace lockstep::machine {
+
+class Admission final : private Turns::Owner {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual Outbox* outbox() { return nullptr; }  // null unless the node may propose
+    virtual feed::Incarnation incarnation() const { return 0; }
+    virtual void on_refused(uint64_t /*ticket*/) {}  // see Submitter::on_applied
+    virtual void on_lost(uint64_t /*ticket*/) {}
+  };
+  struct Counters {
+    uint64_t bounces = 0;
+    uint64_t heavy_writes = 0;
+  };
+
+  Admission(const DryRun::Ground& ground, Listener& listener);
+
+  void submit(Request request, uint64_t ticket, Outbox& outbox);
+  void abandon();  // all that waits here is lost
+
+  // From the applier. The first three are about this node's own requests.
+  void on_ran(Outbox::Submission& own, uint64_t units) {
+    if (own.expected_units > 0) on_return(own, units);
+  }
+  void on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, bool strayed);
+  void on_voided(Outbox::Submission& own, View operation);
+  void on_heavy(feed::Incarnation origin, Duration took) { turns_.on_turn_over(origin, took); }
+  void on_word(feed::Incarnation origin, Word word);
+
+  size_t waiting_bytes() const { return waiting_bytes_; }
+  size_t waiting_operations() const { return waiting_operations_; }
+  uint64_t surveys() const { return surveyor_.begun(); }
+  const Counters& counters() const { return counters_; }
+
+ private:
+  struct Waiting {
+    Outbox::Submission submission;
+    Bytes operation;
+    Surveyor::SurveyPtr survey;
+    bool planned = false;  // its survey's findings have been taken into account
+
+    size_t bytes() const { return sizeof *this + operation.size() + submission.read.size(); }
+  };
+  struct Queue {
+    std::deque<Waiting> waiting;
+    size_t returned = 0;                     // at its front, since the last bounce
+    std::optional<keyspace::Version> fence;  // that it waits for
+    bool bounced = false;                    // and the request that did is at its front
+    bool quiet = false;                      // it has nothing in the log
+    size_t sent = 0;                         // from here, and not yet back
+    uint64_t cost = 0;                       // of its last request that ran, or the least that it can be
+    Instant moved_at;                        // a request that bounces keeps its place among the queues
+  };
+
+  bool say(const Word& word) override;
+  feed::Incarnation incarnation() const override { return listener_.incarnation(); }
+  std::optional<Bytes> choose_heavy() override;
+  bool take_turn() override;
+
+  void on_return(Outbox::Submission& own, std::optional<uint64_t> units);
+  Queue& queue_of(uint32_t connection);
+  void on_fence(const Fence& fence);
+  void wait(Queue& queue, size_t place, Waiting waiting);
+  Waiting take_first(Queue& queue);
+  bool needs_survey(const Request& request);
+  void advance();
+  void plan_first(Queue& queue);
+  void fence_bounces();
+  void refuse_if_late(uint32_t connection, Queue& queue, Instant now);
+  Queue* longest_waiting(bool heavy);
+  void send_ordinary();
+  void send_first(Queue& queue, uint8_t scale);
+  static bool may_send(const Queue& queue, bool heavy);
+  static uint64_t expected_units(const Queue& queue);
+
+  io::Loop& loop_;
+  const Checkpoint& state_;
+  Listener& listener_;
+  io::Chaos& chaos_;
+  Turns turns_;
+  Surveyor surveyor_;
+  std::weak_ptr<Surveyor::Survey> chosen_;  // of the write whose turn is coming
+  Depths strays_;                           // kinds that had better be surveyed at once
+  std::map<uint32_t, Queue> queues_;
+  size_t waiting_bytes_ = 0;
+  size_t waiting_operations_ = 0;
+  uint64_t units_on_their_way_ = 0;  // expected of what the queues have sent
+  bool probing_ = false;
+  Operation operation_;
+  std::unique_ptr<io::Alarm> alarm_;
+  Counters counters_;
+};
+
+}  // namespace lockstep::machine

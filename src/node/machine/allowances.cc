@@ -1,0 +1,64 @@
+#include "node/machine/allowances.h"
+
+namespace lockstep::machine {
+namespace {
+
+// A node has a few megabytes in the log at most, which bounds what all its small requests cost together.
+uint64_t small_units(size_t request_bytes) { return Allowances::kSmallUnits + request_bytes / 32; }
+
+// Bytes are charged for once they have been copied, so a small allowance has to bound them too.
+constexpr uint64_t kBytesPerUnit = 8 * kKiB;
+
+// A script may find each record's name in the one before, and so read them one at a time.
+constexpr uint64_t kScriptRecords = 32;
+
+}  // namespace
+
+uint64_t Allowances::grant_records(const Request& request) {
+  uint64_t records = 0;
+  for (const Step& step : request.steps) {
+    records += step.command->has(commands::kHidden) ? kScriptRecords + step.args.size() : kOrdinaryRecords;
+  }
+  records = std::min(records, kOrdinaryRecords) + request.watches.size();
+  const uint64_t planned = request.terms && request.terms->plan ? request.terms->plan->records : 0;
+  return records + planned + planned / 8;
+}
+
+uint64_t Allowances::grant(const Terms& terms, size_t request_bytes) const {
+  if (terms.scale == 0) return 0;
+  const bool holds = terms.heavy() || static_cast<int16_t>(terms.until - mark()) >= 0;
+  return std::max(small_units(request_bytes), holds ? uint64_t{1} << terms.scale : 0);
+}
+
+cache::WorkLimit Allowances::grant(const Request& request, size_t request_bytes) const {
+  const uint64_t units = grant(*request.terms, request_bytes);
+  return {units, units < kOrdinaryUnits ? units * kBytesPerUnit : UINT64_MAX, grant_records(request)};
+}
+
+void Allowances::spend(const Terms& terms, size_t request_bytes, uint64_t units) {
+  if (!terms.heavy()) spent_ += units - std::min(units, small_units(request_bytes));
+}
+
+void Allowances::bounce(feed::Incarnation origin, uint32_t connection, keyspace::Version version) {
+  bounces_[origin][connection] = version;
+}
+
+void Allowances::fence(feed::Incarnation origin, uint32_t connection, keyspace::Version bounced) {
+  const auto node = bounces_.find(origin);
+  if (node == bounces_.end()) return;
+  const auto found = node->second.find(connection);
+  if (found != node->second.end() && found->second == bounced) node->second.erase(found);
+  if (node->second.empty()) bounces_.erase(node);
+}
+
+const Allowances::Bounces& Allowances::bounces_of(feed::Incarnation origin) const {
+  static const Bounces kNone;
+  const auto found = bounces_.find(origin);
+  return found == bounces_.end() ? kNone : found->second;
+}
+
+void Allowances::keep_members(const feed::Roster& roster) {
+  std::erase_if(bounces_, [&](const auto& node) { return !roster.seats().contains(node.first); });
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,497 @@
+#include "node/machine/applier.h"
+
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "common/base/logging.h"
+#include "common/base/planted.h"
+#include "node/machine/behaviour.h"
+#include "node/machine/capacity.h"
+
+namespace lockstep::machine {
+namespace {
+
+// Applying may take twice as long as clients have just had. A fixed slice fell behind whenever their turns grew long,
+// and every write on every node then waited in the backlog.
+constexpr Duration kSliceMin = 200us;
+constexpr Duration kSliceMax = 4ms;
+constexpr Duration kSliceOfLongOperation = 1ms;
+constexpr Duration kMemoryPollPeriod = 2ms;
+constexpr Duration kRiderPollPeriod = 200us;
+constexpr Duration kRiderWaitMax = 200ms;
+constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
+// Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
+constexpr Duration kLongWait = 500us;
+constexpr Duration kSlicePerLateReply = 20us;
+constexpr int kOperationsPerClockReading = 8;
+constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the clock need not be read to end it
+constexpr uint64_t kScoutedAheadMax = 4096;
+constexpr size_t kRehearsedMax = 256;
+constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
+constexpr size_t kWarmedTogether = 24;
+
+thread_local Spot running_spot;
+
+}  // namespace
+
+Applier::Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& state, Admission& admission,
+                 Listener& listener)
+    : env_(env),
+      cache_(cache),
+      runner_(runner),
+      state_(state),
+      admission_(admission),
+      listener_(listener),
+      repeats_count_(env.chaos.planted("no-deduplication")),
+      local_clock_expires_(env.chaos.planted("expire-by-local-clock")),
+      received_roster_(state.roster),
+      pump_(env.loop.alarm([this] { pump(); })) {
+  measure_capacity(state_);
+}
+
+Applier::~Applier() { lane_.give_up(); }
+
+Spot Applier::running() { return running_spot; }
+
+void Applier::set_running(Spot spot) { running_spot = spot; }
+
+void Applier::receive(feed::Entry entry, Outbox* outbox) {
+  CHECK(entry.position == state_.position + entries_.size() + 1);
+  received_roster_.observe(entry);
+  Rng seeds(entry.seed);
+  uint32_t index = 0;
+  for (const feed::Proposal& proposal : entry.proposals) {
+    const bool accepted = received_roster_.accept(proposal);
+    if (!accepted && !strikes(repeats_count_)) continue;
+    const Outbox::Own all = outbox != nullptr && accepted ? outbox->of(proposal) : Outbox::Own();
+    size_t number = 0;
+    for (Decoder in(proposal.payload); !in.empty();) {
+      const std::span<Outbox::Submission> own = all.up_to(number++);
+      operations_.push_back({.bytes = in.string(),
+                             .origin = proposal.origin,
+                             .own = own.empty() ? nullptr : &own.back(),
+                             .riders = own.first(own.empty() ? 0 : own.size() - 1),
+                             .spot = {entry.position, index++},
+                             .time = entry.time,
+                             .seed = seeds()});
+    }
+  }
+  entry_bytes_ += entry.bytes + sizeof(QueuedEntry);
+  entries_.push_back({std::move(entry), state_.version + operations_.size()});
+  if (!pump_->pending()) pump_->this_turn();
+}
+
+void Applier::pump() {
+  const Instant start = env_.loop.now();
+  const bool behind = operations_.size() > kBehindOperations;
+  const Instant deadline = start + (behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax));
+  deadline_ = std::min(deadline, start + kSliceOfLongOperation);
+  late_replies_ = 0;
+  bool more = false;
+  for (int steps = 1; !entries_.empty(); ++steps) {
+    if (cache_.congested() && !suspended()) break;
+    if (!begun_) begin_entry();
+    if (warmed_ <= state_.version) warm_after(state_.version);
+    if (state_.version < entries_.front().last_version && !apply(operations_.front())) {
+      if (!waiting_since_) waiting_since_ = env_.loop.now();
+      more = !suspended() && scout_ahead(deadline);
+      if (!suspended() && !more && std::exchange(rehearsal_due_, false)) rehearse();
+      break;
+    }
+    if (state_.version == entries_.front().last_version) end_entry();
+    if (std::exchange(ran_long_, false)) {
+      more = true;
+      break;
+    }
+    if (steps % kOperationsPerClockReading != 0) continue;
+    const Instant now = env_.loop.now();
+    if (now + (behind ? 0 : late_replies_) * kSlicePerLateReply > deadline || env_.chaos.sometimes("slice ends")) {
+      if (late_replies_ > 0 && now < deadline) scout_ahead(deadline);
+      more = true;
+      break;
+    }
+  }
+  if (more) pump_->next_turn();
+  rested_at_ = env_.loop.now();
+  counters_.busy += rested_at_ - start;
+  listener_.on_rest();
+}
+
+void Applier::begin_entry() {
+  const feed::Entry& entry = entries_.front().entry;
+  begun_ = true;
+  state_.time = entry.time;
+  if (state_.roster.observe(entry)) {
+    measure_capacity(state_);
+    state_.allowances.keep_members(state_.roster);
+  }
+  full_ = full();
+}
+
+void Applier::end_entry() {
+  const feed::Entry& entry = entries_.front().entry;
+  for (const feed::Proposal& proposal : entry.proposals) state_.roster.accept(proposal);
+  state_.position = entry.position;
+  entry_bytes_ -= entry.bytes + sizeof(QueuedEntry);
+  entries_.pop_front();
+  begun_ = false;
+  if (to_scout_again_.size() > kScoutedAheadMax || operations_.empty()) {
+    std::erase_if(to_scout_again_, [&](keyspace::Version version) { return version <= state_.version; });
+  }
+  listener_.on_entry_applied();
+}
+
+bool Applier::decode(const Queued& queued) { return operation_.decode(queued.bytes); }
+
+bool Applier::apply(Queued& queued) {
+  ride(queued);
+  if (!step(queued)) return false;
+  ++state_.version;
+  ++counters_.operations;
+  operations_.pop_front();
+  env_.loop.let_threads_read();
+  return true;
+}
+
+void Applier::ride(Queued& carrier) {
+  for (; !carrier.riders.empty(); carrier.riders = carrier.riders.subspan(1)) {
+    Outbox::Submission& read = carrier.riders.front();
+    if (!read.ticket) continue;  // an earlier copy has answered it
+    Queued rider{.bytes = Decoder(read.read).string(),
+                 .origin = carrier.origin,
+                 .own = &read,
+                 .time = carrier.time,
+                 .seed = carrier.seed + carrier.riders.size()};
+    CHECK(decode(rider));
+    ++counters_.riders;
+    is_void(rider) ? admission_.on_voided(read, {}) : run_rider(rider);
+  }
+}
+
+void Applier::run_rider(Queued& rider) {
+  const Runner::Purpose purpose = Runner::Purpose::kPlace;
+  const Runner::End end = env_.chaos.sometimes("a rider seems long")
+                              ? Runner::End::kGaveUp
+                              : execute(runner_, rider, state_.version + 1, purpose);
+  admission_.on_ran(*rider.own, runner_.txn().units());
+  if (end == Runner::End::kDone) return deliver(rider);
+  Runner::Run how = how_to_run(rider, state_.version + 1, purpose);
+  how.traced = rider.own->traced;
+  operation_.request.protocol = rider.own->protocol;
+  listener_.on_late_rider(operation_.request, how, end == Runner::End::kGaveUp,
+                          *std::exchange(rider.own->ticket, std::nullopt));
+}
+
+// Returns whether it is done, or else waits for the disk.
+bool Applier::step(Queued& queued) {
+  if (queued.hold) queued.hold->make_urgent();
+  if (queued.hold && queued.hold->waiting()) return false;
+  if (const auto since = std::exchange(waiting_since_, std::nullopt); since && env_.loop.now() - *since > kLongWait) {
+    late_until_ = state_.version + operations_.size();
+  }
+  if (const auto since = std::exchange(stalled_at_, std::nullopt)) {
+    rehearsal_due_ = false;
+    stall_ += (env_.loop.now() - *since - stall_) / 8;
+    depths_.set_read_delay(stall_);
+  }
+
+  if (!skipped_.empty() && skipped_.contains(queued.spot)) {
+    log_warning("skipping operation {}.{}, as told", queued.spot.position, queued.spot.index);
+  } else {
+    running_spot = queued.spot;
+    if (!suspended() && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
+    const bool voided = is_void(queued);
+    const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
+    const bool done = !runs || run_in_turn(queued);
+    running_spot = {};
+    if (!done) return false;
+    if (operation_.kind == Kind::kUpgrade) {
+      upgrade(state_, cache_.sizes());
+      note_memory(state_, queued.origin, operation_.detail);
+    }
+    if (runs && operation_.kind == Kind::kSweep && state_.catalog.behaviour >= 2)
+      state_.last_sweep = state_.version + 1;
+    if (operation_.kind == Kind::kAdmission) hear(queued.origin, operation_.detail);
+    if (operation_.request.terms && operation_.request.terms->heavy()) {
+      admission_.on_heavy(queued.origin, std::exchange(heavy_time_, 0us));
+    }
+    if (voided && queued.own != nullptr && queued.own->ticket) admission_.on_voided(*queued.own, queued.bytes);
+    if (!voided && (!runs || settle(queued))) deliver(queued);
+  }
+  return true;
+}
+
+// Of two nodes' proposals of the same sweep, the second would meet keys that nobody has read.
+bool Applier::is_current_sweep() const {
+  return operation_.kind == Kind::kSweep &&
+         (operation_.detail.empty() || operation_.detail == serialize(state_.last_sweep));
+}
+
+// A read that is still finishing could not have the records that a later flush or overwrite discards.
+bool Applier::yields_to_riders() const {
+  return listener_.has_late_riders() && (state_.version >= yielding_through_ || yielded_ < kRiderWaitMax);
+}
+
+// Long operations come in runs, as in a bulk load, and beginning each of them twice would double its cost.
+bool Applier::is_like_last_long(const Queued& queued) const {
+  return queued.bytes.size() < 2 * last_long_bytes_ && 2 * queued.bytes.size() > last_long_bytes_ &&
+         Depths::kind_of(operation_.request) == last_long_kind_;
+}
+
+bool Applier::is_void(const Queued& queued) const {
+  if (const auto& terms = operation_.request.terms) return state_.allowances.voids(queued.origin, terms->connection);
+  return queued.own != nullptr && !queued.own->read.empty() &&
+         state_.allowances.voids(queued.origin, queued.own->connection);
+}
+
+// Returns whether it is done, or else waits for the disk.
+bool Applier::run_in_turn(Queued& queued) {
+  const bool stubborn =
+      queued.hold && (queued.hold->is_stubborn() || env_.chaos.sometimes("an operation is suspended"));
+  const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
+  const Instant start = heavy ? env_.loop.now() : Instant();
+  if (queued.discards && yields_to_riders()) {
+    yielded_ += env_.loop.now() - rested_at_;
+    pump_->after(kRiderPollPeriod);
+    return false;
+  }
+  const auto make_hold = [&]() -> cache::Hold& { return hold_of(queued, state_.version + 1); };
+  const bool planned = operation_.request.terms && operation_.request.terms->plan;
+  if (planned && !heavy && !queued.hold && !runner_.load_keys(operation_.request, make_hold)) return false;
+  queued.is_long = queued.is_long || is_like_last_long(queued) || heavy || stubborn ||
+                   env_.chaos.sometimes("an operation seems long");
+  std::optional<Runner::End> end;
+  if (!queued.is_long) end = execute(runner_, queued, state_.version + 1, Runner::Purpose::kApply);
+  queued.is_long = queued.is_long || end == Runner::End::kGaveUp;
+  if (queued.is_long) end = execute_a_slice(queued, stubborn);
+  if (heavy) heavy_time_ += env_.loop.now() - start;
+  if (end == Runner::End::kWouldDiscard) {
+    queued.discards = true;
+    if (state_.version >= yielding_through_) {
+      yielding_through_ = state_.version + operations_.size();
+      yielded_ = {};
+    }
+    pump_->after(kRiderPollPeriod);
+    return false;
+  }
+  if (end == Runner::End::kDone) {
+    ran_long_ = ran_in_->units() > kUnitsOfLongOperation;
+    return true;
+  }
+  if (!queued.hold->waiting()) return false;
+  ++counters_.stalls;
+  stalled_at_ = env_.loop.now();
+  if (!suspended()) note_stall();
+  return false;
+}
+
+// Accounts for the request that has just run, and returns whether it took effect.
+bool Applier::settle(Queued& queued) {
+  const bool owed = queued.own != nullptr && queued.own->ticket;
+  uint64_t units = ran_in_->units();
+  if (const auto& terms = operation_.request.terms) {
+    const uint64_t granted = state_.allowances.grant(*terms, queued.bytes.size());
+    units = outcome_.bounced && !outcome_.strayed ? granted : std::min(units, granted);
+    state_.allowances.spend(*terms, queued.bytes.size(), units);
+    if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
+  }
+  if (owed)
+    outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, outcome_.strayed)
+                     : admission_.on_ran(*queued.own, units);
+  return !outcome_.bounced;
+}
+
+void Applier::hear(feed::Incarnation origin, View detail) {
+  std::optional<Word> word = deserialize<Word>(detail);
+  if (!word) DIE("the log holds an operation that this program does not know: upgrade it");
+  if (const auto* fence = std::get_if<Fence>(&*word))
+    state_.allowances.fence(origin, fence->connection, fence->bounced);
+  admission_.on_word(origin, *std::move(word));
+}
+
+// If its keys are all in memory it needs more than them, and so may others of its kind that were let through.
+void Applier::note_stall() {
+  if (operation_.kind != Kind::kRequest || !runner_.has_keys(operation_.request)) return;
+  if (depths_.went_deep(Depths::kind_of(operation_.request))) scouted_ = 0;
+  rehearsal_due_ = state_.version < std::exchange(delayed_, state_.version + operations_.size());
+}
+
+// One script may do many things, so only those that reach about as far as the stalled one count as like it.
+void Applier::rehearse() {
+  ++counters_.rehearsals;
+  const Queued& stalled = operations_.front();
+  const Instant deadline = env_.loop.now() + kRehearsalMax;
+  const size_t end = std::min<size_t>(operations_.size(), kScoutedAheadMax);
+  size_t left = std::min(depths_.dry_runs_per_stall(), kRehearsedMax);
+  size_t index = 0;
+  runner_.rehearse([&](Runner::Run& how) -> const Request* {
+    while (index < end && left > 0) {
+      const Queued& queued = operations_[index++];
+      if (queued.kind != stalled.kind || queued.lookups <= stalled.lookups / 2) continue;
+      if (!decode(queued) || operation_.kind != Kind::kRequest || env_.loop.now() > deadline) break;
+      --left;
+      ++counters_.dry_runs;
+      running_spot = queued.spot;
+      how = how_to_run(queued, state_.version + index, Runner::Purpose::kScout);
+      return &operation_.request;
+    }
+    return nullptr;
+  });
+  running_spot = {};
+}
+
+Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const {
+  const std::optional<Terms>& terms = operation_.request.terms;
+  const UnixMs now = strikes(local_clock_expires_) ? env_.loop.wall_ms() : queued.time;
+  return {.purpose = purpose,
+          .now = now,
+          .clock = now,
+          .version = purpose == Runner::Purpose::kPlace ? version - 1 : version,
+          .seed = terms && terms->plan ? terms->plan->seed : queued.seed,
+          .full = state_.catalog.behaviour < 2 ? full_ : full(),
+          .hold = queued.hold.get()};
+}
+
+Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version version, Runner::Purpose purpose) {
+  const bool real = purpose != Runner::Purpose::kScout;
+  // Somebody may begin to listen while an operation is suspended.
+  const Observer* observer = real ? listener_.observer() : nullptr;
+  Runner::Run how = how_to_run(queued, version, purpose);
+  if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
+  if (const auto& terms = operation_.request.terms; terms && real) {
+    how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size());
+  }
+  if (real && !suspended()) how.patience = kUnslicedWork;
+  how.may_discard = purpose != Runner::Purpose::kApply || !yields_to_riders();
+  if (real) ran_in_ = &runner.txn();
+  const bool owed = real && queued.own != nullptr && queued.own->ticket;
+  how.traced = owed && queued.own->traced;
+  resp::Reply reply = owed ? resp::Reply(reply_, queued.own->protocol) : resp::Reply(nullptr, nullptr);
+  const uint64_t lookups_before = cache_.counters().lookups;
+  const Runner::End end = runner.run(operation_.kind == Kind::kSweep ? nullptr : &operation_.request, how, reply,
+                                     outcome_, [&]() -> cache::Hold& { return hold_of(queued, version); });
+  if (!real || end == Runner::End::kCold) {
+    if (!queued.kind) queued.kind = Depths::kind_of(operation_.request);
+    queued.lookups = static_cast<uint16_t>(std::min<uint64_t>(cache_.counters().lookups - lookups_before, UINT16_MAX));
+  }
+  return end;
+}
+
+// Reads go on between the slices, and see the state before the operation. Returns how it ended, if it has.
+std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspends) {
+  Runner& runner = lane_.runner();
+  if (!suspended()) {
+    ++counters_.sliced;
+    counters_.suspensions += suspends ? 1 : 0;
+    hold_of(queued, state_.version + 1);
+    lane_.enter(pin_.emplace(cache_, state_, true, nullptr));
+    runner.set_fingerprint(runner_.fingerprint());
+    lane_.start(suspends, [&] { sliced_end_ = execute(runner, queued, state_.version + 1, Runner::Purpose::kApply); });
+  }
+  const Lane::Stop stop = lane_.advance(deadline_);
+  if (stop == Lane::Stop::kSliceEnded) pump_->next_turn();
+  if (stop == Lane::Stop::kShortOfMemory) pump_->after(kMemoryPollPeriod);
+  if (stop != Lane::Stop::kOver) return std::nullopt;
+  pin_.reset();
+  CHECK(sliced_end_ != Runner::End::kGaveUp);
+  if (sliced_end_ == Runner::End::kDone) {
+    last_long_bytes_ = runner.txn().units() > kUnslicedWork.units ? queued.bytes.size() : 0;
+    last_long_kind_ = Depths::kind_of(operation_.request);
+  }
+  state_.catalog = lane_.catalog();
+  runner_.set_fingerprint(runner.fingerprint());
+  runner.move_counts_to(runner_.counts());
+  return sliced_end_;
+}
+
+void Applier::deliver(Queued& queued) {
+  if (operation_.kind != Kind::kRequest && operation_.kind != Kind::kPlace) {
+    listener_.on_signal(operation_.kind, queued.origin, operation_.detail);
+  }
+  if (Observer* observer = operation_.request.note.empty() && events_.empty() ? nullptr : listener_.observer()) {
+    if (!operation_.request.note.empty()) observer->on_note(queued.origin, operation_.request.note, outcome_);
+    events_.visit_in_parts([&](std::span<const keyspace::Event> part) { observer->on_events(part); });
+  }
+  events_.clear();
+  if (queued.own == nullptr) return;
+  late_replies_ += state_.version < late_until_ ? 1 : 0;
+  if (const auto ticket = std::exchange(queued.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
+  reply_.clear();
+  if (reply_.capacity() > 64 * kKiB) reply_.shrink_to_fit();
+}
+
+cache::Hold& Applier::hold_of(Queued& queued, keyspace::Version version) {
+  if (!queued.hold) {
+    queued.hold = std::make_unique<cache::Hold>(cache_, [this, version] {
+      if (version > state_.version + 1) to_scout_again_.push_back(version);
+      if (!pump_->pending()) pump_->this_turn();
+    });
+  }
+  if (version == state_.version + 1) queued.hold->make_urgent();
+  return *queued.hold;
+}
+
+void Applier::warm_after(keyspace::Version version) {
+  std::array<uint64_t, 2 * kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t count = 0;
+  int database = 0;
+  const auto add = [&](View operation) {
+    const std::optional<LikelyKey> key = likely_key(operation);
+    if (!key || (count > 0 && key->database != database)) return;
+    database = key->database;
+    hashes[count++] = hash64(key->name);
+  };
+  const keyspace::Version end = state_.version + operations_.size();
+  for (warmed_ = version; warmed_ < end && count < kWarmedTogether && warmed_ < version + kWarmedTogether; ++warmed_) {
+    const Queued& queued = operations_[warmed_ - state_.version];
+    add(queued.bytes);
+    for (const Outbox::Submission& rider : queued.riders.first(std::min(queued.riders.size(), hashes.size() - count))) {
+      add(Decoder(rider.read).string());
+    }
+  }
+  cache_.warm(state_.catalog.databases[database].keys, std::span(hashes).first(count));
+}
+
+// Returns whether it ran out of time.
+bool Applier::scout_ahead(Instant deadline) {
+  scouted_ = std::max(scouted_, state_.version + 1);
+  const keyspace::Version end = state_.version + std::min<uint64_t>(operations_.size(), kScoutedAheadMax);
+  for (int steps = 1; !to_scout_again_.empty() || (scouted_ < end && !cache_.much_is_held()); ++steps) {
+    if (to_scout_again_.empty()) {
+      const std::optional<uint16_t> kind = operations_[scouted_ - state_.version].kind;
+      if (!kind && warmed_ <= scouted_) warm_after(scouted_);
+      ++scouted_;
+      if (!kind || depths_.is_deep(*kind)) scout(scouted_);  // a second pass is only for kinds that have proved deep
+    } else {
+      if (to_scout_again_.front() > state_.version + 1) scout(to_scout_again_.front());
+      to_scout_again_.pop_front();
+    }
+    if (steps % kOperationsPerClockReading == 0 && env_.loop.now() > deadline) return true;
+  }
+  return false;
+}
+
+void Applier::scout(keyspace::Version version) {
+  Queued& queued = operations_[version - state_.version - 1];
+  if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= cache::Hold::kStubbornWaits)) return;
+  if (skipped_.contains(queued.spot) || !decode(queued)) return;
+  if (operation_.kind != Kind::kRequest && !is_current_sweep()) return;
+  ++counters_.scouted;
+  running_spot = queued.spot;
+  const Request& request = operation_.request;
+  const uint16_t kind = queued.kind.emplace(Depths::kind_of(request));
+  const auto dry_run = [&] {  // returns whether it found anything new to read
+    ++counters_.dry_runs;
+    const uint64_t misses = cache_.counters().misses;
+    return execute(runner_, queued, version, Runner::Purpose::kScout) == Runner::End::kCold &&
+           cache_.counters().misses > misses;
+  };
+  if (operation_.kind == Kind::kSweep) {
+    dry_run();
+  } else if (runner_.load_keys(request, [&]() -> cache::Hold& { return hold_of(queued, version); }) &&
+             !(request.terms && request.terms->plan) && depths_.spend(kind) && dry_run()) {
+    depths_.went_deep(kind);
+  }
+  running_spot = {};
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,183 @@
+// Applies entries in log order, and never waits for the disk with the loop held.
+//
+// When the next operation is cold, those behind it are *scouted*, so that their own disk reads start now and overlap.
+// Their named keys are looked up, and the kinds that have lately needed more than those (a tree's pages, a script's
+// other keys) are then run dry. Each is scouted again when its reads land, so a chain of reads also runs ahead.
+//
+// A dry run sees the data as it is now, so it goes astray where an operation queued before it will change the way: the
+// second increment of a score, or the second pop of a queue of jobs. When such stalls begin to add up, the queued
+// operations like the stalled one are *rehearsed*: run dry together, each on top of the last.
+#pragma once
+
+#include <set>
+
+#include "node/machine/admission.h"
+#include "node/machine/checkpoint.h"
+#include "node/machine/depths.h"
+#include "node/machine/outbox.h"
+#include "node/machine/sliced.h"
+
+namespace lockstep::machine {
+
+// One operation's place: the entry, and its number among the operations that count there.
+struct Spot {
+  Position position = 0;
+  uint32_t index = 0;
+  auto operator<=>(const Spot&) const = default;
+};
+
+class Applier {
+ public:
+  // None of these may destroy the applier or run a local read.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual Observer* observer() { return nullptr; }
+    virtual void on_own(uint64_t /*ticket*/, View /*reply*/, const Outcome& /*outcome*/) {}
+    // A riding read has proved cold or long. The listener pins the state, and answers it later.
+    virtual void on_late_rider(const Request& /*request*/, const Runner::Run& /*how*/, bool /*is_long*/,
+                               uint64_t /*ticket*/) {}
+    virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
+    virtual bool has_late_riders() const { return false; }
+    virtual void on_entry_applied() {}
+    // After a run of work, outside all of it: the one call that may read.
+    virtual void on_rest() {}
+  };
+  struct Counters {
+    uint64_t operations = 0;
+    uint64_t riders = 0;
+    uint64_t scouted = 0;
+    uint64_t dry_runs = 0;
+    uint64_t rehearsals = 0;
+    uint64_t stalls = 0;  // times that the next operation met a cold record that had not been asked for
+    uint64_t suspensions = 0;
+    uint64_t sliced = 0;
+    Duration busy{0};
+  };
+
+  // `state` is kept current: whole at each boundary between entries, except for its `sizes` and `fingerprint`.
+  Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& state, Admission& admission,
+          Listener& listener);
+  ~Applier();
+
+  void receive(feed::Entry entry, Outbox* outbox);
+  void resume() { pump_->this_turn(); }  // after the cache has become less congested
+  void skip(std::set<Spot> spots) { skipped_ = std::move(spots); }
+
+  Position shown() const { return begun_ ? state_.position + 1 : state_.position; }
+  bool between_entries() const { return !begun_; }
+  bool suspended() const { return lane_.running(); }  // between two slices of a long operation
+  std::optional<UnixMs> next_time() const {
+    return entries_.empty() ? std::nullopt : std::optional(entries_.front().entry.time);
+  }
+  size_t backlog_bytes() const { return entry_bytes_ + operations_.size() * sizeof(Queued); }
+  uint64_t capacity_bytes() const { return state_.catalog.capacity.limit_bytes(cache_.total()); }
+  bool full() const { return !state_.catalog.capacity.holds(cache_.total()); }
+  const Counters& counters() const { return counters_; }
+
+  // What is being applied, for a report of a crash. Position 0: nothing is.
+  static Spot running();
+  static void set_running(Spot spot);  // for work that an operation has set off, and that skipping it would spare
+  Spot next_spot() const { return operations_.front().spot; }
+
+ private:
+  struct Queued {
+    View bytes;
+    feed::Incarnation origin = 0;
+    Outbox::Submission* own = nullptr;
+    std::span<Outbox::Submission> riders;  // this node's reads that have yet to run before it
+    Spot spot;
+    UnixMs time = 0;
+    uint64_t seed = 0;
+    std::unique_ptr<cache::Hold> hold;
+    std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
+    bool is_long = false;
+    bool discards = false;  // records, so it yields to late riders
+    uint16_t lookups = 0;   // of records; known once it has been run dry, or has stalled
+  };
+  struct QueuedEntry {
+    feed::Entry entry;
+    keyspace::Version last_version = 0;
+  };
+
+  void pump();
+  void begin_entry();
+  void end_entry();
+  bool apply(Queued& queued);
+  void ride(Queued& carrier);
+  bool step(Queued& queued);
+  bool is_current_sweep() const;
+  bool yields_to_riders() const;
+  bool is_like_last_long(const Queued& queued) const;
+  bool is_void(const Queued& queued) const;
+  void run_rider(Queued& rider);
+  bool run_in_turn(Queued& queued);
+  bool settle(Queued& queued);
+  void hear(feed::Incarnation origin, View detail);
+  Runner::End execute(Runner& runner, Queued& queued, keyspace::Version version, Runner::Purpose purpose);
+  std::optional<Runner::End> execute_a_slice(Queued& queued, bool suspends);
+  void note_stall();
+  void rehearse();
+  Runner::Run how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const;
+  void deliver(Queued& queued);
+  void warm_after(keyspace::Version version);
+  bool scout_ahead(Instant deadline);
+  void scout(keyspace::Version version);
+  bool decode(const Queued& queued);
+  cache::Hold& hold_of(Queued& queued, keyspace::Version version);
+
+  io::Env& env_;
+  cache::Cache& cache_;
+  Runner& runner_;
+  Checkpoint& state_;
+  Admission& admission_;
+  Listener& listener_;
+  const bool repeats_count_;  // planted bugs
+  const bool local_clock_expires_;
+
+  feed::Roster received_roster_;  // as of the last entry received
+  std::deque<QueuedEntry> entries_;
+  std::deque<Queued> operations_;  // the first has version `state_.version + 1`
+  size_t entry_bytes_ = 0;
+  std::set<Spot> skipped_;
+
+  bool begun_ = false;  // the first entry
+  bool full_ = false;   // as it began, which is what counts under behaviour 1
+  keyspace::Version scouted_ = 0;
+  keyspace::Version warmed_ = 0;
+  std::deque<keyspace::Version> to_scout_again_;
+
+  keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall
+  bool rehearsal_due_ = false;
+
+  // The operations that were queued at a first yield share one allowance of time, so that yields cannot add up.
+  keyspace::Version yielding_through_ = 0;
+  Duration yielded_{0};
+
+  Instant rested_at_;
+  Duration heavy_time_{0};                // that the next operation has taken so far, if it is heavy
+  bool ran_long_ = false;                 // the operation just applied
+  std::optional<Instant> waiting_since_;  // for the disk, by the first operation
+  keyspace::Version late_until_ = 0;      // the last operation that was queued behind a long wait
+  int late_replies_ = 0;                  // in this slice
+  Depths depths_;
+  std::optional<Instant> stalled_at_;
+  Duration stall_{0};  // a moving mean
+
+  Operation operation_;
+  Bytes reply_;
+  Outcome outcome_;
+  keyspace::Events events_;
+  const cache::Txn* ran_in_ = nullptr;  // the operation just applied
+  Instant deadline_;                    // of this slice
+  size_t last_long_bytes_ = 0;          // of the last operation that was run in slices; 0 if that proved short
+  uint16_t last_long_kind_ = 0;
+  std::optional<Pin> pin_;
+  Runner::End sliced_end_ = Runner::End::kDone;
+  Lane lane_{env_, cache_};
+
+  std::unique_ptr<io::Alarm> pump_;
+  Counters counters_;
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,124 @@
+// What the server, which owns clients and their protocol, needs of the rest of the node.
+#pragma once
+
+#include "log/feed/log_client.h"
+#include "node/machine/request.h"
+
+namespace lockstep::machine {
+
+class Dump;
+
+enum class Refusal : uint8_t { kLoading, kClusterDown, kTryAgain };  // no effect, now or ever
+
+// Keeps what cold reads need in memory until they have run. Destroying it ends the wait.
+class ReadHold {
+ public:
+  virtual ~ReadHold() = default;
+  virtual bool waiting() const = 0;
+  // Its read is long, and answers with the state as it was when it became so.
+  virtual bool is_pinned() const { return false; }
+  virtual bool is_under_way() const { return false; }  // such a read, and not just waiting for its turn
+  virtual size_t ready_bytes() const { return 0; }     // of such a read's reply
+};
+
+class Submitter {
+ public:
+  virtual ~Submitter() = default;
+  // In the order submitted, for each `Request::connection`. `reply` is in the request's protocol. May call `submit`,
+  // but not `read` or `prefetch`. If it has `bounced`, it never takes effect, nor does anything that its connection has
+  // submitted since.
+  // A read may come later than what was submitted after it.
+  virtual void on_applied(uint64_t ticket, View reply, const Outcome& outcome) = 0;
+  // Its fate will never be known here: INDOUBT, if it was a write. Timeouts are the server's own business.
+  virtual void on_lost(uint64_t ticket) = 0;
+  // Call the waiters of `request_barrier` up to this number.
+  virtual void on_barrier(uint64_t number) = 0;
+  virtual void on_gap() = 0;       // the node has skipped operations, so their events will never come
+  virtual void on_progress() = 0;  // the applied position or the state has changed
+};
+
+struct Figure {
+  View section;  // of INFO
+  View name;
+  uint64_t value = 0;
+  bool counter = false;  // only ever rises
+};
+
+struct DatabaseSize {
+  uint64_t keys = 0;
+  uint64_t deadlines = 0;
+};
+
+class Backend {
+ public:
+  virtual ~Backend() = default;
+  virtual void attach(Submitter& submitter, Observer& observer) = 0;
+
+  // Reads the clock. Plain reads may run only while this, asked after they arrived, says kServing.
+  virtual feed::NodeState state() = 0;
+
+  // Runs a request without writes on this node's copy, at once.
+  enum class Read : uint8_t {
+    kDone,
+    kCold,      // nothing was written to `reply`; run it again when `hold` is ready
+    kNeedsLog,  // nothing was written to `reply`; `submit` it instead
+    kPart,    // the next part of a long reply was written; go on as if it were cold. The request is no longer looked at
+    kBroken,  // such a reply cannot be finished
+  };
+  // `hold` is made if it is null and one is needed; then `wake` is called with `owner` each time it becomes ready.
+  using Wake = void (*)(void* owner);
+  struct Waiter {
+    Wake wake = nullptr;
+    void* owner = nullptr;
+    std::unique_ptr<ReadHold> hold;
+    bool takes_parts = false;
+    uint8_t pins_lost = 0;  // by this read
+
+    bool is_pinned() const { return hold && hold->is_pinned(); }
+  };
+  virtual Read read(const Request& request, resp::Reply& reply, Waiter& waiter, Outcome& outcome) = 0;
+  // The same on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.
+  // Returns false unless the node serves and the read is hot and short.
+  virtual bool read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/) {
+    return false;
+  }
+  // Starts the disk reads for a read further down a pipeline. It waits for nothing and holds nothing.
+  virtual void prefetch(const Request& request) = 0;
+  // Keys with these hashes are about to be looked up: lets the processor fetch them side by side. Any thread.
+  virtual void expect_keys(int /*database*/, std::span<const uint64_t> /*hashes*/) {}
+
+  // Why a new write must be refused now, if it must.
+  virtual std::optional<Refusal> refusal() = 0;
+  // Whether so much is on its way to the log that each connection should send only a little more.
+  virtual bool crowded() { return false; }
+  // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. A request
+  // without writes runs only here, strictly, just before the next one: that is how it sits between a pipeline's writes.
+  virtual void submit(const Request& request, uint64_t ticket) = 0;
+
+  // Once `on_barrier` reaches this number, reads reflect every write acknowledged before this call.
+  virtual uint64_t request_barrier() = 0;
+
+  virtual Position applied() const = 0;  // entries applied whole: for AWAIT
+  virtual Position shown() const = 0;    // the entry being applied counts too: for POSITION
+  // Whether this copy has ever served. Until then it may lack writes that this node has acknowledged.
+  virtual bool has_served() const { return true; }
+  // At the next boundary between entries, or at exactly `at`.
+  struct Digest {
+    Position position = 0;
+    Bytes hex;
+  };
+  virtual void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) = 0;
+  // Of all that has been applied, while serving. There is one at a time.
+  virtual Result<std::shared_ptr<Dump>> dump(Task /*wake*/) { return failure("this node keeps no checkpoints"); }
+
+  virtual feed::Incarnation incarnation() const = 0;
+  virtual uint32_t behaviour() const = 0;  // the version in force: see behaviour.h
+  virtual ClusterId cluster() const = 0;
+  virtual std::vector<feed::Member> members() const = 0;
+  virtual size_t member_count() const { return members().size(); }
+  virtual const keyspace::Settings& settings() const = 0;
+  virtual DatabaseSize database_size(int database) const = 0;
+  virtual std::vector<Figure> figures() const = 0;
+};
+
+}  // namespace lockstep::machine

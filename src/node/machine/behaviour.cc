@@ -1,0 +1,35 @@
+#include "node/machine/behaviour.h"
+
+#include "common/base/check.h"
+#include "common/base/logging.h"
+
+namespace lockstep::machine {
+namespace {
+
+constexpr uint64_t kDefaultWorkBytes = 48 * kMiB;  // since version 2. A reply may take half, as the client buffers can
+
+uint32_t known_to_all(const feed::Roster& roster) {
+  uint32_t version = roster.seats().empty() ? 0 : UINT32_MAX;
+  for (const auto& [incarnation, seat] : roster.seats()) version = std::min(version, seat.member.behaviour_version);
+  return version;
+}
+
+}  // namespace
+
+bool can_upgrade(const Checkpoint& state) { return known_to_all(state.roster) > state.catalog.behaviour; }
+
+void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes) {
+  if (!can_upgrade(state)) return;
+  const uint32_t version = known_to_all(state.roster);
+  if (version > kBehaviourVersion) {
+    DIE(fmt::format("the cluster has gone on to behaviour version {}, and this program knows {}: upgrade it", version,
+                    kBehaviourVersion));
+  }
+  if (sizes.contains(keyspace::kOnceSpace)) state.catalog.since2.once.converted_to = 0;
+  uint64_t& work_bytes = state.catalog.settings.work.bytes;
+  if (state.catalog.behaviour < 2 && work_bytes == cache::WorkLimit().bytes) work_bytes = kDefaultWorkBytes;
+  state.catalog.behaviour = version;
+  log_info("every node knows behaviour version {}, so it applies from position {}", version, state.position + 1);
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,15 @@
+// How the cluster's capacity follows from its members. A node's disk is part of its registration, which the release
+// before this one must be able to read. Its memory comes after, as the detail of a kUpgrade operation.
+#pragma once
+
+#include "node/machine/checkpoint.h"
+
+namespace lockstep::machine {
+
+void measure_capacity(Checkpoint& state);  // after the members have changed
+
+// Whether that member should say how much memory it has.
+bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t memory_bytes);
+void note_memory(Checkpoint& state, feed::Incarnation member, View detail);
+
+}  // namespace lockstep::machine

@@ -1,0 +1,117 @@
+#include "node/machine/capacity.h"
+
+#include <gmock/gmock.h>
+
+#include "log/raft/membership.h"
+#include "testing/machine_rig.h"
+#include "testing/session.h"
+
+namespace lockstep::machine {
+namespace {
+
+using ::testing::StartsWith;
+
+constexpr uint64_t kCapacityBytes = 64 * kKiB;
+
+class Room : public ::testing::TestWithParam<bool> {
+ protected:
+  Room() {
+    redis.catalog.behaviour = 2;
+    redis.catalog.capacity.stored_bytes = kCapacityBytes;
+  }
+  // Returns the first error.
+  Bytes repeat(Visitor<Bytes(const Bytes& number)> command) {
+    for (int number = 0; number < 10'000; ++number) {
+      Bytes reply = command(std::to_string(number));
+      EXPECT_LE(redis.cache().stored_bytes(), kCapacityBytes / 32 * 34);
+      if (reply.starts_with('-')) return reply;
+    }
+    return {};
+  }
+
+  testing::Session redis{{.all_cold = GetParam()}};
+  const Bytes long_name = Bytes(1000, 'n');
+};
+INSTANTIATE_TEST_SUITE_P(HotAndCold, Room, ::testing::Bool());
+
+TEST_P(Room, CommandsThatAreNotKnownToAddDataStopAtTheCeilingToo) {
+  for (int key = 0; key < 100; ++key) redis({"SET", std::to_string(key), "v"});
+  EXPECT_THAT(repeat([&](const Bytes& key) { return redis({"RENAME", key, long_name + key}); }), StartsWith("-OOM"));
+  EXPECT_THAT(redis({"EXPIRE", long_name + "0", "100"}), StartsWith("-OOM"));
+  EXPECT_EQ(redis({"DEL", long_name + "0"}), "1");
+  EXPECT_EQ(redis("FLUSHALL"), "OK");
+
+  redis("XADD s * f v");
+  redis("XGROUP CREATE s g 0");
+  EXPECT_THAT(repeat([&](const Bytes& name) {
+                return redis({"XREADGROUP", "GROUP", "g", long_name + name, "STREAMS", "s", "0"});
+              }),
+              StartsWith("-OOM"));
+  EXPECT_EQ(redis("DEL s"), "1");
+  redis.sweep();
+  EXPECT_EQ(redis.cache().stored_bytes(), 0);
+}
+
+TEST_P(Room, DeletingWorksHoweverFarTheCapacityHasFallen) {
+  for (int member = 0; member < 20; ++member) redis({"SADD", "set", long_name + std::to_string(member)});
+  redis("SET k v EX 100");
+  redis.catalog.capacity.stored_bytes = 4 * kKiB;
+  EXPECT_EQ(redis("DEL k set"), "2");
+}
+
+TEST_P(Room, OneOperationChangesAtMostAQuarterOfIt) {
+  const Bytes value(kCapacityBytes / 8, 'v');
+  EXPECT_EQ(redis({"SET", "a", value}), "OK");
+  EXPECT_EQ(redis({"SET", "b", value}), "OK");
+  EXPECT_THAT(redis({"EVAL", "redis.call('SETBIT', 'a', 0, 1) redis.call('SETBIT', 'b', 0, 1)", "0"}),
+              StartsWith("-OOM one command"));
+  EXPECT_EQ(redis("GETBIT a 0"), "0");
+}
+
+TEST_P(Room, TinyKeysStopAtTheIndexThatFitsInMemory) {
+  redis.catalog.capacity.index_bytes = 320;
+  EXPECT_THAT(repeat([&](const Bytes& key) { return redis({"SET", key, ""}); }), StartsWith("-OOM"));
+  EXPECT_EQ(redis("DBSIZE"), "169");
+  EXPECT_LT(redis.catalog.capacity.limit_bytes(redis.cache().total()), redis.cache().stored_bytes());
+}
+
+TEST_P(Room, ScriptsAndFunctionsKeepToTheirShares) {
+  const auto script = [&](const Bytes& number) { return "return " + number + " --" + Bytes(200, 'x'); };
+  for (int number = 0; number < 100; ++number) {
+    EXPECT_EQ(redis({"EVAL", script(std::to_string(number)), "0"}), std::to_string(number));
+  }
+  EXPECT_THAT(redis({"SCRIPT", "LOAD", script("-1")}), StartsWith("\"")) << "EVAL leaves room for it";
+  EXPECT_THAT(repeat([&](const Bytes& number) { return redis({"SCRIPT", "LOAD", script(number)}); }),
+              StartsWith("-OOM scripts"));
+  EXPECT_THAT(repeat([&](const Bytes& number) {
+                return redis({"FUNCTION", "LOAD",
+                              fmt::format("#!lua name=l{0}\nredis.register_function('f{0}', function() end)", number)});
+              }),
+              StartsWith("-OOM functions"));
+  EXPECT_LE(redis.cache().stored_bytes(), kCapacityBytes / 8);
+}
+
+TEST(Capacity, FollowsTheSmallestMemoryThroughRestartsAndCheckpoints) {
+  Checkpoint state;
+  state.catalog.behaviour = 2;
+  const auto start = [&](const Bytes& address) {
+    const Bytes member = serialize(feed::Member{.peer_address = address, .disk_bytes = 10 * kGiB});
+    state.roster.observe(
+        {.position = ++state.position, .control = serialize(raft::Control(raft::Join{address, 1, member}))});
+    measure_capacity(state);
+    return state.position;
+  };
+  note_memory(state, start("a"), serialize(kGiB));
+  note_memory(state, start("b"), serialize(256 * kMiB));
+  const feed::Incarnation again = start("b");
+  state = *Checkpoint::decode(state.encode());
+  measure_capacity(state);
+  EXPECT_EQ(state.catalog.capacity.index_bytes, 116 * kMiB);
+  EXPECT_FALSE(wants_memory(state, again, 256 * kMiB));
+  EXPECT_TRUE(wants_memory(state, again, 2 * kGiB));
+  note_memory(state, again, serialize(2 * kGiB));
+  EXPECT_EQ(state.catalog.capacity.index_bytes, 500 * kMiB);
+}
+
+}  // namespace
+}  // namespace lockstep::machine

@@ -1,0 +1,28 @@
+// The replicated state that is not in records, as the store keeps it with each checkpoint.
+#pragma once
+
+#include "log/feed/roster.h"
+#include "node/data/keyspace/catalog.h"
+#include "node/machine/allowances.h"
+#include "node/storage/cache/cache.h"
+
+namespace lockstep::machine {
+
+struct Checkpoint {
+  ClusterId cluster = 0;
+  Position position = 0;
+  UnixMs time = 0;
+  keyspace::Version version = 0;
+  uint64_t fingerprint = 0;  // of every write applied
+  uint64_t audited_to = 0;   // the hash at which the next audit begins
+  feed::Roster roster;
+  keyspace::Catalog catalog;
+  cache::SpaceSizes sizes;
+  Allowances allowances;
+  keyspace::Version last_sweep = 0;
+
+  Bytes encode() const;
+  static Result<Checkpoint> decode(View bytes);  // no bytes: the state before the first entry
+};
+
+}  // namespace lockstep::machine

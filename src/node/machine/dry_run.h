@@ -1,0 +1,54 @@
+// Runs one operation outside the order of the log, and undoes it, to learn what it touches and costs.
+#pragma once
+
+#include "node/machine/checkpoint.h"
+#include "node/machine/runner.h"
+
+namespace lockstep::machine {
+
+class DryRun {
+ public:
+  struct Ground {
+    io::Env& env;
+    cache::Cache& cache;
+    Runner& runner;
+    Checkpoint& state;
+  };
+  struct Findings {
+    Bytes footprint;
+    uint64_t records = 0;
+    uint64_t units = 0;
+    uint32_t seed = 0;  // each run draws alike, or it would meet other records each time
+  };
+
+  // `wake` is called from the loop when the records that a cold run missed have been read.
+  DryRun(const Ground& ground, Task wake) : state_(ground.state), hold_(ground.cache, std::move(wake)) {
+    findings.seed = static_cast<uint32_t>(ground.env.loop.entropy());
+  }
+
+  // A null request is a sweep. `how` may set a later time, the patience, and `lists_named_keys`.
+  Runner::End run(Runner& runner, const Request* request, Runner::Run how) {
+    cache::Footprint footprint;
+    how.purpose = Runner::Purpose::kPrepare;
+    how.now = how.clock = std::max(how.now, state_.time);
+    how.version = state_.version + 1;
+    how.seed = findings.seed;
+    how.hold = &hold_;
+    how.footprint = request != nullptr ? &footprint : nullptr;
+    resp::Reply unwritten(nullptr, nullptr);
+    Outcome outcome;
+    const Runner::End end = runner.run(request, how, unwritten, outcome, [&]() -> cache::Hold& { return hold_; });
+    findings = {footprint.take(), runner.txn().records_met(), runner.txn().units(), findings.seed};
+    return end;
+  }
+
+  cache::Hold& hold() { return hold_; }
+
+  Findings findings;  // of the last run
+
+ private:
+  const Checkpoint& state_;
+  cache::Hold hold_;
+};
+
+}  // namespace lockstep::machine

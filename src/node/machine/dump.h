@@ -1,0 +1,49 @@
+// A checkpoint as an RDB file, made in the background and no faster than it is taken.
+#pragma once
+
+#include "common/io/loop.h"
+#include "node/machine/fiber.h"
+#include "node/storage/store/store.h"
+
+namespace lockstep::machine {
+
+class Dump {
+ public:
+  static constexpr size_t kPieceBytes = 256 * kKiB;
+  struct Piece {
+    uint64_t file_bytes = 0;  // 0, with no bytes, while the file is being measured
+    Bytes bytes;
+  };
+
+  // `wake` says that `take` is worth calling again, and must not destroy the dump. DataLoss goes to `on_damage` too.
+  Dump(io::Loop& loop, Task wake, Callback<void(const Status&)> on_damage);
+  ~Dump() { stop(); }
+
+  void begin(std::shared_ptr<const store::Snapshot> snapshot);
+  void abandon(Status cause);  // lets go of the snapshot at once, as it does by itself if nothing is taken for long
+
+  Result<std::optional<Piece>> take();
+
+ private:
+  Status write(const store::Snapshot& snapshot);
+  void hand_over(Piece piece);
+  void step();
+  void stop();
+
+  Task wake_;
+  Callback<void(const Status&)> on_damage_;
+  Status status_;
+  std::optional<Piece> ready_;
+  std::unique_ptr<io::Alarm> impatience_;
+
+  // The worker's, during a step.
+  std::optional<Fiber> fiber_;
+  bool finished_ = false;
+  bool stopping_ = false;
+  Piece made_;
+  Status outcome_;
+
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,231 @@
+#include "node/machine/machine.h"
+
+#include "common/base/check.h"
+
+namespace lockstep::machine {
+namespace {
+
+constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;  // bounds what a restart has to apply again
+constexpr int kReadWaitsMax = 16;
+constexpr int kPinsLostMax = 3;
+constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
+constexpr size_t kCacheBytesMin = 32 * kKiB;
+
+}  // namespace
+
+Result<std::unique_ptr<Machine>> Machine::open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener) {
+  Result<Checkpoint> state = Checkpoint::decode(store->snapshot()->checkpoint());
+  if (!state.ok()) return state.status();
+  return std::unique_ptr<Machine>(new Machine(env, std::move(store), *std::move(state), listener));
+}
+
+Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint state, Listener& listener)
+    : env_(env),
+      listener_(listener),
+      state_(std::move(state)),
+      store_(std::move(store)),
+      cache_(env, *store_, state_.sizes, [this](const Status& cause) { listener_.on_damage(cause); }),
+      runner_(cache_, state_.catalog),
+      rng_(env.loop.entropy()),
+      checkpointed_(state_.position),
+      checkpoint_version_(state_.version) {
+  cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
+  runner_.set_fingerprint(state_.fingerprint);
+  pinned_reads_.emplace(env, cache_, state_, runner_.counts());
+  admission_.emplace(ground(), listener);
+  applier_.emplace(env, cache_, runner_, state_, *admission_, static_cast<Applier::Listener&>(*this));
+}
+
+Machine::~Machine() {
+  admission_->abandon();
+  applier_.reset();
+  admission_.reset();
+  release(cold_reads_);
+  release(awaiting_sweep_);
+  pinned_reads_.reset();
+  store_.reset();
+}
+
+void Machine::set_memory(size_t bytes) {
+  const size_t taken = store_->usage().memory_bytes + applier_->backlog_bytes();
+  cache_.set_budget(std::max(bytes, taken + kCacheBytesMin) - taken);
+}
+
+Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
+                            Outcome& outcome) {
+  if (waiter.is_pinned()) return collect(request, clock, reply, waiter, outcome);
+  auto* cold = static_cast<ColdRead*>(waiter.hold.get());
+  cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
+  const Runner::Run how{.now = state_.time,
+                        .clock = std::max(clock, state_.time),
+                        .clock_doubt_ms = clock_doubt_ms_,
+                        .version = state_.version,
+                        .seed = hold != nullptr ? cold->seed : rng_(),
+                        .hold = hold,
+                        .traced = request.traced,
+                        .patience = kUnslicedWork};
+  const bool is_long = (hold != nullptr && hold->waits() > kReadWaitsMax) || env_.chaos.sometimes("a read seems long");
+  const Runner::End end = is_long ? Runner::End::kGaveUp
+                                  : runner_.run(&request, how, reply, outcome,
+                                                [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
+  if (end == Runner::End::kCold) {
+    if (runner_.has_keys(request)) read_depths_.went_deep(Depths::kind_of(request));
+    return Backend::Read::kCold;
+  }
+  waiter.hold.reset();
+  if (end == Runner::End::kNeedsSweep) return await_sweep(waiter);
+  if (end != Runner::End::kGaveUp) return end == Runner::End::kDone ? Backend::Read::kDone : Backend::Read::kNeedsLog;
+  pinned_reads_->begin(request, how, true, waiter);
+  return Backend::Read::kCold;
+}
+
+Backend::Read Machine::collect(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
+                               Outcome& outcome) {
+  switch (PinnedReads::collect(reply, waiter, outcome)) {
+    case PinnedReads::Progress::kWaiting:
+      return Backend::Read::kCold;
+    case PinnedReads::Progress::kPart:
+      return Backend::Read::kPart;
+    case PinnedReads::Progress::kDone:
+      return Backend::Read::kDone;
+    case PinnedReads::Progress::kBroken:
+      return Backend::Read::kBroken;
+    case PinnedReads::Progress::kNeedsTime:
+      waiter.hold.reset();
+      return Backend::Read::kNeedsLog;
+    case PinnedReads::Progress::kNeedsSweep:
+      waiter.hold.reset();
+      return await_sweep(waiter);
+    case PinnedReads::Progress::kLost:
+      waiter.hold.reset();
+  }
+  if (++waiter.pins_lost < kPinsLostMax) return read(request, clock, reply, waiter, outcome);
+  reply.error(kOvertakenError);
+  return Backend::Read::kDone;
+}
+
+Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
+  ColdRead& read = cold_read(waiter, rng_());
+  read.parked = true;
+  read.unlink();
+  awaiting_sweep_.push_back(read);
+  return Backend::Read::kCold;
+}
+
+bool Machine::read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply,
+                         size_t thread) {
+  std::unique_ptr<ClientThread>& own = client_threads_[thread];
+  if (!own) own = std::make_unique<ClientThread>(cache_, state_.catalog, env_.loop.entropy());
+  const Runner::Run how{.now = state_.time,
+                        .clock = std::max(clock, state_.time),
+                        .clock_doubt_ms = clock_doubt_ms,
+                        .version = state_.version,
+                        .seed = own->rng(),
+                        .patience = kPatienceAside};
+  Outcome outcome;
+  return own->runner.run(&request, how, reply, outcome, []() -> cache::Hold& { DIE("a client thread cannot wait"); }) ==
+         Runner::End::kDone;
+}
+
+keyspace::KeyCounts Machine::key_counts() const {
+  keyspace::KeyCounts counts = runner_.counts();
+  for (const std::unique_ptr<ClientThread>& thread : client_threads_) {
+    if (!thread) continue;
+    counts.hits += thread->runner.counts().hits;
+    counts.misses += thread->runner.counts().misses;
+  }
+  return counts;
+}
+
+Machine::ColdRead& Machine::cold_read(Backend::Waiter& waiter, uint64_t seed) {
+  if (!waiter.hold) waiter.hold = std::make_unique<ColdRead>();
+  auto& read = static_cast<ColdRead&>(*waiter.hold);
+  if (read.hold) return read;
+  read.seed = seed;
+  read.wake = waiter.wake;
+  read.owner = waiter.owner;
+  read.hold.emplace(cache_, [&read] { read.wake(read.owner); });
+  cold_reads_.push_back(read);
+  return read;
+}
+
+void Machine::release(ColdReads& reads) {
+  ColdReads taken;  // a read that is woken may come back at once
+  taken.swap(reads);
+  while (!taken.empty()) {
+    ColdRead& read = taken.front();
+    taken.pop_front();
+    const bool was_waiting = read.waiting();
+    read.hold.reset();
+    read.parked = false;
+    if (was_waiting) read.wake(read.owner);
+  }
+}
+
+void Machine::prefetch(const Request& request) {
+  cache::Hold passing(cache_, [] {});
+  const auto make_hold = [&]() -> cache::Hold& { return passing; };
+  // Only a command on a key can find a tree's pages. A scan's listing would end with the hold.
+  const bool on_a_key = request.steps.size() == 1 && request.steps[0].command->keys.first != 0;
+  if (!runner_.load_keys(request, make_hold) || !on_a_key) return;
+  const uint16_t kind = Depths::kind_of(request);
+  if (!read_depths_.spend(kind)) return;
+  resp::Reply unwritten(nullptr, nullptr);
+  Outcome outcome;
+  const Runner::Run how{
+      .purpose = Runner::Purpose::kScout, .now = state_.time, .clock = state_.time, .version = state_.version};
+  if (runner_.run(&request, how, unwritten, outcome, make_hold) == Runner::End::kCold) read_depths_.went_deep(kind);
+}
+
+void Machine::checkpoint(Callback<void(SnapshotPtr)> done) {
+  checkpoint_waiters_.push_back(std::move(done));
+  if (applier_->between_entries()) write_checkpoint();
+}
+
+void Machine::on_signal(Kind kind, feed::Incarnation origin, View detail) {
+  swept_ = swept_ || kind == Kind::kSweep;
+  listener_.on_signal(kind, origin, detail);
+}
+
+void Machine::on_entry_applied() {
+  listener_.on_entry_applied();
+  if (!checkpoint_waiters_.empty()) write_checkpoint();
+  write_if_due();
+}
+
+void Machine::on_rest() {
+  if (env_.chaos.sometimes("everything goes cold")) cache_.evict_all();
+  write_if_due();
+  if (std::exchange(swept_, false)) release(awaiting_sweep_);
+  listener_.on_rest();
+}
+
+void Machine::write_if_due() {
+  if (cache_.write_is_late()) store_->hurry();
+  if (cache_.writes_under_way() > 0) return;
+  const bool checkpoint_due = checkpoint_wanted_ || store_->wants_checkpoint() ||
+                              state_.version - checkpoint_version_ > kOperationsPerCheckpointMax;
+  if (checkpoint_due && applier_->between_entries()) {
+    write_checkpoint();
+  } else if (cache_.wants_write()) {
+    cache_.write(std::nullopt, [this] { applier_->resume(); });
+  }
+}
+
+void Machine::write_checkpoint() {
+  checkpoint_wanted_ = false;
+  checkpoint_version_ = state_.version;
+  state_.fingerprint = runner_.fingerprint();
+  state_.sizes = cache_.sizes();
+  cache_.write(state_.encode(),
+               [this, position = state_.position, waiters = std::exchange(checkpoint_waiters_, {})]() mutable {
+                 checkpointed_ = position;
+                 ++checkpoints_;
+                 for (auto& waiter : waiters) {
+                   if (waiter) waiter(store_->snapshot());
+                 }
+                 applier_->resume();  // the next write, if one is due, starts from its rest
+               });
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,128 @@
+// One copy of the data: a store, its cache, and the entries on their way in. It knows nothing of leases or sockets.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "node/machine/applier.h"
+#include "node/machine/backend.h"
+#include "node/machine/late_riders.h"
+
+namespace lockstep::machine {
+
+class Machine final : private Applier::Listener {
+ public:
+  class Listener : public Applier::Listener, public Admission::Listener {
+   public:
+    virtual void on_damage(const Status& cause) = 0;  // the copy is unusable; destroy it, though not inside the call
+    virtual void on_growth(size_t /*bytes*/) {}       // see cache::Cache::on_growth; it may only call `set_memory`
+  };
+  using SnapshotPtr = std::shared_ptr<const store::Snapshot>;
+
+  // Resumes from the store's checkpoint.
+  static Result<std::unique_ptr<Machine>> open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener);
+  ~Machine() override;
+
+  void receive(feed::Entry entry, Outbox* outbox) { applier_->receive(std::move(entry), outbox); }
+  void set_cluster(ClusterId cluster) { state_.cluster = cluster; }
+  void set_audited_to(uint64_t hash) { state_.audited_to = hash; }
+  void set_memory(size_t bytes);  // for the cache and the store together
+  void watch_allocations(bool (*allocated_much)()) { cache_.watch_allocations(allocated_much); }
+  void write_if_due();
+
+  // As on Backend. `clock` is the node's estimate of log time.
+  Backend::Read read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
+                     Outcome& outcome);
+  bool read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply, size_t thread);
+  void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
+  void prefetch(const Request& request);
+
+  // Made at once between entries, else when this one ends. `done` may be null.
+  void checkpoint(Callback<void(SnapshotPtr)> done);
+  void checkpoint_soon() {
+    checkpoint_wanted_ = true;
+    write_if_due();
+  }
+  Position checkpointed() const { return checkpointed_; }
+
+  const Checkpoint& state() const { return state_; }
+  uint64_t fingerprint() const { return runner_.fingerprint(); }
+  keyspace::KeyCounts key_counts() const;
+  Applier& applier() { return *applier_; }
+  const Applier& applier() const { return *applier_; }
+  Admission& admission() { return *admission_; }
+  DryRun::Ground ground() { return {env_, cache_, runner_, state_}; }
+  const cache::Cache& cache() const { return cache_; }
+  store::Usage usage() const { return store_->usage(); }
+  uint64_t pinned_reads() const { return pinned_reads_->begun(); }
+  uint64_t checkpoints() const { return checkpoints_; }
+
+ private:
+  // The server owns these, and may keep one for longer than the machine lasts.
+  struct ColdRead final : ReadHold,
+                          boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    bool waiting() const override { return parked || (hold && hold->waiting()); }
+
+    std::optional<cache::Hold> hold;
+    uint64_t seed = 0;    // each run must draw alike, or it would meet other cold records each time
+    bool parked = false;  // for a sweep, or its turn
+    Backend::Wake wake = nullptr;
+    void* owner = nullptr;
+  };
+
+  struct alignas(64) ClientThread {
+    ClientThread(cache::Cache& cache, keyspace::Catalog& catalog, uint64_t seed)
+        : runner(cache, catalog, cache::Txn::Kind::kShared), rng(seed) {}
+
+    Runner runner;
+    Rng rng;
+  };
+
+  using ColdReads = boost::intrusive::list<ColdRead, boost::intrusive::constant_time_size<false>>;
+
+  Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint state, Listener& listener);
+
+  Observer* observer() override { return listener_.observer(); }
+  void on_own(uint64_t ticket, View reply, const Outcome& outcome) override {
+    listener_.on_own(ticket, reply, outcome);
+  }
+  void on_late_rider(const Request& request, const Runner::Run& how, bool is_long, uint64_t ticket) override {
+    late_riders_.add(*pinned_reads_, request, how, is_long, ticket);
+  }
+  void on_signal(Kind kind, feed::Incarnation origin, View detail) override;
+  void on_entry_applied() override;
+  void on_rest() override;
+  bool has_late_riders() const override { return late_riders_.any(); }
+
+  Backend::Read collect(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
+                        Outcome& outcome);
+  ColdRead& cold_read(Backend::Waiter& waiter, uint64_t seed);
+  Backend::Read await_sweep(Backend::Waiter& waiter);
+  static void release(ColdReads& reads);
+  void write_checkpoint();
+
+  io::Env& env_;
+  Listener& listener_;
+  Checkpoint state_;
+  std::unique_ptr<store::Store> store_;
+  cache::Cache cache_;
+  Runner runner_;
+  std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
+  std::optional<Admission> admission_;
+  LateRiders late_riders_{[this](auto&&... answer) { listener_.on_own(answer...); }};
+  std::optional<PinnedReads> pinned_reads_;
+  std::optional<Applier> applier_;
+  Depths read_depths_;
+  int64_t clock_doubt_ms_ = 0;
+  Rng rng_;
+  ColdReads cold_reads_;
+  ColdReads awaiting_sweep_;
+  bool swept_ = false;
+
+  std::vector<Callback<void(SnapshotPtr)>> checkpoint_waiters_;
+  bool checkpoint_wanted_ = false;
+  Position checkpointed_;
+  keyspace::Version checkpoint_version_;  // of the last one begun
+  uint64_t checkpoints_ = 0;
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,204 @@
+#include "node/machine/once.h"
+
+namespace lockstep::machine {
+namespace {
+
+using keyspace::Context;
+using keyspace::kOnceSpace;
+using keyspace::Share;
+using keyspace::Space;
+
+constexpr uint64_t kShelfSpaceBytesMax = 4 * kGiB;
+constexpr uint64_t kOldRepliesBytesMax = 16 * kGiB;
+constexpr size_t kConvertedPerSweep = 32;
+constexpr Space kLastSpaceToConvert = UINT32_MAX - 1024;  // a sweep must not run out of spaces, as it cannot be refused
+
+constexpr View kNoRoomError =
+    "OOM ONCE ids have used up their share of the cluster's capacity: use an id that has been used before, or raise "
+    "--disk and --memory on every node";
+
+uint64_t fingerprint_of(const Request& request) {
+  uint64_t sum = request.database * 2 + (request.transaction ? 1 : 0);
+  for (const Step& step : request.steps) {
+    sum = hash64(step.command->name, sum + step.args.size());
+    for (const View arg : step.args.subspan(1)) sum = hash64(arg, sum);
+  }
+  return sum;
+}
+
+bool is_small(View reply) {
+  Decoder in(reply);
+  return KeptReply::decode(in).resp2.size() <= OnceLedger::kSmallReplyBytesMax;
+}
+
+// A record holds the replies of neighbouring numbers of one id, each behind its number. Names come round again once
+// the window has passed, so a busy id writes over its own old replies and not those of others.
+class Shelf {
+ public:
+  static Shelf small(Context& context) { return {context, context.catalog.since2.once.small_replies, 16}; }
+  static Shelf large(Context& context) { return {context, context.catalog.since2.once.large_replies, 1}; }
+
+  View find(const OnceName& id, uint64_t number) const {
+    for (const Space space : {spaces_.newer, spaces_.older}) {
+      if (space == 0) continue;
+      for (Decoder in(context_.txn.find(space, name_of(id, number)).value()); !in.empty();) {
+        const uint64_t found = in.varint();
+        const View reply = in.string();
+        if (found == number) return reply;
+      }
+    }
+    return {};
+  }
+
+  void fetch(const OnceName& id, uint64_t number) const {
+    if (spaces_.newer != 0) context_.txn.find(spaces_.newer, name_of(id, number));
+  }
+
+  void put(const OnceName& id, uint64_t number, View reply) {
+    cache::Txn& txn = context_.txn;
+    keyspace::Capacity room = context_.catalog.capacity.share(Share::kOnceShelfSpace);
+    room.stored_bytes = std::min(room.stored_bytes, kShelfSpaceBytesMax);
+    if (reply.size() > room.stored_bytes) return;
+    const cache::SpaceSize size = txn.size(spaces_.newer);
+    if (spaces_.newer == 0 || !room.holds({size.records + 1, size.bytes + reply.size()})) {
+      if (spaces_.older != 0) txn.drop(spaces_.older);
+      keyspace::assign(txn, spaces_, {.newer = context_.catalog.new_space(txn), .older = spaces_.newer});
+    }
+    Bytes entry;
+    Encoder(entry).varint(number).string(reply);
+    cache::Record record = txn.find(spaces_.newer, name_of(id, number));
+    if (record.exists() && Decoder(record.value()).varint() / numbers_per_record_ == number / numbers_per_record_) {
+      record.splice(record.value().size(), 0, entry);
+    } else {
+      record.assign(entry);
+    }
+  }
+
+ private:
+  Shelf(Context& context, keyspace::OnceSpaces::Shelf& spaces, uint64_t numbers_per_record)
+      : context_(context), spaces_(spaces), numbers_per_record_(numbers_per_record) {}
+
+  Bytes name_of(const OnceName& id, uint64_t number) const {
+    Bytes name;
+    Encoder(name).fixed(id).varint(number / numbers_per_record_ % (kOnceWindow / numbers_per_record_ + 1));
+    return name;
+  }
+
+  Context& context_;
+  keyspace::OnceSpaces::Shelf& spaces_;
+  uint64_t numbers_per_record_;
+};
+
+cache::Record id_record(Context& context, const OnceName& name) {
+  Space& ids = context.catalog.since2.once.ids;
+  if (ids == 0) keyspace::assign(context.txn, ids, context.catalog.new_space(context.txn));
+  return context.txn.find(ids, bytes_of(name));
+}
+
+// An empty reply is forgotten at once.
+void note_run(Context& context, const OnceName& name, OnceId& id, uint64_t number, View reply) {
+  const uint64_t previous = id.highest();
+  id.mark_run(number);
+  if (number > previous) {
+    if (!id.latest_reply.empty() && id.in_window(previous)) Shelf::small(context).put(name, previous, id.latest_reply);
+    id.latest_reply = is_small(reply) ? reply : View();
+    if (!id.latest_reply.empty()) return;
+  }
+  if (reply.empty() || !id.in_window(number)) return;
+  (is_small(reply) ? Shelf::small(context) : Shelf::large(context)).put(name, number, reply);
+}
+
+// Of its replies only the latest is taken over.
+void convert(Context& context, View record_name, const OnceName& name) {
+  OldOnceLedger old(context.txn, record_name);
+  cache::Record record = id_record(context, name);
+  const std::vector<uint64_t> numbers = old.numbers_run();
+  if (numbers.empty()) return;
+  OnceId id(record.value());
+  note_run(context, name, id, numbers.back(), old.find(numbers.back()).value_or(View()));
+  for (const uint64_t number : numbers) id.mark_run(number);
+  record.assign(id.encode());
+  old.erase();
+}
+
+}  // namespace
+
+OnceLedger::OnceLedger(Context& context, const Request& request, const Once& once)
+    : context_(context),
+      sequence_(once.sequence),
+      fingerprint_(fingerprint_of(request)),
+      name_(once_name(once.client)) {
+  const bool current = context.catalog.behaviour >= 2;
+  if (!current || context.txn.size(kOnceSpace).records > 0) {
+    old_.emplace(context.txn, OldOnceLedger::record_name(once.client));
+  }
+  if (!current) return;
+  record_ = id_record(context, name_);
+  id_ = OnceId(record_->value());
+  // Most likely the number before this one is the latest, and its reply will move to the shelf.
+  if (context.txn.cold() && sequence_ > 1) Shelf::small(context).fetch(name_, sequence_ - 1);
+}
+
+std::optional<View> OnceLedger::find() {
+  if (const std::optional<View> reply = old_ ? old_->find(sequence_) : std::nullopt) return reply;
+  if (id_.may_run(sequence_)) return std::nullopt;
+  if (!id_.in_window(sequence_)) return View();
+  if (sequence_ == id_.highest() && !id_.latest_reply.empty()) return id_.latest_reply;
+  const View reply = Shelf::small(context_).find(name_, sequence_);
+  return reply.empty() ? Shelf::large(context_).find(name_, sequence_) : reply;
+}
+
+bool OnceLedger::replay(resp::Reply& reply) {
+  const std::optional<View> found = find();
+  if (!found) return false;
+  Decoder in(*found);
+  const KeptReply first = KeptReply::decode(in);
+  if (found->empty()) {
+    reply.error("STALESEQ this number is too old, or its reply too large, for the reply to be known; it was not run");
+  } else if (first.fingerprint != fingerprint_) {
+    reply.error(kReusedError);
+  } else {
+    reply.raw(first.resp2, first.resp3);
+  }
+  return true;
+}
+
+void OnceLedger::admit() const {
+  if (!record_ || record_->exists() || (old_ && old_->knows_client()) || context_.txn.cold()) return;
+  if (context_.catalog.exceeds(context_.txn, context_.catalog.since2.once.ids, Share::kNewOnceIds))
+    refuse(kNoRoomError);
+}
+
+void OnceLedger::remember(View resp2, View resp3) {
+  const Bytes reply = resp2.size() > kReplyBytesMax ? Bytes() : KeptReply{fingerprint_, resp2, resp3}.encode();
+  if (!record_) {
+    if (old_)
+      old_->remember(sequence_, reply, std::min(context_.catalog.capacity.stored_bytes / 16, kOldRepliesBytesMax));
+    return;
+  }
+  note_run(context_, name_, id_, sequence_, reply);
+  const Bytes changed = id_.encode();
+  if (changed.size() > record_->value().size() &&
+      context_.catalog.exceeds(context_.txn, context_.catalog.since2.once.ids, Share::kOnceIds)) {
+    refuse(kNoRoomError);
+  }
+  record_->assign(changed);
+}
+
+void convert_old_once_ids(Context& context) {
+  std::optional<uint64_t>& cursor = context.catalog.since2.once.converted_to;
+  if (!cursor) return;
+  uint64_t next = 0;
+  if (context.catalog.exceeds(context.txn, kOnceSpace, Share::kOldOnceRecords) &&
+      context.catalog.last_space < kLastSpaceToConvert) {
+    std::vector<Bytes> names;
+    next = context.txn.scan(kOnceSpace, *cursor, kConvertedPerSweep,
+                            [&](View name, View /*head*/) { names.emplace_back(name); });
+    for (const Bytes& name : names) {
+      if (const std::optional<OnceName> id = OldOnceLedger::id_of(name)) convert(context, name, *id);
+    }
+  }
+  keyspace::assign(context.txn, cursor, next == 0 ? std::nullopt : std::optional(next));
+}
+
+}  // namespace lockstep::machine

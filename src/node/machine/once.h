@@ -1,0 +1,43 @@
+// What ONCE remembers, as records that go cold like any other and outlive FLUSHALL.
+//
+// Each id has one small record for good (once_id.h), which also holds its latest small reply. Other replies lie on two
+// *shelves*, one for small and one for large replies, so that the large cannot push out the small. A shelf is two
+// spaces: when the newer is full the older is dropped whole, which reads nothing. Ids and shelves each have a share of
+// the cluster's capacity, so they never leave it without room for data.
+#pragma once
+
+#include "node/machine/old_once.h"
+#include "node/machine/request.h"
+
+namespace lockstep::machine {
+
+class OnceLedger {
+ public:
+  static constexpr size_t kSmallReplyBytesMax = kKiB;
+  static constexpr size_t kReplyBytesMax = kMiB;  // a larger reply is given once and then forgotten
+  static constexpr View kReusedError = "ERR this ONCE id and number were already used for another command";
+
+  OnceLedger(keyspace::Context& context, const Request& request, const Once& once);
+
+  // If the number has been used, writes the first reply or the error that stands for it, and returns true.
+  bool replay(resp::Reply& reply);
+  // Both throw CommandError if the ids' share has no room. The caller then undoes the operation.
+  void admit() const;
+  void remember(View resp2, View resp3);
+
+ private:
+  std::optional<View> find();
+
+  keyspace::Context& context_;
+  uint64_t sequence_;
+  uint64_t fingerprint_;
+  OnceName name_;
+  std::optional<OldOnceLedger> old_;
+  std::optional<cache::Record> record_;
+  OnceId id_;
+};
+
+// Behaviour 1 spent up to 8 KB on an id. While its records take more than their share, each sweep converts some.
+void convert_old_once_ids(keyspace::Context& context);
+
+}  // namespace lockstep::machine

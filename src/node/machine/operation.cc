@@ -1,0 +1,129 @@
+#include "node/machine/operation.h"
+
+#include "common/base/codec.h"
+
+namespace lockstep::machine {
+namespace {
+
+constexpr uint8_t kKindMask = 0x07;
+constexpr uint8_t kIsTransaction = 0x08;
+constexpr uint8_t kHasOnce = 0x10;
+constexpr uint8_t kHasWatches = 0x20;
+constexpr uint8_t kHasNote = 0x40;
+constexpr uint8_t kHasTerms = 0x80;
+constexpr uint8_t kHasPlan = 0x40;   // beside the scale
+constexpr uint8_t kHasRules = 0x80;  // in the second byte
+constexpr size_t kArgsKept = 4096;
+
+Terms decode_terms(Decoder& in) {
+  Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
+  if ((terms.scale & kHasPlan) != 0) terms.plan = {in.varint(), in.fixed<uint32_t>(), in.string()};
+  terms.scale &= ~kHasPlan;
+  if (terms.scale > Terms::kUnlimitedScale) in.fail();
+  return terms;
+}
+
+void encode_terms(const Terms& terms, Encoder& out) {
+  out.varint(terms.connection).fixed<uint8_t>(terms.scale | (terms.plan ? kHasPlan : 0)).fixed(terms.until);
+  if (terms.plan) out.varint(terms.plan->records).fixed(terms.plan->seed).string(terms.plan->footprint);
+}
+
+}  // namespace
+
+void encode_request(const Request& request, Bytes& out) {
+  const size_t start = out.size();
+  Encoder body(out);
+  body.fixed<uint8_t>(0);  // the length, if it is short
+  body.fixed<uint8_t>((request.transaction ? kIsTransaction : 0) | (request.once ? kHasOnce : 0) |
+                      (request.watches.empty() ? 0 : kHasWatches) | (request.note.empty() ? 0 : kHasNote) |
+                      (request.terms ? kHasTerms : 0));
+  body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4 |
+                      (request.rules.empty() ? 0 : kHasRules));
+  if (request.terms) encode_terms(*request.terms, body);
+  if (request.once) body.string(request.once->client).varint(request.once->sequence);
+  if (!request.watches.empty()) body.varint(request.watches.size());
+  for (const keyspace::Watch& watch : request.watches) {
+    body.varint(watch.database).string(watch.key).varint(watch.version).varint(watch.time);
+  }
+  if (!request.note.empty()) body.string(request.note);
+  if (!request.rules.empty()) body.string(request.rules);
+  for (const Step& step : request.steps) {
+    body.varint(step.args.size());
+    for (const View arg : step.args) body.string(arg);
+  }
+  Bytes length;
+  Encoder(length).varint(out.size() - start - 1);
+  out.replace(start, 1, length);
+}
+
+Bytes operation_of(const Request& request) {
+  Bytes framed;
+  encode_request(request, framed);
+  framed.erase(0, framed.size() - Decoder(framed).string().size());
+  return framed;
+}
+
+void encode_signal(Kind kind, View detail, Bytes& out) {
+  Encoder(out).varint(1 + detail.size()).fixed(kind).raw(detail);
+}
+
+bool writes(const Request& request) {
+  return request.once || !request.note.empty() ||
+         std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kWrite); });
+}
+
+std::optional<LikelyKey> likely_key(View operation) {
+  Decoder in(operation);
+  const auto flags = in.fixed<uint8_t>();
+  const bool plain = (flags & ~(kIsTransaction | kHasTerms)) == 0;
+  const int database = in.fixed<uint8_t>() & 0x0f;
+  if ((flags & kHasTerms) != 0) decode_terms(in);
+  if (!plain || in.varint() < 2) return std::nullopt;
+  in.string();
+  return LikelyKey{database, in.string()};
+}
+
+bool Operation::decode(View bytes) {
+  Decoder in(bytes);
+  const auto flags = in.fixed<uint8_t>();
+  kind = static_cast<Kind>(flags & kKindMask);
+  request = {};
+  detail = in.rest();
+  if (kind != Kind::kRequest) return true;
+
+  if (args_.capacity() > kArgsKept) *this = {};
+  args_.clear();
+  steps_.clear();
+  counts_.clear();
+  watches_.clear();
+  const auto who = in.fixed<uint8_t>();
+  request.database = who & 0x0f;
+  request.privilege = static_cast<commands::Privilege>((who & ~kHasRules) >> 4);
+  request.transaction = (flags & kIsTransaction) != 0;
+  if ((flags & kHasTerms) != 0) request.terms = decode_terms(in);
+  if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};
+  for (size_t left = (flags & kHasWatches) != 0 ? in.count() : 0; left > 0 && in.ok(); --left) {
+    const uint64_t database = in.varint();
+    if (database >= keyspace::kDatabases) in.fail();
+    watches_.push_back({static_cast<int>(database), in.string(), in.varint(), static_cast<UnixMs>(in.varint())});
+  }
+  if ((flags & kHasNote) != 0) request.note = in.string();
+  if ((who & kHasRules) != 0) request.rules = in.string();
+  while (!in.empty()) {
+    for (size_t left = counts_.emplace_back(in.count()); left > 0; --left) args_.push_back(in.string());
+  }
+  if (!in.ok() || request.privilege > commands::Privilege::kAdmin) return false;
+
+  resp::Args rest = args_;
+  for (const size_t count : counts_) {
+    const commands::Command* command = commands::lookup(rest.first(count));
+    if (command == nullptr || command->run == nullptr) return false;
+    steps_.push_back({command, rest.first(count)});
+    rest = rest.subspan(count);
+  }
+  request.steps = steps_;
+  request.watches = watches_;
+  return request.transaction || steps_.size() <= 1;
+}
+
+}  // namespace lockstep::machine

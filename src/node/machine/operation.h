@@ -1,0 +1,50 @@
+// What a proposal holds: a run of operations, each with its length in front. docs/formats/operations.md has the bytes.
+#pragma once
+
+#include <vector>
+
+#include "node/machine/request.h"
+
+namespace lockstep::machine {
+
+enum class Kind : uint8_t {
+  kRequest,
+  kPlace,      // changes nothing; for reads that have no write to ride on
+  kSweep,      // keyspace::sweep
+  kAudit,      // every node examines its copy as of the end of this entry
+  kFinding,    // and says what it found
+  kStrain,     // its node is falling behind; it changes nothing
+  kUpgrade,    // to the newest behaviour that every member knows: see machine/behaviour.h
+  kAdmission,  // a Word
+};
+
+void encode_request(const Request& request, Bytes& out);
+Bytes operation_of(const Request& request);  // the same without its length
+void encode_signal(Kind kind, View detail, Bytes& out);
+bool writes(const Request& request);  // whether other nodes have to run it
+
+// Most often the key of a plain command, found without looking the command up. Only a hint.
+struct LikelyKey {
+  int database = 0;
+  View name;
+};
+std::optional<LikelyKey> likely_key(View operation);
+
+// Reused from one operation to the next, so that decoding allocates nothing.
+class Operation {
+ public:
+  // One operation, without its length. Safe on any input; the views point into it.
+  [[nodiscard]] bool decode(View bytes);
+
+  Kind kind = Kind::kRequest;
+  Request request;
+  View detail;
+
+ private:
+  std::vector<View> args_;
+  std::vector<Step> steps_;
+  std::vector<size_t> counts_;
+  std::vector<keyspace::Watch> watches_;
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,259 @@
+#include "node/machine/pinned_reads.h"
+
+#include "common/base/check.h"
+#include "common/base/codec.h"
+
+namespace lockstep::machine {
+namespace {
+
+// Long reads may take as long as all other work has just had.
+constexpr Duration kSliceMin = 250us;
+constexpr Duration kSliceMax = 1ms;
+constexpr Duration kMemoryPollPeriod = 2ms;
+constexpr int kWaitsBeforeSuspending = 16;
+constexpr size_t kBudgetBytesPerTurn = 64 * kMiB;
+constexpr size_t kBudgetBytesPerLane = 2 * kMiB;
+constexpr size_t kLanesMin = 8;
+constexpr size_t kLightBytes = kMiB;  // a read that holds no more may wait for its client without a turn
+constexpr size_t kIdleLanesMax = 2;
+
+}  // namespace
+
+// The server owns these, and may keep one for longer than the machine lasts.
+class PinnedReads::Read final : public ReadHold {
+ public:
+  Read(PinnedReads& reads, const Request& request, const Runner::Run& how, bool is_long, Backend::Waiter& waiter)
+      : reads_(&reads),
+        bytes_(operation_of(request)),
+        how_(how),
+        long_(is_long),
+        takes_parts_(waiter.takes_parts),
+        wake_(waiter.wake),
+        owner_(waiter.owner) {
+    CHECK(operation_.decode(bytes_));
+    operation_.request.protocol = request.protocol;
+    pin_.emplace(reads.cache_, reads.state_, !request.watches.empty(), [this] { reads_->schedule(*this); });
+    make_hold();
+    reads.all_.push_back(member_);
+  }
+  ~Read() override { leave(); }
+
+  bool waiting() const override { return progress_ == Progress::kWaiting; }
+  bool is_pinned() const override { return true; }
+  bool is_under_way() const override { return set_apart_; }
+  size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
+
+  void step(Instant deadline) {
+    if (pin_->records.lost()) return finish(Runner::End::kGaveUp);
+    if (hold_->waiting() || progress_ == Progress::kPart) return;
+    if (long_ && !reads_->take_turn(*this)) return;
+    if (!lane_) start();
+    if (!long_) return on_end(run());
+    switch (lane_->advance(deadline)) {
+      case Lane::Stop::kOver:
+        return on_end(end_);
+      case Lane::Stop::kSliceEnded:
+        return reads_->schedule(*this);
+      case Lane::Stop::kShortOfMemory:
+        reads_->memory_poll_->after(kMemoryPollPeriod);
+        return reads_->awaiting_memory_.push_back(place);
+      case Lane::Stop::kWaits:
+        if (progress_ != Progress::kPart) return;
+        if (lane_->runner().txn().bytes() + reply_.size() < kLightBytes) reads_->end_turn(*this);
+        return wake_(owner_);
+    }
+  }
+
+  Progress collect(resp::Reply& reply, Outcome& outcome) {
+    const Progress progress = progress_;
+    if (progress == Progress::kPart || progress == Progress::kDone) reply.raw(reply_, reply_);
+    if (progress == Progress::kDone) outcome = outcome_;
+    if (progress == Progress::kPart) {
+      reply_.clear();
+      if (reply_.capacity() >= kLightBytes) reply_.shrink_to_fit();
+      has_sent_ = true;
+      progress_ = Progress::kWaiting;
+      reads_->schedule(*this);
+    }
+    return progress;
+  }
+
+  void finish(Runner::End end) {
+    // A large reply keeps its turn until it is taken, or such replies would pile up.
+    const bool holds_much = end == Runner::End::kDone && reply_.size() >= kLightBytes;
+    holds_much ? stop_running() : leave();
+    progress_ = end == Runner::End::kDone         ? Progress::kDone
+                : has_sent_                       ? Progress::kBroken
+                : end == Runner::End::kNeedsTime  ? Progress::kNeedsTime
+                : end == Runner::End::kNeedsSweep ? Progress::kNeedsSweep
+                                                  : Progress::kLost;
+    wake_(owner_);
+  }
+
+  bool has_lane() const { return lane_ != nullptr; }
+
+  Place place{.read = this};  // among those that are ready, or wait for a turn or for memory
+  bool has_turn = false;
+
+ private:
+  void make_hold() {
+    hold_.emplace(reads_->cache_, [this] { reads_->schedule(*this); });
+  }
+
+  void start() {
+    lane_ = reads_->take_lane();
+    lane_->enter(*pin_);
+    if (long_ && !std::exchange(set_apart_, true)) {
+      // It keeps its turn while it waits for the disk, so few such holds compete for room.
+      make_hold();
+      hold_->set_apart();
+    }
+    if (long_) lane_->start(suspends(), [this] { end_ = run(); });
+  }
+
+  bool suspends() const { return hold_->waits() > kWaitsBeforeSuspending || hold_->is_stubborn(); }
+
+  Runner::End run() {
+    Runner::Spill spill = [this] {
+      lane_->suspend_at_misses();
+      progress_ = Progress::kPart;
+      return lane_->wait();
+    };
+    Runner::Run how = how_;
+    how.hold = &*hold_;
+    how.spill = long_ && takes_parts_ ? &spill : nullptr;
+    how.patience = long_ ? Runner::Run().patience : kUnslicedWork;
+    resp::Reply reply(reply_, operation_.request.protocol);
+    return lane_->runner().run(&operation_.request, how, reply, outcome_, [&]() -> cache::Hold& { return *hold_; });
+  }
+
+  void on_end(Runner::End end) {
+    if (end == Runner::End::kDone) keep_outcome();
+    const bool again = end == Runner::End::kCold || (end == Runner::End::kGaveUp && !long_);
+    if (!again || has_sent_) return finish(end);
+    reads_->give_back(std::move(lane_));
+    Bytes().swap(reply_);
+    long_ = long_ || end == Runner::End::kGaveUp || suspends();
+    reads_->schedule(*this);
+  }
+
+  void keep_outcome() {
+    step_ends_.assign(outcome_.step_ends.begin(), outcome_.step_ends.end());
+    outcome_.step_ends = step_ends_;
+    if (outcome_.trace != nullptr) outcome_.trace = &trace_.emplace(*outcome_.trace);
+    lane_->runner().move_counts_to(reads_->counts_);
+  }
+
+  void stop_running() {
+    if (lane_) reads_->give_back(std::move(lane_));
+    hold_.reset();
+    pin_.reset();
+    place.unlink();
+  }
+
+  void leave() {
+    if (reads_ == nullptr) return;
+    stop_running();
+    reads_->end_turn(*this);
+    member_.unlink();
+    reads_ = nullptr;
+  }
+
+  PinnedReads* reads_;  // null once it is over
+  Place member_{.read = this};
+  Bytes bytes_;
+  Operation operation_;
+  Runner::Run how_;
+  bool long_;
+  bool takes_parts_;
+  Backend::Wake wake_;
+  void* owner_;
+
+  std::optional<Pin> pin_;
+  std::optional<cache::Hold> hold_;
+  std::unique_ptr<Lane> lane_;
+  Runner::End end_ = Runner::End::kDone;
+  Progress progress_ = Progress::kWaiting;
+  bool set_apart_ = false;
+  bool has_sent_ = false;
+
+  Bytes reply_;
+  Outcome outcome_;
+  std::vector<uint32_t> step_ends_;
+  std::optional<commands::ScriptTrace> trace_;
+};
+
+PinnedReads::PinnedReads(io::Env& env, cache::Cache& cache, Checkpoint& state, keyspace::KeyCounts& counts)
+    : env_(env),
+      cache_(cache),
+      state_(state),
+      counts_(counts),
+      runner_(env.loop.alarm([this] { run_some(); })),
+      memory_poll_(env.loop.alarm([this] {
+        while (!awaiting_memory_.empty()) schedule(*awaiting_memory_.front().read);
+      })) {}
+
+PinnedReads::~PinnedReads() {
+  while (!all_.empty()) all_.front().read->finish(Runner::End::kGaveUp);
+}
+
+void PinnedReads::begin(const Request& request, const Runner::Run& how, bool is_long, Backend::Waiter& waiter) {
+  ++begun_;
+  auto read = std::make_unique<Read>(*this, request, how, is_long, waiter);
+  schedule(*read);
+  waiter.hold = std::move(read);
+}
+
+PinnedReads::Progress PinnedReads::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
+  return static_cast<Read&>(*waiter.hold).collect(reply, outcome);
+}
+
+void PinnedReads::schedule(Read& read) {
+  read.place.unlink();
+  ready_.push_back(read.place);
+  if (!runner_->pending()) runner_->next_turn();
+}
+
+void PinnedReads::run_some() {
+  const Instant start = env_.loop.now();
+  const Instant deadline = start + std::clamp(start - rested_at_, kSliceMin, kSliceMax);
+  // Each has one step at most, since the simulator's clock stands still meanwhile.
+  for (size_t left = ready_.size(); left > 0 && !ready_.empty() && env_.loop.now() < deadline; --left) {
+    Read& read = *ready_.front().read;
+    read.place.unlink();
+    read.step(deadline);
+  }
+  rested_at_ = env_.loop.now();
+  if (!ready_.empty()) runner_->next_turn();
+}
+
+bool PinnedReads::take_turn(Read& read) {
+  if (read.has_turn) return true;
+  const bool has_lane =
+      read.has_lane() || lanes_in_use_ < std::max(cache_.budget_bytes() / kBudgetBytesPerLane, kLanesMin);
+  read.has_turn = has_lane && turns_ < std::max<size_t>(cache_.budget_bytes() / kBudgetBytesPerTurn, 1);
+  turns_ += read.has_turn ? 1 : 0;
+  if (!read.has_turn) awaiting_turn_.push_back(read.place);
+  return read.has_turn;
+}
+
+void PinnedReads::end_turn(Read& read) {
+  turns_ -= std::exchange(read.has_turn, false) ? 1 : 0;
+  while (!awaiting_turn_.empty()) schedule(*awaiting_turn_.front().read);
+}
+
+std::unique_ptr<Lane> PinnedReads::take_lane() {
+  ++lanes_in_use_;
+  if (idle_lanes_.empty()) return std::make_unique<Lane>(env_, cache_);
+  std::unique_ptr<Lane> lane = std::move(idle_lanes_.back());
+  idle_lanes_.pop_back();
+  return lane;
+}
+
+void PinnedReads::give_back(std::unique_ptr<Lane> lane) {
+  --lanes_in_use_;
+  lane->give_up();
+  if (idle_lanes_.size() < kIdleLanesMax) idle_lanes_.push_back(std::move(lane));
+}
+
+}  // namespace lockstep::machine

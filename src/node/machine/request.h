@@ -1,0 +1,66 @@
+// One operation as the server hands it over: a command, or the commands of a transaction.
+#pragma once
+
+#include "node/commands/command.h"
+#include "node/data/keyspace/upkeep.h"
+#include "node/machine/terms.h"
+
+namespace lockstep::machine {
+
+constexpr size_t kRequestBytesMax = 12 * kMiB;  // of all its arguments, counting 8 more for each
+
+struct Step {
+  const commands::Command* command = nullptr;  // never a kLocal one
+  resp::Args args;
+};
+
+struct Once {
+  View client;
+  uint64_t sequence = 0;
+};
+
+// Holds only views: the callee copies what it keeps.
+struct Request {
+  std::span<const Step> steps;
+  bool transaction = false;  // replies with an array, or a null array if a watched key has changed
+  std::span<const keyspace::Watch> watches;
+  std::optional<Once> once;
+  int database = 0;
+  commands::Privilege privilege = commands::Privilege::kAdmin;
+  View rules;  // see commands::Scope. Only from behaviour version 2
+  resp::Protocol protocol = resp::Protocol::kResp2;
+  // If not empty, shown to every node's Observer in log order; it changes no data. A request may be just a note.
+  View note;
+  std::optional<Terms> terms;  // not the server's business: see Admission
+
+  // These stay on this node.
+  bool traced = false;      // asks for `Outcome::trace`
+  uint32_t connection = 0;  // requests with the same number, other than 0, keep their order
+  Instant expires;          // it may be refused from then on, if it has had no effect
+};
+
+// What became of a request, besides its reply. The views end with the call that passes it.
+struct Outcome {
+  std::span<const uint32_t> step_ends;  // where each step's reply ends, if a transaction ran; else empty
+  int database = 0;                     // selected at its end
+  std::optional<commands::Blocked> blocked;
+  bool refused_as_full = false;   // no effect: the reply is OOM
+  bool bounced = false;           // no effect, and no reply: see Allowances
+  bool strayed = false;           // it bounced for meeting too many records
+  bool failed = false;            // one of its commands replied with an error
+  keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
+  UnixMs time = 0;
+  std::optional<Once> once;  // the request's
+  const commands::ScriptTrace* trace = nullptr;
+};
+
+// Told what was applied, from whichever node, between operations.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+  virtual bool wants_events() const = 0;
+  virtual void on_events(std::span<const keyspace::Event> events) = 0;
+  virtual void on_note(uint64_t origin, View note, const Outcome& outcome) = 0;  // before that request's events
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,310 @@
+#include "node/machine/runner.h"
+
+#include "node/machine/once.h"
+
+namespace lockstep::machine {
+namespace {
+
+constexpr size_t kSharedReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
+// A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
+constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
+constexpr uint64_t kMemoryBytesPerWorkByte = 5;
+constexpr uint64_t kProgramBytes = 16 * kMiB;
+
+Bytes over_limit_error(const cache::WorkLimit& limit) {
+  return fmt::format(
+      "ERR too much work for one command, transaction or script (the limit is {} units and {} bytes, half of them for "
+      "the reply), so it had no "
+      "effect. Split it, read with SCAN or in ranges, or raise work-limit-units or work-limit-bytes with CONFIG SET",
+      limit.units, limit.bytes);
+}
+
+Bytes large_write_error(uint64_t bytes_max) {
+  return fmt::format(
+      "OOM one command, transaction or script may change at most {} bytes, an eighth of the smallest --disk, so it had "
+      "no effect. Split it, or raise --disk on every node",
+      bytes_max);
+}
+
+// An operation can take two or three times the bytes that it is charged, and every node must have room for that.
+cache::WorkLimit work_limit_of(const keyspace::Catalog& catalog) {
+  cache::WorkLimit limit = catalog.settings.work;
+  const uint64_t spare = std::max(catalog.capacity.memory_bytes, 2 * kProgramBytes) - kProgramBytes;
+  const uint64_t fitting = spare / kMemoryBytesPerWorkByte;
+  if (catalog.behaviour >= 2) limit.bytes = std::min(limit.bytes, fitting);
+  return limit;
+}
+
+bool is_dry(Runner::Purpose purpose) {
+  return purpose == Runner::Purpose::kScout || purpose == Runner::Purpose::kPrepare;
+}
+
+bool is_lone(const Request* request, commands::Flag unless) {
+  return request != nullptr && request->steps.size() == 1 && !request->steps[0].command->has(unless);
+}
+
+template <typename Visit>
+void for_each_named_key(const Request& request, const keyspace::Catalog& catalog, Visit visit) {
+  for (const keyspace::Watch& watch : request.watches) visit(catalog.databases[watch.database].keys, watch.key);
+  for (View rest = request.terms && request.terms->plan ? request.terms->plan->footprint : View(); !rest.empty();) {
+    rest = cache::Footprint::read(rest, [&](const store::Key& key) { visit(key.space, key.name); }, [](const auto&) {});
+  }
+  const store::Space space = catalog.databases[request.database].keys;
+  for (const Step& step : request.steps) {
+    commands::for_each_key(*step.command, step.args, [&](size_t index) { visit(space, step.args[index]); });
+  }
+}
+
+}  // namespace
+
+bool Runner::has_keys(const Request& request) const {
+  bool all = true;
+  for_each_named_key(request, catalog_, [&](store::Space space, View key) {
+    all = all && cache_.peek(store::Key::of(space, key)) != nullptr;
+  });
+  return all;
+}
+
+bool Runner::discards() {
+  const cache::Txn::Savepoint now = txn_.mark();
+  return now.drops + now.erasures > 0;
+}
+
+void Runner::open_keys(const Request& request) {
+  try {
+    for_each_named_key(request, catalog_, [&](store::Space space, View key) { txn_.find(space, key); });
+  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): the rest can wait for its run
+  }
+}
+
+bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold) {
+  if (has_keys(request)) return true;
+  txn_.begin(kScoutingLimit);
+  open_keys(request);
+  const bool cold = txn_.cold();
+  cold ? txn_.abort_and_wait(make_hold()) : txn_.abort();
+  return !cold;
+}
+
+keyspace::Context Runner::context_for(const Run& how) {
+  return {.txn = txn_,
+          .catalog = catalog_,
+          .now = how.now,
+          .clock = how.clock,
+          .clock_doubt_ms = how.clock_doubt_ms,
+          .version = how.version,
+          .rng = Rng(how.seed),
+          .writable = how.purpose == Purpose::kApply || is_dry(how.purpose),
+          .dry = is_dry(how.purpose),
+          .full = how.full,
+          .events = how.events};
+}
+
+Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
+                        Visitor<cache::Hold&()> make_hold) {
+  cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(catalog_);
+  limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
+           how.allowance.records};
+  txn_.begin(limit, how.hold);
+  txn_.set_passes_cost(catalog_.behaviour >= 2);
+  txn_.give_up_past(how.patience);
+  ran_through_ = request != nullptr;
+  uint64_t fingerprint = fingerprint_;
+  if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
+  keyspace::Context context = context_for(how);
+  context.scouting = how.purpose == Purpose::kScout && is_lone(request, commands::kHidden);
+  if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
+  const bool may_stream = is_lone(request, commands::kNoScript) && !request->transaction && !request->once;
+  streaming_ = {may_stream ? how.spill : nullptr, &reply, &context};
+  const resp::Reply::Mark start = reply.mark();
+  outcome = {.version = how.version, .time = how.now};
+  trace_.reset();
+  if (how.traced) trace_.emplace();
+  if (request == nullptr) {
+    txn_.lift_limit();  // a sweep bounds itself, and a low limit must not stop expiry
+    try {
+      keyspace::sweep(context);
+      convert_old_once_ids(context);
+    } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run
+    }
+  } else {
+    if (how.footprint != nullptr) {
+      if (!how.lists_named_keys) open_keys(*request);
+      txn_.note_into(*how.footprint);
+    }
+    run_request(*request, context, reply, outcome);
+    if (trace_) outcome.trace = &*trace_;
+    outcome.once = request->once;
+    outcome.failed = !ran_through_;
+  }
+
+  const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
+  const bool gave_up = txn_.gave_up() || (txn_.cold() && txn_.kind() == cache::Txn::Kind::kShared);
+  const bool must_wait = !how.may_discard && discards();
+  if (!txn_.cold() && !gave_up && !must_wait && !too_early && !context.dry && !outcome.bounced) {
+    txn_.commit();
+    fingerprint_ = fingerprint;
+    counts_.add(context.counts);
+    return End::kDone;
+  }
+  reply.rewind(start);
+  if (how.events != nullptr) how.events->clear();
+  if (txn_.cold() && !gave_up) {
+    txn_.abort_and_wait(make_hold());
+    return End::kCold;
+  }
+  txn_.abort();
+  if (gave_up) return End::kGaveUp;
+  if (must_wait) return End::kWouldDiscard;
+  if (!too_early) return End::kDone;
+  return context.needs_sweep ? End::kNeedsSweep : End::kNeedsTime;
+}
+
+void Runner::rehearse(Visitor<const Request*(Run&)> next) {
+  txn_.begin(kScoutingLimit);
+  trace_.reset();
+  Run how;
+  while (const Request* request = next(how)) {
+    txn_.restart_limit(kScoutingLimit);
+    keyspace::Context context = context_for(how);
+    resp::Reply unwritten(nullptr, nullptr);
+    Outcome outcome;
+    run_request(*request, context, unwritten, outcome);
+  }
+  txn_.abort();
+}
+
+void Runner::run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
+  if (request.once) return run_once(request, *request.once, context, reply, outcome);
+  run_bounded(request, context, reply, outcome);
+}
+
+void Runner::run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
+                      Outcome& outcome) {
+  const cache::WorkLimit limit = txn_.limit();
+  const cache::Txn::Savepoint start = txn_.mark();
+  const cache::SpaceSize before = txn_.total();
+  outcome.database = request.database;
+  try {
+    txn_.lift_limit();
+    OnceLedger ledger(context, request, once);
+    if (ledger.replay(reply)) return;
+    ledger.admit();
+    txn_.restart_limit(limit);
+
+    Bytes resp2;
+    Bytes resp3;
+    resp::Reply both(&resp2, &resp3);
+    const size_t writes_before = txn_.mark().undo;
+    run_bounded(request, context, both, outcome);
+    outcome.step_ends = {};
+
+    const bool no_script = resp2.starts_with("-NOSCRIPT") && txn_.mark().undo == writes_before;
+    if (!no_script && !outcome.refused_as_full && !outcome.bounced && !outcome.blocked) {
+      txn_.lift_limit();
+      ledger.remember(resp2, resp3);
+      if (const std::optional<Bytes> error = lack_of_room(before, context)) refuse(*error);
+    }
+    reply.raw(resp2, resp3);
+  } catch (const CommandError& error) {
+    undo(request, start, context, outcome);
+    reply.error(error.text);
+  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): with the limit lifted, the run is cold
+  }
+}
+
+void Runner::undo(const Request& request, cache::Txn::Savepoint to, keyspace::Context& context, Outcome& outcome) {
+  ran_through_ = false;
+  txn_.rollback(to);
+  if (context.events != nullptr) context.events->clear();
+  outcome = {.database = request.database,
+             .refused_as_full = context.met_full,
+             .version = outcome.version,
+             .time = outcome.time};
+}
+
+void Runner::run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
+  const cache::Txn::Savepoint savepoint = txn_.mark();
+  const resp::Reply::Mark start = reply.mark();
+  const cache::SpaceSize before = txn_.total();
+  bool over_limit = false;
+  const bool shared = txn_.kind() == cache::Txn::Kind::kShared;
+  reply.limit_weight(std::min<uint64_t>(shared ? kSharedReplyBytesMax : UINT64_MAX, txn_.limit().bytes / 2),
+                     &reply_grows_);
+  try {
+    run_steps(request, context, reply, outcome);
+  } catch (const cache::OverWorkLimit&) {
+    over_limit = true;
+  } catch (const resp::Reply::TooHeavy&) {
+    over_limit = true;
+  }
+  reply.limit_weight(UINT64_MAX);
+  std::optional<Bytes> error = lack_of_room(before, context);
+  if (over_limit && !context.met_full) error = over_limit_error(work_limit_of(catalog_));
+  if (txn_.streams() && (error || !ran_through_)) txn_.abandon();  // what has been sent cannot be taken back
+  if (!error) return;
+
+  undo(request, savepoint, context, outcome);
+  reply.rewind(start);
+  const cache::WorkLimit& limit = txn_.limit();
+  const cache::WorkLimit most = work_limit_of(catalog_);
+  outcome.strayed = over_limit && txn_.records_met() > limit.records;
+  outcome.bounced = outcome.strayed ||
+                    (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));
+  reply.error(*error);
+}
+
+// It goes by what the operation has done, so no command can add to the data unnoticed.
+std::optional<Bytes> Runner::lack_of_room(cache::SpaceSize before, keyspace::Context& context) const {
+  if (context.met_full) return Bytes(commands::kFullError);
+  if (catalog_.behaviour < 2 || !context.writable || txn_.cold()) return std::nullopt;
+  const uint64_t bytes_max = catalog_.capacity.share(keyspace::Share::kOneWrite).stored_bytes;
+  const bool too_large = catalog_.settings.work.bytes > bytes_max && txn_.changed_bytes() > bytes_max;
+  if (!too_large && !catalog_.capacity.is_outgrown(before, txn_.total())) return std::nullopt;
+  context.met_full = true;
+  return too_large ? large_write_error(bytes_max) : Bytes(commands::kFullError);
+}
+
+void Runner::on_reply_growth(size_t bytes) {
+  const auto& [spill, reply, context] = streaming_;
+  if (spill != nullptr && !txn_.cold() && !reply->has_gap() && !context->needs_time) {
+    txn_.stream();
+    if (!(*spill)()) txn_.give_up();
+    reply->limit_weight(txn_.limit().bytes / 2, &reply_grows_);
+  }
+  txn_.expect_growth(2 * bytes);  // its buffer doubles
+}
+
+void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
+  commands::Scope scope{.context = context,
+                        .scripts = scripts_,
+                        .privilege = request.privilege,
+                        .rules = request.rules,
+                        .database = request.database,
+                        .trace = trace_ ? &*trace_ : nullptr};
+  outcome.database = request.database;
+  if (!request.transaction) {
+    for (const Step& step : request.steps) ran_through_ &= commands::run(*step.command, step.args, scope, reply);
+    outcome.database = scope.database;
+    outcome.blocked = std::move(scope.blocked);
+    return;
+  }
+
+  if (std::ranges::any_of(request.watches, [&](const auto& watch) { return changed_since(context, watch); }) &&
+      !txn_.cold()) {
+    reply.null_array();
+    return;
+  }
+  const auto written = [&] { return reply.mark().resp2 + reply.mark().resp3; };
+  const size_t start = written();
+  step_ends_.clear();
+  reply.array(request.steps.size());
+  for (const Step& step : request.steps) {
+    ran_through_ &= commands::run(*step.command, step.args, scope, reply);
+    step_ends_.push_back(static_cast<uint32_t>(written() - start));
+  }
+  outcome.step_ends = step_ends_;
+  outcome.database = scope.database;
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,101 @@
+// Runs one operation as one transaction. Local reads, dry runs and apply all come through here.
+#pragma once
+
+#include "node/machine/operation.h"
+#include "node/script/engine.h"
+
+namespace lockstep::machine {
+
+class Runner {
+ public:
+  enum class Purpose : uint8_t {
+    kRead,     // changes nothing
+    kPlace,    // a read just before an operation of the log, whose time is exact
+    kApply,    // the operation's turn in the log
+    kScout,    // a short dry run ahead of that, only to find what is cold
+    kPrepare,  // a whole dry run, before the operation is in the log
+  };
+  // Takes the reply so far out of its buffer, or returns false to give up.
+  using Spill = Callback<bool()>;
+  struct Run {
+    Purpose purpose = Purpose::kRead;
+    UnixMs now = 0;
+    UnixMs clock = 0;
+    int64_t clock_doubt_ms = 0;
+    keyspace::Version version = 0;
+    uint64_t seed = 0;
+    bool full = false;
+    cache::Hold* hold = nullptr;  // of an earlier cold run
+    keyspace::Events* events = nullptr;
+    bool traced = false;
+    bool may_discard = true;  // records without reading them, which takes them from pinned reads
+    Spill* spill = nullptr;   // lets a lone read command with a long reply stream it, free of the work limit
+    cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
+    cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};   // see cache::Txn::give_up_past
+    cache::Footprint* footprint = nullptr;               // is told what it meets
+    bool lists_named_keys = false;                       // there
+  };
+  enum class End : uint8_t {
+    kDone,
+    kCold,          // undone; the hold that `make_hold` gave is now waiting
+    kGaveUp,        // undone; it ran out of patience, or was cold on a client thread
+    kWouldDiscard,  // undone
+    kNeedsTime,     // undone; a read met a deadline that log time may have passed
+    kNeedsSweep,    // undone; a read can be answered only once more overdue keys are gone
+  };
+
+  Runner(cache::Cache& cache, keyspace::Catalog& catalog, cache::Txn::Kind kind = cache::Txn::Kind::kMain)
+      : cache_(cache), txn_(cache, kind), catalog_(catalog) {}
+
+  // A null request is a sweep.
+  End run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
+          Visitor<cache::Hold&()> make_hold);
+
+  // Runs requests dry, each on top of the writes of those before it, until `next` gives null. Their reads are started.
+  void rehearse(Visitor<const Request*(Run&)> next);
+
+  // Both return whether the records that the request or its plan names are known without the disk. The second starts
+  // their reads.
+  bool has_keys(const Request& request) const;
+  bool load_keys(const Request& request, Visitor<cache::Hold&()> make_hold);
+
+  // Of every write ever applied, in order.
+  uint64_t fingerprint() const { return fingerprint_; }
+  void set_fingerprint(uint64_t fingerprint) { fingerprint_ = fingerprint; }
+  keyspace::KeyCounts& counts() { return counts_; }
+  const keyspace::KeyCounts& counts() const { return counts_; }
+  void move_counts_to(keyspace::KeyCounts& total) { total.add(std::exchange(counts_, {})); }
+  cache::Txn& txn() { return txn_; }
+
+ private:
+  keyspace::Context context_for(const Run& how);
+  bool discards();
+  void open_keys(const Request& request);
+  void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
+  void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
+                Outcome& outcome);
+  void undo(const Request& request, cache::Txn::Savepoint to, keyspace::Context& context, Outcome& outcome);
+  void run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
+  std::optional<Bytes> lack_of_room(cache::SpaceSize before, keyspace::Context& context) const;  // the error
+  void on_reply_growth(size_t bytes);
+  void run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
+
+  cache::Cache& cache_;
+  cache::Txn txn_;
+  keyspace::Catalog& catalog_;
+  script::Engine scripts_;
+  resp::Reply::Growing reply_grows_ = [this](size_t bytes) { on_reply_growth(bytes); };
+  struct Streaming {
+    Spill* spill = nullptr;
+    resp::Reply* reply = nullptr;
+    const keyspace::Context* context = nullptr;
+  } streaming_;  // of the running request
+  uint64_t fingerprint_ = 0;
+  bool ran_through_ = false;
+  keyspace::KeyCounts counts_;
+  keyspace::Stretch stretch_;
+  std::vector<uint32_t> step_ends_;
+  std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced
+};
+
+}  // namespace lockstep::machine

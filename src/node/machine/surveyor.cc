@@ -1,0 +1,112 @@
+#include "node/machine/surveyor.h"
+
+#include "common/base/check.h"
+
+namespace lockstep::machine {
+namespace {
+
+constexpr Duration kSlice = 1ms;
+constexpr Duration kPeriod = 20ms;
+constexpr size_t kLongBegunMax = 4;
+constexpr int kRerunsMax = 64;   // a short chain at the start of a long write costs little for each miss
+constexpr Duration kKept = 10s;  // without anybody who waits for it
+constexpr Duration kKeptWhileOthersWait = 500ms;  // for its client to send the write again
+
+}  // namespace
+
+Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long) {
+  Request bare = request;
+  bare.terms.reset();
+  Bytes operation = operation_of(bare);
+  const auto same = std::ranges::find(long_, operation, &Survey::operation_);
+  alarm_->this_turn();
+  if (may_be_long && same != long_.end()) return *same;
+
+  ++begun_;
+  auto survey = std::make_shared<Survey>();
+  survey->operation_ = std::move(operation);
+  survey->may_be_long_ = may_be_long;
+  survey->run_.emplace(ground_, [this, weak = std::weak_ptr(survey)] {
+    due_.push_back(weak);
+    alarm_->this_turn();
+  });
+  due_.push_back(survey);
+  return survey;
+}
+
+void Surveyor::advance() {
+  io::Loop& loop = ground_.env.loop;
+  const Instant deadline = loop.now() + kSlice;
+  for (bool in_time = true; in_time && !due_.empty(); due_.pop_front()) {
+    if (const SurveyPtr survey = due_.front().lock(); survey && !survey->is_long_) run_short(survey);
+    in_time = loop.now() < deadline;
+  }
+  if (!long_.empty()) alarm_->after(kPeriod);
+  if (Survey* survey = choose_long(loop.now())) run_a_slice(*survey, loop.now() + kSlice);
+  if (!due_.empty()) alarm_->next_turn();
+}
+
+void Surveyor::run_short(const SurveyPtr& survey) {
+  CHECK(operation_.decode(survey->operation_));
+  cache::Hold& hold = survey->run_->hold();
+  const Runner::End end = survey->run_->run(ground_.runner, &operation_.request, {.patience = kUnslicedWork});
+  if (end == Runner::End::kGaveUp || (end == Runner::End::kCold && hold.waits() >= cache::Hold::kStubbornWaits) ||
+      ground_.env.chaos.sometimes("a survey seems long")) {
+    survey->is_long_ = true;
+    survey->too_long = !survey->may_be_long_;
+    survey->too_long ? on_found_() : long_.push_back(survey);
+  } else if (end != Runner::End::kCold) {
+    finish(*survey);
+  }
+}
+
+// A few are begun at a time. When there are more, the newest go first: the others would be too late for their clients.
+Surveyor::Survey* Surveyor::choose_long(Instant now) {
+  const auto is_begun = [](const SurveyPtr& survey) { return survey->aside_ || survey->findings; };
+  for (const SurveyPtr& survey : long_) {
+    if (survey.use_count() > 1) survey->wanted_at_ = now;
+  }
+  long_.remove_if([&](const SurveyPtr& survey) { return now - survey->wanted_at_ > (is_begun(survey) ? kKept : 0us); });
+  if (!std::ranges::all_of(long_, is_begun)) {
+    const auto least_wanted = std::ranges::min_element(long_, {}, &Survey::wanted_at_);
+    const auto has_room = [&] { return std::ranges::count_if(long_, is_begun) < std::ptrdiff_t{kLongBegunMax}; };
+    if (!has_room() && now - (*least_wanted)->wanted_at_ > kKeptWhileOthersWait) long_.erase(least_wanted);
+    if (has_room()) {
+      Survey& newest = **std::find_if_not(long_.rbegin(), long_.rend(), is_begun);
+      newest.aside_ = std::make_unique<Survey::Aside>(ground_.env, ground_.cache);
+      CHECK(newest.aside_->operation.decode(newest.operation_));
+    }
+  }
+  Survey* chosen = nullptr;
+  for (const SurveyPtr& survey : long_) {
+    if (!survey->aside_ || survey->run_->hold().waiting()) continue;
+    if (chosen == nullptr || survey->wanted_at_ > chosen->wanted_at_) chosen = survey.get();
+  }
+  return chosen;
+}
+
+void Surveyor::run_a_slice(Survey& survey, Instant deadline) {
+  Survey::Aside& aside = *survey.aside_;
+  DryRun& run = *survey.run_;
+  if (aside.pin && aside.pin->records.lost()) aside.lane.give_up();  // it begins again, and is warm up to here
+  if (!aside.lane.running()) {
+    aside.lane.enter(aside.pin.emplace(ground_.cache, ground_.state, true, [this] { alarm_->this_turn(); }));
+    aside.lane.start(run.hold().is_stubborn() || run.hold().waits() >= kRerunsMax, [&aside, &run] {
+      aside.end = run.run(aside.lane.runner(), &aside.operation.request, {.lists_named_keys = true});
+    });
+  }
+  const Lane::Stop stop = aside.lane.advance(deadline);
+  if (stop != Lane::Stop::kShortOfMemory) alarm_->next_turn();
+  if (stop != Lane::Stop::kOver) return;
+  aside.pin.reset();
+  if (aside.end != Runner::End::kCold && aside.end != Runner::End::kGaveUp) finish(survey);
+}
+
+void Surveyor::finish(Survey& survey) {
+  survey.findings = std::move(survey.run_->findings);
+  survey.aside_.reset();
+  survey.run_.reset();
+  on_found_();
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,67 @@
+// Finds out, before a write is logged, which records it needs: it is run dry on its own node until it is warm.
+//
+// Only its own client waits. A short write is run at one go. A long one runs aside, in slices, and if it finds its
+// records only one by one it sleeps at each. That may take longer than a write may wait, so it goes on for a while
+// after its client has been refused, and the same write sent again takes it over.
+#pragma once
+
+#include <list>
+
+#include "node/machine/dry_run.h"
+#include "node/machine/sliced.h"
+
+namespace lockstep::machine {
+
+class Surveyor {
+ public:
+  // Ends before the surveyor does. Holding it shows that somebody waits for it.
+  class Survey {
+   public:
+    std::optional<DryRun::Findings> findings;
+    bool too_long = false;  // instead
+
+   private:
+    friend class Surveyor;
+    struct Aside {
+      Aside(io::Env& env, cache::Cache& cache) : lane(env, cache) {}
+      Operation operation;
+      std::optional<Pin> pin;
+      Lane lane;
+      Runner::End end = Runner::End::kDone;
+    };
+
+    Bytes operation_;
+    std::optional<DryRun> run_;
+    std::unique_ptr<Aside> aside_;
+    bool may_be_long_ = false;
+    bool is_long_ = false;
+    Instant wanted_at_;
+  };
+  using SurveyPtr = std::shared_ptr<Survey>;
+
+  // `on_found` is called when some survey has its findings.
+  Surveyor(const DryRun::Ground& ground, Task on_found)
+      : ground_(ground), on_found_(std::move(on_found)), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
+
+  // A long one is worth its time only if the writes before it have run, since they may change its way.
+  SurveyPtr survey(const Request& request, bool may_be_long);
+  void use_up(const SurveyPtr& survey) { long_.remove(survey); }  // the next such write needs a new one
+  uint64_t begun() const { return begun_; }
+
+ private:
+  void advance();
+  void run_short(const SurveyPtr& survey);
+  Survey* choose_long(Instant now);
+  void run_a_slice(Survey& survey, Instant deadline);
+  void finish(Survey& survey);
+
+  DryRun::Ground ground_;
+  Task on_found_;
+  std::deque<std::weak_ptr<Survey>> due_;  // short ones
+  std::list<SurveyPtr> long_;
+  Operation operation_;
+  uint64_t begun_ = 0;
+  std::unique_ptr<io::Alarm> alarm_;
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,29 @@
+// What a logged request may cost. Its node sets the terms, and every node holds it to them.
+#pragma once
+
+#include <optional>
+
+#include "common/base/bytes.h"
+
+namespace lockstep::machine {
+
+struct Terms {
+  static constexpr uint8_t kOrdinaryScale = 17;  // the most that may be asked for without a turn
+  static constexpr uint8_t kUnlimitedScale = 63;
+
+  uint32_t connection = 0;  // never 0. When a request bounces, so do the later ones of its node with this number
+  uint8_t scale = 0;        // it asks for 2 to this power of units (0: for none, to try bouncing),
+  uint16_t until = 0;       // unless `Allowances::mark` has passed this by then
+
+  // What its node found by running it dry.
+  struct Plan {
+    uint64_t records = 0;
+    uint32_t seed = 0;  // it draws with this, as it did then
+    View footprint;     // a heavy request's has been fetched in its turn instead
+  };
+  std::optional<Plan> plan;
+
+  bool heavy() const { return scale > kOrdinaryScale; }
+};
+
+}  // namespace lockstep::machine

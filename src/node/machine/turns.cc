@@ -1,0 +1,156 @@
+#include "node/machine/turns.h"
+
+namespace lockstep::machine {
+namespace {
+
+// Both leave a write the time to run before its deadline.
+constexpr Duration kRestMax = 250ms;
+constexpr Duration kPatience = 800ms;
+constexpr Duration kReadingPeriod = 500ms;  // a node says that often that it is still reading
+constexpr Duration kPatienceWithReader = 3 * kReadingPeriod;
+// A write whose records took long to read has been refused meanwhile, and its client has to send it again.
+constexpr Duration kKept = 2s;
+constexpr Duration kKeptWhileOthersWait = 300ms;
+constexpr Duration kRightOfWayMax = 600ms;
+constexpr Duration kOfferPeriod = 5ms;
+constexpr Duration kSilenceMax = 3s;  // then the caller is taken to be gone
+
+}  // namespace
+
+void Turns::call() {
+  calling_ = calling_ || owner_.say(Call{});
+  claim_right_of_way();
+}
+
+void Turns::claim_right_of_way() {
+  const Instant now = ground_.env.loop.now();
+  if (now < right_of_way_again_at_) return;
+  right_of_way_until_ = now + kRightOfWayMax;
+  right_of_way_again_at_ = now + 2 * kRightOfWayMax;
+}
+
+void Turns::on_word(feed::Incarnation origin, Word word) {
+  std::visit(Cases{[](const Fence&) {}, [&](const Call&) { calls_.push_back({origin, ground_.state.version + 1}); },
+                   [&](List& list) { on_list(std::move(list)); },
+                   [&](const Reading& reading) {
+                     if (!is_first(reading.call)) return;
+                     turn_->reading.insert(origin);
+                     turn_->heard_at = ground_.env.loop.now();
+                   },
+                   [&](const Ready& ready) {
+                     absent_.erase(origin);
+                     if (!is_first(ready.call)) return;
+                     turn_->reading.erase(origin);
+                     turn_->ready.insert(origin);
+                     turn_->heard_at = ground_.env.loop.now();
+                   },
+                   [&](const Pass&) { on_turn_over(origin, 0us); }},
+             word);
+  if (std::holds_alternative<Call>(word)) claim_right_of_way();
+  if (!calls_.empty()) alarm_->this_turn();
+}
+
+// Its caller has given up on the calls before it.
+void Turns::on_list(List list) {
+  if (std::ranges::count(calls_, list.call, &OpenCall::version) == 0) return;
+  while (calls_.front().version != list.call) drop_first();
+  Turn& turn = begin_turn();
+  turn.announced = true;
+  turn.listed_at = turn.heard_at;
+  turn.unread = turn.footprint = std::move(list.footprint);
+  turn.hold.emplace(ground_.cache, [this] { alarm_->this_turn(); }).set_apart();
+}
+
+void Turns::on_turn_over(feed::Incarnation origin, Duration took) {
+  right_of_way_until_ = {};
+  rested_at_ = std::max(rested_at_, ground_.env.loop.now() + std::min(took, kRestMax));
+  while (std::ranges::count(calls_, origin, &OpenCall::origin) > 0) drop_first();
+  alarm_->this_turn();
+}
+
+Turns::Turn& Turns::begin_turn() {
+  turn_ = std::make_unique<Turn>();
+  turn_->heard_at = ground_.env.loop.now();
+  return *turn_;
+}
+
+void Turns::drop_first() {
+  if (calls_.front().origin == owner_.incarnation()) calling_ = false;
+  calls_.pop_front();
+  turn_.reset();
+}
+
+void Turns::advance() {
+  for (; !calls_.empty(); drop_first()) {
+    if (!turn_) begin_turn();
+    if (!go_on(calls_.front(), *turn_) || !has_come(turn_->heard_at + kSilenceMax)) return;
+    if (calls_.front().origin == owner_.incarnation() && !turn_->taken) owner_.say(Pass{});
+  }
+}
+
+// Returns whether all that is left is to wait for a word from the caller.
+bool Turns::go_on(const OpenCall& call, Turn& turn) {
+  const bool own = call.origin == owner_.incarnation();
+  if (own && !std::exchange(turn.announced, true)) {
+    std::optional<Bytes> footprint = owner_.choose_heavy();
+    turn.taken = !footprint;
+    owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});
+  }
+  if (!turn.listed_at) return true;
+  if (!read(call, turn) || !has_come(rested_at_)) return false;
+  if (!std::exchange(turn.said_ready, true)) owner_.say(Ready{call.version});
+  if (!turn.given_at && !await_others(turn)) return false;
+  if (own && !turn.taken) offer(turn);
+  return !own || turn.taken;
+}
+
+bool Turns::read(const OpenCall& call, Turn& turn) {
+  if (turn.is_read) return true;
+  if (!turn.hold->waiting()) turn.unread = turn.hold->fetch(turn.unread);
+  if (turn.hold->waiting()) {
+    if (!turn.said_reading_at || has_come(*turn.said_reading_at + kReadingPeriod)) {
+      turn.said_reading_at = ground_.env.loop.now();
+      owner_.say(Reading{call.version});
+      alarm_->after(kReadingPeriod);
+    }
+  } else if (!turn.unread.empty()) {
+    alarm_->next_turn();
+  } else {
+    turn.is_read = true;
+    turn.footprint = Bytes();
+  }
+  return turn.is_read;
+}
+
+bool Turns::await_others(Turn& turn) {
+  const auto& seats = ground_.state.roster.seats();
+  const auto is_awaited = [&](const auto& seat) {
+    return !turn.ready.contains(seat.first) && !absent_.contains(seat.first);
+  };
+  const Instant last_chance = turn.reading.empty() ? *turn.listed_at + kPatience : turn.heard_at + kPatienceWithReader;
+  if (std::ranges::any_of(seats, is_awaited) && !has_come(last_chance)) return false;
+  absent_.clear();
+  for (const auto& [node, seat] : seats) {
+    if (!turn.ready.contains(node)) absent_.insert(node);
+  }
+  turn.given_at = turn.heard_at = ground_.env.loop.now();
+  return true;
+}
+
+void Turns::offer(Turn& turn) {
+  turn.taken = owner_.take_turn();
+  if (turn.taken) return;
+  const bool was_slow = turn.said_reading_at || *turn.given_at - *turn.listed_at > kPatience / 2;
+  const Duration kept = !was_slow ? 0us : calls_.size() > 1 ? kKeptWhileOthersWait : kKept;
+  turn.taken = ground_.env.loop.now() >= *turn.given_at + kept;
+  turn.taken ? void(owner_.say(Pass{})) : alarm_->after(kOfferPeriod);
+}
+
+// Else it sets the alarm for then.
+bool Turns::has_come(Instant time) {
+  const Duration left = time - ground_.env.loop.now();
+  if (left > 0us) alarm_->after(left);
+  return left <= 0us;
+}
+
+}  // namespace lockstep::machine

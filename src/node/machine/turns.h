@@ -1,0 +1,90 @@
+// Gives heavy writes their turns: one at a time in the whole cluster, and only when every node is ready for it.
+//
+// A node that has one *calls*, and calls queue in log order. When a call is first, its node logs the write's footprint.
+// Each node reads those records, rests for as long as the last heavy write took it, and says that it is ready. When all
+// have, the caller logs the write. A node that does not answer in time is not waited for again until it does. Nothing
+// here decides an outcome.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "node/machine/dry_run.h"
+#include "node/machine/words.h"
+
+namespace lockstep::machine {
+
+class Turns {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual bool say(const Word& word) = 0;  // false if this node may not propose
+    virtual feed::Incarnation incarnation() const = 0;
+    virtual std::optional<Bytes> choose_heavy() = 0;  // the write for the coming turn: its footprint
+    // Logs that write and returns true, if it can. Asked again and again during this node's turn.
+    virtual bool take_turn() = 0;
+  };
+
+  Turns(const DryRun::Ground& ground, Owner& owner)
+      : ground_(ground), owner_(owner), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
+
+  void call();  // unless this node's last call is still open
+
+  // Whether other costly writes should hold back. A turn takes several trips through the log, and if those were slow
+  // for long, no heavy write would ever be in time.
+  bool has_right_of_way(Instant now) const { return now < right_of_way_until_; }
+
+  // From the log.
+  void on_word(feed::Incarnation origin, Word word);
+  void on_turn_over(feed::Incarnation origin, Duration took);
+
+ private:
+  using Nodes = absl::flat_hash_set<feed::Incarnation>;
+  struct OpenCall {
+    feed::Incarnation origin = 0;
+    keyspace::Version version = 0;
+  };
+  // How far the first call has come, as this node sees it.
+  struct Turn {
+    Instant heard_at;  // of it, last
+    bool announced = false;
+    std::optional<Instant> listed_at;
+    Bytes footprint;
+    View unread;
+    std::optional<cache::Hold> hold;
+    bool is_read = false;
+    std::optional<Instant> said_reading_at;
+    bool said_ready = false;
+    Nodes reading;
+    Nodes ready;
+    std::optional<Instant> given_at;
+    bool taken = false;
+  };
+
+  void on_list(List list);
+  void claim_right_of_way();
+  void advance();
+  bool go_on(const OpenCall& call, Turn& turn);
+  bool read(const OpenCall& call, Turn& turn);
+  bool await_others(Turn& turn);
+  void offer(Turn& turn);
+  bool has_come(Instant time);
+  bool is_first(keyspace::Version call) const { return turn_ && calls_.front().version == call; }
+  Turn& begin_turn();
+  void drop_first();
+
+  DryRun::Ground ground_;
+  Owner& owner_;
+  std::deque<OpenCall> calls_;
+  std::unique_ptr<Turn> turn_;
+  Nodes absent_;
+  Instant rested_at_;
+  Instant right_of_way_until_;
+  Instant right_of_way_again_at_;
+  bool calling_ = false;
+  std::unique_ptr<io::Alarm> alarm_;
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,35 @@
+// What nodes tell each other about admission: the details of operations of kind kAdmission.
+#pragma once
+
+#include "common/base/serial.h"
+#include "node/data/keyspace/header.h"
+
+namespace lockstep::machine {
+
+// No request of this connection that is still to come was sent before its node saw this bounce.
+struct Fence {
+  uint32_t connection = 0;
+  keyspace::Version bounced = 0;
+  FIELDS(connection, bounced)
+};
+
+// The rest belong to turns.h. A call is known by its version.
+struct Call {};
+struct List {
+  keyspace::Version call = 0;
+  Bytes footprint;
+  FIELDS(call, footprint)
+};
+struct Reading {
+  keyspace::Version call = 0;
+  FIELDS(call)
+};
+struct Ready {
+  keyspace::Version call = 0;
+  FIELDS(call)
+};
+struct Pass {};  // the caller has no use for its turn
+
+using Word = std::variant<Fence, Call, Ready, Pass, List, Reading>;
+
+}  // namespace lockstep::machine

@@ -1,0 +1,126 @@
+#include "node/member/auditor.h"
+
+#include "common/base/logging.h"
+#include "common/base/random.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr uint64_t kLastHash = ~uint64_t{0};
+
+constexpr uint64_t kSmallRangeBytes = 16 * kMiB;
+constexpr uint64_t kAuditsPerDay = 8640;
+
+// The last hash of the range that starts at `from` and holds about that many of the stored bytes.
+uint64_t range_end(uint64_t from, uint64_t range_bytes, uint64_t stored_bytes) {
+  const uint64_t width = kLastHash / (stored_bytes / range_bytes + 1);
+  return from + std::min(width, kLastHash - from);
+}
+
+uint64_t sum_of(const store::Key& key, View value) { return hash64(value, key.hash + key.space); }
+
+}  // namespace
+
+struct Auditor::Examination {
+  Position position = 0;
+  uint64_t from = 0;
+  uint64_t last = 0;
+  std::vector<store::Space> spaces;
+  // Cached records that should be just as the store has them, by `identity`.
+  absl::flat_hash_map<uint64_t, uint64_t> cached;
+  uint64_t sum = 0;
+
+  static uint64_t identity(const store::Key& key) { return hash64(key.name, key.space + 1); }
+
+  Status examine(const store::Snapshot& snapshot) {
+    sum = hash64(snapshot.checkpoint());
+    bool alike = true;
+    for (const store::Space space : spaces) {
+      RETURN_IF_ERROR(snapshot.scan(space, from, [&](const store::Key& key, View value) {
+        if (key.space != space || key.hash > last) return false;
+        const uint64_t record = sum_of(key, value);
+        sum += record;
+        if (const auto found = cached.extract(identity(key))) alike = alike && found.mapped() == record;
+        return true;
+      }));
+    }
+    alike = alike && std::ranges::all_of(cached, [](const auto& left) { return left.second == 0; });
+    return alike ? Status() : failure("a record in memory differs from its copy on disk");
+  }
+};
+
+uint64_t Auditor::range_bytes(uint64_t stored_bytes, uint32_t behaviour) {
+  const uint64_t usual = std::clamp<uint64_t>(stored_bytes / 32, 2 * kMiB, kSmallRangeBytes);
+  return behaviour < 2 ? usual : std::max(usual, stored_bytes / kAuditsPerDay);
+}
+
+Auditor::Auditor(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(View)> report,
+                 Callback<void(const Status&)> on_drift)
+    : machine_(machine), report_(std::move(report)), on_drift_(std::move(on_drift)), worker_(std::move(worker)) {}
+
+void Auditor::audit(bool examine) {
+  auto examination = std::make_shared<Examination>();
+  examination->position = machine_.state().position;
+  examination->from = machine_.state().audited_to;
+  const uint64_t stored_bytes = machine_.cache().stored_bytes();
+  examination->last =
+      range_end(examination->from, range_bytes(stored_bytes, machine_.state().catalog.behaviour), stored_bytes);
+  machine_.set_audited_to(examination->last + 1);
+  if (!examine || examining_) return;
+
+  examining_ = true;
+  position_ = examination->position;
+  own_.reset();
+  findings_.clear();
+  // The cache is walked on the loop, so of a long range only a part is, and another in each cycle.
+  const uint64_t part = range_end(0, kSmallRangeBytes, stored_bytes);
+  const uint64_t slack = examination->last - examination->from - std::min(part, examination->last - examination->from);
+  const uint64_t cached_from = examination->from + Rng(position_).below(slack + 1);
+  const uint64_t cached_last = cached_from + std::min(part, examination->last - cached_from);
+  for (const auto& [space, size] : machine_.cache().sizes()) {
+    examination->spaces.push_back(space);
+    machine_.cache().visit_unchanged(space, cached_from, cached_last, [&](const cache::Item& item) {
+      examination->cached[Examination::identity(item.key())] = item.present != 0 ? sum_of(item.key(), item.value()) : 0;
+    });
+  }
+  machine_.checkpoint([this, examination](machine::Machine::SnapshotPtr snapshot) {
+    auto status = std::make_shared<Status>();
+    worker_->run([examination, status, snapshot = std::move(snapshot)] { *status = examination->examine(*snapshot); },
+                 [this, examination, status] { examined(*examination, *status); });
+  });
+}
+
+void Auditor::examined(const Examination& examination, const Status& status) {
+  examining_ = false;
+  if (!status.ok()) return on_drift_(status);
+  own_ = examination.sum;
+  report_(serialize(Finding{examination.position, examination.sum}));
+}
+
+void Auditor::on_finding(feed::Incarnation origin, View finding) {
+  const std::optional<Finding> found = deserialize<Finding>(finding);
+  if (!found || found->position != position_) return;
+  findings_.emplace_back(origin, found->sum);
+  judge();
+}
+
+void Auditor::judge() {
+  const size_t members = machine_.state().roster.seats().size();
+  if (!own_ || findings_.size() <= members / 2) return;
+  // The commonest finding, and of equals the first in the log. Without a majority it decides only once every member
+  // has spoken, as in a cluster of two: nothing says who is right there, but the copies must not stay apart.
+  std::map<uint64_t, size_t> votes;
+  for (const auto& [origin, sum] : findings_) ++votes[sum];
+  const auto best = std::ranges::max_element(findings_, {}, [&](const auto& found) { return votes[found.second]; });
+  const size_t support = votes[best->second];
+  if (support <= members / 2 && findings_.size() < members) return;
+
+  if (*std::exchange(own_, std::nullopt) == best->second) {
+    ++agreed_;
+    return;
+  }
+  on_drift_(failure("at position {} this node's data differs from that of {} of the {} members", position_, support,
+                    members));
+}
+
+}  // namespace lockstep::node

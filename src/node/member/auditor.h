@@ -1,0 +1,50 @@
+// Finds out whether this node's copy has drifted.
+//
+// At an audit entry every node makes a checkpoint and examines it in the background. Its finding covers every write
+// ever applied (by the runner's fingerprint), the state outside records, and the records in one range of hashes, which
+// moves on each time until it has been through all. Findings go through the log, and the majority is right.
+#pragma once
+
+#include "node/machine/machine.h"
+
+namespace lockstep::node {
+
+class Auditor {
+ public:
+  struct Finding {
+    Position position = 0;
+    uint64_t sum = 0;
+    FIELDS(position, sum)
+  };
+
+  // `report` takes a finding to the log.
+  Auditor(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(View)> report,
+          Callback<void(const Status&)> on_drift);
+
+  // How much one audit examines: enough to go through all the data in a day.
+  static uint64_t range_bytes(uint64_t stored_bytes, uint32_t behaviour);
+
+  // At the end of an entry that held an audit. A node that is catching up does not `examine`.
+  void audit(bool examine);
+  void on_finding(feed::Incarnation origin, View finding);
+
+  uint64_t agreed() const { return agreed_; }
+
+ private:
+  struct Examination;
+  void examined(const Examination& examination, const Status& status);
+  void judge();
+
+  machine::Machine& machine_;
+  Callback<void(View)> report_;
+  Callback<void(const Status&)> on_drift_;
+
+  bool examining_ = false;
+  Position position_ = 0;  // of the audit that is being judged
+  std::optional<uint64_t> own_;
+  std::vector<std::pair<feed::Incarnation, uint64_t>> findings_;  // in log order
+  uint64_t agreed_ = 0;
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace lockstep::node

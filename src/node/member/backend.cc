@@ -1,0 +1,183 @@
+// What a node does for its server.
+#include "node/machine/dump.h"
+#include "node/member/node.h"
+
+namespace lockstep::node {
+namespace {
+
+// Of this node's operations that are on their way through the log. Beyond either it is crowded.
+constexpr size_t kOutboxBytesMax = 4 * kMiB;
+constexpr size_t kOutboxOperationsMax = 8192;
+constexpr size_t kOutboxOperationsMin = 1024;
+constexpr size_t kOutgoingBytesMax = 16 * kMiB;  // past this even small writes wait, and are then refused
+constexpr size_t kClusterOperationsMax = 16384;  // shared out, since each may use all of its small allowance
+
+}  // namespace
+
+void Node::attach(machine::Submitter& submitter, machine::Observer& observer) {
+  submitter_ = &submitter;
+  observer_ = &observer;
+}
+
+void Node::detach() {
+  submitter_ = nullptr;
+  observer_ = nullptr;
+}
+
+feed::NodeState Node::state() {
+  now_ = env_.loop.now();
+  return damaged_ ? feed::NodeState::kDiverged : lease_.state(now_);
+}
+
+machine::Outbox* Node::outbox() { return state() == feed::NodeState::kServing ? &*outbox_ : nullptr; }
+
+Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) {
+  if (!copy_) return Read::kBroken;  // only the rest of a reply is asked for whatever the state
+  copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms(now_));
+  const Read result = copy_->machine().read(request, lease_.log_time(now_), reply, waiter, outcome);
+  if (result == Read::kNeedsLog) copy_->sweep_now_if_due();
+  return result;
+}
+
+bool Node::read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) {
+  return !damaged_ && lease_.state(now) == feed::NodeState::kServing &&
+         copy_->machine().read_aside(request, lease_.log_time(now), lease_.log_time_doubt_ms(now), reply, thread);
+}
+
+void Node::prefetch(const machine::Request& request) {
+  if (usable()) copy_->machine().prefetch(request);
+}
+
+void Node::expect_keys(int database, std::span<const uint64_t> hashes) {
+  if (copy_) copy_->machine().cache().warm(copy_->machine().state().catalog.databases[database].keys, hashes);
+}
+
+std::optional<machine::Refusal> Node::refusal() {
+  const feed::NodeState current = state();
+  if (current == feed::NodeState::kCutOff) return machine::Refusal::kClusterDown;
+  if (current != feed::NodeState::kServing) return machine::Refusal::kLoading;
+  const feed::LogClient::Intake intake = log_->intake();
+  if (intake == feed::LogClient::Intake::kUnreachable) return machine::Refusal::kClusterDown;
+  if (outgoing_bytes() > kOutgoingBytesMax || copy_->holds_writes(now_) || intake == feed::LogClient::Intake::kFull)
+    return machine::Refusal::kTryAgain;
+  return std::nullopt;
+}
+
+bool Node::crowded() {
+  machine::Machine& machine = copy_->machine();
+  const size_t share = kClusterOperationsMax / std::max<size_t>(machine.state().roster.seats().size(), 1);
+  return outgoing_bytes() > kOutboxBytesMax || outbox_->operations() + machine.admission().waiting_operations() >
+                                                   std::clamp(share, kOutboxOperationsMin, kOutboxOperationsMax);
+}
+
+void Node::submit(const machine::Request& request, uint64_t ticket) {
+  if (!outbox_) {
+    lost_.push_back(ticket);
+    return ticker_->this_turn();
+  }
+  if (!machine::writes(request)) prefetch(request);  // while the write that it rides on travels
+  const size_t before = outbox_->bytes();
+  copy_ ? copy_->machine().admission().submit(request, ticket, *outbox_) : outbox_->add(request, ticket);
+  if (outbox_->bytes() - before > kMiB) ticker_->this_turn();
+}
+
+uint64_t Node::request_barrier() {
+  const uint64_t number = barriers_before_ + (log_ ? log_->request_barrier() : 1);
+  last_barrier_ = std::max(last_barrier_, number);
+  return number;
+}
+
+void Node::digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) {
+  if (!usable()) return done(absl::UnavailableError("this node is replacing its copy of the data"));
+  copy_->digests().request(at, std::move(done));
+}
+
+Result<std::shared_ptr<machine::Dump>> Node::dump(Task wake) {
+  if (!usable()) return failure("this node is replacing its copy of the data");
+  if (!dump_.expired()) return failure("this node is sending an RDB file already");
+  auto made = std::make_shared<machine::Dump>(env_.loop, std::move(wake), [this](auto& cause) { on_damage(cause); });
+  copy_->machine().checkpoint([weak = dump_ = made](machine::Machine::SnapshotPtr snapshot) {
+    if (const auto alive = weak.lock()) alive->begin(std::move(snapshot));
+  });
+  return made;
+}
+
+void Node::abandon_dump(View cause) {
+  if (const auto alive = std::exchange(dump_, {}).lock()) alive->abandon(failure("{}", cause));
+}
+
+std::vector<feed::Member> Node::members() const {
+  std::vector<feed::Member> members;
+  if (!copy_) return members;
+  for (const auto& [incarnation, seat] : copy_->machine().state().roster.seats()) members.push_back(seat.member);
+  return members;
+}
+
+const keyspace::Settings& Node::settings() const {
+  static const keyspace::Settings kDefaults;
+  return copy_ ? copy_->machine().state().catalog.settings : kDefaults;
+}
+
+machine::DatabaseSize Node::database_size(int database) const {
+  if (!copy_) return {};
+  const auto& spaces = copy_->machine().state().catalog.databases[database];
+  return {copy_->machine().cache().sizes()[spaces.keys].records, spaces.deadlines};
+}
+
+std::vector<machine::Figure> Node::figures() const {
+  std::vector<machine::Figure> figures{
+      {"memory", "used_memory", memory_in_use_},
+      {"lockstep", "leases_lost", leases_lost_, true},
+      {"lockstep", "repairs", repairs_, true},
+      {"lockstep", "snapshots_installed", snapshots_installed_, true},
+      {"lockstep", "snapshot_bytes_received", snapshot_bytes_ + (seeker_ ? seeker_->bytes_received() : 0), true},
+      {"lockstep", "operations_in_flight", outbox_ ? outbox_->operations() : 0},
+      {"lockstep", "disk_limit_bytes", options_.self.disk_bytes},
+  };
+  if (!copy_) return figures;
+  const machine::Machine& machine = copy_->machine();
+  const machine::Applier& applier = machine.applier();
+  const cache::Cache& cache = machine.cache();
+  const store::Usage usage = machine.usage();
+  figures.insert(figures.end(),
+                 {
+                     {"memory", "number_of_cached_scripts", cache.sizes()[machine.state().catalog.scripts].records},
+                     {"stats", "keyspace_hits", machine.key_counts().hits, true},
+                     {"stats", "keyspace_misses", machine.key_counts().misses, true},
+                     {"stats", "expired_keys", machine.key_counts().expired, true},
+                     {"lockstep", "members", machine.state().roster.seats().size()},
+                     {"lockstep", "behaviour_version", machine.state().catalog.behaviour},
+                     {"lockstep", "checkpoint_position", machine.checkpointed()},
+                     {"lockstep", "checkpoints", machine.checkpoints(), true},
+                     {"lockstep", "snapshot_bytes_sent", copy_->donor().bytes_sent(), true},
+                     {"lockstep", "audits_agreed", copy_->audits_agreed(), true},
+                     {"lockstep", "applied_operations", applier.counters().operations, true},
+                     {"lockstep", "riding_reads", applier.counters().riders, true},
+                     {"lockstep", "scouted_operations", applier.counters().scouted, true},
+                     {"lockstep", "dry_runs", applier.counters().dry_runs, true},
+                     {"lockstep", "rehearsals", applier.counters().rehearsals, true},
+                     {"lockstep", "apply_stalls", applier.counters().stalls, true},
+                     {"lockstep", "sliced_writes", applier.counters().sliced, true},
+                     {"lockstep", "pinned_reads", machine.pinned_reads(), true},
+                     {"lockstep", "apply_suspensions", applier.counters().suspensions, true},
+                     {"lockstep", "bounced_writes", copy_->machine().admission().counters().bounces, true},
+                     {"lockstep", "heavy_writes", copy_->machine().admission().counters().heavy_writes, true},
+                     {"lockstep", "surveyed_writes", copy_->machine().admission().surveys(), true},
+                     {"lockstep", "apply_busy_us", static_cast<uint64_t>(applier.counters().busy.count()), true},
+                     {"lockstep", "apply_backlog_bytes", applier.backlog_bytes()},
+                     {"lockstep", "stored_bytes", cache.stored_bytes()},
+                     {"lockstep", "stored_limit_bytes", applier.capacity_bytes()},
+                     {"lockstep", "cache_bytes", cache.memory_bytes()},
+                     {"lockstep", "cache_lookups", cache.counters().lookups, true},
+                     {"lockstep", "cache_misses", cache.counters().misses, true},
+                     {"lockstep", "cache_evictions", cache.counters().evictions, true},
+                     {"lockstep", "store_memory_bytes", usage.memory_bytes},
+                     {"lockstep", "disk_bytes", usage.disk_bytes},
+                     {"lockstep", "disk_reads", usage.disk_reads, true},
+                     {"lockstep", "disk_bytes_written", usage.bytes_written, true},
+                     {"lockstep", "disk_bytes_removed", usage.bytes_removed, true},
+                 });
+  return figures;
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,52 @@
+// Work that one node should propose for all, such as a sweep. Proposing it twice is harmless, so nobody is elected:
+// whoever did it last does it again, and the others step in after a random wait if that node does not.
+#pragma once
+
+#include "common/base/random.h"
+#include "common/io/loop.h"
+
+namespace lockstep::node {
+
+class Chore {
+ public:
+  // `propose` returns false if it cannot just now, and is then asked again.
+  Chore(io::Loop& loop, Callback<bool()> propose)
+      : loop_(loop), rng_(loop.entropy()), propose_(std::move(propose)), alarm_(loop.alarm([this] { try_now(); })) {}
+
+  // Brings the chore forward, and never puts it off.
+  void due_in(Duration delay, size_t members) {
+    const Instant due = loop_.now() + delay;
+    if (proposed_ || (alarm_->pending() && due + kGrain >= due_)) return;
+    due_ = due;
+    const Duration spread = std::min<Duration>(kGrace + kGracePerMember * members, kSpreadMax);
+    alarm_->after(mine_ ? delay : delay + kGrace + Duration(rng_.below(spread.count())));
+  }
+
+  void done(bool by_this_node) {
+    mine_ = by_this_node;
+    if (by_this_node) proposed_ = false;
+    alarm_->cancel();
+  }
+
+  void try_now() {
+    if (proposed_) return;
+    proposed_ = propose_();
+    if (!proposed_) alarm_->after(kGrace);
+  }
+
+ private:
+  static constexpr Duration kGrain = 2ms;
+  static constexpr Duration kGrace = 50ms;
+  static constexpr Duration kGracePerMember = 10ms;
+  static constexpr Duration kSpreadMax = 5s;  // with many members, the first of them still comes early
+
+  io::Loop& loop_;
+  Rng rng_;
+  Callback<bool()> propose_;
+  std::unique_ptr<io::Alarm> alarm_;
+  Instant due_;
+  bool mine_ = false;
+  bool proposed_ = false;
+};
+
+}  // namespace lockstep::node

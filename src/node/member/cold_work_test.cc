@@ -1,0 +1,154 @@
+// Large work on cold data, in a simulated cluster with slow disks, beside a client that keeps writing one hot key.
+#include <gmock/gmock.h>
+
+#include "common/base/logging.h"
+#include "sim/cluster/connection.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr int kKeys = 12'000;
+constexpr Duration kSlowRead = 50ms;  // all the keys then take over 3 s
+
+uint64_t seed_with_three_nodes() {
+  for (uint64_t seed = 1;; ++seed) {
+    sim::World world(seed);
+    if (sim::Cluster(world).nodes().size() == 3) return seed;
+  }
+}
+
+class ColdWork : public ::testing::Test {
+ protected:
+  static void SetUpTestSuite() { set_least_severity(Severity::kFatal); }
+  void SetUp() override { heal(); }
+  void TearDown() override {
+    EXPECT_EQ(verdict.text(), "");
+    for (const sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
+  }
+
+  void heal() {
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  }
+
+  // Sends it again, to the next node if `roaming`, while it is refused.
+  Bytes ask(const sim::Words& words, bool roaming = false) {
+    Bytes text;
+    for (size_t tries = 0; tries == 0 || (text.starts_with("TRYAGAIN") && tries < 10); ++tries) {
+      sim::Connection connection(cluster, verdict, roaming ? tries % 3 : 0);
+      connection.send(words, [&](const sim::Answer& answer) { text = answer.value.text; });
+      world.run_until([&] { return connection.idle(); }, 10s);
+    }
+    return text;
+  }
+
+  void fill_and_go_cold(const Bytes& set_options = "") {
+    for (int first = 0; first < kKeys; first += 1000) {
+      ask({"EVAL", "for i = ARGV[1], ARGV[1] + 999 do redis.call('SET', 'k' .. i, 1" + set_options + ") end", "0",
+           std::to_string(first)});
+    }
+    world.run_for(100ms);
+    for (sim::Member& member : cluster.nodes()) member.stop();
+    world.run_for(2s);
+    for (sim::Member& member : cluster.nodes()) member.start();
+    heal();
+    write_on();
+    world.run_for(200ms);
+    longest_write = 0us;
+  }
+  void slow_down(size_t node) { cluster.node(node).machine.disk().timing().read = {kSlowRead, kSlowRead}; }
+
+  void write_on() {
+    if (!bystander) bystander.emplace(cluster, verdict, 2);
+    bystander->send({"INCR", "hot"}, [this](const sim::Answer& answer) {
+      EXPECT_EQ(answer.kind, sim::Answer::Kind::kReply);
+      longest_write = std::max(longest_write, world.now() - answer.sent);
+      write_on();
+    });
+  }
+
+  sim::World world{seed_with_three_nodes()};
+  sim::Verdict verdict{world};
+  sim::Cluster cluster{world};
+  std::optional<sim::Connection> bystander;
+  Duration longest_write{0};
+};
+
+const sim::Words kAddUp{
+    "EVAL", "local n = 0 for i = 0, ARGV[1] - 1 do n = n + redis.call('INCR', 'k' .. i) end return tostring(n)", "0",
+    std::to_string(kKeys)};
+
+TEST_F(ColdWork, AScriptOnManyColdKeysHoldsUpNobodyAndRunsOnce) {
+  fill_and_go_cold();
+  for (size_t node = 0; node < 3; ++node) slow_down(node);
+  EXPECT_EQ(ask(kAddUp, true), std::to_string(2 * kKeys));
+  world.run_for(5s);
+  EXPECT_LT(longest_write, 200ms);
+}
+
+TEST_F(ColdWork, AChainOfColdKeysDelaysOnlyItsOwnClient) {
+  constexpr int kLinks = 3000;
+  ask({"EVAL", "for i = 1, ARGV[1] - 1 do redis.call('SET', 'link' .. i, 'link' .. i + 1) end", "0",
+       std::to_string(kLinks)});
+  fill_and_go_cold();
+  for (sim::Member& member : cluster.nodes()) member.machine.disk().timing().read = {2ms, 2ms};
+  EXPECT_EQ(ask({"EVAL",
+                 "local key, n = 'link1', 0 while key do key, n = redis.call('GET', key), n + 1 end "
+                 "return tostring(redis.call('INCRBY', 'links', n))",
+                 "0"}),
+            std::to_string(kLinks));
+  world.run_for(2s);
+  EXPECT_LT(longest_write, 200ms);
+}
+
+TEST_F(ColdWork, AScriptThatScansColdKeysDelaysOnlyItsOwnClient) {
+  fill_and_go_cold();
+  for (sim::Member& member : cluster.nodes()) member.machine.disk().timing().read = {10ms, 10ms};
+  EXPECT_EQ(
+      ask({"EVAL",
+           "local at, n = '0', 0 repeat local step = redis.call('SCAN', at, 'MATCH', 'k1*') at = step[1] "
+           "for _, key in ipairs(step[2]) do n = n + redis.call('DEL', key) end until at == '0' return tostring(n)",
+           "0"}),
+      "3111");
+  world.run_for(2s);
+  EXPECT_LT(longest_write, 200ms);
+}
+
+TEST_F(ColdWork, AWriteWaitsForAnotherNodeThatIsSlowerToRead) {
+  fill_and_go_cold();
+  cluster.node(2).machine.disk().timing().read = {20ms, 20ms};
+  sim::Words erase{"DEL"};
+  for (int key = 0; key < kKeys; ++key) erase.push_back(fmt::format("k{}", key));
+  ask(erase);
+  world.run_for(5s);
+  EXPECT_EQ(ask({"GET", "k7"}), "");
+  EXPECT_LT(longest_write, 200ms);
+}
+
+TEST_F(ColdWork, ColdKeysThatExpireTogetherHoldUpNobody) {
+  fill_and_go_cold(", 'EX', 30");
+  // Until one node has taken on the chore, two may propose the same sweep, and the second meets unread keys.
+  ask({"SET", "early", "1", "PX", "1"});
+  world.run_for(2s);
+  for (size_t node = 0; node < 3; ++node) slow_down(node);
+  world.run_until([&] { return cluster.node(2).figure("expired_keys") > kKeys; }, 60s);
+  EXPECT_EQ(cluster.node(2).figure("expired_keys"), kKeys + 1);
+  EXPECT_LT(longest_write, 2 * kSlowRead);
+}
+
+TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {
+  fill_and_go_cold();
+  slow_down(1);
+  sim::Connection first(cluster, verdict, 0);
+  first.send(kAddUp);
+  world.run_for(500ms);
+  cluster.node(1).crash(false);
+  world.run_until([&] { return first.idle(); }, 10s);
+  EXPECT_TRUE(first.was_refused());
+  EXPECT_EQ(ask(kAddUp), std::to_string(2 * kKeys));
+  cluster.node(1).machine.disk().timing() = cluster.disk_timing();
+  cluster.node(1).start();
+  heal();
+}
+
+}  // namespace
+}  // namespace lockstep::node

@@ -1,0 +1,130 @@
+#include "node/member/copy.h"
+
+#include "node/machine/behaviour.h"
+#include "node/machine/capacity.h"
+#include "node/storage/catchup/fetch.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr size_t kBackloggedBytes = kMiB;
+constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
+// A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
+constexpr uint64_t kTransferBytesPerSecondMin = 64 * kMiB;
+
+}  // namespace
+
+Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, const store::Options& store,
+                                         Owner& owner) {
+  Result<std::unique_ptr<store::Store>> opened = store::open(env, store);
+  RETURN_IF_ERROR(opened.status());
+  if ((*opened)->snapshot()->checkpoint() == catchup::kUnfinished) {
+    return absl::AbortedError("fetching a copy of the data was interrupted");
+  }
+  std::unique_ptr<Copy> copy(new Copy(env, options, owner));
+  Result<std::unique_ptr<machine::Machine>> machine = machine::Machine::open(env, *std::move(opened), *copy);
+  RETURN_IF_ERROR(machine.status());
+
+  Copy* self = copy.get();
+  const auto damaged = [self](const Status& cause) { self->on_damage(cause); };
+  self->machine_ = *std::move(machine);
+  if (options.cache_bytes_max != 0) self->machine_->ground().cache.cap_budget(options.cache_bytes_max);
+  self->machine_->watch_allocations(options.allocated_much);
+  self->machine_->applier().skip(options.skipped);
+  self->auditor_ = std::make_unique<Auditor>(
+      *self->machine_, env.loop.worker("audit", io::Urgency::kBackground),
+      [self](View finding) { self->propose(machine::Kind::kFinding, finding); }, damaged);
+  self->digests_ =
+      std::make_unique<Digests>(*self->machine_, env.loop.worker("digest", io::Urgency::kBackground), damaged);
+  self->donor_ = std::make_unique<catchup::Donor>(
+      env.loop,
+      catchup::Donor::Source{[self] { return self->machine_->state().position; },
+                             [self](auto done) { self->machine_->checkpoint(std::move(done)); }, damaged,
+                             [self] { return self->machine_->state().time; }, options.self.zone,
+                             [self] { return self->machine_->cache().stored_bytes(); }},
+      std::max(options.memory_bytes / 2, kTransferBytesPerSecondMin));
+  self->sweeper_ = std::make_unique<Sweeper>(
+      self->machine_->ground(), [&owner] { return owner.log_time(); },
+      [self] {
+        const machine::Checkpoint& state = self->machine_->state();
+        return self->propose(machine::Kind::kSweep,
+                             state.catalog.behaviour >= 2 ? serialize(state.last_sweep) : Bytes());
+      });
+  self->audits_.due_in(self->audit_interval_, self->members());
+  return copy;
+}
+
+Copy::Copy(io::Env& env, const Options& options, Owner& owner)
+    : loop_(env.loop),
+      owner_(owner),
+      memory_bytes_(options.memory_bytes),
+      audit_interval_(options.audit_interval),
+      audits_(env.loop, [this] { return propose(machine::Kind::kAudit); }),
+      pace_(env.loop.alarm([this] { pace(); })) {}
+
+Copy::~Copy() = default;
+
+bool Copy::propose(machine::Kind kind, View detail) {
+  machine::Outbox* outbox = owner_.outbox();
+  if (outbox != nullptr) outbox->add_signal(kind, detail);
+  return outbox != nullptr;
+}
+
+void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) {
+  const bool own = origin == owner_.incarnation();
+  if (kind == machine::Kind::kSweep) {
+    sweeper_->on_swept(own);
+  } else if (kind == machine::Kind::kAudit) {
+    audits_.done(own);
+    audits_.due_in(audit_interval_, members());
+    audit_due_ = true;
+    upgrade_unchecked_ = upgrade_unchecked_ || own;
+  } else if (kind == machine::Kind::kStrain) {
+    if (!own) pacer_.on_strain(loop_.now());
+  } else if (kind == machine::Kind::kUpgrade) {
+    upgrade_unchecked_ = upgrade_unchecked_ || !own;
+  } else if (kind == machine::Kind::kFinding) {
+    auditor_->on_finding(origin, detail);
+  }
+}
+
+void Copy::on_entry_applied() {
+  // First, since it changes replicated state, which any checkpoint of this position must hold.
+  if (std::exchange(audit_due_, false)) auditor_->audit(owner_.outbox() != nullptr);
+  digests_->on_entry_applied();
+  donor_->on_entry_applied();
+  owner_.on_entry_applied();
+}
+
+void Copy::pace() {
+  const machine::Applier& applier = machine_->applier();
+  const UnixMs now = owner_.log_time();
+  // With nothing to apply it may still be behind, if entries cannot reach it as fast as they are logged.
+  const UnixMs at = applier.next_time().value_or(owner_.awaits_entries() ? machine_->state().time : now);
+  const Duration lag = std::chrono::milliseconds(std::max<UnixMs>(now - at, 0));
+  const machine::Outbox* outbox = owner_.outbox();
+  const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
+                        (outbox != nullptr && outbox->bytes() > kBulkBytes);
+  if (pacer_.sample({loop_.now(), lag, applier.counters().busy, pressing})) propose(machine::Kind::kStrain);
+  if (at < now || holds_writes(loop_.now())) pace_->after(Pacer::kPeriod);
+  owner_.on_room();
+}
+
+void Copy::on_rest() {
+  if (!pace_->pending() && machine_->applier().counters().operations != paced_operations_) {
+    paced_operations_ = machine_->applier().counters().operations;
+    pace_->after(Pacer::kPeriod);
+  }
+  sweeper_->schedule();
+  owner_.on_rest();
+  if (upgrade_unchecked_) {
+    upgrade_unchecked_ = owner_.outbox() == nullptr;
+    const machine::Checkpoint& state = machine_->state();
+    if (!upgrade_unchecked_ &&
+        (machine::can_upgrade(state) || machine::wants_memory(state, owner_.incarnation(), memory_bytes_))) {
+      propose(machine::Kind::kUpgrade, serialize(memory_bytes_));
+    }
+  }
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,86 @@
+// A node's copy of the data in service: the machine, and all that has to end with it when the copy is replaced.
+#pragma once
+
+#include "node/member/auditor.h"
+#include "node/member/chore.h"
+#include "node/member/digests.h"
+#include "node/member/lease.h"
+#include "node/member/options.h"
+#include "node/member/pacer.h"
+#include "node/member/sweeper.h"
+#include "node/storage/catchup/donor.h"
+
+namespace lockstep::node {
+
+class Copy final : private machine::Machine::Listener {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual machine::Observer* observer() = 0;
+    virtual void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) = 0;
+    virtual void lose(uint64_t ticket) = 0;
+    virtual void on_entry_applied() = 0;
+    virtual void on_rest() = 0;
+    virtual void on_room() = 0;  // writes that were held back may be taken again
+    virtual void on_damage(const Status& cause) = 0;
+    virtual void on_growth(size_t bytes) = 0;
+    // Null unless the node is serving, and so may propose.
+    virtual machine::Outbox* outbox() = 0;
+    virtual feed::Incarnation incarnation() const = 0;
+    virtual UnixMs log_time() = 0;
+    virtual bool awaits_entries() const = 0;  // it knows of committed ones that it has not applied
+  };
+
+  // Aborted: the store holds an unfinished copy.
+  static Result<std::unique_ptr<Copy>> open(io::Env& env, const Options& options, const store::Options& store,
+                                            Owner& owner);
+  ~Copy() override;
+
+  machine::Machine& machine() { return *machine_; }
+  Digests& digests() { return *digests_; }
+  catchup::Donor& donor() { return *donor_; }
+  uint64_t audits_agreed() const { return auditor_->agreed(); }
+  void sweep_now_if_due() { sweeper_->sweep_now_if_due(); }
+  // A write had better wait outside the log than in it: once apply has to pause, the lease runs out and reads stop too.
+  bool holds_writes(Instant now) const { return pacer_.holds(now) || machine_->cache().nearly_congested(); }
+
+ private:
+  Copy(io::Env& env, const Options& options, Owner& owner);
+
+  machine::Observer* observer() override { return owner_.observer(); }
+  void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override {
+    owner_.on_own(ticket, reply, outcome);
+  }
+  void on_signal(machine::Kind kind, feed::Incarnation origin, View detail) override;
+  void on_entry_applied() override;
+  void on_rest() override;
+  void on_damage(const Status& cause) override { owner_.on_damage(cause); }
+  void on_growth(size_t bytes) override { owner_.on_growth(bytes); }
+  machine::Outbox* outbox() override { return owner_.outbox(); }
+  feed::Incarnation incarnation() const override { return owner_.incarnation(); }
+  void on_refused(uint64_t ticket) override { owner_.on_own(ticket, {}, {.bounced = true}); }
+  void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
+
+  void pace();
+  bool propose(machine::Kind kind, View detail = {});
+  size_t members() const { return machine_->state().roster.seats().size(); }
+
+  io::Loop& loop_;
+  Owner& owner_;
+  uint64_t memory_bytes_;
+  Duration audit_interval_;
+  std::unique_ptr<machine::Machine> machine_;
+  std::unique_ptr<Auditor> auditor_;
+  std::unique_ptr<Digests> digests_;
+  std::unique_ptr<catchup::Donor> donor_;
+  std::unique_ptr<Sweeper> sweeper_;
+  Chore audits_;
+  Pacer pacer_;
+  std::unique_ptr<io::Alarm> pace_;
+  uint64_t paced_operations_ = 0;
+  bool audit_due_ = false;
+  bool upgrade_unchecked_ = true;  // since this node began to serve, or last asked for an audit
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,35 @@
+// What a node's directory says of itself, apart from the store, which may be damaged or half replaced.
+#pragma once
+
+#include "common/base/serial.h"
+#include "common/io/files.h"
+
+namespace lockstep::node {
+
+struct Identity {
+  static constexpr uint32_t kFormat = 1;
+  static constexpr View kFileName = "node";
+
+  // Kept on disk so that a restart does not serve what was found to be wrong.
+  enum class Health : uint8_t { kSound, kDrifted, kUnreadable };
+
+  uint32_t format = kFormat;
+  ClusterId cluster = 0;
+  Health health = Health::kSound;
+  FIELDS(format, cluster, health)
+
+  static Result<Identity> read(io::Disk& disk, View directory) {
+    const Result<Bytes> bytes = io::read_sealed(disk, directory, kFileName);
+    if (absl::IsNotFound(bytes.status())) return Identity{};
+    if (absl::IsDataLoss(bytes.status())) return Identity{.health = Health::kDrifted};  // it may have said so
+    RETURN_IF_ERROR(bytes.status());
+    const std::optional<Identity> identity = deserialize<Identity>(*bytes);
+    if (identity && identity->format == kFormat) return *identity;
+    return failure("{} was written by a newer release than this program: upgrade it", directory);
+  }
+  Status write(io::Disk& disk, View directory) const {
+    return io::write_sealed(disk, directory, kFileName, serialize(*this));
+  }
+};
+
+}  // namespace lockstep::node

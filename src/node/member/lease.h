@@ -1,0 +1,93 @@
+// When this node may answer from its own copy, and what time it is in the log.
+//
+// A barrier that was asked for at local time t and has been applied proves that the copy holds every write
+// acknowledged before t. Time runs from the asking: an answer that sat in a socket through a pause proves nothing
+// newer.
+#pragma once
+
+#include <deque>
+
+#include "log/feed/log_client.h"
+
+namespace lockstep::node {
+
+class Lease {
+ public:
+  static constexpr Duration kLength = 1850ms;  // the promise is 2 s; the rest covers clocks that run at different rates
+
+  explicit Lease(Instant now) : valid_from_(now), last_contact_(now) {}
+
+  void on_barrier(const feed::Barrier& barrier, Instant now) {
+    last_contact_ = barrier.asked;
+    clock_origin_ = Duration(std::chrono::milliseconds(barrier.time)) - now.time_since_epoch();
+    doubt_ = now - barrier.asked + std::chrono::milliseconds(std::max<UnixMs>(barrier.present - barrier.time, 0));
+    if (barrier.asked < valid_from_) return;
+    // A later barrier stands for an earlier one that asks no less, as one from before a recovery may.
+    while (!unapplied_.empty() && unapplied_.back().commit >= barrier.commit) unapplied_.pop_back();
+    // A node that is far behind needs only the latest of these, and a few on the way.
+    if (unapplied_.size() == kUnappliedMax) unapplied_.pop_back();
+    unapplied_.push_back(barrier);
+  }
+
+  // Returns the number of the last barrier that this position satisfies, if there is a new one.
+  std::optional<uint64_t> on_applied(Position position) {
+    std::optional<uint64_t> number;
+    for (; !unapplied_.empty() && unapplied_.front().commit <= position; unapplied_.pop_front()) {
+      number = unapplied_.front().number;
+      until_ = unapplied_.front().asked + kLength;
+    }
+    if (!begun_ && until_ > last_contact_) {
+      begin_by_ = std::min(begin_by_, last_contact_ + kClosingInMax);
+      begun_ = unapplied_.empty() || last_contact_ >= begin_by_;
+    }
+    return number;
+  }
+
+  void set_withheld(bool withheld) { withheld_ = withheld; }  // for a cause other than the copy's age
+
+  // For a copy that is being replaced: only barriers asked from now on count, and those cover all that it has shown.
+  void revoke(Instant now) {
+    unapplied_.clear();
+    until_ = {};
+    begun_ = false;
+    begin_by_ = Instant::max();
+    valid_from_ = now;
+  }
+
+  feed::NodeState state(Instant now) const {
+    if (begun_ && !withheld_ && now < until_) return feed::NodeState::kServing;
+    return now < last_contact_ + kLength ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
+  }
+  bool awaits_entries() const { return !unapplied_.empty(); }
+  Instant until() const { return until_; }
+
+  // An estimate, a little behind the truth.
+  UnixMs log_time(Instant now) const {
+    if (!clock_origin_) return 0;
+    return std::chrono::duration_cast<std::chrono::milliseconds>(*clock_origin_ + now.time_since_epoch()).count();
+  }
+  // By at most this. Another node may show a key as expired that much sooner, and it must not come back here.
+  int64_t log_time_doubt_ms(Instant now) const {
+    return (doubt_ + (now - last_contact_) / kDriftDivisor) / 1ms + kRoundingMs;
+  }
+
+ private:
+  // A copy that is catching up could serve while still most of a lease behind, but its clients' writes would then wait
+  // that long. So it first closes in on the log's end, if it can.
+  static constexpr Duration kClosingInMax = 1s;
+  static constexpr int64_t kRoundingMs = 5;
+  static constexpr int kDriftDivisor = 16;  // this machine's clock may run so much slow
+  static constexpr size_t kUnappliedMax = 4096;
+
+  std::deque<feed::Barrier> unapplied_;
+  Instant valid_from_;
+  Instant last_contact_;
+  Instant until_;
+  bool begun_ = false;
+  bool withheld_ = false;
+  Instant begin_by_ = Instant::max();
+  std::optional<Duration> clock_origin_;
+  Duration doubt_{0};
+};
+
+}  // namespace lockstep::node

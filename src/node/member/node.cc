@@ -1,0 +1,283 @@
+// A node's life: joining, following the log, and keeping within its memory. backend.cc has what the server calls.
+#include "node/member/node.h"
+
+#include "common/base/logging.h"
+#include "common/base/planted.h"
+#include "log/replica/admin.h"
+#include "node/machine/behaviour.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr size_t kCacheShareMin = 16;
+constexpr int kFitRoundsMax = 3;
+constexpr size_t kBytesBetweenFits = 2 * kMiB;
+
+}  // namespace
+
+Node::Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<void(const Status&)> on_fatal)
+    : env_(env),
+      endpoint_(endpoint),
+      options_(std::move(options)),
+      on_fatal_(std::move(on_fatal)),
+      lease_runs_from_receipt_(env.chaos.planted("lease-from-receipt")),
+      lease_(env.loop.now()),
+      ticker_(env.loop.alarm([this] { tick(); })),
+      rejoiner_(env.loop.alarm([this] { rejoin(); })),
+      stepper_(env.loop.alarm([this] { (this->*next_step_)(); })) {
+  options_.self.behaviour_version = machine::kBehaviourVersion;
+}
+
+Node::~Node() = default;
+
+store::Options Node::store_options() const {
+  return {.directory = options_.directory + "/store",
+          .memory_bytes = options_.memory_bytes,
+          .disk_bytes = options_.self.disk_bytes,
+          .read_delay = options_.read_delay};
+}
+
+Status Node::start() {
+  RETURN_IF_ERROR(env_.disk.make_directory(options_.directory));
+  RETURN_IF_ERROR(env_.disk.lock_directory(options_.directory));
+  Result<Identity> identity = Identity::read(env_.disk, options_.directory);
+  RETURN_IF_ERROR(identity.status());
+  identity_ = *identity;
+  damaged_ = identity_.health != Identity::Health::kSound;
+  catchup::Tail::clear(env_.disk, options_.directory + "/tail");
+  if (!damaged_) RETURN_IF_ERROR(open_copy());
+  if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
+  for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
+    endpoint_.serve(service, [this](std::unique_ptr<wire::Link> link) {
+      if (state() == feed::NodeState::kServing) copy_->donor().accept(std::move(link));
+    });
+  }
+  endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
+    if (!usable()) return;
+    machine::Machine& machine = copy_->machine();
+    log::tell_room(std::move(link), {machine.cache().stored_bytes(), machine.applier().capacity_bytes()});
+  });
+  join();
+  tick();
+  return {};
+}
+
+void Node::stop(Task done) {
+  if (!usable()) return done();
+  on_stopped_ = std::move(done);
+  copy_->machine().checkpoint([this](const auto& /*snapshot*/) { finish_stopping(); });
+}
+
+void Node::finish_stopping() {
+  if (on_stopped_) std::exchange(on_stopped_, nullptr)();
+}
+
+// Leaves no copy, and no error, if what is on disk has to be replaced first.
+Status Node::open_copy() {
+  Result<std::unique_ptr<Copy>> copy = Copy::open(env_, options_, store_options(), *this);
+  if (absl::IsDataLoss(copy.status())) on_damage(copy.status());
+  if (absl::IsDataLoss(copy.status()) || absl::IsAborted(copy.status())) return {};
+  RETURN_IF_ERROR(copy.status());
+  copy_ = *std::move(copy);
+  lease_.revoke(env_.loop.now());
+  fit_memory();
+  return {};
+}
+
+void Node::close_copy() {
+  abandon_dump("the node is replacing its copy of the data");
+  if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
+  lease_.revoke(env_.loop.now());
+  std::exchange(copy_, nullptr).reset();
+  finish_stopping();  // its last checkpoint will never be made
+}
+
+void Node::join() {
+  endpoint_.set_cluster(identity_.cluster);
+  const feed::Bookmark bookmark = usable() ? copy_->machine().state().roster.bookmark() : feed::Bookmark{};
+  log_ = feed::make_log_client(env_, endpoint_, {options_.replicas, options_.self, identity_.cluster, bookmark}, *this);
+}
+
+void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
+  log_info("joined cluster {:016x} at position {}, with a copy as of position {}", cluster, incarnation, applied());
+  if (std::exchange(identity_.cluster, cluster) != cluster) remember(identity_.health);
+  endpoint_.set_cluster(cluster);
+  incarnation_ = incarnation;
+  outbox_.emplace(env_.loop, *log_, incarnation);
+  follow();
+}
+
+void Node::follow() {
+  if (!usable()) return soon(&Node::replace_copy);
+  copy_->machine().set_cluster(identity_.cluster);
+  pace_entries();
+  log_->read_from(applied() + 1);
+  log_->request_barrier();
+}
+
+void Node::pace_entries() {
+  const size_t backlog = copy_ ? copy_->machine().applier().backlog_bytes() : 0;
+  const bool pause = tail_ ? tail_->full() : backlog > (paused_ ? kBacklogBytesMax / 2 : kBacklogBytesMax);
+  if (pause != paused_) log_->pause_entries(paused_ = pause);
+}
+
+void Node::on_expelled() {
+  log_warning("the log no longer counts this node as a member; joining again");
+  lease_.revoke(env_.loop.now());
+  rejoiner_->this_turn();
+}
+
+// The copy starts again from its checkpoint, since the entries that it has queued refer to the old outbox.
+void Node::rejoin() {
+  close_copy();
+  stepper_->cancel();
+  seeker_.reset();
+  tail_.reset();
+  replacing_ = Replacing::kNo;
+  paused_ = false;
+  incarnation_ = 0;
+  if (outbox_) outbox_->abandon([this](uint64_t ticket) { lose(ticket); });
+  outbox_.reset();
+  log_.reset();
+  barriers_before_ = last_barrier_;
+  if (const Status opened = damaged_ ? Status() : open_copy(); !opened.ok()) return on_fatal_(opened);
+  join();
+}
+
+void Node::on_entry(feed::Entry entry) {
+  if (replacing_ == Replacing::kTryingLog && entry.position == 1) rebuild_from_log();
+  if (tail_) {
+    tail_->append(std::move(entry));
+    return drain_tail();
+  }
+  if (usable()) apply(std::move(entry));
+  pace_entries();
+}
+
+void Node::apply(feed::Entry entry) {
+  if (entry.position <= applied()) return;  // a fetched checkpoint may be ahead of the entries
+  bytes_since_fit_ += entry.bytes;
+  copy_->machine().receive(std::move(entry), &*outbox_);
+  if (bytes_since_fit_ > kBytesBetweenFits) fit_memory();
+}
+
+void Node::on_barrier(const feed::Barrier& barrier) {
+  feed::Barrier counted = barrier;
+  counted.number += barriers_before_;
+  last_barrier_ = std::max(last_barrier_, counted.number);
+  if (strikes(lease_runs_from_receipt_)) counted.asked = env_.loop.now();
+  lease_.on_barrier(counted, env_.loop.now());
+  if (replacing_ == Replacing::kAwaitingBarrier) begin_replacement(barrier.commit);
+  if (usable()) copy_->machine().applier().resume();
+}
+
+void Node::on_checkpoint_wanted(Position position) {
+  checkpoint_wanted_ = position;
+  if (usable()) copy_->machine().applier().resume();
+}
+
+// A copy that was opened again applies some operations a second time. Subscribers have had their messages.
+machine::Observer* Node::observer() {
+  return copy_ && copy_->machine().state().version >= observed_ ? observer_ : nullptr;
+}
+
+void Node::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
+  if (submitter_ == nullptr) return;
+  if (damaged_) return submitter_->on_lost(ticket);
+  submitter_->on_applied(ticket, reply, outcome);
+}
+
+void Node::lose(uint64_t ticket) {
+  if (submitter_ != nullptr) submitter_->on_lost(ticket);
+}
+
+void Node::on_entry_applied() {
+  if (outbox_->operations() > 0) settle();
+}
+
+void Node::settle() {
+  const auto& seats = copy_->machine().state().roster.seats();
+  const auto seat = seats.find(incarnation_);
+  if (seat != seats.end()) outbox_->settle(seat->second.next_sequence, [this](uint64_t ticket) { lose(ticket); });
+}
+
+void Node::on_rest() {
+  if (damaged_ || incarnation_ == 0) return;
+  machine::Machine& machine = copy_->machine();
+  drain_tail();
+  if (checkpoint_wanted_ != 0 && applied() >= checkpoint_wanted_) {
+    if (machine.checkpointed() < std::exchange(checkpoint_wanted_, 0)) machine.checkpoint_soon();
+  }
+  const std::optional<uint64_t> barrier = lease_.on_applied(applied());
+  announce();
+  if (barrier && submitter_ != nullptr) submitter_->on_barrier(*barrier);
+}
+
+void Node::on_room() {
+  if (submitter_ != nullptr) submitter_->on_progress();
+}
+
+void Node::announce() {
+  const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
+  lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed));
+  const feed::NodeState current = state();
+  if (log_) {
+    log_->report({.state = current,
+                  .applied = applied(),
+                  .checkpointed = checkpointed,
+                  .memory_used = memory_in_use_,
+                  .disk_used = disk_in_use_});
+  }
+  if (current == announced_state_ && applied() == announced_position_) return;
+  if (current != announced_state_) log_info("{} at position {}", name_of(current), applied());
+  if (current != announced_state_ && announced_state_ == feed::NodeState::kServing) ++leases_lost_;
+  announced_state_ = current;
+  announced_position_ = applied();
+  if (submitter_ != nullptr) submitter_->on_progress();
+}
+
+void Node::tick() {
+  for (const uint64_t ticket : std::exchange(lost_, {})) lose(ticket);
+  fit_memory();
+  if (usable()) copy_->machine().write_if_due();
+  if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
+  announce();
+  ticker_->after(kTick);
+}
+
+void Node::make_room_for_clients(size_t unseen_bytes) {
+  unseen_bytes_ = unseen_bytes;
+  fit_memory();
+}
+
+// The cache gets what everything else leaves, by measurement: that covers buffers, scripts and the allocator's waste.
+void Node::fit_memory(size_t coming_bytes) {
+  bytes_since_fit_ = 0;
+  if (!copy_) return;
+  machine::Machine& machine = copy_->machine();
+  const store::Usage usage = machine.usage();
+  disk_in_use_ = usage.disk_bytes;
+  if (usage.short_of_disk) copy_->donor().hang_up();
+  if (usage.short_of_disk) abandon_dump("the node is short of disk");
+  const auto counted = [&] {
+    return machine.cache().memory_bytes() + usage.memory_bytes + machine.applier().backlog_bytes();
+  };
+  if (!options_.memory_in_use) {
+    memory_in_use_ = counted();
+    return machine.set_memory(options_.memory_bytes);
+  }
+  // Left free for what can arrive between two measurements: a largest value, at several stages of its way.
+  const size_t headroom = std::min(options_.memory_bytes / 4, 28 * kMiB + options_.memory_bytes / 64);
+  const size_t wanted =
+      options_.memory_bytes - headroom - std::min(coming_bytes + unseen_bytes_, options_.memory_bytes / 2);
+  const size_t least = counted() - machine.cache().memory_bytes() + options_.memory_bytes / kCacheShareMin;
+  // Evicting gives back only whole pages, so when much is at stake it is measured again.
+  for (int round = 0; round < kFitRoundsMax; ++round) {
+    memory_in_use_ = options_.memory_in_use(wanted);
+    machine.set_memory(std::max(counted() + wanted, memory_in_use_ + least) - memory_in_use_);
+    if (memory_in_use_ < wanted + headroom / 4) break;
+  }
+}
+
+}  // namespace lockstep::node

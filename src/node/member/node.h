@@ -1,0 +1,155 @@
+// A data node behind its server: it joins the log, keeps a copy current, and replaces the copy when it must.
+#pragma once
+
+#include "node/member/copy.h"
+#include "node/member/identity.h"
+#include "node/member/seeker.h"
+#include "node/storage/catchup/tail.h"
+
+namespace lockstep::node {
+
+class Node final : public machine::Backend, private feed::LogClient::Listener, private Copy::Owner {
+ public:
+  // `on_fatal` is called if the node must not go on, with the reason: Cancelled, if it must not come back either.
+  Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<void(const Status&)> on_fatal);
+  ~Node() override;
+
+  Status start();
+  void stop(Task done);                             // after a last checkpoint
+  void detach();                                    // from the server, before that is destroyed
+  void make_room_for_clients(size_t unseen_bytes);  // see server::Options::on_memory
+
+  void attach(machine::Submitter& submitter, machine::Observer& observer) override;
+  feed::NodeState state() override;
+  Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
+  bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
+  void prefetch(const machine::Request& request) override;
+  void expect_keys(int database, std::span<const uint64_t> hashes) override;
+  std::optional<machine::Refusal> refusal() override;
+  bool crowded() override;
+  void submit(const machine::Request& request, uint64_t ticket) override;
+  uint64_t request_barrier() override;
+  Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }
+  Position shown() const override { return copy_ ? copy_->machine().applier().shown() : 0; }
+  bool has_served() const override { return lease_.until() != Instant(); }
+  void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) override;
+  Result<std::shared_ptr<machine::Dump>> dump(Task wake) override;
+  feed::Incarnation incarnation() const override { return incarnation_; }
+  uint32_t behaviour() const override { return copy_ ? copy_->machine().state().catalog.behaviour : 0; }
+  ClusterId cluster() const override { return identity_.cluster; }
+  std::vector<feed::Member> members() const override;
+  size_t member_count() const override { return copy_ ? copy_->machine().state().roster.seats().size() : 0; }
+  const keyspace::Settings& settings() const override;
+  machine::DatabaseSize database_size(int database) const override;
+  std::vector<machine::Figure> figures() const override;
+
+  machine::Machine* machine() { return copy_ ? &copy_->machine() : nullptr; }
+
+ private:
+  static constexpr size_t kBacklogBytesMax = 4 * kMiB;  // of entries received and not yet applied
+
+  void on_joined(ClusterId cluster, feed::Incarnation incarnation) override;
+  void on_entry(feed::Entry entry) override;
+  void on_barrier(const feed::Barrier& barrier) override;
+  void on_trimmed(Position first) override;
+  void on_checkpoint_wanted(Position position) override;
+  void on_expelled() override;
+  void on_refused(const Status& cause) override {
+    on_fatal_(absl::IsPermissionDenied(cause) ? cause : absl::CancelledError(cause.message()));
+  }
+
+  machine::Observer* observer() override;
+  void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
+  void lose(uint64_t ticket) override;
+  void on_entry_applied() override;
+  void on_rest() override;
+  void on_room() override;
+  void on_growth(size_t bytes) override { fit_memory(bytes); }
+  void on_damage(const Status& cause) override;
+  machine::Outbox* outbox() override;
+  UnixMs log_time() override { return lease_.log_time(env_.loop.now()); }
+  bool awaits_entries() const override { return lease_.awaits_entries(); }
+
+  bool usable() const { return copy_ && !damaged_; }
+  size_t outgoing_bytes() { return outbox_->bytes() + copy_->machine().admission().waiting_bytes(); }
+  store::Options store_options() const;
+  Status open_copy();
+  void close_copy();
+  void abandon_dump(View cause);
+  void finish_stopping();
+  void join();
+  void rejoin();
+  void follow();
+  void pace_entries();
+  void apply(feed::Entry entry);
+
+  // In replacement.cc.
+  void replace_copy();
+  void begin_replacement(Position commit);
+  void on_sought(Seeker::Result result);
+  void finish_replacement();
+  void rebuild_from_log();
+  void try_log();
+  void drain_tail();
+  void drop_tail();
+  Result<std::unique_ptr<store::Store>> open_store_to_fill();
+  void salvage();
+  void remember(Identity::Health health);
+  void distrust(Identity::Health health);
+  void soon(void (Node::*step)());
+
+  void settle();
+  void announce();
+  void tick();
+  void fit_memory(size_t coming_bytes = 0);
+
+  io::Env& env_;
+  wire::Endpoint& endpoint_;
+  Options options_;
+  Callback<void(const Status&)> on_fatal_;
+  const bool lease_runs_from_receipt_;  // a planted bug
+  machine::Submitter* submitter_ = nullptr;
+  machine::Observer* observer_ = nullptr;
+
+  Identity identity_;
+  feed::Incarnation incarnation_ = 0;  // 0 until joined
+  std::unique_ptr<feed::LogClient> log_;
+  std::optional<machine::Outbox> outbox_;
+  std::unique_ptr<Copy> copy_;
+  std::weak_ptr<machine::Dump> dump_;
+  Lease lease_;
+  Instant now_;                   // as `state` last read it
+  uint64_t barriers_before_ = 0;  // numbers used by earlier log clients
+  uint64_t last_barrier_ = 0;     // the highest number given out or answered
+  bool damaged_ = false;          // so the copy, if it is still open, is about to be closed
+  bool paused_ = false;           // entries
+  Position checkpoint_wanted_ = 0;
+  keyspace::Version observed_ = 0;  // the last operation that an earlier copy applied
+  Task on_stopped_;
+  std::vector<uint64_t> lost_;  // tickets submitted while there was no log to send them to
+
+  enum class Replacing : uint8_t { kNo, kAwaitingBarrier, kSeeking, kTryingLog };
+  Replacing replacing_ = Replacing::kNo;
+  bool log_is_trimmed_ = false;
+  std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
+  std::optional<Seeker> seeker_;
+  std::unique_ptr<io::Worker> salvager_;
+
+  feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
+  Position announced_position_ = 0;
+  size_t bytes_since_fit_ = 0;
+  size_t memory_in_use_ = 0;
+  size_t unseen_bytes_ = 0;
+  uint64_t disk_in_use_ = 0;
+  uint64_t leases_lost_ = 0;
+  uint64_t repairs_ = 0;
+  uint64_t snapshots_installed_ = 0;
+  uint64_t snapshot_bytes_ = 0;
+
+  std::unique_ptr<io::Alarm> ticker_;
+  std::unique_ptr<io::Alarm> rejoiner_;
+  std::unique_ptr<io::Alarm> stepper_;
+  void (Node::*next_step_)() = nullptr;
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,278 @@
+// Whole nodes in a simulated cluster: audits, repairs, and joining again.
+#include "node/member/node.h"
+
+#include <gmock/gmock.h>
+
+#include "common/base/logging.h"
+#include "sim/cluster/connection.h"
+#include "testing/recorder.h"
+
+namespace lockstep::node {
+namespace {
+
+uint64_t seed_with_three_nodes_and_a_long_log() {
+  for (uint64_t seed = 1;; ++seed) {
+    sim::World world(seed);
+    sim::Cluster cluster(world);
+    if (cluster.nodes().size() == 3 && cluster.replicas()[0].replica()->standing(false).retain_bytes >= 4 * kMiB)
+      return seed;
+  }
+}
+
+class ThreeNodes : public ::testing::Test {
+ protected:
+  static void SetUpTestSuite() { set_least_severity(Severity::kFatal); }
+  void SetUp() override { ASSERT_TRUE(heals()); }
+  void TearDown() override { EXPECT_EQ(verdict.text(), ""); }
+
+  bool heals() {
+    return world.run_until([&] { return cluster.healthy(); }, 15s);
+  }
+  Bytes ask(size_t node, const sim::Words& words) {  // the reply's text, or that of its last item
+    sim::Connection connection(cluster, verdict, node);
+    Bytes text;
+    connection.send(words, [&](const sim::Answer& answer) {
+      text = answer.is(resp::Type::kArray) ? answer.value.items.back().text : answer.value.text;
+    });
+    world.run_until([&] { return connection.idle(); }, 10s);
+    return text;
+  }
+  Bytes get(size_t node, const Bytes& key) { return ask(node, {"STRICT", "GET", key}); }
+
+  void write_past_the_logs_start() {
+    for (int key = 0; key < 100; ++key) {
+      ask(1, {"SET", fmt::format("filler{}", key), Bytes(100 * kKiB, 'f')});
+      world.run_for(50ms);
+    }
+  }
+
+  void expect_repair_of(size_t wrong) {
+    sim::Member& member = cluster.node(wrong);
+    ASSERT_TRUE(world.run_until([&] { return member.node()->state() == feed::NodeState::kDiverged; }, 10s));
+    EXPECT_EQ(member.node()->refusal(), machine::Refusal::kLoading);
+    ASSERT_TRUE(heals());
+    const uint64_t agreed = member.figure("audits_agreed");
+    world.run_for(5s);
+    EXPECT_GT(member.figure("audits_agreed"), agreed);
+    for (size_t node = 0; node < 3; ++node) EXPECT_EQ(cluster.node(node).figure("repairs"), node == wrong ? 1 : 0);
+  }
+
+  // Flips a bit of the key's cached value on a node that has it in memory, and returns which.
+  size_t flip_in_memory(const Bytes& key) {
+    for (size_t node = 0;; ++node) {
+      get(node, key);
+      const machine::Machine& machine = *cluster.node(node).node()->machine();
+      const cache::Item* item = machine.cache().peek(store::Key::of(machine.state().catalog.databases[0].keys, key));
+      if (item == nullptr) continue;
+      const_cast<char&>(item->value().back()) ^= 1;  // NOLINT(cppcoreguidelines-pro-type-const-cast)
+      return node;
+    }
+  }
+
+  sim::World world{seed_with_three_nodes_and_a_long_log()};
+  sim::Verdict verdict{world};
+  sim::Cluster cluster{world};
+};
+
+// While an entry waits for the replicas' disks, barriers give its time and not the present.
+TEST_F(ThreeNodes, AKeyThatExpiresDuringASlowSyncDoesNotComeBack) {
+  const auto set_sync = [&](Duration time) {
+    for (sim::Member& replica : cluster.replicas()) replica.machine.disk().timing().sync = {time, time};
+  };
+  ASSERT_EQ(ask(1, {"SET", "session", "x", "PX", "1000"}), "OK");
+  sim::Connection writer(cluster, verdict, 1);
+  set_sync(1400ms);
+  writer.send({"INCR", "other"});
+  world.run_for(1100ms);
+  set_sync(1ms);
+  sim::Connection later_writer(cluster, verdict, 2);
+  later_writer.send({"INCR", "other"});
+  world.run_for(250ms);
+  for (sim::Member& member : cluster.replicas()) world.network().stall(member.machine.name(), "node0", 500ms);
+  world.run_for(150ms);
+  ASSERT_EQ(ask(1, {"GET", "session"}), "");
+  EXPECT_EQ(ask(0, {"GET", "session"}), "");
+}
+
+TEST_F(ThreeNodes, ARestartedOneGivesNoPositionFromBeforeAWriteThatItAcknowledged) {
+  ask(0, {"SET", "key", "value"});
+  const int64_t written = std::stoll(ask(0, {"LOCKSTEP", "POSITION"}));
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  world.run_for(2s);
+  EXPECT_GE(std::stoll(ask(0, {"LOCKSTEP", "POSITION"})), written) << "being cut off takes nothing back";
+  cluster.node(0).crash(true);
+  cluster.node(0).start();
+  EXPECT_THAT(ask(0, {"LOCKSTEP", "POSITION"}), ::testing::StartsWith("LOADING"));
+}
+
+TEST_F(ThreeNodes, OneThatLostItsDiskServesOnlyOnceItHasCheckpointedAsFarAsBefore) {
+  sim::Member& member = cluster.node(0);
+  for (const sim::DiskImage& disk : {member.machine.disk().copy(), sim::DiskImage()}) {
+    ask(0, {"INCR", "gold"});
+    const Position written = member.node()->applied();
+    ASSERT_TRUE(world.run_until([&] { return member.checkpoint() >= written; }, 5s));
+    world.run_for(300ms);  // for the log to hear of it
+    member.lose_disk(false, disk);
+    member.start();
+    ASSERT_TRUE(heals());
+    EXPECT_GE(member.checkpoint(), written);
+  }
+}
+
+TEST_F(ThreeNodes, ANewOneCountsForTrimmingBeforeItServes) {
+  write_past_the_logs_start();
+  sim::Member& member = cluster.node(2);
+  member.lose_disk(false);
+  std::optional<Status> removed;
+  cluster.admin().command(log::RemoveNode{"node2:7000"}, [](View) {}, [&](const Status& status) { removed = status; });
+  ASSERT_TRUE(world.run_until([&] { return removed.has_value(); }, 5s) && removed->ok());
+  for (sim::Member& replica : cluster.replicas()) replica.machine.disk().timing().sync = {300ms, 300ms};
+  member.start();
+  ASSERT_TRUE(heals());
+  const raft::State& leader = *cluster.leader()->consensus();
+  EXPECT_TRUE(leader.log.committed().find_seat("node2:7000")->holder);
+  EXPECT_GE(member.checkpoint(), leader.trimmable);
+}
+
+TEST_F(ThreeNodes, AnAdminLearnsHowMuchIsStoredFromTheFirstThatAnswers) {
+  ask(1, {"SET", "gold", "105"});
+  cluster.node(0).pause();
+  std::optional<log::Room> room;
+  cluster.admin().ask_room({"node0:7000", "node1:7000"}, [&](std::optional<log::Room> said) { room = said; });
+  ASSERT_TRUE(world.run_until([&] { return room.has_value(); }, 2s));
+  EXPECT_EQ(room->stored_bytes, cluster.node(1).figure("stored_bytes"));
+  EXPECT_EQ(room->limit_bytes, cluster.node(1).figure("stored_limit_bytes"));
+}
+
+TEST_F(ThreeNodes, OneThatMissedAWriteIsFoundAndRepaired) {
+  world.run_for(100ms);  // so that no node's proposal to upgrade takes the place that is skipped
+  ask(1, {"SET", "gold", "old"});
+  get(0, "gold");
+  Node& node = *cluster.node(0).node();
+  node.machine()->applier().skip({{node.applied() + 1, 0}});
+  ask(1, {"SET", "gold", "new"});
+  ASSERT_EQ(get(0, "gold"), "old");
+  expect_repair_of(0);
+  EXPECT_EQ(get(0, "gold"), "new");
+}
+
+TEST_F(ThreeNodes, AFlippedBitInARecordThatIsNotYetOnDiskIsFoundAndRepaired) {
+  ask(1, {"SET", "gold", "value"});
+  const size_t wrong = flip_in_memory("gold");
+  expect_repair_of(wrong);
+  EXPECT_EQ(get(wrong, "gold"), "value");
+}
+
+TEST_F(ThreeNodes, AFlippedBitInARecordThatIsAlsoOnDiskIsFoundAndRepaired) {
+  ask(1, {"SET", "gold", "value"});
+  world.run_for(5s);
+  const size_t wrong = flip_in_memory("gold");
+  expect_repair_of(wrong);
+  EXPECT_EQ(get(wrong, "gold"), "value");
+}
+
+TEST_F(ThreeNodes, BothPeersGiveToOneThatFellOffTheLogWhileWritesGoOn) {
+  cluster.node(0).crash(false);
+  write_past_the_logs_start();
+  cluster.node(0).start();
+  for (int write = 0; write < 1000; ++write) ask(1, {"INCR", "counter"});
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "counter"), "1000");
+  for (const size_t peer : {1, 2}) EXPECT_GT(cluster.node(peer).figure("snapshot_bytes_sent"), kMiB);
+}
+
+TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
+  sim::Member& member = cluster.node(0);
+  sim::Disk& disk = member.machine.disk();
+  ask(1, {"SET", "gold", "value"});
+  world.run_for(5s);
+  member.crash(false);
+  for (const Bytes& path : disk.paths()) {
+    if (path.starts_with("data/store/") && path.find("manifest") == Bytes::npos) disk.flip_bit(path, 8);
+  }
+  write_past_the_logs_start();
+  member.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "value");
+  EXPECT_EQ(member.figure("repairs"), 1);
+  EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);
+}
+
+TEST_F(ThreeNodes, WhenAllAreMarkedWrongAnOperatorCanChooseOne) {
+  ask(1, {"SET", "gold", "value"});
+  write_past_the_logs_start();
+  for (sim::Member& member : cluster.nodes()) {
+    member.crash(false);
+    ASSERT_TRUE(Identity{.health = Identity::Health::kDrifted}.write(member.machine.disk(), "data").ok());
+    member.start();
+  }
+  ASSERT_FALSE(heals());
+  cluster.node(0).crash(false);
+  ASSERT_TRUE(cluster.node(0).machine.disk().remove("data/node").ok());
+  cluster.node(0).start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(2, "gold"), "value");
+}
+
+TEST_F(ThreeNodes, AStrictReadStillWaitsForTheLogAfterItsNodeHasJoinedAgain) {
+  ask(1, {"SET", "gold", "old"});
+  world.run_for(10s);
+  const feed::Incarnation first = cluster.node(0).node()->incarnation();
+  world.network().isolate("node0");
+  world.run_for(6min);
+  world.network().heal();
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy() && cluster.node(0).node()->incarnation() > first; }, 15s));
+
+  for (sim::Member& replica : cluster.replicas()) world.network().stall(replica.machine.name(), "node0", 300ms);
+  ask(1, {"SET", "gold", "new"});
+  EXPECT_EQ(get(0, "gold"), "new");
+}
+
+TEST_F(ThreeNodes, EntriesThatAreAppliedAgainAreNotPublishedAgain) {
+  testing::SocketRecorder subscriber(cluster.clients().network.connect(cluster.client_address(0)));
+  subscriber.socket->output() += "SUBSCRIBE news\r\n";
+  world.run_for(10ms);
+  ask(0, {"PUBLISH", "news", "first"});
+  cluster.node(0).pause();
+  world.run_for(6min);
+  ask(1, {"PUBLISH", "news", "second"});
+  cluster.node(0).resume();
+  ASSERT_TRUE(heals());
+  world.run_for(1s);
+  EXPECT_THAT(subscriber.received, ::testing::HasSubstr("second"));
+  EXPECT_EQ(subscriber.received.find("first"), subscriber.received.rfind("first"));
+}
+
+TEST_F(ThreeNodes, OneThatSkipsEntriesClosesItsSubscribers) {
+  testing::SocketRecorder subscriber(cluster.clients().network.connect(cluster.client_address(0)));
+  subscriber.socket->output() += "SUBSCRIBE news\r\n";
+  ASSERT_TRUE(world.run_until([&] { return subscriber.received.ends_with(":1\r\n"); }, 1s)) << subscriber.received;
+  cluster.node(0).pause();
+  write_past_the_logs_start();
+  write_past_the_logs_start();
+  cluster.node(0).resume();
+  ASSERT_TRUE(heals());
+  ASSERT_EQ(cluster.node(0).figure("snapshots_installed"), 1);
+  EXPECT_TRUE(world.run_until([&] { return !subscriber.closings.empty(); }, 1s));
+}
+
+TEST_F(ThreeNodes, DigestsOfPositionsFarAheadDoNotKeepOthersOut) {
+  for (Position ahead = 1'000'000; ahead < 1'000'100; ++ahead) cluster.node(0).node()->digest(ahead, [](auto) {});
+  EXPECT_EQ(ask(0, {"LOCKSTEP", "DIGEST"}), ask(1, {"LOCKSTEP", "DIGEST"}));
+}
+
+TEST_F(ThreeNodes, OneThatIsStoppingStopsThoughItsCopyIsFoundWrongMeanwhile) {
+  ask(1, {"SET", "gold", "value"});
+  const sim::Member& member = cluster.node(flip_in_memory("gold"));
+  bool stopped = false;
+  // Each checkpoint is followed by another, so one is under way when the audit ends the copy.
+  std::function<void()> stop = [&] {
+    stopped = member.node()->state() == feed::NodeState::kDiverged;
+    if (!stopped) member.node()->stop([&] { stop(); });
+  };
+  stop();
+  EXPECT_TRUE(world.run_until([&] { return stopped; }, 10s));
+}
+
+}  // namespace
+}  // namespace lockstep::node

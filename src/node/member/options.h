@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "log/feed/log_client.h"
+#include "node/machine/applier.h"
+
+namespace lockstep::node {
+
+struct Options {
+  Bytes directory;
+  std::vector<Bytes> replicas;
+  feed::Member self;  // with the size of its disk
+  uint64_t memory_bytes = 256 * kMiB;
+  uint64_t cache_bytes_max = 0;  // 0: whatever the memory leaves
+  Duration read_delay{0};
+  Duration audit_interval = 10s;  // every member makes a checkpoint then, too
+  std::set<machine::Spot> skipped;
+
+  // All the memory that the process is charged for. Without it, `memory_bytes` bounds just the cache and the store.
+  std::function<size_t(size_t wanted_bytes)> memory_in_use;
+  bool (*allocated_much)() = nullptr;  // says when to measure again
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,48 @@
+// Fetches until the local store holds a peer's checkpoint: from several donors together, and when none takes a share,
+// from one after another.
+#pragma once
+
+#include "log/feed/log_client.h"
+#include "node/storage/catchup/fetch.h"
+
+namespace lockstep::node {
+
+class Seeker {
+ public:
+  enum class Result : uint8_t {
+    kInstalled,
+    kStoreDamaged,  // it goes on, and the store must be salvaged before it is next opened
+    kNoDonor,       // none has made an offer for a while; it goes on
+  };
+
+  // `tell` must not destroy this.
+  Seeker(io::Loop& loop, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self, Position at_least,
+         Callback<UnixMs()> log_time, catchup::Fetch::OpenStore open_store, Callback<void(Result)> tell);
+
+  uint64_t bytes_received() const { return bytes_received_ + (fetch_ ? fetch_->bytes_received() : 0); }
+
+ private:
+  void try_next();
+  void fetched(const Status& status);
+  void check_patience();
+
+  io::Loop& loop_;
+  wire::Endpoint& endpoint_;
+  feed::LogClient& log_;
+  feed::Member self_;
+  Position at_least_;
+  Callback<UnixMs()> log_time_;
+  catchup::Fetch::OpenStore open_store_;
+  Callback<void(Result)> tell_;
+
+  std::shared_ptr<Seeker*> alive_ = std::make_shared<Seeker*>(this);
+  std::deque<Bytes> donors_;
+  std::deque<Bytes> asked_;
+  bool tried_together_ = false;
+  uint64_t bytes_received_ = 0;
+  std::optional<catchup::Fetch> fetch_;
+  std::unique_ptr<io::Alarm> retry_;
+  std::unique_ptr<io::Alarm> patience_;
+};
+
+}  // namespace lockstep::node

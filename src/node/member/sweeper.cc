@@ -1,0 +1,58 @@
+#include "node/member/sweeper.h"
+
+namespace lockstep::node {
+namespace {
+
+// Keys that expire close together share a sweep. While more are overdue, sweeps follow each other without a pause.
+constexpr UnixMs kGapMs = 20;
+constexpr UnixMs kWaitMsMax = 3'600'000;
+constexpr UnixMs kLookAheadMs = 50;    // more keys come due while it reads and proposes
+constexpr Duration kWarmSpan = 100ms;  // between dry runs, while they find nothing cold
+
+}  // namespace
+
+Sweeper::Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose)
+    : ground_(ground),
+      log_time_(std::move(log_time)),
+      chore_(ground.env.loop, std::move(propose)),
+      reader_(ground.env.loop.alarm([this] { read(); })) {}
+
+void Sweeper::schedule() {
+  const std::optional<UnixMs> due = keyspace::next_sweep(ground_.state.catalog);
+  if (!due || due == next_ || log_time_() == 0) return;
+  next_ = due;
+  const UnixMs at = *due <= last_ ? 0 : std::max(*due, last_ + kGapMs);
+  if (!run_) reader_->after(std::chrono::milliseconds(std::clamp<UnixMs>(at - log_time_(), 0, kWaitMsMax)));
+}
+
+void Sweeper::on_swept(bool by_this_node) {
+  chore_.done(by_this_node);
+  next_.reset();
+  last_ = ground_.state.time;
+  reader_->cancel();
+  run_.reset();
+}
+
+// If sweeps have lately been cold, a second sweep beside the one that is coming would meet keys that nobody has read.
+void Sweeper::sweep_now_if_due() {
+  const std::optional<UnixMs> due = keyspace::next_sweep(ground_.state.catalog);
+  if (due && *due <= log_time_() && !cold_) chore_.try_now();
+}
+
+void Sweeper::read() {
+  const Instant now = ground_.env.loop.now();
+  if (!run_ && (cold_ || now >= tried_at_ + kWarmSpan)) {
+    run_.emplace(ground_, [this] { reader_->this_turn(); });
+    run_time_ = log_time_() + kLookAheadMs;
+    tried_at_ = now;
+  }
+  if (run_) {
+    const cache::Hold& hold = run_->hold();
+    if (!hold.waiting() && !hold.is_stubborn()) run_->run(ground_.runner, nullptr, {.now = run_time_});
+    cold_ = hold.waits() > 0;
+    if (hold.waiting()) return;
+  }
+  chore_.due_in(0us, ground_.state.roster.seats().size());
+}
+
+}  // namespace lockstep::node

@@ -1,0 +1,37 @@
+// Proposes sweeps when they are due, and reads their keys first, so that writes do not wait behind a sweep for the
+// disk.
+//
+// Every node knows when the next sweep is due and what it will meet, so all read at the same time without a word.
+#pragma once
+
+#include "node/machine/dry_run.h"
+#include "node/member/chore.h"
+
+namespace lockstep::node {
+
+class Sweeper {
+ public:
+  // `log_time` gives 0 while it is unknown. `propose` is as for a Chore.
+  Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose);
+
+  void schedule();  // after anything has been applied
+  void on_swept(bool by_this_node);
+  void sweep_now_if_due();
+
+ private:
+  void read();
+
+  machine::DryRun::Ground ground_;
+  Callback<UnixMs()> log_time_;
+  Chore chore_;
+  std::unique_ptr<io::Alarm> reader_;
+  std::optional<UnixMs> next_;  // as last scheduled
+  UnixMs last_ = 0;
+
+  std::optional<machine::DryRun> run_;  // of the next sweep
+  UnixMs run_time_ = 0;
+  Instant tried_at_;
+  bool cold_ = false;  // the last one that was run dry
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,166 @@
+#include "node/monitor/pages.h"
+
+#include <array>
+#include <ctime>
+#include <functional>
+
+namespace lockstep::monitor {
+namespace {
+
+constexpr int kUnavailable = 503;
+constexpr std::array kStates{feed::NodeState::kCatchingUp, feed::NodeState::kServing, feed::NodeState::kCutOff,
+                             feed::NodeState::kDiverged};
+
+double seconds(uint64_t micros) { return static_cast<double>(micros) / 1e6; }
+
+class Metrics {
+ public:
+  explicit Metrics(View prefix) : prefix_(prefix) {
+    gauge("version", 1, fmt::format("{{version=\"{}\"}}", LOCKSTEP_VERSION));
+    counter("cpu_seconds", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  }
+
+  void gauge(View name, auto value, View labels = {}) { add(name, "gauge", labels, +value); }
+  void counter(View name, auto value, View labels = {}) {
+    add(fmt::format("{}_total", name), "counter", labels, value);
+  }
+  void histogram(View name, const server::Tally& tally) {
+    text_ += fmt::format("# TYPE {}_{} histogram\n", prefix_, name);
+    uint64_t count = 0;
+    for (size_t bucket = 0; bucket < tally.buckets.size(); ++bucket) {
+      const bool last = bucket + 1 == tally.buckets.size();
+      const Bytes bound = last ? "+Inf" : fmt::format("{}", seconds(server::Tally::bound_us(bucket)));
+      text_ += fmt::format("{}_{}_bucket{{le=\"{}\"}} {}\n", prefix_, name, bound, count += tally.buckets[bucket]);
+    }
+    text_ += fmt::format("{0}_{1}_sum {2}\n{0}_{1}_count {3}\n", prefix_, name, seconds(tally.total_us), count);
+  }
+  Page page() { return {.text = std::move(text_)}; }
+
+ private:
+  void add(View name, View type, View labels, auto value) {
+    if (std::exchange(last_name_, name) != name) text_ += fmt::format("# TYPE {}_{} {}\n", prefix_, name, type);
+    text_ += fmt::format("{}_{}{} {}\n", prefix_, name, labels, value);
+  }
+
+  View prefix_;
+  Bytes last_name_;
+  Bytes text_;
+};
+
+void add_commands(Metrics& metrics, const server::Server& server) {
+  using server::Tally;
+  const auto tallies = server.tallies();
+  const auto by_command = [&](View name, auto figure) {
+    for (const auto& [command, tally] : tallies) {
+      metrics.counter(name, std::invoke(figure, tally), fmt::format("{{command=\"{}\"}}", command->name));
+    }
+  };
+  by_command("command_calls", &Tally::calls);
+  by_command("command_rejections", &Tally::rejected);
+  by_command("command_failures", &Tally::failed);
+  by_command("command_seconds", [](const Tally& tally) { return seconds(tally.total_us); });
+
+  Tally reads;
+  Tally writes;
+  for (const auto& [command, tally] : tallies) {
+    if (command->has(commands::kBlocking)) continue;
+    if (command->has(commands::kWrite) || command->name == "exec") {
+      writes += tally;
+    } else if (command->has(commands::kRead)) {
+      reads += tally;
+    }
+  }
+  metrics.histogram("read_seconds", reads);
+  metrics.histogram("write_seconds", writes);
+}
+
+void add_contents(Metrics& metrics, const machine::Backend& node, std::span<const machine::Figure> figures) {
+  const auto by_database = [&](View name, uint64_t machine::DatabaseSize::* count) {
+    for (int database = 0; database < keyspace::kDatabases; ++database) {
+      const machine::DatabaseSize size = node.database_size(database);
+      if (database == 0 || size.keys > 0) metrics.gauge(name, size.*count, fmt::format("{{db=\"{}\"}}", database));
+    }
+  };
+  by_database("keys", &machine::DatabaseSize::keys);
+  by_database("expiring_keys", &machine::DatabaseSize::deadlines);
+  const auto stored = std::ranges::find(figures, "stored_bytes", &machine::Figure::name);
+  const auto limit = std::ranges::find(figures, "stored_limit_bytes", &machine::Figure::name);
+  if (stored == figures.end() || limit == figures.end()) return;  // while it replaces its copy
+  metrics.gauge("fullness_ratio", static_cast<double>(stored->value) / static_cast<double>(limit->value));
+}
+
+Page node_metrics(machine::Backend& node, const server::Server& server) {
+  Metrics metrics("lockstep_node");
+  const feed::NodeState now = node.state();
+  for (const feed::NodeState state : kStates) {
+    metrics.gauge("state", state == now, fmt::format("{{state=\"{}\"}}", feed::name_of(state)));
+  }
+  metrics.gauge("applied_position", node.applied());
+  add_commands(metrics, server);
+  const std::vector<machine::Figure> nodes_figures = node.figures();
+  add_contents(metrics, node, nodes_figures);
+  for (const std::vector<machine::Figure>& figures : {nodes_figures, server.figures()}) {
+    for (const machine::Figure& figure : figures) {
+      const View name = figure.name.substr(figure.name.starts_with("total_") ? View("total_").size() : 0);
+      figure.counter ? metrics.counter(name, figure.value) : metrics.gauge(name, figure.value);
+    }
+  }
+  return metrics.page();
+}
+
+View trouble_of(const log::Standing& standing) {
+  if (standing.cluster == 0) return "empty";
+  if (!standing.trusted) return "recovering";
+  return standing.leader.empty() ? "no leader" : "";
+}
+
+Page replica_metrics(const log::Standing& standing) {
+  Metrics metrics("lockstep_log");
+  metrics.gauge("ready", trouble_of(standing).empty());
+  metrics.gauge("leads", standing.leads());
+  metrics.gauge("replicas", standing.replicas.size());
+  metrics.gauge("first_position", standing.first);
+  metrics.gauge("commit_position", standing.commit);
+  metrics.gauge("bytes", standing.log_bytes);
+  metrics.gauge("retain_bytes", standing.retain_bytes);
+  metrics.gauge("full", standing.full);
+  metrics.gauge("wall_clock_seconds", static_cast<double>(standing.wall_time) / 1000);
+
+  const log::Counters& counters = standing.counters;
+  metrics.counter("terms_led", counters.terms_led);
+  metrics.counter("proposals", counters.proposals);
+  metrics.counter("entries_written", counters.entries_written);
+  metrics.counter("bytes_written", counters.bytes_written);
+  metrics.counter("syncs", counters.syncs);
+  metrics.counter("disk_reads", counters.disk_reads);
+  metrics.counter("bytes_replicated", counters.bytes_replicated);
+  metrics.counter("trims", counters.trims);
+  return metrics.page();
+}
+
+}  // namespace
+
+HttpServer::Pages node_pages(machine::Backend& node, const server::Server& server, const bool& stopping) {
+  HttpServer::Pages pages;
+  pages["/metrics"] = [&] { return node_metrics(node, server); };
+  pages["/ready"] = [&]() -> Page {
+    if (stopping) return {kUnavailable, "stopping\n"};
+    const feed::NodeState state = node.state();
+    if (state == feed::NodeState::kServing) return {.text = "ready\n"};
+    return {kUnavailable, fmt::format("{}\n", feed::name_of(state))};
+  };
+  return pages;
+}
+
+HttpServer::Pages replica_pages(log::Replica& replica) {
+  HttpServer::Pages pages;
+  pages["/metrics"] = [&] { return replica_metrics(replica.standing(false)); };
+  pages["/ready"] = [&]() -> Page {
+    const View trouble = trouble_of(replica.standing(false));
+    if (trouble.empty()) return {.text = "ready\n"};
+    return {kUnavailable, fmt::format("{}\n", trouble)};
+  };
+  return pages;
+}
+
+}  // namespace lockstep::monitor

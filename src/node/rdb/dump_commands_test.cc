@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include "node/rdb/reader.h"
+#include "node/rdb/writer.h"
+#include "node/resp/reply_parser.h"
+#include "testing/session.h"
+
+namespace lockstep::rdb {
+namespace {
+
+using ::testing::StartsWith;
+
+class Dump : public ::testing::TestWithParam<bool> {
+ protected:
+  Bytes payload(std::initializer_list<View> command) {
+    const Bytes reply = redis.raw(command);
+    View rest = reply;
+    resp::Token token;
+    resp::next_token(rest, token);
+    return Bytes(token.text);
+  }
+
+  void expect_round_trip(View fill, const std::vector<Bytes>& show) {
+    redis("FLUSHALL");
+    ASSERT_EQ(redis({"EVAL", fill, "0"}), "nil");
+    const Bytes before = redis(show);
+    const Bytes dumped = payload({"DUMP", "k"});
+    EXPECT_EQ(redis({"RESTORE", "k", "0", dumped, "REPLACE"}), "OK");
+    EXPECT_EQ(redis(show), before) << fill;
+  }
+
+  testing::Session redis{{.all_cold = GetParam()}};
+};
+INSTANTIATE_TEST_SUITE_P(HotAndCold, Dump, ::testing::Bool());
+
+TEST_P(Dump, EveryTypeComesBackSmallOrLarge) {
+  for (const int size : {1, 3000}) {
+    const auto fill = [&](View command) { return fmt::format("for i = 1, {} do redis.call({}) end", size, command); };
+    expect_round_trip(fill("'APPEND', 'k', i"), {"GET", "k"});
+    expect_round_trip(fill("'RPUSH', 'k', -i"), {"LRANGE", "k", "0", "-1"});
+    expect_round_trip(fill("'SADD', 'k', 'm' .. i"), {"SMEMBERS", "k"});
+    expect_round_trip(fill("'HSET', 'k', i, ('v'):rep(i % 90)"), {"HGETALL", "k"});
+    expect_round_trip(fill("'ZADD', 'k', 1 / (i - 2), i"), {"ZRANGE", "k", "0", "-1", "WITHSCORES"});
+    expect_round_trip(fill("'XADD', 'k', i * 1000 .. '-' .. i % 7, 'f' .. i % 2, i") +
+                          " redis.call('XGROUP', 'CREATE', 'k', 'g', 0)"
+                          " redis.call('XREADGROUP', 'GROUP', 'g', 'c', 'COUNT', 500, 'STREAMS', 'k', '>')"
+                          " redis.call('XGROUP', 'CREATECONSUMER', 'k', 'g', 'idle') redis.call('XDEL', 'k', '1000-1')",
+                      {"XINFO", "STREAM", "k", "FULL", "COUNT", "0"});
+  }
+}
+
+TEST_P(Dump, RestoreSetsDeadlinesAndRefusesWhatItShould) {
+  redis("SET k v");
+  const Bytes dumped = payload({"DUMP", "k"});
+  EXPECT_EQ(redis("DUMP none"), "nil");
+  EXPECT_THAT(redis({"RESTORE", "k", "0", dumped}), StartsWith("-BUSYKEY"));
+  EXPECT_EQ(redis({"RESTORE", "a", "5000", dumped, "IDLETIME", "3"}), "OK");
+  EXPECT_EQ(redis("PTTL a"), "5000");
+  EXPECT_EQ(redis({"RESTORE", "a", "1", dumped, "ABSTTL", "REPLACE"}), "OK");
+  EXPECT_EQ(redis("EXISTS a"), "0");
+  EXPECT_EQ(redis({"RESTORE", "a", "-1", dumped}), "-ERR Invalid TTL value, must be >= 0");
+  EXPECT_EQ(redis({"RESTORE", "a", "0", "x" + dumped}), "-ERR DUMP payload version or checksum are wrong");
+}
+
+Bytes set_of(std::initializer_list<View> members) {
+  Writer writer(kRedis70Version);
+  writer.begin(Type::kSet);
+  for (const View member : members) writer.element(member, {});
+  writer.end();
+  return writer.take_payload();
+}
+
+TEST_P(Dump, ABadPayloadLeavesTheOldValue) {
+  redis("SET k old");
+  EXPECT_EQ(redis({"RESTORE", "k", "0", set_of({"a", "a"}), "REPLACE"}), "-ERR Bad data format");
+  EXPECT_EQ(redis({"RESTORE", "k", "0", set_of({}), "REPLACE"}), "-ERR Bad data format");
+  EXPECT_EQ(redis("GET k"), R"("old")");
+}
+
+TEST_P(Dump, ExtendAddsAPiece) {
+  EXPECT_EQ(redis({"LOCKSTEP", "EXTEND", "k", set_of({"a"})}), "-ERR no such key");
+  redis({"RESTORE", "k", "9000", set_of({"a"})});
+  EXPECT_EQ(redis({"LOCKSTEP", "EXTEND", "k", set_of({"b"})}), "OK");
+  EXPECT_EQ(redis("SMEMBERS k"), R"(["a", "b"])");
+  EXPECT_EQ(redis("PTTL k"), "9000");
+  redis("LPUSH list a");
+  EXPECT_THAT(redis({"LOCKSTEP", "EXTEND", "list", set_of({"b"})}), StartsWith("-WRONGTYPE"));
+}
+
+TEST_P(Dump, LibrariesComeBackByEachPolicy) {
+  redis({"FUNCTION", "LOAD", "#!lua name=one\nredis.register_function('f', function() return 1 end)"});
+  const Bytes dumped = payload({"FUNCTION", "DUMP"});
+  EXPECT_EQ(redis({"FUNCTION", "RESTORE", dumped}), "-ERR Library one already exists");
+  redis({"FUNCTION", "LOAD", "#!lua name=two\nredis.register_function('g', function() return 2 end)"});
+  EXPECT_EQ(redis({"FUNCTION", "RESTORE", dumped, "REPLACE"}), "OK");
+  EXPECT_EQ(redis("FCALL g 0"), "2");
+  EXPECT_EQ(redis({"FUNCTION", "RESTORE", dumped, "FLUSH"}), "OK");
+  EXPECT_EQ(redis("FCALL g 0"), "-ERR Function not found");
+  EXPECT_EQ(redis("FCALL f 0"), "1");
+}
+
+}  // namespace
+}  // namespace lockstep::rdb

@@ -1,0 +1,43 @@
+// The numbers and strings of an RDB file or payload. Safe on any input: each call may throw Malformed.
+#pragma once
+
+#include "common/base/codec.h"
+#include "node/rdb/format.h"
+
+namespace lockstep::rdb {
+
+class Input {
+ public:
+  // Compressed strings may come to `expanded_bytes_max` in all; past that it throws OverWorkLimit.
+  Input(View bytes, uint64_t expanded_bytes_max);
+  // `next` gives the next part of the `size` bytes, which lasts until its next call.
+  Input(uint64_t size, Callback<View()> next);
+
+  View raw(size_t size);  // lasts until the next call
+  template <typename T>
+  T fixed() {
+    return load<T>(raw(sizeof(T)).data());
+  }
+  uint64_t length();
+  View string(Bytes& storage);           // replaces what `storage` holds, and gives that
+  void count_expansion(uint64_t bytes);  // for memory that the caller makes of little input
+
+  uint64_t offset() const { return size_ - left_; }
+  uint64_t left() const { return left_; }
+  uint64_t checksum();  // of all before `offset`, when the input comes in parts
+
+ private:
+  uint64_t length_from(uint8_t first);
+  void expand(Bytes& out);
+
+  Callback<View()> next_;
+  View part_;
+  size_t used_ = 0;  // of the part
+  uint64_t size_;
+  uint64_t left_;
+  uint64_t expanded_bytes_left_ = UINT64_MAX;
+  Bytes joined_;  // what straddles parts
+  Checksum checksum_;
+};
+
+}  // namespace lockstep::rdb

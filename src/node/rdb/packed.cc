@@ -1,0 +1,157 @@
+#include "node/rdb/packed.h"
+
+#include "common/base/codec.h"
+#include "common/base/numbers.h"
+#include "node/rdb/format.h"
+
+namespace lockstep::rdb {
+namespace {
+
+using Visit = Visitor<void(View item)>;
+
+constexpr uint8_t kEnd = 0xff;
+constexpr uint8_t kLongForm = 0xfe;          // of a length in a ziplist or zipmap: four bytes follow
+constexpr uint16_t kUncounted = UINT16_MAX;  // in place of a count that is too large
+
+void expect(bool condition) {
+  if (!condition) throw Malformed{"a packed collection is damaged"};
+}
+
+void visit_number(Decoder& in, size_t bytes, Visit visit) {
+  uint64_t bits = 0;
+  in.raw(bytes).copy(reinterpret_cast<char*>(&bits), bytes);
+  const size_t unused = 64 - 8 * bytes;
+  visit(IntegerText(static_cast<int64_t>(bits << unused) >> unused).view());
+}
+
+// Each item of a listpack ends with its own size, for walking backward.
+size_t trailer_bytes(size_t item_bytes) {
+  constexpr std::array<size_t, 4> kLargest = {127, 16382, 2097150, 268435454};
+  return 1 + std::ranges::count_if(kLargest, [&](size_t largest) { return item_bytes > largest; });
+}
+
+void listpack_item(uint8_t first, Decoder& in, Visit visit) {
+  const size_t before = in.rest().size() + 1;
+  if (first < 0x80) {
+    visit(IntegerText(first).view());
+  } else if (first < 0xc0) {
+    visit(in.raw(first & 0x3f));
+  } else if (first < 0xe0) {
+    const int bits = (first & 0x1f) << 8 | in.fixed<uint8_t>();
+    visit(IntegerText(bits < 0x1000 ? bits : bits - 0x2000).view());
+  } else if (first < 0xf0) {
+    visit(in.raw((first & 0x0f) << 8 | in.fixed<uint8_t>()));
+  } else if (first == 0xf0) {
+    visit(in.raw(in.fixed<uint32_t>()));
+  } else {
+    expect(first <= 0xf4);
+    visit_number(in, first == 0xf4 ? 8 : first - 0xf1 + 2, visit);
+  }
+  in.raw(trailer_bytes(before - in.rest().size()));
+}
+
+void ziplist_item(uint8_t previous_size, Decoder& in, Visit visit) {
+  constexpr View kNumberForms = "\xfe\xc0\xf0\xd0";  // of one to four bytes
+  if (previous_size == kLongForm) in.raw(4);
+  const auto first = in.fixed<uint8_t>();
+  if (first < 0x40) {
+    visit(in.raw(first));
+  } else if (first < 0x80) {
+    visit(in.raw((first & 0x3f) << 8 | in.fixed<uint8_t>()));
+  } else if (first < 0xc0) {
+    visit(in.raw(__builtin_bswap32(in.fixed<uint32_t>())));
+  } else if (first > 0xf0 && first < 0xfe) {
+    visit(IntegerText(first - 0xf1).view());
+  } else {
+    const size_t form = kNumberForms.find(static_cast<char>(first));
+    expect(form != View::npos || first == 0xe0);
+    visit_number(in, first == 0xe0 ? 8 : form + 1, visit);
+  }
+}
+
+void zipmap_pair(uint8_t first, Decoder& in, Visit visit) {
+  const auto length = [&](uint8_t byte) { return byte == kLongForm ? in.fixed<uint32_t>() : byte; };
+  visit(in.raw(length(first)));
+  const size_t value_bytes = length(in.fixed<uint8_t>());
+  const auto unused = in.fixed<uint8_t>();
+  visit(in.raw(value_bytes));
+  in.raw(unused);
+}
+
+}  // namespace
+
+void unpack(Packing packing, View packed, Visit visit) {
+  Decoder in(packed);
+  if (packing == Packing::kIntset) {
+    const uint64_t width = in.fixed<uint32_t>();
+    const uint64_t count = in.fixed<uint32_t>();
+    expect(in.ok() && (width == 2 || width == 4 || width == 8) && count * width == in.rest().size());
+    while (!in.empty()) visit_number(in, width, visit);
+    return;
+  }
+  uint16_t declared = kUncounted;
+  if (packing == Packing::kZipmap) {
+    in.raw(1);
+  } else {
+    expect(in.fixed<uint32_t>() == packed.size());
+    if (packing == Packing::kZiplist) in.raw(4);  // where its last item is
+    declared = in.fixed<uint16_t>();
+  }
+  const auto item = packing == Packing::kListpack  ? listpack_item
+                    : packing == Packing::kZiplist ? ziplist_item
+                                                   : zipmap_pair;
+  size_t count = 0;
+  for (auto first = in.fixed<uint8_t>(); in.ok() && first != kEnd; first = in.fixed<uint8_t>(), ++count) {
+    item(first, in, visit);
+  }
+  expect(in.finished() && (declared == kUncounted || declared == count));
+}
+
+void ListpackBuilder::add(View text) {
+  const size_t start = items_.size();
+  if (text.size() < 0x40) {
+    Encoder(items_).fixed<uint8_t>(0x80 | text.size());
+  } else {
+    Encoder(items_).fixed<uint8_t>(0xf0).fixed<uint32_t>(text.size());
+  }
+  items_ += text;
+  end_item(start);
+}
+
+void ListpackBuilder::add(int64_t number) {
+  const size_t start = items_.size();
+  if (number >= 0 && number < 0x80) {
+    Encoder(items_).fixed<uint8_t>(number);
+  } else if (number == static_cast<int16_t>(number)) {
+    Encoder(items_).fixed<uint8_t>(0xf1).fixed<int16_t>(number);
+  } else {
+    Encoder(items_).fixed<uint8_t>(0xf4).fixed(number);
+  }
+  end_item(start);
+}
+
+void ListpackBuilder::end_item(size_t start) {
+  const size_t size = items_.size() - start;
+  const size_t bytes = trailer_bytes(size);
+  for (size_t i = 0; i < bytes; ++i)
+    items_ += static_cast<char>((size >> 7 * (bytes - 1 - i) & 0x7f) | (i == 0 ? 0 : 0x80));
+  ++count_;
+}
+
+void ListpackBuilder::append(const ListpackBuilder& other) {
+  items_ += other.items_;
+  count_ += other.count_;
+}
+
+Bytes ListpackBuilder::finish() const {
+  constexpr size_t kFrameBytes = 7;
+  Bytes packed;
+  Encoder(packed)
+      .fixed<uint32_t>(items_.size() + kFrameBytes)
+      .fixed<uint16_t>(std::min<size_t>(count_, kUncounted))
+      .raw(items_)
+      .fixed(kEnd);
+  return packed;
+}
+
+}  // namespace lockstep::rdb

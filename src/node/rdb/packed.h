@@ -1,0 +1,31 @@
+// The layouts in which Redis packs a small collection into one string.
+#pragma once
+
+#include <vector>
+
+#include "common/base/bytes.h"
+
+namespace lockstep::rdb {
+
+enum class Packing : uint8_t { kListpack, kZiplist, kIntset, kZipmap };
+
+// Visits each item as text. Safe on any input: throws Malformed, possibly after some visits.
+void unpack(Packing packing, View packed, Visitor<void(View item)> visit);
+
+class ListpackBuilder {
+ public:
+  void add(View text);
+  void add(int64_t number);
+  void append(const ListpackBuilder& other);
+
+  size_t bytes() const { return items_.size(); }
+  Bytes finish() const;
+
+ private:
+  void end_item(size_t start);
+
+  Bytes items_;
+  size_t count_ = 0;
+};
+
+}  // namespace lockstep::rdb

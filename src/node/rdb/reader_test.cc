@@ -1,0 +1,100 @@
+// The encodings that today's servers no longer write, laid out by hand. tests/test_migration.py has the others.
+#include "node/rdb/reader.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <gtest/gtest.h>
+
+namespace lockstep::rdb {
+namespace {
+
+Bytes from_hex(View hex) { return absl::HexStringToBytes(absl::StrReplaceAll(to_absl(hex), {{" ", ""}})); }
+
+class Transcript final : public Discard, public FileSink {
+ public:
+  void begin(Type type) override { scored_ = type == Type::kSortedSet; }
+  void element(View element, View detail) override {
+    text += element;
+    if (!detail.empty()) text += scored_ ? fmt::format("={}", load<double>(detail.data())) : "=" + Bytes(detail);
+    text += ' ';
+  }
+  ValueSink& key(const Key& key) override {
+    text += fmt::format("[{} {} {}] ", key.database, key.name, key.deadline.value_or(0));
+    return *this;
+  }
+  void unsupported(View what, bool /*of_key*/) override { text += fmt::format("<{}> ", what); }
+  void library(View source) override { text += source; }
+
+  Bytes text;
+
+ private:
+  bool scored_ = false;
+};
+
+Bytes value(View hex) {
+  const Bytes bytes = from_hex(hex);
+  Input in(bytes, kMiB);
+  Transcript transcript;
+  read_value(in, transcript);
+  EXPECT_EQ(in.left(), 0U);
+  return transcript.text;
+}
+
+// It arrives a byte at a time, so everything straddles parts.
+Bytes file(View bytes) {
+  Input in(bytes.size(), [bytes, next = size_t{0}]() mutable { return bytes.substr(next++, 1); });
+  Transcript transcript;
+  try {
+    read_file(in, transcript);
+  } catch (const Malformed& error) {
+    return error.cause;
+  }
+  return transcript.text;
+}
+
+TEST(Reader, StringsAsNumbersAndCompressed) {
+  EXPECT_EQ(value("00 c0 ff"), "-1 ");
+  EXPECT_EQ(value("00 c2 00 00 00 80"), "-2147483648 ");
+  EXPECT_EQ(value("00 c3 06 0c  01 61 62  e0 01 01"), "abababababab ");
+  EXPECT_THROW(value("00 c3 06 0c  01 61 62  e0 01 02"), Malformed);  // copies from before the start
+}
+
+TEST(Reader, OldLayouts) {
+  EXPECT_EQ(value("09 09  01  01 6b  02 01 76 77 00  ff"), "k=vw ");  // a zipmap
+  // A ziplist of a string and numbers in 0, 1, 3 and 8 bytes, as a list and as one node of a list.
+  constexpr View kZiplist =
+      "22  22000000 17000000 0500  00 01 61  03 fd  02 fe 80  03 f0 000080  05 e0 0100000001000000  ff";
+  EXPECT_EQ(value(fmt::format("0a {}", kZiplist)), "a 12 -128 -8388608 4294967297 ");
+  EXPECT_EQ(value(fmt::format("0e 01 {}", kZiplist)), "a 12 -128 -8388608 4294967297 ");
+  EXPECT_THROW(value(fmt::format("0d {}", kZiplist)), Malformed);  // a hash needs pairs
+  EXPECT_EQ(value("0c 13  13000000 0d000000 0200  00 01 61  03 03 312e35  ff"), "a=1.5 ");
+  EXPECT_EQ(value("03 02  01 61 03 322e35  01 62 ff"), "a=2.5 b=-inf ");  // scores as text
+}
+
+TEST(Reader, AStreamOfRedis88) {
+  constexpr View kId = "0000000000000001 0000000000000001";
+  // No entries; a group whose one pending entry has no consumer; one producer with one id.
+  EXPECT_EQ(value(fmt::format("1b 00  00 0101 0000 0101 01  01 0167 0101 01  01 {0} 0000000000000000 01  00  01 {0}"
+                              "4064 4064  01 0170 01 0169 0101  01 00",
+                              kId)),
+            "");
+}
+
+TEST(Reader, AFileNamesWhatHasNoPlaceHereAndGoesOn) {
+  const Bytes bytes = "REDIS0004" + from_hex(
+                                        "fe 03  fd 02000000  f9 05  00 01 61 01 62"
+                                        "07 01 6d  81 0420c41461c82400  02 05  05 01 78  00"
+                                        "00 01 63 01 64  ff");
+  EXPECT_EQ(file(bytes), "[3 a 2000] b [3 m 0] <a value of the module type BCDEFGHIJ> [3 c 0] d ");
+  for (size_t size = 6; size < bytes.size(); ++size) EXPECT_EQ(file(bytes.substr(0, size)), "it ends early");
+}
+
+TEST(Reader, AFileMustBeWholeAndKnown) {
+  EXPECT_EQ(file("REDIS0011" + from_hex("ff 0000000000000000")), "");
+  EXPECT_EQ(file("REDIS0011" + from_hex("ff 0100000000000000")), "its checksum does not match");
+  EXPECT_EQ(file("REDIS0099"), "its format, version 99, is not one that is known here");
+  EXPECT_EQ(file("*1\r\n$4\r\nPING\r\n"), "it is not an RDB file");
+}
+
+}  // namespace
+}  // namespace lockstep::rdb

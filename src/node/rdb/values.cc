@@ -1,0 +1,236 @@
+#include "node/rdb/values.h"
+
+#include "node/commands/arguments.h"
+#include "node/data/keyspace/string.h"
+#include "node/data/types/hash.h"
+#include "node/data/types/list.h"
+#include "node/data/types/set.h"
+#include "node/data/types/sorted_set.h"
+#include "node/data/values/values.h"
+#include "node/rdb/reader.h"
+#include "node/script/libraries.h"
+
+namespace lockstep::rdb {
+namespace {
+
+using keyspace::Database;
+
+constexpr View kBadData = "ERR Bad data format";
+
+void send_entry(const streams::Entry& entry, ValueSink& sink) {
+  std::vector<View> strings;
+  entry.each_string([&](View string) { strings.push_back(string); });
+  sink.entry(entry.id, strings);
+}
+
+void send_stream(const Database& db, View key, ValueSink& sink) {
+  streams::Stream stream(db, key);
+  stream.each(stream.locate(streams::Interval{}), tree::Direction::kForward,
+              [&](const streams::Entry& entry) { send_entry(entry, sink); });
+  sink.totals(stream.totals());
+  for (const Bytes& name : stream.group_names()) {
+    const streams::Group stored(stream, name);
+    Group group{name, stored.progress().value_or(streams::Progress{}), {}, stored.pending({}, UINT64_MAX)};
+    for (auto& [consumer, activity] : stored.consumers()) group.consumers.push_back({std::move(consumer), activity});
+    sink.group(group);
+  }
+}
+
+class Adder final : public ValueSink {
+ public:
+  Adder(const Database& db, View key) : db_(db), key_(key) {}
+
+  void begin(Type type) override {
+    type_ = type;
+    switch (type) {
+      case Type::kString:
+        break;
+      case Type::kList:
+        value_.emplace<types::List>(db_, key_);
+        break;
+      case Type::kSet:
+        value_.emplace<types::Set>(db_, key_);
+        break;
+      case Type::kSortedSet:
+        value_.emplace<types::SortedSet>(db_, key_);
+        break;
+      case Type::kHash:
+        value_.emplace<types::Hash>(db_, key_);
+        break;
+      case Type::kStream:
+        value_.emplace<streams::Stream>(db_, key_).create_if_absent();
+    }
+  }
+
+  void element(View element, View detail) override {
+    commands::check_value_size(std::max(element.size(), detail.size()));
+    txn().charge(1);
+    bool is_new = true;
+    switch (type_) {
+      case Type::kList:
+        std::get<types::List>(value_).push(types::End::kRight, element);
+        break;
+      case Type::kSet:
+        is_new = std::get<types::Set>(value_).add(element);
+        break;
+      case Type::kHash:
+        is_new = std::get<types::Hash>(value_).set(element, detail);
+        break;
+      case Type::kSortedSet:
+        std::get<types::SortedSet>(value_).update(element, [&](std::optional<double> old) {
+          is_new = !old;
+          return load<double>(detail.data());
+        });
+        break;
+      default:
+        keyspace::String::put(db_, key_, element);
+    }
+    expect(is_new);
+  }
+
+  void entry(streams::Id id, std::span<const View> strings) override {
+    txn().charge(strings.size());
+    size_t bytes = 0;
+    for (const View string : strings) bytes += string.size();
+    commands::check_value_size(bytes);
+    expect(id > stream().totals().last);
+    stream().append(id, strings);
+  }
+
+  // The length and the first id are those of all the entries, of which these may be only the latest.
+  void totals(const streams::Totals& given) override {
+    streams::Totals totals = stream().totals();
+    totals.last = std::max(totals.last, given.last);
+    totals.entries_added = std::max(totals.entries_added, given.entries_added);
+    totals.greatest_deleted = std::max(totals.greatest_deleted, given.greatest_deleted);
+    stream().set_totals(totals);
+  }
+
+  void group(const Group& group) override {
+    txn().charge(1 + group.consumers.size() + group.pending.size());
+    streams::Group stored(stream(), group.name);
+    stored.set_progress(group.progress);
+    for (const Consumer& consumer : group.consumers) stored.set_consumer(consumer.name, consumer.activity);
+    for (const streams::Pending& pending : group.pending) stored.set_pending(pending);
+  }
+
+  void end() override { expect(static_cast<bool>(db_.find(key_))); }
+
+ private:
+  cache::Txn& txn() const { return db_.context().txn; }
+  streams::Stream& stream() { return std::get<streams::Stream>(value_); }
+  void expect(bool condition) const {
+    if (!condition && !txn().cold()) refuse(kBadData);
+  }
+
+  Database db_;
+  View key_;
+  Type type_ = Type::kString;
+  std::variant<std::monostate, types::List, types::Set, types::SortedSet, types::Hash, streams::Stream> value_;
+};
+
+// A stored stream has its groups before its entries, so they are held until those have gone.
+Status send_stored_stream(const store::Snapshot& snapshot, store::Space pages, View record, ValueSink& sink) {
+  std::map<Bytes, Group> groups;
+  RETURN_IF_ERROR(values::walk(snapshot, pages, record, [&](View item, View /*totals*/) {
+    if (item.empty()) return;
+    Decoder in(item);
+    const auto section = in.fixed<streams::Section>();
+    if (section == streams::Section::kEntry) return send_entry({streams::read_id(in), in.rest()}, sink);
+    const Bytes name = streams::read_name(in);
+    Group& group = groups[name];
+    if (section == streams::Section::kGroup) {
+      group = {name, in.fixed<streams::Progress>()};
+    } else if (const auto part = in.fixed<streams::Part>(); part == streams::Part::kConsumer) {
+      group.consumers.push_back({streams::read_name(in), in.fixed<streams::Activity>()});
+    } else if (part == streams::Part::kPending) {
+      const streams::Id id = streams::read_id(in);
+      group.pending.push_back(streams::read_pending(id, in));
+    }
+  }));
+  sink.totals(load<streams::Totals>(record.data() + keyspace::Header::read(record).size()));
+  for (const auto& [name, group] : groups) sink.group(group);
+  return {};
+}
+
+Status send_stored(const store::Snapshot& snapshot, store::Space pages, Type type, View record, ValueSink& sink) {
+  sink.begin(type);
+  if (type == Type::kStream) {
+    RETURN_IF_ERROR(send_stored_stream(snapshot, pages, record, sink));
+  } else {
+    RETURN_IF_ERROR(
+        values::walk(snapshot, pages, record, [&](View element, View detail) { sink.element(element, detail); }));
+  }
+  sink.end();
+  return {};
+}
+
+Status scan_space(const store::Snapshot& snapshot, store::Space space, Visitor<Status(View name, View value)> visit) {
+  Status status;
+  RETURN_IF_ERROR(snapshot.scan(space, 0, [&](const store::Key& key, View value) {
+    if (key.space == space) status = visit(key.name, value);
+    return key.space == space && status.ok();
+  }));
+  return status;
+}
+
+}  // namespace
+
+void send_value(Database db, View key, ValueSink& sink) {
+  const keyspace::Object object = db.find(key);
+  const auto send_alone = [&](View element) { sink.element(element, {}); };
+  sink.begin(object.type());
+  switch (object.type()) {
+    case Type::kString:
+      send_alone(keyspace::String(db, key, object).read());
+      break;
+    case Type::kList:
+      types::List(db, key).each({}, tree::Direction::kForward, send_alone);
+      break;
+    case Type::kSet:
+      types::Set(db, key).each({}, send_alone);
+      break;
+    case Type::kHash:
+      types::Hash(db, key).each({}, [&](View field, View value) { sink.element(field, value); });
+      break;
+    case Type::kSortedSet:
+      types::SortedSet(db, key).each({}, tree::Direction::kForward,
+                                     [&](View member, double score) { sink.element(member, bytes_of(score)); });
+      break;
+    case Type::kStream:
+      send_stream(db, key, sink);
+  }
+  sink.end();
+}
+
+void add_value(Database db, View key, View contents) {
+  Input in(contents, db.context().txn.limit().bytes / 2);
+  Adder adder(db, key);
+  try {
+    if (const std::optional<Bytes> what = read_value(in, adder)) refuse(fmt::format("ERR {} is not supported", *what));
+  } catch (const Malformed&) {
+    refuse(kBadData);
+  }
+}
+
+Status send_snapshot(const store::Snapshot& snapshot, const keyspace::Catalog& catalog, UnixMs now, FileSink& sink,
+                     Visitor<Status()> go_on) {
+  RETURN_IF_ERROR(scan_space(snapshot, catalog.functions, [&](View name, View value) {
+    if (const auto library = script::Libraries::in_record(name, value)) sink.library(library->source);
+    return go_on();
+  }));
+  for (uint64_t database = 0; database < keyspace::kDatabases; ++database) {
+    const keyspace::Contents& contents = catalog.databases[database];
+    RETURN_IF_ERROR(scan_space(snapshot, contents.keys, [&](View name, View record) {
+      const auto header = keyspace::Header::read(record);
+      if (header.expired(now)) return go_on();
+      Key key{database, name};
+      if (header.deadline != keyspace::kNoDeadline) key.deadline = header.deadline;
+      RETURN_IF_ERROR(send_stored(snapshot, contents.pages, header.type, record, sink.key(key)));
+      return go_on();
+    }));
+  }
+  return {};
+}
+
+}  // namespace lockstep::rdb

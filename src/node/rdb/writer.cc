@@ -1,0 +1,209 @@
+#include "node/rdb/writer.h"
+
+#include <map>
+
+namespace lockstep::rdb {
+namespace {
+
+constexpr size_t kBufferBytes = kMiB;
+constexpr size_t kCountBytes = 9;
+constexpr int64_t kNodeEntriesMax = 100;  // Redis's own defaults
+constexpr size_t kNodeBytesMax = 4 * kKiB;
+
+Bytes longest_length(uint64_t length) {
+  Bytes bytes;
+  Encoder(bytes).fixed(kLength64Bits).fixed(__builtin_bswap64(length));
+  return bytes;
+}
+
+void add_length(uint64_t length, Bytes& out) {
+  if (length < 1U << 6) {
+    out += static_cast<char>(length);
+  } else if (length < 1U << 14) {
+    Encoder(out).fixed(__builtin_bswap16(kLength14Bits << 8 | length));
+  } else if (length <= UINT32_MAX) {
+    Encoder(out).fixed(kLength32Bits).fixed(__builtin_bswap32(length));
+  } else {
+    out += longest_length(length);
+  }
+}
+
+Code code_of(Type type, int version) {
+  switch (type) {
+    case Type::kString:
+      return Code::kString;
+    case Type::kList:
+      return Code::kList;
+    case Type::kSet:
+      return Code::kSet;
+    case Type::kSortedSet:
+      return Code::kSortedSet;
+    case Type::kHash:
+      return Code::kHash;
+    case Type::kStream:
+      break;
+  }
+  return version >= kRedis72Version ? Code::kStream3 : Code::kStream2;
+}
+
+}  // namespace
+
+Writer::Writer(Output output)
+    : version_(kRedis70Version), output_(std::move(output)), out_(fmt::format("REDIS{:04}", version_)) {}
+
+void Writer::put_length(uint64_t length) { add_length(length, out_); }
+
+void Writer::put_string(View text) {
+  put_length(text.size());
+  out_ += text;
+  drain(kBufferBytes);
+}
+
+void Writer::put_numbers(streams::Id id) {
+  put_length(id.ms);
+  put_length(id.sequence);
+}
+
+void Writer::put_raw(streams::Id id) {
+  Encoder(out_).fixed(__builtin_bswap64(id.ms)).fixed(__builtin_bswap64(id.sequence));
+}
+
+void Writer::drain(size_t above_bytes) {
+  if (!output_ || out_.size() <= above_bytes) return;
+  if (status_.ok()) status_ = output_(written_, out_);
+  written_ += out_.size();
+  out_.clear();
+}
+
+void Writer::open_count() {
+  count_offset_ = written_ + out_.size();
+  count_ = 0;
+  out_.append(kCountBytes, '\0');
+}
+
+void Writer::close_count() {
+  if (count_offset_ < written_) {
+    if (status_.ok()) status_ = output_(count_offset_, longest_length(count_));
+    return;
+  }
+  Bytes count;
+  add_length(count_, count);
+  out_.replace(count_offset_ - written_, kCountBytes, count);
+}
+
+void Writer::key(const Key& key) {
+  if (std::exchange(database_, key.database) != key.database) {
+    put(Code::kSelect);
+    put_length(key.database);
+  }
+  if (key.deadline) Encoder(out_).fixed(Code::kDeadlineMs).fixed(*key.deadline);
+  key_ = key.name;
+}
+
+void Writer::library(View source) {
+  put(Code::kLibrary);
+  put_string(source);
+}
+
+void Writer::begin(Type type) {
+  type_ = type;
+  put(code_of(type, version_));
+  if (output_) put_string(key_);
+  if (type != Type::kString) open_count();
+}
+
+void Writer::element(View element, View detail) {
+  ++count_;
+  put_string(element);
+  if (type_ == Type::kHash) put_string(detail);
+  if (type_ == Type::kSortedSet) out_ += detail;
+}
+
+void Writer::entry(streams::Id id, std::span<const View> strings) {
+  const auto pairs = std::ssize(strings) / 2;
+  if (node_entries_++ == 0) {
+    node_base_ = id;
+    node_fields_.clear();
+    for (int64_t pair = 0; pair < pairs; ++pair) node_fields_.emplace_back(strings[2 * pair]);
+  }
+  bool same_fields = pairs == std::ssize(node_fields_);
+  for (int64_t pair = 0; same_fields && pair < pairs; ++pair) same_fields = strings[2 * pair] == node_fields_[pair];
+  node_.add(same_fields ? kEntryHasFirstFields : 0);
+  node_.add(static_cast<int64_t>(id.ms - node_base_.ms));
+  node_.add(static_cast<int64_t>(id.sequence - node_base_.sequence));
+  if (!same_fields) node_.add(pairs);
+  for (size_t i = same_fields ? 1 : 0; i < strings.size(); i += same_fields ? 2 : 1) node_.add(strings[i]);
+  node_.add(same_fields ? 3 + pairs : 4 + 2 * pairs);
+  if (node_entries_ == kNodeEntriesMax || node_.bytes() >= kNodeBytesMax) end_node();
+}
+
+void Writer::end_node() {
+  if (node_entries_ == 0) return;
+  ListpackBuilder whole;
+  whole.add(std::exchange(node_entries_, 0));
+  whole.add(0);  // deleted entries
+  whole.add(std::ssize(node_fields_));
+  for (const Bytes& field : node_fields_) whole.add(field);
+  whole.add(0);
+  whole.append(std::exchange(node_, {}));
+  put_length(sizeof node_base_);
+  put_raw(node_base_);
+  put_string(whole.finish());
+  ++count_;
+}
+
+void Writer::totals(const streams::Totals& totals) {
+  end_node();
+  close_count();
+  put_length(totals.length);
+  put_numbers(totals.last);
+  put_numbers(totals.first);
+  put_numbers(totals.greatest_deleted);
+  put_length(totals.entries_added);
+  open_count();
+}
+
+void Writer::group(const Group& group) {
+  ++count_;
+  put_string(group.name);
+  put_numbers(group.progress.last_delivered);
+  put_length(group.progress.entries_read);
+  put_length(group.pending.size());
+  std::map<View, std::vector<streams::Id>> owned;
+  for (const streams::Pending& pending : group.pending) {
+    put_raw(pending.id);
+    out_ += bytes_of(pending.delivered);
+    put_length(pending.deliveries);
+    owned[pending.consumer].push_back(pending.id);
+  }
+  put_length(group.consumers.size());
+  for (const Consumer& consumer : group.consumers) {
+    put_string(consumer.name);
+    out_ += bytes_of(consumer.activity.seen);
+    if (version_ >= kRedis72Version) out_ += bytes_of(consumer.activity.active);
+    const std::vector<streams::Id>& ids = owned[consumer.name];
+    put_length(ids.size());
+    for (const streams::Id id : ids) put_raw(id);
+  }
+}
+
+void Writer::end() {
+  if (type_ != Type::kString) close_count();
+}
+
+Bytes Writer::take_payload() {
+  Encoder(out_).fixed<uint16_t>(version_);
+  Checksum checksum;
+  checksum.process_bytes(out_.data(), out_.size());
+  Encoder(out_).fixed<uint64_t>(checksum.checksum());
+  return std::exchange(out_, {});
+}
+
+// Counts were filled in after what follows them, so the checksum is taken of the file as it is read back.
+Status Writer::finish_file() {
+  put(Code::kEnd);
+  drain(0);
+  return status_;
+}
+
+}  // namespace lockstep::rdb

@@ -1,0 +1,65 @@
+// Writes RDB files and payloads, in the plainest encodings, which Redis packs as it likes when it loads them.
+#pragma once
+
+#include "common/base/status.h"
+#include "node/rdb/format.h"
+#include "node/rdb/packed.h"
+#include "node/rdb/sink.h"
+
+namespace lockstep::rdb {
+
+class Writer final : public ValueSink {
+ public:
+  // Of a payload. `version` decides only how much of a stream's consumers is kept.
+  explicit Writer(int version) : version_(version) {}
+  // Of a file, but for its checksum. A value of any size takes little memory: its length is filled in afterwards.
+  using Output = Callback<Status(uint64_t offset, View bytes)>;
+  explicit Writer(Output output);
+
+  void key(const Key& key);  // in a file, before each value. The name must last until `begin`
+  void library(View source);
+
+  void begin(Type type) override;
+  void element(View element, View detail) override;
+  void entry(streams::Id id, std::span<const View> strings) override;
+  void totals(const streams::Totals& totals) override;
+  void group(const Group& group) override;
+  void end() override;
+
+  size_t bytes() const { return written_ + out_.size() + node_.bytes(); }
+  Bytes take_payload();  // and starts another
+  Status finish_file();  // tells of any failure so far
+  const Status& status() const { return status_; }
+
+ private:
+  void put(Code code) { out_ += static_cast<char>(code); }
+  void put_length(uint64_t length);
+  void put_string(View text);
+  void put_numbers(streams::Id id);
+  void put_raw(streams::Id id);
+  void open_count();
+  void close_count();
+  void end_node();
+  void drain(size_t above_bytes);
+
+  int version_;
+  Output output_;
+  uint64_t written_ = 0;
+  Status status_;
+  Bytes out_;  // what follows that
+
+  std::optional<uint64_t> database_;
+  View key_;
+  Type type_ = Type::kString;
+  // A count comes before what it counts, so room is left for it.
+  uint64_t count_offset_ = 0;
+  uint64_t count_ = 0;
+
+  // The listpack of stream entries that is being filled.
+  ListpackBuilder node_;
+  int64_t node_entries_ = 0;
+  streams::Id node_base_;
+  std::vector<Bytes> node_fields_;
+};
+
+}  // namespace lockstep::rdb

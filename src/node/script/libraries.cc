@@ -1,0 +1,91 @@
+#include "node/script/libraries.h"
+
+#include <absl/strings/ascii.h>
+
+#include "node/commands/arguments.h"
+
+namespace lockstep::script {
+namespace {
+
+// The first byte of a record's name.
+constexpr char kLibrary = 'l';   // then the library's name. The value is a Library
+constexpr char kFunction = 'f';  // then a function's name in lower case. The value is a Pointer and the library's name
+
+struct Pointer {
+  Digest digest;  // of the library's source
+  uint32_t index;
+  uint32_t source_bytes;  // which end the library's record
+};
+
+constexpr size_t kNameBytesMax = 4 * kKiB;
+
+}  // namespace
+
+cache::Record Libraries::record(char kind, View name) {
+  Bytes full = kind + Bytes(name.substr(0, kNameBytesMax));  // no name that exists is that long
+  if (kind == kFunction) absl::AsciiStrToLower(&full);
+  return txn_.find(scope_.context.catalog.functions, full);
+}
+
+std::optional<Library> Libraries::in_record(View name, View value) {
+  return name.starts_with(kLibrary) ? deserialize<Library>(value) : std::nullopt;
+}
+
+void Libraries::add(View source, bool replace) {
+  commands::check_value_size(source.size());
+  const Bytes name = Header::parse(Kind::kLibrary, source).library;
+  if (remove(name) && !replace) refuse(fmt::format("ERR Library '{}' already exists", name));
+  const Digest digest = Digest::of(source);
+  const Program& program = scope_.scripts.compile(Kind::kLibrary, digest, source, txn_);
+  txn_.charge(program.compile_units);
+  Pointer pointer{digest, 0, static_cast<uint32_t>(source.size())};
+  for (const Function& function : program.functions) {
+    cache::Record named = record(kFunction, function.name);
+    if (named.exists()) refuse(fmt::format("ERR Function {} already exists", function.name));
+    named.assign(bytes_of(pointer), name);
+    ++pointer.index;
+  }
+  record(kLibrary, name).assign(serialize(Library{name, program.functions, Bytes(source)}));
+  const keyspace::Catalog& catalog = scope_.context.catalog;
+  if (catalog.exceeds(txn_, catalog.functions, keyspace::Share::kFunctions)) {
+    refuse("OOM functions have used up their share of the cluster's capacity: FUNCTION DELETE frees it");
+  }
+}
+
+bool Libraries::remove(View name) {
+  cache::Record found = record(kLibrary, name);
+  const std::optional<Library> library = deserialize<Library>(found.value());
+  if (!library) return false;
+  for (const Function& function : library->functions) record(kFunction, function.name).erase();
+  found.erase();
+  return true;
+}
+
+std::vector<Library> Libraries::all() {
+  constexpr size_t kStep = 256;
+  std::vector<Bytes> names;
+  uint64_t from = 0;
+  do {
+    from = txn_.scan(scope_.context.catalog.functions, from, kStep, [&](View name, View /*head*/) {
+      if (name.starts_with(kLibrary)) names.emplace_back(name.substr(1));
+    });
+  } while (from != 0 && !txn_.cold());
+  std::ranges::sort(names);
+  std::vector<Library> libraries;
+  for (const Bytes& name : names) {
+    if (auto library = deserialize<Library>(record(kLibrary, name).value())) libraries.push_back(std::move(*library));
+  }
+  return libraries;
+}
+
+std::optional<Libraries::Callee> Libraries::find(View function) {
+  Decoder in(record(kFunction, function).value());
+  const auto pointer = in.fixed<Pointer>();
+  if (!in.ok()) return std::nullopt;
+  const cache::Record library = record(kLibrary, in.rest());
+  if (!library.exists()) return std::nullopt;
+  const View source = library.value().substr(library.value().size() - pointer.source_bytes);
+  return Callee{scope_.scripts.compile(Kind::kLibrary, pointer.digest, source, txn_), pointer.index};
+}
+
+}  // namespace lockstep::script

@@ -1,0 +1,33 @@
+// A Lua state that is put back as it was before every use, so that nothing is carried from one script to the next.
+#pragma once
+
+#include "node/script/engine.h"
+#include "node/script/host.h"
+
+namespace lockstep::script {
+
+class Sandbox {
+ public:
+  Sandbox();
+
+  // Under a budget of its own. If that fails, it charges the work to `txn` and throws CommandError.
+  Program compile(Kind kind, View source, cache::Txn& txn);
+  void run(const Program& program, const Invocation& invocation, commands::Call& call);
+
+ private:
+  class Use;
+
+  void build_base();
+  void load_code(Kind kind, View code);
+  void load_library(Program& program);
+  Bytes take_image();
+  void reply_with_error(View name, resp::Reply& reply);
+
+  Heap heap_;
+  Host host_;
+  lua_State* lua_ = nullptr;  // lies in the heap, and is never closed
+  Bytes base_;                // the image with the libraries alone
+  bool in_use_ = false;
+};
+
+}  // namespace lockstep::script

@@ -1,0 +1,65 @@
+// Counts the work and memory of the Lua code that is running, and stops it for good when they run out.
+#pragma once
+
+#include <exception>
+
+#include "node/storage/cache/txn.h"
+
+namespace lockstep::script {
+
+// Work is counted in ticks, each about one instruction of Lua's virtual machine.
+constexpr uint64_t kTicksPerUnit = 128;
+
+// While one exists it is the thread's current meter. Lua's protected calls swallow C++ exceptions, so the meter keeps
+// the one that stopped the script, and throws it again at every later charge or check.
+class Meter {
+ public:
+  explicit Meter(cache::Txn& txn);
+  explicit Meter(cache::WorkLimit limit);  // for compiling, which happens only on the nodes that need it
+  ~Meter();
+  Meter(const Meter&) = delete;
+  Meter& operator=(const Meter&) = delete;
+
+  static Meter* current() { return current_; }
+
+  void charge(uint64_t ticks) {
+    owed_ticks_ += ticks;
+    if (owed_ticks_ >= credit_ticks_) settle();
+  }
+  void charge_memory(uint64_t bytes);
+  void settle();  // passes the work counted so far on to the transaction
+  void check() const {
+    if (stop_) std::rethrow_exception(stop_);
+  }
+  uint64_t units() const { return units_; }
+  uint64_t bytes_left() const { return limit_.bytes - bytes_; }  // at most: records take their share too
+
+  // Runs code outside Lua, which may switch fibers. Whatever it throws stops the script.
+  template <typename Body>
+  void outside(Body body) {
+    current_ = nullptr;
+    try {
+      body();
+    } catch (...) {
+      stop_ = std::current_exception();
+      credit_ticks_ = 0;
+    }
+    current_ = this;
+    check();
+  }
+
+ private:
+  static inline thread_local Meter* current_ = nullptr;
+
+  cache::Txn* txn_ = nullptr;
+  cache::WorkLimit limit_;  // without a transaction
+  uint64_t units_ = 0;
+  uint64_t bytes_ = 0;
+  uint64_t owed_ticks_ = 0;
+  uint64_t credit_ticks_ = 16 * kTicksPerUnit;
+  std::exception_ptr stop_;
+};
+
+inline void charge(uint64_t ticks) { Meter::current()->charge(ticks); }
+
+}  // namespace lockstep::script

@@ -1,0 +1,46 @@
+// The memory that all clients' buffers share, and the rules for taking more of it. A large request that arrives while
+// large replies are leaving can take it a quarter over for that long, and so can the replies to writes.
+#pragma once
+
+#include <algorithm>
+
+#include "common/base/bytes.h"
+
+namespace lockstep::server {
+
+class Budget {
+ public:
+  static constexpr size_t kLeastBytes = kKiB;       // every connection may hold this much, whatever the others do
+  static constexpr size_t kSmallBytes = 16 * kKiB;  // a reply that a socket will most likely take at once
+
+  explicit Budget(size_t bytes) : total_(bytes) {}
+
+  size_t total() const { return total_; }
+  size_t used() const { return used_; }
+  void change(size_t from_bytes, size_t to_bytes) { used_ = used_ - from_bytes + to_bytes; }
+
+  // What one connection may hold before it has to wait: a multiple of what is free, as in a switch's shared packet
+  // buffer. One connection alone gets most of the pool, and any number of them leave some for a newcomer. The pool is
+  // half of the total, which keeps the other half for one request or reply of the largest size.
+  size_t allowance() const { return std::max(kLeastBytes, 4 * (total_ / 2 - std::min(used_, total_ / 2))); }
+
+  // For what can wait: a read's reply.
+  bool admits(size_t bytes) const {
+    if (bytes <= kSmallBytes) return bytes <= kLeastBytes || !exhausted();
+    return calm() || !crowded(bytes);
+  }
+  // For what cannot: the reply to a request that has been applied, or a published message.
+  bool fits(size_t bytes) const { return bytes <= kLeastBytes || calm() || used_ + bytes <= total_; }
+  // For a write's reply, which cannot be asked for again.
+  bool may_overdraw(size_t bytes) const { return used_ + bytes <= total_ + (total_ / 4); }
+
+  bool calm() const { return used_ <= total_ / 4; }
+  bool crowded(size_t more_bytes = 0) const { return used_ + more_bytes > total_ / 4 * 3; }
+  bool exhausted() const { return used_ >= total_; }
+
+ private:
+  size_t total_;
+  size_t used_ = 0;
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,188 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "node/server/limits.h"
+#include "testing/front.h"
+
+namespace lockstep::server {
+namespace {
+
+using ::testing::StartsWith;
+using Client = testing::Front::Client;
+
+// An eighth of the real budget, with values to match, keeps these quick.
+constexpr size_t kBudgetBytes = 3 * kMiB;
+constexpr size_t kLargeBytes = 10 * kMiB / 8;
+
+Bytes repeated(View command, size_t times) {
+  Bytes all(command);
+  while (--times > 0) all.append("; ").append(command);
+  return all;
+}
+
+class Memory : public ::testing::Test {
+ protected:
+  Memory() { front_.world.network().timing().window_bytes = 64 * kKiB; }
+  ~Memory() override { EXPECT_LE(peak_, kBudgetBytes + kBudgetBytes / 4); }
+
+  bool run_until(Visitor<bool()> done, Duration limit) {
+    for (const Duration end = front_.world.now() + limit; !done() && front_.world.now() < end;) {
+      front_.world.run_for(200us);
+      peak_ = std::max(peak_, front_.node().figure("mem_clients_normal"));
+    }
+    return done();
+  }
+  void run_for(Duration length) {
+    run_until([] { return false; }, length);
+  }
+
+  std::vector<Client*> crowd(size_t count, View commands) {
+    std::vector<Client*> clients;
+    while (clients.size() < count) clients.emplace_back(&front_.connect())->send(commands);
+    return clients;
+  }
+  void expect_all_get(const std::vector<Client*>& clients, View reply) {
+    EXPECT_TRUE(
+        run_until([&] { return std::ranges::none_of(clients, [](Client* c) { return c->replies.empty(); }); }, 5s));
+    for (Client* client : clients) {
+      const Bytes got = client->receive();
+      ASSERT_TRUE(got == reply) << got.substr(0, 100);
+    }
+  }
+
+  testing::Front front_{1, {.buffer_bytes = kBudgetBytes}};
+  const Bytes large_ = Bytes(kLargeBytes, 'v');
+  uint64_t peak_ = 0;
+};
+
+TEST_F(Memory, ManyLargeValuesGoInAndOutByTurns) {
+  expect_all_get(crowd(30, "SET big " + large_), "OK");
+  expect_all_get(crowd(30, "GET big"), '"' + large_ + '"');
+  expect_all_get(crowd(300, "SET medium " + large_.substr(0, 100 * kKiB)), "OK");
+}
+
+TEST_F(Memory, LargeValuesDoNotPileUpWhileTheLogIsBusy) {
+  front_.node().overloaded = true;
+  const std::vector<Client*> clients = crowd(20, "SET big " + large_);
+  run_for(500ms);
+  front_.node().overloaded = false;
+  expect_all_get(clients, "OK");
+}
+
+TEST_F(Memory, ClientsThatNeverReadHarmNobody) {
+  front_.data({"SET", "big", large_});
+  front_.data({"SET", "small", large_.substr(0, 2000)});
+  for (Client* hog : crowd(10, repeated("GET big", 100))) hog->stop_reading();
+  for (Client* hog : crowd(100, repeated("GET small", 5000))) hog->stop_reading();
+  run_for(100ms);
+  Client& client = front_.connect();
+  client.send("SET a 1; GET a");
+  EXPECT_EQ(client.receive(2, 10ms), R"(OK; "1")");
+  run_for(6s);
+  expect_all_get(crowd(1, "GET big"), '"' + large_ + '"');
+  expect_all_get(crowd(1, "SET big " + large_), "OK");
+}
+
+TEST_F(Memory, UploadsThatStopHalfwayAreRefusedAndTheirConnectionsLive) {
+  Bytes request;
+  resp::encode_request({"SET", "big", large_}, request);
+  std::vector<Client*> idlers;
+  while (idlers.size() < 5)
+    idlers.emplace_back(&front_.connect())->send_raw(View(request).substr(0, request.size() - 5));
+  run_for(2500ms);
+  expect_all_get(crowd(1, "SET big " + large_), "OK");
+  EXPECT_THAT(idlers[2]->receive(), StartsWith("-TRYAGAIN"));
+  idlers[2]->send_raw(View(request).substr(request.size() - 5));
+  run_for(10ms);
+  EXPECT_EQ((*idlers[2])("STRLEN big"), std::to_string(kLargeBytes));
+}
+
+TEST_F(Memory, AClientMaySendAWholePipelineBeforeItReads) {
+  front_.data({"SET", "k", large_.substr(0, 100)});
+  Client& client = front_.connect();
+  client.stop_reading();
+  const size_t count = client.send(repeated("GET k; INCR n", 10'000));
+  EXPECT_TRUE(run_until([&] { return client.unsent() == 0; }, 5s));
+  run_for(3s);
+  client.stop_reading(false);
+  ASSERT_TRUE(run_until([&] { return client.replies.size() == count; }, 5s));
+  EXPECT_EQ(client.replies.back(), ":10000\r\n");
+}
+
+TEST_F(Memory, ASubscriberThatNeverReadsIsClosed) {
+  Client& deaf = front_.connect();
+  Client& keen = front_.connect();
+  deaf("SUBSCRIBE news");
+  keen("SUBSCRIBE news");
+  deaf.stop_reading();
+  Client& publisher = front_.connect();
+  for (int i = 0; i < 200; ++i) publisher("PUBLISH news " + large_.substr(0, 20 * kKiB));
+  EXPECT_TRUE(run_until([&] { return keen.replies.size() == 200; }, 1s));
+  EXPECT_EQ(publisher("PUBSUB NUMSUB news"), R"(["news", 1])");
+}
+
+TEST_F(Memory, ALargeMessageReachesEverySubscriber) {
+  std::vector<Client*> subscribers = crowd(40, "SUBSCRIBE map");
+  expect_all_get(subscribers, R"(["subscribe", "map", 1])");
+  front_.connect()("PUBLISH map " + large_);
+  expect_all_get(subscribers, fmt::format(R"(["message", "map", "{}"])", large_));
+  run_for(10ms);
+  EXPECT_EQ(front_.node().figure("mem_clients_normal"), 0);
+}
+
+TEST_F(Memory, ABurstReachesEverySubscriberInOrderWithItsReplies) {
+  std::vector<Client*> subscribers = crowd(20, "SUBSCRIBE news");
+  expect_all_get(subscribers, R"(["subscribe", "news", 1])");
+  for (Client* subscriber : subscribers) subscriber->stop_reading();
+  Client& publisher = front_.connect();
+  Bytes expected;
+  for (int i = 0; i < 100; ++i) {
+    const Bytes text = std::to_string(i) + large_.substr(0, 200 * i);
+    publisher("PUBLISH news " + text);
+    expected += fmt::format(R"({}["message", "news", "{}"])", i == 0 ? "" : "; ", text);
+  }
+  for (Client* subscriber : subscribers) {
+    subscriber->send("PING");
+    subscriber->stop_reading(false);
+  }
+  for (Client* subscriber : subscribers) ASSERT_TRUE(subscriber->receive(101) == expected + R"(; ["pong", ""])");
+}
+
+TEST_F(Memory, ClientsThatNeverReadCostNobodyAPoppedElement) {
+  front_.data({"SET", "big", large_.substr(0, 15 * kKiB)});
+  for (const size_t bytes : {2 * kKiB, 15 * kKiB, 400 * kKiB}) front_.data({"RPUSH", "jobs", large_.substr(0, bytes)});
+  for (Client* hog : crowd(600, repeated("GET big", 20))) hog->stop_reading();
+  ASSERT_TRUE(run_until([&] { return front_.node().figure("mem_clients_normal") >= kBudgetBytes; }, 500ms));
+  Client& worker = front_.connect();
+  for (const size_t bytes : {2 * kKiB, 15 * kKiB, 400 * kKiB}) EXPECT_EQ(worker("LPOP jobs").size(), bytes + 2);
+}
+
+TEST_F(Memory, TransactionsThatAreLeftOpenGiveWay) {
+  const std::vector<Client*> idlers = crowd(1, "MULTI; SET a " + large_ + "; SET b 1");
+  front_.data({"SET", "big", large_});
+  run_for(1500ms);
+  expect_all_get(crowd(1, "GET big"), '"' + large_ + '"');
+  EXPECT_THAT((*idlers[0])("EXEC"), StartsWith("OK"));
+  EXPECT_THAT(idlers[0]->receive(3), ::testing::HasSubstr("QUEUED; QUEUED; -TRYAGAIN"));
+  EXPECT_EQ(front_.data("EXISTS a b"), "0");
+}
+
+TEST(Limits, ARequestJustOverIsRefusedAndSkipped) {
+  testing::Front front;
+  Client& client = front.connect();
+  const size_t fitting = kRequestLimits.bytes - 3 * resp::kArgumentOverheadBytes - View("EXISTSa").size();
+  EXPECT_THAT(client("EXISTS a " + Bytes(fitting, 'k')), ::testing::Not(StartsWith("-ERR request too large")));
+  EXPECT_THAT(client("EXISTS a " + Bytes(fitting + 1, 'k')), StartsWith("-ERR request too large"));
+  EXPECT_THAT(client("MULTI; SET a 1; SET b " + Bytes(13 * kMiB, 'v') + "; EXEC; GET a"),
+              ::testing::MatchesRegex("OK; QUEUED; -ERR request too large.*; -EXECABORT.*; nil"));
+}
+
+TEST(Limits, ConnectionsPastTheLimitAreToldSo) {
+  testing::Front front(1, {.connections_max = 2});
+  EXPECT_EQ(front.connect()("PING"), "PONG");
+  EXPECT_EQ(front.connect()("PING"), "PONG");
+  EXPECT_EQ(front.connect().receive(), "-ERR max number of clients reached");
+}
+
+}  // namespace
+}  // namespace lockstep::server

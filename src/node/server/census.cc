@@ -1,0 +1,213 @@
+#include "node/server/census.h"
+
+#include "node/data/keyspace/error.h"
+#include "node/server/limits.h"
+
+namespace lockstep::server {
+namespace {
+
+constexpr Duration kTick = 500ms;
+constexpr int kTicksPerHeartbeat = 2;
+constexpr int kSilentTicksMax = 5;  // then a node counts as dead
+constexpr size_t kNoteBytes = 64 * kKiB;
+constexpr size_t kUnappliedBytesMax = 256 * kKiB;
+
+}  // namespace
+
+Census::Census(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const PubSub& local, size_t bytes_max)
+    : backend_(backend),
+      announcer_(announcer),
+      local_(local),
+      bytes_max_(bytes_max),
+      remote_(bytes_max),
+      sender_(loop.alarm([this] { send(); })),
+      ticker_(loop.alarm([this] { tick(); })) {
+  sender_->this_turn();
+}
+
+uint64_t Census::subscribers(TopicKind kind, View topic) const {
+  return local_.subscribers(kind, topic).size() + remote_.subscribers(kind, topic);
+}
+
+void Census::each_topic(TopicKind kind, Visitor<void(View)> visit) const {
+  for (const auto& [topic, subscribers] : local_.topics(kind)) visit(topic);
+  for (const auto& [topic, total] : remote_.totals(kind)) {
+    if (!local_.topics(kind).contains(topic)) visit(topic);
+  }
+}
+
+uint32_t Census::receivers(const machine::Step& publish, uint64_t& steps) const {
+  const View channel = publish.args[1];
+  if (publish.command->name == "spublish") return subscribers(TopicKind::kShardChannel, channel);
+  uint64_t count = subscribers(TopicKind::kChannel, channel);
+  const auto add_matches = [&](const PatternIndex& patterns, Visitor<uint64_t(View)> subscribers_of) {
+    if (steps >= kMatchStepsMax) return;
+    patterns.each_candidate(channel, std::nullopt, steps, [&](View pattern) {
+      if (PatternIndex::matches(pattern, channel, steps)) count += subscribers_of(pattern);
+      return steps < kMatchStepsMax;
+    });
+  };
+  add_matches(local_.patterns(), [&](View pattern) { return local_.subscribers(TopicKind::kPattern, pattern).size(); });
+  add_matches(remote_.patterns(), [&](View pattern) { return remote_.subscribers(TopicKind::kPattern, pattern); });
+  return count;
+}
+
+void Census::check_room(resp::Args topics) const {
+  size_t bytes = local_.bytes();
+  for (const View topic : topics) bytes += PubSub::cost_of(topic);
+  if (bytes > bytes_max_ / 2 || changed_bytes_ > bytes_max_ / 2) {
+    refuse("ERR this node holds too many subscriptions; use another node");
+  }
+  if (!remote_.has_room(bytes) || remote_.any_node_crowded()) {
+    refuse("ERR the cluster holds too many subscriptions; give its nodes more --memory");
+  }
+}
+
+Census::Advance::Advance(Census& census, TopicKind kind, std::vector<Bytes> topics)
+    : census_(census), kind_(kind), topics_(std::move(topics)) {
+  for (const Bytes& topic : topics_) {
+    ++census_.advances_[{kind_, topic}];
+    census_.on_local_change(kind_, topic);
+  }
+  census_.send();
+}
+
+Census::Advance::~Advance() {
+  for (const Bytes& topic : topics_) {
+    const auto found = census_.advances_.find({kind_, topic});
+    if (--found->second == 0) census_.advances_.erase(found);
+    census_.on_local_change(kind_, topic);
+  }
+}
+
+void Census::on_local_change(TopicKind kind, View topic) {
+  if (changed_.emplace(kind, topic).second) changed_bytes_ += PubSub::cost_of(topic);
+  sender_->this_turn();
+  keep_ticking();
+}
+
+void Census::on_progress() {
+  if (backend_.incarnation() != incarnation_) sender_->this_turn();
+}
+
+void Census::on_subscriptions(feed::Incarnation origin, const Subscriptions& note, UnixMs time) {
+  if (origin == backend_.incarnation()) {
+    applied_ = note.number;
+    if (applied_ == sent_) unapplied_bytes_ = 0;
+    if (has_news()) sender_->this_turn();
+    return;
+  }
+  must_ask_ = remote_.on_note(origin, note, time) || must_ask_;
+  if (must_ask_) sender_->this_turn();
+  keep_ticking();
+}
+
+void Census::on_list_wanted(feed::Incarnation origin, const ListWanted& note, UnixMs time) {
+  if (note.nodes.empty()) {  // a node has started, and may have replaced one
+    must_check_members_ = true;
+    sender_->this_turn();
+  }
+  if (origin == backend_.incarnation() && note.nodes.empty()) {
+    // Replaying the log has brought back the subscribers of nodes that died long ago.
+    remote_.forget_nodes_if([&](feed::Incarnation, const RemoteSubscriptions::Liveness& liveness) {
+      return std::chrono::milliseconds(time - liveness.last_heard) > kSilentTicksMax * kTick;
+    });
+  }
+  const bool meant = note.nodes.empty() || std::ranges::count(note.nodes, backend_.incarnation()) > 0;
+  // A list that is on its way follows this note in the log, so it answers it.
+  if (!meant || origin == backend_.incarnation() || silent_ || list_begun_ > applied_) return;
+  list_wanted_ = true;
+  sender_->this_turn();
+}
+
+void Census::send() {
+  if (backend_.incarnation() == 0) return;
+  if (std::exchange(incarnation_, backend_.incarnation()) != incarnation_) {
+    // Not waiting to serve, it has the answers by the time that it has caught up.
+    announcer_.post_while_loading(ListWanted{});
+    list_wanted_ = !silent_;
+    applied_ = sent_;
+    unapplied_bytes_ = 0;
+  }
+  if (std::exchange(must_check_members_, false) && remote_.any_node()) {
+    std::set<feed::Incarnation> members;
+    for (const feed::Member& member : backend_.members()) members.insert(member.incarnation);
+    remote_.forget_nodes_if([&](feed::Incarnation node, const auto&) { return !members.contains(node); });
+  }
+  if (std::exchange(must_ask_, false) && remote_.has_room(0)) {
+    if (ListWanted note{remote_.incomplete()}; !note.nodes.empty()) announcer_.post(note);
+  }
+  if (has_news() && unapplied_bytes_ < kUnappliedBytesMax && !backend_.refusal()) post(true);
+}
+
+uint32_t Census::announced_count(const Topic& topic) const {
+  const auto advance = advances_.find(topic);
+  return local_.subscribers(topic.first, topic.second).size() + (advance == advances_.end() ? 0 : advance->second);
+}
+
+std::optional<Census::Topic> Census::next_to_list() {
+  while (listing_) {
+    const auto& [kind, from] = *listing_;
+    const PubSub::Topics& topics = local_.topics(kind);
+    if (const auto next = topics.lower_bound(from); next != topics.end()) {
+      listing_->second = next->first + '\0';
+      return Topic{kind, next->first};
+    }
+    if (kind == kTopicKinds.back()) break;
+    listing_ = Topic{kTopicKinds.at(static_cast<size_t>(kind) + 1), {}};
+  }
+  listing_.reset();
+  return std::nullopt;
+}
+
+void Census::post(bool with_counts) {
+  Subscriptions note{.number = ++sent_, .crowded = !remote_.has_room(0)};
+  if (silent_ || (with_counts && list_wanted_ && !listing_)) {
+    note.begins_list = true;
+    list_begun_ = sent_;
+    list_wanted_ = false;
+    if (!std::exchange(silent_, false)) listing_ = Topic{kTopicKinds.front(), {}};
+  }
+  size_t bytes = 0;
+  const auto add = [&](Topic topic) {
+    bytes += topic.second.size() + sizeof(uint32_t);
+    const uint32_t count = announced_count(topic);
+    note.counts.push_back({topic.first, std::move(topic.second), count});
+  };
+  while (with_counts && bytes < kNoteBytes && !changed_.empty()) {
+    changed_bytes_ -= PubSub::cost_of(changed_.begin()->second);
+    add(std::move(changed_.extract(changed_.begin()).value()));
+  }
+  for (std::optional<Topic> topic; with_counts && bytes < kNoteBytes && (topic = next_to_list());) add(*topic);
+  unapplied_bytes_ += bytes;
+  announcer_.post_while_loading(note);
+  if (with_counts && has_news()) sender_->next_turn();
+}
+
+bool Census::needs_heartbeat() const {
+  return local_.any() || !advances_.empty() || has_news() || applied_ < sent_ || !remote_.has_room(0);
+}
+
+void Census::keep_ticking() {
+  if (!ticker_->pending()) ticker_->after(kTick);
+}
+
+void Census::tick() {
+  const std::optional<machine::Refusal> refusal = backend_.refusal();
+  if (!refusal) {  // else the others may not get through either
+    remote_.forget_nodes_if([](feed::Incarnation, RemoteSubscriptions::Liveness& liveness) {
+      return ++liveness.silent_ticks > kSilentTicksMax;
+    });
+  }
+  must_ask_ = true;
+  send();
+  if (!needs_heartbeat()) {
+    silent_ = true;
+  } else if (++ticks_ % kTicksPerHeartbeat == 0 &&
+             refusal.value_or(machine::Refusal::kTryAgain) == machine::Refusal::kTryAgain) {
+    post(false);
+  }
+  if (needs_heartbeat() || !silent_ || remote_.any_node()) keep_ticking();
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,316 @@
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+using machine::Refusal;
+
+// Each start numbers its connections from a random place, so that an id which is carried to another node names nobody
+// there. JavaScript's numbers hold these exactly.
+constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
+constexpr Duration kIdleSweepPeriod = 1s;
+constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with long pipelines together
+// While draining, connections that never fall idle are refused from the first time on, and closed at the second.
+constexpr Duration kDrainServing = 1s;
+constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
+
+}  // namespace
+
+Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
+    : loop(environment.loop),
+      backend(node),
+      options(std::move(chosen)),
+      started(loop.now()),
+      run_id(loop.entropy()),
+      memory(*this),
+      users(environment, options.password_file, [this] { review_logins(); }),
+      pubsub([this](TopicKind kind, View topic) { census.on_local_change(kind, topic); }),
+      delivery(loop, pubsub, options.buffer_bytes / 2),
+      tracker(options.buffer_bytes / 3, [this](uint64_t id) { return find(id); }),
+      announcer(loop, backend),
+      waiters(loop, backend, announcer, options.buffer_bytes / 6),
+      census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
+      slot_map(loop, backend, announcer, options),
+      rebalancer(*this),
+      pings(loop, backend, [this](Position ping) { announcer.post(Pong{ping}); }),
+      named_clients(*this),
+      diagnostics(loop),
+      pause(loop,
+            [this] {
+              while (!awaiting_unpause_.empty()) wake(awaiting_unpause_.front());
+            }),
+      network_(environment.network),
+      woken_alarm_(loop.alarm([this] { run_woken(); })),
+      yielded_alarm_(loop.alarm([this] { run_yielded(); })),
+      sweep_alarm_(loop.alarm([this] { sweep(); })),
+      coarse_now_(started),
+      rate_since_(started),
+      last_id_(run_id % kFirstIdMax) {}
+
+Clients::~Clients() = default;
+
+Status Clients::start() {
+  RETURN_IF_ERROR(users.start());
+  backend.attach(*this, *this);
+  for (const bool strict : {false, true}) {
+    const Bytes& address = strict ? options.strict_listen : options.listen;
+    if (address.empty()) continue;
+    auto listener = network_.listen(address, io::Traffic::kClients,
+                                    [this, strict](auto socket) { accept(std::move(socket), strict); });
+    RETURN_IF_ERROR(listener.status());
+    listeners_.push_back(*std::move(listener));
+  }
+  sweep_alarm_->after(kIdleSweepPeriod);
+  return absl::OkStatus();
+}
+
+void Clients::accept(std::unique_ptr<io::Socket> socket, bool strict) {
+  if (connections_.size() >= options.connections_max && !drop_anonymous()) {
+    ++counters.rejected_connections;
+    resp::Reply(socket->output(), resp::Protocol::kResp2).error("ERR max number of clients reached");
+    return socket->flush();
+  }
+  ++counters.connections;
+  Connection& connection = connections_.try_emplace(connections_.end(), ++last_id_, *this, std::move(socket))->second;
+  Session& session = connection.session();
+  session.id = last_id_;
+  session.created = session.last_active = coarse_now_;
+  session.strict = session.strict_port = strict;
+  log_out(session);
+  if (!session.logged_in) follow(connection);
+  memory.note_growth();
+}
+
+// So that connections which never log in cannot keep out one that will.
+bool Clients::drop_anonymous() {
+  const auto oldest = std::ranges::find_if(followed_, [](const Connection& c) { return !c.session().logged_in; });
+  if (oldest == followed_.end()) return false;
+  remove(*oldest);
+  return true;
+}
+
+void Clients::log_out(Session& session) const {
+  session.user = Users::kDefault;
+  session.rules = nullptr;
+  session.logged_in = !users.required();
+  session.privilege = session.logged_in ? commands::Privilege::kAdmin : commands::Privilege::kReadOnly;
+}
+
+void Clients::review_logins() {
+  for (auto& [id, connection] : connections_) {
+    Session& session = connection.session();
+    if (!session.logged_in) continue;
+    const Users::User* user = users.find(session.user);
+    // Subscriptions and queued commands were checked against the old rules.
+    const bool same_rules =
+        user != nullptr && user->rules == (session.rules ? std::optional(*session.rules) : std::nullopt);
+    if (user != nullptr && (same_rules || !(session.subscribed || session.in_multi()))) {
+      user->give_rights_to(session);
+    } else {
+      log_out(session);
+      connection.close();
+    }
+  }
+}
+
+Connection* Clients::find(uint64_t id) {
+  const auto found = connections_.find(id);
+  return found == connections_.end() ? nullptr : &found->second;
+}
+
+uint64_t Clients::output_bytes() const {
+  uint64_t bytes = closed_output_bytes_;
+  for (const auto& [id, connection] : connections_) bytes += connection.socket().sent();
+  return bytes;
+}
+
+void Clients::count_error(View text, Tally* failed) {
+  constexpr size_t kCodesMax = 128;  // scripts can make up their own
+  ++counters.errors;
+  if (failed != nullptr) ++failed->failed;
+  const View code = text.substr(0, std::min<size_t>(text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ_"), 32));
+  if (code.empty() || (counters.errors_by_code.size() >= kCodesMax && !counters.errors_by_code.contains(code))) return;
+  ++counters.errors_by_code[Bytes(code)];
+}
+
+void Clients::end_pushes(Connection& connection) {
+  pubsub.forget(connection);
+  tracker.stop(connection);
+  diagnostics.set_monitoring(connection, false);
+}
+
+void Clients::remove(Connection& connection) {
+  memory.end_upload(connection);
+  end_pushes(connection);
+  closed_output_bytes_ += connection.socket().sent();
+  connections_.erase(connection.session().id);
+}
+
+std::optional<Refusal> Clients::read_refusal() {
+  const feed::NodeState state = backend.state();
+  if (state == feed::NodeState::kServing) return refusing_all_ ? std::optional(Refusal::kTryAgain) : std::nullopt;
+  return state == feed::NodeState::kCutOff ? Refusal::kClusterDown : Refusal::kLoading;
+}
+
+std::optional<Refusal> Clients::write_refusal() {
+  if (refusing_all_) return Refusal::kClusterDown;
+  const std::optional<Refusal> cause = backend.refusal();
+  return !cause && in_flight.size() >= kInFlightMax ? Refusal::kTryAgain : cause;
+}
+
+void Clients::wake(Connection& connection) {
+  connection.WaitHook::unlink();
+  woken_.push_back(connection);
+  woken_alarm_->this_turn();
+}
+
+void Clients::enqueue(Connection& connection, Wait reason) {
+  if (connection.WaitHook::is_linked()) return;  // it was woken while it ran
+  switch (reason) {
+    case Wait::kTurn:
+      yielded_alarm_->next_turn();
+      return yielded_.push_back(connection);
+    case Wait::kBarrier:
+      return awaiting_barrier_.push_back(connection);
+    case Wait::kRoom:
+      return awaiting_room_.push_back(connection);
+    case Wait::kMemory:
+      return memory.await(connection);
+    case Wait::kPause:
+      return awaiting_unpause_.push_back(connection);
+    case Wait::kProgress:
+      return awaiting_progress_.push_back(connection);
+    default:
+      return;
+  }
+}
+
+void Clients::run_woken() {
+  while (!awaiting_room_.empty() && write_refusal() != Refusal::kTryAgain) awaiting_room_.front().advance();
+  while (!woken_.empty()) woken_.front().advance();
+}
+
+void Clients::run_yielded() {
+  Queue due;
+  due.swap(yielded_);
+  const Instant end = loop.now() + kYieldedShare;
+  while (!due.empty() && loop.now() < end) due.front().advance();
+  yielded_.splice(yielded_.begin(), due);
+  if (!yielded_.empty()) yielded_alarm_->next_turn();
+}
+
+void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) {
+  tracker.set_author(0);
+  if (InFlight* request = in_flight.find(ticket)) request->connection->on_applied(*request, reply, outcome);
+  in_flight.release(ticket);
+}
+
+void Clients::on_lost(uint64_t ticket) {
+  if (InFlight* request = in_flight.find(ticket)) request->connection->on_lost(*request);
+  in_flight.release(ticket);
+}
+
+void Clients::on_barrier(uint64_t number) {
+  barrier_passed_ = std::max(barrier_passed_, number);
+  for (auto next = awaiting_barrier_.begin(); next != awaiting_barrier_.end();) {
+    Connection& connection = *next++;
+    if (connection.barrier() <= number) wake(connection);
+  }
+}
+
+// As with Redis, a subscriber then knows that it misses messages only while it is not connected.
+void Clients::on_gap() {
+  for (auto& [id, connection] : connections_) {
+    if (connection.session().subscribed) connection.close();
+  }
+}
+
+void Clients::on_progress() {
+  diagnostics.end_batch();
+  waiters.on_progress();
+  census.on_progress();
+  if (tracker.any()) tracker.set_serving(!read_refusal());
+  if (awaiting_progress_.empty() && awaiting_room_.empty()) return;
+  woken_.splice(woken_.end(), awaiting_progress_);
+  woken_alarm_->this_turn();
+}
+
+void Clients::on_events(std::span<const keyspace::Event> events) {
+  if (pubsub.any()) delivery.on_events(events, backend.settings().notified_events);
+  if (tracker.any()) tracker.on_events(events);
+  if (waiters.any()) waiters.on_events(events);
+}
+
+void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcome) {
+  const std::optional<Note> parsed = deserialize<Note>(note);
+  if (!parsed) return;  // from a later release: notes are only advice
+  std::visit(
+      Cases{[&](const Attempt& attempt) { waiters.on_attempt(origin, attempt, outcome); },
+            [&](const Departure& departure) { waiters.on_departure(origin, departure); },
+            [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
+            [&](const Summons&) { slot_map.on_summons(origin); },
+            [&](const Presence& presence) { slot_map.roll_call.on_answer(origin, presence.summons); },
+            [&](const Standing& standing) {
+              slot_map.on_standing(origin, standing);
+              if (origin == backend.incarnation()) rebalancer.on_own_standing(standing, outcome.time);
+            },
+            [&](const Survey&) { rebalancer.on_survey(origin); },
+            [&](const Deal& deal) {
+              slot_map.on_deal(origin, deal);
+              rebalancer.on_deal();
+            },
+            [&](const FunctionChange& change) {
+              if (outcome.failed || origin == backend.incarnation() || read_refusal()) return;
+              function_changes.on_succeeded_elsewhere(change, loop.now());
+            },
+            [&](const Ping&) { pings.on_question(origin); },
+            [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },
+            [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },
+            [&](const Names& names) { named_clients.on_names(origin, names); },
+            [&](const Subscriptions& counts) { census.on_subscriptions(origin, counts, outcome.time); },
+            [&](const ListWanted& wanted) { census.on_list_wanted(origin, wanted, outcome.time); }},
+      *parsed);
+}
+
+void Clients::start_following(Connection& connection) {
+  followed_.push_back(connection);
+  if (!std::exchange(sweeping_often_, true)) sweep_alarm_->after(kSweepPeriod);
+}
+
+// One timer keeps every connection's deadlines, so that a request sets none.
+void Clients::sweep() {
+  coarse_now_ = loop.now();
+  hot_reads.collect();
+  if (coarse_now_ - rate_since_ >= 1s) {
+    const uint64_t commands = counters.commands - std::min(counters.commands, rate_commands_);
+    commands_per_second_ = commands * Duration(1s) / (coarse_now_ - rate_since_);
+    rate_commands_ = counters.commands;
+    rate_since_ = coarse_now_;
+  }
+  if (draining()) continue_draining();
+  const bool serving = !read_refusal();
+  for (auto next = followed_.begin(); next != followed_.end();) {
+    next++->sweep(coarse_now_, serving);
+  }
+  on_progress();
+  memory.sweep();
+  sweeping_often_ = !followed_.empty() || draining();
+  sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
+  if (draining() && connections_.empty() && drained_) std::exchange(drained_, nullptr)();
+}
+
+void Clients::drain(Task done) {
+  listeners_.clear();
+  draining_since_ = loop.now();
+  drained_ = std::move(done);
+  for (auto& [id, connection] : connections_) wake(connection);
+  sweep_alarm_->after(1ms);
+}
+
+void Clients::continue_draining() {
+  const Duration elapsed = coarse_now_ - *draining_since_;
+  refusing_all_ = elapsed >= kDrainServing;
+  while (elapsed >= kDrainMax && !connections_.empty()) remove(connections_.begin()->second);
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,157 @@
+// All connections, what they share, and who goes next.
+#pragma once
+
+#include <map>
+
+#include "common/io/env.h"
+#include "node/server/census.h"
+#include "node/server/client_memory.h"
+#include "node/server/commands/functions.h"
+#include "node/server/commands/hot_keys.h"
+#include "node/server/connection.h"
+#include "node/server/delivery.h"
+#include "node/server/hot_reads.h"
+#include "node/server/in_flight.h"
+#include "node/server/named_clients.h"
+#include "node/server/options.h"
+#include "node/server/pause.h"
+#include "node/server/pubsub.h"
+#include "node/server/rebalancer.h"
+#include "node/server/routes.h"
+#include "node/server/tracker.h"
+#include "node/server/users.h"
+#include "node/server/waiters.h"
+
+namespace lockstep::server {
+
+struct Counters {
+  uint64_t connections = 0;
+  uint64_t rejected_connections = 0;
+  uint64_t commands = 0;
+  uint64_t input_bytes = 0;
+  uint64_t refused = 0;
+  uint64_t writes = 0;  // applied and answered
+  uint64_t write_wait_us = 0;
+  uint64_t slow_writes = 0;
+  uint64_t in_doubt = 0;
+  uint64_t evicted = 0;  // connections closed for not reading
+  uint64_t failed_logins = 0;
+  uint64_t errors = 0;
+  std::map<Bytes, uint64_t, std::less<>> errors_by_code;
+};
+
+class Clients final : private machine::Submitter, private machine::Observer {
+ public:
+  Clients(io::Env& environment, machine::Backend& node, Options chosen);
+  ~Clients() override;
+
+  Status start();
+  void drain(Task done);
+
+  io::Loop& loop;
+  machine::Backend& backend;
+  const Options options;
+  const Instant started;
+  const uint64_t run_id;
+  Counters counters;
+  ClientMemory memory;
+  Routes routes;
+  InFlightTable in_flight;
+  Users users;
+  PubSub pubsub;
+  Delivery delivery;
+  Tracker tracker;
+  Announcer announcer;
+  Waiters waiters;
+  Census census;
+  SlotMap slot_map;
+  Rebalancer rebalancer;
+  RollCall pings;  // for WAIT
+  NamedClients named_clients;
+  Diagnostics diagnostics;
+  Pause pause;
+  HotKeys hot_keys;
+  FunctionChanges function_changes;
+  HotReads hot_reads{*this};
+  std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
+
+  // Scratch space, which only the connection that is running uses.
+  resp::Arguments arguments;
+  resp::Arguments arguments_ahead;
+  Bytes discarded;
+
+  const std::map<uint64_t, Connection>& connections() const { return connections_; }
+  const ConnectionList<SweepHook>& followed() const { return followed_; }
+  Connection* find(uint64_t id);
+  size_t blocked() const { return std::ranges::count_if(followed_, &Connection::blocked); }
+  uint64_t output_bytes() const;
+  void log_out(Session& session) const;     // or in as the default user, if that needs no password
+  void end_pushes(Connection& connection);  // its subscriptions, tracking and MONITOR
+  void remove(Connection& connection);
+  void count_error(View text, Tally* failed);  // null if the command never started
+
+  std::optional<machine::Refusal> read_refusal();
+  std::optional<machine::Refusal> write_refusal();
+  uint64_t barrier_passed() const { return barrier_passed_; }
+  bool draining() const { return draining_since_.has_value(); }
+  Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
+  uint64_t commands_per_second() const { return commands_per_second_; }
+
+  void wake(Connection& connection);  // it advances later in this turn
+  void enqueue(Connection& connection, Wait reason);
+  void follow(Connection& connection) {
+    if (!connection.SweepHook::is_linked()) start_following(connection);
+  }
+
+ private:
+  using Queue = ConnectionList<WaitHook>;
+
+  void on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
+  void on_lost(uint64_t ticket) override;
+  void on_barrier(uint64_t number) override;
+  void on_gap() override;
+  void on_progress() override;
+  bool wants_events() const override { return pubsub.any() || tracker.any() || waiters.any(); }
+  void on_events(std::span<const keyspace::Event> events) override;
+  void on_note(uint64_t origin, View note, const machine::Outcome& outcome) override;
+
+  void accept(std::unique_ptr<io::Socket> socket, bool strict);
+  bool drop_anonymous();
+  void review_logins();
+  void run_woken();
+  void run_yielded();
+  void start_following(Connection& connection);
+  void sweep();
+  void continue_draining();
+
+  io::Network& network_;
+  std::vector<std::unique_ptr<io::Listener>> listeners_;
+  std::unique_ptr<io::Alarm> woken_alarm_;
+  std::unique_ptr<io::Alarm> yielded_alarm_;
+  std::unique_ptr<io::Alarm> sweep_alarm_;
+
+  // A connection is in at most one of these, so the limit on connections bounds them.
+  Queue woken_;
+  Queue yielded_;
+  Queue awaiting_barrier_;
+  Queue awaiting_room_;
+  Queue awaiting_progress_;
+  Queue awaiting_unpause_;
+  ConnectionList<SweepHook> followed_;
+
+  uint64_t barrier_passed_ = 0;
+  Instant coarse_now_;
+  bool sweeping_often_ = false;
+  Instant rate_since_;
+  uint64_t rate_commands_ = 0;
+  uint64_t commands_per_second_ = 0;
+  std::optional<Instant> draining_since_;
+  bool refusing_all_ = false;
+  Task drained_;
+
+  uint64_t closed_output_bytes_ = 0;
+  uint64_t last_id_;
+  std::map<uint64_t, Connection> connections_;
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,179 @@
+// The commands that keep their connection for long: blocking pops and reads, and KEYS.
+#include "node/commands/arguments.h"
+#include "node/machine/once.h"
+#include "node/resp/reply_parser.h"
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+constexpr View kKeysPerStep = "1000";
+
+keyspace::EventClass kind_of(const commands::Command& command) {
+  if (command.name.starts_with('x')) return keyspace::kStream;
+  return command.name.starts_with("bz") ? keyspace::kSortedSet : keyspace::kList;
+}
+
+View group_of(const Call& call) {
+  const auto word = std::ranges::find_if(call.args, [](View arg) { return commands::is_word(arg, "group"); });
+  return call.command->name == "xreadgroup" && call.args.end() - word > 1 ? word[1] : View();
+}
+
+// Under ONCE, a try that finds nothing leaves the number unused. So a last try, which always uses it, comes before the
+// reply to a timeout: or else a copy that is still in doubt could take an element when nobody waits for it any more.
+// The last try is the command as a transaction, where it does not block. A resend may thus find either form remembered.
+class BlockingJob final : public Job {
+ public:
+  explicit BlockingJob(Call& call)
+      : connection_(call.connection),
+        waiter_(call.clients.waiters, connection_, kind_of(*call.command), group_of(call), call.once) {}
+
+  bool blocks() const override { return !timeout_reply_.empty(); }
+
+  bool unblock(bool with_error) override {
+    if (!blocks()) return false;
+    if (with_error) timeout_reply_ = "-UNBLOCKED client unblocked via CLIENT UNBLOCK\r\n";
+    timed_out_ = true;
+    connection_.wake();
+    return true;
+  }
+
+  Flow resume(Call& call) {
+    for (;;) {
+      if (!trying_) {
+        if (connection_.hung_up() && blocks()) {
+          connection_.close();
+          return Flow::kDone;
+        }
+        if (blocks()) {
+          connection_.restart_clock();
+          if (const auto cause = connection_.read_refusal()) return connection_.refuse(*cause);
+          if (call.clients.draining()) return connection_.refuse(machine::Refusal::kTryAgain, "this node is stopping");
+          if (timed_out_ && !call.once) return finish(timeout_reply_);
+          last_try_ = timed_out_;
+          if (!last_try_ && !waiter_.has_turn()) return connection_.wait(Wait::kSignal);
+        }
+        if (!takes(call)) waiter_.end_turn();
+      }
+      std::optional<Answer> answer = attempt(call);
+      trying_ = !answer;
+      if (!answer) return Flow::kLater;
+      const bool reused =
+          answer->failed() && View(answer->reply).substr(1).starts_with(machine::OnceLedger::kReusedError);
+      if (reused && !std::exchange(tried_both_, true)) {
+        last_try_ = !last_try_;
+        trying_ = true;
+        continue;
+      }
+      if (last_try_ && !answer->failed()) return finish_last_try(call, answer->reply);
+      if (!answer->blocked) return finish(answer->reply);
+      if (!blocks()) block(call, *std::move(answer));
+    }
+  }
+
+ private:
+  static bool takes(const Call& call) { return call.command->has(commands::kWrite) || call.once; }
+
+  std::optional<Answer> attempt(Call& call) {
+    const std::vector<View> retry(retry_.begin(), retry_.end());
+    const machine::Step step{call.command, retry.empty() ? call.args : retry};
+    machine::Request request = call.request({&step, 1});
+    Intent intent = call.intent(takes(call));
+    const Bytes note = intent.writes && !last_try_ ? waiter_.note() : Bytes();
+    request.transaction = last_try_;
+    request.note = note;
+    if (blocks()) intent.patience = kReplyMax;  // giving up on a pop that then lands would lose its element
+    return connection_.ask(request, intent);
+  }
+
+  void block(Call& call, Answer answer) {
+    std::vector<Bytes>& retry = answer.blocked->retry;
+    if (!call.once) {
+      retry_ = std::move(retry);
+    } else if (!retry.empty() && std::ranges::count(call.args.last(answer.blocked->keys.size()), "$") > 0) {
+      refuse("ERR ONCE cannot wrap a wait from $, which would mean another entry each time; give an ID");
+    }
+    resp::Reply(timeout_reply_, call.session.protocol).null_array();
+    if (!takes(call)) waiter_.listen(call.session.database, answer.blocked->keys);
+    if (answer.blocked->timeout == Duration::zero()) return;
+    alarm_ = call.clients.loop.alarm([this] { unblock(false); });
+    alarm_->after(std::min(answer.blocked->timeout, kForever));
+  }
+
+  Flow finish_last_try(Call& call, View replies) {
+    resp::Token token;
+    resp::next_token(replies, token);
+    View rest = replies;
+    resp::next_token(rest, token);
+    if (token.type != resp::Type::kNull) return finish(replies);
+    if (blocks()) return finish(timeout_reply_);
+    call.reply().null_array();
+    return Flow::kDone;
+  }
+
+  Flow finish(View reply) {
+    connection_.out().append(reply);
+    if (blocks()) connection_.restart_clock();
+    return Flow::kDone;
+  }
+
+  Connection& connection_;
+  Waiters::Local waiter_;
+  std::unique_ptr<io::Alarm> alarm_;
+  Bytes timeout_reply_;  // empty until the first try has found nothing
+  std::vector<Bytes> retry_;
+  bool trying_ = false;
+  bool timed_out_ = false;
+  bool last_try_ = false;
+  bool tried_both_ = false;
+};
+
+class KeysJob final : public Job {
+ public:
+  size_t held_bytes() const override { return keys_.size(); }
+
+  Flow resume(Call& call) {
+    const View args[] = {"scan", cursor_, "match", call.args[1], "count", kKeysPerStep};
+    const machine::Step step{commands::find_command("scan"), args};
+    const std::optional<Answer> answer = call.connection.ask(call.request({&step, 1}), call.intent());
+    if (!answer) return Flow::kLater;
+    call.connection.restart_clock();
+    if (answer->failed()) return call.forward(*answer);
+    take_page(answer->reply);
+    if (keys_.size() > call.clients.memory.budget().total() / 2 || call.clients.memory.budget().exhausted()) {
+      refuse("ERR too many keys match to reply with at once; use SCAN");
+    }
+    if (cursor_ != "0") return call.connection.wait(Wait::kTurn);
+    call.reply().array(count_);
+    call.connection.out().append(keys_);
+    return Flow::kDone;
+  }
+
+ private:
+  void take_page(View reply) {
+    resp::Token token;
+    resp::next_token(reply, token);
+    resp::next_token(reply, token);
+    cursor_ = token.text;
+    resp::next_token(reply, token);
+    count_ += token.number;
+    keys_.append(reply);
+  }
+
+  Bytes cursor_ = "0";
+  size_t count_ = 0;
+  Bytes keys_;  // as they go into the reply
+};
+
+}  // namespace
+
+Flow run_blocking(Call& call) {
+  const auto is_block = [](View arg) { return commands::is_word(arg, "block"); };
+  if (kind_of(*call.command) == keyspace::kStream && std::ranges::none_of(call.args, is_block)) return call.pass_on();
+  if (call.connection.in_flight() > 0) return call.connection.wait(Wait::kReplies);
+  return call.connection.job<BlockingJob>(call).resume(call);
+}
+
+Flow run_keys(Call& call) { return call.connection.job<KeysJob>().resume(call); }
+
+}  // namespace lockstep::server

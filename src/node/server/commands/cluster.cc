@@ -1,0 +1,190 @@
+// What clients learn of the other nodes: the cluster map in its three forms, and WAIT.
+#include "common/base/hash.h"
+#include "common/io/address.h"
+#include "node/commands/arguments.h"
+#include "node/server/clients.h"
+#include "node/server/commands/info.h"
+#include "node/server/commands/roll_job.h"
+
+namespace lockstep::server {
+namespace {
+
+Flow wait_for_nodes(Call& call) {
+  Clients& clients = call.clients;
+  const auto plan = [&] {
+    const auto enough = static_cast<size_t>(std::max<int64_t>(commands::to_integer(call.args[1]), 0));
+    const Duration limit = commands::to_timeout_from_ms(call.args[2], clients.loop.wall_ms());
+    std::vector<feed::Member> members = clients.backend.members();
+    const bool ping = std::ranges::all_of(members, knows_all_notes);
+    return RollJob::Plan{.roll_call = ping ? &clients.pings : &clients.slot_map.roll_call,
+                         .question = ping ? Note(Ping{}) : Note(Summons{}),
+                         .asked = std::move(members),
+                         .limit = limit,
+                         .enough = enough,
+                         .blocking = true};
+  };
+  Flow flow{};
+  if (const auto present = RollJob::of(call, plan).gather(call, flow)) {
+    call.reply().integer(std::max<int64_t>(std::ssize(*present) - 1, 0));
+  }
+  return flow;
+}
+
+struct SlotRange {
+  int64_t first = 0;
+  int64_t last = 0;
+};
+
+struct Shard {
+  Bytes id;
+  io::Address address;
+  bool own = false;
+  std::vector<SlotRange> ranges;
+};
+
+Bytes id_of(const feed::Member& member) { return hex_id(hash64(member.peer_address)); }
+
+// On a strict port they name strict ports, and the nodes that have none are left out.
+std::vector<Shard> shards_of(Call& call, const Deal& deal, std::span<const feed::Member> present) {
+  const bool strict = call.session.strict_port;
+  std::map<feed::Incarnation, std::vector<SlotRange>> ranges;
+  for (const BucketRange& range : ranges_of(deal, strict)) {
+    ranges[deal.hands[range.hand].node].push_back(
+        {static_cast<int64_t>(range.first * kBucketSlots), static_cast<int64_t>(range.end * kBucketSlots) - 1});
+  }
+  std::vector<Shard> shards;
+  for (const feed::Member& member : present) {
+    const auto own = ranges.find(member.incarnation);
+    if (own == ranges.end()) continue;
+    const View address =
+        strict ? call.clients.slot_map.standing_of(member.incarnation).strict_address : member.client_address;
+    shards.push_back({id_of(member), io::Address::parse(address).value_or(io::Address{}),
+                      member.incarnation == call.clients.backend.incarnation(), std::move(own->second)});
+  }
+  std::ranges::sort(shards, {}, [](const Shard& shard) { return shard.ranges.front().first; });
+  return shards;
+}
+
+template <void (*Describe)(Call&, const std::vector<Shard>&)>
+Flow with_shards(Call& call) {
+  constexpr int kRoundsMax = 6;
+  SlotMap& map = call.clients.slot_map;
+  RollJob& job = RollJob::of(call, [&] {
+    return RollJob::Plan{.roll_call = &map.roll_call,
+                         .question = Summons{},
+                         .asked = map.members_to_await(),
+                         .reuse = map.recent_round()};
+  });
+  for (;;) {
+    Flow flow{};
+    auto present = job.gather(call, flow);
+    if (!present) return flow;
+    if (map.is_agreed(*present)) {
+      Describe(call, shards_of(call, map.deal(), *present));
+      return flow;
+    }
+    std::set<feed::Incarnation> nodes;
+    for (const feed::Member& member : *present) nodes.insert(member.incarnation);
+    const Deal deal = map.propose([&](feed::Incarnation node) { return nodes.contains(node); });
+    if (!std::ranges::all_of(call.clients.backend.members(), knows_all_notes)) {
+      Describe(call, shards_of(call, deal, *present));
+      return flow;
+    }
+    if (job.rounds() == kRoundsMax) return call.connection.refuse(machine::Refusal::kTryAgain, "nodes come and go");
+    job.ask_again({.roll_call = &map.roll_call, .question = deal, .asked = *std::move(present)});
+  }
+}
+
+void describe_slots(Call& call, const std::vector<Shard>& shards) {
+  std::map<int64_t, std::pair<int64_t, const Shard*>> by_first_slot;
+  for (const Shard& shard : shards) {
+    for (const SlotRange& range : shard.ranges) by_first_slot[range.first] = {range.last, &shard};
+  }
+  resp::Reply reply = call.reply();
+  reply.array(by_first_slot.size());
+  for (const auto& [first, rest] : by_first_slot) {
+    const auto& [last, shard] = rest;
+    reply.array(3);
+    reply.integer(first);
+    reply.integer(last);
+    reply.array(4);
+    reply.bulk(shard->address.host);
+    reply.integer(shard->address.port);
+    reply.bulk(shard->id);
+    reply.map(0);
+  }
+}
+
+void describe_shards(Call& call, const std::vector<Shard>& shards) {
+  resp::Reply reply = call.reply();
+  reply.array(shards.size());
+  for (const Shard& shard : shards) {
+    Fields fields(reply, 2);
+    fields.named("slots").array(2 * shard.ranges.size());
+    for (const SlotRange& range : shard.ranges) {
+      reply.integer(range.first);
+      reply.integer(range.last);
+    }
+    fields.named("nodes").array(1);
+    Fields(reply, 7)
+        .text("id", shard.id)
+        .integer("port", shard.address.port)
+        .text("ip", shard.address.host)
+        .text("endpoint", shard.address.host)
+        .text("role", "master")
+        .integer("replication-offset", call.clients.backend.shown())
+        .text("health", "online");
+  }
+}
+
+void describe_nodes(Call& call, const std::vector<Shard>& shards) {
+  Bytes text;
+  for (const Shard& shard : shards) {
+    text += fmt::format("{} {}:{}@0 {}master - 0 0 {} connected", shard.id, shard.address.host, shard.address.port,
+                        shard.own ? "myself," : "", &shard - shards.data() + 1);
+    for (const SlotRange& range : shard.ranges) text += fmt::format(" {}-{}", range.first, range.last);
+    text += '\n';
+  }
+  call.reply().verbatim(text);
+}
+
+void cluster_info(Call& call) {
+  const bool serving = !call.clients.read_refusal();
+  call.reply().verbatim(
+      fmt::format("cluster_state:{0}\r\ncluster_slots_assigned:{1}\r\ncluster_slots_ok:{1}\r\ncluster_slots_pfail:0\r\n"
+                  "cluster_slots_fail:0\r\ncluster_known_nodes:{2}\r\ncluster_size:{2}\r\ncluster_current_epoch:{2}"
+                  "\r\ncluster_my_epoch:1\r\n",
+                  serving ? "ok" : "fail", kSlots, call.clients.backend.member_count()));
+}
+
+void own_id(Call& call) {
+  for (const feed::Member& member : call.clients.backend.members()) {
+    if (member.incarnation == call.clients.backend.incarnation()) return call.reply().bulk(id_of(member));
+  }
+  refuse("ERR this node has not joined the cluster yet");
+}
+
+void key_slot(Call& call) { call.reply().integer(slot_of(call.args[2])); }
+
+void no_replicas(Call& call) { call.reply().array(0); }
+void agree(Call& call) { call.reply().ok(); }
+
+}  // namespace
+
+std::vector<Handler> cluster_handlers() {
+  return {{"cluster|slots", with_shards<describe_slots>},
+          {"cluster|shards", with_shards<describe_shards>},
+          {"cluster|nodes", with_shards<describe_nodes>},
+          {"cluster|info", cluster_info},
+          {"cluster|myid", own_id},
+          {"cluster|keyslot", key_slot, kEager},
+          {"cluster|replicas", no_replicas},
+          {"cluster|slaves", no_replicas},
+          {"cluster|myshardid", own_id},
+          {"readonly", agree, kEager},
+          {"readwrite", agree, kEager},
+          {"asking", agree, kEager},
+          {"wait", wait_for_nodes}};
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,59 @@
+#include "node/server/commands/roll_job.h"
+
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+
+RollJob::RollJob(Call& call, Visitor<Plan()> plan)
+    : plan_(plan()), alarm_(call.clients.loop.alarm([&c = call.connection] { c.wake(); })) {}
+
+void RollJob::ask_again(Plan plan) {
+  plan_ = std::move(plan);
+  round_.reset();
+  alarm_->cancel();
+  ++rounds_;
+}
+
+bool RollJob::unblock(bool /*with_error*/) {
+  if (!blocks()) return false;
+  alarm_->this_turn();
+  return true;
+}
+
+std::optional<std::vector<feed::Member>> RollJob::gather(Call& call, Flow& flow) {
+  flow = Flow::kLater;
+  if (!round_ && !begin(call, flow)) return std::nullopt;
+  if (const auto cause = call.connection.read_refusal()) {
+    flow = call.connection.refuse(*cause);
+    return std::nullopt;
+  }
+  const auto silent = [&](const feed::Member& member) {
+    return !plan_.roll_call->answered(member.incarnation, *round_);
+  };
+  const auto missing = static_cast<size_t>(std::ranges::count_if(plan_.asked, silent));
+  if (missing > 0 && plan_.asked.size() - missing <= plan_.enough && alarm_->pending() && !call.connection.hung_up()) {
+    call.connection.restart_clock();
+    call.connection.wait(Wait::kProgress);
+    return std::nullopt;
+  }
+  flow = Flow::kDone;
+  std::erase_if(plan_.asked, silent);
+  return std::move(plan_.asked);
+}
+
+bool RollJob::begin(Call& call, Flow& flow) {
+  io::Loop& loop = call.clients.loop;
+  round_ = plan_.reuse;
+  if (!round_) {
+    const Bytes note = serialize(plan_.question);
+    const std::optional<Answer> answer = call.connection.ask({.note = note}, {.logged = true});
+    if (answer && answer->failed()) flow = call.forward(*answer);
+    if (!answer || answer->failed()) return false;
+    round_ = plan_.roll_call->latest_own();
+  }
+  const Duration limit = plan_.limit == Duration::zero() ? kForever : std::min(plan_.limit, kForever);
+  if (const Duration left = limit - (loop.now() - round_->began); left > Duration::zero()) alarm_->after(left);
+  return true;
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,45 @@
+// A command's wait for the other nodes' answers to a roll call.
+#pragma once
+
+#include "node/server/roll_call.h"
+#include "node/server/routes.h"
+
+namespace lockstep::server {
+
+constexpr Duration kAnswerTime = 300ms;  // a node that takes longer counts as away
+
+class RollJob final : public Job {
+ public:
+  struct Plan {
+    RollCall* roll_call = nullptr;
+    Note question;
+    std::vector<feed::Member> asked;
+    Duration limit = kAnswerTime;          // 0: none
+    size_t enough = SIZE_MAX;              // answers of other nodes
+    std::optional<RollCall::Round> reuse;  // in place of asking
+    bool blocking = false;                 // the client asked to wait
+  };
+  // The job of the running command, which makes its plan on the first try.
+  static RollJob& of(Call& call, Visitor<Plan()> plan) { return call.connection.job<RollJob>(call, plan); }
+  RollJob(Call& call, Visitor<Plan()> plan);
+
+  void ask_again(Plan plan);  // after `gather` has given its members
+  int rounds() const { return rounds_; }
+
+  bool blocks() const override { return plan_.blocking && round_; }
+  bool unblock(bool with_error) override;
+
+  // The members that have answered, once the plan is met. Until then nothing, and `flow` is what the
+  // command returns.
+  std::optional<std::vector<feed::Member>> gather(Call& call, Flow& flow);
+
+ private:
+  bool begin(Call& call, Flow& flow);
+
+  Plan plan_;
+  int rounds_ = 1;
+  std::unique_ptr<io::Alarm> alarm_;
+  std::optional<RollCall::Round> round_;
+};
+
+}  // namespace lockstep::server

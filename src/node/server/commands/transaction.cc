@@ -1,0 +1,208 @@
+// MULTI, EXEC and WATCH. A transaction is gathered here and goes to the backend as one request.
+#include "node/commands/arguments.h"
+#include "node/server/clients.h"
+#include "node/server/dispatch.h"
+
+namespace lockstep::server {
+namespace {
+
+using machine::Step;
+
+Transaction& transaction_of(Session& session) {
+  if (!session.transaction) session.transaction = std::make_unique<Transaction>();
+  return *session.transaction;
+}
+
+bool outgrows(const Transaction& transaction, resp::Args args, const resp::RequestLimits& limits) {
+  return transaction.weight() + Transaction::weight_of(args) > limits.bytes ||
+         transaction.arguments() + args.size() > limits.arguments;
+}
+
+Bytes too_large(const resp::RequestLimits& limits) {
+  return fmt::format("ERR transaction too large: the limits are {} bytes and {} arguments", limits.bytes,
+                     limits.arguments);
+}
+
+// A transaction cannot wait for memory, as its client may be holding back the rest until it gets replies.
+void make_room(Call& call, Transaction& transaction) {
+  const Budget& budget = call.clients.memory.budget();
+  const size_t bytes = transaction.held_bytes() + Transaction::weight_of(call.args);
+  if (bytes > Budget::kSmallBytes ? budget.crowded() : !budget.admits(bytes)) transaction.shed();
+}
+
+void multi(Call& call) {
+  if (call.session.in_multi()) refuse("ERR MULTI calls can not be nested");
+  Transaction& transaction = transaction_of(call.session);
+  transaction.open = true;
+  transaction.strict = call.strict;
+  call.reply().ok();
+}
+
+void discard(Call& call) {
+  if (!call.session.in_multi()) refuse("ERR DISCARD without MULTI");
+  call.session.transaction.reset();
+  call.reply().ok();
+}
+
+void unwatch(Call& call) {
+  call.session.transaction.reset();
+  call.reply().ok();
+}
+
+void check_watch(Call& call) {
+  if (call.session.in_multi()) refuse("ERR WATCH inside MULTI is not allowed");
+  Transaction& transaction = transaction_of(call.session);
+  transaction.unguarded = true;
+  const resp::RequestLimits& limits = call.connection.clients().options.request_limits;
+  if (outgrows(transaction, call.args, limits)) refuse(too_large(limits));
+}
+
+void add_watches(Call& call, resp::Args keys, keyspace::Version version, UnixMs time) {
+  Transaction& transaction = *call.session.transaction;
+  make_room(call, transaction);
+  for (const View key : keys) transaction.watch({call.session.database, key, version, time});
+  transaction.unguarded = false;
+}
+
+template <bool TellsPoint>
+Flow watch(Call& call) {
+  check_watch(call);
+  const std::optional<Answer> now = call.connection.ask(call.request(), call.intent());
+  if (!now) return Flow::kLater;
+  if (now->failed()) return call.forward(*now);
+  add_watches(call, call.args.subspan(TellsPoint ? 2 : 1), now->version, now->time);
+  if (TellsPoint) {
+    call.reply().bulk(fmt::format("{}-{}", now->version, now->time));
+  } else {
+    call.reply().ok();
+  }
+  return Flow::kDone;
+}
+
+void rewatch(Call& call) {
+  check_watch(call);
+  const View point = call.args[2];
+  const size_t dash = std::min(point.find('-'), point.size());
+  constexpr View kError = "ERR that is not a point that LOCKSTEP WATCH gave";
+  const int64_t version = commands::to_count(point.substr(0, dash), kError);
+  const int64_t time = commands::to_count(point.substr(std::min(dash + 1, point.size())), kError);
+  add_watches(call, call.args.subspan(3), version, time);
+  call.reply().ok();
+}
+
+bool is_local(const Step& step) { return step.command->has(commands::kLocal); }
+bool publishes(const Step& step) { return step.command->name == "publish" || step.command->name == "spublish"; }
+bool selects(const Step& step) { return step.command->name == "select"; }
+
+// Puts the replies of the commands that the server runs itself among those that the backend gave.
+void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer) {
+  Bytes merged;
+  resp::Reply(merged, call.session.protocol).array(steps.size());
+  size_t start = answer.reply.find('\n') + 1;
+  auto end = answer.step_ends.begin();
+  uint64_t match_steps = 0;
+  for (const Step& step : steps) {
+    Call inner{call.connection, call.clients, call.session, step.args, step.command};
+    inner.inside = &merged;
+    if (is_local(step)) {
+      try {
+        call.clients.routes.of(*step.command).handler.at_once(inner);
+      } catch (const CommandError& error) {
+        inner.reply().error(error.text);
+      }
+      continue;
+    }
+    const View reply = View(answer.reply).substr(start, *end - start);
+    start = *end++;
+    if (publishes(step) && reply.starts_with(':')) {
+      inner.reply().integer(call.clients.census.receivers(step, match_steps));
+    } else {
+      merged.append(reply);
+    }
+  }
+  call.connection.out().append(merged);
+}
+
+// The slow way, for a transaction that the connection has to look at afterwards.
+Flow run_and_merge(Call& call, machine::Request request, const Intent& intent) {
+  const std::span<const Step> steps = request.steps;
+  std::vector<Step> logged;
+  std::ranges::remove_copy_if(steps, std::back_inserter(logged), is_local);
+  if (call.once && logged.size() < steps.size()) {
+    call.session.transaction.reset();
+    refuse("EXECABORT Transaction discarded: ONCE cannot wrap commands that belong to the connection or the node");
+  }
+  request.steps = logged;
+  const std::optional<Answer> answer = call.connection.ask(request, intent);
+  if (!answer) return Flow::kLater;
+  const std::unique_ptr<Transaction> kept = std::move(call.session.transaction);  // `steps` point into it
+  const bool ran = answer->reply.starts_with('*') && !answer->reply.starts_with("*-");
+  if (ran && std::ranges::any_of(steps, selects)) call.session.database = answer->database;
+  if (ran && answer->step_ends.size() == logged.size()) {
+    merge_replies(call, steps, *answer);
+  } else {
+    call.connection.out().append(answer->reply);
+  }
+  return Flow::kDone;
+}
+
+Flow run_transaction(Call& call, const Transaction& transaction) {
+  if (transaction.rejected) {
+    call.reply().error("EXECABORT Transaction discarded because of previous errors.");
+    return Flow::kDone;
+  }
+  if (transaction.was_shed()) return call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
+  if (transaction.unguarded) {
+    if (const auto cause = call.connection.read_refusal()) return call.connection.refuse(*cause);
+    call.reply().error("NOTRUN the WATCH before this transaction was refused");  // a resend would be unguarded
+    return Flow::kDone;
+  }
+  std::vector<View> args;
+  const std::vector<Step> steps = transaction.steps(args);
+  const std::vector<keyspace::Watch> watches = transaction.watches();
+  machine::Request request = call.request(steps);
+  request.transaction = true;
+  request.watches = watches;
+  Intent intent = call.intent(transaction.writes());
+  intent.strict = intent.strict || transaction.strict || !watches.empty();  // a key may have changed on another node
+  if (std::ranges::any_of(steps, [](const Step& s) { return is_local(s) || selects(s) || publishes(s); })) {
+    return run_and_merge(call, request, intent);
+  }
+  return call.connection.execute(request, intent);
+}
+
+Flow exec(Call& call) {
+  if (!call.session.in_multi()) refuse("ERR EXEC without MULTI");
+  const Flow flow = run_transaction(call, *call.session.transaction);
+  if (flow == Flow::kDone) call.session.transaction.reset();
+  return flow;
+}
+
+}  // namespace
+
+Flow queue_in_transaction(Call& call, const Handler& handler) {
+  Transaction& transaction = *call.session.transaction;
+  if (call.command->has(commands::kUnsupported) ||
+      (call.command->has(commands::kLocal) && handler.at_once == nullptr)) {
+    return reject(call.connection, "ERR Command not allowed inside a transaction");
+  }
+  const resp::RequestLimits& limits = call.connection.clients().options.request_limits;
+  if (outgrows(transaction, call.args, limits)) return reject(call.connection, too_large(limits));
+  make_room(call, transaction);
+  transaction.queue(*call.command, call.args);
+  transaction.strict = transaction.strict || call.strict;
+  call.reply().status("QUEUED");
+  return Flow::kDone;
+}
+
+std::vector<Handler> transaction_handlers() {
+  return {{"multi", multi, kEager | kControl},
+          {"exec", exec, kEager | kControl | kTakesOnce},
+          {"discard", discard, kEager | kControl},
+          {"watch", watch<false>, kControl},
+          {"unwatch", unwatch, kEager},
+          {"lockstep|watch", watch<true>, kControl},
+          {"lockstep|rewatch", rewatch, kEager | kControl}};
+}
+
+}  // namespace lockstep::server

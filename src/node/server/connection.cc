@@ -1,0 +1,336 @@
+#include "node/server/connection.h"
+
+#include "node/server/clients.h"
+#include "node/server/dispatch.h"
+
+namespace lockstep::server {
+namespace {
+
+using Found = resp::RequestParser::Found;
+
+// One connection's share of a turn.
+constexpr Duration kSlice = 500us;
+constexpr unsigned kSliceRequests = 1024;
+constexpr unsigned kRequestsPerClockRead = 8;
+
+constexpr size_t kBacklogBytes = 32 * kKiB;  // read ahead of a request that waits
+constexpr size_t kUnsentBytes = 64 * kKiB;   // produced ahead of a client that is slow to read
+constexpr size_t kArgumentsKept = 4096;
+
+}  // namespace
+
+Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
+    : clients_(clients), socket_(std::move(socket)), inbox_(clients.loop) {
+  waiter_.wake = [](void* owner) { static_cast<Connection*>(owner)->wake(); };
+  waiter_.owner = this;
+  socket_->start(*this);
+}
+
+Connection::~Connection() {
+  for (uint64_t ticket = first_ticket_; in_flight_ > 0; --in_flight_) {
+    InFlight& request = clients_.in_flight.at(ticket);
+    request.connection = nullptr;
+    ticket = request.next_ticket;
+  }
+  clients_.memory.charge(charged_bytes_, 0);
+}
+
+void Connection::on_data(View bytes) {
+  if (phase_ != Phase::kOpen) return;
+  clients_.counters.input_bytes += bytes.size();
+  session_.last_active = clients_.coarse_now();
+  refusals_.on_input(inbox_.received(), bytes.size(), in_flight_ == 0 && inbox_.rest().empty(),
+                     bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite(),
+                     [this] { return clients_.loop.now(); });
+  inbox_.add(bytes, parser_.awaited_bytes());
+  if (wait_ == Wait::kInput) inbox_.restart_clock();
+  if (wait_ != Wait::kTurn) return advance();
+  inbox_.keep();
+  account();
+}
+
+size_t Connection::on_data_aside(View bytes, Bytes& replies, size_t thread) {
+  const bool idle =
+      phase_ == Phase::kOpen && in_flight_ == 0 && inbox_.rest().empty() && !parser_.skipping() && !queue_;
+  if (!idle || refusals_.in_pipeline()) return 0;
+  const size_t taken = clients_.hot_reads.answer(session_, bytes, replies, thread);
+  inbox_.pass(taken);
+  return taken;
+}
+
+void Connection::on_closed(const Status& cause) {
+  hung_up_ = true;
+  if (!cause.ok()) phase_ = Phase::kDead;
+  advance();
+}
+
+size_t Connection::appetite() const {
+  if (clients_.memory.favoured(*this)) return Inbox::kChunkBytes;
+  const size_t allowance = session_.logged_in ? clients_.memory.budget().allowance() : Budget::kLeastBytes;
+  return std::clamp(allowance - std::min(allowance, charged_bytes_), Budget::kLeastBytes / 4, Inbox::kChunkBytes);
+}
+
+void Connection::advance() {
+  WaitHook::unlink();
+  // Time that went on the client's own work, or on its slowness to read, does not count against its requests.
+  if (wait_ == Wait::kTurn || wait_ == Wait::kDrain || wait_ == Wait::kPause) inbox_.restart_clock();
+  wait_ = Wait::kInput;
+  serving_ = false;
+  run_requests();
+  inbox_.keep();
+  if (clients_.arguments.views.capacity() > kArgumentsKept) clients_.arguments.views = std::vector<View>();
+  if (!clients_.discarded.empty()) Bytes().swap(clients_.discarded);
+  if (finished()) return clients_.remove(*this);
+  account();
+}
+
+void Connection::run_requests() {
+  Instant started;
+  for (unsigned count = 0; !inbox_.rest().empty(); ++count) {
+    if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !answer_)) return;
+    if (count == 1) started = clients_.loop.now();
+    if (count > 0 && count % kRequestsPerClockRead == 0) {
+      if (count == kSliceRequests || clients_.loop.now() - started > kSlice) return void(wait(Wait::kTurn));
+      serving_ = false;
+    }
+    if (!may_produce() || !next_request()) return;
+  }
+}
+
+// Some clients read nothing until they have sent a whole pipeline. So behind unsent replies the connection goes on
+// reading, and runs requests whenever they take more memory than the replies do.
+bool Connection::may_produce() {
+  if (output_bytes() <= Budget::kLeastBytes || defers_pushes()) return true;
+  const size_t usual =
+      session_.logged_in ? std::min(kUnsentBytes, clients_.memory.budget().allowance()) : Budget::kLeastBytes;
+  if (output_bytes() > usual) flush();
+  if (output_bytes() <= std::max(usual, inbox_.rest().size())) return true;
+  wait(unsent() > 0 ? Wait::kDrain : Wait::kReplies);
+  return false;
+}
+
+bool Connection::next_request() {
+  const resp::RequestLimits& limits = session_.logged_in ? clients_.options.request_limits : kAnonymousLimits;
+  const auto [found, consumed] = parser_.parse(inbox_.rest(), limits, clients_.arguments);
+  if (found != Found::kRequest) {
+    inbox_.take(consumed);
+    reject_unparsed(found);
+    return found == Found::kOversized;
+  }
+  request_bytes_ = consumed;
+  if (clients_.arguments.views.empty()) {
+    inbox_.take(consumed);
+    return true;
+  }
+  const Flow flow = mid_reply_ ? continue_reply() : dispatch(*this, clients_.arguments.views);
+  first_try_ = flow == Flow::kDone || wait_ == Wait::kPause;
+  if (flow == Flow::kDone) finish_request();
+  if (!late_pushes_.empty() && !defers_pushes()) stream().append(std::exchange(late_pushes_, {}));
+  count_held_back();
+  return flow == Flow::kDone;
+}
+
+void Connection::reject_unparsed(Found found) {
+  if (found == Found::kMalformed) {
+    reply().error(parser_.error());
+    close();
+  } else if (found == Found::kOversized && !session_.logged_in) {
+    reply().error("NOAUTH Authentication required. A request this long is not read before that.");
+  } else if (found == Found::kOversized) {
+    reject(*this, fmt::format("ERR request too large: the limits are {} bytes and {} arguments",
+                              clients_.options.request_limits.bytes, clients_.options.request_limits.arguments));
+  }
+}
+
+void Connection::finish_request() {
+  inbox_.take(request_bytes_);
+  ++session_.commands;
+  ++clients_.counters.commands;
+  clients_.memory.end_upload(*this);
+  cold_rounds_ = 0;
+  needed_bytes_ = 0;
+  waiter_.pins_lost = 0;
+  if (prefetched_ > 0) --prefetched_;
+  waiter_.hold.reset();
+  job_.reset();
+  answer_.reset();
+  // CLIENT CACHING holds for the next command, or the next transaction.
+  if (session_.tracking && !session_.in_multi() && !session_.last_command->name.starts_with("client|")) {
+    clients_.tracker.find(session_.id)->exception = false;
+  }
+  if (session_.reply_mode >= ReplyMode::kSkipNext) {
+    session_.reply_mode = session_.reply_mode == ReplyMode::kSkipNext ? ReplyMode::kSkipping : ReplyMode::kOn;
+  }
+}
+
+void Connection::count_held_back() {
+  if (in_flight_ == 0) return;
+  InFlight& last = clients_.in_flight.at(last_ticket_);
+  held_back_bytes_ += last.held_back.size() - std::exchange(last.counted_bytes, last.held_back.size());
+}
+
+Bytes& Connection::stream() { return in_flight_ == 0 ? outgoing() : clients_.in_flight.at(last_ticket_).held_back; }
+
+Bytes& Connection::out() {
+  if (session_.reply_mode == ReplyMode::kOn) return stream();
+  clients_.discarded.clear();
+  return clients_.discarded;
+}
+
+void Connection::flush() {
+  if (!queue_) return socket_->flush();
+  queue_->send(*socket_, std::min(Budget::kSmallBytes, clients_.memory.budget().allowance()));
+  if (queue_->empty()) queue_.reset();
+}
+
+// Closes it if not. `charged`: the message's memory has been counted already.
+bool Connection::takes_push(size_t bytes, bool charged) {
+  if (phase_ != Phase::kOpen) return false;
+  const Budget& budget = clients_.memory.budget();
+  if (output_bytes() > kUnsentBytes) flush();
+  const size_t behind = output_bytes();
+  if (behind + bytes <= budget.total() / 2 && (charged || budget.fits(std::max(behind, bytes)))) return true;
+  ++clients_.counters.evicted;
+  phase_ = Phase::kDead;
+  wake();
+  return false;
+}
+
+void Connection::append_push(char first, View rest) {
+  ((defers_pushes() ? late_pushes_ : stream()) += first) += rest;
+  count_held_back();
+  if (output_bytes() > kUncountedBytes) account();
+}
+
+void Connection::push(View message) {
+  if (takes_push(message.size(), false)) append_push(message.front(), message.substr(1));
+}
+
+void Connection::push(Broadcast& message) {
+  const size_t bytes = 1 + message.text().size();
+  const char first = session_.protocol == resp::Protocol::kResp2 ? '*' : '>';
+  const bool shares = in_flight_ == 0 && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
+  if (!takes_push(bytes, shares && message.kept())) return;
+  if (!shares) return append_push(first, message.text());
+  outgoing() += first;
+  if (!queue_) queue_ = std::make_unique<PushQueue>();
+  queue_->add(message.keep(clients_.memory));
+  account();
+}
+
+Flow Connection::wait(Wait reason) {
+  wait_ = reason;
+  clients_.enqueue(*this, reason);
+  return Flow::kLater;
+}
+
+void Connection::wake() { clients_.wake(*this); }
+
+void Connection::close() {
+  if (phase_ == Phase::kOpen) phase_ = Phase::kClosing;
+  wake();
+}
+
+bool Connection::finished() const {
+  if (phase_ == Phase::kDead) return true;
+  if (phase_ == Phase::kOpen && !hung_up_ && !clients_.draining()) return false;
+  if (in_flight_ > 0 || unsent() > 0) return false;
+  if (phase_ == Phase::kClosing) return true;
+  return hung_up_ ? wait_ == Wait::kInput : inbox_.rest().empty() && !session_.in_multi();
+}
+
+void Connection::account() {
+  size_t output = output_bytes();
+  if (output > Budget::kSmallBytes || queue_) {
+    flush();
+    output = output_bytes();
+  }
+  // Shared messages are charged once, elsewhere. Whoever waits for one counts as holding memory all the same.
+  if (queue_) output = output - queue_->bytes() + queue_->held_bytes() + kUncountedBytes;
+  const size_t held = inbox_.held_bytes() + (output > kUncountedBytes ? output : 0) + (job_ ? job_->held_bytes() : 0) +
+                      (answer_ ? answer_->reply.size() : 0) +
+                      (session_.transaction ? session_.transaction->held_bytes() : 0);
+  if (held != charged_bytes_) {
+    if (charged_bytes_ <= kUncountedBytes && held > kUncountedBytes) moved_at_ = clients_.loop.now();
+    clients_.memory.charge(std::exchange(charged_bytes_, held), held);
+  }
+  const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
+  if ((output > kUncountedBytes || wait_ == Wait::kDrain || ending) && (unsent() > 0 || wait_ == Wait::kDrain)) {
+    socket_->watch_drain();
+  }
+  if (const bool pause = !may_read(); pause != paused_) socket_->pause_reading(paused_ = pause);
+  if (held > kUncountedBytes || in_flight_ > 0 || wait_ != Wait::kInput || paused_ || !session_.logged_in) {
+    clients_.follow(*this);
+  } else {
+    SweepHook::unlink();
+  }
+}
+
+bool Connection::may_read() {
+  const size_t backlog = inbox_.rest().size();
+  const bool uploading = wait_ == Wait::kInput && backlog >= Budget::kLeastBytes;
+  // The favoured request keeps its turn while it waits to run, or such requests would pile up.
+  if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen || !(uploading || clients_.memory.favoured(*this)))
+    clients_.memory.end_upload(*this);
+  if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen) return true;
+  if (!session_.logged_in) return uploading;
+  if (backlog + output_bytes() < clients_.memory.budget().allowance()) {
+    UploadHook::unlink();
+    // A blocked connection reads on, or it would not learn that its client has gone.
+    return uploading || backlog < kBacklogBytes || blocked() || unsent() > Budget::kSmallBytes;
+  }
+  return uploading && clients_.memory.may_upload(*this);
+}
+
+void Connection::sweep(Instant now, bool serving) {
+  while (in_flight_ > 0 && clients_.in_flight.at(first_ticket_).deadline <= now) {
+    on_lost(clients_.in_flight.at(first_ticket_));
+  }
+  const size_t unsent = this->unsent();
+  const bool held_up = unsent == 0 && (paused_ || wait_ != Wait::kInput);  // by the node, so it is not to blame
+  if (held_up || inbox_.received() >= moved_received_ + Inbox::kChunkBytes ||
+      unsent + Budget::kSmallBytes <= moved_unsent_) {
+    moved_at_ = now;
+    moved_received_ = inbox_.received();
+    moved_unsent_ = unsent;
+  }
+  moved_unsent_ = std::max(moved_unsent_, unsent);
+  const bool deadlocked = unsent > 0 && (paused_ || phase_ == Phase::kClosing) && stalled(now, kDeadlock);
+  if (deadlocked || (!session_.logged_in && now - session_.last_active > kLoginMax)) {
+    clients_.counters.evicted += deadlocked ? 1 : 0;
+    phase_ = Phase::kDead;
+    return wake();
+  }
+  if (wait_ == Wait::kInput && paused_ && now - inbox_.arrival() >= kWriteWaitMax) abandon_upload();
+  const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;
+  if ((timed && now - inbox_.arrival() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
+  if (paused_ && blocked()) return wake();
+  if (paused_ || charged_bytes_ > kUncountedBytes) account();
+}
+
+void Connection::abandon_upload() {
+  if (!parser_.abandon()) {
+    refuse(machine::Refusal::kTryAgain, kNoMemory);
+    return close();
+  }
+  if (session_.in_multi()) {
+    session_.transaction->shed();
+    reply().status("QUEUED");
+  } else {
+    refuse(machine::Refusal::kTryAgain, kNoMemory);
+  }
+  wake();
+}
+
+void Connection::shed() {
+  if (unsent() > kUncountedBytes || queue_) {
+    ++clients_.counters.evicted;
+    phase_ = Phase::kDead;
+  } else if (wait_ == Wait::kInput) {
+    if (session_.transaction) session_.transaction->shed();
+    if (inbox_.held_bytes() > kUncountedBytes) abandon_upload();
+  }
+  advance();
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,238 @@
+// One client. Its requests are started strictly in order: the first one in the inbox either gets going or stays there,
+// and is dispatched again when what it waits for has changed. connection.cc moves the bytes; pipeline.cc holds the
+// rules on what may run when.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "common/io/network.h"
+#include "node/machine/backend.h"
+#include "node/server/inbox.h"
+#include "node/server/limits.h"
+#include "node/server/push_queue.h"
+#include "node/server/refusals.h"
+#include "node/server/session.h"
+
+namespace lockstep::server {
+
+class Clients;
+struct InFlight;
+
+constexpr View kNoMemory = "the node's client buffers are full";
+
+enum class Flow : uint8_t { kDone, kLater };
+
+// What keeps a connection from going on.
+enum class Wait : uint8_t {
+  kInput,
+  kTurn,     // it has had its share of this one
+  kDrain,    // the client has to read first
+  kPause,    // CLIENT PAUSE
+  kReplies,  // to what it has in the log
+  kDisk,
+  kBarrier,
+  kRoom,      // in the log
+  kMemory,    // for a reply
+  kProgress,  // of the applied position
+  kSignal,    // its job will call `wake`
+};
+
+// The state of a command that is dispatched more than once. It ends with the command.
+class Job {
+ public:
+  virtual ~Job() = default;
+  virtual size_t held_bytes() const { return 0; }
+  virtual bool blocks() const { return false; }  // as CLIENT LIST and INFO count it
+  virtual bool unblock(bool /*with_error*/) { return false; }
+};
+
+struct Intent {
+  bool writes = false;  // takes effect, so it can end in doubt
+  bool strict = false;
+  bool logged = false;  // needs a place in the log even if it does not write
+  Duration patience = kWriteReplyMax;
+  std::optional<uint32_t> receivers;  // replaces the integer that PUBLISH replies with
+};
+
+// What a command that goes on after a request learns of it.
+struct Answer {
+  Bytes reply;
+  std::vector<uint32_t> step_ends;
+  int database = 0;
+  std::optional<commands::Blocked> blocked;
+  keyspace::Version version = 0;
+  UnixMs time = 0;
+
+  bool failed() const { return reply.starts_with('-'); }
+};
+
+template <int Number>
+using Hook = boost::intrusive::list_base_hook<boost::intrusive::tag<std::integral_constant<int, Number>>,
+                                              boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+using WaitHook = Hook<0>;    // in the queue for what it waits for
+using SweepHook = Hook<1>;   // has a deadline, or holds memory
+using UploadHook = Hook<2>;  // may not read on for lack of memory
+
+class Connection final : public WaitHook, public SweepHook, public UploadHook, private io::Socket::Handler {
+ public:
+  Connection(Clients& clients, std::unique_ptr<io::Socket> socket);
+  ~Connection() override;
+
+  Clients& clients() { return clients_; }
+  Session& session() { return session_; }
+  const Session& session() const { return session_; }
+  const io::Socket& socket() const { return *socket_; }
+
+  // For the command that is being dispatched.
+
+  bool first_try() const { return first_try_; }
+  size_t in_flight() const { return in_flight_; }
+  Bytes& out();     // where its reply belongs
+  Bytes& stream();  // the same, even if replies are turned off
+  resp::Reply reply() { return {out(), session_.protocol}; }
+  // Runs the request and sees to its reply.
+  Flow execute(const machine::Request& request, const Intent& intent);
+  // Runs the request and hands over its reply, which may be a refusal. Until then the command returns kLater, and asks
+  // for the same again when it is next dispatched.
+  std::optional<Answer> ask(const machine::Request& request, const Intent& intent);
+  bool has_job() const { return job_ != nullptr; }
+  std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
+  Flow refuse(machine::Refusal cause, View text = {});
+  Flow wait(Wait reason);
+  Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
+  Duration waited();
+  void restart_clock() { inbox_.restart_clock(); }  // after a wait that the client asked for
+  bool hung_up() const { return hung_up_ || phase_ != Phase::kOpen; }
+  bool reading() const { return !paused_; }
+  bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
+  void end_doubt() { doubted_ = false; }
+  template <typename T, typename... A>
+  T& job(A&&... arguments) {
+    if (!job_) job_ = std::make_unique<T>(std::forward<A>(arguments)...);
+    return static_cast<T&>(*job_);
+  }
+
+  // For others. None of these destroys it at once.
+
+  void wake();
+  void push(View message);  // closes the connection instead, if it is too far behind
+  void push(Broadcast& message);
+  void close();  // once what is in flight has been answered
+  bool blocked() const { return wait_ == Wait::kPause || (job_ && job_->blocks()); }
+  bool unblock(bool with_error) { return job_ && job_->unblock(with_error); }
+  uint64_t received_bytes() const { return inbox_.received(); }
+  size_t input_bytes() const { return inbox_.rest().size(); }
+  size_t output_bytes() const { return unsent() + held_back_bytes_ + late_pushes_.size(); }
+  size_t held_bytes() const { return charged_bytes_; }
+
+  // For Clients.
+
+  void advance();  // may destroy it
+  void on_applied(InFlight& request, View reply, const machine::Outcome& outcome);
+  void on_lost(InFlight& request);
+  void sweep(Instant now, bool serving);
+  bool stalled(Instant now, Duration length = kStall) const {
+    return charged_bytes_ > kUncountedBytes && now - moved_at_ >= length;
+  }
+  void shed();  // gives up its memory; may destroy it
+  uint64_t barrier() const { return barrier_; }
+  size_t needed_bytes() const { return needed_bytes_; }
+
+ private:
+  enum class Phase : uint8_t { kOpen, kClosing, kDead };
+  static constexpr size_t kUncountedBytes = 2 * kKiB;  // so little is not worth following
+
+  void on_data(View bytes) override;
+  size_t on_data_aside(View bytes, Bytes& replies, size_t thread) override;
+  void on_drained() override { advance(); }
+  void on_closed(const Status& cause) override;
+  size_t appetite() const override;
+
+  // connection.cc
+  Bytes& outgoing() { return queue_ ? queue_->tail() : socket_->output(); }
+  size_t unsent() const { return socket_->unsent() + (queue_ ? queue_->bytes() : 0); }
+  void flush();
+  bool takes_push(size_t bytes, bool charged);
+  // A pinned read's reply may be older than a push that invalidates it, and may go out in parts.
+  bool defers_pushes() const { return answer_ || waiter_.is_pinned(); }
+  void append_push(char first, View rest);
+  void run_requests();
+  bool may_produce();
+  bool next_request();
+  void reject_unparsed(resp::RequestParser::Found found);
+  void finish_request();
+  void count_held_back();
+  bool finished() const;
+  void account();
+  bool may_read();
+  void abandon_upload();
+
+  // pipeline.cc
+  Flow read(const machine::Request& request, const Intent& intent);
+  void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
+  Flow continue_reply();
+  bool admit_reply(Bytes& out, size_t start);
+  Flow submit(const machine::Request& request, const Intent& intent);
+  Flow turn_away();
+  bool keeps_reply(const InFlight& request, size_t bytes);
+  void submit_tracked(machine::Request request, uint64_t ticket);
+  bool strict_barrier_passed();
+  Bytes refusal_reply(machine::Refusal cause, View text);
+  Bytes late_refusal(const InFlight& request, View text);
+  InFlight* before(const InFlight& request);
+  void refuse_unapplied();
+  void complete(InFlight& request, View reply, const machine::Outcome& outcome);
+  void follow_scripts(const machine::Outcome& outcome, bool cached);
+  void keep_answer(Bytes reply, const machine::Outcome& outcome);
+  void look_ahead(uint64_t& offset, Visitor<bool(const commands::Command*, resp::Args)> visit);
+  bool write_follows();
+  void prefetch();
+  void warm();
+
+  Clients& clients_;
+  std::unique_ptr<io::Socket> socket_;
+  Inbox inbox_;
+  resp::RequestParser parser_;
+  Phase phase_ = Phase::kOpen;
+  Wait wait_ = Wait::kInput;
+  bool first_try_ = true;
+  bool hung_up_ = false;
+  bool paused_ = false;
+  bool serving_ = false;  // the backend has said so during this advance
+  bool asking_ = false;   // the request is for `ask`
+  bool doubted_ = false;
+  bool mid_reply_ = false;  // a part of the first request's reply has been written
+  uint16_t cold_rounds_ = 0;
+  uint16_t prefetched_ = 0;     // requests behind the first
+  uint32_t request_bytes_ = 0;  // the first one's length
+  uint32_t in_flight_ = 0;
+  size_t held_back_bytes_ = 0;  // replies that wait behind those of requests in flight
+  size_t charged_bytes_ = 0;
+  size_t needed_bytes_ = 0;
+  std::unique_ptr<Job> job_;
+  std::unique_ptr<Answer> answer_;
+  machine::Backend::Waiter waiter_;
+  Refusals refusals_;
+  Session session_;
+
+  std::unique_ptr<PushQueue> queue_;  // never empty; it goes out behind the socket's output
+  Bytes late_pushes_;                 // to follow the first request's reply
+  uint64_t first_ticket_ = 0;
+  uint64_t last_ticket_ = 0;
+  uint64_t barrier_ = 0;
+  uint64_t barrier_until_ = 0;           // an offset in the inbox, like the other "until"s
+  uint64_t refused_through_ticket_ = 0;  // reads up to here were in the log behind a refusal
+  uint64_t warmed_until_ = 0;
+  uint64_t prefetched_until_ = 0;
+  uint64_t searched_until_ = 0;  // for a write
+  uint64_t write_until_ = 0;     // the end of the last one found
+  Instant moved_at_;
+  uint64_t moved_received_ = 0;
+  size_t moved_unsent_ = 0;
+};
+
+template <typename Link>
+using ConnectionList =
+    boost::intrusive::list<Connection, boost::intrusive::base_hook<Link>, boost::intrusive::constant_time_size<false>>;
+
+}  // namespace lockstep::server

@@ -1,0 +1,175 @@
+#include "node/server/dispatch.h"
+
+#include "common/io/address.h"
+#include "node/commands/arguments.h"
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+using commands::Privilege;
+
+constexpr Duration kHandOverWaitMax = 100ms;
+
+Flow reject_unknown(Call& call) {
+  // A web page can make a browser send commands in the body of a request to a local port.
+  if (commands::is_word(call.args[0], "post") || commands::is_word(call.args[0], "host:")) {
+    call.connection.close();
+    return Flow::kDone;
+  }
+  return reject(call.connection, commands::unknown(call.args));
+}
+
+std::optional<Bytes> objection(const Call& call, const Handler& handler) {
+  const Session& session = call.session;
+  if (!session.logged_in && !handler.has(kAnonymous)) return "NOAUTH Authentication required.";
+  if (session.subscribed && session.protocol == resp::Protocol::kResp2 && !handler.has(kSubscribed)) {
+    return fmt::format(
+        "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this "
+        "context",
+        call.command->name);
+  }
+  if (call.once && (handler.exists() || session.in_multi()) &&
+      !(handler.has(kTakesOnce) && (handler.has(kControl) || !session.in_multi()))) {
+    return session.in_multi() ? "ERR inside MULTI, ONCE goes before EXEC and nothing else"
+                              : fmt::format("ERR ONCE cannot wrap '{}'", call.command->name);
+  }
+  if (call.command->has(commands::kSince2) && call.clients.backend.behaviour() < 2 &&
+      (session.in_multi() || !call.clients.read_refusal())) {
+    return fmt::format("ERR '{}' can be used once every node has been upgraded", call.command->name);
+  }
+  if (session.rules != nullptr) {
+    if (reaches_beyond_arguments(*call.command) && call.clients.backend.behaviour() < 2 &&
+        !call.clients.read_refusal()) {
+      return "NOPERM a user with ACL rules can run scripts and SORT once every node has been upgraded";
+    }
+    return session.rules->forbidden(*call.command, call.args);
+  }
+  if (session.privilege == Privilege::kAdmin) return std::nullopt;
+  return commands::forbidden(*call.command, session.privilege);
+}
+
+// In Redis a push serves the waiters before anything else runs. Here their claims take a round of the log, so what
+// would see or take the element meanwhile waits a little. Pushes and scripts do not: they are what keeps a queue
+// moving.
+bool would_overtake_waiter(Call& call) {
+  const Waiters& waiters = call.clients.waiters;
+  if (!waiters.handing_over(call.clients.coarse_now()) || call.connection.has_job()) return false;
+  const bool pushes = call.command->has(commands::kGrows) && !call.command->has(commands::kBlocking);
+  if (pushes || call.command->has(commands::kHidden)) return false;
+  bool any = false;
+  commands::for_each_key(*call.command, call.args, [&](size_t index) {
+    any = any || waiters.handing_over(call.session.database, call.args[index]);
+  });
+  return any && call.connection.waited() < kHandOverWaitMax;
+}
+
+// One that cannot read on would not learn that its client has gone, and would keep its memory for the whole pause.
+// The command has not started, so a client that loses its connection here can safely send it again.
+Flow sit_out_pause(Call& call) {
+  Connection& connection = call.connection;
+  if (connection.reading() && !connection.hung_up() && !call.clients.draining()) return connection.wait(Wait::kPause);
+  connection.close();
+  return Flow::kLater;
+}
+
+// A library that is told MOVED asks for the whole map again. The address is this node's own, so that no slot changes
+// hands but by a map.
+bool send_for_new_map(Call& call) {
+  SlotUse& use = *call.session.slot_use;
+  const bool plain_read = call.command->has(commands::kRead) && !call.command->has(commands::kWrite) &&
+                          !call.command->has(commands::kBlocking) && !call.once && !call.session.transaction;
+  if (!use.may_answer_moved(!plain_read, !call.more_has_arrived()) || !use.routed_by) return false;
+  use.on_told(call.clients.slot_map.deal_number(), call.clients.coarse_now());
+  const io::Address own =
+      io::Address::parse(call.clients.slot_map.own_address(call.session.strict_port)).value_or(io::Address{});
+  reject(call.connection, fmt::format("MOVED {} {}:{}", *use.routed_by, own.host, own.port));
+  return true;
+}
+
+Flow route(Call& call) {
+  call.command = commands::lookup(call.args);
+  if (call.command == nullptr) return reject_unknown(call);
+  Route& route = call.clients.routes.of(*call.command);
+  const Handler& handler = route.handler;
+  if (const auto error = objection(call, handler)) {
+    ++route.tally.rejected;
+    return reject(call.connection, *error);
+  }
+  call.monitored = call.clients.diagnostics.monitored();
+  call.strict =
+      call.clients.slot_map.note_keys(call.session, *call.command, call.args, call.clients.coarse_now()) || call.strict;
+  if (call.connection.first_try()) {
+    if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now()) && send_for_new_map(call))
+      return Flow::kDone;
+    if (call.clients.pause.active() && call.clients.pause.holds(call)) return sit_out_pause(call);
+    ++route.tally.calls;
+    call.clients.hot_keys.note(*call.command, call.args, call.session.database);
+    call.session.last_command = call.command;
+    call.session.tally = &route.tally;
+    if (call.monitored) call.clients.diagnostics.show(call, handler.has(kSecret));
+  }
+  if (call.session.in_multi() && !handler.has(kControl)) return queue_in_transaction(call, handler);
+  if (!call.command->has(commands::kLocal) && would_overtake_waiter(call)) return call.connection.wait(Wait::kProgress);
+  if (!handler.exists()) return call.pass_on();
+  if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);
+  if (!handler.has(kControl)) call.clients.hot_reads.collect();  // it may show figures, or reset them
+  if (handler.stepwise != nullptr) return handler.stepwise(call);
+  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, route.tally, call.command->has(commands::kFast));
+  handler.at_once(call);
+  stopwatch.stop(call, handler.has(kSecret));
+  return Flow::kDone;
+}
+
+Flow strict(Call& call) {
+  call.strict = true;
+  while (call.args.size() > 1 && commands::is_word(call.args[0], "strict")) call.args = call.args.subspan(1);
+  return route(call);
+}
+
+Flow once(Call& call) {
+  const int64_t sequence = parse_integer(call.args[2]).value_or(0);
+  if (call.once) return reject(call.connection, "ERR ONCE cannot wrap itself");
+  if (sequence < 1) return reject(call.connection, "ERR ONCE takes a sequence number from 1");
+  if (call.args[1].size() > kOnceClientBytesMax) {
+    return reject(call.connection, fmt::format("ERR a ONCE client id is at most {} bytes", kOnceClientBytesMax));
+  }
+  call.once = machine::Once{call.args[1], static_cast<uint64_t>(sequence)};
+  call.args = call.args.subspan(3);
+  return route(call);
+}
+
+void consistency(Call& call) {
+  const bool strict = commands::is_word(call.args[1], "strict");
+  if (!strict && !commands::is_word(call.args[1], "session")) refuse("ERR CONSISTENCY takes STRICT or SESSION");
+  call.session.strict = strict;
+  call.reply().ok();
+}
+
+}  // namespace
+
+Flow dispatch(Connection& connection, resp::Args args) {
+  Call call{connection, connection.clients(), connection.session(), args};
+  try {
+    return route(call);
+  } catch (const CommandError& error) {
+    call.clients.count_error(error.text, call.session.tally);
+    connection.reply().error(error.text);
+    return Flow::kDone;
+  }
+}
+
+Flow reject(Connection& connection, View error) {
+  if (connection.session().in_multi()) connection.session().transaction->rejected = true;
+  connection.clients().count_error(error, nullptr);
+  connection.reply().error(error);
+  return Flow::kDone;
+}
+
+std::vector<Handler> prefix_handlers() {
+  return {{"strict", strict, kEager | kControl | kTakesOnce},
+          {"once", once, kEager | kControl},
+          {"consistency", consistency, kEager}};
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,36 @@
+// The bounds and deadlines that clients can run into. docs/limits.md explains them.
+#pragma once
+
+#include "node/machine/request.h"
+#include "node/resp/request_parser.h"
+
+namespace lockstep::server {
+
+constexpr resp::RequestLimits kRequestLimits{.arguments = 512 * 1024, .bytes = machine::kRequestBytesMax};
+constexpr resp::RequestLimits kAnonymousLimits{.arguments = 16, .bytes = kKiB};
+constexpr size_t kNameBytesMax = 256;         // of a connection or its library
+constexpr size_t kOnceClientBytesMax = kMiB;  // so that it fits a log entry beside the largest transaction
+constexpr uint64_t kMatchStepsMax = 1 << 22;  // for a pattern that the server matches itself: a few milliseconds
+
+// Requests in the log and not yet applied. Further ones wait in their sockets.
+constexpr size_t kInFlightPerConnectionMax = 2048;
+constexpr size_t kInFlightMax = 16384;
+// While the node's way to the log is crowded, a connection may still send this much, so that none is shut out.
+constexpr size_t kInFlightWhileCrowded = 16;
+constexpr size_t kRequestBytesWhileCrowded = 4 * kKiB;
+
+// These run from a request's arrival, and are noticed up to one sweep late.
+constexpr Duration kSweepPeriod = 50ms;
+constexpr Duration kWriteWaitMax = 1500ms;   // a write that is not in the log by then is refused
+constexpr Duration kWriteReplyMax = 1800ms;  // and one that is, but has not been applied, is in doubt
+constexpr Duration kReplyMax = 4500ms;       // for everything else
+static_assert(kWriteReplyMax + 2 * kSweepPeriod < 2s && kReplyMax + 2 * kSweepPeriod < 5s);
+
+constexpr Duration kForever = 24h * 365 * 100;  // longer timeouts are cut to this
+constexpr Duration kLoginMax = 30s;
+// A connection that holds memory and has all but stopped moving bytes gives it up after the first time if others
+// wait for it. After the second it is closed anyway, if it can go on in neither direction.
+constexpr Duration kStall = 1s;
+constexpr Duration kDeadlock = 10s;
+
+}  // namespace lockstep::server

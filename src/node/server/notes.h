@@ -1,0 +1,150 @@
+// What the servers of a cluster tell each other through the log. Notes change no data, and a node may miss some: it is
+// then less fair for a moment, or asks again. The format is in docs/formats/notes.md.
+#pragma once
+
+#include <array>
+
+#include "common/base/serial.h"
+#include "common/io/loop.h"
+#include "node/machine/backend.h"
+
+namespace lockstep::server {
+
+// Goes with each try of a blocking command.
+struct Attempt {
+  uint64_t waiter = 0;  // numbered by its node
+  keyspace::EventClass kind = keyspace::kList;
+  Bytes group;                            // of XREADGROUP
+  std::vector<feed::Incarnation> absent;  // nodes whose older waiters let their turn pass
+  FIELDS(waiter, kind, group, absent)
+};
+
+struct Departure {
+  std::vector<uint64_t> waiters;
+  FIELDS(waiters)
+};
+
+struct Summons {};  // a client wants the cluster map: every serving node answers with its Standing
+
+// The answer to a Summons that 0.2.0 knows. It is sent only while such a node is a member.
+struct Presence {
+  Position summons = 0;  // the latest one that the node has applied
+  FIELDS(summons)
+};
+
+// Goes with the writes of a client that does not want to be told of its own changes. Only its own node heeds it.
+struct Author {
+  uint64_t client = 0;
+  FIELDS(client)
+};
+
+// The answer to a Summons, a Survey or a Deal.
+struct Standing {
+  Position question = 0;
+  Bytes strict_address;  // empty if it has none
+  uint64_t deal = 0;     // a hash of the hands of the latest that it knows
+  uint8_t weight = 0;    // the share of the slots that it asks for
+  uint8_t busy_percent = 0;
+  bool has_cluster_clients = false;
+  FIELDS(question, strict_address, deal, weight, busy_percent, has_cluster_clients)
+};
+
+struct Survey {};  // as a Summons, but no map is given
+
+// From which the cluster map follows: see deal.h.
+struct Deal {
+  struct Hand {
+    feed::Incarnation node = 0;
+    uint8_t weight = 0;  // 0 while it is away
+    bool has_strict_port = false;
+    FIELDS(node, weight, has_strict_port)
+    bool operator==(const Hand&) const = default;
+  };
+  uint64_t replaces = 0;    // as Standing::deal
+  std::vector<Hand> hands;  // of all members, by peer address
+  FIELDS(replaces, hands)
+};
+
+struct Ping {};  // for WAIT: every serving node answers with a Pong
+
+struct Pong {
+  Position ping = 0;
+  FIELDS(ping)
+};
+
+struct NamesWanted {};  // for CLIENT LIST: every serving node answers with its Names
+
+// A connection that has a name.
+struct NamedClient {
+  uint64_t id = 0;
+  Bytes address;
+  Bytes local_address;
+  Bytes name;
+  Bytes user;
+  Bytes flags;
+  int database = 0;
+  int64_t age_s = 0;
+  int64_t idle_s = 0;
+  FIELDS(id, address, local_address, name, user, flags, database, age_s, idle_s)
+};
+
+struct Names {
+  Position wanted = 0;
+  std::optional<std::vector<NamedClient>> clients;  // if absent, those that it sent a moment ago
+  FIELDS(wanted, clients)
+};
+
+enum class TopicKind : uint8_t { kChannel, kPattern, kShardChannel };
+constexpr std::array kTopicKinds{TopicKind::kChannel, TopicKind::kPattern, TopicKind::kShardChannel};
+
+// How many subscribers the sender has now, for some topics. With none, it says that the sender is still there.
+struct Subscriptions {
+  struct Count {
+    TopicKind kind = TopicKind::kChannel;
+    Bytes topic;
+    uint32_t subscribers = 0;
+    FIELDS(kind, topic, subscribers)
+  };
+  uint64_t number = 0;       // one more than the sender's last
+  bool begins_list = false;  // this note and the next ones name all the sender's topics
+  bool crowded = false;      // the sender has no room to count more
+  std::vector<Count> counts;
+  FIELDS(number, begins_list, crowded, counts)
+};
+
+// These nodes, or all if none is named, are to list their subscriptions again.
+struct ListWanted {
+  std::vector<feed::Incarnation> nodes;
+  FIELDS(nodes)
+};
+
+// Goes with FUNCTION LOAD, DELETE and RESTORE.
+struct FunctionChange {
+  uint64_t request = 0;  // a hash of it
+  FIELDS(request)
+};
+
+using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,
+                          Subscriptions, ListWanted, Survey, Deal, FunctionChange>;
+
+// Whether the member's program knows the notes from Standing on.
+inline bool knows_all_notes(const feed::Member& member) { return member.behaviour_version >= 2; }
+
+// Sends the notes that go with no client's request.
+class Announcer {
+ public:
+  Announcer(io::Loop& loop, machine::Backend& backend)
+      : backend_(backend), alarm_(loop.alarm([this] { post(std::exchange(departure_, {})); })) {}
+
+  // Unless the node is not serving. Overload does not hold a note back, so the caller bounds how many it sends.
+  bool post(const Note& note);
+  void post_while_loading(const Note& note);
+  void depart(uint64_t waiter);  // those of one turn share a note
+
+ private:
+  machine::Backend& backend_;
+  std::unique_ptr<io::Alarm> alarm_;
+  Departure departure_;
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,61 @@
+#include "node/server/pause.h"
+
+#include "node/commands/arguments.h"
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+void pause(Call& call) {
+  if (call.args.size() > 4) refuse(commands::wrong_arity(call.command->name));
+  const bool writes_only = call.args.size() == 4 && commands::is_word(call.args[3], "write");
+  if (call.args.size() == 4 && !writes_only && !commands::is_word(call.args[3], "all")) {
+    refuse("ERR CLIENT PAUSE mode must be WRITE or ALL");
+  }
+  const int64_t length_ms = commands::to_integer(call.args[2], "ERR timeout is not an integer or out of range");
+  if (length_ms < 0) refuse("ERR timeout is negative");
+  call.clients.pause.begin(std::min<int64_t>(length_ms, kForever / 1ms) * 1ms, writes_only);
+  call.reply().ok();
+}
+
+void unpause(Call& call) {
+  call.clients.pause.end();
+  call.reply().ok();
+}
+
+}  // namespace
+
+Pause::Pause(io::Loop& loop, Callback<void()> on_change)
+    : loop_(loop), on_change_(std::move(on_change)), alarm_(loop.alarm([this] { review(); })) {}
+
+void Pause::begin(Duration length, bool writes_only) {
+  const Instant until = loop_.now() + length;
+  writes_until_ = std::max(writes_until_, until);
+  if (!writes_only) all_until_ = std::max(all_until_, until);
+  review();
+}
+
+void Pause::end() {
+  writes_until_ = all_until_ = kNever;
+  review();
+}
+
+void Pause::review() {
+  const Instant now = loop_.now();
+  if (all_until_ <= now) all_until_ = kNever;
+  if (writes_until_ <= now) writes_until_ = kNever;
+  if (active()) alarm_->after((all_until_ != kNever ? all_until_ : writes_until_) - now);
+  on_change_();
+}
+
+// An operator can always log in and end it, which Redis does not allow.
+bool Pause::holds(const Call& call) const {
+  const View name = call.command->name;
+  if (all_until_ != kNever) return name != "client|unpause" && name != "auth" && name != "hello";
+  if (call.session.in_multi()) return name == "exec" && call.session.transaction->writes();
+  return call.command->has(commands::kWrite);
+}
+
+std::vector<Handler> pause_handlers() { return {{"client|pause", pause}, {"client|unpause", unpause}}; }
+
+}  // namespace lockstep::server

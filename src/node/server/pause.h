@@ -1,0 +1,34 @@
+// CLIENT PAUSE: for a while, this node starts no writes of its own clients, or no commands at all. It goes on applying
+// the log, so other nodes' writes and expiry still change its data.
+#pragma once
+
+#include "common/io/loop.h"
+
+namespace lockstep::server {
+
+struct Call;
+
+class Pause {
+ public:
+  Pause(io::Loop& loop, Callback<void()> on_change);
+
+  // A pause is never shortened or narrowed by a later one.
+  void begin(Duration length, bool writes_only);
+  void end();
+
+  bool active() const { return writes_until_ != kNever; }
+  bool holds(const Call& call) const;
+
+ private:
+  static constexpr Instant kNever = Instant::min();
+
+  void review();
+
+  io::Loop& loop_;
+  Callback<void()> on_change_;
+  std::unique_ptr<io::Alarm> alarm_;
+  Instant writes_until_ = kNever;
+  Instant all_until_ = kNever;  // no later than `writes_until_`
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,435 @@
+// What a connection may run when, and what it says when it cannot.
+//
+// Writes go to the log without waiting for each other. A read behind them waits for their replies and then runs here,
+// unless a write follows it: then it rides on that write (machine/outbox.h), so that the write need not wait. Nothing
+// passes a read that waits for the disk or a barrier.
+//
+// What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
+// behind a read while the log is silent, since that read would have to be refused.
+#include "node/commands/arguments.h"
+#include "node/server/clients.h"
+#include "node/server/connection.h"
+
+namespace lockstep::server {
+namespace {
+
+using machine::Refusal;
+using Read = machine::Backend::Read;
+
+constexpr size_t kWarmedTogether = 16;
+constexpr uint16_t kPrefetchedMax = 64;
+// A read that has gone to the disk this often is of a huge collection, and may take as long as it makes headway.
+constexpr uint16_t kColdRoundsOfHugeRead = 4;
+constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
+// If no request of this node has come back from the log for this long, the log may have stopped.
+constexpr Duration kLogSilence = 50ms;
+
+constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
+constexpr View kNoTurn = "this costly write is waiting for its turn, or its data is still being read; send it again";
+constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
+
+Bytes error_reply(View text) {
+  Bytes out;
+  resp::Reply(out, resp::Protocol::kResp2).error(text);
+  return out;
+}
+
+// Whether a write that is in the log behind this request has run, or may yet.
+bool is_followed_by_write(InFlightTable& table, const InFlight& request) {
+  if (request.passed_by_write) return true;
+  for (uint64_t ticket = request.next_ticket; ticket != InFlightTable::kNoTicket;) {
+    const InFlight& later = table.at(ticket);
+    if (later.writes || later.passed_by_write) return true;
+    ticket = later.next_ticket;
+  }
+  return false;
+}
+
+}  // namespace
+
+Flow Connection::execute(const machine::Request& request, const Intent& intent) {
+  if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
+  if (intent.writes || intent.logged) return submit(request, intent);
+  if (in_flight_ == 0) return read(request, intent);
+  if (inbox_.arrival() < clients_.in_flight.last_applied + kLogSilence && write_follows())
+    return submit(request, intent);
+  if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
+  return wait(Wait::kReplies);
+}
+
+std::optional<Answer> Connection::ask(const machine::Request& request, const Intent& intent) {
+  if (in_flight_ == 0 && !answer_) {
+    asking_ = true;
+    execute(request, intent);
+    asking_ = false;
+  }
+  if (in_flight_ > 0) wait(Wait::kReplies);
+  if (!answer_) return std::nullopt;
+  waiter_.hold.reset();
+  return std::move(*std::exchange(answer_, nullptr));
+}
+
+std::optional<Refusal> Connection::read_refusal() {
+  if (const auto cause = refusals_.covering(inbox_.offset())) return cause;
+  if (paused_ && blocked()) return Refusal::kTryAgain;  // it could not tell whether its client is still there
+  if (serving_) return std::nullopt;
+  const std::optional<Refusal> cause = clients_.read_refusal();
+  serving_ = !cause;
+  return cause;
+}
+
+Flow Connection::read(const machine::Request& request, const Intent& intent) {
+  if (const auto cause = read_refusal()) return refuse(*cause);
+  if (intent.strict && !strict_barrier_passed())
+    return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
+  if (waiter_.is_pinned()) needed_bytes_ = waiter_.hold->ready_bytes();
+  if (needed_bytes_ > 0 && !clients_.memory.budget().admits(needed_bytes_))
+    return wait_in_time(Wait::kMemory, kNoMemory);
+  if (!waiter_.hold || !waiter_.hold->waiting()) {
+    if (inbox_.rest().size() > request_bytes_) warm();
+    Bytes answer;
+    Bytes& bytes = asking_ ? answer : out();
+    const size_t start = bytes.size();
+    resp::Reply writer(bytes, request.protocol);
+    machine::Outcome outcome;
+    Diagnostics::Stopwatch stopwatch(clients_.diagnostics, *session_.tally,
+                                     request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
+    const bool was_pinned = waiter_.is_pinned();
+    waiter_.takes_parts = !asking_;
+    const Read result = clients_.backend.read(request, writer, waiter_, outcome);
+    if (result == Read::kNeedsLog) return submit(request, intent);
+    if (result == Read::kDone) {
+      if (bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start)) {
+        return wait_in_time(Wait::kMemory, kNoMemory);
+      }
+      if (!first_try_ && !asking_) stopwatch.count_wait_since(inbox_.arrival());
+      if (!outcome.blocked) stopwatch.stop(*this, request);
+      if (bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
+      if (asking_) keep_answer(std::move(answer), outcome);
+      note_read(request, outcome, was_pinned);
+      return Flow::kDone;
+    }
+    mid_reply_ = result == Read::kPart;
+    if (mid_reply_) return wait(Wait::kDisk);
+    if (waiter_.is_pinned()) note_read(request, {}, false);  // so that changes from now on invalidate its reply
+    if (cold_rounds_ < kColdRoundsOfHugeRead) {
+      ++cold_rounds_;
+    } else {
+      inbox_.restart_clock();
+    }
+  }
+  prefetch();
+  if (waiter_.hold && waiter_.hold->is_under_way()) inbox_.restart_clock();
+  return wait_in_time(Wait::kDisk, waiter_.is_pinned() ? "the node is busy with other long reads"
+                                                       : "the node's disk is slow to answer");
+}
+
+void Connection::note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned) {
+  Tracker& tracker = clients_.tracker;
+  if (session_.tracking) tracker.remember(session_.id, tracker.keys_read(session_.id, request));
+  if (outcome.trace == nullptr) return;
+  const bool cached = session_.tracking && tracker.caches(session_.id);
+  follow_scripts(outcome, cached);
+  if (cached && pinned) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
+}
+
+// Nothing but the rest of the reply may follow its first part, so it is never refused.
+Flow Connection::continue_reply() {
+  inbox_.restart_clock();
+  if (waiter_.hold->waiting()) return wait(Wait::kDisk);
+  flush();
+  if (unsent() > Budget::kSmallBytes) return wait(Wait::kDrain);
+  needed_bytes_ = waiter_.hold->ready_bytes();
+  if (!clients_.memory.budget().admits(needed_bytes_)) return wait(Wait::kMemory);
+  resp::Reply writer(out(), session_.protocol);
+  machine::Outcome outcome;
+  const Read result = clients_.backend.read({}, writer, waiter_, outcome);
+  if (result == Read::kBroken) {
+    ++clients_.counters.evicted;
+    phase_ = Phase::kDead;
+  }
+  mid_reply_ = result != Read::kDone;
+  return mid_reply_ ? wait(Wait::kDisk) : Flow::kDone;
+}
+
+// A reply's size is known only once it is there. If memory is short it is dropped, and made again when there is room.
+bool Connection::admit_reply(Bytes& out, size_t start) {
+  needed_bytes_ = out.size() - start;
+  if (clients_.memory.budget().admits(needed_bytes_)) return true;
+  out.resize(start);
+  out.shrink_to_fit();
+  waiter_.hold.reset();
+  return false;
+}
+
+// One barrier serves all that had arrived when it was asked for.
+bool Connection::strict_barrier_passed() {
+  if (inbox_.offset() + request_bytes_ > barrier_until_) {
+    barrier_ = clients_.backend.request_barrier();
+    barrier_until_ = inbox_.received();
+  }
+  return barrier_ <= clients_.barrier_passed();
+}
+
+Flow Connection::submit(const machine::Request& request, const Intent& intent) {
+  if (in_flight_ >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
+  const std::optional<Refusal> cause = clients_.write_refusal();
+  if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
+  if (intent.writes && refusals_.bars_writes()) return turn_away();
+  const Instant arrival = inbox_.arrival();
+  if (clients_.coarse_now() - arrival >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
+  if (cause) return wait(Wait::kRoom);
+  if ((in_flight_ >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
+      clients_.backend.crowded()) {
+    return wait(in_flight_ > 0 ? Wait::kReplies : Wait::kProgress);
+  }
+
+  if (!intent.writes && inbox_.rest().size() > request_bytes_) warm();
+  count_held_back();
+  const uint64_t ticket = clients_.in_flight.add({.connection = this,
+                                                  .tally = session_.tally,
+                                                  .arrival = arrival,
+                                                  .deadline = arrival + intent.patience,
+                                                  .receivers = intent.receivers,
+                                                  .writes = intent.writes,
+                                                  .asked = asking_,
+                                                  .muted = session_.reply_mode != ReplyMode::kOn,
+                                                  .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
+  (in_flight_++ == 0 ? first_ticket_ : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
+  last_ticket_ = ticket;
+  if (intent.writes) refusals_.on_write_logged(arrival);
+  machine::Request own = request;
+  own.connection = 1 + session_.id % kConnectionNumbers;
+  own.expires = arrival + kWriteWaitMax;
+  session_.tracking ? submit_tracked(own, ticket) : clients_.backend.submit(own, ticket);
+  return Flow::kDone;
+}
+
+Flow Connection::turn_away() {
+  if (!refusals_.may_close(clients_.loop.now())) return refuse(Refusal::kTryAgain, kBarred);
+  close();
+  return Flow::kLater;
+}
+
+// Its keys are remembered now, in case the request itself changes them, and again once it has run.
+void Connection::submit_tracked(machine::Request request, uint64_t ticket) {
+  Tracker& tracker = clients_.tracker;
+  InFlight& submitted = clients_.in_flight.at(ticket);
+  if (tracker.caches(session_.id)) {
+    submitted.tracked_keys = std::make_unique<std::vector<Bytes>>(tracker.keys_read(session_.id, request));
+    tracker.remember(session_.id, *submitted.tracked_keys);
+  }
+  const Bytes author = serialize(Note(Author{session_.id}));
+  if (submitted.writes && request.note.empty() && tracker.find(session_.id)->ignores_own_writes) request.note = author;
+  clients_.backend.submit(request, ticket);
+}
+
+Duration Connection::waited() { return clients_.loop.now() - inbox_.arrival(); }
+
+Flow Connection::wait_in_time(Wait reason, View refusal_text) {
+  if (first_try_) return wait(reason);
+  const Duration age = waited();
+  // A request that is too long to be seen whole may be a write too.
+  const auto write_may_follow = [&] { return write_follows() || searched_until_ < inbox_.received(); };
+  const bool late = age >= kReplyMax || (age >= kWriteWaitMax && write_may_follow());
+  return late ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
+}
+
+Flow Connection::refuse(Refusal cause, View text) {
+  Bytes refusal = refusal_reply(cause, text);
+  clients_.count_error(View(refusal).substr(1), nullptr);
+  if (asking_) {
+    keep_answer(std::move(refusal), {});
+  } else {
+    out().append(refusal);
+  }
+  return Flow::kDone;
+}
+
+Bytes Connection::refusal_reply(Refusal cause, View text) {
+  ++clients_.counters.refused;
+  return error_reply(refusals_.refuse(cause, text, inbox_.offset(), inbox_.received(), clients_.loop.now()));
+}
+
+// A refusal says that nothing behind it runs either. Where something may, this is an ordinary error, as in Redis.
+Bytes Connection::late_refusal(const InFlight& request, View text) {
+  if (is_followed_by_write(clients_.in_flight, request)) return error_reply(fmt::format("OOM {}", text));
+  refused_through_ticket_ = last_ticket_;
+  return refusal_reply(Refusal::kTryAgain, text);
+}
+
+// A write's reply may be all that is left of what it popped, so a client that reads must not lose it to those that
+// don't.
+bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
+  const Budget& budget = clients_.memory.budget();
+  if (budget.fits(bytes)) return true;
+  if (!request.writes) return false;
+  flush();
+  return (bytes <= Budget::kSmallBytes && unsent() == 0) ||
+         (unsent() <= budget.total() / 8 && budget.may_overdraw(bytes));
+}
+
+// The request in flight just before this one, if there is one. Only reads that finish late make this a search.
+InFlight* Connection::before(const InFlight& request) {
+  InFlight* previous = nullptr;
+  for (InFlight* at = &clients_.in_flight.at(first_ticket_); at != &request;
+       at = &clients_.in_flight.at(at->next_ticket)) {
+    previous = at;
+  }
+  return previous;
+}
+
+// All but the late reads that a write has passed, since a refusal says that nothing behind it has run.
+void Connection::refuse_unapplied() {
+  std::vector<InFlight*> refused;
+  for (uint64_t next = first_ticket_; next != InFlightTable::kNoTicket;) {
+    InFlight& request = clients_.in_flight.at(next);
+    next = request.next_ticket;
+    if (request.writes) refusals_.on_write_without_effect();
+    refused.push_back(&request);
+    if (request.passed_by_write) refused.clear();
+  }
+  for (InFlight* request : refused) complete(*request, refusal_reply(Refusal::kTryAgain, kNoTurn), {});
+}
+
+void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
+  if (outcome.bounced) return refuse_unapplied();
+  const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
+  clients_.in_flight.last_applied = request.arrival + waited;
+  if (request.writes) {
+    Counters& counters = clients_.counters;
+    ++counters.writes;
+    counters.write_wait_us += waited.count();
+    counters.slow_writes += waited > kSlowWrite ? 1 : 0;
+  }
+  if (request.writes && request.asked && outcome.blocked) refusals_.on_write_without_effect();
+  // An earlier read may finish later, but an earlier write has been skipped.
+  for (uint64_t ticket = first_ticket_; ticket != request.ticket;) {
+    InFlight& earlier = clients_.in_flight.at(ticket);
+    ticket = earlier.next_ticket;
+    if (earlier.writes) on_lost(earlier);
+  }
+  if (!request.writes && request.ticket <= refused_through_ticket_ &&
+      !is_followed_by_write(clients_.in_flight, request)) {
+    complete(request, refusal_reply(Refusal::kTryAgain, {}), {});
+  } else if (!keeps_reply(request, reply.size())) {
+    complete(request,
+             request.writes ? error_reply(fmt::format("ERR the command ran, but its reply was dropped: {}", kNoMemory))
+                            : late_refusal(request, kNoMemory),
+             {});
+  } else if (request.receivers && reply.starts_with(':')) {
+    complete(request, fmt::format(":{}\r\n", *request.receivers), outcome);
+  } else {
+    complete(request, reply, outcome);
+  }
+}
+
+// Ends the request, and those before it, without the command's own reply.
+void Connection::on_lost(InFlight& request) {
+  while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
+  const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
+  if (!request.writes && !is_followed_by_write(clients_.in_flight, request))
+    return complete(request, refusal_reply(cause, {}), {});
+  if (!request.writes)
+    return complete(request, error_reply("INDOUBT this read lies between writes whose fate is unknown"), {});
+  refusals_.on_write_in_doubt(cause, inbox_.received());
+  doubted_ = true;
+  ++clients_.counters.in_doubt;
+  complete(
+      request,
+      error_reply("INDOUBT the write was sent to the log and its fate is unknown: it takes effect once or not at all"),
+      {});
+}
+
+void Connection::complete(InFlight& request, View reply, const machine::Outcome& outcome) {
+  request.connection = nullptr;
+  InFlight* previous = before(request);
+  (previous != nullptr ? previous->next_ticket : first_ticket_) = request.next_ticket;
+  if (previous != nullptr) {
+    previous->passed_by_write = previous->passed_by_write || request.writes || request.passed_by_write;
+    if (request.next_ticket == InFlightTable::kNoTicket) last_ticket_ = previous->ticket;
+  }
+  Bytes& bytes = previous != nullptr ? previous->held_back : outgoing();
+  --in_flight_;
+  if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
+  if (request.asked) {
+    keep_answer(Bytes(reply), outcome);
+  } else if (!request.muted) {
+    bytes.append(reply);
+  }
+  if (!request.held_back.empty()) {
+    (request.asked ? late_pushes_ : bytes).append(request.held_back);
+    held_back_bytes_ -= request.counted_bytes;
+    Bytes().swap(request.held_back);
+  }
+  if (previous != nullptr) held_back_bytes_ += bytes.size() - std::exchange(previous->counted_bytes, bytes.size());
+  if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
+  if (request.tracked_keys) clients_.tracker.remember(session_.id, *std::exchange(request.tracked_keys, nullptr));
+  if (reply.size() > Budget::kLeastBytes) account();
+  if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
+}
+
+void Connection::follow_scripts(const machine::Outcome& outcome, bool cached) {
+  if (clients_.diagnostics.monitored()) clients_.diagnostics.show(*this, *outcome.trace);
+  if (cached) clients_.tracker.remember(session_.id, *outcome.trace);
+}
+
+void Connection::keep_answer(Bytes reply, const machine::Outcome& outcome) {
+  answer_ = std::make_unique<Answer>(Answer{.reply = std::move(reply),
+                                            .step_ends = {outcome.step_ends.begin(), outcome.step_ends.end()},
+                                            .database = outcome.database,
+                                            .blocked = outcome.blocked,
+                                            .version = outcome.version,
+                                            .time = outcome.time});
+}
+
+// Visits the whole requests behind the first one and behind `offset`, which it moves, while `visit` says so.
+void Connection::look_ahead(uint64_t& offset, Visitor<bool(const commands::Command*, resp::Args)> visit) {
+  offset = std::max(offset, inbox_.offset() + request_bytes_);
+  resp::Arguments& ahead = clients_.arguments_ahead;
+  for (bool more = true; more && offset < inbox_.received();) {
+    const View window = inbox_.rest().substr(offset - inbox_.offset(), 2 * Inbox::kChunkBytes);
+    const auto [found, consumed] = resp::RequestParser().parse(window, kRequestLimits, ahead);
+    if (found != resp::RequestParser::Found::kRequest) return;
+    offset += consumed;
+    if (!ahead.views.empty()) more = visit(commands::lookup(ahead.views), ahead.views);
+  }
+}
+
+bool Connection::write_follows() {
+  const auto found = [&] { return write_until_ > inbox_.offset() + request_bytes_; };
+  if (found()) return true;
+  look_ahead(searched_until_, [&](const commands::Command* command, resp::Args args) {
+    while (command != nullptr && command->name == "strict") command = commands::lookup(args = args.subspan(1));
+    if (command != nullptr && command->has(commands::kWrite)) write_until_ = searched_until_;
+    return !found();
+  });
+  return found();
+}
+
+void Connection::warm() {
+  if (warmed_until_ > inbox_.offset() + request_bytes_) return;
+  std::array<uint64_t, kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t count = 0;
+  look_ahead(warmed_until_, [&](const commands::Command* command, resp::Args args) {
+    if (command == nullptr || command->keys.first != 1 || args.size() < 2 || command->has(commands::kWrite))
+      return false;
+    hashes[count++] = hash64(args[1]);
+    return count < hashes.size();
+  });
+  if (count > 1) clients_.backend.expect_keys(session_.database, std::span(hashes).first(count));
+}
+
+void Connection::prefetch() {
+  if (prefetched_ >= kPrefetchedMax) return;
+  look_ahead(prefetched_until_, [&](const commands::Command* command, resp::Args args) {
+    if (command != nullptr && command->has(commands::kRead) && !command->has(commands::kWrite) &&
+        command->keys.first > 0) {
+      const machine::Step step{command, args};
+      clients_.backend.prefetch({.steps = {&step, 1}, .database = session_.database, .privilege = session_.privilege});
+    }
+    return ++prefetched_ < kPrefetchedMax;
+  });
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,66 @@
+#include "node/server/refusals.h"
+
+#include <fmt/format.h>
+
+namespace lockstep::server {
+namespace {
+
+using machine::Refusal;
+
+// Input that follows a refusal without a break is refused with it for this long, so that a pipeline has no holes.
+constexpr Duration kRefusalSpan = 250ms;
+// The shortest default timeout among common clients: how long they take to send one pipeline, at most.
+constexpr Duration kPipelineSpan = 2s;
+
+struct Wording {
+  View prefix;
+  View reason;
+};
+
+Wording wording_of(Refusal cause) {
+  switch (cause) {
+    case Refusal::kLoading:
+      return {"LOADING", "this node is catching up with the log"};
+    case Refusal::kClusterDown:
+      return {"CLUSTERDOWN", "this node cannot reach a majority of the log replicas"};
+    case Refusal::kTryAgain:
+      break;
+  }
+  return {"TRYAGAIN", "the cluster is overloaded"};
+}
+
+}  // namespace
+
+void Refusals::on_input(uint64_t from, size_t bytes, bool idle, bool filled_buffer, Visitor<Instant()> now) {
+  if (idle && !more_expected_) {
+    burst_writes_ = 0;
+  } else if (refused_until_ == from && now() - refused_at_ < kRefusalSpan) {
+    refused_until_ += bytes;
+  }
+  more_expected_ = filled_buffer;
+}
+
+void Refusals::on_write_logged(Instant arrival) {
+  ++burst_writes_;
+  last_write_ = arrival;
+}
+
+void Refusals::on_write_in_doubt(Refusal cause, uint64_t received) {
+  cause_ = cause;
+  refused_until_ = received;
+}
+
+Bytes Refusals::refuse(Refusal cause, View reason, uint64_t offset, uint64_t received, Instant now) {
+  if (offset >= refused_until_) refused_at_ = now;
+  refused_until_ = received;
+  cause_ = cause;
+  const Wording wording = wording_of(cause);
+  if (reason.empty()) reason = wording.reason;
+  if (burst_writes_ > 0) return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
+  invited_resend_ = true;
+  return fmt::format("{} {}", wording.prefix, reason);
+}
+
+bool Refusals::may_close(Instant now) const { return last_write_ <= now - kPipelineSpan; }
+
+}  // namespace lockstep::server

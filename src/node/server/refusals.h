@@ -1,0 +1,42 @@
+// What one connection has refused, and what follows from that for its later requests. It does no I/O.
+//
+// Libraries resend a whole pipeline whose first reply is LOADING, CLUSTERDOWN or TRYAGAIN. A server cannot see where a
+// pipeline ends: its tail may be any later bytes. So a connection that has given one of those never runs a write again.
+#pragma once
+
+#include "node/machine/backend.h"
+
+namespace lockstep::server {
+
+class Refusals {
+ public:
+  // Offsets count the connection's input from its start. `idle`: all before `from` has been answered.
+  void on_input(uint64_t from, size_t bytes, bool idle, bool filled_buffer, Visitor<Instant()> now);
+  void on_write_logged(Instant arrival);
+  void on_write_without_effect() { --burst_writes_; }
+  // What was received behind a write in doubt cannot be placed before or after it any more.
+  void on_write_in_doubt(machine::Refusal cause, uint64_t received);
+
+  // The error's text. All that was received up to now is refused with it.
+  Bytes refuse(machine::Refusal cause, View reason, uint64_t offset, uint64_t received, Instant now);
+  std::optional<machine::Refusal> covering(uint64_t offset) const {
+    return offset < refused_until_ ? std::optional(cause_) : std::nullopt;
+  }
+
+  bool in_pipeline() const { return more_expected_; }
+  bool bars_writes() const { return invited_resend_; }
+  // Then closing is how a client is moved to a connection that can write. But libraries resend on that as well, so it
+  // has to wait while a write that ran may belong to the pipeline that is still arriving.
+  bool may_close(Instant now) const;
+
+ private:
+  machine::Refusal cause_ = machine::Refusal::kTryAgain;
+  bool invited_resend_ = false;
+  bool more_expected_ = false;  // the last input filled the buffer, so the socket probably holds more
+  uint32_t burst_writes_ = 0;   // since the connection was last idle
+  uint64_t refused_until_ = 0;
+  Instant refused_at_;
+  Instant last_write_ = Instant::min();
+};
+
+}  // namespace lockstep::server

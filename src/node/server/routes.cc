@@ -1,0 +1,60 @@
+#include "node/server/routes.h"
+
+#include "common/base/check.h"
+#include "node/commands/arguments.h"
+#include "node/resp/reply_parser.h"
+
+namespace lockstep::server {
+namespace {
+
+void run_help(Call& call) {
+  resp::Reply reply = call.reply();
+  commands::reply_help(reply, call.command->name.substr(0, call.command->name.find('|')));
+}
+
+Handler usual_handler(const commands::Command& command) {
+  if (command.has(commands::kUnsupported)) return {command.name, run_unsupported};
+  if (command.has(commands::kLocal) && command.name.ends_with("|help")) return {command.name, run_help};
+  if (command.has(commands::kBlocking) && !command.has(commands::kLocal))
+    return {command.name, run_blocking, kEager | kTakesOnce};
+  if (command.name == "keys") return {command.name, run_keys};
+  return {};
+}
+
+}  // namespace
+
+View Call::rules_for(std::span<const machine::Step> steps) const {
+  const auto needs_them = [](const machine::Step& step) { return reaches_beyond_arguments(*step.command); };
+  return session.rules != nullptr && std::ranges::any_of(steps, needs_them) ? session.rules->text() : View();
+}
+
+bool Call::more_has_arrived() const {
+  Bytes request;
+  resp::encode_request(args, request);
+  return connection.input_bytes() > request.size();
+}
+
+void run_unsupported(Call& call) {
+  refuse(fmt::format("ERR '{}' is not supported. {}", call.command->name, call.command->summary));
+}
+
+void Routes::each_tally(Visitor<void(const commands::Command&, Tally&)> visit) {
+  for (const commands::Family& family : commands::families()) {
+    for (const commands::Command& command : family.commands) visit(command, of(command).tally);
+  }
+}
+
+Routes::Routes() {
+  for (const commands::Family& family : commands::families()) {
+    for (const commands::Command& command : family.commands) routes_[&command].handler = usual_handler(command);
+  }
+  for (const auto list :
+       {client_handlers, cluster_handlers, command_handlers, config_handlers, diagnostic_handlers, function_handlers,
+        hot_key_handlers, info_handlers, latency_handlers, login_handlers, pause_handlers, position_handlers,
+        prefix_handlers, pubsub_handlers, sync_handlers, tracking_handlers, transaction_handlers}) {
+    for (const Handler& handler : list()) routes_.at(commands::find_command(handler.name)).handler = handler;
+  }
+  for (const auto& [command, route] : routes_) CHECK(!command->has(commands::kLocal) || route.handler.exists());
+}
+
+}  // namespace lockstep::server

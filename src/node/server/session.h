@@ -1,0 +1,43 @@
+// What a client has chosen for its connection.
+#pragma once
+
+#include "node/commands/rules.h"
+#include "node/server/slot_use.h"
+#include "node/server/tally.h"
+#include "node/server/transaction.h"
+
+namespace lockstep::server {
+
+enum class ReplyMode : uint8_t { kOn, kOff, kSkipNext, kSkipping };
+
+struct Session {
+  resp::Protocol protocol = resp::Protocol::kResp2;
+  commands::Privilege privilege = commands::Privilege::kReadOnly;
+  const commands::Rules* rules = nullptr;  // its user's, if that has any
+  bool logged_in = false;
+  bool strict = false;
+  ReplyMode reply_mode = ReplyMode::kOn;
+  bool subscribed = false;
+  bool monitoring = false;
+  bool tracking = false;
+  bool strict_port = false;
+  bool rdb_only = false;  // so it is no replica, and may SYNC
+  int database = 0;
+  std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
+  std::unique_ptr<SlotUse> slot_use;         // once anyone has asked for the cluster map
+  const commands::Command* last_command = nullptr;
+  Tally* tally = nullptr;  // of that command
+  Instant last_active;
+  uint64_t commands = 0;
+
+  uint64_t id = 0;
+  Instant created;
+  Bytes user;
+  Bytes name;
+  Bytes library;
+  Bytes library_version;
+
+  bool in_multi() const { return transaction && transaction->open; }
+};
+
+}  // namespace lockstep::server

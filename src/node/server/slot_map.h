@@ -1,0 +1,79 @@
+// Which node the cluster map names for each slot. Every node serves every key; the slots are dealt out only so that
+// clients in cluster mode spread their load by what each node can carry, and move on from a node that has died.
+//
+// A client that takes a new map may read a key at its new node just after the old one acknowledged a write to it. So a
+// map is given only when each node in it knows the deal and that a map was asked for. For some seconds from then, a
+// node reads its slots strictly, except for connections that have long been using them there.
+#pragma once
+
+#include "node/server/deal.h"
+#include "node/server/headroom.h"
+#include "node/server/options.h"
+#include "node/server/roll_call.h"
+#include "node/server/session.h"
+
+namespace lockstep::server {
+
+class SlotMap {
+ public:
+  SlotMap(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const Options& options);
+
+  // For making a map.
+
+  std::optional<RollCall::Round> recent_round() const;  // one that a map can still be made from
+  std::vector<feed::Member> members_to_await() const;   // not those that were away at the last deal and still are
+  // The members that `is_present` get the weight that they ask for, and the others none.
+  Deal propose(Visitor<bool(feed::Incarnation)> is_present) const;
+  const Deal& deal() const { return deal_; }                    // without hands, if there has been none
+  bool is_agreed(std::span<const feed::Member> present) const;  // the deal is among just these, and all know it
+  const Standing& standing_of(feed::Incarnation node) const;
+  const std::map<feed::Incarnation, Standing>& standings() const { return standings_; }
+
+  // For each command. These change only the session.
+
+  // Whether a read of these keys has to be strict, for the client to see its own writes.
+  bool note_keys(Session& session, const commands::Command& command, resp::Args args, Instant now) const;
+  // Whether the client should be made to ask for the map again, once `note_keys` has seen the command.
+  bool has_old_map(const Session& session, Instant now) const;
+  Bytes own_address(bool strict) const;
+  uint64_t deal_number() const { return deal_number_; }
+
+  void on_summons(feed::Incarnation origin);
+  void on_deal(feed::Incarnation origin, const Deal& deal);
+  void on_standing(feed::Incarnation origin, const Standing& standing);
+  void set_has_cluster_clients(bool has) { own_.has_cluster_clients = has; }
+
+  RollCall roll_call;
+
+ private:
+  // This node's part of the deal, on one kind of port.
+  struct Share {
+    Buckets own;
+    Buckets expected;  // those and its home
+    size_t slots_needed = SIZE_MAX;
+  };
+
+  void answer(Position question);
+  std::optional<int> others_busy() const;
+  Share share_of(bool strict) const;
+
+  io::Loop& loop_;
+  machine::Backend& backend_;
+  Announcer& announcer_;
+  const Options& options_;
+  Headroom headroom_;
+  Standing own_;
+  std::map<feed::Incarnation, Standing> standings_;
+  Instant summoned_at_ = Instant::min();
+  std::unique_ptr<io::Alarm> handover_;  // pending while a map may be changing hands
+
+  Deal deal_;
+  uint64_t deal_number_ = 0;
+  uint64_t earlier_deal_ = 0;  // the id of the one before
+  Position dealt_at_ = 0;
+  Share plain_;
+  Share strict_;
+  std::vector<Instant> moving_until_;  // by bucket: it has lately come to this node or left it
+};
+
+}  // namespace lockstep::server

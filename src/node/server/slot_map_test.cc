@@ -1,0 +1,200 @@
+#include "node/server/slot_map.h"
+
+#include <gmock/gmock.h>
+
+#include "common/base/random.h"
+#include "testing/front.h"
+
+namespace lockstep::server {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+using Client = testing::Front::Client;
+
+std::vector<size_t> owners_of(const std::vector<uint8_t>& weights) {
+  Deal deal;
+  for (const uint8_t weight : weights) deal.hands.push_back({.weight = weight});
+  std::vector<size_t> owners;
+  for (const BucketRange& range : ranges_of(deal, false)) {
+    EXPECT_EQ(range.first, owners.size());
+    owners.resize(range.end, range.hand);
+  }
+  return owners;
+}
+
+TEST(Deal, GivesEachNodeItsWeightAndMovesOnlyWhatItMust) {
+  Rng rng(1);
+  for (const size_t nodes : {1, 2, 3, 12, 250, 1000}) {
+    std::vector<uint8_t> weights(nodes, 100);
+    const std::vector<size_t> homes = owners_of(weights);
+    for (size_t node = 1; node < nodes; ++node) weights[node] = rng.below(3) == 0 ? rng.below(3) * 25 : 100;
+    const std::vector<size_t> owners = owners_of(weights);
+    ASSERT_EQ(owners.size(), kBuckets);
+    const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
+    for (size_t node = 0; node < nodes; ++node) {
+      const auto held = std::ranges::count(owners, node);
+      EXPECT_NEAR(static_cast<double>(held), kBuckets * weights[node] / total, 1);
+      int64_t kept = 0;
+      for (size_t bucket = 0; bucket < kBuckets; ++bucket) kept += owners[bucket] == node && homes[bucket] == node;
+      EXPECT_EQ(kept, std::min(held, std::ranges::count(homes, node)));
+    }
+  }
+}
+
+// Twelve nodes, each busy for a fixed fifth of its time and by its share of the load. Returns node 0's weights.
+std::vector<int> weights_over_time(double load, Visitor<double(int second)> slowness) {
+  std::vector<Headroom> nodes(12);
+  std::vector<Duration> idle(nodes.size());
+  std::vector<int> weights;
+  Rng rng(1);
+  for (int second = 1; second <= 600; ++second) {
+    double total = 0;
+    for (const Headroom& node : nodes) total += node.weight();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const double work = (0.2 + (load * 12 * nodes[index].weight() / total)) * (index == 0 ? slowness(second) : 1);
+      const double busy = std::min(work + (static_cast<double>(rng.below(8)) / 100), 1.0);
+      idle[index] += std::chrono::duration_cast<Duration>((1 - busy) * 1s);
+      nodes[index].sample({Instant(second * 1s), idle[index]}, nodes[6].busy_percent());
+    }
+    weights.push_back(nodes[0].weight());
+  }
+  return weights;
+}
+
+TEST(Headroom, ASlowNodeSettlesOnWhatItCanCarryAndRecovers) {
+  const std::vector<int> weights = weights_over_time(0.4, [](int second) { return second <= 400 ? 2 : 1; });
+  EXPECT_LT((0.2 + (0.4 * weights[20] / 100)) * 2, 0.8);
+  EXPECT_EQ(std::set<int>(weights.begin() + 100, weights.begin() + 400).size(), 1);
+  EXPECT_EQ(weights.back(), 100);
+}
+
+TEST(Headroom, ANodeThatTipsOverAtSomeShareSeldomTriesItAgain) {
+  Headroom node;
+  Duration idle{};
+  int seconds_strained = 0;
+  for (int second = 1; second <= 1000; ++second) {
+    const bool strained = node.weight() > 70;
+    seconds_strained += strained ? 1 : 0;
+    node.sample({Instant(second * 1s), idle += strained ? 0ms : 600ms}, 60);
+  }
+  EXPECT_LT(seconds_strained, 50);
+  EXPECT_GT(node.weight(), 45);
+}
+
+TEST(Headroom, NothingMovesForLightLoadEqualOverloadOrShortStalls) {
+  EXPECT_THAT(weights_over_time(0.05, [](int) { return 2; }), ::testing::Each(100));
+  EXPECT_THAT(weights_over_time(0.9, [](int) { return 1; }), ::testing::Each(100));
+  EXPECT_THAT(weights_over_time(0.4, [](int second) { return second % 5 < 2 ? 9 : 1; }), ::testing::Each(100));
+}
+
+class ClusterMode : public ::testing::Test {
+ protected:
+  ClusterMode() {
+    front_.after_each_request = [this, start = front_.data.now] { front_.data.now = start + front_.world.now() / 1ms; };
+    asker_("CLUSTER SLOTS");
+  }
+
+  static std::vector<Bytes> keys_in(size_t first_slot, size_t end_slot, size_t count) {
+    std::vector<Bytes> keys;
+    for (int number = 0; keys.size() < count; ++number) {
+      const Bytes key = fmt::format("key:{}", number);
+      if (slot_of(key) >= first_slot && slot_of(key) < end_slot) keys.push_back(key);
+    }
+    return keys;
+  }
+  Client& client_of(View library) {
+    Client& client = front_.connect(0);
+    client(fmt::format("CLIENT SETINFO LIB-NAME {}", library));
+    return client;
+  }
+  // Reads the keys over and over. Returns how many replies were MOVED.
+  int read_for(Duration time, Client& client, const std::vector<Bytes>& keys) {
+    int moved = 0;
+    for (; time > 0s; time -= 100ms) {
+      for (const Bytes& key : keys) {
+        const Bytes reply = client("GET " + key);
+        if (reply == "nil") continue;
+        EXPECT_EQ(reply, fmt::format("-MOVED {} servers:6000", slot_of(key)));
+        ++moved;
+      }
+      front_.world.run_until([] { return false; }, 100ms);
+    }
+    return moved;
+  }
+  bool is_strict(Client& client, const Bytes& command) {
+    const uint64_t barriers = front_.node(0).barriers;
+    client(command);
+    return front_.node(0).barriers > barriers;
+  }
+
+  testing::Front front_{3};
+  Client& asker_ = front_.connect(1);
+  const std::vector<Bytes> own_keys_ = keys_in(0, 5000, 40);
+};
+
+TEST_F(ClusterMode, ClientsAreToldOnceWhenANodeGoesAndWhenItIsBack) {
+  Client& client = client_of("node-redis");
+  EXPECT_EQ(read_for(5s, client, own_keys_), 0);
+  front_.node(2).condition = feed::NodeState::kCatchingUp;
+  EXPECT_EQ(read_for(1500ms, client, own_keys_), 1);
+  EXPECT_THAT(asker_("CLUSTER NODES"), Not(HasSubstr(":6002")));
+  EXPECT_THAT(asker_("CLUSTER NODES"), HasSubstr("connected 0-5455 10912-13647\n"));
+  EXPECT_EQ(read_for(5s, client, own_keys_), 0);
+  front_.node(2).condition = feed::NodeState::kServing;
+  EXPECT_EQ(read_for(1500ms, client, own_keys_), 1);
+  EXPECT_THAT(asker_("CLUSTER NODES"), HasSubstr(":6002"));
+}
+
+TEST_F(ClusterMode, AStalledLogMovesNoSlots) {
+  Client& client = client_of("node-redis");
+  read_for(2s, client, own_keys_);
+  front_.stall_log();
+  front_.world.run_until([] { return false; }, 3s);
+  front_.stall_log(false);
+  EXPECT_EQ(read_for(3s, client, own_keys_), 0);
+}
+
+TEST_F(ClusterMode, MovedGoesToNoOtherClientAndStaysAwayFromWrites) {
+  Client& clustered = client_of("ioredis");
+  Client& standalone = client_of("ioredis");
+  Client& python = client_of("redis-py");
+  const std::vector<Bytes> any_keys = keys_in(0, kSlots, 500);
+  read_for(1s, clustered, own_keys_);
+  read_for(100ms, python, own_keys_);
+  read_for(100ms, standalone, any_keys);
+  front_.node(2).kill();
+  EXPECT_EQ(read_for(2s, standalone, any_keys) + read_for(100ms, python, own_keys_), 0);
+  const Bytes pipeline = fmt::format("GET {0}; SET {0} 1; DEL {0}; GET {0}", own_keys_[0]);
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(clustered(pipeline), "nil; OK; 1; nil");
+  EXPECT_EQ(read_for(100ms, clustered, own_keys_), 1);
+}
+
+TEST_F(ClusterMode, ReadsAreStrictOnlyWhereAClientMayJustHaveArrived) {
+  Client& settled = client_of("go-redis");
+  read_for(21s, settled, own_keys_);
+  const Bytes own = "GET " + own_keys_[0];
+  const Bytes gained = "GET " + keys_in(11000, 12000, 1)[0];
+  const Bytes foreign = "GET " + keys_in(6000, 7000, 1)[0];
+  Client& fresh = front_.connect(0);
+  EXPECT_FALSE(is_strict(fresh, own));
+
+  front_.node(2).kill();
+  asker_("CLUSTER SLOTS");
+  EXPECT_FALSE(is_strict(settled, own));
+  EXPECT_TRUE(is_strict(fresh, own));
+  EXPECT_TRUE(is_strict(fresh, gained));
+  EXPECT_FALSE(is_strict(fresh, foreign));
+  front_.world.run_until([] { return false; }, 8s);
+  EXPECT_FALSE(is_strict(fresh, gained));
+}
+
+TEST_F(ClusterMode, AClientThatRoutesByTheFirstKeyReadsTheOthersStrictly) {
+  Client& client = client_of("ioredis");
+  read_for(8s, client, own_keys_);
+  EXPECT_FALSE(is_strict(client, fmt::format("MGET {0} {{{0}}}:more", own_keys_[0])));
+  EXPECT_TRUE(is_strict(client, fmt::format("MGET {} {}", own_keys_[0], keys_in(6000, 7000, 1)[0])));
+}
+
+}  // namespace
+}  // namespace lockstep::server

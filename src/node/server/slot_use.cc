@@ -1,0 +1,63 @@
+#include "node/server/slot_use.h"
+
+#include <cmath>
+
+namespace lockstep::server {
+namespace {
+
+constexpr double kBitsOfEvidence = 40;
+// The checksum is linear, so a hundred keys that differ in two digits can well lie in one half of the slots.
+constexpr size_t kNearlyHalf = kBuckets * 2 / 5;
+constexpr size_t kSlotsNeededOfHalf = 128;
+constexpr size_t kMostBuckets = kBuckets * 3 / 4;
+constexpr uint8_t kTimesToldMax = 8;
+
+}  // namespace
+
+size_t SlotUse::slots_needed(size_t buckets) {
+  if (buckets == 0 || buckets > kMostBuckets) return SIZE_MAX;
+  if (buckets > kNearlyHalf) return kSlotsNeededOfHalf;
+  return static_cast<size_t>(std::ceil(kBitsOfEvidence / std::log2(double{kBuckets} / static_cast<double>(buckets))));
+}
+
+void SlotUse::note(uint16_t slot, Instant now, const Buckets& expected, size_t slots_needed) {
+  if (now >= period_end_) {
+    const bool unbroken = now < period_end_ + kPeriod;
+    before_last_ = last_;
+    last_ = unbroken ? current_ : Buckets();
+    current_.reset();
+    period_end_ = (unbroken ? period_end_ : now) + kPeriod;
+  }
+  current_[slot / kBucketSlots] = true;
+  if (follows_map_) return;
+  if (!expected[slot / kBucketSlots]) {
+    seen_.reset();
+    seen_count_ = 0;
+  } else if (!seen_[slot % seen_.size()]) {
+    seen_[slot % seen_.size()] = true;
+    follows_map_ = ++seen_count_ >= slots_needed;
+  }
+}
+
+bool SlotUse::may_have_old_map(uint64_t deal_number, bool astray, Instant now) const {
+  if (!follows_map_) return false;
+  // Libraries drop a wish to ask again if they have just asked.
+  return deal_number != deal_number_ ||
+         (astray && times_told_ < kTimesToldMax && now - told_at_ >= 1s * (1 << times_told_));
+}
+
+void SlotUse::on_told(uint64_t deal_number, Instant now) {
+  times_told_ = std::exchange(deal_number_, deal_number) == deal_number ? times_told_ + 1 : 0;
+  told_at_ = now;
+  batches_without_write_ = 0;
+  batch_writes_ = false;
+}
+
+bool SlotUse::may_answer_moved(bool writes, bool ends_input) {
+  batch_writes_ = batch_writes_ || writes;
+  if (!ends_input) return false;
+  batches_without_write_ = std::exchange(batch_writes_, false) ? 0 : std::min(batches_without_write_ + 1, 2);
+  return batches_without_write_ == 2;
+}
+
+}  // namespace lockstep::server

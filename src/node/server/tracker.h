@@ -1,0 +1,79 @@
+// Client-side caching: tells clients when a key that they may have cached has changed. Every node applies every write,
+// so it needs no other node for that. A needless invalidation is always allowed, and is the way out when in doubt.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/machine/request.h"
+
+namespace lockstep::server {
+
+class Connection;
+
+class Tracker {
+ public:
+  enum class Mode : uint8_t { kAll, kOptIn, kOptOut, kBroadcast };
+  struct Client {
+    Connection* connection = nullptr;
+    Mode mode = Mode::kAll;
+    uint64_t redirect = 0;  // the id of the connection that is told instead
+    bool redirect_broken = false;
+    bool ignores_own_writes = false;
+    bool exception = false;  // CLIENT CACHING has turned the rule round for the next command
+    std::set<Bytes, std::less<>> prefixes;
+  };
+  using Find = Callback<Connection*(uint64_t id)>;
+
+  Tracker(size_t bytes_max, Find find) : find_(std::move(find)), bytes_max_(bytes_max) {}
+
+  bool any() const { return !clients_.empty(); }
+  Client* find(uint64_t id);
+  Client& start(Connection& connection);
+  void stop(Connection& connection);
+  void add_prefix(uint64_t id, View prefix);
+  bool has_room_for_prefixes(resp::Args prefixes) const;
+
+  bool caches(uint64_t id) const;                                              // the reply to its next request
+  std::vector<Bytes> keys_read(uint64_t id, const machine::Request& request);  // those that this client would cache
+  void remember(uint64_t id, const std::vector<Bytes>& keys);
+  void remember(uint64_t id, const commands::ScriptTrace& trace);
+  void invalidate_for(uint64_t id) { tell(*find(id), {}); }  // all that this client has cached
+
+  int64_t keys_max() const { return keys_max_; }  // 0: only bytes bound the table
+  void set_keys_max(int64_t keys);
+
+  void set_author(uint64_t id) { author_ = id; }  // of the events that come next, or 0
+  void on_events(std::span<const keyspace::Event> events);
+  // A node that does not serve misses changes, so its clients must forget everything.
+  void set_serving(bool serving);
+
+  size_t clients() const { return clients_.size(); }
+  size_t keys() const { return readers_.size(); }
+  size_t items() const { return items_; }  // pairs of a key and a client
+  size_t prefixes() const { return listeners_.size(); }
+
+ private:
+  using Table = std::map<Bytes, std::set<uint64_t>, std::less<>>;
+
+  void invalidate(Table::iterator key, uint64_t author);
+  void make_room();
+  void invalidate_all();
+  void broadcast(std::span<const keyspace::Event> events);
+  void tell(Client& client, std::span<const View> keys);  // none stands for all
+
+  Find find_;
+  std::map<uint64_t, Client> clients_;
+  Table readers_;    // by key, in whichever database. When it is full, keys are invalidated in rotation
+  Table listeners_;  // by prefix
+  Bytes last_evicted_;
+  size_t key_bytes_ = 0;
+  size_t items_ = 0;
+  size_t prefix_bytes_ = 0;
+  size_t bytes_max_;
+  int64_t keys_max_ = 1'000'000;
+  uint64_t author_ = 0;
+  bool serving_ = true;
+};
+
+}  // namespace lockstep::server

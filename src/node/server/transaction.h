@@ -1,0 +1,52 @@
+// What a connection gathers between WATCH or MULTI and EXEC.
+#pragma once
+
+#include <map>
+
+#include "node/machine/request.h"
+
+namespace lockstep::server {
+
+class Transaction {
+ public:
+  bool open = false;       // MULTI was sent
+  bool rejected = false;   // a command could not be queued, so EXEC aborts
+  bool unguarded = false;  // the last WATCH was refused, so EXEC is too
+  bool strict = false;
+
+  void queue(const commands::Command& command, resp::Args args);
+  void watch(const keyspace::Watch& watch);  // a key that is watched already keeps its earlier point
+  void shed();                               // gives up all that was gathered, and whatever is added later
+  bool was_shed() const { return shed_; }
+
+  // These point into the transaction and into `args`.
+  std::vector<machine::Step> steps(std::vector<View>& args) const;
+  std::vector<keyspace::Watch> watches() const;
+
+  bool writes() const {
+    return std::ranges::any_of(queued_, [](const Queued& one) { return one.command->has(commands::kWrite); });
+  }
+  size_t watched() const { return watches_.size(); }
+  size_t size() const { return queued_.size(); }
+  size_t weight() const { return weight_; }  // as machine::kRequestBytesMax counts it
+  size_t arguments() const { return lengths_.size(); }
+  size_t held_bytes() const { return weight_ + watches_.size() * kWatchBytes + queued_.capacity() * sizeof(Queued); }
+
+  static size_t weight_of(resp::Args args);
+
+ private:
+  static constexpr size_t kWatchBytes = 96;
+  struct Queued {
+    const commands::Command* command;
+    size_t arguments;
+  };
+
+  std::vector<Queued> queued_;
+  std::vector<uint32_t> lengths_;
+  Bytes text_;  // of all arguments
+  std::map<std::pair<int, Bytes>, std::pair<keyspace::Version, UnixMs>> watches_;
+  size_t weight_ = 0;
+  bool shed_ = false;
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,116 @@
+#include "node/server/users.h"
+
+#include <gmock/gmock.h>
+
+#include "node/server/limits.h"
+#include "testing/front.h"
+
+namespace lockstep::server {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using ::testing::MatchesRegex;
+using ::testing::Not;
+using ::testing::StartsWith;
+
+constexpr View kFile =
+    "# staff\r\ndefault admin root-secret\r\ngame read-write two words\r\ngame read-write w\r\nboard read-only r\r\n";
+
+TEST(Users, ABadFileIsRefusedWithoutQuotingIt) {
+  for (const View text :
+       {"", "\n# none\n", "a\nbob readonly hunter2\n", "bob admin\n", "b admin hunter2\nb read-only x"}) {
+    const auto table = Users::parse(text);
+    ASSERT_FALSE(table.ok()) << text;
+    EXPECT_THAT(Bytes(message_of(table.status())), Not(HasSubstr("hunter2")));
+  }
+  EXPECT_TRUE(Users::parse("a pass phrase alone\n")->contains("default"));
+}
+
+TEST(Users, AStrayLineIsNamedAndIsNoPassword) {
+  for (const View stray : {"[users]", "---", "\u00a0", "\xa0", "users", "Passwords:", "password", "; our users",
+                           "//retired-2024", "name kind password", "\u200b", "<passwords>"}) {
+    for (const View sound : {"default admin hunter2-9f2c", "game read-only hunter2-9f2c", "hunter2-9f2c"}) {
+      const auto table = Users::parse(fmt::format("{}\r\n\r\n{}\r\n", sound, stray));
+      ASSERT_FALSE(table.ok()) << stray;
+      EXPECT_THAT(Bytes(message_of(table.status())), AllOf(StartsWith("line 3 "), Not(HasSubstr("hunter2"))));
+    }
+  }
+  for (const View alone : {"[users]\n# bob admin x\n", "---", "#####", "\u00a0\n", "bob Read_Only x", "bob,admin,x"}) {
+    EXPECT_FALSE(Users::parse(alone).ok()) << alone;
+  }
+  EXPECT_FALSE(Users::parse("9f2c61d0\ngame read-write 71be03aa\n").ok());
+  EXPECT_THAT(Bytes(message_of(Users::parse(View("\xff\xfex\0\n\0", 6)).status())), HasSubstr("UTF-16"));
+  EXPECT_FALSE(Users::parse("# users\rbob admin x\r").ok());
+}
+
+TEST(Users, BarePasswordsRotate) {
+  testing::Front front(1, {},
+                       "\xef\xbb\xbf"
+                       "9f2c61d0\r\n# since May\r\nnew-secret");
+  EXPECT_EQ(front.connect()("AUTH 9f2c61d0; AUTH new-secret"), "OK; OK");
+}
+
+TEST(Users, ACommentIsNeitherAPasswordNorAUser) {
+  testing::Front front(1, {}, "\xef\xbb\xbf#####\n#retired\n#bob admin old\ngame read-write w\n");
+  EXPECT_THAT(front.connect()("AUTH #####; AUTH #retired; AUTH #bob old; AUTH game w"),
+              MatchesRegex("(-WRONGPASS[^;]*; ){3}OK"));
+  EXPECT_TRUE(Users::parse("#9f2c61d0\r\n")->contains("default"));
+}
+
+TEST(Users, EachKindMayDoOnlyItsShare) {
+  testing::Front front(1, {}, kFile);
+  auto& client = front.connect();
+  EXPECT_THAT(client("GET k; INFO; STRICT GET k; HELLO 3; AUTH w; AUTH board w"),
+              MatchesRegex("(-NOAUTH[^;]*; ){4}-WRONGPASS.*; -WRONGPASS.*"));
+  EXPECT_EQ(client("AUTH board r; ACL WHOAMI; GET k"), R"(OK; "board"; nil)");
+  EXPECT_THAT(client("SET k v; ONCE me 1 GET k; BLPOP q 0; PUBLISH a b"), MatchesRegex("(-NOPERM[^;]*(; )?){4}"));
+  EXPECT_EQ(front.node().submitted, 0);
+  EXPECT_THAT(client("AUTH game w; SET k v; MONITOR"), StartsWith("OK; OK; -NOPERM"));
+  EXPECT_THAT(client("AUTH root-secret; SLOWLOG LEN; RESET; GET k"), StartsWith("OK; 0; RESET; -NOAUTH"));
+}
+
+TEST(Users, PasswordsRotateWithoutARestart) {
+  testing::Front front(1, {}, kFile);
+  auto& game = front.connect();
+  auto& board = front.connect();
+  game("AUTH game w");
+  board("AUTH board r");
+  front.write_passwords("game read-only new\n");
+  front.world.run_for(2s);
+  EXPECT_TRUE(board.closed);
+  EXPECT_THAT(game("GET k; SET k v"), StartsWith("nil; -NOPERM"));
+  front.write_passwords("");
+  front.world.run_for(2s);
+  EXPECT_THAT(front.connect()("AUTH game w; AUTH game new"), MatchesRegex("-WRONGPASS.*; OK"));
+}
+
+TEST(Users, StrangersGetLittleMemoryOrTimeAndKeepNobodyOut) {
+  testing::Front front(1, {.connections_max = 2}, kFile);
+  auto& first = front.connect();
+  EXPECT_THAT(first("SET k " + Bytes(kMiB, 'v')), StartsWith("-NOAUTH"));
+  EXPECT_LE(front.node().figure("mem_clients_normal"), 2 * kAnonymousLimits.bytes);
+  auto& second = front.connect();
+  front.world.run_for(1s);
+  EXPECT_EQ(front.connect()("AUTH root-secret; SET k " + Bytes(kMiB, 'v')), "OK; OK");
+  EXPECT_EQ(front.node().figure("connected_clients"), 2);
+  front.world.run_for(kLoginMax + 1s);
+  EXPECT_TRUE(first.closed && second.closed);
+  EXPECT_EQ(front.node().figure("connected_clients"), 1);
+}
+
+TEST(Users, MonitorAndSlowlogShowNoSecret) {
+  testing::Front front(1, {}, kFile);
+  auto& monitor = front.connect();
+  monitor("AUTH root-secret; CONFIG SET slowlog-log-slower-than 0; MONITOR");
+  front.connect()(
+      "AUTH root-secret; STRICT HELLO 2 AUTH default root-secret; ACL SETUSER x >root-secret; ONCE me 1 SET k a\"\n; "
+      "GET k");
+  const Bytes shown = monitor.receive(9, 100ms) + monitor("SLOWLOG GET");
+  EXPECT_THAT(shown, HasSubstr(R"("SET" "k" "a\"\n")"));
+  EXPECT_THAT(shown, HasSubstr(R"(["GET", "k"])"));
+  EXPECT_THAT(shown, Not(HasSubstr("root-secret")));
+}
+
+}  // namespace
+}  // namespace lockstep::server

@@ -1,0 +1,114 @@
+// Who is blocked on which key, across the cluster.
+//
+// Nothing is ever popped for a waiter: it runs its command again when it thinks that its turn has come, so one that has
+// died takes nothing with it. Every node sees each try in the log and keeps the same queue, oldest first. When a key
+// gets data the oldest waiter tries; if it has not done so after a grace period, the next node's waiter goes ahead.
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+#include <set>
+
+#include "node/server/notes.h"
+
+namespace lockstep::server {
+
+class Connection;
+
+class Waiters {
+ public:
+  static constexpr Duration kGrace = 250ms;
+
+  // A blocking command of one of this node's clients, from before its first try.
+  class Local {
+   public:
+    Local(Waiters& waiters, Connection& connection, keyspace::EventClass kind, View group,
+          const std::optional<machine::Once>& once);
+    ~Local();
+    Local(const Local&) = delete;
+    Local& operator=(const Local&) = delete;
+
+    bool has_turn() const { return turn_; }
+    Bytes note() const { return serialize(Note(attempt_)); }  // for a try that goes through the log
+    // For a command that takes nothing away, and so need not queue: it gets a turn at each change of these keys.
+    void listen(int database, const std::vector<Bytes>& keys);
+    void end_turn() { turn_ = false; }
+
+   private:
+    friend class Waiters;
+    void give_turn();
+
+    Waiters& waiters_;
+    Connection& connection_;
+    Attempt attempt_;
+    std::optional<uint64_t> once_;  // a hash of its id and number
+    bool turn_ = true;
+  };
+
+  Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t remote_bytes_max);
+
+  bool any() const { return !locals_.empty() || !waiters_.empty(); }
+  // Whether a waiter is just now claiming an element of a list or sorted set: of any, perhaps, or of this one.
+  bool handing_over(Instant about_now) const { return about_now < last_ready_ + kGrace; }
+  bool handing_over(int database, View key) const;
+
+  size_t awaited_keys(bool by_groups_only) const;  // by this node's clients
+
+  void on_attempt(feed::Incarnation origin, const Attempt& attempt, const machine::Outcome& outcome);
+  void on_departure(feed::Incarnation origin, const Departure& departure);
+  void on_events(std::span<const keyspace::Event> events);
+  void on_progress();
+
+ private:
+  using Name = std::pair<feed::Incarnation, uint64_t>;  // a waiter's node, kHere for this one, and its number there
+  static constexpr feed::Incarnation kHere = 0;
+
+  // The waiters on one key that compete for the same data.
+  struct Queue {
+    keyspace::EventClass kind;
+    Bytes group;
+    bool listeners = false;  // they do not compete after all
+    bool listed = false;     // in `ready_`
+    std::map<uint64_t, Name> by_age;
+    std::optional<Instant> ready_since;  // the key may have data, and nobody has tried since
+
+    bool grouped() const { return kind == keyspace::kStream && !listeners; }
+  };
+  struct Place {
+    int database = 0;
+    Bytes key;
+  };
+  struct Waiter {
+    uint64_t age = 0;
+    std::vector<std::pair<Place, Queue*>> queues;
+    size_t bytes = 0;
+  };
+  using Queues = std::list<Queue>;
+
+  void add(Name name, const Queue& like, int database, const std::vector<Bytes>& keys);
+  void remove(Name name);
+  void drop_absent(Name overtaker, const std::vector<feed::Incarnation>& absent);
+  void drop_departed_nodes();
+  void wake_copies(const machine::Once& once);
+  void mark_ready(Queue& queue);
+  void give_turns();
+  bool give_turn(const Queue& queue, Instant now);
+
+  io::Loop& loop_;
+  machine::Backend& backend_;
+  Announcer& announcer_;
+  const size_t remote_bytes_max_;  // for other nodes' waiters
+  std::unique_ptr<io::Alarm> alarm_;
+  uint64_t last_number_ = 0;
+  uint64_t last_age_ = 0;
+  Instant last_ready_ = Instant::min();
+  size_t remote_bytes_ = 0;
+  std::map<uint64_t, Local*> locals_;
+  std::set<std::pair<uint64_t, uint64_t>> by_once_;  // each local waiter's `once_`, if it has one, and its number
+  std::map<Name, Waiter> waiters_;
+  std::array<std::map<Bytes, Queues, std::less<>>, keyspace::kDatabases> keys_;
+  std::vector<Queue*> ready_;
+};
+
+}  // namespace lockstep::server

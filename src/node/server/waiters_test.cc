@@ -1,0 +1,210 @@
+#include "node/server/waiters.h"
+
+#include <gmock/gmock.h>
+
+#include "testing/front.h"
+
+namespace lockstep::server {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+using Client = testing::Front::Client;
+
+class ThreeNodes : public ::testing::Test {
+ protected:
+  Client& block(size_t node, View command) {
+    Client& client = front_.connect(node);
+    client.send(command);
+    EXPECT_EQ(client.receive(1, 10ms), "");
+    return client;
+  }
+
+  testing::Front front_{3};
+  Client& other_ = front_.connect(2);
+};
+
+constexpr Duration kAtOnce = 20ms;
+
+TEST_F(ThreeNodes, WaitersAreServedOldestFirst) {
+  std::vector<Client*> waiters;
+  for (const size_t node : {1, 0, 0, 2, 1}) waiters.push_back(&block(node, "BLPOP none q 0"));
+  EXPECT_EQ(other_("RPUSH q 0 1 2 3"), "4");
+  for (int i = 0; i < 4; ++i) EXPECT_EQ(waiters[i]->receive(1, kAtOnce), fmt::format(R"(["q", "{}"])", i));
+  EXPECT_EQ(waiters[4]->receive(1, 2s), "");
+  EXPECT_EQ(front_.node(1).submitted, 3) << "a waiter tries only when there is something for it";
+}
+
+TEST_F(ThreeNodes, ANewcomerDoesNotSnatchWhatAWaiterIsAboutToClaim) {
+  Client& first = block(0, "BLPOP q 0");
+  Client& second = block(1, "BLPOP q 0");
+  EXPECT_EQ(other_("RPUSH q a b c; BLPOP q 0"), R"(3; ["q", "c"])");
+  EXPECT_EQ(first.receive(), R"(["q", "a"])");
+  EXPECT_EQ(second.receive(), R"(["q", "b"])");
+}
+
+TEST_F(ThreeNodes, AfterAPushTheElementIsSeenWhereItsWaitersPutIt) {
+  block(0, "BLMOVE a b LEFT LEFT 0");
+  block(1, "BLMOVE b c LEFT LEFT 0");
+  other_("RPUSH a x");
+  EXPECT_EQ(other_("LPOP a; LLEN b; LLEN c"), "nil; 0; 1");
+}
+
+TEST_F(ThreeNodes, ASubscriberHearsNothingFromBeforeItSubscribed) {
+  front_.stall_log();
+  other_.send("PUBLISH news old");
+  Client& subscriber = block(0, "SUBSCRIBE news");
+  front_.stall_log(false);
+  EXPECT_EQ(subscriber.receive(2, 1s), R"(["subscribe", "news", 1])");
+}
+
+TEST_F(ThreeNodes, AWaiterWhoseClientHasGoneTakesNothingAndDelaysNobody) {
+  Client& gone = block(0, "BLPOP q 0");
+  Client& next = block(1, "BLPOP q 0");
+  gone.close();
+  front_.world.run_for(kAtOnce);
+  other_("RPUSH q a b");
+  EXPECT_EQ(next.receive(1, kAtOnce), R"(["q", "a"])");
+  EXPECT_EQ(other_("LRANGE q 0 -1"), R"(["b"])");
+}
+
+TEST_F(ThreeNodes, ADeadNodesWaitersCostOneGracePeriodOnce) {
+  for (int i = 0; i < 5; ++i) block(0, "BZPOPMIN z 0");
+  Client& next = block(1, "BZPOPMIN z 0");
+  Client& last = block(2, "BZPOPMIN z 0");
+  front_.node(0).kill();
+  other_("ZADD z 1 a");
+  EXPECT_EQ(next.receive(1, Waiters::kGrace * 3 / 2), R"(["z", "a", "1"])");
+  other_("ZADD z 2 b");
+  EXPECT_EQ(last.receive(1, kAtOnce), R"(["z", "b", "2"])");
+}
+
+TEST_F(ThreeNodes, ATimeoutGivesNullAndWhatIsBehindItRuns) {
+  Client& client = block(0, "BLPOP q 3; SET a 1");
+  EXPECT_EQ(client.receive(2, 2900ms), "");
+  EXPECT_EQ(client.receive(2, 200ms), "nil; OK");
+  Client& next = block(1, "BLPOP q 0");
+  other_("RPUSH q a");
+  EXPECT_EQ(next.receive(1, kAtOnce), R"(["q", "a"])");
+}
+
+TEST_F(ThreeNodes, OnlyDataOfTheRightTypeAndDatabaseWakes) {
+  Client& client = block(0, "BLMOVE q done LEFT LEFT 0");
+  other_("SET q text; DEL q; MULTI; RPUSH q a; DEL q; EXEC; SELECT 1; RPUSH q b");
+  EXPECT_EQ(client.receive(1, 1s), "");
+  other_("SWAPDB 0 1");
+  EXPECT_EQ(client.receive(1, kAtOnce), R"("b")");
+  client.send("BLPOP renamed 0");
+  other_("SELECT 0; RENAME done renamed");
+  EXPECT_EQ(client.receive(1, kAtOnce), R"(["renamed", "b"])");
+}
+
+TEST_F(ThreeNodes, EveryStreamReaderAndOneOfEachGroupGetsAnEntry) {
+  other_("XGROUP CREATE s g1 $ MKSTREAM; XGROUP CREATE s g2 $");
+  const auto group = [&](size_t node, View name) {
+    return &block(node, fmt::format("XREADGROUP GROUP {} me BLOCK 0 STREAMS s >", name));
+  };
+  Client* served[] = {&block(0, "XREAD BLOCK 0 STREAMS s $"), &block(0, "XREAD BLOCK 0 STREAMS s $"), group(1, "g1"),
+                      group(0, "g2")};
+  Client* second = group(0, "g1");
+  other_("XADD s 1-1 f v");
+  for (Client* client : served) EXPECT_EQ(client->receive(1, kAtOnce), R"([["s", [["1-1", ["f", "v"]]]]])");
+  EXPECT_EQ(second->receive(1, 1s), "");
+  other_("DEL s");
+  EXPECT_THAT(second->receive(1, kAtOnce), StartsWith("-"));
+}
+
+TEST_F(ThreeNodes, AWaiterLearnsThatItsNodeIsCutOff) {
+  Client& client = block(0, "BLPOP q 0");
+  front_.world.run_for(100ms);
+  front_.node(0).condition = feed::NodeState::kCutOff;
+  EXPECT_THAT(client.receive(1, 200ms), StartsWith("-CLUSTERDOWN"));
+}
+
+TEST_F(ThreeNodes, AWaiterDoesNotSleepThroughItsNodesShortestAbsence) {
+  Client& waiter = block(0, "BLPOP q 0");
+  front_.node(0).condition = feed::NodeState::kCatchingUp;
+  other_("SET a 1");
+  front_.node(0).condition = feed::NodeState::kServing;
+  EXPECT_THAT(waiter.receive(), StartsWith("-LOADING"));
+}
+
+TEST_F(ThreeNodes, APopThatTimedOutUnderOnceTakesNothingWhenACopyComesLate) {
+  EXPECT_EQ(other_("ONCE me 1 BLPOP q 0.01; ONCE me 2 BLMOVE q r LEFT LEFT 0.01; RPUSH q a"), "nil; nil; 1");
+  EXPECT_EQ(front_.connect(0)("ONCE me 1 BLPOP q 0.01; ONCE me 2 BLMOVE q r LEFT LEFT 0.01; LLEN q"), "nil; nil; 1");
+  EXPECT_THAT(other_("ONCE me 1 BLPOP r 0.01"), HasSubstr("already used"));
+}
+
+TEST_F(ThreeNodes, TwoCopiesOfAPopUnderOnceAgreeWhenOneTimesOut) {
+  for (const bool too_late : {true, false}) {
+    const Bytes pop = fmt::format("ONCE me {} BLPOP q 0.1", too_late ? 1 : 2);
+    Client& first = block(0, pop);
+    Client& second = block(1, pop);
+    front_.world.run_for(too_late ? 85ms : 50ms);
+    other_("RPUSH q a");
+    EXPECT_EQ(first.receive(), too_late ? "nil" : R"(["q", "a"])");
+    EXPECT_EQ(second.receive(), too_late ? "nil" : R"(["q", "a"])");
+    EXPECT_EQ(other_("DEL q"), too_late ? "1" : "0");
+  }
+}
+
+TEST_F(ThreeNodes, AResendThatWaitsGetsWhatAnotherCopyHasTaken) {
+  block(0, "ONCE me 1 BLPOP q 0");
+  Client& resend = block(1, "ONCE me 1 BLPOP q 0");
+  other_("RPUSH q a");
+  EXPECT_EQ(resend.receive(1, kAtOnce), R"(["q", "a"])");
+}
+
+TEST_F(ThreeNodes, AWaitOnAStreamUnderOnceGivesItsFirstReplyAgain) {
+  Client& reader = block(0, "ONCE me 1 XREAD BLOCK 0 STREAMS s 0");
+  other_("XADD s 1-1 f v");
+  const Bytes first = reader.receive();
+  EXPECT_THAT(first, HasSubstr("1-1"));
+  other_("XADD s 2-1 f v");
+  EXPECT_EQ(other_("ONCE me 1 XREAD BLOCK 0 STREAMS s 0"), first);
+  EXPECT_THAT(other_("ONCE me 2 XREAD BLOCK 0 STREAMS s $"), StartsWith("-ERR ONCE cannot wrap"));
+}
+
+TEST_F(ThreeNodes, AWaiterCanBeUnblockedAndCanUseOnce) {
+  Client& client = front_.connect(2);
+  const Bytes id = client("CLIENT ID");
+  client.send("BLPOP q 0; ONCE me 1 BLPOP q 0");
+  front_.world.run_for(kAtOnce);
+  EXPECT_EQ(front_.node(2).figure("blocked_clients"), 1);
+  EXPECT_EQ(other_(fmt::format("CLIENT UNBLOCK {} ERROR", id)), "1");
+  EXPECT_THAT(client.receive(), StartsWith("-UNBLOCKED"));
+  front_.world.run_for(kAtOnce);
+  other_("RPUSH q a b");
+  EXPECT_EQ(client.receive(), R"(["q", "a"])");
+  EXPECT_EQ(front_.connect(1)("ONCE me 1 BLPOP q 0; LLEN q"), R"(["q", "a"]; 1)");
+}
+
+TEST_F(ThreeNodes, MessagesAndNotificationsReachEveryNode) {
+  Client& old = front_.connect(0);
+  Client& modern = front_.connect(2);
+  EXPECT_EQ(old("SUBSCRIBE news; PSUBSCRIBE __key*; PING"),
+            R"(["subscribe", "news", 1]; ["psubscribe", "__key*", 2]; ["pong", ""])");
+  EXPECT_THAT(old("GET k"), StartsWith("-ERR Can't execute 'get'"));
+  modern("HELLO 3; SSUBSCRIBE news");
+  EXPECT_EQ(other_("PUBLISH news a; SPUBLISH news b; MULTI; SPUBLISH news c; EXEC"), "1; 1; OK; QUEUED; [1]");
+  EXPECT_EQ(old.receive(2, kAtOnce), R"(["message", "news", "a"])");
+  EXPECT_EQ(modern.receive(3, kAtOnce), R"(>["smessage", "news", "b"]; >["smessage", "news", "c"])");
+  EXPECT_EQ(other_("SET k v; CONFIG SET notify-keyspace-events Kg; SET k v; DEL k"), "OK; OK; OK; 1");
+  EXPECT_EQ(old.receive(2, kAtOnce), R"(["pmessage", "__key*", "__keyspace@0__:k", "del"])");
+  EXPECT_EQ(old("UNSUBSCRIBE; PUNSUBSCRIBE; UNSUBSCRIBE; PUBSUB NUMPAT"),
+            R"(["unsubscribe", "news", 1]; ["punsubscribe", "__key*", 0]; ["unsubscribe", nil, 0]; 0)");
+}
+
+TEST_F(ThreeNodes, SlotsAndWaitCountOnlyNodesThatAnswer) {
+  EXPECT_THAT(other_("CLUSTER SLOTS"), HasSubstr(R"([10912, 16383, ["servers", 6002)"));
+  EXPECT_EQ(other_("SET a 1; WAIT 2 0"), "OK; 2");
+  front_.node(0).kill();
+  EXPECT_EQ(other_("SET a 2; WAIT 1 0; WAIT 2 1500"), "OK; 1; 1");
+  const Bytes slots = other_("CLUSTER SLOTS");
+  EXPECT_THAT(slots, StartsWith(R"([[0, 2735, ["servers", 6001)"));
+  EXPECT_THAT(slots, HasSubstr(R"([10912, 16383, ["servers", 6002)"));
+  EXPECT_EQ(other_("CLUSTER KEYSLOT foo; CLUSTER KEYSLOT x{foo}y; CLUSTER KEYSLOT 123456789"), "12182; 12182; 12739");
+}
+
+}  // namespace
+}  // namespace lockstep::server

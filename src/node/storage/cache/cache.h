@@ -1,0 +1,207 @@
+// A write-back cache of whole records over the store. Transactions (txn.h) are the way in.
+//
+// Eviction is S3-FIFO, weighted by size: a record starts in a short probation queue, and only further uses earn it a
+// place in the main one, so a scan or a burst of cold keys leaves the hot ones alone. A miss costs about the same
+// whatever the size, so a large record needs more uses to stay than a small one. A changed record that is due to go
+// waits in a third queue for a spill to the store; hot changed records reach the disk once a checkpoint. The last stop
+// is a queue of spare records, mostly from the main queue, which still serve, and are memory that can be had at once
+// however much of the rest is unwritten.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "common/base/random.h"
+#include "node/storage/cache/changes.h"
+#include "node/storage/cache/ghosts.h"
+#include "node/storage/cache/heap.h"
+#include "node/storage/cache/hold.h"
+#include "node/storage/cache/queue.h"
+#include "node/storage/cache/table.h"
+#include "node/storage/cache/trickle.h"
+#include "node/storage/cache/version.h"
+
+namespace lockstep::cache {
+
+struct SpaceState {
+  SpaceSize size;
+  Table table;
+  uint64_t cached_records = 0;  // present ones in the table: if that is all of them, a scan needs no disk
+};
+
+// The store must end first, since it may be reading the cache's items.
+class Cache final : private store::Store::Reader {
+ public:
+  struct Counters {
+    uint64_t lookups = 0;
+    uint64_t misses = 0;
+    uint64_t evictions = 0;
+  };
+
+  // `sizes` are those of the store's checkpoint.
+  Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callback<void(const Status&)> on_damage);
+  Cache(const Cache&) = delete;
+  Cache& operator=(const Cache&) = delete;
+  ~Cache() override;
+
+  void set_budget(size_t bytes);
+  void cap_budget(size_t bytes) { budget_bytes_max_ = bytes; }  // from the next `set_budget` on
+  size_t budget_bytes() const { return budget_bytes_; }
+  size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes(); }
+  // Whether it is well over its budget, and only the end of a write can help that.
+  bool awaits_write() const;
+
+  // One operation can take tens of megabytes between two turns of the loop. `listener` is told before a large
+  // allocation, and with 0 whenever `allocated_much` says so. It may lower the budget, also inside a transaction.
+  void on_growth(Callback<void(size_t coming_bytes)> listener) { on_growth_ = std::move(listener); }
+  void watch_allocations(bool (*allocated_much)()) { allocated_much_ = allocated_much; }
+  void expect_growth(size_t bytes);
+  void check_growth() {
+    if (allocated_much_ != nullptr && allocated_much_()) on_growth_(0);
+  }
+
+  // A spill writes the changed records that are due to leave, and a checkpoint all of them, as they are at the call.
+  // Not inside a transaction. Writes queue up, each holding its records' memory, so keep them few.
+  size_t writes_under_way() const { return batches_.size(); }
+  bool wants_write() const;
+  // Change no more until a write is done. Each write costs a sync, so however small the budget it waits for a fair
+  // amount.
+  bool congested() const { return is_crowded(8); }
+  bool nearly_congested() const { return is_crowded(6); }
+  // Whether the write under way keeps so much memory waiting that it had better end soon.
+  bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write(); }
+  void write(std::optional<Bytes> checkpoint, Task done);
+
+  // Whether holds keep so much that what is read ahead now might be gone before its turn.
+  bool much_is_held() const { return held_bytes_ > held_bytes_max() / 2 || load_bytes_ > load_bytes_max() / 2; }
+
+  // The record as this cache knows it, without counting as a use. Null if it is cold.
+  const Item* peek(const store::Key& key) const;
+  // Brings into the processor's cache what looking up these records will need. Best with a few dozen.
+  void warm(Space space, std::span<const uint64_t> hashes) const;
+  // Visits the records in a range of hashes that are supposed to equal the store's.
+  void visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
+
+  SpaceSizes sizes() const;
+  SpaceSize total() const { return total_; }  // of all spaces, with the running transaction's writes
+  uint64_t stored_bytes() const { return total_.stored_bytes(); }
+  const Counters& counters() const { return counters_; }
+
+  void evict_all();  // that can go; for tests of cold paths
+
+ private:
+  friend class Hold;
+  friend class Record;
+  friend class Txn;
+  friend class Version;
+  static constexpr size_t kSlackShare = 48;  // of the budget: an excess that is worked off a little at a time
+
+  static constexpr size_t kLooseShare = 128;
+
+  enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
+  struct KeyHash {
+    size_t operator()(const store::Key& key) const { return key.hash; }
+  };
+
+  SpaceState& space(Space id);
+  SpaceState* find_space(Space id) const;
+  void drop(Space id);
+  Item* find(const store::Key& key) const;
+
+  // For a record that is not in memory: a known absence, or a placeholder for a load, which the caller issues.
+  Item* admit(SpaceState& space, const store::Key& key, bool known_absent);
+  bool forget(Load& load);
+  size_t install(const store::Key& key, std::optional<View> value);
+  void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
+  void enqueue(Item* item);
+  void replace(SpaceState& space, Item* old, Item* item);
+  void keep_for_versions(Item* old, bool known_absent);  // before a write replaces it
+  ChangeBatch* frozen_in(const Item* item) const {
+    for (const auto& batch : batches_) {
+      if (batch->changes.holds(item)) return batch.get();
+    }
+    return nullptr;
+  }
+  bool frozen(const Item* item) const { return frozen_in(item) != nullptr; }
+  void end_load(const Load& load);
+  void write_first_batch();
+  void discard_some();
+  void on_read(const store::Key& key, std::optional<View> value) override;
+  void on_damage(const Status& cause) override { on_damage_(cause); }
+
+  size_t unwritten_bytes_max() const { return std::max(budget_bytes_ / 4, 512 * kKiB); }
+  // Changed records cannot be dropped, so their share leaves the largest operation its room at any moment.
+  size_t unsaved_bytes() const { return changed_.total_bytes() + frozen_bytes_; }
+  size_t unsaved_bytes_max() const;
+  bool is_crowded(size_t eighths) const {
+    return unwritten_bytes_ > unwritten_bytes_max() / 8 * eighths ||
+           unsaved_bytes() > unsaved_bytes_max() / 8 * eighths;
+  }
+  bool has_room_to_hold(size_t bytes) const;
+  size_t load_bytes_max() const { return std::max(budget_bytes_ / 8, 8 * kMiB); }
+  size_t held_bytes_max() const { return std::max(budget_bytes_ / 6, 2 * kMiB); }
+  void pin(uint64_t hash) { ++pins_[hash]; }
+  void unpin(uint64_t hash);
+  void wake_later(Hold* hold);
+  void wake_holds();
+
+  void shrink_to(size_t bytes, size_t slack_bytes);
+  size_t used_bytes() const;
+  void shrink() {
+    shrink_to(budget_bytes_, budget_bytes_ / kSlackShare);
+    if (heap_.loose_bytes() > budget_bytes_ / kLooseShare) compact();
+  }
+  void compact();
+  size_t spare_bytes() const;
+  bool earns_a_pass(Item& item);
+  void step(Queue& from);
+  void evict(Item* item);
+
+  Heap heap_;
+  store::Store& store_;
+  const uint64_t batch_bytes_max_ = store_.batch_bytes_max();
+  io::Chaos& chaos_;
+  Callback<void(const Status&)> on_damage_;
+  const bool late_reads_win_;  // a planted bug: each read lands a second time, after the next one
+  Task late_read_;
+  size_t budget_bytes_ = 0;
+  size_t budget_bytes_max_ = SIZE_MAX;
+  Callback<void(size_t)> on_growth_;
+  bool (*allocated_much_)() = nullptr;
+  size_t grown_bytes_ = 0;
+
+  absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> spaces_;
+  SpaceSize total_;
+  size_t table_bytes_ = 0;
+  std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
+  Ghosts ghosts_;
+  Rng rounding_{0};
+
+  History history_;
+  Changes changed_;
+  std::vector<std::unique_ptr<ChangeBatch>> batches_;  // the store is writing the first
+  std::vector<Space> dropped_;
+  std::vector<Item*> discarded_;  // superseded in batches that are done
+  std::unique_ptr<io::Alarm> discarder_;
+  size_t batch_bytes_ = 0;      // that those and the batches take besides cached items
+  size_t frozen_bytes_ = 0;     // of the batches, with their items
+  size_t written_ = 0;          // items at the front of the leaving queue that a finished write has covered
+  size_t unwritten_bytes_ = 0;  // of those behind them
+
+  absl::node_hash_map<store::Key, Load, KeyHash> loads_;
+  size_t load_bytes_ = 0;
+  Trickle trickle_;
+  absl::flat_hash_map<uint64_t, uint32_t> pins_;  // by hash, since an item moves when it changes
+  size_t held_bytes_ = 0;
+  size_t held_apart_bytes_ = 0;
+  size_t stuck_bytes_ = 0;  // what was left, and pinned, if the last shrinking fell short
+  size_t stuck_pins_ = 0;
+  size_t immovable_bytes_ = 0;  // the loose bytes that were left, if the last compaction fell short
+  Hold* favoured_ = nullptr;
+  Windows windows_{store_};
+  std::vector<Hold*> woken_;
+  std::unique_ptr<io::Alarm> waker_;
+  Counters counters_;
+};
+
+}  // namespace lockstep::cache

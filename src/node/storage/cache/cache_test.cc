@@ -1,0 +1,279 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "common/base/codec.h"
+#include "testing/cache_rig.h"
+
+namespace lockstep::cache {
+namespace {
+
+using Rig = testing::CacheRig;
+using Model = Rig::Model;
+constexpr Space kSpace = Rig::kSpace;
+
+std::set<Bytes> scan_all(Rig& rig, size_t count) {
+  std::set<Bytes> names;
+  uint64_t cursor = 0;
+  do {
+    std::vector<Bytes> step;
+    uint64_t next = 0;
+    rig.transact([&] {
+      step.clear();
+      next = rig.txn.scan(kSpace, cursor, count, [&](View name, View) { step.emplace_back(name); });
+    });
+    EXPECT_TRUE(next == 0 || step.size() == count);
+    for (const Bytes& name : step) EXPECT_TRUE(names.insert(name).second);
+    cursor = next;
+  } while (cursor != 0);
+  return names;
+}
+
+TEST(Cache, AgreesWithAMapWhileItSpillsCheckpointsAndEvicts) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Rig rig(seed, 30 * kKiB + seed * 4 * kKiB);
+    Rng rng(seed);
+    Model model;
+    for (int round = 0; round < 1500; ++round) {
+      const uint64_t steps = rng();
+      Model changed;
+      if (rng.chance(0.3)) {  // a dry run, whose reads land during later transactions
+        rig.txn.begin({});
+        Rig::scramble(rig.txn, changed = model, Rng(steps));
+        rig.txn.abort();
+      } else {
+        rig.transact([&] { Rig::scramble(rig.txn, changed = model, Rng(steps)); });
+        model = changed;
+      }
+      if (rig.cache.writes_under_way() < 3 && rng.chance(0.1)) {
+        rig.cache.write(rng.chance(0.3) ? std::optional<Bytes>("") : std::nullopt, [] {});
+      }
+      if (round % 100 == 0) {
+        std::set<Bytes> names;
+        for (const auto& [name, value] : model) names.insert(name);
+        ASSERT_EQ(scan_all(rig, 1 + rng.below(40)), names) << seed;
+      }
+    }
+    uint64_t bytes = 0;
+    for (const auto& [name, value] : model) bytes += name.size() + value.size();
+    EXPECT_EQ(rig.cache.sizes()[kSpace].records, model.size());
+    EXPECT_EQ(rig.cache.sizes()[kSpace].bytes, bytes);
+    rig.go_cold();
+    EXPECT_EQ(rig.store.record_count(), model.size());
+  }
+}
+
+TEST(Cache, ALateReadDoesNotReplaceANewerValue) {
+  Rig rig(1, kMiB);
+  rig.put("k", "old");
+  rig.go_cold();
+  rig.txn.begin({});
+  rig.txn.find(kSpace, "k");
+  ASSERT_TRUE(rig.txn.cold());
+  rig.txn.abort();
+  rig.transact([&] { rig.txn.fresh(kSpace, "k").assign("new"); });
+  rig.world.run_for(10ms);
+  EXPECT_EQ(rig.get("k"), "new");
+}
+
+TEST(Cache, ManyColdRecordsAreReadTogetherEvenIfTheyOutweighTheBudget) {
+  Rig rig(1, 256 * kKiB);
+  for (int index = 0; index < 1000; ++index) rig.put(std::to_string(index), Bytes(1000, 'v'));
+  rig.go_cold();
+  size_t bytes = 0;
+  const int waits = rig.transact([&] {
+    bytes = 0;
+    for (int index = 0; index < 1000; ++index) bytes += rig.txn.find(kSpace, std::to_string(index)).value().size();
+  });
+  EXPECT_EQ(bytes, 1000 * 1000);
+  EXPECT_EQ(waits, 1);
+}
+
+TEST(Cache, TheWorkLimitFallsAlikeHotAndCold) {
+  Rig rig(1, 8 * kMiB);
+  for (int index = 0; index < 100; ++index) rig.put(std::to_string(index), Bytes(1000, 'v'));
+  const auto reached = [&] {
+    int index = 0;
+    const auto read_all = [&] {
+      for (index = 0; index < 100; ++index) rig.txn.find(kSpace, std::to_string(index));
+    };
+    EXPECT_THROW(rig.transact(read_all, {.bytes = 50'000}), OverWorkLimit);
+    return index;
+  };
+  const int hot = reached();
+  rig.go_cold();
+  EXPECT_EQ(reached(), hot);
+}
+
+TEST(Cache, ManyEditsOfOneRecordAreChargedAsOneAndUndoneToAnySavepoint) {
+  Rig rig(1, kMiB);
+  rig.put("page", Bytes(1000, 'a'));
+  rig.transact(
+      [&] {
+        Record record = rig.txn.find(kSpace, "page");
+        Rng rng(1);
+        const auto churn = [&] {
+          for (int edit = 0; edit < 10'000; ++edit) record.splice(rng.below(900), 4, bytes_of(edit));
+          record.splice(0, 0, "longer");
+        };
+        churn();
+        const Bytes midway(record.value());
+        const Txn::Savepoint savepoint = rig.txn.mark();
+        for (int attempt = 0; attempt < 2; ++attempt) {
+          churn();
+          record.erase();
+          rig.txn.rollback(savepoint);
+          EXPECT_EQ(record.value(), midway);
+        }
+        rig.txn.rollback({});
+      },
+      {.bytes = 8 * kKiB});
+  EXPECT_EQ(rig.get("page"), Bytes(1000, 'a'));
+}
+
+TEST(Cache, OnePassOverColdRecordsLeavesTheHotOnes) {
+  Rig rig(1, kMiB);
+  for (int index = 0; index < 10'000; ++index) rig.put(std::to_string(index), Bytes(1000, 'v'));
+  for (int use = 0; use < 3 * 300; ++use) rig.get(std::to_string(use % 300));
+  for (int index = 300; index < 10'000; ++index) rig.get(std::to_string(index));
+  const uint64_t misses = rig.cache.counters().misses;
+  for (int index = 0; index < 300; ++index) rig.get(std::to_string(index));
+  EXPECT_EQ(rig.cache.counters().misses, misses);
+  EXPECT_LE(rig.cache.memory_bytes(), kMiB);
+}
+
+TEST(Cache, ADroppedSpaceLeavesTheStoreUnlessTheDropIsUndone) {
+  Rig rig(1, kMiB);
+  rig.put("flushed", "v");
+  rig.go_cold();
+  rig.put("unflushed", "v");
+  rig.txn.begin({});
+  rig.txn.drop(kSpace);
+  rig.txn.abort();
+  EXPECT_EQ(rig.get("flushed"), "v");
+  rig.transact([&] { rig.txn.drop(kSpace); });
+  rig.go_cold();
+  EXPECT_EQ(rig.store.record_count(), 0);
+  EXPECT_EQ(rig.cache.stored_bytes(), 0);
+}
+
+TEST(Cache, SavedWordsGoBackToAnySavepointThatIsNotReleased) {
+  Rig rig(1, kMiB);
+  std::array<uint64_t, 3> state{};
+  const auto churn = [&] {
+    for (uint64_t step = 0; step < 5000; ++step) {
+      const Txn::Savepoint savepoint = rig.txn.mark();
+      rig.txn.save(std::as_writable_bytes(std::span(state).first(1 + (step % 3))));
+      ++state[step % 3];
+      rig.txn.release(savepoint);
+    }
+  };
+  rig.txn.begin({});
+  churn();
+  const auto midway = state;
+  const Txn::Savepoint savepoint = rig.txn.mark();
+  churn();
+  EXPECT_LT(rig.txn.mark().words, 4000);
+  rig.txn.rollback(savepoint);
+  EXPECT_EQ(state, midway);
+  rig.txn.abort();
+  EXPECT_EQ(state, (std::array<uint64_t, 3>{}));
+}
+
+TEST(Cache, ChangedRecordsNeverTakeSoMuchThatItCannotShrink) {
+  for (const size_t value_bytes : {1, 100'000}) {
+    Rig rig(1, 8 * kMiB);
+    for (size_t number = 0; number < 20 * kMiB / (value_bytes + 100); ++number) {
+      rig.put(std::to_string(number), Bytes(value_bytes, 'v'));
+      ASSERT_FALSE(rig.cache.congested());
+      if (number % 97 != 0 || rig.cache.memory_bytes() < 7 * kMiB) continue;
+      rig.cache.set_budget(3 * kMiB);
+      ASSERT_LT(rig.cache.memory_bytes(), 3200 * kKiB);
+      rig.cache.set_budget(8 * kMiB);
+    }
+  }
+}
+
+TEST(Cache, ATransactionFarOverItsLimitDoesNotReadAllThatItNames) {
+  Rig rig(1, kMiB);
+  for (int key = 0; key < 4000; ++key) rig.put(std::to_string(key), Bytes(10 * kKiB, 'v'));
+  rig.go_cold();
+  const uint64_t before = rig.store.usage().disk_reads;
+  const auto find_all = [&] {
+    for (int key = 0; key < 4000; ++key) rig.txn.find(kSpace, std::to_string(key));
+  };
+  EXPECT_THROW(rig.transact(find_all, {.bytes = kMiB}), OverWorkLimit);
+  rig.world.run_for(1s);
+  EXPECT_LT(rig.store.usage().disk_reads - before, 2000);
+  EXPECT_EQ(rig.get("3999"), Bytes(10 * kKiB, 'v'));
+}
+
+TEST(Cache, ACheckpointLetsGoOfItsBusiestRecordsFirst) {
+  Rig rig(1, 16 * kMiB);
+  const auto put = [&](int from, int to, char fill) {
+    for (int number = from; number < to; ++number) {  // with no spills
+      rig.transact([&] { rig.txn.find(kSpace, std::to_string(number)).assign(Bytes(400, fill)); });
+    }
+  };
+  put(0, 20'000, 'a');
+  bool done = false;
+  rig.cache.write("checkpoint", [&] { done = true; });
+  const size_t before = rig.cache.memory_bytes();
+  put(0, 2000, 'b');
+  EXPECT_GT(rig.cache.memory_bytes(), before + 800'000);
+  rig.world.run_for(3ms);
+  EXPECT_FALSE(done);
+  EXPECT_LT(rig.cache.memory_bytes(), before + 100'000);
+
+  put(19'000, 20'000, 'b');
+  ASSERT_TRUE(rig.world.run_until([&] { return done; }, 1s));
+  size_t records = 0;
+  EXPECT_TRUE(rig.store.snapshot()
+                  ->scan(kSpace, 0,
+                         [&](const store::Key& /*key*/, View value) {
+                           records += value == Bytes(400, 'a') ? 1 : 0;
+                           return true;
+                         })
+                  .ok());
+  EXPECT_EQ(records, 20'000);
+}
+
+TEST(Cache, ColdRecordsInPassingLeaveNearlyAllOfItToThoseInUse) {
+  constexpr int kInUse = 6400;  // 80% of the budget
+  Rig rig(1, 4 * kMiB);
+  for (int number = 0; number < 60'000; ++number) rig.put(std::to_string(number), Bytes(440, 'a'));
+  rig.go_cold();
+  Rng rng(1);
+  int waits = 0;
+  for (int step = 0; step < 150'000; ++step) {
+    if (step % 3 == 0) rig.get(std::to_string(kInUse + (step / 3)));
+    const Bytes name = std::to_string(rng.below(kInUse));
+    const int waited = rig.transact([&] { rig.txn.find(kSpace, name); });
+    if (step >= 100'000) waits += waited;
+  }
+  EXPECT_LT(waits, 1000);
+}
+
+TEST(Cache, ErasesARecordWithoutReadingIt) {
+  Rig rig(1, kMiB);
+  for (const View name : {"cold", "loading", "hot", "touched", "kept"}) rig.put(name, "value");
+  rig.go_cold();
+  rig.get("hot");
+  rig.get("touched");
+  const int waits = rig.transact([&] {
+    rig.txn.read_ahead(kSpace, "loading");
+    rig.txn.find(kSpace, "touched");
+    for (const View name : {"cold", "loading", "hot", "touched"}) rig.txn.erase_unread(kSpace, name, 5);
+    const Txn::Savepoint savepoint = rig.txn.mark();
+    rig.txn.erase_unread(kSpace, "kept", 5);
+    rig.txn.rollback(savepoint);
+  });
+  EXPECT_EQ(waits, 0);
+  EXPECT_EQ(rig.cache.total().bytes, 9);
+  rig.go_cold();
+  EXPECT_EQ(rig.store.record_count(), 1);
+  EXPECT_EQ(rig.get("kept"), "value");
+}
+
+}  // namespace
+}  // namespace lockstep::cache

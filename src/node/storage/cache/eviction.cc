@@ -1,0 +1,172 @@
+// Which records leave the cache.
+#include "node/storage/cache/cache.h"
+
+namespace lockstep::cache {
+namespace {
+
+constexpr size_t kProbationShare = 16;  // one part in this many
+constexpr size_t kSpareShare = 8;
+constexpr size_t kStepsAtLeisure = 12;
+constexpr int kImmovableSlabsMax = 16;
+constexpr size_t kFewPins = 256;
+constexpr size_t kOverdraftShare = 32;
+constexpr size_t kSpareBytesMax = 64 * kMiB;
+constexpr size_t kBytesBetweenWarnings = kMiB;
+// What an operation at the default work limit can take, beyond the headroom that the node leaves for it.
+constexpr size_t kOperationBytes = 64 * kMiB;
+constexpr size_t kExcessBytesMax = 6 * kMiB;
+constexpr size_t kBudgetBytesPerGhost = 2048;
+constexpr uint64_t kCreditToLeaveProbation = 3;
+constexpr uint64_t kCreditMax = 4;
+constexpr double kBytesDoublingReadCost = 8 * kKiB;
+
+size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSpareShare, kSpareBytesMax); }
+
+}  // namespace
+
+void Cache::set_budget(size_t bytes) {
+  budget_bytes_ = std::min(bytes, budget_bytes_max_);
+  ghosts_.fit(budget_bytes_ / kBudgetBytesPerGhost);
+  shrink();
+}
+
+size_t Cache::used_bytes() const {
+  return queues_[kProbation].bytes() + queues_[kMain].bytes() + queues_[kLeaving].bytes() + queues_[kSpare].bytes() +
+         batch_bytes_ + table_bytes_ + ghosts_.memory_bytes() + changed_.memory_bytes() + load_bytes_ +
+         history_.memory_bytes();
+}
+
+size_t Cache::unsaved_bytes_max() const {
+  const size_t kept = kOperationBytes + held_bytes_ + held_apart_bytes_ + load_bytes_ + history_.memory_bytes();
+  const size_t room = std::max(budget_bytes_ - std::min(kept, budget_bytes_), budget_bytes_ / 4);
+  return std::max(std::min<uint64_t>(room, batch_bytes_max_), kMiB);
+}
+
+bool Cache::awaits_write() const {
+  return memory_bytes() > budget_bytes_ + kExcessBytesMax && (!batches_.empty() || wants_write());
+}
+
+bool Cache::has_room_to_hold(size_t bytes) const {
+  return held_bytes_ + held_apart_bytes_ + bytes + unsaved_bytes() <= std::max(budget_bytes_ / 3 * 2, kOperationBytes);
+}
+
+void Cache::enqueue(Item* item) { queues_[ghosts_.holds(item->hash) ? kMain : kProbation].push(item); }
+
+// What waits for a write takes the room of spare records, so that it pushes nothing else out.
+size_t Cache::spare_bytes() const { return queues_[kSpare].bytes() + queues_[kLeaving].bytes() + batch_bytes_; }
+
+void Cache::evict_all() { shrink_to(0, 0); }
+
+void Cache::shrink_to(size_t bytes, size_t slack_bytes) {
+  if (used_bytes() <= bytes) return;
+  // While a large transaction pins more than the budget, looking through all of it after each read would be quadratic.
+  if (pins_.size() > std::max(stuck_pins_ / 2, kFewPins) && used_bytes() < stuck_bytes_ + stuck_bytes_ / 8) return;
+  stuck_bytes_ = 0;
+  Queue& probation = queues_[kProbation];
+  Queue& main = queues_[kMain];
+  Queue& spare = queues_[kSpare];
+  // Enough steps to wear down every item's uses; what is left after that is pinned or waits for a write.
+  const size_t steps_max = (kCreditMax + 4) * (probation.size() + main.size() + written_ + spare.size());
+  for (size_t steps = 0; used_bytes() > bytes + (steps < kStepsAtLeisure ? 0 : slack_bytes); ++steps) {
+    if (steps == steps_max) {
+      stuck_bytes_ = used_bytes();
+      stuck_pins_ = pins_.size();
+      return;
+    }
+    if (written_ > 0) {
+      --written_;
+      step(queues_[kLeaving]);
+    }
+    const bool spare_is_full = spare_bytes() > spare_bytes_max(bytes);
+    if (spare.size() > 0 && (spare_is_full || probation.size() + main.size() == 0)) {
+      step(spare);
+    } else if (written_ > 0 && spare_is_full) {
+      continue;
+    } else if (congested() && used_bytes() < bytes + bytes / kOverdraftShare) {
+      return;  // going on would send every changed record to the leaving queue, and make the wait for it far longer
+    } else if (probation.size() > 0 && (probation.bytes() > bytes / kProbationShare || main.size() == 0)) {
+      step(probation);
+    } else if (main.size() > 0) {
+      step(main);
+    }
+  }
+}
+
+void Cache::compact() {
+  if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4)) return;
+  immovable_bytes_ = 0;
+  const auto can_move = [&](const Item& item) {
+    return item.slot == 0 && item.loading == 0 && !frozen(&item) && !pins_.contains(item.hash) &&
+           find(item.key()) == &item;
+  };
+  const auto move = [&](Item* item) { replace(space(item->space), item, heap_.copy(*item)); };
+  for (int failures = 0; heap_.loose_bytes() > budget_bytes_ / kLooseShare;) {
+    failures = heap_.empty_a_slab(can_move, move) ? 0 : failures + 1;
+    if (failures < kImmovableSlabsMax) continue;
+    immovable_bytes_ = heap_.loose_bytes();
+    return;
+  }
+}
+
+// Each use since its last turn earns a record of the mean size one pass through the main queue.
+bool Cache::earns_a_pass(Item& item) {
+  uint64_t credit = item.credit;
+  if (const uint8_t uses = std::exchange(item.uses, 0); uses > 0) {
+    const auto bytes = static_cast<double>(item.allocation());
+    const double mean_bytes = (static_cast<double>(queues_[kMain].bytes() + queues_[kProbation].bytes()) + bytes) /
+                              static_cast<double>(queues_[kMain].size() + queues_[kProbation].size() + 1);
+    const double worth =
+        (mean_bytes / bytes) * (kBytesDoublingReadCost + bytes) / (kBytesDoublingReadCost + mean_bytes);
+    credit = std::min(credit + static_cast<uint64_t>((uses * worth) + rounding_.fraction()), kCreditMax);
+  }
+  const bool earned = credit >= (item.queue == kProbation ? kCreditToLeaveProbation : 1);
+  item.credit = earned ? credit - 1 : 0;
+  return earned;
+}
+
+void Cache::step(Queue& from) {
+  Item* item = from.pop();
+  const bool on_probation = item->queue == kProbation;
+  const bool used = earns_a_pass(*item);
+  if (item->slot != 0 || pins_.contains(item->hash) || (used && find_space(item->space) != nullptr)) {
+    queues_[kMain].push(item);
+    return;
+  }
+  if (on_probation) ghosts_.add(item->hash);
+  if (changed_.staying.holds(item)) {
+    changed_.staying.remove(item);
+    changed_.leaving.add(item);
+  }
+  if (changed_.leaving.holds(item) || frozen(item)) {
+    queues_[kLeaving].push(item);
+    unwritten_bytes_ += item->allocation();
+    return;
+  }
+  // Records that failed their probation are many and seldom wanted again, so they only fill what room is left.
+  const bool failed = on_probation || (item->queue == kLeaving && ghosts_.holds(item->hash));
+  const bool unwanted = failed && spare_bytes() > spare_bytes_max(budget_bytes_) / 8 * 7;
+  item->queue == kSpare || unwanted ? evict(item) : queues_[kSpare].push(item);
+}
+
+void Cache::expect_growth(size_t bytes) {
+  grown_bytes_ += bytes;
+  if (grown_bytes_ < kBytesBetweenWarnings || !on_growth_) return;
+  grown_bytes_ = 0;
+  on_growth_(bytes);
+}
+
+void Cache::evict(Item* item) {
+  // Looking ahead by an outdated list of names can make a dropped space again, without its old items.
+  SpaceState* state = find_space(item->space);
+  if (state != nullptr && state->table.find(item->hash, item->name(), 0) == item) {
+    windows_.keep(*item);
+    state->cached_records -= item->present;
+    table_bytes_ -= state->table.memory_bytes();
+    state->table.erase(item);
+    table_bytes_ += state->table.memory_bytes();
+  }
+  ++counters_.evictions;
+  Item::destroy(item);
+}
+
+}  // namespace lockstep::cache

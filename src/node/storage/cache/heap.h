@@ -1,0 +1,62 @@
+// The memory of items. Small ones lie in slabs of one size class each, which the cache can empty by moving items.
+//
+// A general allocator cannot move anything, so evicting a fifth of the items leaves holes in every page and frees none.
+// Here what is evicted can be turned into memory for any other use.
+#pragma once
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <vector>
+
+#include "node/storage/cache/item.h"
+
+namespace lockstep::cache {
+
+// It ends after all of its items.
+class Heap {
+ public:
+  Heap() = default;
+  Heap(const Heap&) = delete;
+  Heap& operator=(const Heap&) = delete;
+  ~Heap();
+
+  Item* make(const store::Key& key, size_t room_bytes);  // an absent record with room for a value
+  Item* copy(const Item& item);
+  static void free(Item* item);
+
+  size_t loose_bytes() const { return loose_slabs_ * kSlabBytes; }  // that moving items could give back
+  // Tries one slab of the class with the most holes. If all its items `can_move`, each is passed to `move`, which
+  // replaces it with a copy and frees it.
+  bool empty_a_slab(Visitor<bool(const Item&)> can_move, Visitor<void(Item*)> move);
+
+ private:
+  static constexpr size_t kSlabBytes = 64 * kKiB;
+
+  struct Class;
+  struct Slab : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Class* owner = nullptr;
+    Item* first_hole = nullptr;
+    uint32_t items = 0;
+    uint32_t cells_begun = 0;
+
+    Item* cell(size_t index);
+  };
+  struct Class {
+    Heap* heap = nullptr;
+    uint32_t cell_bytes = 0;
+    uint32_t cells_per_slab = 0;
+    size_t holes = 0;
+    size_t loose_slabs = 0;
+    boost::intrusive::list<Slab, boost::intrusive::constant_time_size<false>> open;  // slabs with holes
+
+    void count_holes(ptrdiff_t change);
+  };
+
+  void* allocate(size_t bytes);
+  static void release(Slab& slab);
+
+  std::array<Class, kSmallClasses> classes_;
+  size_t loose_slabs_ = 0;
+};
+
+}  // namespace lockstep::cache

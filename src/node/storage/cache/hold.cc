@@ -1,0 +1,116 @@
+#include "node/storage/cache/hold.h"
+
+#include "node/storage/cache/txn.h"
+
+namespace lockstep::cache {
+namespace {
+
+constexpr int kFetchedAtOnce = 4096;  // about a millisecond of lookups
+
+}  // namespace
+
+Hold::~Hold() {
+  let_go();
+  if (queued_) std::ranges::replace(cache_.woken_, this, nullptr);
+  if (cache_.favoured_ == this) cache_.favoured_ = nullptr;
+}
+
+View Hold::fetch(View footprint) {
+  bytes_max_ = SIZE_MAX / 2;  // whoever made the list was held to a limit
+  const auto on_record = [&](const store::Key& key) {
+    SpaceState* space = cache_.find_space(key.space);
+    if (space == nullptr) return;
+    Item* item = space->table.find(key.hash, key.name);
+    if (item == nullptr) item = cache_.admit(*space, key, false);
+    if (item->loading == 0) return keep(item->hash, item->allocation());
+    Load& load = cache_.loads_.find(key)->second;
+    if (std::ranges::count(load.waiters, this, &Load::Waiter::hold) > 0) return;
+    missing_ < int{Trickle::kMissesAtOnce} ? cache_.trickle_.issue(load) : cache_.trickle_.add(load);
+    await(load);
+  };
+  const auto on_range = [&](const Footprint::Range& range) {
+    const SpaceState* space = cache_.find_space(range.space);
+    if (space == nullptr || space->cached_records == space->size.records) return;
+    await_listing(range.space, range.from, range.records + range.records / 8 + 32);  // the store may have more
+  };
+  for (int left = kFetchedAtOnce; left > 0 && !footprint.empty(); --left) {
+    footprint = Footprint::read(footprint, on_record, on_range);
+    if (missing_ > 0 && cache_.load_bytes_ > cache_.load_bytes_max()) break;
+  }
+  return footprint;
+}
+
+void Hold::let_go() {
+  for (Load*& load : loads_) {
+    if (load != nullptr) forsake(load);
+  }
+  loads_.clear();
+  for (const uint64_t hash : pins_) cache_.unpin(hash);
+  pins_.clear();
+  total_bytes() -= bytes_;
+  bytes_ = arrived_bytes_ = 0;
+}
+
+void Hold::forsake(Load*& load) {
+  load->waiters.erase(std::ranges::find(load->waiters, this, &Load::Waiter::hold));
+  load->forsaken = true;
+  load = nullptr;
+  --missing_;
+}
+
+void Hold::keep(uint64_t hash, size_t bytes) {
+  // Many large cold reads at once would hold more than there is. One of them goes on, and the others take their chance.
+  if (!urgent_ && cache_.held_bytes_ + bytes > cache_.held_bytes_max()) {
+    if (cache_.favoured_ == nullptr) cache_.favoured_ = this;
+    if (cache_.favoured_ != this) return;
+  }
+  if ((!urgent_ || apart_) && !pins_.empty() && !cache_.has_room_to_hold(bytes)) return;
+  cache_.pin(hash);
+  pins_.push_back(hash);
+  bytes_ += bytes;
+  total_bytes() += bytes;
+}
+
+size_t& Hold::total_bytes() const { return apart_ ? cache_.held_apart_bytes_ : cache_.held_bytes_; }
+
+void Hold::await(Load& load) {
+  if (missing_ == 0) loads_.clear();  // a suspended transaction waits again and again, each time for a first miss
+  if (urgent_) cache_.store_.hurry_reads();
+  load.waiters.push_back({this, loads_.size()});
+  loads_.push_back(&load);
+  ++missing_;
+}
+
+void Hold::await_listing(Space space, uint64_t from, size_t count) {
+  ++missing_;
+  windows_.push_back(cache_.windows_.open(space, from, count, [this] { one_less(); }));
+}
+
+// The first miss is the only one that the transaction is sure to need, so keeping it guarantees progress.
+void Hold::arrived(const Load& load, size_t bytes) {
+  const size_t place = std::ranges::find(load.waiters, this, &Load::Waiter::hold)->place;
+  loads_[place] = nullptr;
+  // Of the rest it needs the earliest, as many as it can touch before it reaches its limit.
+  const size_t needed_bytes = bytes_max_ / 3 * 4;
+  if (place == 0 || std::max(bytes_ + bytes, (place + 1) * bytes) <= needed_bytes) keep(load.item->hash, bytes);
+  arrived_bytes_ += bytes;
+  if (arrived_bytes_ > needed_bytes && arrived_bytes_ - bytes <= needed_bytes) {
+    for (Load*& later : loads_) {
+      if (later != nullptr && !later->issued) forsake(later);
+    }
+  }
+  one_less();
+}
+
+void Hold::one_less() {
+  --missing_;
+  wake_unless_waiting();
+}
+
+void Hold::wake_unless_waiting() {
+  if (waiting()) return;
+  queued_ = true;
+  cache_.wake_later(this);
+}
+
+}  // namespace lockstep::cache

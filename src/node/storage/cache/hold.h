@@ -1,0 +1,72 @@
+// Waits for what a cold transaction missed, and keeps all that it touched in memory until it has run again.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
+
+#include "node/storage/cache/windows.h"
+
+namespace lockstep::cache {
+
+class Cache;
+struct Load;
+
+// Ends before its cache does.
+class Hold {
+ public:
+  static constexpr int kStubbornWaits = 8;
+
+  // `wake` is called from the loop, outside any transaction, each time the wait ends. It may destroy the hold.
+  Hold(Cache& cache, Task wake) : cache_(cache), wake_(std::move(wake)) {}
+  Hold(const Hold&) = delete;
+  Hold& operator=(const Hold&) = delete;
+  ~Hold();
+
+  // Reads and keeps the first things in a Footprint's bytes, outside any transaction. Returns the rest, for after the
+  // wait.
+  View fetch(View footprint);
+
+  bool waiting() const { return missing_ > 0 || queued_; }
+  int waits() const { return waits_; }
+  // Whether its transaction finds so few misses in each run that running it again for them is quadratic.
+  bool is_stubborn() const { return waits_ >= kStubbornWaits && units_per_miss_ > kUnitsPerDiskRead; }
+
+  // Other holds stop keeping things once too much is held. The entry being applied must always get on.
+  void make_urgent() { urgent_ = true; }
+  // Likewise, and others keep as much as if it were not there. Call it first, and for one hold at a time.
+  void set_apart() { urgent_ = apart_ = true; }
+
+ private:
+  friend class Cache;
+  friend class Txn;
+
+  static constexpr uint64_t kUnitsPerDiskRead = 200;
+
+  void let_go();
+  void forsake(Load*& load);
+  void keep(uint64_t hash, size_t bytes);
+  size_t& total_bytes() const;  // of the holds of its kind
+  void await(Load& load);
+  void await_listing(Space space, uint64_t from, size_t count);
+  void arrived(const Load& load, size_t bytes);
+  void one_less();
+  void wake_unless_waiting();
+
+  Cache& cache_;
+  Task wake_;
+  absl::InlinedVector<uint64_t, 4> pins_;
+  absl::InlinedVector<Load*, 2> loads_;  // null once they have arrived
+  std::vector<std::shared_ptr<Window>> windows_;
+  size_t bytes_ = 0;
+  size_t arrived_bytes_ = 0;  // whether it could keep them or not
+  size_t bytes_max_ = 0;
+  uint64_t units_per_miss_ = 0;  // what the last cold run spent to find each miss
+  int missing_ = 0;
+  int waits_ = 0;
+  bool urgent_ = false;
+  bool apart_ = false;
+  bool queued_ = false;  // to be woken
+};
+
+}  // namespace lockstep::cache

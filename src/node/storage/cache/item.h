@@ -1,0 +1,65 @@
+// One record in memory: a header, its name and its value in a single allocation.
+#pragma once
+
+#include <atomic>
+#include <bit>
+
+#include "node/storage/store/store.h"
+
+namespace lockstep::cache {
+
+using store::Space;
+
+constexpr size_t kItemAlignment = 8;
+constexpr size_t kEvenClassBytes = 128;
+constexpr size_t kClassesPerDoubling = 8;
+constexpr size_t kSmallItemBytes = 8 * kKiB;
+constexpr size_t kSmallClasses = 65;
+
+// What a request of this size takes. The allocator, which has the large items, has four classes to each doubling.
+constexpr size_t size_class(size_t bytes) {
+  const size_t classes = bytes <= kSmallItemBytes ? kClassesPerDoubling : 4;
+  const size_t step =
+      bytes <= kEvenClassBytes ? kItemAlignment : std::bit_floor(bytes - 1) >> std::countr_zero(classes);
+  return (bytes + step - 1) & ~(step - 1);
+}
+
+struct Item {
+  static constexpr uint8_t kUsesMax = 63;
+
+  uint64_t hash;
+  Space space;
+  uint32_t value_bytes : 31;
+  uint32_t present : 1;  // else it stands for the record's absence
+  uint32_t name_bytes : 24;
+  uint8_t uses;          // the store's threads read the fields above while others change this and those below
+  uint32_t loading : 1;  // the store has been asked, and nothing is known yet
+  uint32_t queue : 2;
+  uint32_t shared : 1;  // it has a second owner, so the first `destroy` only clears this
+  uint32_t in_slab : 1;
+  uint32_t credit : 3;    // passes through the main queue that it has earned
+  uint32_t slot : 24;     // 1 + its place in the main transaction, or 0
+  uint32_t queue_place;   // where its queue holds it
+  uint32_t change_place;  // where a list of changes holds it, if one does
+
+  static void destroy(Item* item);
+
+  // Readers on several threads may call this at once, and then lose a count.
+  void note_use() {
+    const std::atomic_ref count(uses);
+    const uint8_t before = count.load(std::memory_order_relaxed);
+    if (before < kUsesMax) count.store(before + 1, std::memory_order_relaxed);
+  }
+
+  char* value_data() { return reinterpret_cast<char*>(this + 1) + name_bytes; }
+  View name() const { return {reinterpret_cast<const char*>(this + 1), name_bytes}; }
+  View value() const { return {name().data() + name_bytes, value_bytes}; }
+  store::Key key() const { return {space, hash, name()}; }
+
+  // In the cache, an item's allocation is always the class of its value's size.
+  size_t allocation_for(size_t value_size) const { return size_class(sizeof(Item) + name_bytes + value_size); }
+  size_t allocation() const { return allocation_for(value_bytes); }
+};
+static_assert(sizeof(Item) == 32);
+
+}  // namespace lockstep::cache

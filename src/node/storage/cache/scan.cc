@@ -1,0 +1,100 @@
+// Txn::scan: the cache laid over windows of the store, one part of the table at a time.
+#include "node/storage/cache/txn.h"
+
+namespace lockstep::cache {
+namespace {
+
+constexpr size_t kBytesPerRecordListed = 48;
+constexpr size_t kOldBytesPerRecordListed = 96;  // in behaviour version 1
+constexpr size_t kListedPerRecordMet = 32;       // about as many as one disk read brings
+constexpr size_t kBytesPerPart = 256;            // of the table, even an empty one
+constexpr size_t kListedMin = 32;
+constexpr uint64_t kLastHash = ~uint64_t{0};
+
+struct Found {
+  uint64_t hash;
+  View name;
+  View head;
+};
+
+}  // namespace
+
+// The record as this transaction sees it, given the cache's item, if there is one.
+const Item* Txn::seen(const store::Key& key, const Item* cached) const {
+  if (const Item* own = kind_ == Kind::kAside ? seen_aside(key) : nullptr) return own;
+  return cached != nullptr && cached->slot != 0 ? slots_[cached->slot - 1].item : cached;
+}
+
+uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit) {
+  charge(Table::kPartBits);
+  if (size(space).records == 0) return 0;
+  count = std::max<size_t>(count, 1);
+
+  static const Window kNothingMore;
+  // Where about twice `count` records should end. Looking no further at first spares sorting a whole part for a few.
+  const uint64_t stride = kLastHash / std::max<uint64_t>(size(space).records / (2 * count + 2), 1);
+
+  std::vector<Found> found;
+  std::vector<std::pair<Bytes, Bytes>> chosen;  // copies, since the visitor may write
+  uint64_t next = 0;
+  const uint64_t start = from;
+  for (uint64_t end = 0; chosen.size() < count; from = end + 1) {
+    const SpaceState* state = &cached_space(space);
+    const bool whole = state->cached_records == state->size.records && !cold_;
+    if (!whole && kind_ == Kind::kShared) give_up();
+    const Window* window = whole ? &kNothingMore : cache_.windows_.showing(space, from);
+    if (window == nullptr) {
+      // Asking for more each time gets quickly past a stretch of the store whose records have since been erased.
+      const size_t windows = hold_ != nullptr ? hold_->windows_.size() : 0;
+      const size_t listed = std::max(count + 1, kListedMin << std::min<size_t>(windows, 10));
+      if (!may_suspend()) {
+        wanted_.push_back({space, from, listed});
+        cold_ = true;
+        return 0;
+      }
+      hold_->await_listing(space, from, listed);
+      suspend();
+      state = &cached_space(space);
+      window = cache_.windows_.showing(space, from);
+    }
+    end = std::min({Table::part_end(from), window->last, from + std::min(stride, kLastHash - from)});
+
+    found.clear();
+    const auto add = [&](const Item* item) {
+      if (item->present != 0) found.push_back({item->hash, item->name(), Window::head_of(*item)});
+    };
+    state->table.visit(from, end, [&](const Item& cached) { add(seen(cached.key(), &cached)); });
+    if (kind_ == Kind::kAside) {
+      cache_.history_.visit(space, from, end, [&](const Item& old) {
+        if (const Item* item = seen_aside(old.key())) add(item);
+      });
+    }
+    for (auto at = window->heads.lower_bound({from, {}}); at != window->heads.end() && at->first.first <= end; ++at) {
+      const auto& [hash, name] = at->first;
+      const Item* item = seen({space, hash, name}, state->table.find(hash, name));
+      const std::optional<Bytes>& head = at->second;
+      if (head && (item == nullptr || item->loading != 0)) found.push_back({hash, name, *head});
+    }
+    const auto order = [](const Found& record) { return std::pair(record.hash, record.name); };
+    std::ranges::sort(found, {}, order);
+    found.resize(found.size() - std::ranges::unique(found, {}, order).size());  // the history repeats some
+
+    for (const Found& record : found) {
+      if (chosen.size() >= count && record.hash != next - 1) break;
+      ++units_;
+      count_bytes((passes_cost_ ? kBytesPerRecordListed : kOldBytesPerRecordListed) + record.name.size());
+      chosen.emplace_back(record.name, record.head);
+      next = record.hash + 1;
+    }
+    charge(0);  // not before, since it may evict what `found` points to
+    if (end == kLastHash) break;
+  }
+  charge_pass((((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - Table::kPartBits)) * kBytesPerPart);
+  if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
+  records_met_ += 1 + chosen.size() / kListedPerRecordMet;
+  if (records_met_ > limit_.records) throw OverWorkLimit{};
+  for (const auto& [name, head] : chosen) visit(name, head);
+  return chosen.size() < count ? 0 : next;
+}
+
+}  // namespace lockstep::cache

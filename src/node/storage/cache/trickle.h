@@ -1,0 +1,54 @@
+// Lets out the disk reads of large transactions only as fast as the disk takes them. Asked for all at once, a hundred
+// thousand would stand for a second in front of everyone else's, and could not be taken back.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <boost/intrusive/list.hpp>
+
+#include "node/storage/cache/item.h"
+
+namespace lockstep::cache {
+
+class Hold;
+
+// A disk read that is under way, or waits in the trickle.
+struct Load : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  struct Waiter {
+    Hold* hold;
+    size_t place;  // among that hold's loads
+  };
+  Item* item = nullptr;  // a placeholder, which the load owns
+  absl::InlinedVector<Waiter, 1> waiters;
+  bool issued = false;
+  bool forsaken = false;  // by a waiter. One that never had any is wanted all the same
+  std::optional<Instant> trickled_at;
+};
+
+class Trickle {
+ public:
+  static constexpr size_t kMissesAtOnce = 128;  // of each transaction, which do not trickle
+
+  // `forget` ends a load that was never issued, or returns false if it cannot just now.
+  Trickle(io::Loop& loop, store::Store& store, Callback<bool(Load&)> forget)
+      : loop_(loop), store_(store), forget_(std::move(forget)), alarm_(loop.alarm([this] { let_out(); })) {}
+
+  // Both do nothing to a load that has been issued.
+  void issue(Load& load);
+  void add(Load& load);
+  void on_read(const Load& load);
+
+ private:
+  void let_out();
+
+  io::Loop& loop_;
+  store::Store& store_;
+  Callback<bool(Load&)> forget_;
+  boost::intrusive::list<Load, boost::intrusive::constant_time_size<false>> waiting_;
+  size_t under_way_ = 0;
+  size_t under_way_max_ = 1024;
+  Duration quickest_ = Duration::max();  // of the reads since it was last idle
+  std::unique_ptr<io::Alarm> alarm_;
+};
+
+}  // namespace lockstep::cache

@@ -1,0 +1,150 @@
+#include <gtest/gtest.h>
+
+#include "node/machine/fiber.h"
+#include "testing/cache_rig.h"
+
+namespace lockstep::cache {
+namespace {
+
+using testing::CacheRig;
+using Model = CacheRig::Model;
+constexpr Space kSpace = CacheRig::kSpace;
+
+// Lists and reads everything at one version, a little at each step, and expects `model`.
+class Reader {
+ public:
+  Reader(CacheRig& rig, Model model, bool suspends)
+      : version_(rig.cache, nullptr),
+        txn_(rig.cache, Txn::Kind::kAside),
+        hold_(rig.cache, [] {}),
+        model_(std::move(model)),
+        fiber_([this] { run(); }) {
+    txn_.read_from(&version_);
+    txn_.pause_with([this] { return fiber_.yield(), true; });
+    if (suspends) txn_.suspend_with([this] { return fiber_.yield(), true; });
+  }
+  bool step() { return !hold_.waiting() && fiber_.resume(); }
+
+ private:
+  void run() {
+    for (;; fiber_.yield()) {
+      txn_.begin({}, &hold_);
+      Model seen;
+      uint64_t cursor = 0;
+      do {
+        cursor = txn_.scan(kSpace, cursor, 40, [&](View name, View) {
+          const Record record = txn_.find(kSpace, name);
+          txn_.charge(20);  // pauses with the record open
+          seen.emplace(name, record.value());
+        });
+      } while (cursor != 0);
+      EXPECT_EQ(txn_.size(kSpace).records, model_.size());
+      if (txn_.cold()) {
+        txn_.abort_and_wait(hold_);
+        continue;
+      }
+      EXPECT_TRUE(seen == model_);
+      return txn_.commit();
+    }
+  }
+
+  Version version_;
+  Txn txn_;
+  Hold hold_;
+  Model model_;
+  machine::Fiber fiber_;
+};
+
+TEST(Version, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvicted) {
+  int finished = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    CacheRig rig(seed, 30 * kKiB + seed * 8 * kKiB);
+    Rng rng(seed);
+    Model model;
+    std::vector<std::unique_ptr<Reader>> readers;
+    for (int round = 0; round < 1500 || !readers.empty(); ++round) {
+      const uint64_t steps = rng();
+      Model changed;
+      const auto scramble = [&](Txn& txn) { CacheRig::scramble(txn, changed = model, Rng(steps)); };
+      if (rng.chance(0.3)) {
+        Version version(rig.cache, nullptr);
+        Txn aside(rig.cache, Txn::Kind::kAside);
+        aside.read_from(&version);
+        rig.transact(aside, [&] { scramble(aside); });
+      } else {
+        rig.transact([&] { scramble(rig.txn); });
+      }
+      model = changed;
+      if (rig.cache.writes_under_way() < 3 && rng.chance(0.1)) rig.cache.write("", [] {});
+      if (round < 1500 && readers.size() < 4 && rng.chance(0.05)) {
+        readers.push_back(std::make_unique<Reader>(rig, model, rng.chance(0.5)));
+      }
+      rig.world.run_for(200us);
+      finished += static_cast<int>(std::erase_if(readers, [](const auto& reader) { return reader->step(); }));
+    }
+    EXPECT_EQ(rig.cache.total().records, model.size());
+    rig.go_cold();
+    EXPECT_EQ(rig.store.record_count(), model.size());
+  }
+  EXPECT_GT(finished, 100);
+}
+
+TEST(Version, TheOldestIsLostOnceTheHistoryIsTooLarge) {
+  CacheRig rig(1, kMiB);
+  for (int key = 0; key < 20; ++key) rig.put(std::to_string(key), Bytes(kMiB, 'a'));
+  int told = 0;
+  const Version oldest(rig.cache, [&] { ++told; });
+  const Version newer(rig.cache, nullptr);
+  for (int time = 0; time < 20; ++time) rig.put("0", Bytes(kMiB, 'b'));
+  EXPECT_FALSE(oldest.lost());  // only the first of those is seen
+  for (int key = 0; key < 20; ++key) rig.put(std::to_string(key), "b");
+  EXPECT_EQ(told, 1);
+  EXPECT_FALSE(newer.lost());
+}
+
+TEST(Version, IsLostByAReaderThatWantsWhatWasDroppedUnread) {
+  for (const bool whole_space : {false, true}) {
+    CacheRig rig(1, kMiB);
+    rig.put("k", "v");
+    rig.go_cold();
+    Version version(rig.cache, nullptr);
+    rig.transact([&] { whole_space ? rig.txn.drop(kSpace) : rig.txn.erase_unread(kSpace, "k", 1); });
+    Txn aside(rig.cache, Txn::Kind::kAside);
+    aside.read_from(&version);
+    aside.begin({});
+    EXPECT_THROW(aside.find(kSpace, "k"), OverWorkLimit);
+    EXPECT_TRUE(aside.gave_up() && version.lost());
+    aside.abort();
+  }
+}
+
+TEST(Version, DoesNotBringBackASpaceThatWasFilledAndDroppedAfterIt) {
+  CacheRig rig(1, kMiB);
+  Version version(rig.cache, nullptr);
+  rig.put("flushed", "v");
+  rig.transact([&] { rig.txn.drop(kSpace); });
+  Txn aside(rig.cache, Txn::Kind::kAside);
+  aside.read_from(&version);
+  rig.transact(aside, [&] { EXPECT_FALSE(aside.find(kSpace, "other").exists()); });
+  rig.go_cold();
+  EXPECT_EQ(rig.store.record_count(), 0);
+}
+
+TEST(SharedTxn, ReadsWhatIsInMemoryAndStartsNoDiskRead) {
+  CacheRig rig(1, kMiB);
+  rig.put("cold", "v");
+  rig.go_cold();
+  rig.put("hot", "v");
+  const size_t bytes = rig.cache.memory_bytes();
+  Txn shared(rig.cache, Txn::Kind::kShared);
+  shared.begin({});
+  EXPECT_EQ(shared.find(kSpace, "hot").value(), "v");
+  EXPECT_FALSE(shared.cold());
+  EXPECT_FALSE(shared.find(kSpace, "cold").exists());
+  EXPECT_TRUE(shared.cold());
+  shared.abort();
+  EXPECT_EQ(rig.cache.memory_bytes(), bytes);
+}
+
+}  // namespace
+}  // namespace lockstep::cache

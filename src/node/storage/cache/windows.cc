@@ -1,0 +1,77 @@
+#include "node/storage/cache/windows.h"
+
+namespace lockstep::cache {
+namespace {
+
+constexpr int kListingsMax = 4;
+constexpr size_t kRecentMax = 8;
+constexpr size_t kRecentNamesMax = 4096;
+constexpr size_t kRecentNameBytesMax = 256;
+constexpr uint64_t kEvictionsWhileRecent = 50'000;  // each has to look at every window
+constexpr size_t kNamesAhead = 1024;                // for a scan that goes on where a window ended
+
+}  // namespace
+
+std::shared_ptr<Window> Windows::open(Space space, uint64_t from, size_t count, Task on_ready) {
+  const Window* before = from > 0 ? showing(space, from - 1) : nullptr;
+  auto window = std::make_shared<Window>(Window{.space = space,
+                                                .from = from,
+                                                .count = before != nullptr ? std::max(count, kNamesAhead) : count,
+                                                .on_ready = std::move(on_ready)});
+  queued_.push_back(window);
+  list_more();
+  return window;
+}
+
+const Window* Windows::showing(Space space, uint64_t hash) const {
+  for (size_t index = current_.size(); index-- > 0;) {
+    if (const auto window = current_[index].lock(); window && window->shows(space, hash)) return window.get();
+  }
+  return nullptr;
+}
+
+void Windows::list_more() {
+  for (; listing_ < kListingsMax && !queued_.empty(); queued_.pop_front()) {
+    const std::shared_ptr<Window> window = queued_.front().lock();
+    if (!window) continue;
+    ++listing_;
+    std::erase_if(current_, [](const auto& weak) { return weak.expired(); });
+    current_.push_back(window);
+    store_.list(window->space, window->from, window->count, [this, weak = queued_.front()](store::Listing listing) {
+      --listing_;
+      if (const auto alive = weak.lock()) fill(alive, std::move(listing));
+      list_more();
+    });
+  }
+}
+
+void Windows::fill(const std::shared_ptr<Window>& window, store::Listing listing) {
+  window->last = listing.last;
+  window->ready = true;
+  evictions_since_listing_ = 0;
+  absl::erase_if(window->heads, [&](const auto& kept) { return kept.first.first > listing.last; });
+  size_t name_bytes = 0;
+  for (auto& item : listing.items) {
+    name_bytes += item.name.size();
+    window->heads.try_emplace({item.hash, std::move(item.name)}, std::move(item.head));
+  }
+  if (window->heads.size() <= kRecentNamesMax && name_bytes <= window->heads.size() * kRecentNameBytesMax) {
+    recent_.push_front(window);
+    if (recent_.size() > kRecentMax) recent_.pop_back();
+  }
+  std::exchange(window->on_ready, nullptr)();
+}
+
+void Windows::keep_in_windows(const Item& item) {
+  if (++evictions_since_listing_ == kEvictionsWhileRecent) recent_.clear();
+  std::erase_if(current_, [&](const std::weak_ptr<Window>& weak) {
+    const std::shared_ptr<Window> window = weak.lock();
+    if (!window || !window->covers(item.space, item.hash)) return !window;
+    window->heads[{item.hash, Bytes(item.name())}] =
+        item.present != 0 ? std::optional(Bytes(Window::head_of(item))) : std::nullopt;
+    if (window->heads.size() > kRecentNamesMax || item.name_bytes > kRecentNameBytesMax) std::erase(recent_, window);
+    return false;
+  });
+}
+
+}  // namespace lockstep::cache

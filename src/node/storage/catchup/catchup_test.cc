@@ -1,0 +1,312 @@
+#include <gtest/gtest.h>
+
+#include "node/storage/catchup/donor.h"
+#include "node/storage/catchup/fetch.h"
+#include "node/storage/catchup/tail.h"
+#include "sim/world.h"
+#include "testing/memory_store.h"
+
+namespace lockstep::catchup {
+namespace {
+
+using testing::MemoryImage;
+using testing::MemoryStore;
+
+void put(MemoryImage& image, store::Space space, const Bytes& name, Bytes value) {
+  (*image.records)[{space, hash64(name), name}] = std::make_shared<const Bytes>(std::move(value));
+}
+
+std::shared_ptr<MemoryImage> image_of(int records, View checkpoint, size_t value_bytes = 350) {
+  auto image = std::make_shared<MemoryImage>();
+  image->checkpoint = checkpoint;
+  for (int index = 0; index < records; ++index)
+    put(*image, 2 + index % 3, std::to_string(index), Bytes(value_bytes, 'v'));
+  return image;
+}
+
+class CatchUp : public ::testing::Test {
+ protected:
+  struct Giver {
+    Giver(CatchUp& test, const Bytes& name)
+        : address(name + ":1"),
+          machine(test.world.add_machine(name)),
+          endpoint(wire::make_endpoint(machine.env().loop, machine.env().network)),
+          donor(machine.env().loop,
+                {.applied = [&test] { return test.applied; },
+                 .checkpoint =
+                     [this, &test](auto done) {
+                       done(MemoryStore(machine.env().loop, {}, image ? image : test.original).snapshot());
+                     },
+                 .time = [this] { return time; },
+                 .zone = "east",
+                 .stored_bytes = [&test] { return test.stored_bytes; }},
+                20 * kMiB) {
+      EXPECT_TRUE(endpoint->listen(address).ok());
+      for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
+        endpoint->serve(service, [this](auto link) { donor.accept(std::move(link)); });
+      }
+    }
+
+    Bytes address;
+    sim::Machine& machine;
+    std::shared_ptr<MemoryImage> image;  // if it is not the original
+    UnixMs time = kTime;
+    std::unique_ptr<wire::Endpoint> endpoint;
+    Donor donor;
+  };
+  static constexpr UnixMs kTime = 1000;
+
+  CatchUp() {
+    for (const char* name : {"donor", "second", "third", "fourth"}) givers.emplace_back(*this, name);
+  }
+
+  void start(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints = false) {
+    result.reset();
+    fetch.emplace(receiver_.loop, receiver_endpoint_->connect("donor:1", wire::Service::kSnapshot),
+                  opener(into, wants_checkpoints), 5, [this](const Status& status) { result = status; });
+  }
+  void start_on_disk(uint64_t disk_bytes) {
+    result.reset();
+    const store::Options options{.directory = "store", .disk_bytes = disk_bytes};
+    fetch.emplace(
+        receiver_.loop, receiver_endpoint_->connect("donor:1", wire::Service::kSnapshot),
+        [=, this] { return store::open(receiver_, options); }, 5, [this](const Status& status) { result = status; });
+  }
+  void start_from_all(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints = false, Bytes zone = "east") {
+    result.reset();
+    std::vector<std::unique_ptr<wire::Link>> links;
+    for (const Giver& giver : givers)
+      links.push_back(receiver_endpoint_->connect(giver.address, wire::Service::kShare));
+    fetch.emplace(receiver_.loop, std::move(links), opener(into, wants_checkpoints),
+                  AskShare{{5}, kTime, std::move(zone)}, [this](const Status& status) { result = status; });
+  }
+  void keep_donor_busy_for_a_second() {
+    for (int turn = 0; turn < 250; ++turn) {
+      givers[0].machine.pause();
+      world.run_for(3900us);
+      givers[0].machine.resume();
+      world.run_for(100us);
+    }
+  }
+  Status finish() {
+    EXPECT_TRUE(world.run_until([&] { return result.has_value(); }, 60s));
+    return result.value_or(failure("no result"));
+  }
+  void expect_same(const MemoryImage& copy) const {
+    EXPECT_EQ(copy.checkpoint, original->checkpoint);
+    EXPECT_TRUE(std::ranges::equal(*copy.records, *original->records, [](const auto& left, const auto& right) {
+      return left.first == right.first && *left.second == *right.second;
+    }));
+  }
+
+  sim::World world{1};
+  std::shared_ptr<MemoryImage> original = image_of(60'000, "new");
+  Position applied = 5;
+  uint64_t stored_bytes = UINT64_MAX;  // as the donors see it
+  std::optional<Status> result;
+
+  std::deque<Giver> givers;
+
+ private:
+  Fetch::OpenStore opener(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints) {
+    return [=, this]() -> Result<std::unique_ptr<store::Store>> {
+      return std::make_unique<MemoryStore>(receiver_.loop, MemoryStore::Options{.wants_checkpoints = wants_checkpoints},
+                                           into);
+    };
+  }
+
+  io::Env& receiver_ = world.add_machine("receiver").env();
+  std::unique_ptr<wire::Endpoint> receiver_endpoint_ = wire::make_endpoint(receiver_.loop, receiver_.network);
+
+ protected:
+  std::optional<Fetch> fetch;
+};
+
+TEST_F(CatchUp, AnEmptyStoreGetsEverythingOnceTheDonorIsFarEnough) {
+  applied = 4;
+  const auto copy = image_of(0, "");
+  start(copy);
+  world.run_for(5s);
+  EXPECT_FALSE(fetch->offered());
+  applied = 5;
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
+TEST_F(CatchUp, OnePercentChangedMovesUnderFivePercent) {
+  const auto copy = image_of(60'000, "old");
+  for (int index = 0; index < 200; ++index) {
+    put(*original, 2, std::to_string(index * 300), Bytes(350, 'w'));
+    put(*original, 9, std::to_string(index), Bytes(350, 'n'));
+    const Bytes gone = std::to_string(index * 300 + 1);
+    ASSERT_EQ(original->records->erase({3, hash64(gone), gone}), 1);
+  }
+  start(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+  EXPECT_LT(fetch->bytes_received(), 60'000 * 350 / 20);
+}
+
+TEST_F(CatchUp, RecordsThatTheDonorLacksGoHoweverManyTheyAre) {
+  original = image_of(10, "new");
+  const auto copy = image_of(200'000, "old");
+  start(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
+TEST_F(CatchUp, ARecordIsNotTakenForOneOfALikeNameInTheNextSpace) {
+  original = image_of(0, "new");
+  put(*original, 2, "abc", "same");
+  const auto copy = image_of(0, "old");
+  for (int last = 0; last < 256; ++last) put(*copy, 3, Bytes("ab") + static_cast<char>(last), "same");
+  start(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
+TEST_F(CatchUp, AnInterruptedCopyLeavesTheOldStateWhole) {
+  const auto copy = image_of(100, "old");
+  start(copy);
+  ASSERT_TRUE(world.run_until([&] { return fetch->bytes_received() > 15 * kMiB; }, 60s));
+  world.machine("donor").pause();
+  EXPECT_FALSE(finish().ok());
+  EXPECT_EQ(copy->checkpoint, "old");
+  EXPECT_EQ(copy->records->size(), 100);
+}
+
+TEST_F(CatchUp, WhatAnInterruptedCopyMadeDurableIsMarkedAndNotFetchedAgain) {
+  const auto copy = image_of(0, "");
+  start(copy, true);
+  ASSERT_TRUE(world.run_until([&] { return !copy->checkpoint.empty(); }, 60s));
+  EXPECT_EQ(copy->checkpoint, kUnfinished);
+  start(copy, true);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+  EXPECT_LT(fetch->bytes_received(), 60'000 * 350 - 4 * kMiB);
+}
+
+TEST_F(CatchUp, ANearlyFullDiskNeverWaitsForFilesThatTheCopyItselfHolds) {
+  Rng rng(1);
+  original = image_of(0, "new");
+  for (const int changed_one_in : {1, 4, 3, 8, 2, 5, 1}) {
+    for (int index = 0; index < 8000; index += changed_one_in) {
+      Bytes value(1000, '\0');
+      std::ranges::generate(value, [&] { return static_cast<char>(rng()); });
+      put(*original, 2, std::to_string(index), std::move(value));
+    }
+    const Duration start = world.now();
+    start_on_disk(16 * kMiB);
+    ASSERT_TRUE(finish().ok());
+    EXPECT_LT(world.now() - start, 15s);
+  }
+}
+
+TEST_F(CatchUp, DonorsShareTheWork) {
+  const auto copy = image_of(20'000, "old", 300);
+  put(*copy, 7, "gone", "v");
+  start_from_all(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+  for (const Giver& giver : givers) EXPECT_NEAR(giver.donor.bytes_sent(), fetch->bytes_received() / 4.0, 2 * kMiB);
+}
+
+TEST_F(CatchUp, ABusyDonorGivesSmallDataAtFullSpeed) {
+  stored_bytes = 20 * kMiB;
+  start(image_of(0, ""));
+  keep_donor_busy_for_a_second();
+  EXPECT_GT(fetch->bytes_received(), 12 * kMiB);
+}
+
+TEST_F(CatchUp, ABusyDonorGivesLess) {
+  start(image_of(0, ""));
+  keep_donor_busy_for_a_second();
+  EXPECT_GT(fetch->bytes_received(), kMiB);
+  EXPECT_LT(fetch->bytes_received(), 12 * kMiB);  // of the 20 that it may
+}
+
+TEST_F(CatchUp, ADonorWhoseCheckpointIsAnotherIsNotUsed) {
+  givers[3].image = image_of(60'000, "older", 10);
+  givers[3].time = kTime - 1;  // so it offers last
+  const auto copy = image_of(0, "");
+  start_from_all(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+  EXPECT_EQ(fetch->donors_used(), 3);
+}
+
+TEST_F(CatchUp, DonorsTakeNoShareFromAnotherZone) {
+  start_from_all(image_of(0, ""), false, "west");
+  EXPECT_FALSE(finish().ok());
+  EXPECT_FALSE(fetch->offered());
+}
+
+TEST_F(CatchUp, TheOthersFinishWhatFailedDonorsBegan) {
+  const auto copy = image_of(70'000, "old", 20);
+  for (int index = 0; index < 60'000; index += 2) put(*copy, 2 + index % 3, std::to_string(index), Bytes(350, 'v'));
+  start_from_all(copy, true);
+  for (size_t failed = 1; failed < givers.size(); ++failed) {
+    ASSERT_TRUE(world.run_until([&] { return fetch->bytes_received() > failed * 2 * kMiB; }, 60s));
+    failed == 1 ? givers[failed].machine.pause() : givers[failed].donor.hang_up();
+  }
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
+TEST_F(CatchUp, WhatWasErasedForADonorThatThenFailedIsFetchedAgain) {
+  givers[1].image = image_of(60'000, "new", 349);  // so that all its marks differ
+  const auto copy = image_of(60'000, "old");
+  start_from_all(copy);
+  ASSERT_TRUE(world.run_until([&] { return givers[1].donor.bytes_sent() > 0; }, 60s));
+  world.network().stall("receiver", "second", 10s);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
+TEST_F(CatchUp, WithNoDonorLeftItFailsAndLeavesTheOldStateWhole) {
+  const auto copy = image_of(100, "old");
+  start_from_all(copy);
+  ASSERT_TRUE(world.run_until([&] { return fetch->bytes_received() > 12 * kMiB; }, 60s));
+  for (Giver& giver : givers) giver.donor.hang_up();
+  EXPECT_FALSE(finish().ok());
+  EXPECT_EQ(copy->checkpoint, "old");
+}
+
+TEST_F(CatchUp, OnePercentOfSmallRecordsChangedMovesUnderFivePercent) {
+  constexpr int kRecords = 150'000;
+  original = image_of(kRecords, "new", 24);
+  const auto copy = image_of(kRecords, "old", 24);
+  for (int index = 0; index < kRecords; index += 300) {
+    put(*original, 2, std::to_string(index), Bytes(24, 'w'));
+    put(*original, 3, fmt::format("n{}", index), Bytes(24, 'n'));
+    const Bytes gone = std::to_string(index + 2);
+    ASSERT_EQ(original->records->erase({4, hash64(gone), gone}), 1);
+  }
+  start_from_all(copy);
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+  EXPECT_LT(fetch->bytes_received(), kRecords * 30 / 20);
+}
+
+TEST(Tail, GivesBackEveryEntryInOrderWhileMoreArrive) {
+  sim::World world(1);
+  Tail tail(world.add_machine("node").env(), "tail", kGiB, [] {});
+  Position appended = 0;
+  Position taken = 0;
+  for (int round = 0; round < 400 || !tail.empty(); ++round) {
+    for (int left = round < 400 ? 5 : 0; left > 0; --left) {
+      const auto payload = std::make_shared<const Bytes>(9000, static_cast<char>(++appended));
+      tail.append({.position = appended, .proposals = {{7, appended, *payload}}, .storage = payload, .bytes = 9000});
+    }
+    world.run_for(1ms);
+    if (round < 200) continue;
+    for (const feed::Entry& entry : tail.take()) {
+      ASSERT_EQ(entry.position, ++taken);
+      ASSERT_EQ(entry.proposals.at(0).payload, Bytes(9000, static_cast<char>(taken)));
+    }
+  }
+  EXPECT_EQ(taken, 2000);
+}
+
+}  // namespace
+}  // namespace lockstep::catchup

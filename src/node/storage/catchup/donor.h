@@ -1,0 +1,43 @@
+// Gives this node's data to peers that ask for it.
+#pragma once
+
+#include <list>
+
+#include "node/storage/catchup/protocol.h"
+
+namespace lockstep::catchup {
+
+class Donor {
+ public:
+  using SnapshotPtr = std::shared_ptr<const store::Snapshot>;
+  struct Source {
+    Callback<Position()> applied;
+    Callback<void(Callback<void(SnapshotPtr)>)> checkpoint;  // makes a new one
+    Callback<void(const Status&)> on_damage;
+    Callback<UnixMs()> time;  // of the last entry applied. This and the zone are needed only for Service::kShare
+    Bytes zone;
+    Callback<uint64_t()> stored_bytes;
+  };
+
+  // `bytes_per_second` is the most that one receiver gets. Of large data, a busier node gives less.
+  Donor(io::Loop& loop, Source source, uint64_t bytes_per_second);
+  ~Donor();
+
+  // With too many receivers already it hangs up, and the peer tries another donor.
+  void accept(std::unique_ptr<wire::Link> link);
+  void on_entry_applied();
+  void hang_up();  // on all receivers, which frees the disk space that their snapshots keep
+  uint64_t bytes_sent() const { return bytes_sent_; }
+
+ private:
+  class Transfer;
+
+  io::Loop& loop_;
+  Source source_;
+  uint64_t bytes_per_second_;
+  uint64_t bytes_sent_ = 0;
+  std::list<std::shared_ptr<Transfer>> transfers_;
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace lockstep::catchup

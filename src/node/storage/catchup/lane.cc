@@ -1,0 +1,105 @@
+#include "node/storage/catchup/lane.h"
+
+namespace lockstep::catchup {
+
+Lane::Lane(io::Loop& loop, std::unique_ptr<wire::Link> donor, const Message& request, uint64_t salt, Owner& owner)
+    : Conversation(loop, std::move(donor)),
+      owner_(owner),
+      salt_(salt),
+      shares_(std::holds_alternative<AskShare>(request)),
+      worker_(loop.worker("fetch", io::Urgency::kPrompt)) {
+  send(request);
+}
+
+void Lane::begin(Job job) {
+  job_ = job;
+  from_ = Point{};
+  if (shares_) send(job.slice);
+}
+
+void Lane::on_received(Message message) {
+  if (!take(std::move(message))) return end(failure("the donor spoke out of turn"));
+  if (!from_ && to_compare_.empty() && narrowing_.empty() && kept_.empty()) job_.reset();
+  owner_.on_progress();
+}
+
+bool Lane::take(Message message) {
+  return std::visit(Cases{
+                        [&](Offer& offer) {
+                          if (std::exchange(offered_, true)) return false;
+                          owner_.on_offer(*this, std::move(offer.checkpoint));
+                          return true;
+                        },
+                        [&](Marks& marks) {
+                          bytes_received_ += marks.marks.size();
+                          Comparison* comparison = next_chunk(marks.last);
+                          if (comparison != nullptr) comparison->marks = std::move(marks.marks);
+                          return comparison != nullptr;
+                        },
+                        [&](Sums& sums) {
+                          bytes_received_ += sums.sums.size();
+                          Comparison* comparison = sums.sums.size() < sizeof(Mark) ? nullptr : next_chunk(sums.last);
+                          if (comparison != nullptr) comparison->sums = std::move(sums.sums);
+                          return comparison != nullptr;
+                        },
+                        [&](GroupMarks& marks) {
+                          if (narrowing_.empty()) return false;
+                          bytes_received_ += marks.marks.size();
+                          to_compare_.emplace_back(std::move(narrowing_.front()))->marks = std::move(marks.marks);
+                          narrowing_.pop_front();
+                          return true;
+                        },
+                        [&](Records& records) {
+                          if (kept_.empty()) return false;
+                          bytes_received_ += records.records.size();
+                          if (records.whole) owner_.erase(std::move(kept_.front()));
+                          kept_.pop_front();
+                          owner_.put(std::move(records.records));
+                          return true;
+                        },
+                        [](const auto&) { return false; },
+                    },
+                    message);
+}
+
+Comparison* Lane::next_chunk(Point last) {
+  if (!job_ || !from_ || last < *from_) return nullptr;
+  const Point from = *std::exchange(from_, last == kLastPoint ? std::nullopt : std::optional(last.next()));
+  Comparison comparison{
+      .slice = job_->slice, .from = from, .last = last, .salt = salt_, .keep_nothing = job_->keep_nothing};
+  return to_compare_.emplace_back(std::make_shared<Comparison>(std::move(comparison))).get();
+}
+
+void Lane::compare() {
+  if (ended_ || !base_ || comparing_ || to_compare_.empty()) return;
+  comparing_ = true;
+  worker_->run([comparison = to_compare_.front(),
+                base = base_] { comparison->sums.empty() ? comparison->step(*base) : comparison->sum_up(*base); },
+               [this, summing = !to_compare_.front()->sums.empty()] { compared(summing); });
+}
+
+void Lane::compared(bool summed) {
+  comparing_ = false;
+  if (ended_) return;
+  Comparison& comparison = *to_compare_.front();
+  if (!comparison.status.ok()) return owner_.on_damage(comparison.status);
+  owner_.erase(std::exchange(comparison.erased, {}));
+  if (summed) {
+    send(*comparison.groups);
+    narrowing_.push_back(std::move(to_compare_.front()));
+    to_compare_.pop_front();
+  } else if (comparison.finished) {
+    send(std::move(comparison.want));
+    kept_.push_back(std::move(comparison.kept));
+    to_compare_.pop_front();
+  }
+  owner_.on_progress();
+}
+
+void Lane::on_ended(const Status& cause) {
+  ended_ = true;
+  base_.reset();
+  owner_.on_lane_ended(*this, cause);
+}
+
+}  // namespace lockstep::catchup

@@ -1,0 +1,67 @@
+// The receiver's conversation with one donor. It compares one slice at a time, and hands the differences on.
+#pragma once
+
+#include <deque>
+
+#include "node/storage/catchup/comparison.h"
+
+namespace lockstep::catchup {
+
+class Lane final : private Conversation {
+ public:
+  // None of these may destroy the lane.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_offer(Lane& lane, Bytes checkpoint) = 0;
+    virtual void erase(Bytes names) = 0;
+    virtual void put(Bytes records) = 0;
+    virtual void on_progress() = 0;
+    virtual void on_damage(const Status& cause) = 0;  // in the local store
+    virtual void on_lane_ended(Lane& lane, const Status& cause) = 0;
+  };
+  // What a failed donor left half done is fetched whole: the base does not show what has been erased for its sake.
+  struct Job {
+    Slice slice;
+    bool keep_nothing = false;
+  };
+
+  // `request` is an Ask or an AskShare.
+  Lane(io::Loop& loop, std::unique_ptr<wire::Link> donor, const Message& request, uint64_t salt, Owner& owner);
+
+  using Conversation::end;
+  void set_base(std::shared_ptr<const store::Snapshot> base) { base_ = std::move(base); }
+  void begin(Job job);
+  void compare();  // the next chunk, if one waits and there is a base
+
+  bool usable() const { return offered_ && !ended_; }
+  bool ended() const { return ended_; }
+  const std::optional<Job>& job() const { return job_; }  // until all its differences have been handed on
+  uint64_t bytes_received() const { return bytes_received_; }
+
+ private:
+  void on_received(Message message) override;
+  void on_ended(const Status& cause) override;
+
+  bool take(Message message);
+  Comparison* next_chunk(Point last);
+  void compared(bool summed);
+
+  Owner& owner_;
+  const uint64_t salt_;
+  const bool shares_;
+  bool offered_ = false;
+  bool ended_ = false;
+  uint64_t bytes_received_ = 0;
+
+  std::optional<Job> job_;
+  std::optional<Point> from_;  // of the next chunk; none after the last
+  std::deque<std::shared_ptr<Comparison>> to_compare_;
+  std::deque<std::shared_ptr<Comparison>> narrowing_;  // their marks are on their way
+  std::deque<Bytes> kept_;                             // the names kept of each chunk whose records are on their way
+  bool comparing_ = false;
+  std::shared_ptr<const store::Snapshot> base_;
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace lockstep::catchup

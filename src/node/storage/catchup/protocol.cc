@@ -1,0 +1,62 @@
+#include "node/storage/catchup/protocol.h"
+
+namespace lockstep::catchup {
+namespace {
+
+constexpr Duration kBeat = 500ms;
+constexpr int kSilentBeatsMax = 6;
+
+}  // namespace
+
+Status Slice::scan(const store::Snapshot& snapshot, Point from, Visitor<bool(const store::Key&, View)> visit) const {
+  for (std::optional<Point> next = from; next;) {
+    from = *std::exchange(next, std::nullopt);
+    RETURN_IF_ERROR(snapshot.scan(from.space, std::max(from.hash, first), [&](const store::Key& key, View value) {
+      if (key.hash >= first && key.hash <= last) return visit(key, value);
+      if (key.hash < first) next = {key.space, first};
+      if (key.hash > last && key.space < kLastPoint.space) next = {key.space + 1, first};
+      return false;
+    }));
+  }
+  return {};
+}
+
+Conversation::Conversation(io::Loop& loop, std::unique_ptr<wire::Link> link)
+    : link_(std::move(link)), heart_(loop.alarm([this] { beat(); })) {
+  link_->start(*this);
+  heart_->after(kBeat);
+}
+
+size_t Conversation::send(const Message& message) {
+  const Bytes bytes = serialize(message);
+  if (link_) link_->send({bytes});
+  return bytes.size();
+}
+
+void Conversation::end(const Status& cause) {
+  if (!link_) return;
+  const Status kept = cause;  // it may belong to the link
+  link_.reset();
+  heart_->cancel();
+  on_ended(kept);
+}
+
+void Conversation::on_message(View bytes) {
+  silent_beats_ = 0;
+  std::optional<Message> message = deserialize<Message>(bytes);
+  if (!message) return end(failure("the peer sent a malformed message"));
+  if (!std::holds_alternative<Alive>(*message)) on_received(*std::move(message));
+}
+
+// Only the text is passed on: a message that was damaged on the way is DataLoss too, but says nothing of the store.
+void Conversation::on_closed(const Status& cause) {
+  end(failure("{}", cause.ok() ? "the peer hung up" : message_of(cause)));
+}
+
+void Conversation::beat() {
+  if (++silent_beats_ > kSilentBeatsMax) return end(failure("the peer fell silent"));
+  if (link_->unsent() == 0) send(Alive{});
+  heart_->after(kBeat);
+}
+
+}  // namespace lockstep::catchup

@@ -1,0 +1,52 @@
+// Holds the log's newest entries on disk while a copy is fetched and brought up to date, however long that takes and
+// however little the log retains. It lasts no longer than the process.
+#pragma once
+
+#include <deque>
+
+#include "common/io/env.h"
+#include "log/feed/entry.h"
+
+namespace lockstep::catchup {
+
+class Tail {
+ public:
+  // `on_change` is called when there may be more to take or more room. `directory` is emptied.
+  Tail(io::Env& env, Bytes directory, uint64_t disk_bytes_max, Task on_change);
+  static void clear(io::Disk& disk, View directory);
+
+  void append(feed::Entry entry);
+  bool full() const;  // pause the entries for now
+
+  // The oldest entries, some megabytes at most. None if they must first be read, and then `on_change` follows.
+  std::vector<feed::Entry> take();
+  bool empty() const { return files_.empty() && newest_.empty(); }
+  const Status& status() const { return status_; }  // of the disk
+
+ private:
+  struct File {
+    uint64_t number = 0;
+    size_t bytes = 0;
+  };
+
+  void write_file();
+  void read_file();
+
+  io::Disk& disk_;
+  Bytes directory_;
+  uint64_t disk_bytes_max_;
+  Task on_change_;
+  Status status_;
+
+  std::vector<feed::Entry> newest_;
+  size_t newest_bytes_ = 0;
+  std::deque<File> files_;
+  uint64_t files_made_ = 0;
+  uint64_t file_bytes_ = 0;
+  int writes_ = 0;
+  bool reading_ = false;
+  std::vector<feed::Entry> oldest_;  // the first file's, once read
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace lockstep::catchup

@@ -1,0 +1,42 @@
+// A Bloom filter that keeps all of a hash's bits in one word. About 3% of other hashes pass it.
+#pragma once
+
+#include <span>
+
+#include "node/storage/store/words.h"
+
+namespace lockstep::store {
+
+class Bloom {
+ public:
+  Bloom() = default;  // everything passes
+  explicit Bloom(std::span<const uint64_t> hashes) : words_((hashes.size() / kHashesPerWord) + 1) {
+    for (const uint64_t hash : hashes) words_[word_of(hash)] |= bits_of(hash);
+  }
+
+  void encode(Encoder& out) const { out.varint(words_.size()).raw(view_of(words_)); }
+  static Bloom decode(Decoder& in) {
+    Bloom bloom;
+    bloom.words_ = decode_words(in, in.count());
+    return bloom;
+  }
+
+  bool empty() const { return words_.empty(); }
+  bool may_hold(uint64_t hash) const { return empty() || (bits_of(hash) & ~words_[word_of(hash)]) == 0; }
+  void prefetch(uint64_t hash) const { __builtin_prefetch(words_.data() + word_of(hash)); }
+  size_t memory_bytes() const { return view_of(words_).size(); }
+
+ private:
+  static constexpr size_t kHashesPerWord = 8;
+
+  // Both come from the low 40 bits of the hash, since the hashes of a segment share their highest bits.
+  size_t word_of(uint64_t hash) const { return (((hash >> 24) & 0xffff) * words_.size()) >> 16; }
+  static uint64_t bits_of(uint64_t hash) {
+    const auto bit = [=](int shift) { return uint64_t{1} << ((hash >> shift) & 63); };
+    return bit(0) | bit(6) | bit(12) | bit(18);
+  }
+
+  std::vector<uint64_t> words_;
+};
+
+}  // namespace lockstep::store

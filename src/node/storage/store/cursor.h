@@ -1,0 +1,65 @@
+// Walks through records in key order, with blocking reads. The runs must outlive their cursors.
+#pragma once
+
+#include "node/storage/store/block.h"
+#include "node/storage/store/run.h"
+
+namespace lockstep::store {
+
+class RunCursor {
+ public:
+  RunCursor(const Run& run, Point from, size_t ahead_bytes_max);
+
+  void expect(size_t bytes) { window_.expect(bytes); }
+  void expect_end_near(uint64_t hash);  // before `next`, so that one read brings all that is wanted
+  bool next();                          // to the first record, then on. False at the end, or on damage
+  const Status& status() const { return status_; }
+  uint64_t bytes_read() const { return window_.bytes_read(); }
+
+  // All that these return lasts until `next`, and the calls that can fail set `status`.
+  const Key& key() const { return key_; }
+  const Record& record() const { return record_; }
+  std::optional<View> value(Bytes& scratch);
+  std::optional<View> head(Bytes& scratch);
+  bool copy_outside(Visitor<void(View)> take);  // in pieces, and unchecked: the record carries their checksum
+
+ private:
+  bool next_block();
+  bool fail();
+  std::optional<View> read(Extent extent);
+
+  std::span<const Run::Part> parts_;
+  Point from_;
+  Window window_;
+  uint64_t offset_ = 0;  // of the next block
+  Decoder block_{{}};
+  Key key_;
+  Record record_;
+  Bytes record_copy_;  // of one whose value is outside, since reading that moves the window
+  Status status_;
+};
+
+// Gives each key's newest record, erasures included.
+class MergedCursor {
+ public:
+  // If it is known to go on for about `expected_bytes` in all, its reads are long from the first.
+  MergedCursor(RunSpan runs, Point from, size_t buffer_bytes, uint64_t expected_bytes = 0);
+
+  void expect_end_near(uint64_t hash);
+  RunCursor* next();  // null at the end, or on damage
+  Status status() const;
+  uint64_t bytes_read() const;
+
+ private:
+  bool advance(size_t place);
+
+  std::vector<std::unique_ptr<RunCursor>> cursors_;
+  struct Entry {
+    RunCursor* cursor;
+    size_t age;
+  };
+  std::vector<Entry> order_;  // by key, then newest first. Runs are few, and the largest is usually in front
+  bool started_ = false;
+};
+
+}  // namespace lockstep::store

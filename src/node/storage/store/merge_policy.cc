@@ -1,0 +1,90 @@
+#include "node/storage/store/merge_policy.h"
+
+#include <algorithm>
+
+namespace lockstep::store {
+namespace {
+
+constexpr uint64_t kSamplesPerRun = 256;
+constexpr double kFanIn = 8;
+constexpr size_t kRunsGoal = 12;
+
+uint64_t estimate_live_bytes(const Run& run, RunSpan newer) {
+  uint64_t total_bytes = 0;
+  for (const Run::Part& part : run.parts()) total_bytes += part.segment->extent().bytes;
+  if (total_bytes == 0) return 0;
+
+  uint64_t live_samples = 0;
+  uint64_t part_start = 0;
+  const Run::Part* part = run.parts().data();
+  for (uint64_t index = 0; index < kSamplesPerRun; ++index) {
+    const uint64_t byte = total_bytes * ((2 * index) + 1) / (2 * kSamplesPerRun);
+    for (; byte - part_start >= part->segment->extent().bytes; ++part) part_start += part->segment->extent().bytes;
+    const Segment& segment = *part->segment;
+    const size_t sample = (byte - part_start) * segment.samples().size() / segment.extent().bytes;
+    const Point point{segment.first().space, segment.samples()[sample]};
+    if (point >= run.floor() && !may_hold(newer, point)) ++live_samples;
+  }
+  return total_bytes * live_samples / kSamplesPerRun;
+}
+
+// Frees the most for each byte that it copies, among merges that free a good part of the garbage.
+size_t merge_for_space(std::span<const RunWeight> runs, uint64_t limit_bytes) {
+  uint64_t all_garbage = 0;
+  for (const RunWeight& run : runs) all_garbage += run.data_bytes - run.live_bytes;
+  if (all_garbage <= limit_bytes) return 0;
+
+  size_t best = 0;
+  double best_yield = 0;
+  uint64_t garbage = 0;
+  uint64_t live = 1;
+  for (size_t count = 1; count <= runs.size(); ++count) {
+    garbage += runs[count - 1].data_bytes - runs[count - 1].live_bytes;
+    live += runs[count - 1].live_bytes;
+    const double yield = static_cast<double>(garbage) / static_cast<double>(live);
+    if (garbage >= all_garbage / 4 && yield >= best_yield) std::tie(best, best_yield) = std::pair(count, yield);
+  }
+  return best;
+}
+
+size_t merge_for_memory(std::span<const RunWeight> runs, const MergeLimits& limits) {
+  if (!limits.includes_oldest) return 0;
+  uint64_t newer_bytes = 0;
+  for (const RunWeight& run : runs.first(runs.size() - 1)) newer_bytes += run.index_bytes;
+  return newer_bytes > std::max(limits.newer_index_bytes, runs.back().index_bytes / 4) ? runs.size() : 0;
+}
+
+// Waits until a merge replaces many times the bytes of its largest input, so that no byte is copied often.
+size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes) {
+  size_t best = 0;
+  double best_fan_in = 1;
+  uint64_t replaced = 0;
+  uint64_t largest = small_run_bytes;
+  for (size_t count = 1; count <= runs.size(); ++count) {
+    replaced += std::max(runs[count - 1].data_bytes, small_run_bytes);
+    largest = std::max(largest, runs[count - 1].live_bytes);
+    const double fan_in = static_cast<double>(replaced) / static_cast<double>(largest);
+    if (fan_in > best_fan_in) std::tie(best, best_fan_in) = std::pair(count, fan_in);
+  }
+  return best_fan_in >= kFanIn || runs.size() > kRunsGoal ? best : 0;
+}
+
+}  // namespace
+
+std::vector<RunWeight> weigh(RunSpan runs) {
+  std::vector<RunWeight> weights;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const Run& run = *runs[index];
+    const uint64_t live_bytes = std::min(estimate_live_bytes(run, runs.first(index)), run.data_bytes());
+    weights.push_back({run.data_bytes(), live_bytes, run.index_bytes()});
+  }
+  return weights;
+}
+
+size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits) {
+  if (runs.empty()) return 0;
+  return std::max({merge_for_space(runs, limits.garbage_bytes), merge_for_memory(runs, limits),
+                   merge_for_count(runs, limits.small_run_bytes)});
+}
+
+}  // namespace lockstep::store

@@ -1,0 +1,27 @@
+// When to merge, and what. A merge always takes the newest few runs, so the only choice is how many.
+#pragma once
+
+#include "node/storage/store/run.h"
+
+namespace lockstep::store {
+
+struct RunWeight {
+  uint64_t data_bytes = 0;
+  uint64_t live_bytes = 0;  // not overwritten, erased or dropped
+  uint64_t index_bytes = 0;
+};
+
+// Estimates from memory alone, by looking up each run's samples in the runs before it. Takes a few milliseconds.
+std::vector<RunWeight> weigh(RunSpan runs);
+
+struct MergeLimits {
+  uint64_t garbage_bytes = 0;
+  uint64_t newer_index_bytes = 0;  // for all runs but the oldest, unless a quarter of that one's is more
+  uint64_t small_run_bytes = 0;    // smaller runs all count as this large
+  bool includes_oldest = false;
+};
+
+// 0: none is due.
+size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits);
+
+}  // namespace lockstep::store

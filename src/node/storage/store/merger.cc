@@ -1,0 +1,282 @@
+#include "node/storage/store/merger.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace lockstep::store {
+namespace {
+
+constexpr size_t kMergesMax = 4;
+// Of the live data. A merge of everything starts at half. Past the first of these, merges go ever faster; past the
+// second they no longer give way to clients, and writes wait. Three merges at once, each with a dozen inputs or more,
+// are not yet a sign of trouble.
+constexpr std::pair<double, double> kGarbageShares{0.55, 0.7};
+constexpr std::pair<double, double> kRunCounts{40, 56};
+// A wait ends after this long, and the longer the more waits in a row have not been enough. The node must keep applying
+// the log even on a disk that is far too slow, so only a full disk or this many runs hold a write without limit.
+constexpr Duration kPatienceMin = 60ms;
+constexpr Duration kPatienceMax = 240ms;
+constexpr size_t kRunsMax = 160;
+constexpr double kDebtPerWrittenByteMin = 4;  // a merge of everything needs 3 to free garbage as fast as it comes
+constexpr double kDebtPerWrittenByteMax = 12;
+constexpr uint64_t kBytesPerSecondMin = 32 * kMiB;
+constexpr uint64_t kMergeSecondsMax = 3600;
+// A checkpoint brings ten seconds' debt at once, and paying that quickly would crowd out reads.
+constexpr double kSecondsToPayMax = 10;
+constexpr double kSecondsToPayMin = 1;
+constexpr uint64_t kTablesPerStore = 256;
+
+uint64_t step_bytes(const Options& options) { return std::min(options.scale_bytes() / 256, kMiB); }
+uint64_t table_bytes_min(const Options& options) { return std::min(options.scale_bytes() / 32, 64 * kMiB); }
+uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
+
+}  // namespace
+
+Merger::Merger(io::Env& env, const Options& options, RunStack& stack, TableFactory& factory, Owner& owner)
+    : env_(env),
+      options_(options),
+      stack_(stack),
+      factory_(factory),
+      owner_(owner),
+      patience_(kPatienceMin),
+      patience_alarm_(env.loop.alarm([this] { owner_.on_progress(); })),
+      next_step_(env.loop.alarm([this] { step(); })),
+      worker_(env.loop.worker("store-merge", io::Urgency::kBackground)),
+      hurried_worker_(env.loop.worker("store-merge", io::Urgency::kPrompt)) {
+  plan();
+}
+
+bool Merger::admits(uint64_t write_bytes) {
+  const bool first_asked = !waiting_write_bytes_;
+  waiting_write_bytes_ = write_bytes;
+  if (first_asked && short_of_disk()) plan();
+  if (first_asked && any_overdue()) patience_alarm_->after(patience_);
+
+  const bool patient = patience_alarm_->pending() || stack_.runs()->size() > kRunsMax;
+  const bool space_is_coming = planning_ || !merges_.empty() || leaving_bytes() > 0;
+  if (!failed_ && ((any_overdue() && patient) || (short_of_disk() && space_is_coming))) {
+    if (!stepping_) next_step_->next_turn();
+    return false;
+  }
+  patience_ = any_overdue() ? std::min(2 * patience_, kPatienceMax) : kPatienceMin;
+  patience_alarm_->cancel();
+  waiting_write_bytes_.reset();
+  return true;
+}
+
+void Merger::on_write(uint64_t stored_bytes) {
+  recent_write_bytes_ += stored_bytes;
+  // Tiny runs add little garbage but slow every read, so they count for more than their size.
+  const uint64_t debt_bytes = debt_for(std::max(stored_bytes, small_run_bytes(options_)));
+  for (const auto& merge : merges_) {
+    merge->debt_bytes += debt_bytes;
+    merge->overdue_bytes = behind() ? debt_bytes : 0;
+  }
+  plan();
+}
+
+void Merger::on_second() {
+  recent_write_bytes_ -= (recent_write_bytes_ + 9) / 10;
+  if (merges_.empty() && garbage_bytes_ > garbage_limit()) plan();
+}
+
+void Merger::resume() {
+  if (!stepping_ && !merges_.empty() && !next_step_->pending()) next_step_->next_turn();
+}
+
+// All are of one size, so that a spare file fits the next.
+uint64_t Merger::table_bytes() const {
+  if (env_.chaos.sometimes("the store makes tiny tables")) return kKiB;
+  return std::clamp(std::bit_floor(live_bytes_ / kTablesPerStore), table_bytes_min(options_), 4 * kGiB);
+}
+
+// What the next minute's writes may use, while the store stays well under twice its live data and within its disk.
+uint64_t Merger::spare_bytes_max() const {
+  const uint64_t all_max =
+      std::min((live_bytes_ / 4 * 7) + (2 * table_bytes_min(options_)), options_.disk_bytes / 4 * 3);
+  const uint64_t room = all_max - std::min(all_max, stack_.disk_bytes());
+  return short_of_disk() ? 0 : std::min(room, 6 * recent_write_bytes_);
+}
+
+void Merger::plan() {
+  plan_is_stale_ = planning_;
+  if (planning_ || failed_) return;
+  planning_ = true;
+
+  struct Survey {
+    std::shared_ptr<const Runs> runs;
+    RunSpan spilled;
+    RunSpan checkpointed;
+    std::vector<RunWeight> spilled_weights;
+    std::vector<RunWeight> checkpointed_weights;
+  };
+  auto survey = std::make_shared<Survey>(Survey{stack_.runs(), stack_.spilled(), stack_.checkpointed()});
+  hurried_worker_->run(
+      [survey] {
+        survey->spilled_weights = weigh(survey->spilled);
+        survey->checkpointed_weights = weigh(survey->checkpointed);
+      },
+      [this, survey] {
+        planning_ = false;
+        live_bytes_ = garbage_bytes_ = 0;
+        for (const RunWeight& weight : survey->checkpointed_weights) {
+          live_bytes_ += weight.live_bytes;
+          garbage_bytes_ += weight.data_bytes - weight.live_bytes;
+        }
+        consider(survey->checkpointed, survey->checkpointed_weights);
+        consider(survey->spilled, survey->spilled_weights);
+        survey->runs.reset();
+        if (plan_is_stale_) plan();
+        resume();
+        owner_.on_progress();
+      });
+}
+
+// `side` may be a little out of date, so only those of its runs count that are still there and free.
+void Merger::consider(RunSpan side, std::span<const RunWeight> weights) {
+  const Runs& runs = *stack_.runs();
+  const auto taken = std::ranges::find_if(side, [&](const auto& run) {
+    return std::ranges::find(runs, run->id(), &Run::id) == runs.end() || is_merging(*run);
+  });
+  const size_t free_count = taken - side.begin();
+  if (free_count == 0 || merges_.size() == kMergesMax) return;
+
+  const MergeLimits limits{.garbage_bytes = garbage_limit(),
+                           .newer_index_bytes = options_.memory_bytes / 32,
+                           .small_run_bytes = small_run_bytes(options_),
+                           .includes_oldest = side[free_count - 1]->id() == runs.back()->id()};
+  size_t count = choose_merge(weights.first(free_count), limits);
+  if (count == 0 && free_count > 1 && env_.chaos.sometimes("the store merges early")) count = free_count;
+  if (count == 0) return;
+
+  Merge merge{.output_id = stack_.begin_merge(side.front()->id()), .input_count = count};
+  for (const RunWeight& weight : weights.first(count)) {
+    merge.input_bytes += weight.data_bytes;
+    merge.output_bytes += weight.live_bytes;
+  }
+  // So that a long one starts at the pace which the writes will set.
+  merge.debt_bytes = std::min(debt_for(recent_write_bytes_), merge.input_bytes);
+  merges_.push_back(std::make_unique<Merge>(std::move(merge)));
+}
+
+uint64_t Merger::garbage_limit() const {
+  const uint64_t least = std::max(live_bytes_ / 32, small_run_bytes(options_));
+  if (short_of_disk()) return least;
+  // Garbage is left to gather because a later merge frees more for the same work. With few writes it does not.
+  const bool quiet = recent_write_bytes_ < garbage_bytes_ / 100;
+  // Spills will turn into about as much garbage at the next checkpoint.
+  const uint64_t share = (live_bytes_ / 2) - std::min(stack_.spilled_bytes(), live_bytes_ / 4);
+  const uint64_t tolerated = quiet ? live_bytes_ / 10 : std::max(share, table_bytes_min(options_));
+  const uint64_t usable = options_.disk_bytes / 5 * 4;
+  const uint64_t room = usable - std::min(usable, live_bytes_);
+  return std::max(least, std::min(tolerated, room / 2));
+}
+
+// The last eighth is for what a merge writes before its inputs go.
+bool Merger::fills_disk(uint64_t more_bytes) const { return disk_bytes() + more_bytes > options_.disk_bytes / 8 * 7; }
+
+double Merger::pressure() const {
+  const auto way_through = [](double value, std::pair<double, double> range) {
+    return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
+  };
+  const auto garbage = static_cast<double>(garbage_bytes_ + std::min(stack_.spilled_bytes(), live_bytes_ / 4));
+  const double share =
+      (garbage - static_cast<double>(table_bytes_min(options_))) / static_cast<double>(live_bytes_ + 1);
+  return std::max(way_through(share, kGarbageShares),
+                  way_through(static_cast<double>(stack_.runs()->size()), kRunCounts));
+}
+
+uint64_t Merger::debt_for(uint64_t written_bytes) const {
+  return static_cast<uint64_t>(static_cast<double>(written_bytes) *
+                               std::lerp(kDebtPerWrittenByteMin, kDebtPerWrittenByteMax, pressure()));
+}
+
+bool Merger::any_overdue() const {
+  return std::ranges::any_of(merges_, [](const auto& merge) { return merge->overdue_bytes > 0; });
+}
+
+// The newest that is overdue, or else in debt, or else the newest.
+Merger::Merge* Merger::most_urgent() const {
+  // While a snapshot holds its inputs, another leg would only add to the disk.
+  const bool no_new_legs = short_of_disk() && leaving_bytes() > 0;
+  const auto urgency = [](const Merge& merge) { return std::pair(merge.overdue_bytes > 0, merge.debt_bytes > 0); };
+  Merge* chosen = nullptr;
+  for (const auto& merge : merges_) {
+    if (no_new_legs && !merge->leg) continue;
+    if (chosen == nullptr || urgency(*merge) >= urgency(*chosen)) chosen = merge.get();
+  }
+  return chosen;
+}
+
+void Merger::step() {
+  Merge* const next = stepping_ || failed_ ? nullptr : most_urgent();
+  if (next == nullptr) return;
+  Merge& merge = *next;
+  if (!merge.leg) {
+    const RunSpan below = RunSpan(*stack_.runs()).subspan(stack_.index_of(merge.output_id) + 1);
+    const RunSpan inputs = below.first(merge.input_count);
+    const Depth depth = inputs.size() == below.size() ? Depth::kOldest : Depth::kNewer;
+    merge.leg = std::make_unique<MergeLeg>(factory_, Runs(inputs.begin(), inputs.end()), depth, table_bytes(),
+                                           merge.output_bytes);
+  }
+
+  stepping_ = true;
+  auto status = std::make_shared<Status>();
+  io::Worker& worker = behind() || waiting_write_bytes_ ? *hurried_worker_ : *worker_;
+  worker.run([status, leg = merge.leg.get(), bytes = step_bytes(options_)] { *status = leg->step(bytes); },
+             [this, status, &merge, read_before = merge.leg->bytes_read(), started = env_.loop.now()] {
+               on_step(merge, *status, merge.leg->bytes_read() - read_before, started);
+             });
+}
+
+void Merger::on_step(Merge& merge, const Status& status, uint64_t bytes_read, Instant started) {
+  stepping_ = false;
+  if (!status.ok()) {
+    failed_ = true;
+    owner_.on_merge_failure(status);
+    owner_.on_progress();
+    return;
+  }
+  merge.debt_bytes -= std::min(merge.debt_bytes, bytes_read);
+  merge.overdue_bytes -= std::min(merge.overdue_bytes, bytes_read);
+  const bool leg_ended = merge.leg->finished();
+  if (leg_ended) end_leg(merge);
+  if (!merges_.empty()) next_step_->after(std::max(started + time_for(bytes_read) - env_.loop.now(), Duration(0)));
+  if (leg_ended || waiting_write_bytes_) owner_.on_progress();
+}
+
+void Merger::end_leg(Merge& merge) {
+  const std::unique_ptr<MergeLeg> leg = std::move(merge.leg);
+  if (leg->table()) merge.output_bytes -= std::min(merge.output_bytes, leg->table()->data_bytes());
+  const bool checkpointed = stack_.index_of(merge.output_id) >= stack_.spilled().size();
+  stack_.advance_merge(merge.output_id, merge.input_count, leg->table(), leg->rest());
+  if (checkpointed) owner_.on_checkpointed_runs_changed();
+  if (!leg->rest()) {
+    std::erase_if(merges_, [&](const auto& each) { return each.get() == &merge; });
+    plan();
+  }
+}
+
+Duration Merger::time_for(uint64_t bytes) const {
+  if (any_overdue()) return Duration(0);
+  uint64_t bytes_per_second = kBytesPerSecondMin;
+  uint64_t debt_bytes = 0;
+  for (const auto& merge : merges_) {
+    bytes_per_second = std::max(bytes_per_second, merge->input_bytes / kMergeSecondsMax);
+    debt_bytes += merge->debt_bytes;
+  }
+  const double seconds_to_pay = std::lerp(kSecondsToPayMax, kSecondsToPayMin, pressure());
+  return Duration(1s) * bytes /
+         std::max(bytes_per_second, static_cast<uint64_t>(static_cast<double>(debt_bytes) / seconds_to_pay));
+}
+
+bool Merger::is_merging(const Run& run) const {
+  const size_t index = stack_.index_of(run.id());
+  return std::ranges::any_of(merges_, [&](const auto& merge) {
+    const size_t output = stack_.index_of(merge->output_id);
+    return index >= output && index <= output + merge->input_count;
+  });
+}
+
+}  // namespace lockstep::store

@@ -1,0 +1,93 @@
+// Plans merges and runs them a step at a time, no faster than the writes make necessary, since every byte
+// that they move competes with reads. For the loop only.
+//
+// A long merge of old runs does not hold up short ones above it. Each write puts every merge under way in debt by a
+// multiple of its own size, and the debt sets the pace. Only if that has not been enough does a write wait, and then
+// just for the share of the one before it, so that writes slow down evenly and never stop for long.
+#pragma once
+
+#include "node/storage/store/merge_policy.h"
+#include "node/storage/store/run_stack.h"
+#include "node/storage/store/table_jobs.h"
+
+namespace lockstep::store {
+
+class Merger {
+ public:
+  // Four merges at once are possible, but two are usual.
+  static constexpr size_t kMemoryBytes = 5 * kMiB;
+
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_checkpointed_runs_changed() = 0;
+    virtual void on_progress() = 0;  // `admits` may have changed, or tables become unused
+    virtual void on_merge_failure(const Status& cause) = 0;
+  };
+
+  Merger(io::Env& env, const Options& options, RunStack& stack, TableFactory& factory, Owner& owner);
+
+  // Whether a write may start now. After a no, merges run flat out until the yes.
+  bool admits(uint64_t write_bytes);
+  void on_write(uint64_t stored_bytes);
+  void on_second();
+  void resume();  // disk space has come back
+
+  uint64_t live_bytes() const { return live_bytes_; }  // of the last checkpoint, as last estimated
+  uint64_t table_bytes() const;
+  uint64_t spare_bytes_max() const;
+  uint64_t disk_bytes() const { return stack_.disk_bytes() + factory_.spares.bytes(); }
+  bool short_of_disk() const { return fills_disk(waiting_write_bytes_.value_or(0)); }
+
+ private:
+  struct Merge {
+    uint64_t output_id = 0;
+    size_t input_count = 0;
+    uint64_t input_bytes = 0;
+    uint64_t output_bytes = 0;  // still to come, as estimated
+    uint64_t debt_bytes = 0;
+    uint64_t overdue_bytes = 0;  // to be read before the next write
+    std::unique_ptr<MergeLeg> leg;
+  };
+
+  void plan();
+  void consider(RunSpan side, std::span<const RunWeight> weights);
+  uint64_t garbage_limit() const;
+  uint64_t leaving_bytes() const { return stack_.leaving_bytes() + factory_.spares.bytes(); }
+  bool fills_disk(uint64_t more_bytes) const;
+  double pressure() const;  // of garbage and runs, from 0 to 1
+  bool behind() const { return pressure() >= 1; }
+  uint64_t debt_for(uint64_t written_bytes) const;
+  bool any_overdue() const;
+
+  Merge* most_urgent() const;
+  void step();
+  void on_step(Merge& merge, const Status& status, uint64_t bytes_read, Instant started);
+  void end_leg(Merge& merge);
+  Duration time_for(uint64_t bytes) const;
+  bool is_merging(const Run& run) const;
+
+  io::Env& env_;
+  const Options& options_;
+  RunStack& stack_;
+  TableFactory& factory_;
+  Owner& owner_;
+
+  uint64_t live_bytes_ = 0;
+  uint64_t garbage_bytes_ = 0;
+  uint64_t recent_write_bytes_ = 0;  // of about the last ten seconds
+  std::optional<uint64_t> waiting_write_bytes_;
+  bool planning_ = false;
+  bool plan_is_stale_ = false;
+  bool stepping_ = false;
+  bool failed_ = false;
+
+  std::vector<std::unique_ptr<Merge>> merges_;  // oldest first
+  Duration patience_;
+  std::unique_ptr<io::Alarm> patience_alarm_;
+  std::unique_ptr<io::Alarm> next_step_;
+  std::unique_ptr<io::Worker> worker_;
+  std::unique_ptr<io::Worker> hurried_worker_;  // for work that must not give way to other threads
+};
+
+}  // namespace lockstep::store

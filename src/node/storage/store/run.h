@@ -1,0 +1,60 @@
+// The store is a stack of runs, newest first, and a key's record is the one in the newest run that has it. A run is a
+// series of tables in key order. Neither ever changes: a change makes a new one, so readers need no lock.
+#pragma once
+
+#include <span>
+
+#include "node/storage/store/table.h"
+
+namespace lockstep::store {
+
+using Tables = std::vector<std::shared_ptr<Table>>;
+
+class Run {
+ public:
+  struct Contents {
+    uint64_t id = 0;  // stays the same as the run grows or shrinks; not kept across restarts
+    Tables tables;
+    Point floor;                 // a merge has taken over what lies below
+    std::vector<Space> dropped;  // void in this run
+  };
+  struct Part {
+    const Table* table;
+    const Segment* segment;
+  };
+
+  explicit Run(Contents contents);  // lets go of tables with nothing left in force
+
+  const Contents& contents() const { return contents_; }
+  uint64_t id() const { return contents_.id; }
+  Point floor() const { return contents_.floor; }
+  std::span<const Part> parts() const { return parts_; }  // the segments in force
+  uint64_t data_bytes() const { return data_bytes_; }     // of its tables, in force or not
+  uint64_t index_bytes() const { return index_bytes_; }
+
+  std::span<const Part> parts_from(Point point) const;  // those that end at or past it
+  const Part* part_at(Point point) const;               // null if none spans it
+
+ private:
+  Contents contents_;
+  std::vector<Part> parts_;
+  std::vector<__uint128_t> last_points_;  // of each part, side by side for a search that touches little memory
+  uint64_t data_bytes_ = 0;
+  uint64_t index_bytes_ = 0;
+};
+
+using Runs = std::vector<std::shared_ptr<const Run>>;
+using RunSpan = std::span<const std::shared_ptr<const Run>>;
+
+// Has the loads of the lookups below overlap. Waiting for memory is most of their cost.
+void prefetch(RunSpan runs, Point point);
+bool may_hold(RunSpan runs, Point point);
+
+struct Location {
+  const Table* table = nullptr;
+  Extent blocks;
+};
+// Where the newest of `runs` that may hold the point does so. `runs` is left with the older ones.
+std::optional<Location> locate(RunSpan& runs, Point point);
+
+}  // namespace lockstep::store

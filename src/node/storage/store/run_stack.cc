@@ -1,0 +1,142 @@
+#include "node/storage/store/run_stack.h"
+
+#include <algorithm>
+
+namespace lockstep::store {
+namespace {
+
+void edit(std::shared_ptr<const Run>& run, Visitor<void(Run::Contents&)> change) {
+  Run::Contents contents = run->contents();
+  change(contents);
+  run = std::make_shared<Run>(std::move(contents));
+}
+
+template <typename Vector, typename Range>
+void append(Vector& vector, const Range& more) {
+  vector.insert(vector.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+RunStack::RunStack(Runs runs) : next_run_id_(runs.size()) {
+  for (const auto& run : runs) adopt(run->contents().tables);
+  replace(std::move(runs));
+}
+
+RunStack::~RunStack() {
+  for (const auto& table : tables_) table->close();
+}
+
+const std::shared_ptr<const Runs>& RunStack::runs_with(Space space) const {
+  return std::ranges::find(spilled_drops_, space) == spilled_drops_.end() ? runs_ : no_runs_;
+}
+
+uint64_t RunStack::spilled_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& run : spilled()) bytes += run->data_bytes();
+  return bytes;
+}
+
+size_t RunStack::index_of(uint64_t run_id) const {
+  const auto found = std::ranges::find(*runs_, run_id, &Run::id);
+  CHECK(found != runs_->end());
+  return found - runs_->begin();
+}
+
+void RunStack::spill(Tables tables, std::span<const Space> dropped) {
+  append(spilled_drops_, dropped);
+  if (tables.empty()) return;
+  adopt(tables);
+  Runs runs = *runs_;
+  runs.insert(runs.begin(), std::make_shared<Run>(Run::Contents{next_run_id_++, std::move(tables)}));
+  if (spilled_count_ == 0 || !join_newest(runs)) ++spilled_count_;
+  replace(std::move(runs));
+}
+
+void RunStack::checkpoint() {
+  Runs runs = *runs_;
+  if (spilled_count_ == 1) join_newest(runs);
+  if (!spilled_drops_.empty()) {
+    for (auto& [output_id, drops] : merge_drops_) append(drops, spilled_drops_);
+    for (auto& run : runs) edit(run, [&](Run::Contents& contents) { append(contents.dropped, spilled_drops_); });
+  }
+  spilled_drops_.clear();
+  spilled_count_ = 0;
+  replace(std::move(runs));
+}
+
+bool RunStack::join_newest(Runs& runs) const {
+  const auto plain = [&](const auto& run) {
+    return !run->parts().empty() && run->floor() == Point() && run->contents().dropped.empty() &&
+           !merge_drops_.contains(run->id());
+  };
+  if (runs.size() < 2 || !plain(runs[0]) || !plain(runs[1])) return false;
+  if (runs[1]->parts().back().segment->last() >= runs[0]->parts().front().segment->first()) return false;
+  edit(runs[1], [&](Run::Contents& contents) { append(contents.tables, runs[0]->contents().tables); });
+  runs.erase(runs.begin());
+  return true;
+}
+
+uint64_t RunStack::begin_merge(uint64_t newest_input_id) {
+  const size_t index = index_of(newest_input_id);
+  if (index < spilled_count_) ++spilled_count_;
+  Runs runs = *runs_;
+  runs.insert(runs.begin() + static_cast<ptrdiff_t>(index), std::make_shared<Run>(Run::Contents{next_run_id_}));
+  replace(std::move(runs));
+  merge_drops_.try_emplace(next_run_id_);
+  return next_run_id_++;
+}
+
+void RunStack::advance_merge(uint64_t output_id, size_t input_count, std::shared_ptr<Table> table,
+                             std::optional<Point> floor) {
+  const size_t index = index_of(output_id);
+  Runs runs = *runs_;
+  if (table) {
+    adopt({table});
+    edit(runs[index], [&](Run::Contents& contents) {
+      contents.tables.push_back(std::move(table));
+      append(contents.dropped, merge_drops_.at(output_id));
+    });
+  }
+  const auto inputs = runs.begin() + static_cast<ptrdiff_t>(index) + 1;
+  if (floor) {
+    for (auto& run : std::span(inputs, input_count)) {
+      edit(run, [&](Run::Contents& contents) { contents.floor = std::max(contents.floor, *floor); });
+    }
+  } else {
+    runs.erase(inputs, inputs + static_cast<ptrdiff_t>(input_count));
+    if (index < spilled_count_) spilled_count_ -= input_count;
+    merge_drops_.erase(output_id);
+  }
+  replace(std::move(runs));
+}
+
+Tables RunStack::take_unused() {
+  Tables unused;
+  for (std::shared_ptr<Table>& table : tables_) {
+    if (table.use_count() > 1) continue;
+    disk_bytes_ -= table->file_bytes();
+    memory_bytes_ -= table->memory_bytes();
+    unused.push_back(std::move(table));
+  }
+  std::erase(tables_, nullptr);
+  return unused;
+}
+
+uint64_t RunStack::leaving_bytes() const {
+  uint64_t bytes = disk_bytes_;
+  for (const auto& run : *runs_) {
+    for (const auto& table : run->contents().tables) bytes -= table->file_bytes();
+  }
+  return bytes;
+}
+
+void RunStack::adopt(const Tables& tables) {
+  for (const auto& table : tables) {
+    disk_bytes_ += table->file_bytes();
+    memory_bytes_ += table->memory_bytes();
+    tables_.push_back(table);
+  }
+}
+
+}  // namespace lockstep::store

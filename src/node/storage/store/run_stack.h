@@ -1,0 +1,61 @@
+// The runs as they are now, and every table in use. For the loop only.
+//
+// Spilled runs lie on top of those of the last checkpoint, and no merge takes some of each. So the checkpoint's runs
+// can be saved after any step of a merge, and the space that it freed comes back at once.
+#pragma once
+
+#include <map>
+
+#include "node/storage/store/run.h"
+
+namespace lockstep::store {
+
+class RunStack {
+ public:
+  explicit RunStack(Runs runs);
+  ~RunStack();  // closes the tables' files, which ends their reads
+  RunStack(const RunStack&) = delete;
+  RunStack& operator=(const RunStack&) = delete;
+
+  const std::shared_ptr<const Runs>& runs() const { return runs_; }
+  const std::shared_ptr<const Runs>& runs_with(Space space) const;  // none, once a spill has dropped it
+  RunSpan spilled() const { return RunSpan(*runs_).first(spilled_count_); }
+  RunSpan checkpointed() const { return RunSpan(*runs_).subspan(spilled_count_); }
+  uint64_t spilled_bytes() const;
+  bool has_spilled_drops() const { return !spilled_drops_.empty(); }
+  size_t index_of(uint64_t run_id) const;
+
+  // Tables that begin where the newest run ends become part of it, so a load in key order needs no merges.
+  void spill(Tables tables, std::span<const Space> dropped);
+  void checkpoint();  // of all that was spilled
+
+  // A merge's output is an empty run at first, just above its inputs. It grows by a table at a time, while the floor
+  // of the inputs rises to where it ends. So the stack is whole at every step, and inputs leave the disk early.
+  uint64_t begin_merge(uint64_t newest_input_id);  // returns the output's id
+  // With no `floor` the merge is complete. `table` may be null.
+  void advance_merge(uint64_t output_id, size_t input_count, std::shared_ptr<Table> table, std::optional<Point> floor);
+
+  Tables take_unused();  // those that nothing refers to any more
+  uint64_t disk_bytes() const { return disk_bytes_; }
+  uint64_t leaving_bytes() const;  // on disk but in no run: held by a snapshot or the manifest
+  uint64_t memory_bytes() const { return memory_bytes_; }
+
+ private:
+  bool join_newest(Runs& runs) const;
+  void adopt(const Tables& tables);
+  void replace(Runs runs) { runs_ = std::make_shared<const Runs>(std::move(runs)); }
+
+  std::shared_ptr<const Runs> runs_;
+  std::shared_ptr<const Runs> no_runs_ = std::make_shared<const Runs>();
+  size_t spilled_count_ = 0;
+  std::vector<Space> spilled_drops_;
+  // By the output's id: spaces dropped since the merge began, whose records its next table may still bring along.
+  std::map<uint64_t, std::vector<Space>> merge_drops_;
+  uint64_t next_run_id_;
+
+  Tables tables_;
+  uint64_t disk_bytes_ = 0;
+  uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace lockstep::store

@@ -1,0 +1,275 @@
+// The Store: sorted runs on io::Disk, with a few bits of index for each record. docs/formats/store.md has the files.
+#include <utility>
+
+#include "common/base/logging.h"
+#include "node/storage/store/lister.h"
+#include "node/storage/store/manifest.h"
+#include "node/storage/store/merger.h"
+#include "node/storage/store/point_reads.h"
+#include "node/storage/store/snapshot.h"
+#include "node/storage/store/store.h"
+#include "node/storage/store/syncer.h"
+
+namespace lockstep::store {
+namespace {
+
+constexpr size_t kWriterMemoryBytes = 3 * kMiB;
+constexpr Duration kSlowWrite = 3s;
+
+class RunStore final : public Store, PointReads::Owner, Merger::Owner {
+ public:
+  RunStore(io::Env& env, Options options, Runs runs, Bytes checkpoint, uint64_t next_table_number)
+      : env_(env),
+        options_(std::move(options)),
+        spares_(env, options_.directory, options_.memory_bytes / 32,
+                [this] {
+                  merger_.resume();
+                  on_progress();
+                }),
+        factory_{env.disk, options_.directory, spares_, next_table_number},
+        reads_(env.loop, *this, options_.read_delay),
+        stack_(runs),
+        checkpoint_(std::make_shared<const Bytes>(std::move(checkpoint))),
+        saved_(std::move(runs)),
+        merger_(env, options_, stack_, factory_, *this),
+        each_second_(env.loop.alarm([this] { on_second(); })),
+        report_damage_(env.loop.alarm([this] { reader_->on_damage(Status(damage_)); })),
+        lister_(env.loop, stack_, [this](const Status& cause) { on_damage(cause); }),
+        syncer_(env.loop, saved_),
+        writer_(env.loop.worker("store-write", io::Urgency::kSteady)) {
+    each_second_->after(1s);
+  }
+
+  void start(Reader& reader) override {
+    reader_ = &reader;
+    if (!damage_.ok()) report_damage_->this_turn();
+  }
+
+  bool may_hold(const Key& key) override {
+    const Runs& runs = *stack_.runs_with(key.space);
+    prefetch(runs, Point::of(key));
+    return store::may_hold(runs, Point::of(key));
+  }
+  void read(const Key& key) override { reads_.read(key); }
+  void hurry_reads() override { env_.disk.hurry_reads(); }
+
+  void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) override {
+    lister_.list({space, from}, count, std::move(done));
+  }
+
+  void write(const Batch& batch, Task done) override {
+    CHECK(!write_);
+    write_.emplace(Write{&batch, std::move(done), env_.loop.now()});
+    // Sizing a batch is a pass over it. Unless the disk is nearly full, its bound, the memory, will do.
+    if (merger_.disk_bytes() + options_.memory_bytes < options_.disk_bytes / 4 * 3) {
+      offer_write(0);
+      return;
+    }
+    auto bytes = std::make_shared<uint64_t>(0);
+    writer_->run([&batch, bytes] { *bytes = plain_bytes(batch); }, [this, bytes] { offer_write(*bytes); });
+  }
+
+  uint64_t batch_bytes_max() const override { return options_.disk_bytes / 16; }
+
+  void hurry() override {
+    if (write_ && !std::exchange(write_->hurried, true)) writer_->hurry();
+  }
+
+  bool wants_checkpoint() const override {
+    if (stack_.has_spilled_drops()) return true;
+    const uint64_t tolerated =
+        merger_.short_of_disk() ? 0 : std::max(options_.scale_bytes() / 16, merger_.live_bytes() / 16);
+    return stack_.spilled_bytes() > tolerated;
+  }
+
+  std::shared_ptr<const Snapshot> snapshot() override {
+    const RunSpan runs = stack_.checkpointed();
+    return make_snapshot({runs.begin(), runs.end()}, checkpoint_);
+  }
+
+  Usage usage() const override {
+    const uint64_t buffer_bytes = PointReads::kMemoryBytes + Merger::kMemoryBytes + kWriterMemoryBytes;
+    return {.memory_bytes = stack_.memory_bytes() + std::min(buffer_bytes, options_.memory_bytes / 8),
+            .disk_bytes = merger_.disk_bytes(),
+            .disk_reads = reads_.disk_reads(),
+            .bytes_written = factory_.bytes_written,
+            .bytes_removed = spares_.removed_bytes(),
+            .short_of_disk = merger_.short_of_disk()};
+  }
+
+ private:
+  struct Write {
+    const Batch* batch;
+    Task done;
+    Instant issued;
+    Instant admitted;
+    std::optional<uint64_t> waiting_bytes;
+    bool hurried = false;
+  };
+
+  std::shared_ptr<const Runs> runs_with(Space space) override { return stack_.runs_with(space); }
+  void on_read(const Key& key, std::optional<View> value) override { reader_->on_read(key, value); }
+
+  // From an alarm of its own, so that the reader may destroy the store.
+  void on_damage(const Status& cause) override {
+    damage_ = cause;
+    if (reader_ != nullptr) report_damage_->this_turn();
+  }
+
+  void on_merge_failure(const Status& cause) override { absl::IsDataLoss(cause) ? on_damage(cause) : halt(cause); }
+
+  // A save costs three syncs, so merges wait for the next second unless much disk space depends on it.
+  void on_checkpointed_runs_changed() override {
+    unsaved_ = true;
+    if (merger_.short_of_disk() || stack_.leaving_bytes() > merger_.live_bytes() / 32) save_merges();
+  }
+
+  void save_merges() {
+    if (!unsaved_ || saves_under_way_ > 0) return;
+    save([this] {
+      if (unsaved_) on_checkpointed_runs_changed();
+    });
+  }
+
+  void on_progress() override {
+    retire_unused();
+    if (write_ && write_->waiting_bytes) offer_write(*write_->waiting_bytes);
+  }
+
+  void on_second() {
+    each_second_->after(1s);
+    merger_.on_second();
+    save_merges();
+    on_progress();  // a snapshot says nothing when it ends
+  }
+
+  void offer_write(uint64_t bytes) {
+    write_->waiting_bytes = bytes;
+    if (!merger_.admits(bytes)) return trim_spares();
+    write_->waiting_bytes.reset();
+    write_->admitted = env_.loop.now();
+    auto tables = std::make_shared<Result<Tables>>();
+    writer_->run(
+        [this, tables, batch = write_->batch, older = stack_.runs(), table_bytes = merger_.table_bytes()] {
+          *tables = write_batch(factory_, *batch, *older, table_bytes);
+        },
+        [this, tables] { tables->ok() ? on_tables_written(std::move(**tables)) : halt(tables->status()); });
+    if (write_->hurried) writer_->hurry();
+  }
+
+  void on_tables_written(Tables tables) {
+    const Batch& batch = *write_->batch;
+    uint64_t stored_bytes = 0;
+    for (const auto& table : tables) stored_bytes += table->data_bytes();
+    stack_.spill(std::move(tables), batch.dropped);
+    const bool changed = !stack_.spilled().empty() || stack_.has_spilled_drops();
+    if (batch.checkpoint) {
+      stack_.checkpoint();
+      checkpoint_ = std::make_shared<const Bytes>(*batch.checkpoint);
+    }
+    if (changed) merger_.on_write(stored_bytes);
+    batch.checkpoint ? save([this] { end_write(); }) : end_write();
+  }
+
+  void end_write() {
+    if (const Duration taken = env_.loop.now() - write_->issued; taken > kSlowWrite) {
+      log_warning("writing to the store took {} ms, of which {} ms were a wait for merges or disk space", taken / 1ms,
+                  (write_->admitted - write_->issued) / 1ms);
+    }
+    Task done = std::move(write_->done);
+    write_.reset();
+    done();
+  }
+
+  void save(Task done) {
+    ++saves_under_way_;
+    unsaved_ = false;
+    auto runs = std::make_shared<Runs>(stack_.checkpointed().begin(), stack_.checkpointed().end());
+    syncer_.sync(*runs, [this, runs, checkpoint = checkpoint_, done = std::move(done)](const Status& status) mutable {
+      status.ok() ? write_manifest(runs, checkpoint, std::move(done)) : halt(status);
+    });
+  }
+
+  void write_manifest(const std::shared_ptr<Runs>& runs, const SharedBytes& checkpoint, Task done) {
+    auto status = std::make_shared<Status>();
+    writer_->run(
+        [this, runs, status, checkpoint] {
+          *status = save_manifest(env_.disk, options_.directory, Manifest::of(*runs, *checkpoint));
+        },
+        [this, runs, status, done = std::move(done)]() mutable {
+          if (!status->ok()) halt(*status);
+          if (halted_) return;
+          saved_ = std::move(*runs);
+          --saves_under_way_;
+          retire_unused();
+          done();
+        });
+  }
+
+  void retire_unused() {
+    if (halted_) return;
+    for (const auto& table : stack_.take_unused()) spares_.keep({table->path(), table->file_bytes()});
+    trim_spares();
+  }
+
+  void trim_spares() { spares_.trim(merger_.spare_bytes_max(), merger_.short_of_disk()); }
+
+  // After a failed write or sync nobody knows what the disk holds, so no table may be removed either.
+  void halt(const Status& cause) {
+    halted_ = true;
+    log_error("stopping, because the store cannot write to its disk: {}", message_of(cause));
+    env_.loop.stop(1);
+  }
+
+  io::Env& env_;
+  Options options_;
+  Spares spares_;
+  TableFactory factory_;
+  PointReads reads_;  // before `stack_`, whose end stops the reads into its buffers
+  RunStack stack_;
+  SharedBytes checkpoint_;
+  Runs saved_;  // those in the manifest on disk, whose tables must stay
+  Merger merger_;
+
+  Reader* reader_ = nullptr;
+  std::optional<Write> write_;
+  size_t saves_under_way_ = 0;
+  bool unsaved_ = false;  // merges have changed the checkpoint's runs
+  bool halted_ = false;
+  Status damage_;
+
+  std::unique_ptr<io::Alarm> each_second_;
+  std::unique_ptr<io::Alarm> report_damage_;
+  Lister lister_;
+  Syncer syncer_;
+  std::unique_ptr<io::Worker> writer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open(io::Env& env, const Options& options) {
+  RETURN_IF_ERROR(env.disk.make_directory(options.directory));
+  Result<Manifest> manifest = load_manifest(env.disk, options.directory);
+  if (absl::IsNotFound(manifest.status())) {
+    manifest = Manifest();
+    RETURN_IF_ERROR(save_manifest(env.disk, options.directory, *manifest));
+  }
+  RETURN_IF_ERROR(manifest.status());
+  Result<Runs> runs = open_runs(env.disk, options.directory, *manifest);
+  RETURN_IF_ERROR(runs.status());
+  RETURN_IF_ERROR(remove_strays(env.disk, options.directory, *manifest));
+
+  uint64_t last_number = 0;
+  for (const Manifest::RunEntry& run : manifest->runs) {
+    for (const TableId& id : run.tables) last_number = std::max(last_number, id.number);
+  }
+  return std::make_unique<RunStore>(env, options, std::move(*runs), std::move(manifest->checkpoint), last_number + 1);
+}
+
+Status destroy(io::Env& env, const Options& options) {
+  RETURN_IF_ERROR(env.disk.make_directory(options.directory));
+  RETURN_IF_ERROR(save_manifest(env.disk, options.directory, {}));
+  return remove_strays(env.disk, options.directory, {});
+}
+
+}  // namespace lockstep::store

@@ -1,0 +1,346 @@
+// The store on a simulated disk: crashes, damage, and the space that it takes.
+#include <gtest/gtest.h>
+
+#include "node/storage/store/inspect.h"
+#include "node/storage/store/store.h"
+#include "sim/world.h"
+#include "testing/quiet.h"
+#include "testing/store_driver.h"
+
+namespace lockstep::store {
+namespace {
+
+using testing::RecordKey;
+using testing::Records;
+using testing::StoreDriver;
+
+class Node {
+ public:
+  explicit Node(uint64_t seed, uint64_t disk_bytes = kGiB, uint64_t memory_bytes = 2 * kMiB)
+      : options{.directory = "/store", .memory_bytes = memory_bytes, .disk_bytes = disk_bytes}, rng(seed), world(seed) {
+    machine.boot([this](io::Env& env) {
+      Result<std::unique_ptr<Store>> store = open(env, options);
+      opened = store.status();
+      const auto run_until = [this](Visitor<bool()> done) { return world.run_until(done, 60s); };
+      return store.ok() ? std::make_unique<StoreDriver>(std::move(*store), run_until) : nullptr;
+    });
+  }
+
+  StoreDriver& driver() { return *machine.program<StoreDriver>(); }
+  Store& store() { return driver().store(); }
+  Records records() { return testing::all_records(*store().snapshot()).value(); }
+
+  // Values that do not compress, under the names from `first` on.
+  void put(Space space, uint64_t first, uint64_t count, std::optional<size_t> value_bytes, bool checkpoint = true) {
+    OwnedBatch batch;
+    for (uint64_t number = first; number < first + count; ++number) {
+      const Bytes value = testing::random_bytes(rng, value_bytes.value_or(0));
+      batch.add({Key::of(space, std::to_string(number)), value_bytes ? std::optional<View>(value) : std::nullopt});
+    }
+    if (checkpoint) batch.checkpoint = "checkpoint";
+    driver().write(batch);
+  }
+
+  Options options;
+  Status opened;
+  Rng rng;
+  OwnedBatch pending;  // outlives the store
+  sim::World world;
+  sim::Machine& machine = world.add_machine("node");
+};
+
+std::vector<RecordKey> keys_of(const Records& records) {
+  std::vector<RecordKey> keys;
+  for (const auto& [key, value] : records) keys.push_back(key);
+  return keys;
+}
+
+// Returns the world's fingerprint.
+uint64_t write_and_crash(uint64_t seed) {
+  Node node(seed, kGiB, (64 * kKiB) << (seed % 6));
+  node.world.chaos().enable();
+  Rng& rng = node.rng;
+  std::vector<Space> spaces = {1, 2, 3};
+  Records model;
+  Records saved;
+  Bytes saved_checkpoint;
+  for (int round = 0; round < 120; ++round) {
+    std::vector<Space> dropped;
+    if (rng.chance(0.05)) dropped.push_back(std::exchange(spaces[rng.below(spaces.size())], round + 10));
+    node.pending = testing::random_batch(rng, rng.chance(0.2) ? std::vector{spaces[0]} : spaces, 200, rng.below(120));
+    node.pending.dropped = dropped;
+    if (rng.chance(0.35)) node.pending.checkpoint = std::to_string(round);
+
+    bool done = false;
+    const bool crash = rng.chance(0.1);
+    node.store().write(node.pending, [&] { done = true; });
+    node.world.run_until([&] { return done; }, crash ? node.world.between(0us, 6ms) : 60s);
+    testing::apply(node.pending, model);
+    if (done && node.pending.checkpoint) std::tie(saved, saved_checkpoint) = std::pair(model, *node.pending.checkpoint);
+    if (rng.chance(0.3)) node.world.run_for(node.world.between(0us, 5ms));
+
+    if (crash) {
+      if (rng.chance(0.3)) node.machine.restart();  // what it then finds must survive the power loss too
+      node.machine.power_off();
+      node.machine.start();
+      EXPECT_TRUE(node.opened.ok()) << node.opened;
+      const Bytes checkpoint(node.store().snapshot()->checkpoint());
+      if (checkpoint == node.pending.checkpoint) std::tie(saved, saved_checkpoint) = std::pair(model, checkpoint);
+      EXPECT_EQ(checkpoint, saved_checkpoint);
+      EXPECT_TRUE(node.records() == saved);
+      model = saved;
+    } else if (round % 10 == 0) {
+      EXPECT_TRUE(done && node.driver().read(keys_of(model)).value() == model);
+    }
+  }
+  return node.world.fingerprint();
+}
+
+TEST(RunStore, HoldsExactlyItsLastCheckpointAfterAnyCrash) {
+  const char* more = std::getenv("LOCKSTEP_SEEDS");
+  for (uint64_t seed = 1, last = more != nullptr ? std::stoull(more) : 60; seed <= last && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    write_and_crash(seed);
+  }
+}
+
+TEST(RunStore, ReplaysFromASeed) { EXPECT_EQ(write_and_crash(3), write_and_crash(3)); }
+
+TEST(RunStore, NeverAnswersFromADamagedByte) {
+  Node node(1);
+  for (int round = 0; round < 3; ++round) {
+    node.pending = testing::random_batch(node.rng, {1, 2}, 1'000'000, 150);
+    node.pending.checkpoint = "checkpoint";
+    node.driver().write(node.pending);
+  }
+  const Records intact = node.records();
+  node.machine.halt();
+  const sim::DiskImage image = node.machine.disk().copy();
+  const std::vector<Bytes> paths = node.machine.disk().paths();
+
+  int found = 0;
+  constexpr int kFlips = 300;
+  for (int flip = 0; flip < kFlips; ++flip) {
+    node.machine.disk().restore(image);
+    const Bytes& path = paths[node.rng.below(paths.size())];
+    const uint64_t size = node.machine.disk().open(path, io::Access::kBuffered).value()->size();
+    node.machine.disk().flip_bit(path, node.rng.below(size), flip % 8);
+    node.machine.start();
+    if (node.opened.ok()) {
+      const Result<Records> scanned = testing::all_records(*node.store().snapshot());
+      const Result<Records> read = node.driver().read(keys_of(intact));
+      ASSERT_TRUE(scanned.ok() ? *scanned == intact : absl::IsDataLoss(scanned.status()));
+      ASSERT_TRUE(read.ok() ? *read == intact : absl::IsDataLoss(read.status()));
+      found += scanned.ok() ? 0 : 1;
+    } else {
+      ASSERT_TRUE(absl::IsDataLoss(node.opened)) << node.opened;
+      ++found;
+    }
+    node.machine.halt();
+  }
+  EXPECT_GT(found, kFlips * 8 / 10);  // the rest hit padding
+}
+
+TEST(RunStore, ReportsAMissingFileAndStartsAfreshOnceDestroyed) {
+  for (const size_t victim : {0, 1}) {
+    Node node(1);
+    node.put(1, 0, 100, 100);
+    node.machine.halt();
+    ASSERT_TRUE(node.machine.disk().remove(node.machine.disk().paths().at(victim)).ok());
+    node.machine.start();
+    EXPECT_TRUE(absl::IsDataLoss(node.opened)) << node.opened;
+
+    ASSERT_TRUE(destroy(node.machine.env(), node.options).ok());
+    node.machine.restart();
+    EXPECT_TRUE(node.records().empty());
+  }
+}
+
+TEST(RunStore, InspectionNamesADamagedTableAndSalvageKeepsTheOthers) {
+  Node node(1);
+  node.put(1, 0, 50, 100);
+  const Records first = node.records();
+  node.put(1, 25, 50, 10'000);
+  node.machine.halt();
+  sim::Disk& disk = node.machine.disk();
+  const Inspection sound = inspect(disk, "/store").value();
+  ASSERT_EQ(sound.runs.size(), 2);
+  EXPECT_EQ(sound.runs[1].at(0).values, 50);
+
+  for (const Inspection::TableFacts& table : sound.runs[0]) {
+    EXPECT_TRUE(table.damage.ok());
+    disk.flip_bit(table.path, 5000);
+  }
+  EXPECT_TRUE(absl::IsDataLoss(inspect(disk, "/store").value().runs[0].at(0).damage));
+  ASSERT_TRUE(salvage(disk, "/store", "salvaged").ok());
+  node.machine.start();
+  EXPECT_EQ(node.store().snapshot()->checkpoint(), "salvaged");
+  EXPECT_TRUE(node.records() == first);
+}
+
+TEST(RunStore, ReportsAFailingDisk) {
+  Node node(1);
+  node.put(1, 0, 100, 100);
+  node.machine.disk().fail_reads(true);
+  EXPECT_TRUE(absl::IsDataLoss(node.driver().read({testing::record_key(1, "5")}).status()));
+}
+
+TEST(RunStore, StopsTheProcessWhenASyncFails) {
+  testing::quiet_logs();
+  Node node(1);
+  node.machine.disk().fail_syncs(true);
+  node.pending.add({Key::of(1, "name"), "value"});
+  node.pending.checkpoint = "lost";
+  bool done = false;
+  node.store().write(node.pending, [&] { done = true; });
+  node.world.run_for(1s);
+  EXPECT_FALSE(done);
+  EXPECT_EQ(node.machine.exit_status(), 1);
+}
+
+TEST(RunStore, OnlyACheckpointWaitsForSyncsAndNotForOneATable) {
+  Node node(1);
+  node.machine.disk().timing().sync = {100ms, 100ms};
+  const Duration began = node.world.now();
+  node.put(1, 0, 100, 20'000, false);
+  EXPECT_LT(node.world.now() - began, 100ms);
+  EXPECT_GT(node.machine.disk().paths().size(), 20);
+  node.put(1, 0, 0, 0);
+  EXPECT_LT(node.world.now() - began, 600ms) << "the manifest itself takes three";
+  node.machine.power_off();
+  node.machine.start();
+  EXPECT_EQ(node.records().size(), 100);
+}
+
+TEST(RunStore, KeepsRewrittenValuesInUnderTwiceTheirSizeWithoutLongWaits) {
+  constexpr uint64_t kValues = 800;
+  constexpr uint64_t kValueBytes = 20'000;
+  Node node(1);
+  for (uint64_t first = 0; first < kValues; first += 10) node.put(1, first, 10, kValueBytes);
+  for (int round = 0; round < 500; ++round) {
+    const uint64_t written_before = node.store().usage().bytes_written;
+    node.put(1, node.rng.below(kValues - 10), 10, kValueBytes, node.store().wants_checkpoint());
+    ASSERT_LT(node.store().usage().bytes_written - written_before, kValues * kValueBytes / 2) << "round " << round;
+    ASSERT_LT(node.machine.disk().used_bytes(), 2 * kValues * kValueBytes) << "round " << round;
+  }
+}
+
+TEST(RunStore, WritesOverItsOldFilesWhileBusy) {
+  Node node(1);
+  const auto rewrite = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      node.put(1, node.rng.below(15'900), 100, 1000, round % 10 == 0);
+      node.world.run_for(100ms);
+    }
+  };
+  for (uint64_t first = 0; first < 16'000; first += 100) node.put(1, first, 100, 1000);
+  rewrite(300);
+  const uint64_t written = node.store().usage().bytes_written;
+  const uint64_t removed = node.store().usage().bytes_removed;
+  rewrite(600);
+  EXPECT_LT(node.store().usage().bytes_removed - removed, (node.store().usage().bytes_written - written) / 5);
+  node.world.run_for(120s);
+  EXPECT_LT(node.machine.disk().used_bytes(), 20'000'000) << "and keeps no spares at rest";
+}
+
+TEST(RunStore, HoldsNoWriteForLongWhenMergesCannotKeepUp) {
+  Node node(1);
+  for (uint64_t first = 0; first < 400; first += 10) node.put(1, first, 10, 20'000);
+  node.machine.disk().timing().read = {100ms, 100ms};
+  Duration longest{0};
+  for (int round = 0; round < 80; ++round) {
+    const Duration began = node.world.now();
+    node.put(1, node.rng.below(390), 10, 20'000);
+    longest = std::max(longest, node.world.now() - began);
+  }
+  EXPECT_GT(longest, 50ms);
+  EXPECT_LT(longest, 300ms);
+}
+
+TEST(RunStore, StaysWithinASmallDisk) {
+  constexpr uint64_t kDiskBytes = 16 * kMiB;
+  Node node(1, kDiskBytes);
+  node.machine.disk().set_capacity(kDiskBytes);
+  for (uint64_t first = 0; first < 12'000; first += 100) node.put(1, first, 100, 1000);
+  for (int round = 0; round < 300; ++round) {
+    node.put(1, node.rng.below(11'900), 100, 1000, node.store().wants_checkpoint() || round == 299);
+  }
+  EXPECT_EQ(node.records().size(), 12'000);
+}
+
+TEST(RunStore, WaitsForASnapshotRatherThanOverfillTheDisk) {
+  constexpr uint64_t kDiskBytes = 16 * kMiB;
+  Node node(1, kDiskBytes);
+  node.machine.disk().set_capacity(kDiskBytes);
+  for (uint64_t first = 0; first < 9000; first += 100) node.put(1, first, 100, 1000);
+  std::shared_ptr<const Snapshot> held = node.store().snapshot();
+  bool released = false;
+  std::function<void()> watch = [&] {
+    released = node.store().usage().short_of_disk;
+    released ? held.reset() : node.world.after(1s, watch);
+  };
+  watch();
+  for (int round = 0; round < 200; ++round) node.put(1, node.rng.below(8900), 100, 1000);
+  EXPECT_TRUE(released);
+}
+
+TEST(RunStore, GivesSpaceBackUnasked) {
+  Node node(1);
+  for (uint64_t first = 0; first < 4000; first += 200) {
+    node.put(1, first, 200, 1000);
+    node.put(2, first, 200, 1000);
+  }
+  const auto settles_below = [&](uint64_t bytes) {
+    return node.world.run_until([&] { return node.store().usage().disk_bytes < bytes; }, 120s) &&
+           node.machine.disk().used_bytes() < bytes + (64 * kKiB);
+  };
+  OwnedBatch drop;
+  drop.dropped = {2};
+  drop.checkpoint = "dropped";
+  node.driver().write(drop);
+  EXPECT_TRUE(settles_below(4'800'000));
+  node.put(1, 0, 1000, std::nullopt);
+  EXPECT_TRUE(settles_below(3'600'000));
+  node.put(1, 1000, 3000, std::nullopt);
+  EXPECT_TRUE(settles_below(16 * kKiB));
+}
+
+TEST(RunStore, FindsASmallKeyInOneReadWithTwoBytesOfMemory) {
+  constexpr uint64_t kKeys = 400'000;
+  Node node(1, kGiB, 8 * kMiB);
+  const uint64_t fixed_bytes = node.store().usage().memory_bytes;
+  for (uint64_t first = 0; first < kKeys; first += 10'000) node.put(1, first, 10'000, 20);
+  node.world.run_for(10s);
+  EXPECT_LT(node.store().usage().memory_bytes - fixed_bytes, 2 * kKeys);
+
+  std::vector<RecordKey> present;
+  uint64_t absent_passed = 0;
+  for (uint64_t number = 0; number < kKeys; number += 40) {
+    present.push_back(testing::record_key(1, std::to_string(number)));
+    absent_passed += node.store().may_hold(Key::of(1, std::to_string(kKeys + number))) ? 1 : 0;
+  }
+  EXPECT_EQ(node.driver().read(present).value().size(), present.size());
+  EXPECT_LT(node.store().usage().disk_reads, present.size() * 102 / 100);
+  EXPECT_LT(absent_passed, present.size() / 40);
+}
+
+TEST(RunStore, WritesALoadInKeyOrderOnce) {
+  Node node(1);
+  Records records;
+  for (int number = 0; number < 20'000; ++number) {
+    records[testing::record_key(1, std::to_string(number))] = testing::random_bytes(node.rng, 200);
+  }
+  OwnedBatch batch;
+  for (const auto& [key, value] : records) {
+    batch.add({testing::key_of(key), value});
+    if (batch.size() < 500) continue;
+    if (node.rng.chance(0.2) || key == records.rbegin()->first) batch.checkpoint = "partial";
+    node.driver().write(std::exchange(batch, {}));
+  }
+  node.world.run_for(10s);
+  EXPECT_EQ(node.store().usage().bytes_written, node.store().usage().disk_bytes);
+  EXPECT_TRUE(node.records() == records);
+}
+
+}  // namespace
+}  // namespace lockstep::store

@@ -1,0 +1,100 @@
+#include "node/storage/store/snapshot.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "node/storage/store/cursor.h"
+
+namespace lockstep::store {
+namespace {
+
+constexpr size_t kScanBufferBytes = kMiB;
+constexpr size_t kParkedWalksMax = 2;
+
+class RunsSnapshot final : public Snapshot {
+ public:
+  RunsSnapshot(Runs runs, SharedBytes checkpoint) : runs_(std::move(runs)), checkpoint_(std::move(checkpoint)) {}
+
+  View checkpoint() const override { return *checkpoint_; }
+
+  Result<std::optional<Bytes>> get(const Key& key) const override {
+    Window window(0);
+    Bytes scratch;
+    RunSpan rest = runs_;
+    while (const std::optional<Location> location = locate(rest, Point::of(key))) {
+      const auto [table, extent] = *location;
+      const Result<View> blocks = window.read(*table, extent);
+      RETURN_IF_ERROR(blocks.status());
+      const Search search = search_blocks(*blocks, {table->id().number, extent.offset}, key.name, scratch);
+      if (search.outcome == Search::kDamaged) return table->damage(extent.offset);
+      if (search.outcome == Search::kFound) return std::optional<Bytes>(search.value);
+      if (search.outcome == Search::kErased) break;
+    }
+    return std::optional<Bytes>();
+  }
+
+  Status scan(Space space, uint64_t hash, Visitor<bool(const Key&, View)> visit) const override {
+    const Point from{space, hash};
+    Walk walk = resume(from);
+    if (!walk.cursor) {
+      walk.cursor = std::make_unique<MergedCursor>(runs_, from, kScanBufferBytes);
+      walk.at = walk.cursor->next();
+    }
+    Bytes scratch;
+    for (; walk.at != nullptr; walk.at = walk.cursor->next()) {
+      const Key& key = walk.at->key();
+      if (!walk.at->record().erased() && Point::of(key) >= from) {
+        const std::optional<View> value = walk.at->value(scratch);
+        if (!value) break;
+        if (!visit(key, *value)) {
+          if (value->size() <= kScanBufferBytes) park(std::move(walk));
+          return absl::OkStatus();
+        }
+      }
+      walk.passed = Point::of(key);
+    }
+    return walk.cursor->status();
+  }
+
+ private:
+  // A long scan comes in many calls. Going on from where the last one stopped saves a seek in every run, and keeps
+  // what was read ahead.
+  struct Walk {
+    std::unique_ptr<MergedCursor> cursor;
+    RunCursor* at = nullptr;
+    std::optional<Point> passed;  // of the record before `at`
+
+    bool leads_to(Point from) const {
+      const Point here = Point::of(at->key());
+      return passed && *passed < from && (from <= here || (from.space == here.space && from.hash - here.hash == 1));
+    }
+  };
+
+  Walk resume(Point from) const {
+    const std::lock_guard lock(mutex_);
+    const auto found = std::ranges::find_if(parked_, [&](const Walk& walk) { return walk.leads_to(from); });
+    if (found == parked_.end()) return {};
+    Walk walk = std::move(*found);
+    parked_.erase(found);
+    return walk;
+  }
+
+  void park(Walk walk) const {
+    const std::lock_guard lock(mutex_);
+    if (parked_.size() == kParkedWalksMax) parked_.erase(parked_.begin());
+    parked_.push_back(std::move(walk));
+  }
+
+  Runs runs_;
+  SharedBytes checkpoint_;
+  mutable std::mutex mutex_;
+  mutable std::vector<Walk> parked_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Snapshot> make_snapshot(Runs runs, SharedBytes checkpoint) {
+  return std::make_shared<RunsSnapshot>(std::move(runs), std::move(checkpoint));
+}
+
+}  // namespace lockstep::store

@@ -1,0 +1,123 @@
+// A node's data on disk: a map from keys to byte strings, ordered by space, then hash, then name. It has no log of its
+// own. After a crash it holds exactly its last checkpoint, and the replicated log supplies the rest.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/base/hash.h"
+#include "common/io/env.h"
+
+namespace lockstep::store {
+
+// A group of records that is scanned and dropped together. Some dozens are live at once; a number is never used again.
+using Space = uint32_t;
+
+struct Key {
+  Space space = 0;
+  uint64_t hash = 0;  // always hash64(name)
+  View name;
+
+  static Key of(Space space, View name) { return {space, hash64(name), name}; }
+  auto operator<=>(const Key&) const = default;
+};
+
+struct Change {
+  Key key;
+  std::optional<View> value;  // none: erased
+};
+
+// Changes to distinct keys, in no order. Read from the store's threads, and left alone until the write is done.
+class Batch {
+ public:
+  virtual ~Batch() = default;
+  virtual size_t size() const = 0;
+  virtual Change at(size_t index) const = 0;
+
+  std::vector<Space> dropped;  // spaces that end with this batch, which has no changes in them
+  // Present: this batch and all before it become durable together, with these bytes (up to a few hundred KB).
+  // Absent: a spill, which reads see but a crash forgets unless a checkpoint follows.
+  std::optional<Bytes> checkpoint;
+};
+
+// The store as of one checkpoint. Holding it keeps disk space, so let go of it promptly, and before the store ends.
+// Its calls block, and are for worker threads. DataLoss means that a checksum failed.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+  virtual View checkpoint() const = 0;
+  virtual Result<std::optional<Bytes>> get(const Key& key) const = 0;
+  // In key order from the first record at or past (space, hash), on into later spaces, until `visit` returns false.
+  virtual Status scan(Space space, uint64_t hash, Visitor<bool(const Key&, View value)> visit) const = 0;
+};
+
+// The records of one space with hashes from `from` to `last`, both included, with only the start of each value.
+struct Listing {
+  static constexpr size_t kHeadBytes = 32;
+  struct Item {
+    uint64_t hash;
+    Bytes name;
+    Bytes head;
+  };
+  std::vector<Item> items;  // in key order
+  uint64_t last = 0;        // the greatest possible hash when the space ends here
+};
+
+struct Usage {
+  uint64_t memory_bytes = 0;  // indexes, filters and buffers: the cache gets what is left
+  uint64_t disk_bytes = 0;
+  uint64_t disk_reads = 0;
+  uint64_t bytes_written = 0;  // merges included
+  uint64_t bytes_removed = 0;  // of files that were not written over
+  bool short_of_disk = false;  // writes may be waiting for the space that snapshots hold
+};
+
+// Called from the loop, and never blocks it. A read or listing sees every write that was done before it was issued,
+// and may see later ones. Destroying the store ends all callbacks; that is allowed inside any but `on_read`.
+class Store {
+ public:
+  class Reader {
+   public:
+    virtual ~Reader() = default;
+    virtual void on_read(const Key& key, std::optional<View> value) = 0;  // the views end with the call
+    // A checksum failed or the disk gave an error, here or in the background. The read or listing that met it gets no
+    // answer; the node stops serving and fetches a new copy.
+    virtual void on_damage(const Status& cause) = 0;
+  };
+
+  virtual ~Store() = default;
+  virtual void start(Reader& reader) = 0;
+
+  virtual bool may_hold(const Key& key) = 0;  // from memory alone; false for nearly every absent key
+  virtual void read(const Key& key) = 0;      // the name stays valid until `on_read`. Thousands may be under way
+  virtual void hurry_reads() {}               // see io::Disk::hurry_reads
+  // Stops after about `count` records, 16,000 at most, or 1 MB of names, but never between two of equal hash.
+  virtual void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) = 0;
+
+  // One at a time. It takes longer while merges are behind or the disk is full; a failed sync stops the process.
+  virtual void write(const Batch& batch, Task done) = 0;
+  // Larger batches might not fit on the disk beside the records that they replace.
+  virtual uint64_t batch_bytes_max() const { return UINT64_MAX; }
+  virtual void hurry() {}  // the write under way goes gently, for the sake of clients, until this is called
+  virtual bool wants_checkpoint() const = 0;  // one would let merges free the disk space of what spills replaced
+
+  // Valid at open and inside the `done` of a checkpoint. A new store's has no records and empty checkpoint bytes.
+  virtual std::shared_ptr<const Snapshot> snapshot() = 0;
+  virtual Usage usage() const = 0;
+};
+
+struct Options {
+  Bytes directory;
+  uint64_t memory_bytes = 256 * kMiB;  // the whole process's; the store takes as little as it can
+  uint64_t disk_bytes = 10 * kGiB;
+  Duration read_delay{0};
+
+  // The sizes of tables and steps follow this, as batches do, so the store has the same shape at any scale.
+  uint64_t scale_bytes() const { return std::min(memory_bytes, disk_bytes / 2); }
+};
+
+// Blocks. DataLoss: the files are damaged, and `destroy` followed by a new copy from a peer is the cure.
+Result<std::unique_ptr<Store>> open(io::Env& env, const Options& options);
+Status destroy(io::Env& env, const Options& options);
+
+}  // namespace lockstep::store

@@ -1,0 +1,111 @@
+#include "node/storage/store/table.h"
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+namespace lockstep::store {
+namespace {
+
+constexpr View kTableSuffix = ".table";
+constexpr View kIndexMagic = "LSTABLE1";
+constexpr size_t kAheadBytesMin = 8 * kKiB;
+
+}  // namespace
+
+Bytes table_path(View directory, uint64_t number) { return fmt::format("{}/{:08}{}", directory, number, kTableSuffix); }
+
+std::optional<uint64_t> table_number(View file_name) {
+  uint64_t number = 0;
+  const auto [rest, error] = std::from_chars(file_name.begin(), file_name.end(), number);
+  return error == std::errc() && View(rest, file_name.end()) == kTableSuffix ? std::optional(number) : std::nullopt;
+}
+
+Bytes encode_index(const std::vector<Segment>& segments) {
+  Bytes index;
+  Encoder out(index);
+  out.raw(kIndexMagic).varint(segments.size());
+  for (const Segment& segment : segments) segment.encode(out);
+  return index;
+}
+
+std::optional<std::vector<Segment>> decode_index(View index, uint64_t data_bytes) {
+  Decoder in(index);
+  if (in.raw(kIndexMagic.size()) != kIndexMagic) return std::nullopt;
+  std::vector<Segment> segments;
+  for (size_t left = in.count(); left > 0; --left) {
+    Segment segment = Segment::decode(in);
+    const Extent extent = segment.extent();
+    if (!in.ok() || extent.offset > data_bytes || extent.bytes > data_bytes - extent.offset) return std::nullopt;
+    if (!segments.empty() && segments.back().last() >= segment.first()) return std::nullopt;
+    segments.push_back(std::move(segment));
+  }
+  if (!in.finished() || segments.empty()) return std::nullopt;
+  return segments;
+}
+
+Table::Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::vector<Segment> segments)
+    : id_(id),
+      path_(std::move(path)),
+      file_(std::move(file)),
+      file_bytes_(file_->size()),
+      alignment_(file_->alignment()),
+      segments_(std::move(segments)) {
+  segments_.shrink_to_fit();
+  for (const Segment& segment : segments_) memory_bytes_ += segment.memory_bytes();
+}
+
+Result<std::shared_ptr<Table>> Table::open(io::Disk& disk, View directory, const TableId& id) {
+  const Bytes path = table_path(directory, id.number);
+  Result<std::unique_ptr<io::File>> file = disk.open(path, io::Access::kDirect);
+  if (absl::IsNotFound(file.status())) return absl::DataLossError(fmt::format("{} is missing", path));
+  RETURN_IF_ERROR(file.status());
+  const uint64_t size = (*file)->size();
+  if (id.index.offset > size || id.index.bytes > size - id.index.offset) {
+    return absl::DataLossError(fmt::format("{} is damaged: it has been cut short", path));
+  }
+
+  auto table = std::make_shared<Table>(id, path, std::move(*file), std::vector<Segment>());
+  Window window(0);
+  const Result<View> index = window.read(*table, id.index);
+  RETURN_IF_ERROR(index.status());
+  auto segments = hash64(*index) == id.index_checksum ? decode_index(*index, id.index.offset) : std::nullopt;
+  if (!segments) return table->damage(id.index.offset);
+  return std::make_shared<Table>(id, path, std::move(table->file_), std::move(*segments));
+}
+
+Status Table::damage(uint64_t offset, const Status& disk_error) const {
+  const View cause = disk_error.ok() ? "its checksum does not match" : message_of(disk_error);
+  return absl::DataLossError(fmt::format("{} is damaged at byte {}: {}", path_, offset, cause));
+}
+
+Result<View> Window::read(const Table& table, Extent extent) {
+  if (extent.bytes == 0) return View();
+  const bool same_table = table_number_ == table.id().number;
+  if (!same_table || extent.offset < held_.offset || extent.end() > held_.end()) {
+    const uint64_t file_end = table.id().index.end();
+    if (extent.offset > file_end || extent.bytes > file_end - extent.offset) return table.damage(extent.offset);
+    const bool skipped = same_table && extent.offset > held_.end() + kAheadBytesMin;
+    const size_t grown_bytes = std::max(skipped ? 0 : 4 * ahead_bytes_, kAheadBytesMin);
+    ahead_bytes_ = std::min(expected_bytes_ > 0 ? std::exchange(expected_bytes_, 0) : grown_bytes, ahead_bytes_max_);
+
+    const uint64_t wanted = std::min(std::max(extent.bytes, ahead_bytes_), file_end - extent.offset);
+    const Extent whole = table.aligned({extent.offset, wanted});
+    const size_t usual_bytes = ahead_bytes_ + (2 * io::kBlockBytes);
+    const size_t buffer_bytes = std::max(whole.bytes, usual_bytes);
+    if (buffer_.size() < buffer_bytes || buffer_.size() > buffer_bytes + ahead_bytes_max_) {
+      buffer_ = {};
+      buffer_ = AlignedBuffer(buffer_bytes);
+    }
+
+    table_number_.reset();
+    const Result<size_t> size = table.file().read(whole.offset, buffer_.first(whole.bytes));
+    if (!size.ok() || whole.offset + *size < extent.end()) return table.damage(extent.offset, size.status());
+    table_number_ = table.id().number;
+    held_ = {whole.offset, *size};
+    bytes_read_ += *size;
+  }
+  return View(buffer_.data() + (extent.offset - held_.offset), extent.bytes);
+}
+
+}  // namespace lockstep::store

@@ -1,0 +1,72 @@
+// A file of blocks in key order, followed by their index. It never changes while in use, so any thread may use it.
+#pragma once
+
+#include "node/storage/store/aligned_buffer.h"
+#include "node/storage/store/segment.h"
+
+namespace lockstep::store {
+
+// What the manifest knows of a table.
+struct TableId {
+  uint64_t number = 0;
+  Extent index;
+  uint64_t index_checksum = 0;
+};
+
+Bytes table_path(View directory, uint64_t number);
+std::optional<uint64_t> table_number(View file_name);
+
+Bytes encode_index(const std::vector<Segment>& segments);
+// None unless the segments are in order and lie within `data_bytes`.
+std::optional<std::vector<Segment>> decode_index(View index, uint64_t data_bytes);
+
+class Table {
+ public:
+  Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::vector<Segment> segments);
+  static Result<std::shared_ptr<Table>> open(io::Disk& disk, View directory, const TableId& id);
+
+  const TableId& id() const { return id_; }
+  const Bytes& path() const { return path_; }
+  io::File& file() const { return *file_; }
+  const std::vector<Segment>& segments() const { return segments_; }
+  uint64_t data_bytes() const { return id_.index.offset; }
+  uint64_t file_bytes() const { return file_bytes_; }  // a file that was used before may go on past the index
+  size_t memory_bytes() const { return memory_bytes_; }
+
+  Extent aligned(Extent extent) const {
+    const uint64_t offset = align_down(extent.offset, alignment_);
+    return {offset, align_up(extent.end(), alignment_) - offset};
+  }
+  Status damage(uint64_t offset, const Status& disk_error = {}) const;  // DataLoss
+  void close() { file_.reset(); }
+
+ private:
+  TableId id_;
+  Bytes path_;
+  std::unique_ptr<io::File> file_;
+  uint64_t file_bytes_;
+  size_t alignment_;
+  std::vector<Segment> segments_;
+  size_t memory_bytes_ = sizeof(Table);
+};
+
+// Blocking reads of tables through one buffer. It reads further ahead the longer that the reads stay in sequence.
+class Window {
+ public:
+  explicit Window(size_t ahead_bytes_max) : ahead_bytes_max_(ahead_bytes_max) {}
+
+  void expect(size_t bytes) { expected_bytes_ = bytes; }  // sizes the next read from the disk
+  Result<View> read(const Table& table, Extent extent);   // the view lasts until the next call
+  uint64_t bytes_read() const { return bytes_read_; }
+
+ private:
+  size_t ahead_bytes_max_;
+  size_t ahead_bytes_ = 0;
+  size_t expected_bytes_ = 0;
+  AlignedBuffer buffer_;
+  std::optional<uint64_t> table_number_;
+  Extent held_;
+  uint64_t bytes_read_ = 0;
+};
+
+}  // namespace lockstep::store

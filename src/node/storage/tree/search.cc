@@ -1,0 +1,296 @@
+// Finding places and walking ranges.
+#include "node/storage/tree/page.h"
+#include "node/storage/tree/pending.h"
+#include "node/storage/tree/tree.h"
+
+namespace lockstep::tree {
+namespace {
+
+constexpr uint64_t kItemsPassedPerUnit = 4;
+constexpr uint64_t kReadAhead = 8;
+constexpr uint32_t kStreamedPerLook = 16;
+
+// The first 8 bytes as a number, filled up with zeros. Where two such numbers differ, the strings differ likewise.
+uint64_t head_of(View key) {
+  uint64_t head = 0;
+  for (size_t index = 0; index < sizeof head; ++index) {
+    head = head << 8 | (index < key.size() ? static_cast<uint8_t>(key[index]) : 0);
+  }
+  return head;
+}
+
+// The same with one load, which may reach back into the rest of the page.
+uint64_t head_of_separator(View separator) {
+  const size_t lacking = sizeof(uint64_t) - std::min(separator.size(), sizeof(uint64_t));
+  return __builtin_bswap64(load<uint64_t>(separator.data() - lacking)) << (8 * lacking);
+}
+
+class Walk {
+ public:
+  Walk(const Home& home, Direction direction, bool may_stop, Visitor<bool(View)> visit)
+      : home_(home), forward_(direction == Direction::kForward), may_stop_(may_stop), visit_(visit) {}
+
+  void run(Range range) {
+    const View root = home_.root();
+    const uint64_t size = items_below(root);
+    if (range.first < size && range.count > 0)
+      page(root, range.first, range.first + std::min(range.count, size - range.first));
+  }
+
+ private:
+  // The items from `first` up to `end` below this page. Each returns whether to go on.
+  bool page(View page, uint64_t first, uint64_t end) {
+    if (!is_leaf(page)) return inner(Inner(page), first, end);
+    ++leaves_seen_;
+    home_.txn().charge_pass(page.size());
+    home_.txn().charge((end - first) / kItemsPassedPerUnit);
+    LeafReader reader(page);
+    reader.skip(first);
+    if (!forward_ && end - first > 1) return backward(reader, end - first);
+    for (; first < end; ++first) {
+      if (!visit_(reader.next())) return false;
+    }
+    return true;
+  }
+
+  bool backward(LeafReader& reader, size_t count) {
+    Scratch items;
+    absl::InlinedVector<uint32_t, 64> starts;
+    for (; count > 0; --count) {
+      starts.push_back(items.view().size());
+      items.raw(reader.next());
+    }
+    for (View rest = items.view(); !starts.empty(); starts.pop_back()) {
+      if (!visit_(rest.substr(starts.back()))) return false;
+      rest = rest.substr(0, starts.back());
+    }
+    return true;
+  }
+
+  bool inner(Inner inner, uint64_t first, uint64_t end) {
+    uint64_t start = 0;
+    if (forward_) {
+      for (uint32_t index = inner.child_holding(first, start); start < end; start += inner.count(index++)) {
+        if (!child(inner, index, start, first, end)) return false;
+      }
+      return true;
+    }
+    for (uint32_t index = inner.child_holding(end - 1, start);; start -= inner.count(--index)) {
+      if (!child(inner, index, start, first, end)) return false;
+      if (start <= first) return true;
+    }
+  }
+
+  bool child(Inner inner, uint32_t index, uint64_t start, uint64_t first, uint64_t end) {
+    if (inner.count(index) == 0) return true;
+    if (home_.txn().streams() && (forward_ ? index : inner.size() - 1 - index) % kStreamedPerLook == 0)
+      read_onward(inner, index);
+    cache::Record record = open_child(home_, inner, index);
+    // Reading ahead by a multiple of what was seen keeps both the rounds and the waste of a search small.
+    if (!record.exists()) return !may_stop_ || (leaves_seen_ > 1 && ++pages_missed_ < kReadAhead * leaves_seen_);
+    first = std::max(first, start) - start;
+    end = std::min<uint64_t>(end - start, inner.count(index));
+    View below = record.value();
+    Bytes merged;
+    if (const View pending = inner.pending(index); !pending.empty()) {
+      below = merged = with_pending(below, pending);
+      home_.txn().charge(merged.size() / kBytesMergedPerUnit);
+      end = std::min(end, items_below(merged));  // it is less only in a cold transaction
+    }
+    const bool goes_on = first >= end || page(below, first, end);
+    record.let_go();
+    return goes_on;
+  }
+
+  // A read that streams waits at each cold page.
+  void read_onward(Inner inner, uint32_t index) {
+    for (uint32_t step = 1; step <= 2 * kStreamedPerLook; ++step) {
+      const uint32_t child = forward_ ? index + step : index - step;
+      // A leaf with one item may be huge.
+      if (child < inner.size() && inner.count(child) > 1) home_.txn().read_ahead(home_.space(), inner.name(child));
+    }
+  }
+
+  const Home& home_;
+  bool forward_;
+  bool may_stop_;
+  Visitor<bool(View)> visit_;
+  uint64_t leaves_seen_ = 0;
+  uint64_t pages_missed_ = 0;
+};
+
+}  // namespace
+
+// Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
+// pages further up are few, and so are near the processor already.
+cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
+  if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
+  // Of a page with notes, only one will be read.
+  if (parent.height() == 2 && parent.has_notes())
+    return home.txn().find(home.space(), parent.name(child), kUsualHeadBytes);
+  const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualLeafBytes);
+  const View page = record.value().substr(0, kInnerBytes);
+  fetch_lines(page.substr(std::min(page.size(), kUsualLeafBytes - kLineBytes)));
+  return record;
+}
+
+bool Spot::has_pending() const {
+  return std::any_of(path_.begin(), path_.end(), [](const Step& step) {
+    return !is_leaf(step.page) && !Inner(step.page).pending(step.index).empty();
+  });
+}
+
+uint64_t Spot::rank() const {
+  uint64_t rank = 0;
+  for (const Step& step : path_) {
+    if (is_leaf(step.page)) return rank + step.index;
+    const Inner inner(step.page);
+    rank += inner.items_before(step.index);
+    for (PendingReader changes(inner.pending(step.index)); changes.more() && changes.peek().item < key_;) {
+      changes.next().adds ? ++rank : --rank;
+    }
+  }
+  return rank;
+}
+
+uint64_t Tree::size_of(View root) { return items_below(root); }
+
+bool Tree::paged() const { return !is_leaf(home_.root()); }
+
+bool Tree::descend(Spot& spot, uint32_t child) const {
+  spot.path_.back().index = child;
+  const cache::Record record = open_child(home_, Inner(spot.path_.back().page), child);
+  if (record.exists()) spot.path_.push_back({record, record.value()});
+  return record.exists();
+}
+
+// Whether `key` is at most the last item below the named page.
+bool Tree::reaches(View name, View key) const {
+  View page = home_.txn().find(home_.space(), name).value();
+  while (!is_leaf(page)) page = home_.txn().find(home_.space(), Inner(page).name(entries(page) - 1)).value();
+  if (page.empty()) return false;
+  LeafReader reader(page);
+  reader.skip(entries(page) - 1);
+  return key <= reader.next();
+}
+
+uint32_t Tree::route(View page, View key) const {
+  const Inner inner(page);
+  const uint64_t head = head_of(key);
+  uint32_t low = 0;
+  for (uint32_t span = inner.size(); span > 1; span -= span / 2) {
+    const uint32_t middle = low + span / 2;
+    const View separator = inner.separator(middle);
+    const uint64_t separator_head = head_of_separator(separator);
+    bool before = head < separator_head;
+    if (head == separator_head) [[unlikely]] {
+      const bool undecided = separator.size() == kSeparatorBytesMax && key.starts_with(separator);
+      before = undecided ? reaches(inner.name(middle - 1), key) : key < separator;
+    }
+    low = __builtin_unpredictable(before) ? low : middle;
+  }
+  return low;
+}
+
+Spot Tree::seek(View key, View next_key) const {
+  Spot spot;
+  spot.key_ = key;
+  spot.path_.push_back({{}, home_.root()});
+  while (!is_leaf(spot.path_.back().page)) {
+    const View page = spot.path_.back().page;
+    // To route a long key may take lookups, which count as work.
+    const bool hinted = Inner(page).height() == 1 && !next_key.empty() && next_key.size() < kSeparatorBytesMax;
+    const cache::Table* table = hinted ? &home_.txn().table_of(home_.space()) : nullptr;
+    const uint64_t next_leaf = hinted ? hash64(Inner(page).name(route(page, next_key))) : 0;
+    if (hinted) table->fetch_cell(next_leaf);
+    if (!descend(spot, route(page, key))) return spot;
+    if (hinted) table->fetch_item(next_leaf, kUsualLeafBytes);
+  }
+  spot.reached_ = true;
+
+  const View leaf = spot.path_.back().page;
+  home_.txn().charge_pass(key.size() + std::min(leaf.size(), key.size()));
+  const LeafPlace place = search_leaf(leaf, key);
+  spot.path_.back().index = place.passed;
+  spot.rest_ = place.rest;
+  spot.offset_ = place.entry - leaf.data();
+  spot.shared_before_ = place.shared_before;
+  spot.shared_after_ = place.shared_after;
+  return spot;
+}
+
+Found Tree::get(View key) const { return get(key, nullptr); }
+
+Found Tree::get(View key, Trail* trail) const {
+  View page = home_.root();
+  for (size_t depth = 0; !is_leaf(page); ++depth) {
+    const Inner inner(page);
+    const uint32_t child = route(page, key);
+    if (inner.has_notes() && key.size() <= kShortKeyBytesMax) {
+      bool erased = false;
+      for (PendingReader changes(inner.pending(child)); changes.more();) {
+        const Change change = changes.next();
+        if (common_prefix(change.item, key) < key.size()) continue;
+        if (change.adds) return {true, change.item.substr(key.size())};
+        erased = true;
+      }
+      if (erased || !may_hold(inner.filter(child), key)) return {true};
+    }
+    if (trail != nullptr && depth < trail->size() && (*trail)[depth].name() == inner.name(child)) {
+      page = (*trail)[depth].value();
+      continue;
+    }
+    const cache::Record record = open_child(home_, inner, child);
+    if (!record.exists()) return {};
+    if (trail != nullptr) trail->resize(depth), trail->push_back(record);
+    page = record.value();
+  }
+  home_.txn().charge_pass(key.size() + std::min(page.size(), key.size()));
+  return {true, search_leaf(page, key).rest};
+}
+
+void Tree::get_each(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const {
+  const bool scattered = are_scattered(keys.size());
+  Trail trail;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (scattered && index % kPrefetchedMax == 0) {
+      prefetch(keys.subspan(index, std::min(kPrefetchedMax, keys.size() - index)), Purpose::kGet);
+    }
+    visit(index, get(keys[index], &trail).rest);
+  }
+}
+
+Spot Tree::at(uint64_t rank) const {
+  Spot spot;
+  spot.path_.push_back({{}, home_.root()});
+  while (!is_leaf(spot.path_.back().page)) {
+    uint64_t start = 0;
+    if (!descend(spot, Inner(spot.path_.back().page).child_holding(rank, start))) return spot;
+    rank -= start;
+  }
+  spot.reached_ = true;
+
+  const View leaf = spot.path_.back().page;
+  spot.path_.back().index = std::min<uint64_t>(rank, entries(leaf));
+  spot.offset_ = leaf.size();
+  if (rank < entries(leaf)) {
+    const char* start = skip_entries(leaf.data() + kHeaderBytes, rank);
+    spot.offset_ = start - leaf.data();
+    if (!shape_.ordered) spot.rest_ = Entry::at(start).suffix;
+  }
+  return spot;
+}
+
+void Tree::each(Range range, Direction direction, Visitor<void(View item)> visit) const {
+  const auto go_on = [&](View item) {
+    visit(item);
+    return true;
+  };
+  Walk(home_, direction, false, go_on).run(range);
+}
+
+void Tree::search(Range range, Direction direction, Visitor<bool(View item)> visit) const {
+  Walk(home_, direction, true, visit).run(range);
+}
+
+}  // namespace lockstep::tree

@@ -1,0 +1,69 @@
+#include "node/storage/tree/whole.h"
+
+#include "node/storage/tree/page.h"
+#include "node/storage/tree/pending.h"
+
+namespace lockstep::tree {
+namespace {
+
+constexpr size_t kPagesPerStep = 64;
+
+Bytes copy_page(const Home& from, View original, Home& to) {
+  Bytes page(original);
+  if (is_leaf(page)) return page;
+  const Inner inner(page);
+  for (uint32_t child = 0; child < inner.size(); ++child) {
+    const Bytes below = copy_page(from, from.txn().find(from.space(), inner.name(child)).value(), to);
+    const PageId id = to.new_id();
+    to.txn().fresh(to.space(), bytes_of(id)).assign(below);
+    std::memcpy(page.data() + inner.id_offset(child), &id, sizeof id);
+  }
+  return page;
+}
+
+}  // namespace
+
+void add_remains(View root, Bytes& remains) {
+  if (is_leaf(root)) return;
+  const Inner inner(root);
+  for (uint32_t child = 0; child < inner.size(); ++child) remains.append(inner.name(child));
+}
+
+void add_remains(PageId root_record, Bytes& remains) { remains.append(bytes_of(root_record)); }
+
+// Taking the newest ids first keeps `remains` to one step's children for each level of the tree.
+void reclaim(cache::Txn& txn, store::Space space, Bytes& remains) {
+  Bytes below;
+  size_t freed_bytes = 0;
+  for (size_t pages = 0; pages < kPagesPerStep && freed_bytes < kMiB && !remains.empty(); ++pages) {
+    const size_t rest = remains.size() - sizeof(PageId);
+    cache::Record record = txn.find(space, View(remains).substr(rest));
+    remains.resize(rest);
+    freed_bytes += record.value().size();
+    add_remains(record.value(), below);
+    record.erase();
+  }
+  remains += below;
+}
+
+void copy(const Home& from, Home& to) { to.splice_root(0, 0, copy_page(from, from.root(), to)); }
+
+Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visitor<void(View item)> visit) {
+  if (is_leaf(root)) {
+    LeafReader reader(root);
+    for (uint32_t count = entries(root); count > 0; --count) visit(reader.next());
+    return {};
+  }
+  const Inner inner(root);
+  for (uint32_t child = 0; child < inner.size(); ++child) {
+    const Result<std::optional<Bytes>> page = snapshot.get(store::Key::of(space, inner.name(child)));
+    RETURN_IF_ERROR(page.status());
+    const std::optional<Bytes>& bytes = *page;
+    if (!bytes) return absl::DataLossError("a page of a large collection is missing from the store");
+    const View pending = inner.pending(child);
+    RETURN_IF_ERROR(walk(snapshot, space, pending.empty() ? View(*bytes) : with_pending(*bytes, pending), visit));
+  }
+  return {};
+}
+
+}  // namespace lockstep::tree

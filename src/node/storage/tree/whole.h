@@ -1,0 +1,21 @@
+// Jobs on all the pages of a tree, given its root's bytes.
+#pragma once
+
+#include "common/base/status.h"
+#include "node/storage/tree/home.h"
+
+namespace lockstep::tree {
+
+// What is left of dead trees is a string of page ids, which the owner stores between steps.
+void add_remains(View root, Bytes& remains);
+void add_remains(PageId root_record, Bytes& remains);  // for a root in a record of its own, named like a page
+// Frees some dozens of pages, whose reads go side by side. The job is done when `remains` is empty.
+void reclaim(cache::Txn& txn, store::Space space, Bytes& remains);
+
+// Fills the empty tree at `to` with the items of the tree at `from`.
+void copy(const Home& from, Home& to);
+
+// Every item in order. Blocks.
+Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visitor<void(View item)> visit);
+
+}  // namespace lockstep::tree

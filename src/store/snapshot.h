@@ -1,9 +1,0 @@
-#pragma once
-
-#include "store/run.h"
-
-namespace lockstep::store {
-
-std::shared_ptr<const Snapshot> make_snapshot(Runs runs, SharedBytes checkpoint);
-
-}  // namespace lockstep::store

@@ -1,9 +1,0 @@
-#include "testing/quiet.h"
-
-#include "base/logging.h"
-
-namespace lockstep::testing {
-
-void quiet_logs() { set_least_severity(Severity::kError); }
-
-}  // namespace lockstep::testing

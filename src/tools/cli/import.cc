@@ -1,0 +1,93 @@
+// lockstep import
+#include "tools/transfer/import.h"
+
+#include <filesystem>
+
+#include "common/tls/tls.h"
+#include "tools/cli/password.h"
+#include "tools/cli/verb.h"
+
+namespace lockstep::cli {
+namespace {
+
+// How to get into one of the two servers.
+struct Access {
+  Bytes user = "default";
+  Bytes password_file;
+  Bytes authority_file;
+  Bytes certificate_file;
+  Bytes key_file;
+
+  void declare(Flags& flags, View prefix, View server) {
+    flags.text(fmt::format("--{}user", prefix), user, fmt::format("Who to log in to {} as.", server));
+    flags.path(fmt::format("--{}password-file", prefix), password_file,
+               fmt::format("Holds the password for {}; a file like a node's will do.", server));
+    flags.path(fmt::format("--{}tls-ca-file", prefix), authority_file,
+               fmt::format("Speak TLS to {}, whose certificate an authority in this PEM file has signed.", server));
+  }
+
+  Result<transfer::Login> open(io::Env& env) const {
+    transfer::Login login{.user = user};
+    RETURN_IF_ERROR(assign(login.password, read_password(password_file, user)));
+    if (authority_file.empty()) return login;
+    Result<std::unique_ptr<io::Network>> network =
+        tls::make_dialing_network(env, authority_file, certificate_file, key_file);
+    RETURN_IF_ERROR(network.status());
+    login.tls = *std::move(network);
+    return login;
+  }
+};
+
+class Import final : public Verb {
+ public:
+  void declare(Flags& flags) override {
+    options_.destination.nodes = {"127.0.0.1:6379"};
+    flags.path("--from", options_.source, "An RDB file, or the HOST:PORT of a Redis or Valkey.")
+        .shown_as("SOURCE")
+        .required();
+    flags.addresses("--to", options_.destination.nodes,
+                    "Client addresses of the cluster; the others stand in for the first.");
+    flags.toggle("--follow", options_.follow, "Then repeat the server's writes, until Ctrl-C.");
+    flags.toggle("--check", options_.check_only, "Only read the source, and name what a cluster cannot take.");
+    flags.toggle("--flush", options_.flush, "First delete all the cluster's keys and functions.");
+    flags.toggle("--replace", options_.replace,
+                 "Overwrite the keys that the cluster has already, and keep its others.");
+    flags.toggle("--skip-unsupported", options_.skip_unsupported, "Leave out what a cluster cannot take.");
+    to_.declare(flags, "", "the cluster");
+    from_.declare(flags, "from-", "the source");
+    flags.path("--from-tls-cert-file", from_.certificate_file, "The certificate to show the source (PEM).");
+    flags.path("--from-tls-key-file", from_.key_file, "That certificate's private key (PEM).");
+    flags.path("--scratch-dir", options_.scratch_directory, "Holds a server's snapshot meanwhile; $TMPDIR by default.")
+        .shown_as("DIR");
+  }
+
+  Result<int> run() override {
+    if (from_.certificate_file.empty() != from_.key_file.empty() ||
+        (!from_.key_file.empty() && from_.authority_file.empty())) {
+      return failure("--from-tls-cert-file and --from-tls-key-file go together, and with --from-tls-ca-file");
+    }
+    const std::unique_ptr<io::System> system = io::make_system();
+    transfer::ImportOptions options = options_;
+    RETURN_IF_ERROR(assign(options.destination.login, to_.open(system->env())));
+    RETURN_IF_ERROR(assign(options.source_login, from_.open(system->env())));
+    std::error_code missing;
+    if (options.scratch_directory.empty()) options.scratch_directory = std::filesystem::temp_directory_path(missing);
+    if (missing) return failure("$TMPDIR is not a directory: give --scratch-dir");
+    RETURN_IF_ERROR(transfer::Errand::run(*system, [&](transfer::Errand& errand) { run_import(errand, options); }));
+    return 0;
+  }
+
+ private:
+  transfer::ImportOptions options_;
+  Access to_;
+  Access from_;
+};
+
+const Registration<Import> kImport(
+    {.name = "import",
+     .summary = "Copy an RDB file, or a live Redis or Valkey, into a running cluster.",
+     .example = "lockstep import --from dump.rdb --to 127.0.0.1:6379\n"
+                "lockstep import --from redis.internal:6379 --to 127.0.0.1:6379 --follow"});
+
+}  // namespace
+}  // namespace lockstep::cli

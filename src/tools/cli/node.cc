@@ -1,0 +1,120 @@
+// `lockstep node`: one data node.
+#include "node/member/node.h"
+
+#include <fmt/ranges.h>
+
+#include "common/base/logging.h"
+#include "common/io/memory.h"
+#include "node/monitor/pages.h"
+#include "node/server/server.h"
+#include "tools/cli/directory.h"
+#include "tools/cli/process.h"
+#include "tools/cli/skipping.h"
+#include "tools/cli/verb.h"
+
+namespace lockstep::cli {
+namespace {
+
+// Started again, a removed node would join again, and a replaced one would replace its successor.
+constexpr int kTurnedAway = 3;
+constexpr size_t kConnectionsMax = 131072;  // some commands walk them all
+
+class Node final : public Verb {
+ public:
+  void declare(Flags& flags) override {
+    options_.self.disk_bytes = 10 * kGiB;
+    flags.path("--dir", options_.directory, "Where this node keeps its copy of the data.").required();
+    flags.address("--listen", serving_.listen, "For clients.").required();
+    flags.address("--peer-listen", peer_listen_, "For other members. It is also this node's identity.").required();
+    flags.address("--strict-listen", serving_.strict_listen, "For clients whose every read is strict.");
+    flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", 32 * kMiB);
+    flags.size("--cache", options_.cache_bytes_max, "Keeps the cache below this, to try cold reads on little data.",
+               kMiB);
+    flags.size("--disk", options_.self.disk_bytes, "Bounds all that it keeps in its directory.", 16 * kMiB);
+    flags.text("--zone", options_.self.zone, "Nodes of one zone pass the log on among themselves.");
+    flags.integer("--read-delay-ms", read_delay_ms_, "Adds this wait to every cold read, to try a slow disk.", 0,
+                  10000);
+    declare_skip(flags, options_.skipped, "Operations that crash every node. Give every node the same list.");
+    process_.declare(flags, Process::Role::kNode);
+  }
+
+  Result<int> run() override {
+    RETURN_IF_ERROR(process_.open());
+    RETURN_IF_ERROR(complete_options());
+    RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kNode));
+    log_info("data node {} starts, release {}, for clients at {}; it serves once the log at {} has a leader",
+             options_.self.peer_address, LOCKSTEP_VERSION, options_.self.client_address,
+             fmt::join(options_.replicas, ","));
+    explain_crashes();
+    io::Env& env = process_.env();
+    Status fatal;
+    node::Node node(env, process_.endpoint(), options_, [&](const Status& cause) {
+      fatal = cause;
+      env.loop.stop(1);
+    });
+    serving_.on_memory = [&](size_t unseen_bytes) { node.make_room_for_clients(unseen_bytes); };
+    server::Server server(env, node, serving_);
+    // Every port first: a process that cannot have them must not replace the member that does.
+    RETURN_IF_ERROR(process_.endpoint().listen(peer_listen_));
+    RETURN_IF_ERROR(server.start());
+    const auto http = process_.serve_http(monitor::node_pages(node, server, process_.stopping()));
+    RETURN_IF_ERROR(http.status());
+    RETURN_IF_ERROR(node.start());
+    const int status = process_.run([&] { server.drain([&] { node.stop([&] { env.loop.stop(0); }); }); });
+    node.detach();
+    if (!absl::IsCancelled(fatal)) return fatal.ok() ? Result<int>(status) : fatal;
+    fmt::print(stderr, "lockstep node: {}\n", message_of(fatal));
+    return kTurnedAway;
+  }
+
+ private:
+  Status complete_options() {
+    const Result<Bytes> peer = process_.member_address(peer_listen_);
+    const Result<Bytes> client = process_.client_address(serving_.listen);
+    RETURN_IF_ERROR(peer.status());
+    RETURN_IF_ERROR(client.status());
+    const Result<Bytes> strict =
+        serving_.strict_listen.empty() ? Bytes() : process_.client_address(serving_.strict_listen);
+    RETURN_IF_ERROR(strict.status());
+    serving_.strict_address = *strict;
+    options_.self.peer_address = *peer;
+    options_.self.client_address = *client;
+    options_.replicas = process_.replicas();
+    options_.read_delay = std::chrono::milliseconds(read_delay_ms_);
+    options_.memory_in_use = io::resident_bytes;
+    options_.allocated_much = io::allocated_much;
+    serving_.cpu_time = io::cpu_time;
+    serving_.password_file = process_.password_file();
+    serving_.memory_bytes = options_.memory_bytes;
+    fit_clients_to_memory();
+    serving_.connections_max =
+        std::clamp<size_t>(options_.memory_bytes / (256 * kKiB), serving_.connections_max, kConnectionsMax);
+    serving_.log_replicas = options_.replicas.size();
+    return {};
+  }
+
+  // A request is in memory several times over on its way through the log, so a small node takes only smaller ones.
+  void fit_clients_to_memory() {
+    constexpr size_t kProgramBytes = 16 * kMiB;
+    constexpr size_t kMemoryBytesPerRequestByte = 9;
+    constexpr size_t kRequestBytesPerArgument = 24;
+    resp::RequestLimits& limits = serving_.request_limits;
+    limits.bytes = std::min<size_t>(limits.bytes, (options_.memory_bytes - kProgramBytes) / kMemoryBytesPerRequestByte);
+    limits.arguments = std::min<size_t>(limits.arguments, limits.bytes / kRequestBytesPerArgument);
+    serving_.buffer_bytes = std::max<size_t>(2 * limits.bytes, options_.memory_bytes / 16);
+  }
+
+  Process process_;
+  node::Options options_;
+  server::Options serving_;
+  Bytes peer_listen_;
+  int read_delay_ms_ = 0;
+};
+
+const Registration<Node> kNode({.name = "node",
+                                .summary = "Run one data node.",
+                                .example = "lockstep node --dir data/node0 --listen 127.0.0.1:6379 --peer-listen "
+                                           "127.0.0.1:7100 --log 127.0.0.1:7000,127.0.0.1:7001,127.0.0.1:7002"});
+
+}  // namespace
+}  // namespace lockstep::cli

@@ -1,0 +1,90 @@
+// lockstep restore
+#include "tools/transfer/restore.h"
+
+#include <absl/time/time.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "common/base/logging.h"
+#include "tools/cli/skipping.h"
+#include "tools/cli/verb.h"
+#include "tools/transfer/examine.h"
+
+namespace lockstep::cli {
+namespace {
+
+Result<UnixMs> parse_time(View text) {
+  absl::Time time;
+  if (absl::ParseTime(absl::RFC3339_full, to_absl(text), &time, nullptr)) return absl::ToUnixMillis(time);
+  return failure("{} is not a time with its zone, like 2031-05-17T09:30:00Z", quoted(text));
+}
+
+Result<machine::Spot> parse_before(View text) {
+  return parse_spot(fmt::format("{}{}", text, text.find('.') == View::npos ? ".0" : ""));
+}
+
+template <typename T>
+Flags::Parse into(std::optional<T>& variable, Result<T> (*parse)(View)) {
+  return [&variable, parse](View text) { return assign(variable.emplace(), parse(text)); };
+}
+
+// Under sudo, the files must end up with the user whose directory they are in, or the node could not open them.
+Status hand_to_owner(const Bytes& directory) {
+  struct stat owner{};
+  if (geteuid() != 0 || stat(directory.c_str(), &owner) != 0) return {};
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    if (lchown(entry.path().c_str(), owner.st_uid, owner.st_gid) == 0) continue;
+    return failure("cannot give {} to the owner of {}", entry.path().native(), directory);
+  }
+  return {};
+}
+
+class Restore final : public Verb {
+ public:
+  void declare(Flags& flags) override {
+    flags.path("--from", options_.backup, "The backup.").shown_as("DIR").required();
+    flags.path("--dir", options_.directory,
+               "An empty directory for a data node. Without it, the backup is only described.");
+    flags.text("--find", command_, "List each time that this command was sent, for --before.").shown_as("COMMAND");
+    position_given_ = flags.integer("--position", position_, "Stop after this position, not at the backup's end.");
+    flags.custom("--time", "TIME", "", "Stop after this time.", into(options_.time, parse_time));
+    flags.custom("--before", "POSITION.INDEX", "", "Stop just before this command.",
+                 into(options_.before, parse_before));
+    declare_skip(flags, options_.skipped, "Operations to leave out, such as those that the nodes were told to skip.");
+    flags.path("--rdb", options_.rdb_path, "Also write the result as an RDB file.");
+    flags.size("--memory", options_.memory_bytes, "About how much to use.", 32 * kMiB);
+  }
+
+  Result<int> run() override {
+    if (position_given_.given()) options_.position = position_;
+    const bool restoring = !options_.directory.empty();
+    if (restoring && !command_.empty()) return failure("--find only searches, so leave out --dir");
+    if (!restoring && (options_.position || options_.time || options_.before || !options_.skipped.empty() ||
+                       !options_.rdb_path.empty())) {
+      return failure("--dir is needed, to restore into");
+    }
+    explain_crashes();
+    RETURN_IF_ERROR(transfer::Errand::run(*io::make_system(), [&](transfer::Errand& errand) {
+      restoring ? run_restore(errand, options_) : search_backup(errand, options_.backup, command_);
+    }));
+    if (restoring) RETURN_IF_ERROR(hand_to_owner(options_.directory));
+    return 0;
+  }
+
+ private:
+  transfer::RestoreOptions options_;
+  Bytes command_;
+  Position position_ = 0;
+  Flag position_given_;
+};
+
+const Registration<Restore> kRestore(
+    {.name = "restore",
+     .summary = "Make a data node's directory from a backup, as of any moment in it, to start a new cluster on.",
+     .example = "lockstep restore --from backups/monday --find flushall\n"
+                "lockstep restore --from backups/monday --before 81234.2 --dir data/node0"});
+
+}  // namespace
+}  // namespace lockstep::cli

@@ -1,0 +1,131 @@
+#include "tools/transfer/archive.h"
+
+#include "common/base/logging.h"
+#include "common/io/files.h"
+#include "node/storage/catchup/entries.h"
+#include "node/storage/store/inspect.h"
+
+namespace lockstep::transfer {
+namespace {
+
+constexpr size_t kBlockBytes = kMiB;
+constexpr uint64_t kFileBytes = kGiB;
+
+struct BlockHeader {
+  uint64_t bytes;
+  uint64_t hash;
+};
+
+}  // namespace
+
+void each_operation(const feed::Entry& entry, feed::Roster& roster, Visitor<void(machine::Spot, View bytes)> visit) {
+  roster.observe(entry);
+  uint32_t index = 0;
+  for (const feed::Proposal& proposal : entry.proposals) {
+    if (!roster.accept(proposal)) continue;
+    for (Decoder in(proposal.payload); !in.empty();) visit({entry.position, index++}, in.string());
+  }
+}
+
+Archive::Archive(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std::move(directory)) {
+  const Result<Bytes> bytes = io::read_sealed(disk, directory_, Contents::kFileName);
+  if (absl::IsNotFound(bytes.status())) return;
+  const std::optional<Contents> contents = deserialize<Contents>(must(bytes));
+  if (!contents || contents->format != Contents::kFormat) {
+    fail("{} was written by a newer release than this program: upgrade it", directory_);
+  }
+  contents_ = *contents;
+}
+
+Archive Archive::open_whole(io::Disk& disk, const Bytes& directory) {
+  Archive archive(disk, directory);
+  if (!archive.exists()) fail("{} is not a backup", directory);
+  if (!archive.whole()) fail("the backup in {} was interrupted before it had its snapshot", directory);
+  return archive;
+}
+
+void Archive::check_snapshot(View directory) const {
+  const store::Inspection found = must(store::inspect(disk_, directory));
+  Status damage = found.checkpoint == contents_.checkpoint ? Status() : failure("it is not the one that was made");
+  for (const auto& run : found.runs) {
+    for (const store::Inspection::TableFacts& table : run) damage.Update(table.damage);
+  }
+  if (!damage.ok()) fail("the snapshot in {} is damaged: {}", snapshot_directory(), message_of(damage));
+}
+
+bool Archive::whole() const { return !contents_.checkpoint.empty(); }
+
+Archive::End Archive::end() const {
+  const machine::Checkpoint first = snapshot();
+  return contents_.last > first.position ? End{contents_.last, contents_.last_time} : End{first.position, first.time};
+}
+
+Bytes Archive::describe() const {
+  const machine::Checkpoint first = snapshot();
+  return fmt::format("positions {} ({}) to {} ({})", first.position, format_time(first.time), end().position,
+                     format_time(end().time));
+}
+
+Bytes Archive::path_of(const Contents::LogFile& file) const {
+  return fmt::format("{}/{:020}.log", directory_, file.first);
+}
+
+void Archive::begin(ClusterId cluster, Position after) {
+  const Contents old = std::exchange(contents_, {.cluster = cluster, .last = after});
+  commit();
+  for (const Contents::LogFile& file : old.log) must(disk_.remove(path_of(file)));
+}
+
+void Archive::append(const feed::Entry& entry) {
+  if (block_.empty()) block_first_ = entry.position;
+  catchup::encode_entry(entry, block_);
+  contents_.last = entry.position;
+  contents_.last_time = entry.time;
+  if (block_.size() >= kBlockBytes) write_block();
+}
+
+void Archive::write_block() {
+  if (!file_ || contents_.log.back().bytes >= kFileBytes) {
+    if (file_) must(file_->sync());
+    file_ = must(disk_.create(path_of(contents_.log.emplace_back(block_first_)), io::Access::kBuffered));
+    must(disk_.sync_directory(directory_));
+  }
+  block_.insert(0, bytes_of(BlockHeader{block_.size(), hash64(block_)}));
+  must(file_->write(contents_.log.back().bytes, block_));
+  contents_.log.back().bytes += block_.size();
+  block_.clear();
+}
+
+void Archive::commit() {
+  if (!block_.empty()) write_block();
+  if (file_) must(file_->sync());
+  must(io::write_sealed(disk_, directory_, Contents::kFileName, serialize(contents_)));
+}
+
+void Archive::replay(Visitor<bool(feed::Entry entry)> visit) const {
+  Position next = snapshot().position + 1;
+  for (const Contents::LogFile& listed : contents_.log) {
+    const std::unique_ptr<io::File> file = must(disk_.open(path_of(listed), io::Access::kBuffered));
+    for (uint64_t offset = 0; offset < listed.bytes;) {
+      const auto expect = [&](bool condition) {
+        if (condition) return;
+        fail("{} is damaged at byte {}; nothing past position {} can be restored", path_of(listed), offset, next - 1);
+      };
+      std::array<char, sizeof(BlockHeader)> start{};
+      expect(must(file->read(offset, start)) == start.size());
+      const auto header = load<BlockHeader>(start.data());
+      expect(header.bytes <= listed.bytes - offset);
+      const auto block = std::make_shared<Bytes>(header.bytes, '\0');
+      expect(must(file->read(offset + sizeof header, *block)) == header.bytes && hash64(*block) == header.hash);
+      for (feed::Entry& entry : catchup::decode_entries(block)) {
+        if (entry.position < next) continue;
+        expect(entry.position == next);
+        ++next;
+        if (!visit(std::move(entry))) return;
+      }
+      offset += sizeof header + header.bytes;
+    }
+  }
+}
+
+}  // namespace lockstep::transfer

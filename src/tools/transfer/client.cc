@@ -1,0 +1,83 @@
+#include "tools/transfer/client.h"
+
+#include "common/base/logging.h"
+
+namespace lockstep::transfer {
+
+Client::Client(Errand& errand, Bytes address, const Login& login, Duration silence_max)
+    : errand_(errand),
+      address_(std::move(address)),
+      silence_max_(silence_max),
+      logging_in_(!login.password.empty()),
+      socket_((login.tls ? *login.tls : errand.env().network).connect(address_)),
+      heard_(errand.now()) {
+  socket_->start(*this);
+  if (!logging_in_) return;
+  login.user == "default" ? send({"AUTH", login.password}) : send({"AUTH", login.user, login.password});
+}
+
+void Client::send(View encoded) {
+  if (!closed_.ok()) return;
+  socket_->output() += encoded;
+  socket_->flush();
+  if (!diverted_) heard_ = errand_.now();
+}
+
+void Client::send(std::initializer_list<View> args) {
+  Bytes encoded;
+  resp::encode_request(args, encoded);
+  send(encoded);
+}
+
+Result<Bytes> Client::receive() {
+  while (true) {
+    errand_.wait([&] { return !replies_.empty() || !status().ok(); });
+    if (replies_.empty()) return status();
+    Bytes reply = std::move(replies_.front());
+    replies_.pop_front();
+    const bool of_login = std::exchange(logging_in_, false);
+    if (reply.starts_with("-NOAUTH")) fail("{} wants a password, and none was given for it; see --help", address_);
+    if (!of_login) return reply;
+    if (reply.starts_with('-')) fail("{} refused the login: {}", address_, quoted(parse(reply).text));
+  }
+}
+
+Bytes Client::ask(std::initializer_list<View> args) {
+  send(args);
+  Bytes reply = must(receive());
+  if (reply.starts_with('-')) fail("{} refused {}: {}", address_, *args.begin(), quoted(parse(reply).text));
+  return reply;
+}
+
+Status Client::status() {
+  if (closed_.ok() && errand_.now() - heard_ > silence_max_) closed_ = failure("{} has stopped answering", address_);
+  return closed_;
+}
+
+void Client::on_data(View bytes) {
+  heard_ = errand_.now();
+  errand_.wake();
+  if (diverted_) return diverted_(bytes);
+  if (!closed_.ok() || parser_.feed(bytes, [&](View reply) { replies_.emplace_back(reply); })) return;
+  closed_ = failure("{} does not speak the Redis protocol", address_);
+}
+
+void Client::on_closed(const Status& cause) {
+  closed_.Update(failure("the connection to {} ended: {}", address_, cause.ok() ? "it hung up" : message_of(cause)));
+  errand_.wake();
+}
+
+resp::Value parse(View reply) {
+  resp::Value value;
+  resp::parse_value(reply, value);
+  return value;
+}
+
+View info_field(View info, View name) {
+  const size_t line = info.find(fmt::format("\n{}:", name));
+  if (line == View::npos) return {};
+  const View rest = info.substr(line + name.size() + 2);
+  return rest.substr(0, rest.find('\r'));
+}
+
+}  // namespace lockstep::transfer

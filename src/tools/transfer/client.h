@@ -1,0 +1,52 @@
+// A connection to a server of the Redis protocol.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "node/resp/reply_parser.h"
+#include "tools/transfer/errand.h"
+
+namespace lockstep::transfer {
+
+struct Login {
+  Bytes user = "default";
+  Bytes password;                    // none is sent if it is empty
+  std::shared_ptr<io::Network> tls;  // null for plain TCP
+};
+
+class Client final : private io::Socket::Handler {
+ public:
+  // By default it bears as much silence as a Redis replica does.
+  Client(Errand& errand, Bytes address, const Login& login, Duration silence_max = 60s);
+
+  void send(View encoded);
+  void send(std::initializer_list<View> args);
+  Result<Bytes> receive();  // the bytes of the next reply, or why none will come. A refused login throws
+  Bytes ask(std::initializer_list<View> args);  // throws unless the reply is a success
+
+  // Hands all further input to `take`, for a link that stops being replies.
+  void divert(Callback<void(View bytes)> take) { diverted_ = std::move(take); }
+  Status status();  // a failure once it is closed or has long been silent
+  const Bytes& address() const { return address_; }
+
+ private:
+  void on_data(View bytes) override;
+  void on_closed(const Status& cause) override;
+
+  Errand& errand_;
+  Bytes address_;
+  Duration silence_max_;
+  bool logging_in_;
+  std::unique_ptr<io::Socket> socket_;
+  resp::ReplyParser parser_;
+  std::deque<Bytes> replies_;  // no more than the caller has asked for
+  Callback<void(View)> diverted_;
+  Status closed_;
+  Instant heard_;
+};
+
+resp::Value parse(View reply);          // of a whole reply, into which it points
+View info_field(View info, View name);  // empty if there is none
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,45 @@
+#include "tools/transfer/examine.h"
+
+#include "common/base/logging.h"
+#include "tools/transfer/archive.h"
+
+namespace lockstep::transfer {
+
+void check_backup(Errand& errand, const Bytes& backup) {
+  const Archive archive = Archive::open_whole(errand.env().disk, backup);
+  fmt::print("backup of cluster {:016x}\n{}\n", archive.contents().cluster, archive.describe());
+  archive.check_snapshot(archive.snapshot_directory());
+  archive.replay([&](const feed::Entry& entry) {
+    errand.progress([&] { return "checking the log: at " + format_time(entry.time); });
+    return true;
+  });
+}
+
+void search_backup(Errand& errand, const Bytes& backup, View command) {
+  constexpr size_t kShownArguments = 4;
+  const Archive archive = Archive::open_whole(errand.env().disk, backup);
+  fmt::print("{} can restore {}\n", backup, archive.describe());
+  if (command.empty()) return;
+  const commands::Command* wanted = commands::find_command(command);
+  if (wanted == nullptr) fail("there is no command {}", quoted(command));
+  feed::Roster roster = archive.snapshot().roster;
+  machine::Operation operation;
+  archive.replay([&](const feed::Entry& entry) {
+    each_operation(entry, roster, [&](machine::Spot spot, View bytes) {
+      if (!operation.decode(bytes) || operation.kind != machine::Kind::kRequest) return;
+      for (const machine::Step& step : operation.request.steps) {
+        if (step.command != wanted) continue;
+        Bytes line = fmt::format("{}.{}  {}  db {}  {}", spot.position, spot.index, format_time(entry.time),
+                                 operation.request.database, wanted->name);
+        for (const View argument : step.args.first(std::min(step.args.size(), kShownArguments)).subspan(1)) {
+          line += " " + quoted(argument);
+        }
+        fmt::print("{}\n", line);
+      }
+    });
+    errand.progress([&] { return "searching: at " + format_time(entry.time); });
+    return true;
+  });
+}
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,14 @@
+// The data as an RDB file, which Redis 7.0 and later, and Valkey, load.
+#pragma once
+
+#include "tools/transfer/origin.h"
+
+namespace lockstep::transfer {
+
+// Needs room beside the file for a node's copy of the data.
+void run_export(const Origin& origin, View path);
+
+// The file appears whole or not at all.
+void write_rdb(Errand& errand, View store_directory, View path);
+
+}  // namespace lockstep::transfer

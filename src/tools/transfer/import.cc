@@ -1,0 +1,180 @@
+#include "tools/transfer/import.h"
+
+#include <absl/strings/str_join.h>
+
+#include "common/base/logging.h"
+#include "common/base/numbers.h"
+#include "common/base/size.h"
+#include "common/io/address.h"
+#include "node/rdb/reader.h"
+#include "tools/transfer/inspector.h"
+#include "tools/transfer/mirror.h"
+#include "tools/transfer/pieces.h"
+
+namespace lockstep::transfer {
+namespace {
+
+// Reads an RDB file from its start.
+class Pass {
+ public:
+  Pass(Errand& errand, io::File& file, View name)
+      : errand_(errand), file_(file), name_(name), size_(file.size()), in_(size_, [this] { return next_block(); }) {}
+
+  void run(rdb::FileSink& sink) {
+    try {
+      rdb::read_file(in_, sink);
+    } catch (const rdb::Malformed& error) {
+      fail("{} cannot be read: {} (at byte {} of {})", name_, error.cause, in_.offset(), size_);
+    }
+  }
+
+  void show(View doing, uint64_t keys) {
+    errand_.progress([&] {
+      return fmt::format("{}: {}% of {}, {} keys", doing, 100 * in_.offset() / size_, rough_size(size_), keys);
+    });
+  }
+
+ private:
+  View next_block() {
+    const size_t bytes = must(file_.read(offset_, block_));
+    offset_ += bytes;
+    return View(block_).substr(0, bytes);
+  }
+
+  Errand& errand_;
+  io::File& file_;
+  View name_;
+  uint64_t size_;
+  uint64_t offset_ = 0;
+  Bytes block_ = Bytes(kMiB, '\0');
+  rdb::Input in_;
+};
+
+class Loader final : public rdb::FileSink {
+ public:
+  Loader(Errand& errand, const ImportOptions& options, Pass& pass, const Inspector& inspector)
+      : options_(options), inspector_(inspector) {
+    while (lanes_.size() < kLanes)
+      lanes_.emplace_back(errand, options.destination, [this, &pass] { pass.show("loading", keys); });
+  }
+
+  void finish() {
+    for (Lane& lane : lanes_) lane.uploader.finish();
+  }
+
+  rdb::ValueSink& key(const rdb::Key& key) override {
+    if (inspector_.rejects(number_++)) return leave_out(key);
+    Pieces& pieces = lanes_[keys++ % kLanes].pieces;
+    pieces.key(key);
+    return pieces;
+  }
+  void unsupported(View /*what*/, bool /*of_key*/) override {}
+  void library(View source) override {
+    if (inspector_.rejects(number_++)) return;
+    ++libraries;
+    lanes_[0].uploader.add(0, {"FUNCTION", "LOAD", "REPLACE", source});
+    finish();  // a library that does not load is told before the keys go in
+  }
+
+  void property(View name, View value) override {
+    if (name == "repl-stream-db") handover.database = std::max(0, static_cast<int>(parse_integer(value).value_or(0)));
+  }
+
+  uint64_t keys = 0;
+  uint64_t libraries = 0;
+  Handover handover;
+
+ private:
+  // Keys do not depend on each other, so several transactions can wait for the log at once.
+  static constexpr size_t kLanes = 4;
+  struct Lane {
+    Lane(Errand& errand, const Destination& destination, Task after_each)
+        : uploader(errand, destination), pieces(uploader, std::move(after_each)) {}
+    Uploader uploader;
+    Pieces pieces;
+  };
+
+  // An older value of the key does not stay in its place.
+  rdb::ValueSink& leave_out(const rdb::Key& key) {
+    if (key.database >= keyspace::kDatabases) return discard_;
+    if (options_.follow) handover.left_out[key.database].emplace(key.name);
+    if (options_.replace && key.name.size() <= keyspace::kKeyBytesMax) {
+      lanes_[0].uploader.add(static_cast<int>(key.database), {"DEL", key.name});
+    }
+    return discard_;
+  }
+
+  const ImportOptions& options_;
+  const Inspector& inspector_;
+  std::deque<Lane> lanes_;
+  rdb::Discard discard_;
+  uint64_t number_ = 0;
+};
+
+void judge(const Inspector& inspector, const ImportOptions& options) {
+  if (inspector.problems() == 0) return;
+  Bytes list = "\n  " + absl::StrJoin(inspector.named(), "\n  ");
+  if (const uint64_t more = inspector.problems() - inspector.named().size())
+    list += fmt::format("\n  and {} more", more);
+  if (options.skip_unsupported) return log_warning("leaving out:{}", list);
+  fail("nothing was imported, because a cluster cannot take these; --skip-unsupported leaves them out:{}", list);
+}
+
+Handover copy(Errand& errand, io::File& file, View name, Uploader* uploader, const ImportOptions& options) {
+  Pass check(errand, file, name);
+  Inspector inspector([&] { check.show("checking", inspector.keys()); });
+  check.run(inspector);
+  judge(inspector, options);
+  if (uploader == nullptr) {
+    fmt::print("{} is sound, and has {} keys\n", name, inspector.keys());
+    return {};
+  }
+
+  const Instant start = errand.now();
+  if (options.flush) {
+    uploader->add(0, {"FLUSHALL"});
+    uploader->add(0, {"FUNCTION", "FLUSH"});
+    uploader->finish();
+  }
+  Pass load(errand, file, name);
+  Loader loader(errand, options, load, inspector);
+  load.run(loader);
+  loader.finish();
+  fmt::print("imported {} keys and {} libraries in {:.1f} s\n", loader.keys, loader.libraries,
+             std::chrono::duration<double>(errand.now() - start).count());
+  std::fflush(stdout);
+  return std::move(loader.handover);
+}
+
+}  // namespace
+
+void run_import(Errand& errand, const ImportOptions& options) {
+  if (options.flush && options.replace) fail("give --flush or --replace, not both");
+  if (options.check_only && options.follow) fail("give --check or --follow, not both");
+  Result<std::unique_ptr<io::File>> file = errand.env().disk.open(options.source, io::Access::kBuffered);
+  const bool live = absl::IsNotFound(file.status()) && io::Address::parse(options.source).ok();
+  if (!live) must(file.status());
+  if (!live && options.follow) fail("--follow needs a server's HOST:PORT in --from, and {} is a file", options.source);
+
+  std::optional<Uploader> uploader;
+  if (!options.check_only) uploader.emplace(errand, options.destination);
+  if (const uint64_t keys = !uploader || options.flush || options.replace ? 0 : uploader->count_keys()) {
+    fail(
+        "the cluster has {} keys already. --flush deletes them first, as when starting an interrupted import again; "
+        "--replace overwrites those that the source has too, and keeps the others",
+        keys);
+  }
+  if (!live) {
+    copy(errand, **file, options.source, uploader ? &*uploader : nullptr, options);
+    return;
+  }
+
+  ReplicaLink link(errand, options.source, options.source_login, options.scratch_directory);
+  if (!options.follow) link.hang_up();
+  Handover handover =
+      copy(errand, link.snapshot(), "the snapshot of " + options.source, uploader ? &*uploader : nullptr, options);
+  link.drop_snapshot();
+  if (options.follow) mirror(errand, link, *uploader, options, std::move(handover));
+}
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,72 @@
+#include "tools/transfer/inspector.h"
+
+#include "common/base/logging.h"
+#include "node/machine/request.h"
+#include "node/script/program.h"
+
+namespace lockstep::transfer {
+namespace {
+
+constexpr size_t kPairBytesMax = machine::kRequestBytesMax - kMiB;  // the rest is for its piece's other elements
+constexpr size_t kStreamNameBytesMax = 4 * kKiB;
+
+}  // namespace
+
+void Inspector::note(Bytes problem) {
+  if (++problems_ <= kNamedMax) named_.push_back(std::move(problem));
+}
+
+void Inspector::count_step() {
+  if (++steps_ % 256 == 0) tick_();
+}
+
+rdb::ValueSink& Inspector::key(const rdb::Key& key) {
+  count_step();
+  key_ = key;
+  ++keys_;
+  rejected_.push_back(false);
+  if (key.database >= keyspace::kDatabases) unsupported("the databases here are 0 to 15", true);
+  if (key.name.size() > keyspace::kKeyBytesMax) unsupported("a name of over 64 KB", true);
+  return *this;
+}
+
+void Inspector::unsupported(View what, bool of_key) {
+  if (!of_key) return note(Bytes(what));
+  if (rejected_.back()) return;
+  rejected_.back() = true;
+  note(fmt::format("the key {} in database {}: {}", quoted(key_.name), key_.database, what));
+}
+
+void Inspector::library(View source) {
+  rejected_.push_back(false);
+  try {
+    if (source.size() > cache::kValueBytesMax) refuse("over 10 MB of code");
+    script::Header::parse(script::Kind::kLibrary, source);
+  } catch (const CommandError& error) {
+    rejected_.back() = true;
+    note(fmt::format("the library {}: {}", quoted(source.substr(0, source.find('\n'))), quoted(error.text)));
+  }
+}
+
+void Inspector::element(View element, View detail) {
+  count_step();
+  if (std::max(element.size(), detail.size()) > cache::kValueBytesMax ||
+      element.size() + detail.size() > kPairBytesMax) {
+    unsupported("a string or element of over 10 MB", true);
+  }
+}
+
+void Inspector::entry(streams::Id /*id*/, std::span<const View> strings) {
+  count_step();
+  size_t bytes = 0;
+  for (const View string : strings) bytes += string.size() + sizeof(uint32_t);
+  if (bytes > cache::kValueBytesMax) unsupported("a stream entry of over 10 MB", true);
+}
+
+void Inspector::group(const rdb::Group& group) {
+  size_t longest = group.name.size();
+  for (const rdb::Consumer& consumer : group.consumers) longest = std::max(longest, consumer.name.size());
+  if (longest > kStreamNameBytesMax) unsupported("a group or consumer with a name of over 4 KB", true);
+}
+
+}  // namespace lockstep::transfer

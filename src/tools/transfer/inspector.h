@@ -1,0 +1,41 @@
+// Finds what in an RDB file a cluster cannot take.
+#pragma once
+
+#include "node/rdb/sink.h"
+
+namespace lockstep::transfer {
+
+class Inspector final : public rdb::FileSink, private rdb::Discard {
+ public:
+  static constexpr size_t kNamedMax = 20;
+
+  // `tick` is called every so many keys or elements.
+  explicit Inspector(Task tick) : tick_(std::move(tick)) {}
+
+  rdb::ValueSink& key(const rdb::Key& key) override;
+  void unsupported(View what, bool of_key) override;
+  void library(View source) override;
+
+  uint64_t keys() const { return keys_; }
+  uint64_t problems() const { return problems_; }
+  const std::vector<Bytes>& named() const { return named_; }  // the first few
+  // Keys and libraries are numbered together, from 0.
+  bool rejects(uint64_t number) const { return number < rejected_.size() && rejected_[number]; }
+
+ private:
+  void element(View element, View detail) override;
+  void entry(streams::Id id, std::span<const View> strings) override;
+  void group(const rdb::Group& group) override;
+  void note(Bytes problem);
+  void count_step();
+
+  Task tick_;
+  uint64_t steps_ = 0;
+  rdb::Key key_;
+  uint64_t keys_ = 0;
+  uint64_t problems_ = 0;
+  std::vector<Bytes> named_;
+  std::vector<bool> rejected_;
+};
+
+}  // namespace lockstep::transfer

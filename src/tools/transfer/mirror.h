@@ -1,0 +1,21 @@
+// Repeats a source's writes on the cluster, after its snapshot has been loaded.
+#pragma once
+
+#include <set>
+
+#include "node/data/keyspace/catalog.h"
+#include "tools/transfer/import.h"
+#include "tools/transfer/replica_link.h"
+
+namespace lockstep::transfer {
+
+// What the snapshot leaves for the writes after it.
+struct Handover {
+  int database = 0;  // in which they begin. A replica passes on its primary's stream, with no SELECT at its start
+  std::array<std::set<Bytes, std::less<>>, keyspace::kDatabases> left_out;  // keys that the cluster cannot take
+};
+
+// Until a signal, after which it goes on until the cluster has all that the source had by then.
+void mirror(Errand& errand, ReplicaLink& link, Uploader& uploader, const ImportOptions& options, Handover handover);
+
+}  // namespace lockstep::transfer

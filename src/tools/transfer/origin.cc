@@ -1,0 +1,71 @@
+#include "tools/transfer/origin.h"
+
+#include "common/base/logging.h"
+#include "common/base/size.h"
+#include "log/feed/backfill.h"
+#include "log/replica/admin.h"
+#include "node/storage/catchup/fetch.h"
+
+namespace lockstep::transfer {
+namespace {
+
+constexpr Duration kLeaderPatience = 5s;
+constexpr Duration kDonorPatience = 30s;
+
+}  // namespace
+
+store::Options store_in(View directory, uint64_t memory_bytes) {
+  return {.directory = Bytes(directory), .memory_bytes = memory_bytes, .disk_bytes = kMiB * kGiB};
+}
+
+Origin::Head Origin::head() const {
+  for (const Instant deadline = errand.now() + kLeaderPatience;; errand.sleep(100ms)) {
+    log::Admin admin(errand.env().loop, endpoint, replicas);
+    std::optional<log::Survey> survey;
+    admin.survey([&](log::Survey answers) {
+      survey = std::move(answers);
+      errand.wake();
+    });
+    errand.wait([&] { return survey.has_value(); });
+    // A new leader may not know yet how much is committed, but all of that is in its log.
+    if (const log::Standing* leader = log::leader_in(*survey)) return {leader->cluster, leader->last.position};
+    for (const auto& [address, standing] : *survey) {
+      if (absl::IsPermissionDenied(standing.status())) must(standing.status());
+    }
+    if (errand.now() > deadline) fail("the log has no leader that answers; see `lockstep status`");
+  }
+}
+
+machine::Checkpoint Origin::fetch(View directory, Position at_least) const {
+  io::Env& env = errand.env();
+  feed::Identity self{.loop = env.loop, .endpoint = endpoint, .rng = Rng(env.loop.entropy()), .replicas = replicas};
+  feed::DonorSearch search(self);
+  Status last = failure("no data node is serving; see `lockstep status`");
+  for (Instant deadline = errand.now() + kDonorPatience; errand.now() < deadline; errand.sleep(200ms)) {
+    std::vector<Bytes> donors;
+    search.find([&](std::vector<Bytes> found) { donors = std::move(found); });
+    errand.wait([&] { return !donors.empty() || errand.now() >= deadline; });
+    for (const Bytes& donor : donors) {
+      std::optional<Status> outcome;
+      std::optional<catchup::Fetch> fetch;
+      fetch.emplace(
+          env.loop, endpoint.connect(donor, wire::Service::kSnapshot),
+          [&] { return store::open(env, store_in(directory)); }, at_least,
+          [&](const Status& status) { outcome = status; });
+      while (!outcome) {
+        errand.sleep(20ms);
+        errand.progress([&] { return fmt::format("copying from {}: {}", donor, rough_size(fetch->bytes_received())); });
+      }
+      if (fetch->bytes_received() > 0) deadline = errand.now() + kDonorPatience;
+      fetch.reset();
+      if (outcome->ok()) {
+        return must(machine::Checkpoint::decode(must(store::open(env, store_in(directory)))->snapshot()->checkpoint()));
+      }
+      if (absl::IsDataLoss(*outcome)) must(store::destroy(env, store_in(directory)));
+      last = failure("copying from {} failed: {}", donor, message_of(*outcome));
+    }
+  }
+  throw Failed{last};
+}
+
+}  // namespace lockstep::transfer

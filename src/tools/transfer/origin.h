@@ -1,0 +1,29 @@
+// A running cluster, as something to copy from.
+#pragma once
+
+#include "common/wire/link.h"
+#include "node/machine/checkpoint.h"
+#include "tools/transfer/errand.h"
+
+namespace lockstep::transfer {
+
+struct Origin {
+  Errand& errand;
+  wire::Endpoint& endpoint;
+  std::vector<Bytes> replicas;
+
+  struct Head {
+    ClusterId cluster = 0;
+    Position commit = 0;  // no write acknowledged before the call is past it
+  };
+  Head head() const;
+
+  // Makes the store in `directory` equal to a serving node's, as of `at_least` or later. What it has already is not
+  // moved again. It tries one node after another.
+  machine::Checkpoint fetch(View directory, Position at_least) const;
+};
+
+// For a store that one of these commands fills or reads.
+store::Options store_in(View directory, uint64_t memory_bytes = 256 * kMiB);
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,114 @@
+#include "tools/transfer/pieces.h"
+
+#include <map>
+
+#include "common/base/numbers.h"
+
+namespace lockstep::transfer {
+namespace {
+
+constexpr size_t kPieceBytes = 128 * kKiB;
+constexpr size_t kPieceElements = 2000;
+constexpr size_t kGroupSliceItems = 32;  // with the longest names, still about a piece
+
+}  // namespace
+
+void Pieces::key(const rdb::Key& key) {
+  key_ = key;
+  if (key_.deadline) key_.deadline = std::max<UnixMs>(*key_.deadline, 1);
+}
+
+void Pieces::begin(rdb::Type type) {
+  type_ = type;
+  first_piece_ = true;
+  elements_ = 0;
+  totals_ = {};
+  totals_written_ = false;
+  if (type != rdb::Type::kString) writer_.begin(type);
+}
+
+void Pieces::element(View element, View detail) {
+  if (type_ != rdb::Type::kString) {
+    make_room();
+    ++elements_;
+    return writer_.element(element, detail);
+  }
+  const IntegerText deadline(key_.deadline.value_or(0));
+  const std::array<View, 5> set = {"SET", key_.name, element, "PXAT", deadline.view()};
+  uploader_.add(static_cast<int>(key_.database), resp::Args(set).first(key_.deadline ? 5 : 3));
+}
+
+void Pieces::entry(streams::Id id, std::span<const View> strings) {
+  make_room();
+  elements_ += strings.size() / 2;
+  writer_.entry(id, strings);
+  totals_.entries_added = ++totals_.length;
+  totals_.last = id;
+}
+
+void Pieces::totals(const streams::Totals& totals) {
+  const uint64_t length = totals_.length;
+  totals_ = totals;
+  totals_.length = length;
+}
+
+void Pieces::close_entries() {
+  if (type_ == rdb::Type::kStream && !std::exchange(totals_written_, true)) writer_.totals(totals_);
+}
+
+// A group may come more than once, each time with some of its consumers and pending entries.
+void Pieces::group(const rdb::Group& group) {
+  rdb::Group slice{group.name, group.progress};
+  const auto send_slice = [&] {
+    make_room();
+    close_entries();
+    elements_ += 1 + slice.consumers.size() + 2 * slice.pending.size();
+    writer_.group(slice);
+    slice.consumers.clear();
+    slice.pending.clear();
+  };
+  std::map<View, const rdb::Consumer*> consumers;
+  for (const rdb::Consumer& consumer : group.consumers) {
+    consumers[consumer.name] = &consumer;
+    slice.consumers.push_back(consumer);
+    if (slice.consumers.size() == kGroupSliceItems) send_slice();
+  }
+  send_slice();
+  for (const streams::Pending& pending : group.pending) {
+    if (std::ranges::count(slice.consumers, pending.consumer, &rdb::Consumer::name) == 0) {
+      slice.consumers.push_back(*consumers.at(pending.consumer));
+    }
+    slice.pending.push_back(pending);
+    if (slice.pending.size() == kGroupSliceItems || &pending == &group.pending.back()) send_slice();
+  }
+}
+
+void Pieces::make_room() {
+  if (elements_ < kPieceElements && writer_.bytes() < kPieceBytes) return;
+  send_piece(false);
+  writer_.begin(type_);
+  totals_.length = 0;
+  totals_written_ = false;
+}
+
+void Pieces::send_piece(bool last) {
+  const auto database = static_cast<int>(key_.database);
+  const IntegerText deadline(key_.deadline.value_or(0));
+  close_entries();
+  writer_.end();
+  const Bytes payload = writer_.take_payload();
+  if (elements_ == 0 && type_ != rdb::Type::kStream) return;  // old releases of Redis could save an empty collection
+  if (std::exchange(first_piece_, false)) {
+    uploader_.add(database, {"RESTORE", key_.name, last ? deadline.view() : "0", payload, "REPLACE", "ABSTTL"},
+                  elements_);
+  } else {
+    uploader_.add(database, {"LOCKSTEP", "EXTEND", key_.name, payload}, elements_);
+    if (last && key_.deadline) uploader_.add(database, {"PEXPIREAT", key_.name, deadline.view()});
+  }
+  elements_ = 0;
+  after_each_();
+}
+
+void Pieces::end() { type_ == rdb::Type::kString ? after_each_() : send_piece(true); }
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,40 @@
+// Turns values into commands that replace their keys. A large collection goes as RESTORE and then LOCKSTEP EXTEND, in
+// pieces far below the work limit, and gets its deadline last, so that it cannot expire half way.
+#pragma once
+
+#include "node/rdb/writer.h"
+#include "tools/transfer/uploader.h"
+
+namespace lockstep::transfer {
+
+class Pieces final : public rdb::ValueSink {
+ public:
+  Pieces(Uploader& uploader, Task after_each) : uploader_(uploader), after_each_(std::move(after_each)) {}
+
+  void key(const rdb::Key& key);  // before each value. The name must last until its end
+
+  void begin(rdb::Type type) override;
+  void element(View element, View detail) override;
+  void entry(streams::Id id, std::span<const View> strings) override;
+  void totals(const streams::Totals& totals) override;
+  void group(const rdb::Group& group) override;
+  void end() override;
+
+ private:
+  void make_room();
+  void send_piece(bool last);
+  void close_entries();
+
+  Uploader& uploader_;
+  Task after_each_;
+  rdb::Writer writer_{rdb::kRedis72Version};
+  rdb::Key key_;
+  rdb::Type type_ = rdb::Type::kString;
+  bool first_piece_ = true;
+  size_t elements_ = 0;  // in this piece
+  // Of a stream: those of this piece's own entries, which are written before its first group or at its end.
+  streams::Totals totals_;
+  bool totals_written_ = false;
+};
+
+}  // namespace lockstep::transfer

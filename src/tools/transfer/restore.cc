@@ -1,0 +1,162 @@
+#include "tools/transfer/restore.h"
+
+#include "common/base/logging.h"
+#include "node/machine/machine.h"
+#include "node/member/identity.h"
+#include "tools/transfer/archive.h"
+#include "tools/transfer/export.h"
+
+namespace lockstep::transfer {
+namespace {
+
+constexpr size_t kBacklogBytesMax = 8 * kMiB;
+
+void check_range(const Archive& archive, const RestoreOptions& options) {
+  if (int{options.position.has_value()} + int{options.time.has_value()} + int{options.before.has_value()} > 1) {
+    fail("give only one of --position, --time and --before");
+  }
+  const machine::Checkpoint first = archive.snapshot();
+  const Archive::End end = archive.end();
+  const auto within = [](auto value, auto least, auto most) { return !value || (*value >= least && *value <= most); };
+  if (!within(options.position, first.position, end.position) || !within(options.time, first.time, end.time) ||
+      !within(options.before, machine::Spot{first.position + 1}, machine::Spot{end.position, UINT32_MAX})) {
+    fail("that is outside the backup, which has {}", archive.describe());
+  }
+}
+
+void copy_file(Errand& errand, const Bytes& from, const Bytes& to) {
+  const std::unique_ptr<io::File> source = must(errand.env().disk.open(from, io::Access::kBuffered));
+  const std::unique_ptr<io::File> copy = must(errand.env().disk.create(to, io::Access::kBuffered));
+  Bytes block(kMiB, '\0');
+  for (uint64_t offset = 0; offset < source->size(); offset += block.size()) {
+    must(copy->write(offset, View(block).substr(0, must(source->read(offset, block)))));
+    errand.progress([&] { return "copying " + from; });
+  }
+  must(copy->sync());
+}
+
+void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& directory) {
+  io::Disk& disk = errand.env().disk;
+  const Bytes from = archive.snapshot_directory();
+  must(disk.make_directory(directory));
+  for (const Bytes& name : must(disk.list(from))) {
+    copy_file(errand, fmt::format("{}/{}", from, name), fmt::format("{}/{}", directory, name));
+  }
+  must(disk.sync_directory(directory));
+  archive.check_snapshot(directory);
+}
+
+class Replay final : private machine::Machine::Listener {
+ public:
+  Replay(Errand& errand, const store::Options& store)
+      : errand_(errand),
+        memory_bytes_(store.memory_bytes),
+        machine_(must(machine::Machine::open(errand.env(), must(store::open(errand.env(), store)), *this))),
+        roster_(machine_->state().roster),
+        received_(machine_->state().position) {}
+
+  // Returns whether to go on.
+  bool take(feed::Entry entry, const RestoreOptions& options) {
+    if (entry.time > options.time.value_or(INT64_MAX)) return false;
+    std::set<machine::Spot> left_out = options.skipped;
+    each_operation(entry, roster_, [&](machine::Spot spot, View /*bytes*/) {
+      if (options.before && spot >= *options.before) left_out.insert(spot);
+    });
+    machine_->applier().skip(std::move(left_out));
+    received_ = entry.position;
+    machine_->receive(std::move(entry), nullptr);
+    if (machine_->applier().backlog_bytes() > kBacklogBytesMax) {
+      await([&] { return machine_->applier().backlog_bytes() <= kBacklogBytesMax / 2; });
+    }
+    return !done(options);
+  }
+
+  bool done(const RestoreOptions& options) const {
+    return received_ == options.position || (options.before && received_ == options.before->position);
+  }
+
+  void finish() {
+    await([&] { return machine_->state().position == received_; });
+    bool written = false;
+    machine_->checkpoint([&](const auto& /*snapshot*/) { written = true; });
+    await([&] { return written; });
+  }
+
+ private:
+  void await(Visitor<bool()> reached) {
+    errand_.progress([&] { return fmt::format("applying the log: at {}", format_time(machine_->state().time)); });
+    errand_.wait([&] {
+      must(damage_);
+      machine_->set_memory(memory_bytes_ / 4 * 3);
+      return reached();
+    });
+  }
+
+  void on_rest() override { errand_.wake(); }
+  void on_damage(const Status& cause) override { damage_ = cause; }
+
+  Errand& errand_;
+  uint64_t memory_bytes_;
+  std::unique_ptr<machine::Machine> machine_;
+  feed::Roster roster_;
+  Position received_;
+  Status damage_;
+};
+
+// The past now differs from the old cluster's, so no member of that one may ever mix with this.
+Restored make_new_cluster(Errand& errand, const store::Options& options) {
+  struct Rewrite final : store::Batch, store::Store::Reader {
+    size_t size() const override { return 0; }
+    store::Change at(size_t /*index*/) const override { return {}; }
+    void on_read(const store::Key& /*key*/, std::optional<View> /*value*/) override {}
+    void on_damage(const Status& cause) override { outcome = cause; }
+    std::optional<Status> outcome;
+  } rewrite;
+  const std::unique_ptr<store::Store> store = must(store::open(errand.env(), options));
+  auto state = must(machine::Checkpoint::decode(store->snapshot()->checkpoint()));
+  state.cluster = errand.env().loop.entropy() | 1;
+  state.roster = {};
+  rewrite.checkpoint = state.encode();
+  store->start(rewrite);
+  store->write(rewrite, [&] { rewrite.outcome = Status(); });
+  errand.wait([&] { return rewrite.outcome.has_value(); });
+  must(*rewrite.outcome);
+  return {state.cluster, state.position, state.time};
+}
+
+}  // namespace
+
+Result<Restored> Restored::read(io::Disk& disk, View directory) {
+  const Result<Bytes> bytes = io::read_sealed(disk, directory, kFileName);
+  if (!bytes.ok() && !absl::IsNotFound(bytes.status())) return bytes.status();
+  const std::optional<Restored> restored = deserialize<Restored>(bytes.value_or(""));
+  if (!restored) return failure("{} is not a directory that `lockstep restore` has finished", directory);
+  return *restored;
+}
+
+void run_restore(Errand& errand, const RestoreOptions& options) {
+  io::Disk& disk = errand.env().disk;
+  const Archive archive = Archive::open_whole(errand.env().disk, options.backup);
+  check_range(archive, options);
+  must(disk.make_directory(options.directory));
+  if (!must(disk.list(options.directory)).empty()) fail("{} is not empty", options.directory);
+  must(disk.lock_directory(options.directory));
+
+  const store::Options store = store_in(options.directory + "/store", options.memory_bytes);
+  copy_snapshot(errand, archive, store.directory);
+  {
+    Replay replay(errand, store);
+    if (!replay.done(options))
+      archive.replay([&](feed::Entry entry) { return replay.take(std::move(entry), options); });
+    replay.finish();
+  }
+  const Restored restored = make_new_cluster(errand, store);
+  must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));
+  must(io::write_sealed(disk, options.directory, Restored::kFileName, serialize(restored)));
+  fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
+  if (!options.rdb_path.empty()) return write_rdb(errand, store.directory, options.rdb_path);
+  fmt::print("Next, start empty log replicas, run `lockstep init --from {0}`, and start a node with --dir {0}.\n",
+             options.directory);
+}
+
+}  // namespace lockstep::transfer

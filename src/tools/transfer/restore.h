@@ -1,0 +1,34 @@
+// From a backup to the directory of a data node, on which a new cluster is then formed.
+#pragma once
+
+#include "node/machine/applier.h"
+#include "tools/transfer/errand.h"
+
+namespace lockstep::transfer {
+
+struct RestoreOptions {
+  Bytes backup;
+  Bytes directory;
+  Bytes rdb_path;  // optional
+  uint64_t memory_bytes = 256 * kMiB;
+  std::set<machine::Spot> skipped;
+  // At most one; with none, all of the backup.
+  std::optional<Position> position;
+  std::optional<UnixMs> time;
+  std::optional<machine::Spot> before;
+};
+
+void run_restore(Errand& errand, const RestoreOptions& options);
+
+// What a restored directory says of the log that has to be formed above it.
+struct Restored {
+  static constexpr View kFileName = "restored";
+  static Result<Restored> read(io::Disk& disk, View directory);
+
+  ClusterId cluster = 0;
+  Position position = 0;
+  UnixMs time = 0;
+  FIELDS(cluster, position, time)
+};
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,111 @@
+#include "tools/transfer/source.h"
+
+#include "common/base/logging.h"
+#include "common/base/numbers.h"
+
+namespace lockstep::transfer {
+namespace {
+
+uint64_t offset_in(View info) { return parse_integer(info_field(info, "master_repl_offset")).value_or(0); }
+
+}  // namespace
+
+Client& Source::in_database(int database) {
+  if (!client_ || !client_->status().ok()) {
+    client_.emplace(errand_, address_, login_);
+    selected_ = 0;
+    is_shard_ = info_field(client_->ask({"INFO", "cluster"}), "cluster_enabled") == "1";
+    if (is_shard_) client_->ask({"READONLY"});  // it may be the shard's replica
+    client_->send({"PEXPIRETIME", "k"});        // came with Redis 7
+    const Bytes reply = must(client_->receive());
+    has_expiretime_ = reply.starts_with(':') || reply.starts_with("-MOVED");
+  }
+  if (std::exchange(selected_, database) != database) client_->ask({"SELECT", IntegerText(database).view()});
+  return *client_;
+}
+
+uint64_t Source::offset() { return offset_in(in_database(selected_).ask({"INFO", "replication"})); }
+
+std::vector<Source::Values> Source::fetch(int database, const std::vector<Bytes>& keys) {
+  Client& client = in_database(database);
+  const size_t together = is_shard_ ? 1 : keys.size();
+  Bytes out;
+  for (size_t first = 0; first < keys.size(); first += together) {
+    resp::encode_request({"MULTI"}, out);
+    resp::encode_request({"INFO", "replication"}, out);
+    for (const Bytes& key : std::span(keys).subspan(first, together)) {
+      resp::encode_request({"DUMP", key}, out);
+      resp::encode_request({has_expiretime_ ? "PEXPIRETIME" : "PTTL", key}, out);
+    }
+    resp::encode_request({"EXEC"}, out);
+  }
+  client.send(out);
+  std::vector<Values> fetched;
+  for (size_t first = 0; first < keys.size(); first += together) {
+    fetched.push_back(receive_values(client, database, std::span(keys).subspan(first, together)));
+  }
+  return fetched;
+}
+
+Source::Values Source::receive_values(Client& client, int database, std::span<const Bytes> keys) {
+  for (size_t left = 2 + 2 * keys.size(); left > 0; --left) {
+    const Bytes queued = must(client.receive());
+    if (queued.starts_with('-')) fail("{} refused to give keys: {}", address_, parse(queued).text);
+  }
+  const Bytes bytes = must(client.receive());
+  const resp::Value reply = parse(bytes);
+  if (reply.items.size() != 1 + 2 * keys.size()) fail("{} gave too few replies", address_);
+  Values fetched{database, offset_in(reply.items[0].text)};
+  for (size_t i = 0; i < keys.size(); ++i) {
+    Value& value = fetched.values.emplace_back(keys[i], Bytes(reply.items[1 + 2 * i].text));
+    const int64_t time = reply.items[2 + 2 * i].number;
+    if (time >= 0) value.deadline = time + (has_expiretime_ ? 0 : errand_.env().loop.wall_ms());
+  }
+  return fetched;
+}
+
+std::vector<int64_t> Source::times_to_live(int database, const std::vector<View>& keys) {
+  Client& client = in_database(database);
+  Bytes out;
+  for (const View key : keys) resp::encode_request({"PTTL", key}, out);
+  client.send(out);
+  std::vector<int64_t> times;
+  while (times.size() < keys.size()) {
+    const Bytes bytes = must(client.receive());
+    if (bytes.starts_with('-')) fail("{} refused PTTL: {}", address_, parse(bytes).text);
+    times.push_back(parse(bytes).number);
+  }
+  return times;
+}
+
+std::vector<Bytes> Source::keys_of(resp::Args args) {
+  const auto [known, is_new] = key_places_.try_emplace(Bytes(args[0]));
+  KeyPlaces& places = known->second;
+  if (is_new) {
+    const Bytes bytes = in_database(selected_).ask({"COMMAND", "INFO", args[0]});
+    const resp::Value reply = parse(bytes);
+    if (reply.items.empty() || reply.items[0].items.size() < 6) {
+      fail("{} does not say which keys {} writes", address_, quoted(args[0]));
+    }
+    const std::vector<resp::Value>& facts = reply.items[0].items;
+    places = {std::ranges::count(facts[2].items, "movablekeys", &resp::Value::text) > 0, facts[3].number,
+              facts[4].number, facts[5].number};
+  }
+  std::vector<Bytes> keys;
+  if (places.movable) {
+    std::vector<View> question = {"COMMAND", "GETKEYS"};
+    question.insert(question.end(), args.begin(), args.end());
+    Bytes out;
+    resp::encode_request(question, out);
+    Client& client = in_database(selected_);
+    client.send(out);
+    const Bytes bytes = must(client.receive());
+    for (const resp::Value& key : parse(bytes).items) keys.emplace_back(key.text);
+  } else if (places.first > 0 && places.step > 0) {
+    const int64_t last = places.last < 0 ? std::ssize(args) + places.last : std::min(places.last, std::ssize(args) - 1);
+    for (int64_t at = places.first; at <= last; at += places.step) keys.emplace_back(args[at]);
+  }
+  return keys;
+}
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,157 @@
+#include "tools/transfer/uploader.h"
+
+#include "common/base/logging.h"
+#include "common/base/numbers.h"
+#include "node/data/keyspace/catalog.h"
+
+namespace lockstep::transfer {
+namespace {
+
+// A transaction of this size holds up the cluster's other writes for a few milliseconds.
+constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr size_t kBatchElements = 4000;
+constexpr Duration kPatience = 60s;
+constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
+constexpr Duration kRetryAfter = 200ms;
+
+bool is_passing(View reply) {
+  constexpr std::array<View, 5> kPrefixes = {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN", "-INDOUBT"};
+  return std::ranges::any_of(kPrefixes, [&](View prefix) { return reply.starts_with(prefix); });
+}
+
+}  // namespace
+
+std::vector<View> arguments_of(View encoded) {
+  std::vector<View> args;
+  for (resp::Token token; resp::next_token(encoded, token) == resp::Parse::kDone;) {
+    if (token.type == resp::Type::kBulk) args.push_back(token.text);
+  }
+  return args;
+}
+
+Uploader::Uploader(Errand& errand, Destination destination)
+    : errand_(errand),
+      destination_(std::move(destination)),
+      id_(fmt::format("import-{:016x}{:016x}", errand.env().loop.entropy(), errand.env().loop.entropy())) {
+  // An address that is wrong from the start is told at once, not retried.
+  for (;; client_.reset()) {
+    client().send({"INFO", "lockstep"});
+    const Result<Bytes> info = client().receive();
+    if (info.ok() && info->starts_with('-')) fail("{} answered {}", client().address(), quoted(parse(*info).text));
+    if (info.ok() && info_field(*info, "state").empty()) fail("{} is not a Lockstep node", client().address());
+    if (info.ok()) return;
+    if (++node_ == destination_.nodes.size()) must(info.status());
+  }
+}
+
+Client& Uploader::client() {
+  if (!client_)
+    client_.emplace(errand_, destination_.nodes[node_ % destination_.nodes.size()], destination_.login, kSilenceMax);
+  return *client_;
+}
+
+uint64_t Uploader::count_keys() {
+  uint64_t keys = 0;
+  Report earlier = std::exchange(report_, [&](int, resp::Args, const resp::Value& reply) { keys += reply.number; });
+  for (int database = 0; database < keyspace::kDatabases; ++database) add(database, {"DBSIZE"}, 1, true);
+  finish();
+  report_ = std::move(earlier);
+  return keys;
+}
+
+void Uploader::add(int database, resp::Args args, size_t elements, bool watched) {
+  Bytes encoded;
+  resp::encode_request(args, encoded);
+  if (gathered_bytes_ + encoded.size() > kBatchBytes || gathered_elements_ + elements > kBatchElements) send_gathered();
+  gathered_bytes_ += encoded.size();
+  gathered_elements_ += elements + 1;
+  gathered_.push_back({database, watched, std::move(encoded)});
+}
+
+void Uploader::finish() {
+  send_gathered();
+  send_gathered();
+}
+
+void Uploader::send_gathered() {
+  if (!in_flight_.empty()) settle(in_flight_, attempt_);
+  in_flight_ = std::exchange(gathered_, {});
+  gathered_bytes_ = gathered_elements_ = 0;
+  if (!in_flight_.empty()) attempt_ = send(in_flight_, ++last_number_);
+}
+
+// The connection stays in database 0 between transactions, since the database is part of what a number stands for.
+Uploader::Attempt Uploader::send(Commands commands, uint64_t number) {
+  Bytes out;
+  Attempt attempt{number, commands.size() + 2};
+  int selected = 0;
+  const auto select = [&](int database) {
+    if (std::exchange(selected, database) == database) return;
+    resp::encode_request({"SELECT", IntegerText(database).view()}, out);
+    ++attempt.replies;
+  };
+  resp::encode_request({"MULTI"}, out);
+  for (const Command& command : commands) {
+    select(command.database);
+    out += command.encoded;
+  }
+  select(0);
+  resp::encode_request({"ONCE", id_, IntegerText(static_cast<int64_t>(number)).view(), "EXEC"}, out);
+  client().send(out);
+  return attempt;
+}
+
+void Uploader::retry_or_fail(const Status& cause, Instant since) {
+  if (errand_.now() - since > kPatience) fail("giving up after a minute of trying: {}", message_of(cause));
+  errand_.progress([&] { return fmt::format("waiting for the cluster: {}", message_of(cause)); });
+  client_.reset();
+  ++node_;
+  errand_.sleep(kRetryAfter);
+}
+
+// EXEC's reply; or, if that only says that a command was not queued, the reason why not.
+Bytes Uploader::outcome(Commands commands, Attempt attempt) {
+  for (const Instant since = errand_.now();; attempt = send(commands, attempt.number)) {
+    Result<Bytes> reply = Bytes();
+    Bytes first_error;
+    for (size_t left = attempt.replies; left > 0 && reply.ok(); --left) {
+      reply = client().receive();
+      if (reply.ok() && reply->starts_with('-') && first_error.empty()) first_error = *reply;
+    }
+    if (reply.ok() && reply->starts_with("-EXECABORT")) reply = first_error;
+    if (reply.ok() && !is_passing(*reply)) return *reply;
+    retry_or_fail(reply.ok() ? failure("{}", parse(*reply).text) : reply.status(), since);
+  }
+}
+
+void Uploader::settle(Commands commands, Attempt attempt) {
+  const Bytes bytes = outcome(commands, attempt);
+  const resp::Value reply = parse(bytes);
+  if (reply.text.starts_with("NOPERM")) fail("the cluster refused: {}", reply.text);
+  // With STALESEQ it ran, but its replies were too large to be kept.
+  if (reply.type == resp::Type::kError && (commands.size() == 1 || reply.text.starts_with("STALESEQ"))) {
+    for (const Command& command : commands) report(command, reply);
+  } else if (reply.type == resp::Type::kError) {  // refused whole, for one command or for its work
+    for (const Commands half : {commands.first(commands.size() / 2), commands.subspan(commands.size() / 2)}) {
+      settle(half, send(half, ++last_number_));
+    }
+  } else {
+    size_t index = 0;
+    int selected = 0;
+    for (const Command& command : commands) {
+      if (std::exchange(selected, command.database) != command.database) ++index;
+      if (index >= reply.items.size()) fail("{} gave too few replies", client().address());
+      report(command, reply.items[index++]);
+    }
+  }
+}
+
+void Uploader::report(const Command& command, const resp::Value& reply) {
+  if (reply.type != resp::Type::kError && !command.watched) return;
+  const std::vector<View> args = arguments_of(command.encoded);
+  if (report_) return report_(command.database, args, reply);
+  fail("the cluster refused {} {}: {}", args[0],
+       quoted(args[std::min<size_t>(args[0] == "LOCKSTEP" ? 2 : 1, args.size() - 1)]), reply.text);
+}
+
+}  // namespace lockstep::transfer

@@ -1,0 +1,68 @@
+// Runs commands on a cluster in order and exactly once, through any failover: as transactions numbered with ONCE, one
+// in flight while the next is gathered.
+#pragma once
+
+#include "tools/transfer/client.h"
+
+namespace lockstep::transfer {
+
+struct Destination {
+  std::vector<Bytes> nodes;
+  Login login;
+};
+
+class Uploader {
+ public:
+  // Told of each command that fails, and of the reply to each that is watched. It must not call the uploader.
+  using Report = Callback<void(int database, resp::Args args, const resp::Value& reply)>;
+
+  Uploader(Errand& errand, Destination destination);
+  void report_to(Report report) { report_ = std::move(report); }  // until then a failure throws
+
+  void add(int database, resp::Args args, size_t elements = 1, bool watched = false);
+  void add(int database, std::initializer_list<View> args, size_t elements = 1, bool watched = false) {
+    add(database, resp::Args(args), elements, watched);
+  }
+  void finish();  // waits until all has been applied
+
+  uint64_t count_keys();
+
+ private:
+  struct Command {
+    int database;
+    bool watched;
+    Bytes encoded;
+  };
+  using Commands = std::span<const Command>;
+  struct Attempt {
+    uint64_t number = 0;
+    size_t replies = 0;
+  };
+
+  void send_gathered();
+  Attempt send(Commands commands, uint64_t number);
+  void settle(Commands commands, Attempt attempt);
+  Bytes outcome(Commands commands, Attempt attempt);
+  void report(const Command& command, const resp::Value& reply);
+  void retry_or_fail(const Status& cause, Instant since);
+  Client& client();
+
+  Errand& errand_;
+  Destination destination_;
+  Report report_;
+  Bytes id_;
+  uint64_t last_number_ = 0;
+  size_t node_ = 0;
+  std::optional<Client> client_;
+
+  std::vector<Command> gathered_;
+  size_t gathered_bytes_ = 0;
+  size_t gathered_elements_ = 0;
+  std::vector<Command> in_flight_;
+  Attempt attempt_;
+};
+
+// The arguments of an encoded command, which point into it.
+std::vector<View> arguments_of(View encoded);
+
+}  // namespace lockstep::transfer
