@@ -243,13 +243,21 @@ Each planted bug had about 20 s of faults. The summary of a run prints the nodes
    It had been found by another test and mended by then, and has not shown since.
 3. **The manual promised too much.** It said that after `TRYAGAIN` no write of the same pipeline had run. An earlier piece may have, and has had its
    reply. Only a pipeline whose *first* reply is such an error can be sent again whole, which is what libraries do.
+4. **Seven recoveries took 15.7 to 44 s**, in three runs with about 60 MB of data, at a load of 80 to 90 on 22 cores. One was the short run of `make test`. On five cores
+   of their own, the program and seed of the first took at most 6.6 s after the same kinds of fault, so we blamed the machine. That was half of it. In the slowest,
+   the fetch took 32 s: a donor does not rest on small data, but its worker still slept after every 250 us, and on a busy machine each sleep costs a wait for a core.
+   It no longer does. Four runs of `nodes_forget_in_turn` side by side had slowest recoveries of 9.0 and 14.2 s before, and 4.9 and 6.2 s after; the two programs also differ by a few
+   minutes of other changes. Applying the log afterwards took up to 20 s at that load, and nothing was changed for that.
+5. **Writes were answered after up to 2.6 s** by a build with AddressSanitizer at a load of 90: 351 of 138,557 calls, and one recovery took 17.6 s. The case that we read was on a shared
+   connection, behind a backlog that had itself waited 1.4 s. A node reads only 32 KB ahead, and its clock starts when it reads, which would explain it
+   ([limits](../docs/limits.md#deadlines)). No ordinary build showed it. The sanitizers reported nothing, and no data was wrong.
 
 ### Where the checker was wrong
 
 A read may share a later write's `INDOUBT`, except on a node that knows the log to be silent. The checker took that to be 0.25 s after a cut, but
 a node may still be applying a heavy write by then: 3 objections. It now goes by `INFO`: a node that has applied nothing for 0.1 s, and nothing until
-its reply, may not give that answer, whatever the cause. It also accepts that the later write, having bounced, is called off afterwards with
-`NOTRUN`: its fate was unknown when the read was answered. That is the one thing admitted now that was not before.
+its reply, may not give that answer, whatever the cause. Shared connections brought two more cases, which it now admits because the write's
+fate was unknown when the read was answered: the write bounced and is then called off with `NOTRUN`, or it was sent later than the read and succeeds.
 
 ### The tests that others changed
 
