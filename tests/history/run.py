@@ -98,6 +98,7 @@ def main() -> None:
     parser.add_argument("--node-flags", type=str.split, default="--cache 4mb")
     parser.add_argument("--full", action="store_true", help="keeps the cluster at its capacity; give a small --disk")
     parser.add_argument("--cgroup-mb", type=int, help="runs each node in a memory cgroup of this size")
+    parser.add_argument("--cores", type=int, help="holds each node to this many, which decides what its threads do")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")
     parser.add_argument("--players", type=int, default=15000, help="about 3 KB each")
     parser.add_argument("--load", type=int, default=2000, help="the benchmark's operations a second")
@@ -118,6 +119,8 @@ def main() -> None:
         try:
             if options.cgroup_mb:
                 bed.confine_nodes(options.cgroup_mb << 20)
+            if options.cores:
+                bed.pin_nodes(options.cores)
             bed.form()
             _strike_under_load(options, bed)
         finally:

@@ -1,7 +1,9 @@
 """A cluster of real processes, and the single things that can be done to it. It notes what the checker must know."""
 
 import asyncio
+import itertools
 import json
+import os
 import re
 import secrets
 import shutil
@@ -70,6 +72,11 @@ class Testbed:
         for node in self.nodes:
             self._cgroups.append(MemoryCgroup(memory_bytes))
             node.program[:0] = self._cgroups[-1].wrapper()
+
+    def pin_nodes(self, cores: int) -> None:
+        allowed = itertools.cycle(sorted(os.sched_getaffinity(0)))
+        for node in self.nodes:
+            node.program[:0] = ["taskset", "-c", ",".join(map(str, itertools.islice(allowed, cores)))]
 
     def form(self) -> None:
         for member in self.members:
