@@ -255,8 +255,8 @@ Each planted bug had about 20 s of faults. The summary of a run prints the nodes
 ### Where the checker was wrong
 
 A read may share a later write's `INDOUBT`, except on a node that knows the log to be silent. The checker took that to be 0.25 s after a cut, but
-a node may still be applying a heavy write by then: 3 objections. It now goes by `INFO`: a node that has applied nothing for 0.1 s, and nothing until
-its reply, may not give that answer, whatever the cause. Shared connections brought two more cases, which it now admits because the write's
+a node may still be applying a heavy write by then: 3 objections. It now goes by `INFO`: a node that has applied nothing for 0.25 s, and nothing until
+its reply, may not give that answer, whatever the cause. We tried 0.1 s, since the node means to stop at 50 ms; two reads that queued behind another then got it at 0.14 s. Shared connections brought two more cases, which it now admits because the write's
 fate was unknown when the read was answered: the write bounced and is then called off with `NOTRUN`, or it was sent later than the read and succeeds.
 
 ### The tests that others changed
@@ -277,6 +277,9 @@ fate was unknown when the read was answered: the write bounced and is then calle
 | Both `tree_test`s | Only added to |
 | The tests of musters and of recency are deleted | With their code |
 | Cluster mode kills its second node only after the first has returned (3e1f0b0) | Eased without need: the first order passed 15 times of 15. Restored |
+| The simulator keeps delays under 100 ms while a replica's clocks stand still (cb3e33e) | **Weaker, and made after a seed failed.** That seed broke the bound on early expiry by 12 ms. It takes two faults at once and is a stated assumption, but it is [open](log-time.md#what-cannot-be-decided) |
+| The simulator's count of copies excuses a node that failed to start, or crashed on finding its copy wrong | Sound: both were miscounted. The check is new, and has since found a real loss |
+| `test_memory` takes a streamed `MGET` of 30 MB, and waits out `LOADING` after its largest scripts | As strict on memory, and the refusal is still checked in a script. It no longer shows that such a script costs no lease |
 | Long reads from many clients may get `TRYAGAIN` (dc6e868) | The old test held a speed, not a promise. A refusal must now have waited for its deadline |
 
 ### The last pass for 0.3.0

@@ -56,6 +56,8 @@ def _keep_full(bed: Testbed, stop: threading.Event) -> None:
         ):
             pieces -= 2
             stop.wait(random.random())
+    for piece in range(max(0, pieces - 20), pieces + 1):  # The benchmark's last check writes too.
+        ask("DEL", f"filling{piece}")
 
 
 def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:

@@ -8,7 +8,7 @@ from .model import History, Violation, grouped
 
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
 CUT_OFF_S = 2
-SILENCE_S = 0.1  # for a node to notice that no more comes
+SILENCE_S = 0.25  # for a node to notice that no more comes
 WAIT_S = 1.5  # after which a node begins to give up on a write
 EARLY_S, LATE_S = 0.25, 2
 RECOVERY_S, VOTING_S = 15, 2
