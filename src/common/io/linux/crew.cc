@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kPressedAfter = 100us;  // without rest
 // Waking a thread costs about as much as a send, so calls gather until there are this many, or one is this old.
 constexpr size_t kCallsPerWaking = 8;
-constexpr Duration kGatherLimit = 50us;
+constexpr Duration kGatherLimit = 100us;
 constexpr Duration kOverdue = 100us;  // then the threads are behind, and even a busy loop joins in
 constexpr int kCallsBetweenLooks = 2;
 constexpr size_t kCallsPerBatch = 2 * Inlets::kBatch;  // of a thread, before it looks at clients again

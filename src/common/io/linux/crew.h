@@ -21,6 +21,8 @@ class Crew final : EventLoop::Assistant {
 
   void enlist();  // until then the loop does everything
   bool enlisted() const { return !threads_.empty(); }
+  // One thread alone does not: the loop would stand still for each read that it answers, and be woken for the others.
+  bool receives() const { return threads_.size() > 1; }
   void send_later(EventLoop::Sender& sender) { loop_.send_later(sender); }
 
   // For `send_gathered`. Each returns null if the caller has to make the call itself.

@@ -107,7 +107,7 @@ class Storm {
 };
 
 TEST(Crew, EveryByteComesBackInOrder) {
-  for (const size_t threads : {1, 2, 5}) EXPECT_EQ(Storm(threads).run(2000) > 0, threads > 1);
+  for (const size_t threads : {1, 2, 3, 6}) EXPECT_EQ(Storm(threads).run(2000) > 0, threads > 2);
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ std::weak_ptr<PolledSocket*> PolledSocket::weak() {
 
 void PolledSocket::start(Handler& handler) {
   handler_ = &handler;
-  if (traffic_ == Traffic::kClients && shared_.crew.enlisted() && inlet_ == nullptr)
+  if (traffic_ == Traffic::kClients && shared_.crew.receives() && inlet_ == nullptr)
     inlet_ = &shared_.crew.inlets().open(*this, descriptor_);
   update_watch();
   send_later();
