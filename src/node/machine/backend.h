@@ -64,6 +64,7 @@ class Backend {
     kNeedsLog,  // nothing was written to `reply`; `submit` it instead
     kPart,    // the next part of a long reply was written; go on as if it were cold. The request is no longer looked at
     kBroken,  // such a reply cannot be finished
+    kOvertaken,  // nothing was written to `reply`; writes kept taking the state that it needs, so refuse it
   };
   // `hold` is made if it is null and one is needed; then `wake` is called with `owner` each time it becomes ready.
   using Wake = void (*)(void* owner);

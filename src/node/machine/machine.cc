@@ -100,8 +100,7 @@ Backend::Read Machine::collect(const Request& request, UnixMs clock, resp::Reply
       waiter.hold.reset();
   }
   if (++waiter.pins_lost < kPinsLostMax) return read(request, clock, reply, waiter, outcome);
-  reply.error(kOvertakenError);
-  return Backend::Read::kDone;
+  return Backend::Read::kOvertaken;
 }
 
 Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {

@@ -98,6 +98,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
     waiter_.takes_parts = !asking_;
     const Read result = clients_.backend.read(request, writer, waiter_, outcome);
     if (result == Read::kNeedsLog) return submit(request, intent);
+    if (result == Read::kOvertaken) return refuse(Refusal::kTryAgain, "too much was changed while this read ran");
     if (result == Read::kDone) {
       if (bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start)) {
         return wait_in_time(Wait::kMemory, kNoMemory);
