@@ -41,6 +41,20 @@ three runs each in turn on a machine that ran nothing else:
 The loop stands still for a phase. With one reader that takes as long as running the reads itself, so all of the spinning is lost.
 With several it is shared.
 
+## Two cores
+
+With the thread receiving, a node at its share of twelve used a tenth more CPU than 0.2.0 with pools, and a fifth more with
+multiplexing. Sleeping and waking had doubled: every write and cold read woke the thread and then the loop. So on two cores the loop
+receives again, and the thread only sends and submits. One node of twelve in 256 MB, three runs each in turn:
+
+| | the thread receives too | **it only sends** ("On two cores, let the client thread only send and submit") |
+| --- | --- | --- |
+| µs an operation at 50,000, multiplexed | 23.5, 23.6, 25.5 | 20.8, 20.8, 21.5 |
+| the same, pooled | 34.2, 32.5, 34.4 | 31.7, 32.4, 32.9 |
+| thousands achieved of 90 offered, pooled | 51, 68, 55 | 57, 50, 47 |
+
+The last row may be a loss, though the ranges overlap. Either way, two cores work much as they did in 0.2.0.
+
 ## Wrong guesses
 
 - That an operation takes 2 to 4 µs, so that a reader would wait for about one. On twelve machines that had lost their share of the

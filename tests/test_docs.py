@@ -44,14 +44,23 @@ def test_every_command_line_has_only_flags_that_exist():
 
 def test_each_folder_is_listed_below_all_that_it_includes():
     table = (ROOT / "docs/architecture.md").read_text().split("## The folders")[1].split("\n## ")[0]
-    order = [name for cell in re.findall(r"^\| (`.*?) \|", table, re.MULTILINE) for name in re.findall(r"\w+", cell)]
-    assert sorted(order) == sorted(folder.name for folder in (ROOT / "src").iterdir())
-    upward = [
-        f"{source.relative_to(ROOT)} includes {used}"
+    order, group = [], ""
+    for first, names in re.findall(r"^\| ?(`.*?`)? \| (`.*?`) \|", table, re.MULTILINE):
+        group = first.strip("`") or group
+        order += [f"{group}/{name}" for name in re.findall(r"\w+", names)]
+    place_of = {
+        str(source.relative_to(ROOT / "src")): place
         for place, folder in enumerate(order)
         for source in (ROOT / "src" / folder).rglob("*")
-        if source.suffix in (".h", ".cc") and not TEST_ONLY.search(source.name)
-        for used in re.findall(r'#include "(\w+)/', source.read_text())
-        if order.index(used) > place
+        if source.suffix in (".h", ".cc")
+    }
+    assert len(place_of) == sum(source.suffix in (".h", ".cc") for source in (ROOT / "src").rglob("*"))
+    assert set(place_of.values()) == set(range(len(order)))
+    upward = [
+        f"{source} includes {used}"
+        for source, place in place_of.items()
+        if not TEST_ONLY.search(source)
+        for used in re.findall(r'#include "(.*)"', (ROOT / "src" / source).read_text())
+        if place_of.get(used, len(order)) > place
     ]
     assert upward == []

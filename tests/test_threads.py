@@ -1,4 +1,4 @@
-"""Client threads read beside everything that the loop does. `make thread-test` runs these under ThreadSanitizer."""
+"""On three cores or more, client threads read beside the loop. `make thread-test` runs these under TSan."""
 
 import json
 import ssl

@@ -99,3 +99,4 @@ TEMPLATES = {
 
 # Commands on data that have no template, since their replies depend on the server's layout or on chance.
 LEFT_OUT = {"dump", "restore", "lockstep", "memory", "randomkey", "object"}
+LEFT_OUT |= {"delifeq", "msetex"}  # the Redis that is compared with lacks them

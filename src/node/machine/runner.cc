@@ -29,9 +29,9 @@ Bytes large_write_error(uint64_t bytes_max) {
 // An operation can take two or three times the bytes that it is charged, and every node must have room for that.
 cache::WorkLimit work_limit_of(const keyspace::Catalog& catalog) {
   cache::WorkLimit limit = catalog.settings.work;
-  const uint64_t spare = std::max(catalog.capacity.memory_bytes, 2 * kProgramBytes) - kProgramBytes;
-  const uint64_t fitting = spare / kMemoryBytesPerWorkByte;
-  if (catalog.behaviour >= 2) limit.bytes = std::min(limit.bytes, fitting);
+  if (const uint64_t memory = catalog.capacity.memory_bytes; catalog.behaviour >= 2 && memory > kProgramBytes) {
+    limit.bytes = std::min(limit.bytes, (memory - kProgramBytes) / kMemoryBytesPerWorkByte);
+  }
   return limit;
 }
 
