@@ -41,6 +41,10 @@ three runs each in turn on a machine that ran nothing else:
 The loop stands still for a phase. With one reader that takes as long as running the reads itself, so all of the spinning is lost.
 With several it is shared.
 
+On twelve machines, the spinning build was worse than 0.2.0 at 600,000 a second: none and 2 nodes were within the limits in two runs of 15 s
+(the first just after a restart, the second not built by profile), against 4. That set was slow, at 22 to 35 µs an operation for 0.2.0.
+Multiplexed, 792,000 offered gave 658,000, with the loop full at 1.15 cores. No machines could be had for the builds that followed.
+
 ## Two cores
 
 With the thread receiving, a node at its share of twelve used a tenth more CPU than 0.2.0 with pools, and a fifth more with
