@@ -55,7 +55,7 @@ def test_a_stopped_cluster_resumes(sample, from_the_log):
 
 
 def test_a_backup_gives_the_very_records_that_its_cluster_had(sample):
-    """If not, something has changed what an operation does, and needs a new version: see src/node/machine/behaviour.h."""
+    """If not, something has changed what an operation does, and needs a new version: see machine/behaviour.h."""
     lockstep("restore", "--from", sample / "backup", "--dir", sample / "again", check=True)
     assert fingerprint(sample / "again") == fingerprint(sample / "cluster/node0")
 

@@ -74,17 +74,11 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
 
     def __init__(self, nodes: Sequence[str], patience: float = 30, **options: Any):
         options = {"socket_timeout": 6, "socket_connect_timeout": 2, **options}
-        places = [
-            {"host": host.strip("[]"), "port": int(port)}
-            for host, port in (n.rsplit(":", 1) for n in nodes)
-        ]
+        places = [{"host": host.strip("[]"), "port": int(port)} for host, port in (n.rsplit(":", 1) for n in nodes)]
         random.shuffle(places)
         super().__init__(**places[0], **options)
         self._nodes = [self._raw_client(**place, **options) for place in places]
-        self._blocking_nodes = [
-            self._raw_client(**place, **{**options, "socket_timeout": None})
-            for place in places
-        ]
+        self._blocking_nodes = [self._raw_client(**place, **{**options, "socket_timeout": None}) for place in places]
         self._patience = patience
         self._lock = threading.Lock()
         self._current = 0
@@ -110,31 +104,23 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
 
     @staticmethod
     def _raw_client(**options: Any) -> Any:
-        client = redis.Redis(
-            **{**options, "retry": redis.retry.Retry(redis.backoff.NoBackoff(), 0)}
-        )
+        client = redis.Redis(**{**options, "retry": redis.retry.Retry(redis.backoff.NoBackoff(), 0)})
         client.response_callbacks = {}
         return client
 
     def _run(self, args: Sequence[Any], options: dict[str, Any], strict: bool) -> Any:
         words = _words(args)
         if words[0].lower() in _CONNECTION_STATE:
-            raise redis.DataError(
-                f"{words[0]} would not follow the client to another node; use options or pipeline()"
-            )
+            raise redis.DataError(f"{words[0]} would not follow the client to another node; use options or pipeline()")
         flags = self._flags_of(words)
         nodes = self._blocking_nodes if "blocking" in flags else self._nodes
         if "write" in flags:
             with self._number() as once:
-                reply = self._retry(
-                    nodes, lambda node: node.execute_command(*once, *words, **options)
-                )
+                reply = self._retry(nodes, lambda node: node.execute_command(*once, *words, **options))
         else:
             reply = self._retry(
                 nodes,
-                lambda node: self._read(
-                    node, words, options, strict, "readonly" in flags
-                ),
+                lambda node: self._read(node, words, options, strict, "readonly" in flags),
             )
         return self._convert(args[0], reply, options)
 
@@ -160,26 +146,18 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
             return reply
         return convert(
             reply,
-            **{
-                key: value
-                for key, value in options.items()
-                if key not in ("keys", "NEVER_DECODE")
-            },
+            **{key: value for key, value in options.items() if key not in ("keys", "NEVER_DECODE")},
         )
 
     def _flags_of(self, words: list[Any]) -> set[str]:
         if not self._flags:
-            table = self._retry(
-                self._nodes, lambda node: node.execute_command("COMMAND")
-            )
+            table = self._retry(self._nodes, lambda node: node.execute_command("COMMAND"))
             rows = [row for command in table for row in [command, *command[9]]]
             self._flags = {_text(row[0]): set(map(_text, row[2])) for row in rows}
         name = _text(words[0]).lower()
         if name == "strict" and len(words) > 1:
             return self._flags_of(words[1:])
-        subcommand = (
-            f"{name}|{_text(words[1])[:32].lower()}" if len(words) > 1 else name
-        )
+        subcommand = f"{name}|{_text(words[1])[:32].lower()}" if len(words) > 1 else name
         return self._flags.get(subcommand, self._flags.get(name, set()))
 
     @contextmanager
@@ -207,9 +185,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
                     raise
                 deadline = deadline or time.monotonic() + self._patience
                 if time.monotonic() >= deadline:
-                    raise GaveUp(
-                        f"no node answered within {self._patience} s"
-                    ) from error
+                    raise GaveUp(f"no node answered within {self._patience} s") from error
                 with self._lock:
                     if index == self._current:
                         self._moves += 1
@@ -267,10 +243,7 @@ class Transaction(redis.commands.CoreCommands):  # type: ignore[misc]
         errors = [reply for reply in replies if isinstance(reply, Exception)]
         if errors and raise_on_error:
             raise errors[0]
-        return [
-            self._client._convert(args[0], reply, options)
-            for (args, options), reply in zip(queued, replies)
-        ]
+        return [self._client._convert(args[0], reply, options) for (args, options), reply in zip(queued, replies)]
 
     def _send(self, commands: list[list[Any]]) -> Any:
         def attempt(node: Any) -> list[Any]:
