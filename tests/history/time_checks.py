@@ -36,19 +36,22 @@ def replies_come_in_time(history: History) -> Iterator[Violation]:
             yield Violation("deadlines", f"no reply for {seconds:.3f} s", (call,))
 
 
-def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
+def _may_share_doubt(history: History, read: Call, ahead: list[Call], behind: list[Call]) -> bool:
     """A refusal of the read would speak for a write behind it too. So if that write was in the log when the log
-    stopped, the read shares its doubt. A node that has applied nothing for a while does not let it come to that."""
-    for still in history.spans.get("still", []):
+    stopped, the read shares its doubt. A node that has applied nothing for a while does not let it come to that, unless
+    the read needs the log itself, as one of a key at its deadline does."""
+    for still in history.spans.get("still", []) if read.kind != "look" else ():
         if still.covers(read.node) and still.start + SILENCE_S < read.sent and read.received < still.end:
             return False
-    writes = (later for later in behind if later.writes and later.sent < read.received)
-    # One that bounced in the log may be called off afterwards, and one that was sent later may still be in time.
+    # A request that joins a queue on its connection is timed from the queue's start.
+    overdue = read.received - min(call.sent for call in (*ahead, read) if call.received > read.sent) > WAIT_S
+    # A write that bounced in the log may be called off afterwards, and one that was sent later may still be in time.
     return any(
         write.in_doubt
         or write.outcome.startswith("NOTRUN this costly write")
-        or (write.outcome == OK and write.sent > read.sent and read.received - read.sent > WAIT_S)
-        for write in writes
+        or (write.code not in REFUSALS and write.sent > read.sent and overdue)
+        for write in behind
+        if write.writes and write.sent < read.received
     )
 
 
@@ -61,7 +64,7 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
     for calls in history.connections.values():
         for index, call in enumerate(calls):
             if call.code == "INDOUBT":
-                proper = call.writes or _may_share_doubt(history, call, calls[index + 1 :])
+                proper = call.writes or _may_share_doubt(history, call, calls[:index], calls[index + 1 :])
             elif call.code == "OOM":
                 adds = call.writes and call.kind != "renew" and (call.kind != "take" or "list" not in call.keys[0])
                 proper = adds and "out of disk" in call.outcome and _may_be_full(history, call)
