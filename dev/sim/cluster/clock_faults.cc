@@ -6,7 +6,6 @@ namespace lockstep::sim {
 namespace {
 
 constexpr Duration kDelayMax = 450ms;
-constexpr Duration kDelayMaxAtAFreeze = 100ms;
 constexpr int kDelaySteps = 10;
 constexpr double kDriftMax = 0.04;
 
@@ -49,14 +48,9 @@ void ClockFaults::jump() {
 
 void ClockFaults::drift() { wrong_->machine.loop().set_drift((2 * rng_.fraction() - 1) * kDriftMax); }
 
-// A node's lease rests on its clock running through a pause, so only a replica's stands still. It learns the
-// time from its followers, so what it stamps on waking lags by their delay (docs/guarantees.md), which is kept short.
+// A node's lease rests on its clock running through a pause, so only a replica's stands still.
 void ClockFaults::freeze() {
   if (!wrong_->is_replica || !wrong_->machine.running() || wrong_->machine.paused()) return;
-  if (delay_ > kDelayMaxAtAFreeze) {
-    heal();
-    world_.run_for(kDelayMax);  // for what is on its way
-  }
   wrong_->pause();
   const Instant frozen_at = wrong_->machine.loop().now();
   const Duration length = world_.between(0us, rng_.chance(0.7) ? 600ms : 3s);
@@ -78,7 +72,7 @@ void ClockFaults::slow_paths() {
     auto& path = slow_paths_.emplace_back(centre.machine.name(), replica.machine.name());
     if (inward) std::swap(path.first, path.second);
   }
-  const Duration delay = delay_ = world_.between(0us, kDelayMax);
+  const Duration delay = world_.between(0us, kDelayMax);
   log_info("paths {} {} grow {} ms slower", inward ? "to" : "from", centre.machine.name(), delay / 1ms);
   const auto at = [this](Duration time, Duration value) {
     world_.after(time, [this, value, slowing = slowings_] {
@@ -99,7 +93,6 @@ void ClockFaults::heal() {
   ++slowings_;
   set_delay(0us);
   slow_paths_.clear();
-  delay_ = 0us;
 }
 
 }  // namespace lockstep::sim

@@ -36,7 +36,6 @@ class ClockFaults {
   Kind kind_;
   Member* wrong_;
   std::vector<std::pair<Bytes, Bytes>> slow_paths_;
-  Duration delay_{};  // that they grow to
   uint64_t slowings_ = 0;
 };
 
