@@ -47,8 +47,23 @@ clock, and the nodes' median is one more vote.
 Two clocks that run at different rates do not say which is right. So while one replica of three is down, drift or a standstill of
 the leader's clocks goes into log time. And a leader whose clocks lose time while its followers' answers are late cannot see the
 loss until it exceeds that delay. Each is two faults at once.
-The simulator found the second: a standstill of 353 ms under late answers made a stamp lag by 262 ms. It now keeps delays under 100 ms
-at a standstill, so that case is open, not mended. A leader could doubt itself when its peers' clocks all seem to leap ahead. Wall clocks from the nodes would settle the first, but need a new message.
+Wall clocks from the nodes would settle the first, but need a new message.
+
+**The second is open, and can break the promise on early expiry.** The simulator found it: a standstill of 353 ms under late answers made a
+stamp lag by 262 ms. The test was then eased to keep delays short at a standstill. That was wrong, and is undone, so a long search may fail on it.
+
+The usual mix of faults rarely meets the case: 1,000 seeds that all had drift and standstills passed. So for one search, every clock fault was
+slow paths and then, within 1.5 s, a standstill of the first leader. Of seeds 1 to 400, 7 failed, with lags of 254 to 403 ms.
+
+| option | verdict |
+| --- | --- |
+| When both ends of a peer's clock move forward, it vouches for that much | Not built alone. The upper end moves only a round trip later, and stamps lag until then. |
+| Also doubt when a majority's clocks leap by over 100 ms. Count half of the move while log time is within the ends, else all | A standstill just as the delay changed direction put time 266 ms ahead. |
+| The same, but at most 225 ms past what is certain | 3 of the 400 failed, with 254 to 260 ms; one of them passes without it, on a schedule that diverges. It passed 1,500 usual seeds and the 1,000 above. Not shipped. |
+
+The last narrows the case but harms clusters whose clocks are all right. A delay that moves at once from the answers to the questions looks
+exactly like a standstill, so in a unit test it put time 225 ms ahead, where today it moves nothing. And the sudden end of a delay would hold
+writes for a round. By their logs, not traced, two of its failures were standstills of about 260 ms that went unseen, and one was two in a row.
 
 ## Wrong guesses
 
