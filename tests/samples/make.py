@@ -28,7 +28,12 @@ KEPT = ("cluster/layout", "cluster/log0", "cluster/node0", "backup", "restored",
 @contextmanager
 def its_ports() -> Iterator[None]:
     with socket.socket(socket.AF_UNIX) as claim:
-        wait_until(lambda: claim.bind("\0lockstep-test-sample-ports") is None, "another test's turn to end", 300)
+
+        def claimed() -> bool:
+            claim.bind("\0lockstep-test-sample-ports")
+            return True
+
+        wait_until(claimed, "another test's turn to end", 300)
         yield
 
 
@@ -39,7 +44,7 @@ def up(directory: Path) -> Process:
 
 def await_newest_behaviour(client: Client) -> None:
     header = (ROOT / "src/node/machine/behaviour.h").read_text()
-    newest = re.findall(r"kBehaviourVersion = (\d+)", header)[0]
+    newest: str = re.findall(r"kBehaviourVersion = (\d+)", header)[0]
     wait_until(lambda: client.info("lockstep")["behaviour_version"] == newest, f"behaviour version {newest}")
 
 
