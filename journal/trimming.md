@@ -49,3 +49,9 @@ that. The node was still collecting older entries for its tail, was told that th
 that the log now relied on. A node whose copy reaches the log's start now just reads on from there.
 
 A node whose disk fails to keep that tail still replaces its copy. That counts as losing a disk.
+
+## A removal that never came
+
+One seed in 4,000 waited in vain to remove a node. Two of three nodes made a checkpoint every 80 ms and the third every second, so the log
+trimmed on the first two, one of which was to go. Whenever the third had caught up with the trimmed position, that had moved on. Trimming now
+waits while an operator's removal does. It does not wait for the dropping of an absent node, which may be put off for as long as a copy takes.

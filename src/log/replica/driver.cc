@@ -234,7 +234,7 @@ Status Driver::remove_node(const RemoveNode& request) {
   const auto leader = settled_leader();
   if (!leader.ok()) return leader.status();
   if (core_.log().latest().find_seat(request.address) == nullptr) return {};
-  if (!request.force) RETURN_IF_ERROR(sequencer_->member_manager().check_removal(request.address));
+  if (!request.force) RETURN_IF_ERROR(sequencer_->member_manager().prepare_removal(request.address));
   (*leader)->append(raft::Remove{request.address, true});
   return absl::UnavailableError("the removal is not committed yet");
 }

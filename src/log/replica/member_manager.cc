@@ -8,6 +8,7 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kReviewInterval = 100ms;
+constexpr Duration kTrimmingPause = 1s;
 constexpr size_t kCopiesMin = 2;
 
 }  // namespace
@@ -106,6 +107,7 @@ void MemberManager::note_holders() {
 
 void MemberManager::find_trimmable() {
   if (!core_.log().controls_settled()) return;  // the majority is one of committed members
+  if (now() < trimming_paused_until_) return;
   std::vector<Position> checkpoints;
   for (const auto& [address, seat] : core_.log().latest().seats) {
     const feed::Vitals* vitals = believed(seat);
@@ -156,6 +158,12 @@ Status MemberManager::check_removal(View address) {
       running >= needed ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
       fmt::format("without {}, {} running node(s) would hold the data that the log has trimmed, and at least {} should",
                   address, copies, needed));
+}
+
+Status MemberManager::prepare_removal(View address) {
+  Status verdict = check_removal(address);
+  if (absl::IsUnavailable(verdict)) trimming_paused_until_ = now() + kTrimmingPause;
+  return verdict;
 }
 
 void MemberManager::drop_absent() {

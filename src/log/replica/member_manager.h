@@ -27,6 +27,9 @@ class MemberManager {
   // Why that member cannot go without leaving trimmed entries on too few disks; OK if it can.
   // Unavailable: it can once the others have checkpointed, which they are now asked to.
   Status check_removal(View address);
+  // The same for an operator, who asks again soon. Trimming waits meanwhile, or it could keep ahead of the checkpoints
+  // that the removal waits for.
+  Status prepare_removal(View address);
 
  private:
   raft::Leader& leader() { return *core_.leader(); }
@@ -46,6 +49,7 @@ class MemberManager {
   const Options& options_;
   Instant began_;
   Instant review_at_;
+  Instant trimming_paused_until_;
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   std::map<feed::Incarnation, Instant> unheard_since_;
   feed::Outlook outlook_;
