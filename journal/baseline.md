@@ -52,3 +52,26 @@ compaction, with 60% of it all in the kernel.
 - Under the bulk load, nodes fell far enough behind to leave `serving` for up to 0.35 s, three times in all.
 - RSS reached 251 MB of the 256 just after loading. That is too little headroom.
 - A thread for each waiting disk read costs almost a third of a node's CPU.
+
+## Against 0.3.0
+
+On a fresh machine the baseline builds only if CMake is given LLVM 19's `llvm-ar` and `llvm-ranlib`. In its checkout:
+
+```sh
+make packages
+cmake --preset release -DCMAKE_AR=/usr/bin/llvm-ar-19 -DCMAKE_RANLIB=/usr/bin/llvm-ranlib-19 \
+  -DCMAKE_{C,CXX}_COMPILER_AR=/usr/bin/llvm-ar-19 -DCMAKE_{C,CXX}_COMPILER_RANLIB=/usr/bin/llvm-ranlib-19
+make build
+```
+
+The commands and machine are [the manual's](../docs/performance.md), with `--binary BASELINE --generator build/lockstep`. The baseline ran once
+beside 0.3.0's three runs, and once before on a like machine (in brackets).
+
+| | baseline | 0.3.0 |
+| --- | --- | --- |
+| closed loop, 2 cores, data in memory: thousands a second | 57 (58) | 123, 106, 104 |
+| one node of twelve at 30,000 a second: read p99, ms | 188 (54) | 1.1, 1.1, 1.3 |
+| write p99 | 205 (73) | 2.8, 2.9, 3.5 |
+| µs of processor time an operation | 46 (61) | 36, 37, 39 |
+| peak RSS in 256 MB | 251 (251) | 228 at most |
+| loading 300,000 players, s | 24 (26) | 15 |

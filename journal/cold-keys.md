@@ -162,7 +162,7 @@ Plain writes, 14 s after a restart, one run each on the shared machine at load a
 
 A fixed count would starve apply when clients' turns are long ([overload.md](overload.md)). What ships charges each such reply 20 µs
 against the slice, which grows with those turns. Closed loops of `game` did not change: 64, 66 and 68 thousand a second with it, and
-62, 62 and 68 without. [The manual](../docs/tiering.md#measured) has the results.
+62, 62 and 68 without. [The figures of 0.2.0](main-job.md#tiering-in-020) have the results.
 
 Breakpoints confirmed that the same-log test reaches read-ahead, rehearsals, musters, the trickle and suspension. The cluster simulator
 reaches those too, and the dry runs before logging and before sweeps.

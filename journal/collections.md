@@ -54,7 +54,7 @@ sets and sorted sets, and a `ZSCAN` or `HGETALL` that does not cost a read for e
 Neither run on 40 million says anything about the goal of a 2 ms p99. The shared disk and cores were saturated, an open
 loop at 40,000 operations a second fell behind with both, and the closed loop gave pages 32,000 a second at a read p99
 of 7 ms. The goal's rate needs about 30,000 disk reads a second, 25 MB/s of writes and 1.2 cores;
-[later runs](../docs/tiering.md#measured) met it on fast cores and missed it on slow ones.
+[later runs](main-job.md#tiering-in-020) met it on fast cores and missed it on slow ones.
 
 ## The size of a leaf
 

@@ -45,4 +45,4 @@ short by the mean size so far.
 ## Reading first
 
 On a slow disk each of those waves held up every write. A sweep is now run dry before it is proposed, so its keys are in memory
-by its turn ([cold-keys.md](cold-keys.md#reading-before-logging)). [The manual](../docs/tiering.md#measured) has what a mass expiry costs other traffic.
+by its turn ([cold-keys.md](cold-keys.md#reading-before-logging)). [The figures of 0.2.0](main-job.md#tiering-in-020) have what a mass expiry costs other traffic.
