@@ -171,6 +171,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Flow read(const machine::Request& request, const Intent& intent);
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
   Flow continue_reply();
+  void excuse_if_huge();
   bool admit_reply(Bytes& out, size_t start);
   Flow submit(const machine::Request& request, const Intent& intent);
   Flow turn_away();
@@ -226,6 +227,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   uint64_t prefetched_until_ = 0;
   uint64_t searched_until_ = 0;  // for a write
   uint64_t write_until_ = 0;     // the end of the last one found
+  Instant pinned_at_;            // the first request, if it is a pinned read
   Instant moved_at_;
   uint64_t moved_received_ = 0;
   size_t moved_unsent_ = 0;

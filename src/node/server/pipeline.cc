@@ -20,7 +20,8 @@ constexpr size_t kWarmedTogether = 16;
 constexpr uint16_t kPrefetchedMax = 64;
 // A read that has gone to the disk this often is of a huge collection, and may take as long as it makes headway.
 constexpr uint16_t kColdRoundsOfHugeRead = 4;
-constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
+constexpr Duration kPinnedSpanOfHugeRead = 250ms;  // likewise
+constexpr Duration kSlowWrite = 20ms;              // as the metrics count it
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
 
@@ -97,6 +98,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
     const bool was_pinned = waiter_.is_pinned();
     waiter_.takes_parts = !asking_;
     const Read result = clients_.backend.read(request, writer, waiter_, outcome);
+    if (!was_pinned && waiter_.is_pinned()) pinned_at_ = clients_.loop.now();
     if (result == Read::kNeedsLog) return submit(request, intent);
     if (result == Read::kOvertaken) return refuse(Refusal::kTryAgain, "too much was changed while this read ran");
     if (result == Read::kDone) {
@@ -120,9 +122,14 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
     }
   }
   prefetch();
-  if (waiter_.hold && waiter_.hold->is_under_way()) inbox_.restart_clock();
+  if (waiter_.hold && waiter_.hold->is_under_way()) excuse_if_huge();
   return wait_in_time(Wait::kDisk, waiter_.is_pinned() ? "the node is busy with other long reads"
                                                        : "the node's disk is slow to answer");
+}
+
+// Behind an ordinary read that happens to be pinned, a write keeps its deadline.
+void Connection::excuse_if_huge() {
+  if (clients_.loop.now() - pinned_at_ > kPinnedSpanOfHugeRead) inbox_.restart_clock();
 }
 
 void Connection::note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned) {
@@ -136,7 +143,7 @@ void Connection::note_read(const machine::Request& request, const machine::Outco
 
 // Nothing but the rest of the reply may follow its first part, so it is never refused.
 Flow Connection::continue_reply() {
-  inbox_.restart_clock();
+  excuse_if_huge();
   if (waiter_.hold->waiting()) return wait(Wait::kDisk);
   flush();
   if (unsent() > Budget::kSmallBytes) return wait(Wait::kDrain);
