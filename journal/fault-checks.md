@@ -310,6 +310,9 @@ The last column repeats only the kinds of fault that make a node catch up: 154,9
 - The checker also objected to four reads that got `INDOUBT`, and was wrong. One was of a key at its deadline, which needs the log. Three were ahead of writes that got `OOM`, and were answered
   sooner than its rule allowed; it now times them from the start of their connection's queue. Judged again, those records have only the violations above.
 
+At 60e683c, after one more change to trimming, `tests/test_history.py` passed, and `--rounds 1 --seed 421 --cores 2` gave 81,138 calls and a slowest recovery of 2.5 s. The checker
+objected to one close, 1.996 s after a write. That write had joined a queue 11 ms old, from whose start the node counts, as a client's timeout does. The check now counts likewise.
+
 ## Not covered
 
 Wrong clocks, which only the simulator has; power loss, beyond the runs above; removing data nodes, which only the simulator
