@@ -9,7 +9,8 @@
 
 static long error_s() {
   std::array<char, 32> target{};
-  return readlink(getenv("CLOCK_ERROR_LINK"), target.data(), target.size() - 1) > 0 ? atol(target.data()) : 0;
+  const char* link = getenv("CLOCK_ERROR_LINK");
+  return link != nullptr && readlink(link, target.data(), target.size() - 1) > 0 ? atol(target.data()) : 0;
 }
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) {

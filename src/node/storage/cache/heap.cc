@@ -17,7 +17,7 @@ constexpr size_t kSlabsCompared = 8;
 size_t class_of(size_t bytes) {
   if (bytes <= kEvenClassBytes) return bytes / kItemAlignment;
   const size_t doublings = std::bit_width(bytes - 1) - std::bit_width(kEvenClassBytes);
-  const size_t step = std::bit_floor(bytes - 1) / kClassesPerDoubling;
+  const size_t step = std::max(std::bit_floor(bytes - 1), kEvenClassBytes) / kClassesPerDoubling;
   return (kEvenClassBytes / kItemAlignment) + (doublings * kClassesPerDoubling) + (bytes / step) - kClassesPerDoubling;
 }
 
@@ -55,8 +55,12 @@ void* Heap::allocate(size_t bytes) {
     size.count_holes(size.cells_per_slab);
   }
   Slab& slab = size.open.front();
-  Item* cell = slab.first_hole != nullptr ? slab.first_hole : slab.cell(slab.cells_begun++);
-  if (cell == slab.first_hole) slab.first_hole = std::bit_cast<Item*>(cell->hash);
+  Item* cell = slab.first_hole;
+  if (cell != nullptr) {
+    slab.first_hole = std::bit_cast<Item*>(cell->hash);
+  } else {
+    cell = slab.cell(slab.cells_begun++);
+  }
   if (++slab.items == size.cells_per_slab) slab.unlink();
   size.count_holes(-1);
   ASAN_UNPOISON_MEMORY_REGION(cell, bytes);
