@@ -301,9 +301,9 @@ no violation, and a slowest recovery of 11.3 s. The program then changed for nod
 No data was wrong. The nodes counted 90,367 riding reads, 3,919 pinned reads, 12,177 sliced writes, 3,409 bounces and 102 installed copies.
 The last column repeats only the kinds of fault that make a node catch up: 154,930 calls, no violation. That does not clear the late answers, which are too rare for so short a run.
 
-- **Open: a write can start its 2 s afresh.** In seed 413 a pipeline waited 1.6 s for a leader, and then a `GET` of 162 KB ran. The write behind it went into the log
-  1.8 s after it was sent, when it should have been refused, and a later one was answered at 2.2 s. `Connection::read` and `continue_reply` restart the clock for any read that is long, streamed
-  or cold for four rounds, and the promise excepts only huge ones. Restarting it only once the read has itself run for a while would narrow that. Seed 414's eight were one burst behind
+- **A write could start its 2 s afresh.** In seed 413 a pipeline waited 1.6 s for a leader, and then a `GET` of 162 KB ran. The write behind it went into the log
+  1.8 s after it was sent, when it should have been refused, and a later one was answered at 2.2 s. `Connection::read` and `continue_reply` restarted the clock for any read that was long or
+  streamed, and the promise excepts only huge ones. Since bddb13c such a read must have run for 250 ms; no test holds that yet. One that is cold for four rounds still restarts it. Seed 414's eight were one burst behind
   a cold strict read; we did not find out whether the clock was restarted there or the node read them late.
 - **The `AWAIT` of 5.5 s** reached a node that had just met a flipped bit, and that logged nothing for 1.6 s while it closed its copy.
 - **The slow recoveries** that we read went on applying the log: 44 of 53 s in seed 414, where every cold record costs 5 ms and the cache is tiny. Even on its own cores that set-up is within a second of the bound.
