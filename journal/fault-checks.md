@@ -311,7 +311,9 @@ The last column repeats only the kinds of fault that make a node catch up: 154,9
   sooner than its rule allowed; it now times them from the start of their connection's queue. Judged again, those records have only the violations above.
 
 At 60e683c, after one more change to trimming, `tests/test_history.py` passed, and `--rounds 1 --seed 421 --cores 2` gave 81,138 calls and a slowest recovery of 2.5 s. The checker
-objected to one close, 1.996 s after a write. That write had joined a queue 11 ms old, from whose start the node counts, as a client's timeout does. The check now counts likewise.
+objected to one close, 1.996 s after a write. That write had joined a queue 11 ms old, from whose start the node counts, as a client's timeout does. We first made the check count likewise. A review found that this hid a fault: a queue can be 1.5 s old, which
+shortens the protection by as much. The node now counts from when it logs the write, and the check is as it was. The review also found that allowing a read `INDOUBT`
+ahead of a write that then succeeds is weaker than the interface, and that the check allows 250 ms of silence where the manual says 50. Both stand.
 
 ## Not covered
 

@@ -65,6 +65,9 @@ The last narrows the case but harms clusters whose clocks are all right. A delay
 exactly like a standstill, so in a unit test it put time 225 ms ahead, where today it moves nothing. And the sudden end of a delay would hold
 writes for a round. By their logs, not traced, two of its failures were standstills of about 260 ms that went unseen, and one was two in a row.
 
+Also open, in one of some 9,000 seeds: the leader's clock jumped by 275 ms, 51 ms and then days, an election followed, and log time was 325 ms
+ahead (seed 3000614 at "Satisfy the analyzer in the heap and the clock shim"). We have not looked for the cause.
+
 ## Wrong guesses
 
 All were found by simulators, not by thought.

@@ -1,6 +1,5 @@
 """The promises about refusals, and about when a connection may be closed. They make a library's resending safe."""
 
-import math
 from typing import Iterator
 
 from .events import CLOSED, CONFLICT, OK, REFUSALS, RESENDABLE
@@ -34,9 +33,7 @@ def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
     for calls in history.connections.values():
         if call := next((call for call in calls if call.outcome == CLOSED), None):
             ran = [each for each in calls if each.writes and each.outcome == OK and each.values]
-            # A request that joins a queue on its connection is timed from the queue's start.
-            began = min(each.sent for each in calls if each.received > ran[-1].sent) if ran else -math.inf
-            if call.barred and call.received >= began + PIPELINE_SPAN_S:
+            if call.barred and not (ran and call.received < ran[-1].sent + PIPELINE_SPAN_S):
                 continue
             for alive in history.spans.get("alive", []):
                 if alive.covers(call.node) and alive.start < call.opened and call.received < alive.end:

@@ -205,7 +205,7 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
                                                   .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   (in_flight_++ == 0 ? first_ticket_ : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
   last_ticket_ = ticket;
-  if (intent.writes) refusals_.on_write_logged(arrival);
+  if (intent.writes) refusals_.on_write_logged(clients_.loop.now());
   machine::Request own = request;
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = arrival + kWriteWaitMax;

@@ -40,9 +40,9 @@ void Refusals::on_input(uint64_t from, size_t bytes, bool idle, bool filled_buff
   more_expected_ = filled_buffer;
 }
 
-void Refusals::on_write_logged(Instant arrival) {
+void Refusals::on_write_logged(Instant now) {
   ++burst_writes_;
-  last_write_ = arrival;
+  last_write_ = now;
 }
 
 void Refusals::on_write_in_doubt(Refusal cause, uint64_t received) {

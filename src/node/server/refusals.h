@@ -12,7 +12,7 @@ class Refusals {
  public:
   // Offsets count the connection's input from its start. `idle`: all before `from` has been answered.
   void on_input(uint64_t from, size_t bytes, bool idle, bool filled_buffer, Visitor<Instant()> now);
-  void on_write_logged(Instant arrival);
+  void on_write_logged(Instant now);
   void on_write_without_effect() { --burst_writes_; }
   // What was received behind a write in doubt cannot be placed before or after it any more.
   void on_write_in_doubt(machine::Refusal cause, uint64_t received);
