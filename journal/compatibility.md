@@ -103,3 +103,8 @@ an fsync on a busy disk. The first run had 8 connections and the second 32.
 | GET, TTL, MGET, XRANGE, SORT_RO | 0.55 to 1.43 | 1.15 to 1.99 | |
 | GEODIST, GEOPOS, GEOSEARCH, LCS | 0.35 to 0.83 | 0.43 to 0.58 | |
 | SET, EXPIRE, DEL, INCR, XADD | 0.09 to 0.43 | 0.22 to 1.11 | more in flight |
+
+## Valkey's tests on 0.1.0
+
+Of the 2,153 tests that Valkey 8.0.1 passes with the command in [the manual](../docs/compatibility.md), Lockstep 0.1.0 passed 2,080, or 96.6%. For strings, keys,
+hashes, lists, sets, sorted sets, streams, bitmaps, HyperLogLogs, geo, `SCAN` and `SORT`, it is 1,338 of 1,348.

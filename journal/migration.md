@@ -41,3 +41,14 @@ flushing by itself was rejected: run by mistake after a cut-over, it would delet
 - Valkey 9 hung up on us when it had a hash with field deadlines, until we announced a version.
 - The reader stopped at RDB version 12; a run against Redis 8.8 showed 14, with two more layouts of streams.
 - Restoring "to the position before FLUSHALL" loses the other writes in that entry, hence `--before POSITION.INDEX`.
+
+## Speed in 0.1.0
+
+Measured on 0.1.0: 1.3 million keys of the `game` workload, a file of 470 MB, with three replicas and three nodes of 256 MB on one shared,
+heavily loaded machine and disk:
+
+| command | time |
+| --- | --- |
+| `import` | 27 s and 43 s in two runs, after 3 s of checking |
+| `export` | 10 s |
+| `backup` | 6 s |

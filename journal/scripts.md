@@ -41,3 +41,21 @@ times slower than Valkey's; the other cases measured are level or faster (docs/s
 ## Still open
 
 Strings or numbers crafted to collide in a table's hash make lookups slower than they are charged.
+
+## Speed in 0.1.0
+
+CPU time of the serving process for one call, in microseconds: the median of three alternating runs of
+`redis-benchmark -P 32 -c 4` against 0.1.0, on a shared and heavily loaded 32-core machine, so take the ratios. The writing script
+includes Lockstep's trip through the log; Valkey saves nothing.
+
+| script | Lockstep | Valkey 9.1 |
+| --- | --- | --- |
+| `return 1` | 1.2 | 1.6 |
+| one `GET` | 1.6 | 2.5 |
+| a read and two writes | 4.7 | 4.7 |
+| `cjson.decode` and `encode` of 52 bytes | 3.2 | 3.3 |
+| 35 KB that define 150 functions | 4.8 | 8.0 |
+| `gmatch` and `gsub` over 200 words | 38 | 50 |
+| 10,000 assignments to a table | 294 | 163 |
+
+`script_bench` times the first five without sockets or a log.
