@@ -33,8 +33,9 @@ sim::Machine& LogCluster::add_replica() {
   const size_t i = replicas();
   sim::Machine& machine = *replicas_.emplace_back(&world_.add_machine(fmt::format("log{}", i)));
   if (i == addresses_.size()) addresses_.push_back(machine.address(kPort));
-  machine.boot([this, i](io::Env& env) {  // with the list as it is at each start
-    const log::Options options{Bytes(kDirectory), addresses_[i],       addresses_,
+  machine.boot([this, i](io::Env& env) {
+    const std::vector<Bytes>& list = frozen_lists_.contains(i) ? frozen_lists_[i] : addresses_;
+    const log::Options options{Bytes(kDirectory), addresses_[i],       list,
                                zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
     return std::make_unique<ReplicaProgram>(env, options);
   });
@@ -44,8 +45,10 @@ sim::Machine& LogCluster::add_replica() {
 sim::Machine& LogCluster::add_node() {
   const size_t i = nodes();
   sim::Machine& machine = *nodes_.emplace_back(&world_.add_machine(fmt::format("node{}", i)));
-  const feed::ClientOptions options{addresses_, {.peer_address = machine.address(kPort), .zone = zone(i)}};
-  machine.boot([this, options](io::Env& env) { return std::make_unique<ToyNode>(env, ledger_, options); });
+  const feed::Member self{.peer_address = machine.address(kPort), .zone = zone(i)};
+  machine.boot([this, self](io::Env& env) {
+    return std::make_unique<ToyNode>(env, ledger_, feed::ClientOptions{addresses_, self});
+  });
   return machine;
 }
 

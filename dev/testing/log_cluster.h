@@ -44,6 +44,8 @@ class LogCluster {
   std::optional<size_t> leader();
   Bytes zone(size_t i) const { return shape_.zones == 0 ? "" : fmt::format("zone{}", i % shape_.zones); }
 
+  // Each member starts with a list of all replicas there have been. This replica keeps the list as it is now instead.
+  void freeze_list(size_t replica) { frozen_lists_.try_emplace(replica, addresses_); }
   sim::Machine& add_replica();
   sim::Machine& add_node();
 
@@ -73,6 +75,7 @@ class LogCluster {
   sim::World world_;
   Ledger ledger_{world_};
   std::vector<Bytes> addresses_;
+  std::map<size_t, std::vector<Bytes>> frozen_lists_;
   std::vector<sim::Machine*> replicas_;
   std::vector<sim::Machine*> nodes_;
   sim::Machine& admin_machine_;

@@ -18,7 +18,8 @@ ToyNode::ToyNode(io::Env& env, Ledger& ledger, feed::ClientOptions options)
       options_(std::move(options)),
       endpoint_(wire::make_endpoint(env.loop, env.network)),
       reconnect_(env.loop.alarm([this] { connect(); })),
-      retry_snapshot_(env.loop.alarm([this] { client_->read_from(state_.applied + 1); })) {
+      retry_snapshot_(env.loop.alarm([this] { client_->read_from(state_.applied + 1); })),
+      finish_checkpoint_(env.loop.alarm([this] { save(saving_); })) {
   CHECK(env.disk.make_directory(kDirectory).ok() && endpoint_->listen(options_.self.peer_address).ok());
   if (const auto saved = io::read_sealed(env.disk, kDirectory, kCheckpointName); saved.ok()) {
     install(deserialize<State>(*saved).value());
@@ -41,6 +42,7 @@ void ToyNode::connect() {
   checkpoint_wanted_ = 0;
   client_.reset();
   client_ = feed::make_log_client(env_, *endpoint_, options_, *this);
+  client_->report({.applied = state_.applied, .checkpointed = checkpointed_});
 }
 
 bool ToyNode::serving() const { return lease_from_ && env_.loop.now() - *lease_from_ < kLease; }
@@ -64,10 +66,16 @@ void ToyNode::refuse_checkpoints(bool refusing) {
 }
 
 void ToyNode::checkpoint() {
-  if (incarnation_ == 0) return;
+  if (incarnation_ == 0 || finish_checkpoint_->pending()) return;
   state_.roster = roster_.encode();
-  CHECK(io::write_sealed(env_.disk, kDirectory, kCheckpointName, serialize(state_)).ok());
-  checkpointed_ = state_.applied;
+  if (checkpoint_time_ == 0us) return save(state_);
+  saving_ = state_;
+  finish_checkpoint_->after(checkpoint_time_);
+}
+
+void ToyNode::save(const State& state) {
+  CHECK(io::write_sealed(env_.disk, kDirectory, kCheckpointName, serialize(state)).ok());
+  checkpointed_ = state.applied;
 }
 
 void ToyNode::on_joined(ClusterId cluster, feed::Incarnation incarnation) {

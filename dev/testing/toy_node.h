@@ -42,6 +42,7 @@ class ToyNode final : private feed::LogClient::Listener {
   void read_strictly();
   void pause(bool paused);
   void refuse_checkpoints(bool refusing);
+  void set_checkpoint_time(Duration time) { checkpoint_time_ = time; }  // none by default
   void checkpoint();
 
   bool serving() const;  // it holds a lease
@@ -73,6 +74,7 @@ class ToyNode final : private feed::LogClient::Listener {
 
   void connect();
   void install(State state);
+  void save(const State& state);
   void copy_from(const std::vector<Bytes>& donors, Position first);
   void record(const feed::Entry& entry);
   void advance();
@@ -84,6 +86,9 @@ class ToyNode final : private feed::LogClient::Listener {
   std::unique_ptr<feed::LogClient> client_;
   std::unique_ptr<io::Alarm> reconnect_;
   std::unique_ptr<io::Alarm> retry_snapshot_;
+  std::unique_ptr<io::Alarm> finish_checkpoint_;
+  Duration checkpoint_time_{};
+  State saving_;
   State state_;
   feed::Roster roster_;
   feed::Incarnation incarnation_ = 0;

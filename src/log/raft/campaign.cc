@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/raft/succession.h"
+
 namespace lockstep::raft {
 namespace {
 
@@ -9,7 +11,8 @@ constexpr Duration kOpinionLife = 400ms;
 constexpr Duration kAskAgainSoonest = 10ms;
 constexpr Duration kAskAgainLatest = 100ms;
 constexpr Duration kDeferToBetterFor = 200ms;  // a better-placed replica gets this long to stand first
-// A recovery without some replica waits this long, since that replica may be trusted and only slow to answer.
+// A recovery without some replica waits this long, since that replica may be trusted and only slow to answer. So does
+// one without the nodes, since a later set of replicas may be about to call.
 constexpr Duration kWitnessesAfter = 700ms;
 // Replicas that lack the latest change of the list may not see themselves as a majority, and so hold no election.
 constexpr Duration kStalemateAfter = 2s;
@@ -70,6 +73,19 @@ void PreVoter::flush() {
   }
 }
 
+// With no sign of an old or empty disk, a log that lost power comes back though most nodes do not. Before the first
+// member there may be no node to wait for, so one empty disk is not sign enough.
+bool PreVoter::suspects_former_set() const {
+  size_t damaged = 0;
+  for (const Address& replica : state_.replicas()) {
+    const Opinion* opinion = opinion_of(replica);
+    const std::optional<Stamp> lost = opinion != nullptr ? opinion->lost : admitted_loss(state_);
+    if (lost == kPerhapsOld) return true;
+    damaged += lost > state_.log.last() ? 1 : 0;
+  }
+  return damaged >= (state_.log.latest().seats.empty() ? state_.majority() : 1);
+}
+
 std::optional<PreVoter::Plan> PreVoter::plan() const {
   if (!state_.log.latest().has_replica(state_.self)) return std::nullopt;
   const Stamp last = state_.log.last();
@@ -107,11 +123,13 @@ std::optional<PreVoter::Plan> PreVoter::plan() const {
   }
   const bool election_likely = trusted >= state_.majority() && (outranked || waited < kStalemateAfter);
   if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
-  const auto lacks = [&](const auto& witness) { return !state_.log.holds(witness.second.seen); };
-  if (!state_.log.latest().seats.empty() && std::ranges::any_of(state_.in_touch, lacks)) return std::nullopt;
+  if (a_node_is_ahead(state_)) return std::nullopt;
   const Duration deference = outranked ? kWitnessesAfter : 0us;
   if (unanimous(state_, willing, damaged)) {
-    if (waited < deference) return std::nullopt;
+    const bool is_new = last == state_.log.base().stamp && state_.log.latest().seats.empty();
+    const bool certain = is_new || !nodes_to_hear(state_);
+    if (waited < deference || (!certain && (suspects_former_set() || waited < kWitnessesAfter + deference)))
+      return std::nullopt;
   } else if (waited < kWitnessesAfter + deference || !witnessed(state_.log, state_.in_touch)) {
     return std::nullopt;
   }
@@ -132,6 +150,7 @@ PreVoter::Awaited PreVoter::awaited() const {
     ++awaited.answering;
     awaited.damaged += (opinion != nullptr ? opinion->lost : state_.hard_state.lost) > state_.log.last() ? 1 : 0;
   }
+  if (awaited.replicas.empty()) awaited.nodes = nodes_to_hear(state_).value_or(std::vector<Address>());
   return awaited;
 }
 

@@ -21,7 +21,8 @@ class PreVoter {
   };
   std::optional<Plan> plan() const;
 
-  // Whom a recovery would have to wait for, for an operator. Either list, once emptied, is enough.
+  // Whom a recovery would have to wait for, for an operator. Either list, once emptied, is enough. When every
+  // replica answers, some of the nodes are.
   struct Awaited {
     std::vector<Address> replicas;
     std::vector<Address> nodes;
@@ -38,6 +39,7 @@ class PreVoter {
   };
 
   const Opinion* opinion_of(const Address& replica) const;
+  bool suspects_former_set() const;  // once every replica has answered
 
   State& state_;
   Instant began_;

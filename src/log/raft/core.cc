@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/planted.h"
+#include "log/raft/succession.h"
 
 namespace lockstep::raft {
 namespace {
@@ -62,9 +63,17 @@ Follower* Core::follow(const Address& leader, UnixMs sent) {
   return follower_ ? &*follower_ : nullptr;
 }
 
+// A replica from before a rebuild may have trimmed entries that were given up, and cannot cut its log back that far.
+void Core::check_base(Stamp leaders) {
+  const Stamp base = state_.log.base().stamp;
+  if (leaders.position > base.position || leaders.term <= base.term) return;
+  state_.discard_log();
+  step_down(kElectionPatience);
+}
+
 bool Core::led() const { return !follower_ || state_.now.steady < heeded_until_; }
 
-Opinion Core::opinion() const { return {led(), state_.trusted, state_.log.last(), state_.hard_state.lost}; }
+Opinion Core::opinion() const { return {led(), state_.trusted, state_.log.last(), admitted_loss(state_)}; }
 
 View Core::leader_address() const {
   if (leader_) return state_.self;
@@ -149,10 +158,13 @@ void Core::receive(const Address& from, Message message, Records records) {
                    if (Follower* follower = follow(from, message.wall)) follower->on_beat(from, life, beat);
                  },
                  [&](const Append& append) {
+                   check_base(append.previous);
+                   for (const Record& record : records) check_base(record.stamp);
                    if (Follower* follower = follow(from, message.wall))
                      follower->on_append(from, life, append, std::move(records));
                  },
                  [&](Rebase& rebase) {
+                   check_base(rebase.base.stamp);
                    if (Follower* follower = follow(from, message.wall))
                      follower->on_rebase(from, life, std::move(rebase.base));
                  },

@@ -34,6 +34,7 @@ class Core {
   void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
   LogClock& clock() { return state_.clock; }
   Witnesses& witnesses_in_touch() { return state_.in_touch; }
+  Copies& copies_in_touch() { return state_.copies; }
 
   // Settles the role and the commit position. `flush` does so too.
   void advance();
@@ -64,6 +65,7 @@ class Core {
   void step_down(Duration pre_vote_after);
   void heed(Duration patience);
   Follower* follow(const Address& leader, UnixMs sent);
+  void check_base(Stamp leaders);
   void stand(PreVoter::Plan plan);
   void on_pre_vote(const Address& from, Life life);
   void on_vote_request(const Address& from, Life life, const VoteRequest& request);

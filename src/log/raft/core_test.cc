@@ -48,6 +48,7 @@ class Script : public ::testing::Test {
     Log log({.membership = {{name(kA), name(kB), name(kC)}}});
     for (const Record& record : disk.records) log.append(record);
     cores_[i].emplace(name(i), disk.hard_state, std::move(log), Now{now_}, ++seeds_);
+    core(i).copies_in_touch()["node"] = {};  // it has an empty disk
     disks_[i] = std::move(disk);
     unsynced_[i].clear();
   }

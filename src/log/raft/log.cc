@@ -53,6 +53,21 @@ Membership Log::membership_at(Position position) const {
   return membership;
 }
 
+bool Log::has_named(View replica) const {
+  return latest_.has_replica(replica) || base_.membership.has_replica(replica) ||
+         std::ranges::any_of(controls_, [&](const auto& control) {
+           const auto* change = std::get_if<SetReplicas>(&control.second);
+           return change != nullptr && std::ranges::count(change->replicas, replica) > 0;
+         });
+}
+
+Position Log::replicas_changed_at() const {
+  const auto last = std::find_if(controls_.rbegin(), controls_.rend(), [](const auto& control) {
+    return std::holds_alternative<SetReplicas>(control.second);
+  });
+  return last == controls_.rend() ? 0 : last->first;
+}
+
 std::vector<Address> Log::witnesses_needed(Position shown) const {
   Membership membership = membership_at(shown);
   for (auto next = controls_.upper_bound(shown); next != controls_.end(); ++next) {

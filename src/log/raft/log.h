@@ -32,6 +32,8 @@ class Log {
   bool controls_settled() const { return controls_.empty() || controls_.rbegin()->first <= commit_; }
   uint64_t controls_committed() const { return controls_committed_; }  // changes whenever `committed` may have
   Membership membership_at(Position position) const;
+  bool has_named(View replica) const;    // it was one at some time since the base
+  Position replicas_changed_at() const;  // or 0, if not since the base
   // The members as of `shown`, and all that join later: those who must testify before a recovery.
   std::vector<Address> witnesses_needed(Position shown) const;
 

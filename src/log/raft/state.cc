@@ -73,6 +73,15 @@ void State::rebase(Base base) {
   log = Log(std::move(base));
 }
 
+void State::discard_log() {
+  life = rng() | 1;
+  trusted = false;
+  trimmable = shown = 0;
+  hard_state.lost = kAnyStamp;
+  save_hard_state();
+  rebase({.membership = {replicas()}});
+}
+
 void State::on_synced(size_t writes) {
   writes_synced_ += writes;
   for (; !unsynced_.empty() && unsynced_.front().ticket <= writes_synced_; unsynced_.pop_front()) {

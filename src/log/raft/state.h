@@ -43,6 +43,8 @@ struct Witness {
   FIELDS(epoch, seen)
 };
 using Witnesses = std::map<Address, Witness, std::less<>>;
+// The last entry that each data node has, be it only in a checkpoint from before a restart.
+using Copies = std::map<Address, Stamp, std::less<>>;
 
 struct State {
   State(Address address, HardState stored_hard_state, Log stored_log, Now start, uint64_t seed);
@@ -60,6 +62,7 @@ struct State {
   Position trimmable = 0;       // a majority of data nodes has checkpointed this far
   Position shown = 0;           // a serving data node has seen this far, so no recovery will drop it
   Witnesses in_touch;           // the serving data nodes that could be asked now
+  Copies copies;                // of all data nodes in touch
   std::vector<Address> listed;  // the replicas as its command line has them
   bool acks_unsynced = false;   // a planted bug
   Effects effects;
@@ -76,6 +79,7 @@ struct State {
   bool hard_state_synced() const { return hard_state_ticket_ <= writes_synced_; }
   const Control* append(Record record);
   void rebase(Base base);
+  void discard_log();  // and goes on as a new life on an empty disk
   void on_synced(size_t writes);
 
   void send(const Address& to, Message::Body body, Life asker = 0, Records records = {});

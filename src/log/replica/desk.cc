@@ -64,9 +64,10 @@ void Desk::on_hello(Guest& guest, feed::Hello hello) {
   if (dismiss_stranger(guest)) return;
   guest.in_lobby = true;
   guest.checkpointed = hello.vitals.report.checkpointed;
+  host_.wake();
+  core_.copies_in_touch()[guest.caller.address] = std::max(hello.vitals.seen, guest.caller.bookmark.stamp);
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
-    host_.wake();
     core_.clock().raise_floor(guest.caller.time);
     core_.clock().hear_node(guest.caller.address, hello.time_reckoned);
     core_.witnesses_in_touch()[guest.caller.address] = {guest.caller.epoch, hello.vitals.seen};
@@ -139,6 +140,7 @@ bool Desk::settle_membership(Guest& guest) {
   feed::Caller& caller = guest.caller;
   const uint32_t epoch = core_.state().term().epoch;
   if (epoch < caller.epoch || dismiss_stranger(guest) || log.commit() < caller.incarnation) return false;
+  if (log.last().term.epoch < caller.seen.term.epoch) return false;  // a rebuild may have given up this log
   const raft::Seat* seat = log.committed().find_seat(caller.address);
   if (caller.incarnation == 0) {
     if (seat == nullptr || seat->nonce != caller.nonce || !seat->admitted) return false;
@@ -228,7 +230,10 @@ feed::Donors Desk::donors_for(const feed::Caller& caller) {
 }
 
 void Desk::drop(Guest& guest) {
-  if (guest.in_lobby) core_.witnesses_in_touch().erase(guest.caller.address);
+  if (guest.in_lobby) {
+    core_.witnesses_in_touch().erase(guest.caller.address);
+    core_.copies_in_touch().erase(guest.caller.address);
+  }
   reads_ -= guest.reading ? 1 : 0;
   guests_.erase(uint64_t{guest.number});
   start_reads();

@@ -244,6 +244,9 @@ Status Driver::change_replica(const ChangeReplica& request) {
   if (!settled.ok()) return settled.status();
   raft::Leader& leader = **settled;
   const raft::Log& log = core_.log();
+  if (!sequencer_->member_manager().nodes_remember_replicas())
+    return absl::UnavailableError(
+        "most data nodes must checkpoint the last change of replicas; start any that are down");
   if (log.latest().has_replica(request.address) == request.add) return {};
   std::vector<raft::Address> replicas = log.latest().replicas;
   if (request.add) {
@@ -267,10 +270,11 @@ Status Driver::change_replica(const ChangeReplica& request) {
     return absl::FailedPreconditionError(
         fmt::format("only {} of the {} replicas would then be working, which is no majority", able, replicas.size()));
   }
-  // A replica that is away may miss this change and the one before. With the removed one emptied, and a minority on old
-  // disks, a whole earlier set of replicas could then know of neither, and recover without the others' entries.
+  // A replica that is away may miss this change and the one before. With a minority on old disks, a whole former set
+  // could then know of neither: if one is removed, or if the minority that may go back grows.
   const size_t away = replicas.size() - able;
-  if (!request.add && away > 0 && 1 + away + ((replicas.size() - 1) / 2) >= replicas.size()) {
+  const size_t minority = (replicas.size() - 1) / 2;
+  if (away > 0 && (request.add ? replicas.size() % 2 == 1 : 1 + away + minority >= replicas.size())) {
     return absl::UnavailableError(
         fmt::format("{} of the {} replicas that would stay must first answer and catch up", away, replicas.size()));
   }

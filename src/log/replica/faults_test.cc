@@ -3,13 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include "common/base/logging.h"
 #include "log/replica/overview.h"
 #include "testing/log_cluster.h"
 #include "testing/quiet.h"
+#include "testing/seeds.h"
 
 namespace lockstep::log {
 namespace {
@@ -185,17 +183,8 @@ class Storm {
   std::vector<bool> gone_back_;
 };
 
-std::pair<uint64_t, uint64_t> seeds() {
-  std::pair<uint64_t, uint64_t> range{1, 150};
-  if (const char* text = std::getenv("LOCKSTEP_SEEDS")) {  // NOLINT(concurrency-mt-unsafe): there is one thread
-    const std::pair<Bytes, Bytes> parts = absl::StrSplit(text, ':');
-    CHECK(absl::SimpleAtoi(parts.first, &range.first) && absl::SimpleAtoi(parts.second, &range.second));
-  }
-  return range;
-}
-
 TEST(Faults, BreakNoPromise) {
-  const auto [first, count] = seeds();
+  const auto [first, count] = lockstep::testing::seeds(150);
   if (count > 1) lockstep::testing::quiet_logs();
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const std::vector<Bytes> violations = Storm(seed).run();

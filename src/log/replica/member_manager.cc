@@ -71,6 +71,8 @@ void MemberManager::work() {
     review_at_ = now() + kReviewInterval;
     note_holders();
     find_trimmable();
+    if (core_.log().controls_settled() && !nodes_remember_replicas())
+      outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, core_.log().replicas_changed_at());
     drop_absent();
     outlook_.members = core_.log().latest().seats.size();
     outlook_.depth_enough = depth_enough();
@@ -164,6 +166,12 @@ Status MemberManager::prepare_removal(View address) {
   Status verdict = check_removal(address);
   if (absl::IsUnavailable(verdict)) trimming_paused_until_ = now() + kTrimmingPause;
   return verdict;
+}
+
+bool MemberManager::nodes_remember_replicas() const {
+  const raft::Log& log = core_.log();
+  return core_.state().trimmable >= log.replicas_changed_at() ||
+         std::ranges::none_of(log.latest().seats, [&](const auto& seat) { return log.trims_by(seat.second); });
 }
 
 void MemberManager::drop_absent() {

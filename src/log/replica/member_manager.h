@@ -30,6 +30,8 @@ class MemberManager {
   // The same for an operator, who asks again soon. Trimming waits meanwhile, or it could keep ahead of the checkpoints
   // that the removal waits for.
   Status prepare_removal(View address);
+  // Most nodes have checkpointed past the last change of replicas, so no former set can deceive them (succession.h).
+  bool nodes_remember_replicas() const;
 
  private:
   raft::Leader& leader() { return *core_.leader(); }

@@ -146,6 +146,12 @@ void Overview::explain_no_leader(std::vector<Bytes>& problems) const {
     problems.emplace_back(
         "There is no leader: most replicas are empty or damaged, and the rest may lack acknowledged writes. See "
         "`lockstep rebuild --help`.");
+  } else if (awaited && !awaited->nodes.empty()) {
+    problems.push_back(fmt::format(
+        "There is no leader: a replica's disk is empty or older than its --log, so half of the data nodes must show "
+        "that "
+        "the replicas have not changed. It is waiting for some of {}. If they are gone, see `lockstep rebuild --help`.",
+        some_of(awaited->nodes)));
   } else {
     problems.emplace_back(
         "There is no leader, and an election is under way. If this lasts, check the network between the replicas.");

@@ -446,6 +446,19 @@ TEST_P(Story, NoRemovalLeavesTheTrimmedEntriesWithAMinority) {
   EXPECT_THAT(message_of(cluster().command(RemoveNode{"node1:7000"})), HasSubstr("at least 3"));
 }
 
+TEST_P(Story, TrimmingWaitsForTheSlowCheckpointThatARemovalNeeds) {
+  begin();
+  cluster().node(2)->set_checkpoint_time(500ms);
+  cluster().load(5ms, 100);
+  for (Duration at = 0ms; at < 30s; at += 80ms) {
+    world().after(at, [this] {
+      for (const size_t i : {0, 1}) cluster().node(i)->checkpoint();
+    });
+  }
+  world().run_for(1s);
+  EXPECT_EQ(cluster().command(RemoveNode{"node0:7000"}), Status());
+}
+
 TEST_P(Story, StatusSaysWhenTheClusterIsFull) {
   begin();
   Overview overview(cluster().survey());
@@ -513,14 +526,41 @@ TEST_P(Story, ARebuildWithNoLogLeftRefusesANodeThatWasAheadOfIt) {
   world().network().reset_all("node1");
   world().network().heal();
   cluster().node_machine(0).start();
-  EXPECT_THAT(rebuild(), HasSubstr(fmt::format("node1:7000 is kept, as of position {}", kept)));
   cluster().ledger().history.resize(kept + 1);
   cluster().ledger().promised.clear();
+  EXPECT_THAT(rebuild(), HasSubstr(fmt::format("node1:7000 is kept, as of position {}", kept)));
   EXPECT_TRUE(cluster().settles_within(3s));
   write_megabytes(10);
   cluster().node_machine(2).start();
   world().run_for(1s);
   EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("entries that the log does not have"));
+}
+
+TEST_P(Story, ALostReplicaThatTurnsUpAfterARebuildGivesUpWhatItHadTrimmed) {
+  begin();
+  for (size_t i = 0; i < 3; ++i) cluster().node(i)->checkpoint();
+  const Position kept = cluster().node(0)->applied();
+  const sim::DiskImage early = cluster().node_machine(0).disk().copy();
+  write_megabytes(10);
+  const sim::DiskImage lost = replica(0).disk().copy();
+  ASSERT_GT(cluster().standing(0)->first, kept + 100);
+  for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).kill();
+  replace_disks({0, 1, 2});
+  cluster().node_machine(0).disk().restore(early);
+  cluster().node_machine(0).start();
+  cluster().ledger().history.resize(kept + 1);
+  cluster().ledger().promised.clear();
+  ASSERT_THAT(rebuild(), HasSubstr("node0:7000 is kept"));
+  ASSERT_TRUE(cluster().settles_within(3s));
+
+  replica(0).kill();
+  replica(0).disk().restore(lost);
+  replica(0).start();
+  EXPECT_TRUE(trusted_within(0, 3s));
+  replica(1).kill();
+  EXPECT_TRUE(cluster().settles_within(3s));
+  replica(0).restart();
+  EXPECT_LT(cluster().standing(0)->last.position, kept + 100);
 }
 
 TEST_P(Story, AReaderFollowsTheLogThroughAFailover) {
@@ -565,6 +605,46 @@ TEST_P(Story, AReplicaIsNotRemovedWhileOneThatStaysKnowsNothingOfItsSuccessor) {
   EXPECT_THAT(cluster().command(removal).message(), HasSubstr("must first answer and catch up"));
   replica(away).start();
   EXPECT_EQ(cluster().command(removal), Status());
+}
+
+TEST_P(Story, FourReplicasDoNotBecomeFiveWhileOneIsAway) {
+  begin();
+  replica(leader() + 1).kill();
+  for (int added = 0; added < 2; ++added) cluster().add_replica();
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[3], true}), Status());
+  EXPECT_THAT(cluster().command(ChangeReplica{cluster().addresses()[4], true}).message(), HasSubstr("first answer"));
+}
+
+TEST_P(Story, AChangeOfReplicasEndsOnceMostNodesHaveCheckpointedIt) {
+  begin();
+  for (const size_t i : {0, 1}) cluster().node(i)->refuse_checkpoints(true);
+  cluster().add_replica();
+  const ChangeReplica change{cluster().addresses()[3], true};
+  EXPECT_THAT(cluster().command(change).message(), HasSubstr("must checkpoint"));
+  cluster().node(1)->refuse_checkpoints(false);
+  EXPECT_EQ(cluster().command(change), Status());
+}
+
+TEST_P(Story, AfterAPowerLossWithAnEmptyDiskTheLogWaitsForHalfOfTheNodes) {
+  begin({.nodes = 4});
+  world().run_for(1s);
+  for (size_t i = 0; i < 4; ++i) cluster().node_machine(i).power_off();
+  for (size_t i = 0; i < 3; ++i) replica(i).power_off();
+  replica(0).disk().wipe();
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  cluster().node_machine(0).start();
+  world().run_for(5s);
+  EXPECT_THAT(report(), HasSubstr("waiting for some of node1:7000, node2:7000, node3:7000"));
+  cluster().node_machine(3).start();
+  EXPECT_TRUE(cluster().settles_within(2s));
+}
+
+TEST_P(Story, AfterAPowerLossSoundReplicasNeedNoNode) {
+  begin();
+  for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).power_off();
+  for (size_t i = 0; i < 3; ++i) replica(i).power_off();
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  EXPECT_TRUE(cluster().poll_until([&] { return cluster().leader().has_value(); }, 2s));
 }
 
 TEST_P(Story, ThreeReplicasBecomeFiveAndThenAllHaveMoved) {
