@@ -60,6 +60,16 @@ Archive::End Archive::end() const {
   return contents_.last > first.position ? End{contents_.last, contents_.last_time} : End{first.position, first.time};
 }
 
+raft::Stamp Archive::last_stamp() const {
+  raft::Stamp last = snapshot().roster.bookmark().stamp;
+  if (contents_.last <= last.position) return last;
+  replay(std::span(contents_.log).last(1), contents_.log.back().first, [&](const feed::Entry& entry) {
+    last = {entry.term, entry.position};
+    return true;
+  });
+  return last;
+}
+
 Bytes Archive::describe() const {
   const machine::Checkpoint first = snapshot();
   return fmt::format("positions {} ({}) to {} ({})", first.position, format_time(first.time), end().position,
@@ -103,8 +113,12 @@ void Archive::commit() {
 }
 
 void Archive::replay(Visitor<bool(feed::Entry entry)> visit) const {
-  Position next = snapshot().position + 1;
-  for (const Contents::LogFile& listed : contents_.log) {
+  replay(contents_.log, snapshot().position + 1, visit);
+}
+
+void Archive::replay(std::span<const Contents::LogFile> files, Position next,
+                     Visitor<bool(feed::Entry entry)> visit) const {
+  for (const Contents::LogFile& listed : files) {
     const std::unique_ptr<io::File> file = must(disk_.open(path_of(listed), io::Access::kBuffered));
     for (uint64_t offset = 0; offset < listed.bytes;) {
       const auto expect = [&](bool condition) {

@@ -39,8 +39,9 @@ class Archive {
     Position position = 0;
     UnixMs time = 0;
   };
-  End end() const;         // of the log, or of the snapshot if that is later
-  Bytes describe() const;  // the positions and times that can be restored
+  End end() const;                 // of the log, or of the snapshot if that is later
+  raft::Stamp last_stamp() const;  // of the entry there; reads the log's last file
+  Bytes describe() const;          // the positions and times that can be restored
 
   void begin(ClusterId cluster, Position after);  // forgets any log
   void append(const feed::Entry& entry);
@@ -53,6 +54,7 @@ class Archive {
  private:
   Bytes path_of(const Contents::LogFile& file) const;
   void write_block();
+  void replay(std::span<const Contents::LogFile> files, Position next, Visitor<bool(feed::Entry entry)> visit) const;
 
   io::Disk& disk_;
   Bytes directory_;

@@ -26,7 +26,7 @@ class Recorder final : private feed::Reader::Listener {
     // A rebuilt log uses positions again, so the last entry that the backup has is read once more, and compared.
     read_ = archive.contents().last;
     if (archive.whole()) {
-      end_ = archive.end();
+      end_ = archive.last_stamp();
       read_ = std::min(read_, end_.position - 1);
     }
     reader_.read_from(read_ + 1);
@@ -53,7 +53,7 @@ class Recorder final : private feed::Reader::Listener {
  private:
   void on_entry(feed::Entry entry) override {
     read_ = entry.position;
-    if (entry.position == end_.position && entry.time != end_.time) status_ = forked();
+    if (entry.position == end_.position && entry.term != end_.term) status_ = forked();
     try {
       if (status_.ok() && entry.position > archive_.contents().last) archive_.append(entry);
     } catch (const Failed& failed) {  // which must not pass through the loop
@@ -71,7 +71,7 @@ class Recorder final : private feed::Reader::Listener {
   Errand& errand_;
   Archive& archive_;
   feed::Reader reader_;
-  Archive::End end_;  // as it was found
+  raft::Stamp end_;  // as it was found
   Position read_ = 0;
   Status status_;
 };
