@@ -181,6 +181,25 @@ TEST_F(ThreeNodes, BothPeersGiveToOneThatFellOffTheLogWhileWritesGoOn) {
   for (const size_t peer : {1, 2}) EXPECT_GT(cluster.node(peer).figure("snapshot_bytes_sent"), kMiB);
 }
 
+// The log may have trimmed on the word of that copy, which is then one of the few that it relies on.
+TEST_F(ThreeNodes, OneKeepsAFetchedCopyThoughTheEntriesBeforeItAreTrimmed) {
+  sim::Member& member = cluster.node(0);
+  member.crash(false);
+  write_past_the_logs_start();
+  for (const char* peer : {"node1", "node2"}) world.network().cut("node0", peer);
+  member.start();
+  world.run_for(500ms);  // it has begun to keep the newest entries, and calls its donors in vain
+  member.pause();
+  world.network().heal();
+  for (sim::Member& replica : cluster.replicas()) world.network().cut(replica.machine.name(), "node0");
+  write_past_the_logs_start();
+  member.machine.resume();
+  ASSERT_TRUE(world.run_until([&] { return member.figure("snapshots_installed") == 1; }, 10s));
+  world.network().heal();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(member.figure("snapshots_installed"), 1);
+}
+
 TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
   sim::Member& member = cluster.node(0);
   sim::Disk& disk = member.machine.disk();
