@@ -10,7 +10,7 @@ were followed on 15 network namespaces, from the package.
 | --- | --- | --- |
 | A removed node came back | It exited with 1, which the unit restarts on, and a node joins by itself | A status of its own. A mark in the directory would also outlast a reboot, but would break "joins with any directory" |
 | A restored node could not start | `sudo lockstep restore` left root's files, and systemd mends owners only if the top directory's is wrong | The restore gives its files to the directory's owner. A `chown` in the unit would cover only the default path |
-| A backup joined two histories | A rebuild uses the positions of lost entries again. A running follower names its last entry and is refused, but one that is started again named nothing | It reads its last entry again and compares the time. Storing the term would be exact, but is a new format, and would not protect backups that exist |
+| A backup joined two histories | A rebuild uses the positions of lost entries again. A running follower names its last entry and is refused, but one that is started again named nothing | It reads its last entry again and compares the term with that of its own copy. It first compared the time, which two entries can share |
 | A skipped operation crashed every restore | `--skip` is a flag, and so is not in the log | The same flag on `restore`. A logged skip would come after the entry that no node gets past |
 | No import into a cluster with TLS | Only the listening side of client TLS existed | Always verified, with no switch to turn that off |
 | No benchmark of a cluster with TLS | The same | The same flag on `bench`. A refused handshake ends the job at once, where a server that is away is waited for |

@@ -53,6 +53,29 @@ One seed in 3,000 lost entries that a node had applied. As we read its log, a re
 removed. The removed one was emptied and started again, a third went back to an old disk, and all lost power. Those three were the whole
 former set, so they recovered without witnesses, though only one current replica had lost data.
 
-Asking for witnesses whenever a voter is empty would leave a cluster stuck after a power loss with one new disk. So a removal now waits
-while so many of the replicas that stay are away that this could follow: one of three, or two of five. Longer chains of removals, with
-the removed replicas left running on old disks, are not covered.
+Our first fix made a removal wait while too many of the replicas that stay were away. It covered one add and one remove. `chains_test.cc` then
+made 3 to 10 random changes with replicas away, cut all power, and brought back a minority on old or empty disks, with the removed replicas
+running too. In 30 of 200 seeds a former set took up the log: nodes diverged in 18, and in 12 the cluster hung.
+
+| option | verdict |
+| --- | --- |
+| More conditions on each change | Cannot be enough. A replica dies and is replaced, a second is moved and emptied, the third goes back: no step could have been refused |
+| Every replica that stays must store a change before the next | With two of five dead, neither can then be replaced |
+| Witnesses whenever a voter is empty | After a power loss no node is a witness, so one new disk would need an operator |
+| Always hear half of the nodes' disks | Complete, but sound replicas would no longer come back with one node of three, or with none |
+| **Hear half of the nodes' disks when there is a sign of an old or empty disk** | Chosen (`raft/succession.h`) |
+
+Only the last was built. It needs no new message. A change ends when a majority of the nodes has checkpointed past it, which is the trimmable
+position, and a restarted node already names its checkpoint's last entry when it calls. A replica whose `--log` is newer than its disk says so as
+a loss of nothing, which 0.2.0 ignores. The first fix stays, and now also keeps four replicas from becoming five while one is away, since two old disks
+are then allowed. 600 seeds pass.
+
+The price: after all replicas restart with no node running, the log has a leader 0.7 s later. With an empty disk among them it has none until half of the nodes run.
+
+A whole former set on old disks with old command lines, which nobody reaches, cannot be told from a cluster that lost power. Nothing could tell it.
+
+## A lost replica that turns up after a rebuild
+
+The manual used to forbid it. A test showed two faults. A replica that had trimmed past the point of the rebuild took every entry below its base for
+held, and acknowledged entries that it did not have. It now discards its log when the leader has a later term there. And before it got that far, it told
+a node that it had been replaced, judging by the members of the history that was given up. It now judges no node that has seen a later epoch than its log has.

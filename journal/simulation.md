@@ -102,8 +102,8 @@ They ran on five builds between c6a7610 and 9924bcf. Four failed, none by a node
 | 3005731, 3019107 | A check that had just been narrowed blamed a removed replica for its exit in the round before | The check was wrong, and is mended |
 
 Both bugs were in 0.1.0, and each has a direct test that fails without its fix. For the first we could have counted every member always,
-but then nodes that are fetching a copy would fill the log. A log that was restored or rebuilt may not start at 1, and so keeps that
-window of 0.1 s.
+but then nodes that are fetching a copy would fill the log. A log that was restored or rebuilt may not start at 1, and so kept that
+window of 0.1 s until [nodes counted before they served](trimming.md).
 
 Also passed: 9,000 fresh seeds of the log's own fault test, 3,000 of the store's crash test, and 200 of the test that one log gives one state.
 

@@ -48,6 +48,8 @@ A later search found one more, in 1 of 600 seeds. A node installed a peer's chec
 that. The node was still collecting older entries for its tail, was told that they were gone, and began to replace the very copy
 that the log now relied on. A node whose copy reaches the log's start now just reads on from there.
 
+`OneKeepsAFetchedCopy...` fails without that, as `TrimmingWaitsForTheSlowCheckpoint...` does without the pause below.
+
 A node whose disk fails to keep that tail still replaces its copy. That counts as losing a disk.
 
 ## A removal that never came

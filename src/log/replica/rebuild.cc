@@ -59,11 +59,9 @@ Bytes describe_risk(const Evidence& found) {
   }
   return fmt::format(
       "{} data node(s) are in touch.{}\nAny later write is lost, even if it was acknowledged. There can be one only if "
-      "a node is "
-      "absent, or crashed after the log was lost. An absent node that has such writes will be refused until its "
-      "directory is "
-      "emptied, so first start every node that can be started.\nThe lost replicas must never run again on their old "
-      "directories.\n",
+      "a node is absent, or crashed after the log was lost. An absent node that has such writes will be refused until "
+      "its directory is emptied, so first start every node that can be started.\nDo not go on if a majority of the old "
+      "replicas may still be running somewhere.\n",
       found.nodes.size(), absent.empty() ? "" : fmt::format(" These members are not: {}.", fmt::join(absent, ", ")));
 }
 
