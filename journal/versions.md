@@ -24,6 +24,11 @@ a history that the pin reads first. Unchanged records come from the cache and th
 A read that rides on a write and proves cold is pinned there too, so apply never waits for a reader's disk read. Its connection holds
 back the later replies.
 
+`KEYS` went in steps like `SCAN`, and so missed a key that was renamed meanwhile, or gave both names. It is now a long read like any
+other. Its reply starts with a count, so past 512 KB of matches it lists the pinned state twice, and has no limit on size. The price
+is that it fails, with an error, where writes outrun the history three times. Stepping and then checking again the keys that
+events name would not, but needs every node event made for as long as it runs; it was not built.
+
 ## Measured
 
 One node and one replica on five cores of a busy machine. Another client sends 1,000 `GET`s a second for 5 s, timed from when each was due.
@@ -56,4 +61,4 @@ starts in slices.
 
 - A write's commit is not sliced: installing 200,000 records holds the node for tens of milliseconds.
 - A riding read can still lose its pin to a later flush, once apply has waited 200 ms for it.
-- A riding read does not stream, and `KEYS` still goes in steps with no pin.
+- A riding read does not stream.

@@ -1,6 +1,9 @@
 """A long read answers with one state, while writes and other reads go on."""
 
+import itertools
 import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -36,3 +39,34 @@ def test_a_long_read_between_two_writes_sees_the_first_and_not_the_second(cluste
     client = cluster.client()
     assert client.pipeline(commands)[1::2] == [[b"1", b"1"], b"2"]
     assert int(client.info("lockstep")["pinned_reads"]) >= 1
+
+
+def test_keys_sees_each_key_once_while_keys_are_renamed(cluster):
+    client = cluster.client()
+    for first in range(0, 200_000, 10_000):
+        client("MSET", *[word for number in range(first, first + 10_000) for word in (f"filler:{number}", 1)])
+    client("MSET", *[word for number in range(50) for word in (f"moving:{number}:0", 1)])
+    stop = threading.Event()
+
+    def rename(renamer):
+        for turn in itertools.count():
+            renamer.pipeline([("RENAME", f"moving:{n}:{turn}", f"moving:{n}:{turn + 1}") for n in range(50)])
+            if stop.is_set():
+                return
+
+    with ThreadPoolExecutor() as pool:
+        renaming = pool.submit(rename, cluster.client())
+        try:
+            for pattern in ("moving:*", "moving:*", "*"):
+                moving = [int(key.split(b":")[1]) for key in client("KEYS", pattern) if key.startswith(b"moving")]
+                assert sorted(moving) == list(range(50))
+        finally:
+            stop.set()
+        renaming.result()
+
+    cluster.nodes[0].restart()
+    cluster.wait_until_serving()
+    client = cluster.client()
+    client("CONFIG", "SET", "work-limit-units", 20_000, "work-limit-bytes", 1 << 20)
+    cold = client("KEYS", "*")
+    assert len(cold) == len(set(cold)) == 200_050

@@ -75,7 +75,8 @@ void check_value_size(uint64_t bytes) {
 }
 
 bool matches_pattern(cache::Txn& txn, View pattern, View text) {
-  const uint64_t allowed = std::min(txn.limit().units, UINT64_MAX / kGlobStepsPerUnit) * kGlobStepsPerUnit;
+  const uint64_t units = txn.streams() ? cache::WorkLimit().units : txn.limit().units;  // a match cannot pause
+  const uint64_t allowed = std::min(units, UINT64_MAX / kGlobStepsPerUnit) * kGlobStepsPerUnit;
   uint64_t steps_left = allowed;
   const std::optional<bool> matched = glob_match_within(pattern, text, steps_left);
   if (!matched) throw cache::OverWorkLimit{};

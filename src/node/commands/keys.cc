@@ -12,6 +12,8 @@ using keyspace::Object;
 using keyspace::Type;
 
 constexpr View kSameObject = "ERR source and destination objects are the same";
+constexpr size_t kKeysPerStep = 2048;
+constexpr size_t kKeptKeyBytesMax = 512 * kKiB;
 constexpr size_t kKeysDrawnFrom = 16;
 constexpr size_t kKeysPerStretch = 256;
 constexpr uint64_t kKeysForStretchesMin = kKeysPerStretch * kKeysPerStretch;  // then so few draws rarely repeat anyway
@@ -104,9 +106,38 @@ void scan(Call& call) {
   call.reply.insert_at(start, [&](resp::Reply& head) { reply_cursor(head, next); });
 }
 
+void each_matching_key(Call& call, Visitor<void(View key)> visit) {
+  const ScanOptions options{.pattern = call.args[1]};
+  uint64_t cursor = 0;
+  do {
+    cursor = call.db.scan(cursor, kKeysPerStep, [&](View key, Type) {
+      if (options.matches(call.txn(), key)) visit(key);
+    });
+    call.txn().let_go_of_all();
+  } while (cursor != 0 && !call.txn().cold());
+}
+
+// The reply starts with a count, so keys that are too many to keep are listed a second time.
+void stream_keys(Call& call) {
+  size_t count = 0;
+  Bytes kept;
+  each_matching_key(call, [&](View key) {
+    ++count;
+    if (kept.size() < kKeptKeyBytesMax) Encoder(kept).string(key);
+  });
+  if (call.txn().cold()) return;
+  call.reply.array(count);
+  if (kept.size() >= kKeptKeyBytesMax) return each_matching_key(call, [&](View key) { call.reply.bulk(key); });
+  for (Decoder in(kept); !in.empty();) call.reply.bulk(in.string());
+}
+
 void keys(Call& call) {
   const uint64_t records = call.txn().size(call.context().catalog.databases[call.db.index()].keys).records;
-  call.txn().charge(records);  // fails before any is read
+  const bool is_lone_read = call.context().stretch != nullptr;
+  const bool streams = is_lone_read && records > kKeysPerStep;
+  if (streams) call.txn().stream();
+  call.txn().charge(records);  // fails, or makes it a long read, before any is read
+  if (streams) return stream_keys(call);
   reply_matching(call, 0, {.pattern = call.args[1], .count = records});
 }
 

@@ -94,7 +94,6 @@ std::vector<Handler> sync_handlers();
 std::vector<Handler> tracking_handlers();
 std::vector<Handler> transaction_handlers();
 Flow run_blocking(Call& call);
-Flow run_keys(Call& call);
 void run_unsupported(Call& call);
 
 struct Route {

@@ -1,4 +1,4 @@
-// The commands that keep their connection for long: blocking pops and reads, and KEYS.
+// The commands that keep their connection for long: blocking pops and reads.
 #include "node/commands/arguments.h"
 #include "node/machine/once.h"
 #include "node/resp/reply_parser.h"
@@ -6,8 +6,6 @@
 
 namespace lockstep::server {
 namespace {
-
-constexpr View kKeysPerStep = "1000";
 
 keyspace::EventClass kind_of(const commands::Command& command) {
   if (command.name.starts_with('x')) return keyspace::kStream;
@@ -128,43 +126,6 @@ class BlockingJob final : public Job {
   bool tried_both_ = false;
 };
 
-class KeysJob final : public Job {
- public:
-  size_t held_bytes() const override { return keys_.size(); }
-
-  Flow resume(Call& call) {
-    const View args[] = {"scan", cursor_, "match", call.args[1], "count", kKeysPerStep};
-    const machine::Step step{commands::find_command("scan"), args};
-    const std::optional<Answer> answer = call.connection.ask(call.request({&step, 1}), call.intent());
-    if (!answer) return Flow::kLater;
-    call.connection.restart_clock();
-    if (answer->failed()) return call.forward(*answer);
-    take_page(answer->reply);
-    if (keys_.size() > call.clients.memory.budget().total() / 2 || call.clients.memory.budget().exhausted()) {
-      refuse("ERR too many keys match to reply with at once; use SCAN");
-    }
-    if (cursor_ != "0") return call.connection.wait(Wait::kTurn);
-    call.reply().array(count_);
-    call.connection.out().append(keys_);
-    return Flow::kDone;
-  }
-
- private:
-  void take_page(View reply) {
-    resp::Token token;
-    resp::next_token(reply, token);
-    resp::next_token(reply, token);
-    cursor_ = token.text;
-    resp::next_token(reply, token);
-    count_ += token.number;
-    keys_.append(reply);
-  }
-
-  Bytes cursor_ = "0";
-  size_t count_ = 0;
-  Bytes keys_;  // as they go into the reply
-};
-
 }  // namespace
 
 Flow run_blocking(Call& call) {
@@ -173,7 +134,5 @@ Flow run_blocking(Call& call) {
   if (call.connection.in_flight() > 0) return call.connection.wait(Wait::kReplies);
   return call.connection.job<BlockingJob>(call).resume(call);
 }
-
-Flow run_keys(Call& call) { return call.connection.job<KeysJob>().resume(call); }
 
 }  // namespace lockstep::server

@@ -80,6 +80,8 @@ void Txn::let_go_of_all() {
   free_slots_.clear();
   slot_count_ = 0;
   bytes_ = 0;
+  if (hold_ != nullptr && hold_->windows_.size() > 1)
+    hold_->windows_.erase(hold_->windows_.begin(), hold_->windows_.end() - 1);
 }
 
 SpaceState& Txn::cached_space(Space space) {
