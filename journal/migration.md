@@ -52,3 +52,15 @@ heavily loaded machine and disk:
 | `import` | 27 s and 43 s in two runs, after 3 s of checking |
 | `export` | 10 s |
 | `backup` | 6 s |
+
+## Parts of a value that have no place here
+
+Import and `RESTORE` dropped the ids that Redis's `XADD IDMP` remembers, without a word. Keeping them would be of no use while `XADD`
+refuses `IDMP`, and leaving out the whole stream would lose more than it must. So a reader now reports such a part: `RESTORE` refuses it, import names it before
+anything changes, and `--skip-unsupported` takes the stream without it.
+
+A stream whose own count of entries is wrong was refused as damaged. Redis loads such streams, so
+its snapshots hold them. The entries now decide the length.
+
+When a Redis Cluster moves a slot, one shard restores each key and another deletes it. Two imports can apply those in either
+order, so one that sees `RESTORE-ASKING` stops with an error.

@@ -305,3 +305,12 @@ def test_a_slow_reader_of_the_file_costs_little_and_may_leave(make_cluster):
         assert client("INCR", "n") == 1 and node.resident_bytes() < 64 << 20
     with wait_until(begun):
         assert node.stop() == 0
+
+
+def test_following_stops_when_a_slot_moves(redis_server, target, tmp_path):
+    source = redis_server.client()
+    source("SET", "here", 1)
+    with start_following(redis_server, target, tmp_path, "--replace") as importer:
+        wait_until(lambda: "following" in importer.output())
+        source("RESTORE-ASKING", "arrives", 0, source("DUMP", "here"))
+        wait_until(lambda: "moving slots" in importer.output())

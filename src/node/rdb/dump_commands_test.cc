@@ -1,3 +1,5 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "node/rdb/reader.h"
@@ -32,6 +34,35 @@ class Dump : public ::testing::TestWithParam<bool> {
   testing::Session redis{{.all_cold = GetParam()}};
 };
 INSTANTIATE_TEST_SUITE_P(HotAndCold, Dump, ::testing::Bool());
+
+Bytes sealed(View hex) {
+  Bytes payload = absl::HexStringToBytes(absl::StrReplaceAll(to_absl(hex), {{" ", ""}}));
+  Encoder(payload).fixed<uint16_t>(kNewestRedisVersion);
+  Checksum checksum;
+  checksum.process_bytes(payload.data(), payload.size());
+  Encoder(payload).fixed<uint64_t>(checksum.checksum());
+  return payload;
+}
+
+TEST_P(Dump, AStreamThatMiscountsItsEntriesComesWithTheRightLength) {
+  const Bytes payload = sealed(
+      "0f 01  10 0000000000000001 0000000000000001  1d 1d000000 0a00 0101 0001 0101 816102 0001"
+      "0201 0001 0001 816202 0401 ff  03 0101 00");
+  redis.catalog.behaviour = 1;
+  EXPECT_EQ(redis({"RESTORE", "k", "0", payload}), "-ERR Bad data format");
+  redis.catalog.behaviour = 2;
+  EXPECT_EQ(redis({"RESTORE", "k", "0", payload}), "OK");
+  EXPECT_EQ(redis("XRANGE k - +"), R"([["1-1", ["a", "b"]]])");
+  EXPECT_EQ(redis("XLEN k"), "1");
+}
+
+TEST_P(Dump, AStreamsProducerIdsAreRefusedAndNotDropped) {
+  constexpr View kStream = "1a 00  00 0101 0000 0101 01  00  4064 4064";
+  redis.catalog.behaviour = 2;
+  EXPECT_EQ(redis({"RESTORE", "k", "0", sealed(fmt::format("{} 01 0170 01 0169 0101  01 00", kStream))}),
+            "-ERR a stream's record of XADD IDMP ids is not supported");
+  EXPECT_EQ(redis({"RESTORE", "k", "0", sealed(fmt::format("{} 00  00 00", kStream))}), "OK");
+}
 
 TEST_P(Dump, EveryTypeComesBackSmallOrLarge) {
   for (const int size : {1, 3000}) {

@@ -23,6 +23,7 @@ class Transcript final : public Discard, public FileSink {
     return *this;
   }
   void unsupported(View what, bool /*of_key*/) override { text += fmt::format("<{}> ", what); }
+  void left_out(View what) override { text += fmt::format("<without {}> ", what); }
   void library(View source) override { text += source; }
 
   Bytes text;
@@ -77,7 +78,7 @@ TEST(Reader, AStreamOfRedis88) {
   EXPECT_EQ(value(fmt::format("1b 00  00 0101 0000 0101 01  01 0167 0101 01  01 {0} 0000000000000000 01  00  01 {0}"
                               "4064 4064  01 0170 01 0169 0101  01 00",
                               kId)),
-            "");
+            "<without a stream's record of XADD IDMP ids> ");
 }
 
 TEST(Reader, AFileNamesWhatHasNoPlaceHereAndGoesOn) {

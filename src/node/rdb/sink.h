@@ -32,6 +32,9 @@ class ValueSink {
   virtual void totals(const streams::Totals& totals) = 0;
   virtual void group(const Group& group) = 0;
   virtual void end() = 0;
+
+  virtual void stale_length() {}           // a stream's own count of its entries is wrong; `totals` has the right one
+  virtual void left_out(View /*what*/) {}  // a part of the value that has no place here
 };
 
 struct Key {

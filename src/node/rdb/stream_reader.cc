@@ -87,7 +87,7 @@ class StreamReader {
   }
 
   void read_totals() {
-    expect(in_.length() == seen_.length);
+    if (in_.length() != seen_.length) sink_.stale_length();  // old releases of Redis could miscount
     const Id last = read_numbers();
     seen_.entries_added = seen_.length;
     if (code_ != Code::kStream1) {
@@ -153,13 +153,16 @@ class StreamReader {
 
   void skip_producers() {
     read_numbers();  // how long and how many ids are kept
+    bool any = false;
     for (uint64_t producers = in_.length(); producers > 0; --producers) {
       in_.string(text_);
       for (uint64_t ids = in_.length(); ids > 0; --ids) {
         in_.string(text_);
         read_numbers();
+        any = true;
       }
     }
+    if (any) sink_.left_out("a stream's record of XADD IDMP ids");
     read_numbers();  // counts of ids and of repeats
   }
 

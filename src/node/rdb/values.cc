@@ -116,6 +116,14 @@ class Adder final : public ValueSink {
 
   void end() override { expect(static_cast<bool>(db_.find(key_))); }
 
+  void stale_length() override {
+    if (db_.context().catalog.behaviour < 2) refuse(kBadData);
+  }
+
+  void left_out(View what) override {
+    if (db_.context().catalog.behaviour >= 2) refuse(fmt::format("ERR {} is not supported", what));
+  }
+
  private:
   cache::Txn& txn() const { return db_.context().txn; }
   streams::Stream& stream() { return std::get<streams::Stream>(value_); }

@@ -37,6 +37,10 @@ void Inspector::unsupported(View what, bool of_key) {
   note(fmt::format("the key {} in database {}: {}", quoted(key_.name), key_.database, what));
 }
 
+void Inspector::left_out(View what) {
+  if (!rejected_.back()) note(fmt::format("of the key {} in database {}: {}", quoted(key_.name), key_.database, what));
+}
+
 void Inspector::library(View source) {
   rejected_.push_back(false);
   try {

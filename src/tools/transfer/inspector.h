@@ -26,6 +26,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   void element(View element, View detail) override;
   void entry(streams::Id id, std::span<const View> strings) override;
   void group(const rdb::Group& group) override;
+  void left_out(View what) override;
   void note(Bytes problem);
   void count_step();
 

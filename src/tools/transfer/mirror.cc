@@ -157,13 +157,14 @@ class Mirror {
     if (!value.payload.empty()) {
       if (const auto what = read_payload(value, inspected)) inspector.unsupported(*what, true);
     }
-    if (inspector.problems() == 0) {
+    if (!inspector.rejects(0)) {
       left_out_[database].erase(value.key);
+      if (inspector.problems() > 0) leave_out(inspector.named().front());
     } else if (left_out_[database].insert(value.key).second) {
       leave_out(inspector.named().front());
     }
     if (value.key.size() > keyspace::kKeyBytesMax) return;
-    if (value.payload.empty() || inspector.problems() > 0) return uploader_.add(database, {"DEL", value.key});
+    if (value.payload.empty() || inspector.rejects(0)) return uploader_.add(database, {"DEL", value.key});
     Pieces pieces(uploader_, [] {});
     pieces.key(key);
     read_payload(value, pieces);
@@ -197,6 +198,10 @@ class Mirror {
 
   void repeat(resp::Args args, size_t bytes) {
     ++writes_;
+    // The shard that a key leaves deletes it, and the import of that shard may do so after this one has restored it.
+    if (is_word(args[0], "restore-asking")) {
+      fail("the source is moving slots, which could lose keys here; when it has finished, import every shard again");
+    }
     const Command* command = runnable(args);
     const View name = command == nullptr ? View() : command->name;
     // These reach beyond the selected database, which may be one that is not here.
