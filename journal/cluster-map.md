@@ -79,3 +79,29 @@ These runs came before the minute's wait.
 
 The machine's other work grew heavy during the last run. A wrong guess cost two runs: the share stopped at 24% for a weight that earns 16%, and the
 controller was not at fault. The test client's `evalRo` in node-redis 4 did not route by key; with `sendCommand`, shares matched the weights.
+
+## Adding up `DBSIZE`, `KEYS` and `SCAN`
+
+A client that adds these up over all masters sees each key once a node. To answer with a share, a node has to know that it is being
+added up, and it cannot. The first three rows are the bytes that each library wrote to its sockets; the others are from their source.
+
+| library | what it adds up | a connection to one master, beside a standalone one |
+| --- | --- | --- |
+| ioredis 5.11 | whatever the program maps over `nodes('master')`. `cluster.dbsize()` asks one node | the same: `CLIENT SETINFO` twice, `INFO`, the command. One of them also sends `CLUSTER INFO`. The map is fetched on a connection of its own |
+| node-redis 4.7 | whatever the program maps over `masters` | the same: `CLIENT SETINFO` twice, the command. The map comes on a connection that is then closed |
+| redis-py 4.3 | `SCAN`. `DBSIZE` and `KEYS` go to one node unless told otherwise | the same: the command alone |
+| go-redis 9 | `DBSize`, and `ForEachMaster` | each master is a standalone `Client`. `READONLY` is sent only with the option of that name |
+| Lettuce | `dbsize` and `keys` | not compared |
+| GLIDE | `DBSIZE` and `KEYS` | lacks `INFO REPLICATION`, but so does a standalone one in read-only mode |
+
+So the first `DBSIZE` of a cluster-mode program and of a plain one are the same bytes on the same port, and need different answers.
+
+| way round it | why not |
+| --- | --- |
+| Go by a connection's keys, as `MOVED` does | It takes dozens of keys on every connection of every pool. Until then a sum is anywhere from one to N times the truth. And ioredis sends `cluster.dbsize()` and one term of a sum as the same bytes on the same connection, so a program that asks one node, as 0.2.0's manual says to, would silently miss two keys in three |
+| The first master answers for all, and the others with nothing | The same, and a client whose map lacks that master would see no keys at all |
+| Go by the address that asked for the map | One machine runs both kinds of client |
+| Name a port of its own in the map | The only exact mark. But firewalls, containers and `--advertise` that work today would send every cluster-mode client to a closed port |
+
+A key that comes several times is within `SCAN`'s contract, and harmless to most users of `KEYS`; a key that is missing is neither. So
+every node goes on answering for all keys.
