@@ -11,12 +11,12 @@ tried against every pattern inside apply: 20,000 messages beside 20,000 patterns
 | option | cost at 1,000 nodes | |
 | --- | --- | --- |
 | Ask all nodes at each command | 1,000 notes for each `PUBLISH`, and 300 ms while a node is dead | right for the rare `CLIENT LIST`, and used there |
-| Subscriptions as replicated records | a checkpointed write for each, and a logged clean-up after each death | would let scripts count too; not built |
+| Subscriptions as replicated records | a checkpointed write for each, and a logged clean-up after each death | added later, for scripts: see below |
 | **Each node announces its counts in notes** | one note a second from each node with subscribers; every node holds all topics | built |
 | The same with hashes for names | a quarter of the memory | `PUBSUB CHANNELS` and patterns need the names anyway |
 
-Only the third was built; the others were rejected by reasoning. Its price is a limit for the whole cluster (16 MB of topics in a
-256 MB node) where there was one for each node, and that `PUBLISH` in a script still returns 0.
+The third was built first; the others were rejected by reasoning. Its price is a limit for the whole cluster (16 MB of topics in a
+256 MB node) where there was one for each node.
 
 Counts are absolute and notes are numbered, so one rule covers a late joiner, a snapshot that skips notes, and a node that was
 cut off and forgotten: on a gap, ask for the list. A starting node asks while it is still catching up, so that the answers precede
@@ -29,6 +29,26 @@ apply. So `SUBSCRIBE` announces first and waits one round of the log, except ins
 
 `CLIENT LIST` with other nodes' ids made an old hazard likely: `CLIENT KILL ID` through a balancer hit a stranger with the same
 number. Each start now numbers its connections from a random place below 2^52.
+
+## Counting in scripts
+
+`PUBLISH` in a script returned 0. A script may store that number or branch on it, so it has to be equal on all nodes, and what a
+node has heard in notes is not: it depends on when the node started.
+
+| option | | |
+| --- | --- | --- |
+| The script's node logs its own counts with it | needs a dry run to learn the channels, and never settles if a channel's name comes from a counter | not built |
+| The notes' tables go into each checkpoint | encodes every topic on the loop at each checkpoint: tens of megabytes with a channel for each player | not built |
+| **Applying a note also writes it to records** | one tree edit for each changed topic, and one record a heartbeat | built |
+| Records alone, for plain `PUBLISH` too | one mechanism, but every node would match every message inside apply again | not built |
+
+Each node's topics are a tree in a space of its own, so forgetting a node or replacing its list is one drop, with no clean-up to
+log. The price is a lookup for each node that has subscribers, a few thousand units a message at 1,000 nodes. A node counts while its
+last note is at most 3 s old in log time, so nobody has to declare it dead. After an outage its heartbeat goes at once, and its
+records are kept for a minute, so no list is needed. If they are gone the note fails, and the node that sees its own note fail lists again.
+
+Matching is charged to the script. Many distinct channels against thousands of patterns like `*:N:*` therefore end in the work
+limit's error, and never in a count that is too low. A loop that repeats a channel counts once.
 
 ## Delivering
 

@@ -73,4 +73,12 @@ bool glob_match(View pattern, View text) {
   return glob_match_within(pattern, text, steps_left).value_or(false);
 }
 
+LiteralEnds literal_ends(View pattern) {
+  constexpr View kSpecial = "*?[\\";
+  const View prefix = pattern.substr(0, pattern.find_first_of(kSpecial));
+  // A class may be left open, and then takes in the rest of the pattern.
+  const bool plain_end = prefix.size() < pattern.size() && pattern.find('[') == View::npos;
+  return {prefix, plain_end ? pattern.substr(pattern.find_last_of(kSpecial) + 1) : View()};
+}
+
 }  // namespace lockstep

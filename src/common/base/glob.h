@@ -12,4 +12,11 @@ bool glob_match(View pattern, View text);
 // The same, deducting its steps from `steps_left`. Gives up, with no answer, when they run out.
 std::optional<bool> glob_match_within(View pattern, View text, uint64_t& steps_left);
 
+// What every text that matches begins and ends with. They do not overlap.
+struct LiteralEnds {
+  View prefix;
+  View suffix;
+};
+LiteralEnds literal_ends(View pattern);
+
 }  // namespace lockstep

@@ -93,6 +93,17 @@ TEST_P(Eval, NeverBlocks) {
   EXPECT_FALSE(redis.outcome.blocked);
 }
 
+TEST_P(Eval, InfoTellsWhatHoldsOnEveryNode) {
+  redis.catalog.behaviour = 1;
+  EXPECT_THAT(eval("return redis.call('INFO')"), HasSubstr("not allowed from script"));
+  redis.catalog.behaviour = 2;
+  redis("SET k v EX 10");
+  EXPECT_EQ(eval("return redis.call('INFO', 'Server'):match('redis_version:(%S+)')"), "\"7.2.4\"");
+  EXPECT_EQ(eval("return redis.call('INFO'):match('db0:(%S+)')"), "\"keys=1,expires=1,avg_ttl=0\"");
+  EXPECT_EQ(eval("return redis.call('INFO', 'nosuch')"), "\"\"");
+  EXPECT_THAT(eval("return redis.call('CLIENT', 'ID')"), HasSubstr("not allowed from script"));
+}
+
 TEST_P(Eval, SelectEndsWithTheScript) {
   EXPECT_EQ(eval("redis.call('SELECT', 1) return redis.call('SET', 'k', 'v')"), "OK");
   EXPECT_EQ(redis("GET k"), "nil");

@@ -11,7 +11,6 @@
 namespace lockstep::script {
 namespace {
 
-constexpr View kRedisVersion = "7.2.4";
 constexpr int kRedisVersionNumber = 0x070204;
 constexpr uint64_t kCommandTicks = 32;
 constexpr uint64_t kLogLineTicks = 200 * kTicksPerUnit;
@@ -106,6 +105,22 @@ bool answer_wait(const commands::Command& command, resp::Reply& reply) {
   return true;
 }
 
+// The command as a script runs it, if that is not as the table has it.
+std::optional<commands::Command> variant_for_scripts(const commands::Command* command, const Host& host) {
+  if (command == nullptr || command->run != nullptr || host.scope->context.catalog.behaviour < 2) return std::nullopt;
+  commands::Command variant = *command;
+  variant.run = node_command_for(*command);
+  variant.flags &= ~commands::kNoScript;
+  return variant;
+}
+
+// Outside scripts only the node that replies counts, which spares the others the matching of patterns.
+void count_receivers(const commands::Command& command, Host& host) {
+  keyspace::Context& context = host.scope->context;
+  if (!command.name.ends_with("publish") || context.catalog.behaviour < 2 || !host.reply.starts_with(':')) return;
+  host.reply = fmt::format(":{}\r\n", host.receivers.of(command, host.args[1], context));
+}
+
 // Pushes the command's reply, and returns whether it is an error.
 bool run_command(lua_State* lua) {
   Host& host = host_of(lua);
@@ -124,10 +139,12 @@ bool run_command(lua_State* lua) {
     reply.limit_weight(meter.bytes_left() / 2, &growing);  // it will be in memory twice
     const commands::Command* command = commands::lookup(host.args);
     if (command != nullptr && answer_wait(*command, reply)) return;
-    if (const auto error = objection(command, host)) return reply.error(*error);
+    const std::optional<commands::Command> variant = variant_for_scripts(command, host);
+    if (const auto error = objection(variant ? &*variant : command, host)) return reply.error(*error);
     const size_t misses = context.txn.misses();
     if (host.scope->trace != nullptr) host.scope->trace->add(*command, host.scope->database, host.args);
-    commands::run(*command, host.args, *host.scope, reply);
+    commands::run(variant ? *variant : *command, host.args, *host.scope, reply);
+    count_receivers(*command, host);
     if (context.txn.is_rerun()) {
       const bool missed = context.txn.misses() != misses;
       missed ? host.stand_ins.replace(*command, host.args, host.reply)

@@ -1,4 +1,4 @@
-// What the servers of a cluster tell each other through the log. Notes change no data, and a node may miss some: it is
+// What the servers of a cluster tell each other through the log. Notes change no keys, and a node may miss some: it is
 // then less fair for a moment, or asks again. The format is in docs/formats/notes.md.
 #pragma once
 
@@ -6,6 +6,7 @@
 
 #include "common/base/serial.h"
 #include "common/io/loop.h"
+#include "node/data/keyspace/subscribers.h"
 #include "node/machine/backend.h"
 
 namespace lockstep::server {
@@ -94,23 +95,9 @@ struct Names {
   FIELDS(wanted, clients)
 };
 
-enum class TopicKind : uint8_t { kChannel, kPattern, kShardChannel };
+using keyspace::Subscriptions;
+using keyspace::TopicKind;
 constexpr std::array kTopicKinds{TopicKind::kChannel, TopicKind::kPattern, TopicKind::kShardChannel};
-
-// How many subscribers the sender has now, for some topics. With none, it says that the sender is still there.
-struct Subscriptions {
-  struct Count {
-    TopicKind kind = TopicKind::kChannel;
-    Bytes topic;
-    uint32_t subscribers = 0;
-    FIELDS(kind, topic, subscribers)
-  };
-  uint64_t number = 0;       // one more than the sender's last
-  bool begins_list = false;  // this note and the next ones name all the sender's topics
-  bool crowded = false;      // the sender has no room to count more
-  std::vector<Count> counts;
-  FIELDS(number, begins_list, crowded, counts)
-};
 
 // These nodes, or all if none is named, are to list their subscriptions again.
 struct ListWanted {
@@ -126,6 +113,7 @@ struct FunctionChange {
 
 using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,
                           Subscriptions, ListWanted, Survey, Deal, FunctionChange>;
+static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 
 // Whether the member's program knows the notes from Standing on.
 inline bool knows_all_notes(const feed::Member& member) { return member.behaviour_version >= 2; }

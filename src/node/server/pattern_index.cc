@@ -12,11 +12,7 @@ constexpr uint64_t kCandidateSteps = 8;
 }  // namespace
 
 PatternIndex::Entry PatternIndex::Entry::of(View pattern) {
-  constexpr View kSpecial = "*?[\\";
-  const View prefix = pattern.substr(0, pattern.find_first_of(kSpecial));
-  // A class may be left open, and then takes in the rest of the pattern.
-  const bool plain_end = prefix.size() < pattern.size() && pattern.find('[') == View::npos;
-  const View suffix = plain_end ? pattern.substr(pattern.find_last_of(kSpecial) + 1) : View();
+  const auto [prefix, suffix] = literal_ends(pattern);
   return {prefix.size(), suffix.size(), prefix, suffix, pattern};
 }
 

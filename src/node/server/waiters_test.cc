@@ -198,6 +198,7 @@ TEST_F(ThreeNodes, MessagesAndNotificationsReachEveryNode) {
 TEST_F(ThreeNodes, SlotsAndWaitCountOnlyNodesThatAnswer) {
   EXPECT_THAT(other_("CLUSTER SLOTS"), HasSubstr(R"([10912, 16383, ["servers", 6002)"));
   EXPECT_EQ(other_("SET a 1; WAIT 2 0"), "OK; 2");
+  EXPECT_EQ(other_("MULTI; SET a 1; WAIT 2 0; EXEC"), "OK; QUEUED; QUEUED; [OK, 0]");
   front_.node(0).kill();
   EXPECT_EQ(other_("SET a 2; WAIT 1 0; WAIT 2 1500"), "OK; 1; 1");
   const Bytes slots = other_("CLUSTER SLOTS");

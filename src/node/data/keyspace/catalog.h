@@ -69,7 +69,8 @@ struct Catalog {
   struct Since2 {
     OnceSpaces once;
     std::map<Bytes, uint64_t> memory_bytes;  // of each member that has said, by its peer address
-    FIELDS(memory_bytes, once)
+    uint64_t subscribers = 0;                // the space that lists their nodes (subscribers.h), once there is one
+    FIELDS(memory_bytes, once, subscribers)
   } since2;
 
   Capacity capacity;  // not encoded: the applier derives it

@@ -30,6 +30,13 @@ Flow wait_for_nodes(Call& call) {
   return flow;
 }
 
+// A transaction cannot wait, and its writes have only just been applied here.
+void wait_in_transaction(Call& call) {
+  commands::to_integer(call.args[1]);
+  commands::to_timeout_from_ms(call.args[2], call.clients.loop.wall_ms());
+  call.reply().integer(0);
+}
+
 struct SlotRange {
   int64_t first = 0;
   int64_t last = 0;
@@ -172,6 +179,8 @@ void agree(Call& call) { call.reply().ok(); }
 }  // namespace
 
 std::vector<Handler> cluster_handlers() {
+  Handler wait("wait", wait_in_transaction);
+  wait.stepwise = wait_for_nodes;
   return {{"cluster|slots", with_shards<describe_slots>},
           {"cluster|shards", with_shards<describe_shards>},
           {"cluster|nodes", with_shards<describe_nodes>},
@@ -184,7 +193,7 @@ std::vector<Handler> cluster_handlers() {
           {"readonly", agree, kEager},
           {"readwrite", agree, kEager},
           {"asking", agree, kEager},
-          {"wait", wait_for_nodes}};
+          wait};
 }
 
 }  // namespace lockstep::server

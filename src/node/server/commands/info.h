@@ -2,12 +2,13 @@
 #pragma once
 
 #include "node/machine/backend.h"
+#include "node/script/node_commands.h"
 
 namespace lockstep::server {
 
 class Clients;
 
-constexpr View kRedisVersion = "7.2.4";  // whose commands and replies these are
+using script::kRedisVersion;
 
 std::vector<machine::Figure> figures_of(Clients& clients);
 Bytes hex_id(uint64_t seed);  // 40 digits, the form of Redis's run and node ids
