@@ -59,3 +59,22 @@ def test_filling_and_rewriting_everything(make_cluster, disk_mb, value_bytes):
         client("SET", "template", os.urandom(value_bytes))
         cluster.agreed_digest()
     assert max(sizes) <= disk_mb * MB
+
+
+def test_one_entry_that_rewrites_everything(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--disk", "32mb"])
+    client = cluster.client()
+    value = random.Random(1).randbytes(30_000)  # short enough to be one record
+    names = range(15 * MB // len(value))
+    for name in names:
+        client("SET", name, value)
+    with peaks_of(cluster.nodes[0].directory) as sizes:
+        for turn in range(3):
+            rest = list(names)
+            while rest:  # what has waited until its deadline is refused, and sent again
+                replies = client.pipeline([("SETRANGE", name, 0, turn) for name in rest])
+                rest = [name for name, reply in zip(rest, replies) if isinstance(reply, Error)]
+                client = cluster.client()
+        cluster.agreed_digest()
+    assert {client("GETRANGE", name, 0, 0) for name in names} == {b"2"}
+    assert max(sizes) <= 32 * MB

@@ -1,6 +1,7 @@
 """A node whose cache is full stays inside its memory cgroup, whatever one operation asks for."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -65,8 +66,9 @@ SCRIPTS = [
 ]
 
 
-def test_little_memory_holds_whatever_scripts_make_beside_a_listener(make_cluster):
-    cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", "128mb"], cgroup_bytes=128 << 20)
+@pytest.mark.parametrize("memory_mb", [64, 128])
+def test_little_memory_holds_whatever_scripts_make_beside_a_listener(make_cluster, memory_mb):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", f"{memory_mb}mb"], cgroup_bytes=memory_mb << 20)
     client = cluster.client()
     for first in range(0, 1_500_000, 1000):
         client("MSET", *(word for key in range(first, first + 1000) for word in (b"%d" % key, b"v")))
@@ -78,3 +80,33 @@ def test_little_memory_holds_whatever_scripts_make_beside_a_listener(make_cluste
         assert reply is None or "too much work" in str(reply) or str(reply).startswith("INDOUBT")
     assert wait_until(lambda: cluster.client()("PUBLISH", "unused", "still there")) == 1
     assert wait_until(lambda: cluster.client()("GET", "1499999")) == b"v"
+
+
+def insist(cluster, node, *command):
+    while str(reply := cluster.client(node).ask(*command)).startswith("TRYAGAIN"):
+        pass
+    return reply
+
+
+def test_many_readers_of_cold_largest_values(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", "128mb"], cgroup_bytes=128 << 20)
+    value = os.urandom(BIG)
+    for name in range(20):
+        insist(cluster, 0, "SET", name, value)
+    with ThreadPoolExecutor(20) as pool:
+        assert all(pool.map(lambda name: insist(cluster, 0, "GET", name) == value, range(20)))
+
+
+def test_requests_fit_the_smallest_node_wherever_they_are_sent(make_cluster):
+    cluster = make_cluster(form=False, nodes=1, logs=1)
+    cluster.add_node(["--memory", "64mb"])
+    cluster.form()
+
+    def limit():
+        return int(cluster.client()("CONFIG", "GET", "client-query-buffer-limit")[1])
+
+    wait_until(lambda: limit() < 5 << 20)
+    assert "too large" in str(cluster.client().ask("SET", "k", bytes(limit())))
+    value = os.urandom(limit() - 100)
+    cluster.client()("SET", "k", value)
+    assert cluster.client(1, strict=True)("GET", "k") == value

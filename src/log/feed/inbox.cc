@@ -5,7 +5,6 @@
 namespace lockstep::feed {
 namespace {
 
-constexpr size_t kRingBytesMax = 8 * kMiB;     // beyond the newest entry
 constexpr size_t kDeliverBytesMax = 1 * kMiB;  // in one turn
 
 }  // namespace
@@ -74,9 +73,9 @@ bool Inbox::receive(uint32_t epoch, raft::Records records) {
   return true;
 }
 
-void Inbox::release(Position wanted, size_t spare_bytes) {
+void Inbox::release(Position wanted, size_t spare_bytes, size_t bytes_max) {
   ring_.shrink(spare_bytes, std::min(wanted, next_ == 0 ? UINT64_MAX : next_) - 1);
-  if (!ring_.empty()) ring_.shrink(kRingBytesMax + ring_.at(ring_.end() - 1).size(), ring_.end() - 2);
+  if (!ring_.empty()) ring_.shrink(bytes_max + ring_.at(ring_.end() - 1).size(), ring_.end() - 2);
 }
 
 bool Inbox::in_ring(Position position) const { return ring_.has(position) && position <= member_through_; }

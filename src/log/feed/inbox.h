@@ -28,8 +28,8 @@ class Inbox final : private Backfill::Listener {
   void deliver();
   // Keeps at least what children need from `wanted` on, and `spare_bytes` for those that may come; within the ring's
   // bound.
-  void release(Position wanted, size_t spare_bytes);
-  void expect(Position committed);  // the stream should have brought this by now
+  void release(Position wanted, size_t spare_bytes, size_t bytes_max);  // that is beyond the newest entry
+  void expect(Position committed);                                      // the stream should have brought this by now
 
   void read_from(Position next);
   void pause(bool paused);

@@ -31,7 +31,8 @@ constexpr Duration kImproveLatest = 64s;
 constexpr size_t kClusterWindowBytes = 48 * kMiB;
 constexpr size_t kWindowBytesMin = 256 * kKiB;
 constexpr size_t kWindowBytesMax = 4 * kMiB;
-constexpr size_t kRelaySpareBytes = 8 * kMiB;  // kept for orphans, which are a failover's length behind
+constexpr size_t kRingBytesMax = 8 * kMiB;  // a relay fills it for orphans, which are a failover's length behind
+constexpr size_t kMemoryBytesPerRingByte = 32;
 constexpr size_t kLeafSpareBytes = 256 * kKiB;
 constexpr size_t kAsksMax = 256;
 
@@ -39,6 +40,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
  public:
   Client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options, LogClient::Listener& listener)
       : listener_(listener),
+        ring_bytes_(std::clamp<uint64_t>(options.memory_bytes / kMemoryBytesPerRingByte, kMiB, kRingBytesMax)),
         self_{.loop = env.loop,
               .endpoint = endpoint,
               .rng = Rng(env.loop.entropy()),
@@ -221,7 +223,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
 
   void release_ring() {
-    inbox_.release(branches_.next_wanted(), outlook_.depth_enough > 1 ? kRelaySpareBytes : kLeafSpareBytes);
+    inbox_.release(branches_.next_wanted(), outlook_.depth_enough > 1 ? ring_bytes_ : kLeafSpareBytes, ring_bytes_);
   }
 
   uint64_t ask(bool urgent) {
@@ -348,6 +350,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
 
   LogClient::Listener& listener_;
+  const size_t ring_bytes_;
   Identity self_;
   DonorSearch donors_;
   Inbox inbox_;

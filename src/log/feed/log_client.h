@@ -82,8 +82,9 @@ class LogClient {
 struct ClientOptions {
   std::vector<Bytes> replicas;
   Member self;
-  ClusterId cluster = 0;  // from the node's directory, if it has one
-  Bookmark bookmark;      // from the roster in its checkpoint
+  ClusterId cluster = 0;               // from the node's directory, if it has one
+  Bookmark bookmark;                   // from the roster in its checkpoint
+  uint64_t memory_bytes = UINT64_MAX;  // the node's, of which recent entries take a part
 };
 
 std::unique_ptr<LogClient> make_log_client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options,

@@ -75,7 +75,8 @@ void ping(Call& call) {
 // Subscribers are not replicated state, so the count in the log is 0; the node that replies puts in its own.
 template <keyspace::EventClass kKind>
 void publish(Call& call) {
-  call.txn().charge_bytes(call.args[1].size() + call.args[2].size());
+  const size_t event_bytes = call.context().catalog.behaviour >= 2 ? keyspace::Events::kBytesPerMessage : 0;
+  call.txn().charge_bytes(event_bytes + call.args[1].size() + call.args[2].size());
   call.context().emit(kKind, call.db.index(), call.args[1], call.args[2]);
   call.reply.integer(0);
 }

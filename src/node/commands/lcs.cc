@@ -10,6 +10,7 @@ namespace lockstep::commands {
 namespace {
 
 constexpr uint64_t kCellsPerUnit = 256;
+constexpr uint64_t kPassesPerByte = 16;  // beginning a row, or a step of the way back, costs as much
 
 // Bytes that are consecutive in both strings.
 struct Run {
@@ -22,6 +23,7 @@ struct Run {
 std::vector<Run> common_runs(cache::Txn& txn, View left, View right) {
   const uint64_t cells = left.size() * right.size();
   txn.charge(cells / kCellsPerUnit);
+  txn.charge_pass(kPassesPerByte * (left.size() + right.size()));
   txn.charge_bytes(cells / 8 + 2 * sizeof(uint32_t) * right.size());
   std::vector<bool> drops_left(cells);
   std::vector<uint32_t> above(right.size() + 1);

@@ -125,6 +125,7 @@ void Applier::begin_entry() {
     state_.allowances.keep_members(state_.roster);
   }
   full_ = full();
+  changed_in_entry_ = 0;
 }
 
 void Applier::end_entry() {
@@ -289,7 +290,9 @@ bool Applier::settle(Queued& queued) {
   const bool owed = queued.own != nullptr && queued.own->ticket;
   uint64_t units = ran_in_->units();
   if (const auto& terms = operation_.request.terms) {
-    const uint64_t granted = state_.allowances.grant(*terms, queued.bytes.size());
+    const uint64_t granted =
+        outcome_.bounced && needs_checkpoint() ? 0 : state_.allowances.grant(*terms, queued.bytes.size());
+    changed_in_entry_ += outcome_.changed_bytes;
     units = outcome_.bounced && !outcome_.strayed ? granted : std::min(units, granted);
     state_.allowances.spend(*terms, queued.bytes.size(), units);
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
@@ -359,6 +362,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
   if (const auto& terms = operation_.request.terms; terms && real) {
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size());
+    if (needs_checkpoint()) how.allowance.units = 0;
   }
   if (real && !suspended()) how.patience = kUnslicedWork;
   how.may_discard = purpose != Runner::Purpose::kApply || !yields_to_riders();

@@ -73,6 +73,8 @@ class Applier {
   size_t backlog_bytes() const { return entry_bytes_ + operations_.size() * sizeof(Queued); }
   uint64_t capacity_bytes() const { return state_.catalog.capacity.limit_bytes(cache_.total()); }
   bool full() const { return !state_.catalog.capacity.holds(cache_.total()); }
+  // Whether the latest entry has changed as much as the disk can hold twice.
+  bool needs_checkpoint() const { return state_.catalog.capacity.needs_checkpoint(cache_.total(), changed_in_entry_); }
   const Counters& counters() const { return counters_; }
 
   // What is being applied, for a report of a crash. Position 0: nothing is.
@@ -141,8 +143,9 @@ class Applier {
   size_t entry_bytes_ = 0;
   std::set<Spot> skipped_;
 
-  bool begun_ = false;  // the first entry
-  bool full_ = false;   // as it began, which is what counts under behaviour 1
+  bool begun_ = false;             // the first entry
+  bool full_ = false;              // as it began, which is what counts under behaviour 1
+  uint64_t changed_in_entry_ = 0;  // bytes
   keyspace::Version scouted_ = 0;
   keyspace::Version warmed_ = 0;
   std::deque<keyspace::Version> to_scout_again_;

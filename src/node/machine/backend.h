@@ -113,7 +113,8 @@ class Backend {
   virtual Result<std::shared_ptr<Dump>> dump(Task /*wake*/) { return failure("this node keeps no checkpoints"); }
 
   virtual feed::Incarnation incarnation() const = 0;
-  virtual uint32_t behaviour() const = 0;  // the version in force: see behaviour.h
+  virtual uint32_t behaviour() const = 0;                             // the version in force: see behaviour.h
+  virtual uint64_t least_memory_bytes() const { return UINT64_MAX; }  // of any member, as far as it is known
   virtual ClusterId cluster() const = 0;
   virtual std::vector<feed::Member> members() const = 0;
   virtual size_t member_count() const { return members().size(); }

@@ -68,6 +68,7 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   const Runner::End end = is_long ? Runner::End::kGaveUp
                                   : runner_.run(&request, how, reply, outcome,
                                                 [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
+  reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
   if (end == Runner::End::kCold) {
     if (runner_.has_keys(request)) read_depths_.went_deep(Depths::kind_of(request));
     return Backend::Read::kCold;
@@ -188,7 +189,7 @@ void Machine::on_signal(Kind kind, feed::Incarnation origin, View detail) {
 
 void Machine::on_entry_applied() {
   listener_.on_entry_applied();
-  if (!checkpoint_waiters_.empty()) write_checkpoint();
+  if (!checkpoint_waiters_.empty() || applier_->needs_checkpoint()) write_checkpoint();
   write_if_due();
 }
 
@@ -207,6 +208,7 @@ void Machine::write_if_due() {
   if (checkpoint_due && applier_->between_entries()) {
     write_checkpoint();
   } else if (cache_.wants_write()) {
+    if (checkpoint_due) checkpoint(nullptr);  // or a spill might be under way at every boundary between entries
     cache_.write(std::nullopt, [this] { applier_->resume(); });
   }
 }

@@ -124,7 +124,10 @@ class PinnedReads::Read final : public ReadHold {
     how.spill = long_ && takes_parts_ ? &spill : nullptr;
     how.patience = long_ ? Runner::Run().patience : kUnslicedWork;
     resp::Reply reply(reply_, operation_.request.protocol);
-    return lane_->runner().run(&operation_.request, how, reply, outcome_, [&]() -> cache::Hold& { return *hold_; });
+    const Runner::End end =
+        lane_->runner().run(&operation_.request, how, reply, outcome_, [&]() -> cache::Hold& { return *hold_; });
+    reply.free_rewound();
+    return end;
   }
 
   void on_end(Runner::End end) {

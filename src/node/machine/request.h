@@ -45,6 +45,7 @@ struct Outcome {
   int database = 0;                     // selected at its end
   std::optional<commands::Blocked> blocked;
   bool refused_as_full = false;   // no effect: the reply is OOM
+  uint64_t changed_bytes = 0;     // see cache::Txn::changed_bytes
   bool bounced = false;           // no effect, and no reply: see Allowances
   bool strayed = false;           // it bounced for meeting too many records
   bool failed = false;            // one of its commands replied with an error

@@ -8,8 +8,7 @@ namespace {
 constexpr size_t kSharedReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
-constexpr uint64_t kMemoryBytesPerWorkByte = 5;
-constexpr uint64_t kProgramBytes = 16 * kMiB;
+constexpr uint64_t kMemoryBytesPerCompiledByte = 40;
 
 Bytes over_limit_error(const cache::WorkLimit& limit) {
   return fmt::format(
@@ -26,12 +25,11 @@ Bytes large_write_error(uint64_t bytes_max) {
       bytes_max);
 }
 
-// An operation can take two or three times the bytes that it is charged, and every node must have room for that.
+// Every node must have room for an operation.
 cache::WorkLimit work_limit_of(const keyspace::Catalog& catalog) {
   cache::WorkLimit limit = catalog.settings.work;
-  if (const uint64_t memory = catalog.capacity.memory_bytes; catalog.behaviour >= 2 && memory > kProgramBytes) {
-    limit.bytes = std::min(limit.bytes, (memory - kProgramBytes) / kMemoryBytesPerWorkByte);
-  }
+  if (catalog.behaviour >= 2)
+    limit.bytes = std::min(limit.bytes, keyspace::work_bytes_in(catalog.capacity.memory_bytes));
   return limit;
 }
 
@@ -108,6 +106,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   txn_.begin(limit, how.hold);
   txn_.set_passes_cost(catalog_.behaviour >= 2);
   txn_.give_up_past(how.patience);
+  scripts_.limit_cache(catalog_.capacity.memory_bytes / kMemoryBytesPerCompiledByte);
   ran_through_ = request != nullptr;
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
@@ -242,7 +241,10 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   std::optional<Bytes> error = lack_of_room(before, context);
   if (over_limit && !context.met_full) error = over_limit_error(work_limit_of(catalog_));
   if (txn_.streams() && (error || !ran_through_)) txn_.abandon();  // what has been sent cannot be taken back
-  if (!error) return;
+  if (!error) {
+    if (context.writable) outcome.changed_bytes = txn_.changed_bytes();
+    return;
+  }
 
   undo(request, savepoint, context, outcome);
   reply.rewind(start);

@@ -29,6 +29,7 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
   const auto damaged = [self](const Status& cause) { self->on_damage(cause); };
   self->machine_ = *std::move(machine);
   if (options.cache_bytes_max != 0) self->machine_->ground().cache.cap_budget(options.cache_bytes_max);
+  self->machine_->ground().cache.set_work_bytes(keyspace::work_bytes_in(options.memory_bytes));
   self->machine_->watch_allocations(options.allocated_much);
   self->machine_->applier().skip(options.skipped);
   self->auditor_ = std::make_unique<Auditor>(

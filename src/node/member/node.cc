@@ -13,6 +13,9 @@ constexpr Duration kTick = 100ms;
 constexpr size_t kCacheShareMin = 16;
 constexpr int kFitRoundsMax = 3;
 constexpr size_t kBytesBetweenFits = 2 * kMiB;
+// More tend to follow a large entry, and can then be in the backlog, the ring and a link at once.
+constexpr size_t kCopiesOfLargeEntry = 3;
+constexpr size_t kTicksOfLargeEntry = 64;
 
 }  // namespace
 
@@ -96,7 +99,8 @@ void Node::close_copy() {
 void Node::join() {
   endpoint_.set_cluster(identity_.cluster);
   const feed::Bookmark bookmark = usable() ? copy_->machine().state().roster.bookmark() : feed::Bookmark{};
-  log_ = feed::make_log_client(env_, endpoint_, {options_.replicas, options_.self, identity_.cluster, bookmark}, *this);
+  log_ = feed::make_log_client(
+      env_, endpoint_, {options_.replicas, options_.self, identity_.cluster, bookmark, options_.memory_bytes}, *this);
 }
 
 void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
@@ -118,7 +122,7 @@ void Node::follow() {
 
 void Node::pace_entries() {
   const size_t backlog = copy_ ? copy_->machine().applier().backlog_bytes() : 0;
-  const bool pause = tail_ ? tail_->full() : backlog > (paused_ ? kBacklogBytesMax / 2 : kBacklogBytesMax);
+  const bool pause = tail_ ? tail_->full() : backlog > (paused_ ? backlog_bytes_max() / 2 : backlog_bytes_max());
   if (pause != paused_) log_->pause_entries(paused_ = pause);
 }
 
@@ -158,6 +162,7 @@ void Node::on_entry(feed::Entry entry) {
 void Node::apply(feed::Entry entry) {
   if (entry.position <= applied()) return;  // a fetched checkpoint may be ahead of the entries
   bytes_since_fit_ += entry.bytes;
+  large_entry_bytes_ = std::max(large_entry_bytes_, entry.bytes);
   copy_->machine().receive(std::move(entry), &*outbox_);
   if (bytes_since_fit_ > kBytesBetweenFits) fit_memory();
 }
@@ -239,6 +244,7 @@ void Node::announce() {
 
 void Node::tick() {
   for (const uint64_t ticket : std::exchange(lost_, {})) lose(ticket);
+  large_entry_bytes_ -= large_entry_bytes_ / kTicksOfLargeEntry;
   fit_memory();
   if (usable()) copy_->machine().write_if_due();
   if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
@@ -268,9 +274,9 @@ void Node::fit_memory(size_t coming_bytes) {
     return machine.set_memory(options_.memory_bytes);
   }
   // Left free for what can arrive between two measurements: a largest value, at several stages of its way.
-  const size_t headroom = std::min(options_.memory_bytes / 4, 28 * kMiB + options_.memory_bytes / 64);
-  const size_t wanted =
-      options_.memory_bytes - headroom - std::min(coming_bytes + unseen_bytes_, options_.memory_bytes / 2);
+  const size_t headroom = std::min(options_.memory_bytes / 3, 28 * kMiB + options_.memory_bytes / 64);
+  coming_bytes += std::max(unseen_bytes_, kCopiesOfLargeEntry * large_entry_bytes_);
+  const size_t wanted = options_.memory_bytes - headroom - std::min(coming_bytes, options_.memory_bytes / 2);
   const size_t least = counted() - machine.cache().memory_bytes() + options_.memory_bytes / kCacheShareMin;
   // Evicting gives back only whole pages, so when much is at stake it is measured again.
   for (int round = 0; round < kFitRoundsMax; ++round) {

@@ -36,6 +36,9 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Result<std::shared_ptr<machine::Dump>> dump(Task wake) override;
   feed::Incarnation incarnation() const override { return incarnation_; }
   uint32_t behaviour() const override { return copy_ ? copy_->machine().state().catalog.behaviour : 0; }
+  uint64_t least_memory_bytes() const override {
+    return copy_ ? copy_->machine().state().catalog.capacity.memory_bytes : UINT64_MAX;
+  }
   ClusterId cluster() const override { return identity_.cluster; }
   std::vector<feed::Member> members() const override;
   size_t member_count() const override { return copy_ ? copy_->machine().state().roster.seats().size() : 0; }
@@ -46,7 +49,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   machine::Machine* machine() { return copy_ ? &copy_->machine() : nullptr; }
 
  private:
-  static constexpr size_t kBacklogBytesMax = 4 * kMiB;  // of entries received and not yet applied
+  // Of entries received and not yet applied.
+  size_t backlog_bytes_max() const { return std::clamp<size_t>(options_.memory_bytes / 64, kMiB + kMiB / 2, 4 * kMiB); }
 
   void on_joined(ClusterId cluster, feed::Incarnation incarnation) override;
   void on_entry(feed::Entry entry) override;
@@ -138,6 +142,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
   Position announced_position_ = 0;
   size_t bytes_since_fit_ = 0;
+  size_t large_entry_bytes_ = 0;  // the largest lately, fading
   size_t memory_in_use_ = 0;
   size_t unseen_bytes_ = 0;
   uint64_t disk_in_use_ = 0;

@@ -138,7 +138,7 @@ void Node::drain_tail() {
     log_warning("could not keep the log's tail: {}", message_of(tail_->status()));
     return soon(&Node::replace_copy);
   }
-  while (tail_ && usable() && copy_->machine().applier().backlog_bytes() < kBacklogBytesMax / 2) {
+  while (tail_ && usable() && copy_->machine().applier().backlog_bytes() < backlog_bytes_max() / 2) {
     std::vector<feed::Entry> entries = tail_->take();
     for (feed::Entry& entry : entries) apply(std::move(entry));
     if (entries.empty()) break;

@@ -208,7 +208,16 @@ void Reply::raw(View resp2, View resp3) {
   text(resp2, resp3);
 }
 
+void Reply::free_rewound() {
+  constexpr size_t kKeptBytes = 16 * kKiB;
+  if (std::exchange(rewound_bytes_, 0) <= kKeptBytes) return;
+  if (resp2_ != nullptr) resp2_->shrink_to_fit();
+  if (resp3_ != nullptr) resp3_->shrink_to_fit();
+}
+
 void Reply::rewind(Mark mark) {
+  const Mark end = this->mark();
+  rewound_bytes_ += (end.resp2 - mark.resp2) + (end.resp3 - mark.resp3);
   if (resp2_ != nullptr) resp2_->resize(mark.resp2);
   if (resp3_ != nullptr) resp3_->resize(mark.resp3);
 }

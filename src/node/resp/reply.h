@@ -61,6 +61,7 @@ class Reply {
   };
   Mark mark() const { return {resp2_ != nullptr ? resp2_->size() : 0, resp3_ != nullptr ? resp3_->size() : 0}; }
   void rewind(Mark mark);  // gives back no weight
+  void free_rewound();     // the memory that held it, if that was much
   // For a count that is known last: `insert_at(gap, [&](Reply& head) { head.array(n); })`.
   struct Gap {
     Mark mark;
@@ -97,6 +98,7 @@ class Reply {
   uint64_t room_ = UINT64_MAX;
   uint64_t quiet_room_ = 0;
   Growing* growing_ = nullptr;
+  size_t rewound_bytes_ = 0;
   bool has_gap_ = false;
 };
 

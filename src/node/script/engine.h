@@ -30,6 +30,8 @@ class Engine {
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
 
+  void limit_cache(size_t bytes) { cache_bytes_ = std::min(bytes, kCacheBytes); }  // from the next `compile` on
+
   // Valid until the next call of `compile`. Throws CommandError for a bad source, and only then charges `txn`.
   const Program& compile(Kind kind, const Digest& digest, View source, cache::Txn& txn);
 

@@ -227,6 +227,7 @@ void Clients::on_gap() {
 
 void Clients::on_progress() {
   diagnostics.end_batch();
+  options.request_limits = request_limits_in(std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes()));
   waiters.on_progress();
   census.on_progress();
   if (tracker.any()) tracker.set_serving(!read_refusal());

@@ -50,7 +50,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
 
   io::Loop& loop;
   machine::Backend& backend;
-  const Options options;
+  Options options;  // only `request_limits` changes
   const Instant started;
   const uint64_t run_id;
   Counters counters;

@@ -7,6 +7,12 @@
 namespace lockstep::server {
 
 constexpr resp::RequestLimits kRequestLimits{.arguments = 512 * 1024, .bytes = machine::kRequestBytesMax};
+// Every node receives every write, so these follow the smallest. A value that can be sent can also be read back.
+constexpr resp::RequestLimits request_limits_in(uint64_t memory_bytes) {
+  constexpr size_t kBytesPerArgument = 24;
+  const size_t bytes = std::min<uint64_t>(kRequestLimits.bytes, keyspace::work_bytes_in(memory_bytes) / 2 - kKiB);
+  return {.arguments = bytes / kBytesPerArgument, .bytes = bytes};
+}
 constexpr resp::RequestLimits kAnonymousLimits{.arguments = 16, .bytes = kKiB};
 constexpr size_t kNameBytesMax = 256;         // of a connection or its library
 constexpr size_t kOnceClientBytesMax = kMiB;  // so that it fits a log entry beside the largest transaction

@@ -27,7 +27,7 @@ class Node final : public Verb {
     flags.address("--listen", serving_.listen, "For clients.").required();
     flags.address("--peer-listen", peer_listen_, "For other members. It is also this node's identity.").required();
     flags.address("--strict-listen", serving_.strict_listen, "For clients whose every read is strict.");
-    flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", 32 * kMiB);
+    flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", keyspace::kMemoryBytesMin);
     flags.size("--cache", options_.cache_bytes_max, "Keeps the cache below this, to try cold reads on little data.",
                kMiB);
     flags.size("--disk", options_.self.disk_bytes, "Bounds all that it keeps in its directory.", 16 * kMiB);
@@ -87,21 +87,18 @@ class Node final : public Verb {
     serving_.password_file = process_.password_file();
     serving_.memory_bytes = options_.memory_bytes;
     fit_clients_to_memory();
-    serving_.connections_max =
-        std::clamp<size_t>(options_.memory_bytes / (256 * kKiB), serving_.connections_max, kConnectionsMax);
     serving_.log_replicas = options_.replicas.size();
     return {};
   }
 
-  // A request is in memory several times over on its way through the log, so a small node takes only smaller ones.
   void fit_clients_to_memory() {
-    constexpr size_t kProgramBytes = 16 * kMiB;
-    constexpr size_t kMemoryBytesPerRequestByte = 9;
-    constexpr size_t kRequestBytesPerArgument = 24;
-    resp::RequestLimits& limits = serving_.request_limits;
-    limits.bytes = std::min<size_t>(limits.bytes, (options_.memory_bytes - kProgramBytes) / kMemoryBytesPerRequestByte);
-    limits.arguments = std::min<size_t>(limits.arguments, limits.bytes / kRequestBytesPerArgument);
-    serving_.buffer_bytes = std::max<size_t>(2 * limits.bytes, options_.memory_bytes / 16);
+    constexpr size_t kBytesWithoutClients = 48 * kMiB;
+    constexpr size_t kBytesPerBusyConnection = 12 * kKiB;  // with its socket in the kernel
+    const size_t memory = options_.memory_bytes;
+    serving_.request_limits = server::request_limits_in(memory);
+    serving_.buffer_bytes = std::max<size_t>(2 * serving_.request_limits.bytes, memory / 16);
+    serving_.connections_max = std::min((memory - kBytesWithoutClients) / kBytesPerBusyConnection,
+                                        std::clamp(memory / (256 * kKiB), serving_.connections_max, kConnectionsMax));
   }
 
   Process process_;

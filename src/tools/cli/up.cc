@@ -10,6 +10,7 @@
 #include "common/io/children.h"
 #include "common/io/files.h"
 #include "common/io/system.h"
+#include "node/data/keyspace/capacity.h"
 #include "tools/cli/verb.h"
 
 namespace lockstep::cli {
@@ -216,7 +217,7 @@ class Up final : public Verb {
     flags.integer("--logs", plan_.logs, "Log replicas.", 1, 9);
     flags.integer("--nodes", plan_.nodes, "Data nodes.", 1, 1000);
     flags.integer("--port", plan_.port, "The first node's port for clients; the other ports follow it.", 1, UINT16_MAX);
-    flags.size("--memory", plan_.memory_bytes, "Memory for each data node.", 1);
+    flags.size("--memory", plan_.memory_bytes, "Memory for each data node.", keyspace::kMemoryBytesMin);
     flags.size("--disk", plan_.disk_bytes, "Disk space for each data node.", 1);
     flags.size("--retain", plan_.retain_bytes, "Disk space for each log replica's entries.", 1);
   }

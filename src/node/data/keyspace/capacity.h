@@ -18,6 +18,14 @@ enum class Share : uint8_t {
   kCeiling = 34,  // a full cluster still takes commands that add a little, such as EXPIRE, up to here
 };
 
+// A smaller node could not hold its fixed buffers beside a largest request on its way through the log.
+constexpr uint64_t kMemoryBytesMin = 64 * kMiB;
+
+// What one operation may be charged for on a node of this size: it can take two or three times as much.
+constexpr uint64_t work_bytes_in(uint64_t memory_bytes) {
+  return (std::max(memory_bytes, kMemoryBytesMin) - 16 * kMiB) / 5;
+}
+
 struct Capacity {
   uint64_t stored_bytes = UINT64_MAX;
   uint64_t index_bytes = UINT64_MAX;   // of the store's index, which is in memory
@@ -35,6 +43,11 @@ struct Capacity {
   }
   // The stored bytes at which it is full. Once the index is half used, also if records stay as small as these.
   uint64_t limit_bytes(cache::SpaceSize size) const;
+  // No checkpoint fits inside an entry, so all that one has changed lies on disk twice. This says when that is enough,
+  // and the entry's other writes have to come again in a later one.
+  bool needs_checkpoint(cache::SpaceSize size, uint64_t changed_bytes) const {
+    return changed_bytes > stored_bytes / 16 && (size.stored_bytes() + changed_bytes) / 5 > stored_bytes / 4;
+  }
   // Whether a change from `before` to `after` has added something that passes the ceiling.
   bool is_outgrown(cache::SpaceSize before, cache::SpaceSize after) const;
 };

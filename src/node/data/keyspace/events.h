@@ -21,6 +21,8 @@ struct Event {
 // each distinct string is kept once, and the operation has been charged for it as a record's name or a message.
 class Events {
  public:
+  static constexpr size_t kBytesPerMessage = 128;  // that one takes here besides its strings
+
   void add(const Event& event);
   size_t size() const { return events_.size(); }
   bool empty() const { return events_.empty(); }

@@ -91,7 +91,7 @@ void Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<v
   const SpaceState* state = find_space(space);
   if (state == nullptr) return;
   for (uint64_t end = 0;; from = end + 1) {
-    end = std::min(Table::part_end(from), last);
+    end = std::min(state->table.part_end(from), last);
     state->table.visit(from, end, [&](const Item& item) {
       if (item.loading == 0 && !changed_.holds(&item) && !frozen(&item)) visit(item);
     });
@@ -157,7 +157,7 @@ void Cache::keep_for_versions(Item* old, bool known_absent) {
     old->loading = known_absent ? 0 : 1;
   }
   history_.keep(old);
-  history_.limit_to(std::max(budget_bytes_ / kHistoryShare, kHistoryBytesMin));
+  history_.limit_to(std::max(budget_bytes_ / kHistoryShare, std::min(kHistoryBytesMin, work_bytes_ / 3 * 2)));
 }
 
 size_t Cache::install(const store::Key& key, std::optional<View> value) {

@@ -46,6 +46,8 @@ class Cache final : private store::Store::Reader {
 
   void set_budget(size_t bytes);
   void cap_budget(size_t bytes) { budget_bytes_max_ = bytes; }  // from the next `set_budget` on
+  // The most that one operation may be charged for. The room that is kept for one, and for its reads, follows it.
+  void set_work_bytes(size_t bytes) { work_bytes_ = std::min(bytes, kWorkBytesMax); }
   size_t budget_bytes() const { return budget_bytes_; }
   size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes(); }
   // Whether it is well over its budget, and only the end of a write can help that.
@@ -95,8 +97,8 @@ class Cache final : private store::Store::Reader {
   friend class Txn;
   friend class Version;
   static constexpr size_t kSlackShare = 48;  // of the budget: an excess that is worked off a little at a time
-
   static constexpr size_t kLooseShare = 128;
+  static constexpr size_t kWorkBytesMax = 48 * kMiB;  // the default limit
 
   enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
   struct KeyHash {
@@ -138,7 +140,8 @@ class Cache final : private store::Store::Reader {
            unsaved_bytes() > unsaved_bytes_max() / 8 * eighths;
   }
   bool has_room_to_hold(size_t bytes) const;
-  size_t load_bytes_max() const { return std::max(budget_bytes_ / 8, 8 * kMiB); }
+  size_t operation_bytes() const { return work_bytes_ / 3 * 4; }  // beyond the headroom that the node leaves for it
+  size_t load_bytes_max() const { return std::max(budget_bytes_ / 8, work_bytes_ / 6); }
   size_t held_bytes_max() const { return std::max(budget_bytes_ / 6, 2 * kMiB); }
   void pin(uint64_t hash) { ++pins_[hash]; }
   void unpin(uint64_t hash);
@@ -166,6 +169,7 @@ class Cache final : private store::Store::Reader {
   Task late_read_;
   size_t budget_bytes_ = 0;
   size_t budget_bytes_max_ = SIZE_MAX;
+  size_t work_bytes_ = kWorkBytesMax;
   Callback<void(size_t)> on_growth_;
   bool (*allocated_much_)() = nullptr;
   size_t grown_bytes_ = 0;

@@ -12,9 +12,7 @@ constexpr size_t kFewPins = 256;
 constexpr size_t kOverdraftShare = 32;
 constexpr size_t kSpareBytesMax = 64 * kMiB;
 constexpr size_t kBytesBetweenWarnings = kMiB;
-// What an operation at the default work limit can take, beyond the headroom that the node leaves for it.
-constexpr size_t kOperationBytes = 64 * kMiB;
-constexpr size_t kExcessBytesMax = 6 * kMiB;
+constexpr size_t kExcessShare = 8;  // of the work limit
 constexpr size_t kBudgetBytesPerGhost = 2048;
 constexpr uint64_t kCreditToLeaveProbation = 3;
 constexpr uint64_t kCreditMax = 4;
@@ -37,17 +35,18 @@ size_t Cache::used_bytes() const {
 }
 
 size_t Cache::unsaved_bytes_max() const {
-  const size_t kept = kOperationBytes + held_bytes_ + held_apart_bytes_ + load_bytes_ + history_.memory_bytes();
+  const size_t kept = operation_bytes() + held_bytes_ + held_apart_bytes_ + load_bytes_ + history_.memory_bytes();
   const size_t room = std::max(budget_bytes_ - std::min(kept, budget_bytes_), budget_bytes_ / 4);
   return std::max(std::min<uint64_t>(room, batch_bytes_max_), kMiB);
 }
 
 bool Cache::awaits_write() const {
-  return memory_bytes() > budget_bytes_ + kExcessBytesMax && (!batches_.empty() || wants_write());
+  return memory_bytes() > budget_bytes_ + work_bytes_ / kExcessShare && (!batches_.empty() || wants_write());
 }
 
 bool Cache::has_room_to_hold(size_t bytes) const {
-  return held_bytes_ + held_apart_bytes_ + bytes + unsaved_bytes() <= std::max(budget_bytes_ / 3 * 2, kOperationBytes);
+  return held_bytes_ + held_apart_bytes_ + bytes + unsaved_bytes() <=
+         std::max(budget_bytes_ / 3 * 2, operation_bytes());
 }
 
 void Cache::enqueue(Item* item) { queues_[ghosts_.holds(item->hash) ? kMain : kProbation].push(item); }

@@ -57,7 +57,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
       state = &cached_space(space);
       window = cache_.windows_.showing(space, from);
     }
-    end = std::min({Table::part_end(from), window->last, from + std::min(stride, kLastHash - from)});
+    end = std::min({state->table.part_end(from), window->last, from + std::min(stride, kLastHash - from)});
 
     found.clear();
     const auto add = [&](const Item* item) {

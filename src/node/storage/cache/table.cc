@@ -76,7 +76,7 @@ void Table::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit
   for (uint32_t at = 0; at < part.size; ++at) {
     const uint64_t cell = part.cells[at];
     const uint64_t tag = cell >> kPointerBits;
-    if (cell == 0 || tag < tag_of(from) || tag > tag_of(last)) continue;
+    if (cell == 0 || (parts_.size() > 1 && (tag < tag_of(from) || tag > tag_of(last)))) continue;
     const Item& item = *item_of(cell);
     if (item.hash >= from && item.hash <= last) visit(item);
   }

@@ -50,7 +50,7 @@ class Table {
   void erase(const Item* item);
 
   // The last hash of the part that holds this one.
-  static uint64_t part_end(uint64_t hash) { return hash | (~uint64_t{0} >> kPartBits); }
+  uint64_t part_end(uint64_t hash) const { return hash | (~uint64_t{0} >> (parts_.size() > 1 ? kPartBits : 0)); }
   // In no order. Both ends are included, and lie in one part.
   void visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
 

@@ -28,7 +28,10 @@ constexpr double kSecondsToPayMin = 1;
 constexpr uint64_t kTablesPerStore = 256;
 
 uint64_t step_bytes(const Options& options) { return std::min(options.scale_bytes() / 256, kMiB); }
-uint64_t table_bytes_min(const Options& options) { return std::min(options.scale_bytes() / 32, 64 * kMiB); }
+// A merge keeps a table of each input until it has passed all of it, and those must fit in the disk's last eighth.
+uint64_t table_bytes_min(const Options& options) {
+  return std::min<uint64_t>({options.memory_bytes / 32, options.disk_bytes / 128, 64 * kMiB});
+}
 uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
 
 }  // namespace
