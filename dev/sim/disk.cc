@@ -33,7 +33,8 @@ class Disk::File final : public io::File {
   }
   ~File() override {
     disk_.open_.erase(disk_.open_.find(number_));
-    disk_.forget_unreachable();
+    const auto saved = disk_.image_.saved_names.find(path_);
+    if (saved == disk_.image_.saved_names.end() || saved->second != number_) disk_.forget_unreachable();
   }
 
   Result<size_t> read(uint64_t offset, std::span<char> into) override {
@@ -95,7 +96,8 @@ class Disk::File final : public io::File {
   }
 
   Status make_room(uint64_t new_size) {
-    if (new_size <= size() || disk_.used_bytes() + (new_size - size()) <= disk_.capacity_bytes_) return {};
+    if (new_size <= size() || disk_.capacity_bytes_ == UINT64_MAX) return {};
+    if (disk_.used_bytes() + (new_size - size()) <= disk_.capacity_bytes_) return {};
     return absl::ResourceExhaustedError(fmt::format("cannot write {}: No space left on device", path_));
   }
 
