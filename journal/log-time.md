@@ -15,62 +15,61 @@ That moves a promise onto barriers: no later entry may be earlier. Two things fo
 barrier gives that entry's time and not the present, since the entry may be a PERSIST stamped just before a deadline. And
 the heartbeat that confirms a barrier carries its time to a majority, whose votes carry it to the next leader.
 
-**Two bounds, not a median.** With all three clocks the median is right. With two it is undefined, and one of them may be
-the wrong one. So time steps forward to what a majority has reached, and slows only when a majority says that it is
-ahead. Between the two it runs on the monotonic clock. With two clocks those are the earlier and the later, and neither
-wrong clock moves anything.
+**Only a majority moves time, but any one clock can make a write wait.** A key dies early for one of two reasons: log time is ahead when it is
+looked at, or it lagged when the key was set. The two have different cures, and neither needs to know whose clock is wrong.
 
-**A clock is known only between two ends.** A message gives the least that its sender's clock can read now. An answer to a
-round also gives the most: that plus the round trip. Time steps forward by the first and is held back by the second, so a delay
-widens the bounds and moves nothing.
+- *Ahead.* A message proves that its sender's clock has reached the time in it, however late it arrives. Log time is at least what a majority has
+  proved, and at most 125 ms more, which covers a heartbeat's interval and a usual delay. The leader's clock only places it in between. No jump,
+  drift or election can put it further ahead, and while no majority is heard it stands still.
+- *Lagging.* Log time may then lag by a delay, which is harmless until a write is stamped with it. So a write waits until log time is within 75 ms of
+  the leader's clock at its arrival, and of its node's wall clock at its sending. If one of those is wrong, the wait ends when a majority has answered
+  a round that began after the arrival, since such an answer was read after the write was sent. A wrong clock costs a round trip, and nothing else.
 
-**A leader doubts itself after a gap.** It wakes at least every 50 ms. If its monotonic clock shows over 100 ms since it last ran, it
-was paused or the clock jumped, and it cannot tell which. It then stamps no write and answers no barrier until a majority has
-answered a new round, which costs one round trip. A new leader starts in the same doubt, and its first entry's round ends it.
+Together that is 200 ms of the 250 promised. The node's clock is needed because a leader that stood still, while a delay began or its followers were cut off, has no
+other sign of it. With right clocks no write waits until the nearest majority's answers take over 150 ms one way; at 400 ms it waits 200 to 250 ms.
 
-| against a jump of the leader's clocks | verdict |
-| --- | --- |
-| Cap log time at the majority's last reading plus an allowance | Reasoned out, not built. Under a delay longer than the allowance time lags, and keys set then die early when it catches up. |
-| Followers refuse stamps from their future | Not built. The entry is in the leader's log by then, and a follower with a slow clock would refuse all. |
-| Never count more than 100 ms between two wakes | Not built. A real pause would then make time lag. |
-| **Wait for a round, and count as much of the gap as has passed for a majority** | A jump moves both ends of what is known of a peer's clock, and a change of delay only one. So it works with two replicas, even if the peer's wall clock is wrong, and for a jump shorter than the round trip. |
+**Each machine has a second clock.** Two replicas are a majority only together, so one slow wall clock would stop time while the third is down. A
+machine has therefore reached a time if its wall clock has, or its *reckoning*: log time as it once heard it, carried on by its monotonic clock.
+A reckoning is raised to a leader's word only as far as the wall clock agrees, or else to the word less 125 ms. Without that, a leader with a fast
+clock would hear its own lead come back as proof, and gain 125 ms in every round.
 
-A leader whose clocks stand still through a pause sees no gap. Its followers repeat their last answer every 50 ms while they hear
-nothing, so it finds the time in its sockets. A monotonic clock that is set back would stop every timer, so the loop takes such steps out.
+**The nodes are the third voice.** Two clocks that run at different rates do not say which is right. So every node's report now has its reckoning, and what
+a majority of the nodes has reached counts as one more machine. Their wall clocks do not count: nobody is asked to keep them right. A node on the host of
+one replica does not vote, or one resumed virtual machine would be a majority.
 
-**A reckoning needs a second.** Any one voter's or node's reckoning used to count, as far as some wall clock agreed. A machine whose two
-clocks jumped together was then its own witness. Now a time counts when a majority of replicas has reached it by either
-clock, and the nodes' median is one more vote.
+**Wall clocks have the last word downward.** If a majority was ahead and is put right, the reckonings stay ahead. So time also waits, or runs a tenth slow, while a
+majority of wall clocks is behind it by more than each answer's round trip.
 
-## What cannot be decided
+A monotonic clock that is set back would stop every timer, so the loop takes such steps out. 0.2.0 cannot read a longer message, so a follower whose wall clock is slow
+sends its reckoning as a `Vote`, and the nodes' times travel as extra `Vitals`. It ignores both.
 
-Two clocks that run at different rates do not say which is right. So while one replica of three is down, drift or a standstill of
-the leader's clocks goes into log time. And a leader whose clocks lose time while its followers' answers are late cannot see the
-loss until it exceeds that delay. Each is two faults at once.
-Wall clocks from the nodes would settle the first, but need a new message.
+## What was tried before
 
-**The second is open, and can break the promise on early expiry.** The simulator found it: a standstill of 353 ms under late answers made a
-stamp lag by 262 ms. The test was then eased to keep delays short at a standstill. That was wrong, and is undone, so a long search may fail on it.
-
-The usual mix of faults rarely meets the case: 1,000 seeds that all had drift and standstills passed. So for one search, every clock fault was
-slow paths and then, within 1.5 s, a standstill of the first leader. Of seeds 1 to 400, 7 failed, with lags of 254 to 403 ms.
+The first design let log time run on the leader's monotonic clock, between the two ends of what was known of a majority's clocks. Those ends are a round trip apart,
+so under a delay of 400 ms the leader's clock could err by that much unseen. It tried to tell a fault of that clock from a change of delay.
 
 | option | verdict |
 | --- | --- |
-| When both ends of a peer's clock move forward, it vouches for that much | Not built alone. The upper end moves only a round trip later, and stamps lag until then. |
-| Also doubt when a majority's clocks leap by over 100 ms. Count half of the move while log time is within the ends, else all | A standstill just as the delay changed direction put time 266 ms ahead. |
-| The same, but at most 225 ms past what is certain | 3 of the 400 failed, with 254 to 260 ms; one of them passes without it, on a schedule that diverges. It passed 1,500 usual seeds and the 1,000 above. Not shipped. |
+| After a gap of 100 ms in its own running, or an election, the leader waits for a round, and takes out as much as both ends have moved | Shipped for a while. Jumps of 275 ms, 51 ms and days, and then an election, left log time 325 ms ahead (one seed in some 9,000). It could not see a standstill under late answers: 7 of 400 seeds aimed at that lagged by 254 to 403 ms. Drift while a replica was down went into log time. |
+| Also doubt when a majority's clocks leap by over 100 ms, and count half of the move | A standstill just as the delay changed direction put time 266 ms ahead. |
+| The same, but at most 225 ms past what is certain | 3 of the 400 failed. And it put right clocks 225 ms ahead when a delay moved from the answers to the questions, which looks exactly like a standstill. |
+| Followers refuse stamps from their future | Not built. The entry is in the leader's log by then, and a follower with a slow clock would refuse all. |
+| Compute deadlines from the node's clock, and expire by the majority's | Not built. `PTTL` would exceed what was set, a script's `TIME` would still lag, and a logged operation's outcome would change. |
+| Hold every write for a round while the round trip is long | Not built. It doubles the latency of far clusters whose clocks are right, and still misses a delay that begins during a standstill. |
+| **Cap log time at the majority's last reading plus an allowance** | First rejected, since time then lags under a longer delay. With writes that wait, that is no fault. |
 
-The last narrows the case but harms clusters whose clocks are all right. A delay that moves at once from the answers to the questions looks
-exactly like a standstill, so in a unit test it put time 225 ms ahead, where today it moves nothing. And the sudden end of a delay would hold
-writes for a round. By their logs, not traced, two of its failures were standstills of about 260 ms that went unseen, and one was two in a row.
+The simulator had kept drift and standstills away from every fault that takes a replica down. They now mix with all, in a quarter of the seeds, and 15% of the seeds have
+only wrong clocks, slow paths and crashes.
 
-Also open, in one of some 9,000 seeds: the leader's clock jumped by 275 ms, 51 ms and then days, an election followed, and log time was 325 ms
-ahead (seed 3000614 at "Satisfy the analyzer in the heap and the clock shim"). We have not looked for the cause.
+## What cannot be decided
+
+While one replica of three is down, and no node runs on a machine of its own, there are two machines' clocks. If one of those loses time, nothing says that the other has not gained it.
+Log time then keeps to the slower, which makes keys late, and those set meanwhile expire early by the loss when the third replica returns. The same holds after every machine
+has restarted, while only two replicas are back and one has a slow wall clock.
 
 ## Wrong guesses
 
-All were found by simulators, not by thought.
+All but the last were found by simulators, not by thought. The cures in 3 and 5 to 9 belong to the first design.
 
 1. *A barrier's time survives in the votes.* Not when every replica restarts. In one of 12,500 seeds the first entry after
    a recovery was 62 ms earlier than a barrier before it; the likely cause is that samples of clocks arrive late, and so
@@ -108,3 +107,5 @@ All were found by simulators, not by thought.
    whose wall clock agreed before the gap now also limits the time by its own reading.
 9. *The first majority to answer can settle a gap.* A follower whose wall clock was 415 ms slow answered first after a pause of a second, and
    the leader took that much for a jump. It now waits up to 300 ms for the others before it believes in one. If the third is down, it still errs.
+10. *One more rule will tell a wrong clock from a delay.* Nothing can: each of 5 to 9 was a pair of histories that look the same to the leader. We had listed the cap that
+   ends them all, and dismissed it because time would lag, without asking who is harmed by a lag. Only a write is, and it can wait.

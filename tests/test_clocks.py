@@ -23,7 +23,7 @@ def error_link(replica):
     return replica.directory.with_suffix(".clocks")
 
 
-@pytest.mark.parametrize("error_s, followers", [(HOUR_S, 2), (HOUR_S, 1), (-30, 2)])
+@pytest.mark.parametrize("error_s, followers", [(HOUR_S, 2), (HOUR_S, 1), (-30, 2), (-30, 1)])
 def test_a_jump_of_the_leaders_clocks_moves_no_deadline(make_cluster, wrong_clocks, error_s, followers):
     cluster = make_cluster(nodes=1, form=False)
     for replica in cluster.logs:

@@ -15,7 +15,7 @@ ClockFaults::ClockFaults(Cluster& cluster)
     : cluster_(cluster),
       world_(cluster.world()),
       rng_(world_.rng()()),
-      kind_(rng_.chance(0.1)   ? Kind::kRates
+      kind_(rng_.chance(0.25)  ? Kind::kRates
             : rng_.chance(0.5) ? Kind::kJumps
                                : Kind::kWalls) {
   std::deque<Member>& group = kind_ != Kind::kWalls && rng_.chance(0.2) ? cluster.nodes() : cluster.replicas();

@@ -9,9 +9,6 @@ class ClockFaults {
  public:
   explicit ClockFaults(Cluster& cluster);
 
-  // A clock that runs at a wrong rate, or stands still, can only be outvoted. So a seed that has such faults must have
-  // no others that take a replica away.
-  bool needs_every_replica() const { return kind_ == Kind::kRates; }
   void strike();
   void slow_paths();
   void heal();

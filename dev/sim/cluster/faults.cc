@@ -18,10 +18,6 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
       rng_(world_.rng()()),
       reshuffle_(cluster),
       clocks_(cluster) {
-  if (clocks_.needs_every_replica()) {
-    kinds_ = {&Faults::wrong_clock, &Faults::wrong_clock, &Faults::slow_paths, &Faults::slow_disk};
-    return;
-  }
   // Each seed leaves some kinds out and leans on others, which finds more than an even mix does.
   for (const auto kind :
        {&Faults::crash, &Faults::stop_cleanly, &Faults::power_off_all, &Faults::pause, &Faults::pause_and_isolate,
@@ -30,6 +26,9 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
         &Faults::flip_bit, &Faults::change_replicas, &Faults::remove_node, &Faults::fail_writes, &Faults::fail_reads}) {
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
+  // Time is hardest to keep when a wrong clock meets a delay, and that must not be left to chance.
+  if (rng_.chance(0.15))
+    kinds_ = {&Faults::wrong_clock, &Faults::wrong_clock, &Faults::slow_paths, &Faults::slow_paths};
   kinds_.push_back(&Faults::crash);
   if (!rng_.chance(0.25)) return;
   for (size_t index = 1; index < cluster.nodes().size(); ++index) cluster.node(index).retire();

@@ -23,6 +23,12 @@ struct Identity {
       if (std::ranges::count(replicas, replica) == 0) replicas.push_back(replica);
     }
   }
+  // A node on a replica's machine would give that machine's clocks a second vote. Where replicas share a host, names
+  // say nothing of clocks.
+  bool has_own_clock() const {
+    const auto host = [](View address) { return address.substr(0, address.rfind(':')); };
+    return std::ranges::count(replicas, host(caller.address), host) != 1;
+  }
   bool joined() const { return caller.incarnation != 0; }
   // Whether entries from that epoch may be believed. If so, they count as seen: no recovery will drop them now.
   bool witness(uint32_t epoch, raft::Stamp last) {

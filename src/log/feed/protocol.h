@@ -11,8 +11,9 @@ using raft::Address;
 struct Vitals {
   Incarnation incarnation = 0;
   Report report;
-  raft::Stamp seen;    // the last committed entry that has reached it
-  uint32_t depth = 0;  // in the tree
+  raft::Stamp seen;     // the last committed entry that has reached it
+  uint32_t depth = 0;   // in the tree
+  UnixMs reckoned = 0;  // or 0; it travels as up_times.h says
   FIELDS(incarnation, report, seen, depth)
 };
 
@@ -44,6 +45,7 @@ struct Up {
   uint32_t weight = 1;
   std::vector<Vitals> vitals;
   std::vector<Register> registrations;
+  UnixMs sent = 0;  // the latest wall clock that a sender of the proposals read; it travels as up_times.h says
   FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations)
 };
 using ToParent = std::variant<Attach, Up>;

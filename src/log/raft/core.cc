@@ -152,6 +152,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, life, request); },
                  [&](const Vote& vote) {
+                   if (leader_) state_.clock.hear_voter(from, vote.time_reckoned);
                    if (candidate_) candidate_->on_vote(from, life, vote);
                  },
                  [&](const Beat& beat) {

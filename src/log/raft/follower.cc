@@ -100,6 +100,8 @@ void Follower::flush() {
   ack_.round = heard_.round;
   ack_.stored = stored;
   ack_due_ = false;
+  // An ack has room only for the wall clock. The term has its leader, so a vote can only tell the time.
+  if (state_.clock.wall_is_slow()) state_.send(leader_, Vote{.time_reckoned = state_.clock.reckoned()}, leader_life_);
   state_.send(leader_, ack_, leader_life_);
 }
 

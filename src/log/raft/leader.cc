@@ -13,6 +13,7 @@ constexpr size_t kInFlightAppendsMax = 1024;
 constexpr Duration kYieldRetryAfter = 30s;  // a handover that fails stops writes for a while
 constexpr size_t kRoundsMax = 256;
 constexpr size_t kRoundStartsMax = 4096;
+constexpr Duration kPresumedLeadMax = 2s;  // more comes from a jump of this clock, and would only slow the nodes' reads
 
 }  // namespace
 
@@ -20,6 +21,7 @@ Leader::Leader(State& state, std::vector<Life> voters)
     : state_(state), voters_(std::move(voters)), backlog_after_(state.log.last().position) {
   state_.trust();
   state_.clock.begin_leading();
+  state_.clock.advance(state_.replicas());
   match_peers_to_replicas();
   for (Peer& peer : peers_) peer.streaming = true;  // most likely their logs match, and then the first entry fits
   first_ = append(Lead{voters_});
@@ -52,8 +54,7 @@ void Leader::set_learner(Address address) {
 
 Position Leader::append(View control, std::span<const Slice> body) {
   const Stamp stamp{state_.term(), state_.log.last().position + 1};
-  const UnixMs time = state_.clock.read(state_.self, state_.replicas());
-  Record record = make_record(stamp, time, state_.rng(), control, body);
+  Record record = make_record(stamp, state_.clock.floor(), state_.rng(), control, body);
   backlog_bytes_ += record.size();
   state_.append(std::move(record));
   return stamp.position;
@@ -239,12 +240,12 @@ uint64_t Leader::request_round(bool urgent) {
 void Leader::start_round() {
   if (round_starts_.size() == kRoundStartsMax) round_starts_.pop_front();
   round_starts_.push_back(state_.now.steady);
-  const UnixMs time = state_.clock.read(state_.self, state_.replicas());
   ++round_;
-  if (!established() || !keeps_time()) return;
+  if (!established()) return;
   demand_ = Demand::kNone;
   if (rounds_.size() == kRoundsMax) rounds_.pop_back();
-  rounds_.push_back({round_, state_.synced, time});
+  const UnixMs time = state_.clock.floor();
+  rounds_.push_back({round_, state_.synced, time, std::min(state_.clock.presumed(), time + kPresumedLeadMax / 1ms)});
 }
 
 // A follower may have committed entries before this replica heard of it, and a barrier must cover those. Its answer to
@@ -258,13 +259,13 @@ bool Leader::confirms(const Round& round) const {
 Instant Leader::deadline() const {
   const Instant started = round_starts_.back();
   const Duration beat = state_.vigil.beat_interval();
-  if (demand_ == Demand::kNone || !established() || !keeps_time()) return started + beat;
+  if (demand_ == Demand::kNone || !established()) return started + beat;
   if (demand_ == Demand::kPatient) return started + std::min(beat, kPatientSpacing);
   return started + (rounds_.empty() ? 0us : kUrgentSpacing);
 }
 
 void Leader::advance() {
-  state_.clock.settle_doubt(state_.self, state_.replicas());
+  state_.clock.advance(state_.replicas());
   Log& log = state_.log;
   if (const Position position = reached_by_majority(state_.synced, &Peer::counted); position >= first_) {
     log.commit_through(position);
@@ -274,7 +275,7 @@ void Leader::advance() {
   }
   const uint64_t round = reached_by_majority(round_, &Peer::round);
   for (; !rounds_.empty() && rounds_.front().number <= round && confirms(rounds_.front()); rounds_.pop_front()) {
-    confirmed_ = {rounds_.front().number, log.commit(), rounds_.front().time, rounds_.front().time};
+    confirmed_ = {rounds_.front().number, log.commit(), rounds_.front().time, rounds_.front().present};
     // An entry in flight could revive a key that a later time would show as expired.
     if (log.tail().has(log.commit() + 1))
       confirmed_.time = std::min(confirmed_.time, log.tail().at(log.commit() + 1).time);

@@ -11,7 +11,7 @@ struct Confirmation {
   uint64_t round = 0;
   Position commit = 0;
   UnixMs time = 0;     // no entry after `commit` is earlier
-  UnixMs present = 0;  // when the round began, which is later while an entry is in flight
+  UnixMs present = 0;  // when the round began, which is later while an entry is in flight or answers are late
 };
 
 class Leader {
@@ -45,15 +45,13 @@ class Leader {
 
   // Its first entry is committed, so its commit position is the log's.
   bool established() const { return state_.log.commit() >= first_; }
-  // It knows the time. Until then the caller appends only controls, whose stamps may lag.
-  bool keeps_time() const { return !state_.clock.in_doubt(); }
   bool handing_over() const { return state_.now.steady < handover_until_; }
   const std::vector<Peer>& peers() const { return peers_; }
   Position stored_everywhere() const;
   // Appended, and not yet both committed and on this disk. The caller bounds it.
   size_t backlog_bytes() const { return backlog_bytes_; }
 
-  Position append(std::span<const Slice> body);
+  Position append(std::span<const Slice> body);  // once the clock may stamp it; a control's stamp may lag
   Position append(const Control& control);
   // The round that will answer a barrier received now. One that is not urgent may wait a little for company.
   uint64_t request_round(bool urgent);
@@ -71,7 +69,7 @@ class Leader {
   void on_heard(const Address& from);
   void on_disconnected(const Address& from);
   void on_loaded(const Address& to, Records records);
-  void advance();  // the commit position and the confirmed round
+  void advance();  // log time, the commit position and the confirmed round
   void flush();
   bool has_quorum() const;
   Instant deadline() const;
@@ -112,6 +110,7 @@ class Leader {
     uint64_t number;
     Position synced;  // no follower had committed more when it began
     UnixMs time;
+    UnixMs present;
   };
   bool confirms(const Round& round) const;
   std::deque<Round> rounds_;  // the newest `kRoundsMax` unconfirmed

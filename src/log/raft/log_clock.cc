@@ -1,196 +1,169 @@
 #include "log/raft/log_clock.h"
 
 #include <algorithm>
-#include <numeric>
-#include <span>
+#include <limits>
 
 namespace lockstep::raft {
 namespace {
 
+constexpr UnixMs kNever = std::numeric_limits<UnixMs>::max();
 constexpr Duration kWordLife = 2s;
-constexpr Duration kAgreeWithin = 20ms;
-constexpr Duration kDisputeFrom = 100ms;
-constexpr Duration kDisputePatience = 300ms;
+constexpr Duration kWallLife = 200ms;  // for holding time back, which a replica that has just died must not do
+// A new leader may have no right clock, and the replica that will outvote it may be a little late.
+constexpr Duration kElectionDisputedFor = 300ms;
+// When a majority has answered and disagrees, this is time for the nodes' reckonings to arrive.
+constexpr Duration kDisputePatience = 750ms;
 // Log time that is ahead waits for the wall clocks. If that would make keys too late, it runs a tenth slow instead.
 constexpr Duration kStandStillMax = 1s;
-constexpr int kSlowDownDivisor = 10;
+constexpr Duration kSlowDownPeriod = 10ms;  // of which a millisecond is left out
+constexpr int kDriftDivisor = 16;           // this machine's clock may run so much fast
 
 // `rank` counts from 1.
-template <typename Order>
-Duration ranked(std::span<Duration> values, size_t rank, Order order) {
-  std::ranges::nth_element(values, values.begin() + static_cast<ptrdiff_t>(rank - 1), order);
-  return values[rank - 1];
+template <typename Times, typename Order>
+std::optional<UnixMs> ranked(Times times, size_t rank, Order order) {
+  if (times.size() < rank) return std::nullopt;
+  std::ranges::nth_element(times, times.begin() + static_cast<ptrdiff_t>(rank - 1), order);
+  return times[rank - 1];
 }
 
 }  // namespace
 
+// After a gap, this machine's clock may have jumped, and must not carry the nodes' reckonings along.
 void LogClock::tick(Now now) {
-  const Duration step = now.steady - std::exchange(now_, now).steady;
-  if (step <= kGapMin) return;
-  if (doubt_ == Doubt::kNone) {
-    doubt_ = Doubt::kGap;
-    gaps_ = 0us;
-    before_gap_ = heard_;
-    std::erase_if(before_gap_, [](const auto& witness) { return !witness.second.wall_most; });
-  }
-  gaps_ += step;
-  steady_since_ = now.steady;
-  heard_.clear();
-  nodes_.clear();
+  if (now.steady - std::exchange(now_, now).steady > kGapMin) nodes_.clear();
 }
 
-// A leader in doubt may only repeat the floor, which says nothing of the present.
+// A leader that hears no majority only repeats the floor, which says nothing of the present.
 void LogClock::follow(UnixMs leader_time) {
-  if (leader_time > floor_) reckoning_.hear(leader_time, now_.steady);
+  if (leader_time > floor_) reckoning_.hear(leader_time, now_);
   raise_floor(leader_time);
 }
 
 void LogClock::hear_wall(const Address& replica, UnixMs wall) {
   Witness& witness = heard_[replica];
-  if (now_.steady - std::exchange(witness.heard, now_.steady) > kWordLife) witness.wall_most.reset();
-  if (now_.steady - witness.reckoned_at > kWordLife) {
-    witness.reckoned.reset();
-    witness.wall_slow_by = 0us;
-  }
-  witness.wall = offset_of(wall);
+  if (now_.steady - witness.wall.heard > kWordLife) witness = {};
+  witness.wall = {wall, now_.steady};
 }
 
 void LogClock::note_answer(const Address& replica, Instant asked) {
-  const auto found = heard_.find(replica);
-  if (found == heard_.end() || asked < steady_since_) return;
-  found->second.wall_most = found->second.wall + (now_.steady - asked);
+  Witness& witness = heard_[replica];
+  witness.asked = asked;
+  witness.trip = now_.steady - asked;
 }
 
 void LogClock::hear_voter(const Address& replica, UnixMs reckoned) {
-  const auto found = heard_.find(replica);
-  if (found == heard_.end() || reckoned == 0) return;
-  found->second.reckoned = offset_of(reckoned);
-  found->second.reckoned_at = now_.steady;
-  found->second.wall_slow_by = std::max(offset_of(reckoned) - found->second.wall, 0us);
+  heard_[replica].reckoned = {reckoned, now_.steady};
 }
 
-void LogClock::hear_node(const Address& node, UnixMs reckoned) {
+UnixMs LogClock::slow_steady() const {
+  const Duration steady = now_.steady.time_since_epoch();
+  return (steady - steady / kDriftDivisor) / 1ms;
+}
+
+void LogClock::hear_node(Position incarnation, UnixMs reckoned) {
   if (reckoned == 0) return;
-  nodes_[node] = {offset_of(reckoned), now_.steady};
+  nodes_[incarnation] = {reckoned - slow_steady(), now_.steady};
   nodes_median_.reset();
   node_heard_ = now_.steady;
 }
 
-std::optional<LogClock::Offset> LogClock::nodes_reckoning() {
+// What a majority of the nodes has reached. They report seldom, so their times are carried forward, a little slowly.
+std::optional<UnixMs> LogClock::nodes_reckoning() {
   if (now_.steady - node_heard_ > kWordLife) nodes_.clear();
   if (nodes_.empty()) return std::nullopt;
   if (!nodes_median_) {
-    std::erase_if(nodes_, [&](const auto& node) { return now_.steady - node.second.second > kWordLife; });
-    Offsets all;
-    for (const auto& [address, word] : nodes_) all.push_back(word.first);
-    nodes_median_ = ranked(all, (all.size() + 1) / 2, std::greater{});
+    std::erase_if(nodes_, [&](const auto& node) { return now_.steady - node.second.heard > kWordLife; });
+    Times all;
+    for (const auto& [incarnation, reading] : nodes_) all.push_back(reading.time);
+    nodes_median_ = ranked(std::move(all), majority_of(nodes_.size()), std::greater{});
   }
-  return nodes_median_;
+  return nodes_median_.value_or(0) + slow_steady();
 }
 
-LogClock::Witnesses LogClock::witnesses(const Address& self, const std::vector<Address>& replicas) const {
-  Witness own{.wall = offset_of(now_.wall), .wall_most = offset_of(now_.wall)};
-  if (reckoned() != 0) own.reckoned = offset_of(reckoned());
-  Witnesses all{{&self, own}};
+const LogClock::Witness* LogClock::witness(const Address& replica) const {
+  const auto found = heard_.find(replica);
+  return found != heard_.end() && now_.steady - found->second.wall.heard <= kWordLife ? &found->second : nullptr;
+}
+
+UnixMs LogClock::reached(const Witness& witness) const {
+  return std::max(witness.wall.time, now_.steady - witness.reckoned.heard <= kWordLife ? witness.reckoned.time : 0);
+}
+
+LogClock::Poll LogClock::poll(const std::vector<Address>& replicas) const {
+  const UnixMs own = std::max(now_.wall, reckoned());
+  Poll poll{{own}, {own}, {now_.wall}};
   for (const Address& replica : replicas) {
-    const auto found = heard_.find(replica);
-    if (found != heard_.end() && now_.steady - found->second.heard <= kWordLife)
-      all.emplace_back(&replica, found->second);
+    const Witness* other = witness(replica);
+    if (other == nullptr) continue;
+    const UnixMs time = reached(*other);
+    poll.reached.push_back(time);
+    if (!other->asked) continue;
+    const Duration age = now_.steady - other->wall.heard;
+    // A reckoning that no wall clock supports stays so far behind the leader's words.
+    const Duration shortfall = time > other->wall.time ? kTimeLeadMax : 0us;
+    poll.at_most.push_back(time + (age + other->trip + shortfall + kClocksAgreeWithin) / 1ms);
+    if (age <= kWallLife) poll.walls_most.push_back(other->wall.time + (age + other->trip) / 1ms);
   }
-  return all;
-}
-
-// The latest time that a majority has reached, each by one clock or the other: for certain, or else at most.
-LogClock::Offset LogClock::vouched_for(const Witnesses& witnesses, size_t majority, bool at_most) {
-  Offsets claims;
-  for (const auto& [address, witness] : witnesses)
-    claims.push_back(at_most ? witness.latest_at_most() : witness.latest());
-  if (const auto nodes = nodes_reckoning(); nodes && majority > 1) claims.push_back(*nodes);
-  return claims.size() < majority ? offset_of(floor_) : ranked(claims, majority, std::greater{});
+  return poll;
 }
 
 void LogClock::begin_leading() {
-  doubt_ = Doubt::kElected;
-  read_at_ = now_.steady;
-  for (auto& [address, witness] : heard_) witness.wall_most.reset();
+  leading_since_ = advanced_until_ = now_.steady;
+  ahead_ = 0us;
+  for (auto& [address, witness] : heard_) witness.asked.reset();
 }
 
-void LogClock::settle_doubt(const Address& self, const std::vector<Address>& replicas) {
-  if (!in_doubt()) return;
-  const Witnesses all = witnesses(self, replicas);
-  const size_t answered = std::ranges::count_if(all, [](const auto& one) { return one.second.wall_most.has_value(); });
+void LogClock::advance(const std::vector<Address>& replicas) {
   const size_t majority = majority_of(replicas.size());
-  if (answered < majority) return;
-  const bool all_answered = answered == replicas.size();
-  if (!(doubt_ == Doubt::kGap ? settle_gap(all, majority, all_answered) : settle_election(all, majority, all_answered)))
-    return;
-  doubt_ = Doubt::kNone;
-  read_at_ = now_.steady;
-  reckoning_ = {};
-}
+  Poll clocks = poll(replicas);
+  const UnixMs own = clocks.reached.front();
+  const bool all_answered = clocks.at_most.size() >= replicas.size();
+  const bool answered = clocks.at_most.size() >= majority;
+  disputed_ =
+      !all_answered && now_.steady - leading_since_ < kElectionDisputedFor ? std::ranges::max(clocks.reached) : 0;
 
-// Only this replica's own clocks are read without a delay, so it takes the later of them that the others allow. If
-// both are wrong, it takes each answer to have been as long on its way as its question.
-bool LogClock::settle_election(const Witnesses& witnesses, size_t majority, bool all_answered) {
-  const Offset most = vouched_for(witnesses, majority, true);
-  const Offset allowed = most + kAgreeWithin;
-  const Offset certain = vouched_for(witnesses, majority, false);
-  const Witness& own = witnesses.front().second;
-  time_ = own.latest() <= allowed ? own.latest() : own.earliest();
-  if (time_ > allowed || time_ < certain - kAgreeWithin) time_ = std::midpoint(certain.count(), most.count()) * 1us;
-  time_ = std::max({time_, certain, offset_of(floor_)});
-  // If a machine says that it is later, the next to answer may agree with it.
-  const bool disputed =
-      std::ranges::any_of(witnesses, [&](const auto& one) { return one.second.earliest() > time_ + kDisputeFrom; });
-  return !disputed || all_answered || now_.steady - read_at_ > kDisputePatience;
-}
-
-// Of the gap, as much counts as has passed for a majority. A change of delay moves only one end of what is known of a
-// clock, and a jump here moves both.
-bool LogClock::settle_gap(const Witnesses& witnesses, size_t majority, bool all_answered) {
-  Offsets jumps{0us};
-  for (const auto& [address, witness] : std::span(witnesses).subspan(1)) {
-    if (!witness.wall_most) continue;
-    Duration jump = time_ - *witness.wall_most;
-    Duration error_max = kAgreeWithin + witness.trip();
-    if (const auto found = before_gap_.find(*address); found != before_gap_.end()) {
-      const Witness& before = found->second;
-      const Offset most_before = before.wall + before.trip();
-      const Duration moved = std::min(before.wall - witness.wall, most_before - *witness.wall_most);
-      const bool was_slow = most_before + kAgreeWithin < time_;  // else its reading itself is a limit
-      jump = was_slow ? moved : std::max(jump, moved);
-      error_max += before.trip();
-    }
-    const bool went_back = jump > gaps_ + error_max;  // then the fault is that clock's
-    jumps.push_back(jump > kAgreeWithin && !went_back ? std::min(jump, gaps_) : 0us);
+  const std::optional<UnixMs> by_replicas = ranked(clocks.reached, majority, std::greater{});
+  if (const auto nodes = nodes_reckoning(); nodes && majority > 1) {
+    clocks.reached.push_back(*nodes);
+    clocks.at_most.push_back(*nodes);
   }
-  // The wrong clock may be that of the first to answer.
-  const Duration jump = ranked(jumps, majority, std::less{});
-  if (jump > 0us && !all_answered && now_.steady - steady_since_ <= kDisputePatience) return false;
-  time_ -= jump;
-  return true;
+  const UnixMs certain = ranked(clocks.reached, majority, std::greater{}).value_or(0);
+  const UnixMs most = answered ? ranked(clocks.at_most, majority, std::greater{}).value_or(kNever) : kNever;
+  presumed_ = std::max(certain, std::min(own, most));
+  UnixMs time = certain;
+  if (answered) time = std::max(time, std::min(presumed_, by_replicas.value_or(0) + kTimeLeadMax / 1ms));
+
+  // Reckonings outlast a majority's wall clocks being put right, so those have the last word.
+  if (const auto walls = ranked(clocks.walls_most, majority, std::less{})) {
+    const UnixMs limit = *walls + kClocksAgreeWithin / 1ms;
+    ahead_ = std::chrono::milliseconds(floor_ - limit);
+    time = std::min(time, limit);
+    presumed_ = std::min(presumed_, limit);
+  } else if (ahead_ > 0us) {
+    time = presumed_ = floor_;
+  }
+  const int64_t periods = (now_.steady - advanced_until_) / kSlowDownPeriod;
+  advanced_until_ += periods * kSlowDownPeriod;
+  if (ahead_ > kStandStillMax) time = floor_ + std::min(periods * (kSlowDownPeriod - 1ms), kGapMin) / 1ms;
+
+  reckoning_.raise(std::min(certain, time), now_.steady);
+  follow(time);
+  presumed_ = std::max(presumed_, floor_);
 }
 
-UnixMs LogClock::read(const Address& self, const std::vector<Address>& replicas) {
-  const Witnesses all = witnesses(self, replicas);
+bool LogClock::may_stamp(const Arrival& arrival, UnixMs sent, const std::vector<Address>& replicas) const {
+  const UnixMs covered = floor_ + kTimeLagMax / 1ms;
+  if (std::max(arrival.time, sent) <= covered) return true;
+  size_t answered = 1;
+  size_t agreed = arrival.time <= covered ? 1 : 0;
+  for (const Address& replica : replicas) {
+    const Witness* other = witness(replica);
+    if (other == nullptr || !other->asked || *other->asked < arrival.at) continue;
+    ++answered;
+    agreed += reached(*other) <= covered ? 1 : 0;
+  }
   const size_t majority = majority_of(replicas.size());
-  Offset least = vouched_for(all, majority, false);
-  if (in_doubt()) return floor_ = std::max(floor_, time_at(least));
-  Offsets mosts;
-  for (const auto& [address, witness] : all) {
-    if (witness.wall_most) mosts.push_back(witness.wall + witness.trip());
-  }
-  const Duration elapsed = now_.steady - std::exchange(read_at_, now_.steady);
-  if (mosts.size() >= majority) {
-    const Offset most = ranked(mosts, majority, std::less{});
-    least = std::min(least, most);
-    const Duration lead = time_ - (most + kAgreeWithin);
-    if (lead > 0us) time_ -= lead <= kStandStillMax ? lead : elapsed / kSlowDownDivisor;
-  }
-  time_ = std::max({time_, least, offset_of(floor_)});
-  floor_ = time_at(time_);
-  reckoning_.hear(floor_, now_.steady);
-  return floor_;
+  return agreed >= majority || (answered >= majority && now_.steady - arrival.at > kDisputePatience);
 }
 
 }  // namespace lockstep::raft

@@ -1,10 +1,14 @@
-// Log time, by which keys expire. It never goes back, and no one machine can move it: a stamp that is too late expires
-// keys for good, and one that is too early shortens the life of every key that it sets.
+// Log time, by which keys expire. It never goes back. A stamp that is too late expires keys for good, and one that is
+// too early shortens the life of every key that it sets. So only a majority can move it, but any one clock can make a
+// write wait:
 //
-// It runs on the leader's monotonic clock, between bounds that a majority of the replicas' wall clocks set. A message
-// shows the least that its sender's clock can read now, and an answer also the most, so a delay only widens the bounds.
-// A new leader is in doubt until a majority has answered it. So is one that finds a gap in its own running, since it
-// cannot tell a pause from a jump of its clock.
+// - It is at least what a majority has reached, and at most `kTimeLeadMax` past that. The leader's own clock only
+//   places it between the two.
+// - A write is stamped once log time is within `kTimeLagMax` of what the leader's clock and its node's showed, or else
+//   once a majority, asked after it arrived, has said that it is no later.
+//
+// A machine has reached a time if its wall clock or its reckoning has. The nodes together count as one more machine,
+// by their reckonings alone, and so decide between two replicas that disagree while the third is down.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -13,11 +17,19 @@
 
 namespace lockstep::raft {
 
+constexpr Duration kTimeLagMax = 75ms;
+
 class LogClock {
  public:
   static constexpr Duration kGapMin = 100ms;  // a replica that runs must call `tick` more often
 
-  LogClock(UnixMs floor, Now now) : floor_(floor), now_(now), steady_since_(now.steady) {}
+  // When a write came to the leader, and the time by its clock.
+  struct Arrival {
+    Instant at;
+    UnixMs time = 0;
+  };
+
+  LogClock(UnixMs floor, Now now) : floor_(floor), now_(now) {}
 
   // Everything below happens at the time of the last tick.
   void tick(Now now);
@@ -27,65 +39,63 @@ class LogClock {
   void raise_floor(UnixMs time) { floor_ = std::max(floor_, time); }
   void follow(UnixMs leader_time);
   UnixMs reckoned() const { return reckoning_.read(now_.steady); }
+  bool wall_is_slow() const { return reckoned() - now_.wall > kClocksAgreeWithin / 1ms; }
 
   void hear_wall(const Address& replica, UnixMs wall);
   // That replica read the wall clock last heard after `asked`.
   void note_answer(const Address& replica, Instant asked);
-  // Reckonings decide between wall clocks that disagree, as two of three may when the third is down. All nodes together
-  // count as one machine. A time of 0 is no reckoning.
+  // A time of 0 is no reckoning.
   void hear_voter(const Address& replica, UnixMs reckoned);
-  void hear_node(const Address& node, UnixMs reckoned);
+  void hear_node(Position incarnation, UnixMs reckoned);
 
-  // The rest is for a leader. `replicas` includes `self`.
+  // The rest is for a leader. `replicas` includes this one.
   void begin_leading();
-  bool in_doubt() const { return doubt_ != Doubt::kNone; }
-  void settle_doubt(const Address& self, const std::vector<Address>& replicas);  // if enough has been heard
-  // While in doubt it may lag, which will do only for an entry that sets no deadline.
-  UnixMs read(const Address& self, const std::vector<Address>& replicas);
+  void advance(const std::vector<Address>& replicas);  // raises the floor to the present log time
+  // The same, if the leader's clock is believed as far as the answers allow. It moves nothing.
+  UnixMs presumed() const { return presumed_; }
+  Arrival arrival() const { return {now_.steady, std::max(presumed_, disputed_)}; }
+  // Whether the floor will do for a write that its node sent at `sent`, by that node's wall clock.
+  bool may_stamp(const Arrival& arrival, UnixMs sent, const std::vector<Address>& replicas) const;
 
  private:
-  // A clock's reading less this machine's monotonic time, so it stays the same while both run right.
-  using Offset = Duration;
-  using Offsets = absl::InlinedVector<Offset, 8>;
-  enum class Doubt : uint8_t { kNone, kElected, kGap };
+  using Times = absl::InlinedVector<UnixMs, 8>;
 
-  struct Witness {
+  struct Reading {
+    UnixMs time = 0;
     Instant heard;
-    Offset wall{};  // at least
-    std::optional<Offset> wall_most;
-    std::optional<Offset> reckoned;
-    Instant reckoned_at;
-    Duration wall_slow_by{};  // by that reckoning
-
-    Offset earliest() const { return std::min(wall, reckoned.value_or(wall)); }
-    Offset latest() const { return std::max(wall, reckoned.value_or(wall)); }
-    Offset latest_at_most() const { return std::max(latest(), wall + trip() + wall_slow_by); }
-    Duration trip() const { return std::max(wall_most.value_or(wall) - wall, 0us); }
   };
-  using Witnesses = absl::InlinedVector<std::pair<const Address*, Witness>, 8>;
+  struct Witness {
+    Reading wall;
+    Reading reckoned;
+    std::optional<Instant> asked;  // of its last answer
+    Duration trip{};               // likewise
+  };
+  // One entry for each machine that has something to say.
+  struct Poll {
+    Times reached;     // for certain
+    Times at_most;     // if this machine's monotonic clock has run right since the question
+    Times walls_most;  // likewise, of wall clocks alone
+  };
 
-  Offset offset_of(UnixMs time) const { return std::chrono::milliseconds(time) - now_.steady.time_since_epoch(); }
-  UnixMs time_at(Offset offset) const { return (offset + now_.steady.time_since_epoch()) / 1ms; }
-  Witnesses witnesses(const Address& self, const std::vector<Address>& replicas) const;  // this replica is the first
-  std::optional<Offset> nodes_reckoning();
-  Offset vouched_for(const Witnesses& witnesses, size_t majority, bool at_most);
-  bool settle_election(const Witnesses& witnesses, size_t majority, bool all_answered);
-  bool settle_gap(const Witnesses& witnesses, size_t majority, bool all_answered);
+  const Witness* witness(const Address& replica) const;
+  UnixMs reached(const Witness& witness) const;
+  Poll poll(const std::vector<Address>& replicas) const;
+  std::optional<UnixMs> nodes_reckoning();
+  UnixMs slow_steady() const;
 
   UnixMs floor_;
   Now now_;
-  Instant steady_since_;  // the end of the last gap
   Reckoning reckoning_;
   std::map<Address, Witness> heard_;
-  std::map<Address, std::pair<Offset, Instant>> nodes_;
-  std::optional<Offset> nodes_median_;  // once worked out
+  std::map<Position, Reading> nodes_;   // their times less `slow_steady`
+  std::optional<UnixMs> nodes_median_;  // likewise, once worked out
   Instant node_heard_;
 
-  Doubt doubt_ = Doubt::kElected;
-  Offset time_{};
-  Instant read_at_;
-  Duration gaps_{};                        // in this doubt
-  std::map<Address, Witness> before_gap_;  // those that had answered
+  Instant leading_since_;
+  UnixMs presumed_ = 0;
+  UnixMs disputed_ = 0;     // just after an election, the latest that any replica has reached
+  Duration ahead_{};        // of a majority's wall clocks, when they were last known
+  Instant advanced_until_;  // while ahead
 };
 
 }  // namespace lockstep::raft

@@ -2,220 +2,289 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <functional>
+
 namespace lockstep::raft {
 namespace {
 
 constexpr UnixMs kStart = 1'800'000'000'000;
 constexpr UnixMs kHour = 3'600'000;
-constexpr Duration kBeat = 50ms;
+constexpr Duration kStep = 10ms;
+constexpr UnixMs kAgree = kClocksAgreeWithin / 1ms;
 
-// A leader and its followers. `errors` are those of the wall clocks that answer, and the first is the leader's.
+// A leader, two followers and three nodes. In every step the leader begins a round, and a node sends it a write. Each
+// test is held to the promise: no stamp is far behind the sending of its write, and log time is never far ahead.
 class Clocks : public ::testing::Test {
  protected:
-  using Errors = std::vector<UnixMs>;
+  struct Machine {
+    bool up = true;
+    Instant steady;
+    UnixMs wall = kStart;
+    double drift = 0;
+    Reckoning reckoning;
 
-  Clocks() { elect(); }
+    void jump(Duration step) {
+      steady += step;
+      wall += step / 1ms;
+    }
+    Now now() const { return {steady, wall}; }
+  };
+  struct Write {
+    UnixMs sent;
+    UnixMs sent_by_node;
+    std::optional<LogClock::Arrival> arrival;
+  };
 
-  void elect() {
-    clock_.follow(truth());
+  Clocks() { clock_.begin_leading(); }
+
+  // `still`: the leader is paused and its clocks stand still.
+  void run(Duration time, bool paused = false, bool still = false) {
+    for (const UnixMs end = truth_ + time / 1ms; truth_ < end;) {
+      truth_ += kStep / 1ms;
+      for (Machine& machine : machines_) {
+        if (&machine != &leader_ || !still) machine.jump(kStep + static_cast<int>(machine.drift * 10) * 1ms);
+      }
+      deliver(to_followers_);
+      writes_.push_back({truth_, machines_.back().wall, {}});
+      if (!paused) lead();
+    }
+  }
+  void stand_still(Duration time) { run(time, true, true); }
+  void restart_leader() {
+    clock_ = LogClock(clock_.floor(), leader_.now());
     clock_.begin_leading();
   }
-  void pass(Duration time, const Errors& errors) {
-    true_ += time;
-    steady_ += time + Duration(static_cast<int64_t>(drift_ * static_cast<double>(time.count())));
-    clock_.tick({steady_, truth() + errors[0]});
+  UnixMs error() const { return clock_.floor() - truth_; }
+
+  UnixMs truth_ = kStart;
+  std::array<Machine, 6> machines_;
+  Machine& leader_ = machines_[0];
+  Machine& follower_ = machines_[1];
+  Machine& third_ = machines_[2];
+  Duration out_{};  // the delays to the followers and from them
+  Duration back_{};
+  LogClock clock_{kStart, leader_.now()};
+  UnixMs lead_allowed_ = kTimeLeadMax / 1ms;
+  UnixMs wait_max_ = 0;
+
+ private:
+  using Path = std::deque<std::pair<UnixMs, std::function<void()>>>;
+
+  void deliver(Path& path) const {
+    for (; !path.empty() && path.front().first <= truth_; path.pop_front()) path.front().second();
   }
-  void answer(const Errors& errors) {
-    for (size_t i = 1; i < errors.size(); ++i) {
-      clock_.hear_wall(replicas_[i], truth() + errors[i] - back_ / 1ms);
-      clock_.note_answer(replicas_[i], steady_ - out_ - back_);
+  void answer(size_t index, Instant asked, UnixMs word) {
+    Machine& machine = machines_.at(index);
+    if (!machine.up) return;
+    machine.reckoning.hear(word, machine.now());
+    const UnixMs wall = machine.wall;
+    const UnixMs reckoned = machine.reckoning.read(machine.steady);
+    to_leader_.emplace_back(truth_ + back_ / 1ms, [=, this] {
+      if (index >= replicas_.size()) return clock_.hear_node(index, reckoned);
+      clock_.hear_wall(replicas_[index], wall);
+      clock_.note_answer(replicas_[index], asked);
+      if (reckoned > wall + kAgree) clock_.hear_voter(replicas_[index], reckoned);
+    });
+  }
+  void lead() {
+    const UnixMs before = clock_.floor();
+    clock_.tick(leader_.now());
+    for (size_t index = 1; index < machines_.size(); ++index)
+      to_followers_.emplace_back(truth_ + out_ / 1ms, [=, this, at = leader_.steady] { answer(index, at, before); });
+    deliver(to_followers_);
+    deliver(to_leader_);
+    clock_.advance(replicas_);
+    ASSERT_GE(clock_.floor(), before);
+    ASSERT_LE(error(), lead_allowed_);
+    for (Write& write : writes_) write.arrival = write.arrival.value_or(clock_.arrival());
+    for (; !writes_.empty(); writes_.pop_front()) {
+      const Write& write = writes_.front();
+      wait_max_ = std::max(wait_max_, truth_ - write.sent);
+      if (!clock_.may_stamp(write.arrival.value_or(LogClock::Arrival{}), write.sent_by_node, replicas_)) break;
+      ASSERT_LE(write.sent - clock_.floor(), kTimeLagMax / 1ms);
     }
-    clock_.settle_doubt(replicas_[0], replicas_);
   }
-  // Log time less true time.
-  UnixMs error() {
-    const UnixMs read = clock_.read(replicas_[0], replicas_);
-    EXPECT_GE(read, std::exchange(last_, read));
-    return read - truth();
-  }
-  UnixMs error_after(Duration time, const Errors& errors) {
-    for (const Duration end = true_ + time; true_ < end; error()) {
-      pass(kBeat, errors);
-      answer(errors);
-    }
-    return error();
-  }
-  UnixMs truth() const { return kStart + true_ / 1ms; }
 
   std::vector<Address> replicas_{"a", "b", "c"};
-  Duration true_{};
-  Instant steady_;
-  double drift_ = 0;  // of the leader's monotonic clock
-  Duration out_{};    // the delays to the followers and from them
-  Duration back_{};
-  LogClock clock_{kStart - 1, {steady_, kStart}};
-  UnixMs last_ = 0;
+  Path to_followers_;
+  Path to_leader_;
+  std::deque<Write> writes_;
 };
 
-TEST_F(Clocks, OneWrongWallClockChangesNothingEvenAmongTwo) {
-  EXPECT_EQ(error_after(1s, {0, 0, 0}), 0);
+TEST_F(Clocks, OneWrongWallClockChangesNothingEvenAmongTwoWithoutNodes) {
+  run(1s);
+  for (size_t index = 2; index < machines_.size(); ++index) machines_.at(index).up = false;
   for (const UnixMs wrong : {kHour, -kHour, UnixMs{400}, UnixMs{-400}}) {
-    for (const Errors& errors : {Errors{wrong, 0, 0}, {wrong, 0}, {wrong}, {0, wrong}, {0, 0, 0}})
-      EXPECT_EQ(error_after(10s, errors), 0);
+    for (Machine* machine : {&leader_, &follower_}) {
+      machine->wall += wrong;
+      run(15s);
+      EXPECT_NEAR(error(), 0, 2 * kAgree);
+      machine->wall -= wrong;
+      run(5s);
+    }
   }
+  EXPECT_EQ(wait_max_, 0);
 }
 
 TEST_F(Clocks, ItStepsForwardWithAMajorityAndOnlySlowsDownToGoBack) {
-  EXPECT_EQ(error_after(1s, {0, 5000, 6000}), 5000);
-  EXPECT_NEAR(error_after(10s, {0, 0, 0}), 4000, 100);
-  EXPECT_NEAR(error_after(60s, {0, 0, 0}), 0, 20);
+  lead_allowed_ = 5000;
+  follower_.wall += 5000;
+  third_.wall += 6000;
+  run(1s);
+  EXPECT_EQ(error(), 5000);
+  follower_.wall = third_.wall = truth_;
+  run(10s);
+  EXPECT_NEAR(error(), 4000, 100);
+  run(60s);
+  EXPECT_NEAR(error(), 0, kAgree);
 }
 
 TEST_F(Clocks, ItNeverStartsBelowAVotersFloor) {
+  lead_allowed_ = 700;
   clock_.raise_floor(kStart + 700);
-  EXPECT_EQ(error_after(100ms, {0, 0, 0}), 600);
+  run(100ms);
+  EXPECT_EQ(error(), 600);
 }
 
-TEST_F(Clocks, AJumpOfBothOfTheLeadersClocksCountsForNothing) {
-  for (const size_t answering : {3, 2}) {
-    for (const Duration jump : {Duration(200ms), Duration(1500ms), Duration(1h)}) {
-      Errors errors(answering, 0);
-      error_after(3s, errors);
-      const UnixMs before = last_;
-      steady_ += jump;
-      errors[0] = jump / 1ms;
-      pass(10ms, errors);
-      error();
-      EXPECT_TRUE(clock_.in_doubt());
-      EXPECT_EQ(last_, before);
-      EXPECT_EQ(error_after(1s, errors), 0);
-    }
+TEST_F(Clocks, FarReplicasKeepExactTimeAndHoldNoWrite) {
+  out_ = back_ = 120ms;
+  run(1s);
+  wait_max_ = 0;
+  run(20s);
+  EXPECT_EQ(error(), 0);
+  EXPECT_EQ(wait_max_, 0);
+}
+
+TEST_F(Clocks, ADelayThatMovesFromTheAnswersToTheQuestionsPutsNothingAhead) {
+  lead_allowed_ = 0;
+  run(1s);
+  for (int turn = 0; turn < 4; ++turn) {
+    out_ = turn % 2 * 400ms;
+    back_ = 400ms - out_;
+    run(3s);
   }
+  EXPECT_EQ(error(), 0);
+  EXPECT_LE(wait_max_, 200);
 }
 
-TEST_F(Clocks, AnAnswerToARoundFromBeforeAGapSettlesNothing) {
-  error_after(1s, {0, 0, 0});
-  out_ = 2s;
-  pass(1s, {0});
-  answer({0, 0, 0});
-  EXPECT_TRUE(clock_.in_doubt());
+TEST_F(Clocks, ANodesWrongClockCostsItsWritesOneRound) {
+  out_ = back_ = 20ms;
+  run(1s);
+  wait_max_ = 0;
+  machines_.back().jump(1h);
+  run(5s);
+  EXPECT_EQ(error(), 0);
+  EXPECT_EQ(wait_max_, 40);
 }
 
 TEST_F(Clocks, APauseCountsInFullThoughTheOnlyOtherClockIsSlow) {
-  error_after(3s, {0, 0});
-  error_after(3s, {0, -kHour});
-  pass(5s, {0});
-  EXPECT_EQ(error_after(kBeat, {0, -kHour}), 0);
+  run(1s);
+  third_.up = false;
+  follower_.wall -= kHour;
+  run(5s, true);
+  run(50ms);
+  EXPECT_EQ(error(), 0);
 }
 
-TEST_F(Clocks, DelaysInEitherDirectionMoveNothing) {
-  error_after(1s, {0, 0, 0});
-  for (Duration* delay : {&out_, &back_}) {
-    for (const Errors& errors : {Errors{0, 0, 0}, {-kHour, 0, 0}, {0, -kHour, 0}, {300, 0, 0}}) {
-      *delay = 400ms;
-      EXPECT_EQ(error_after(20s, errors), 0);
-      *delay = 0us;
-      EXPECT_EQ(error_after(1s, errors), 0);
+TEST_F(Clocks, AfterAnOutageTheNodesDecideBetweenTwoClocks) {
+  run(1s);
+  third_.up = false;
+  machines_.back().jump(1h);
+  for (const UnixMs wrong : {kHour, -kHour}) {
+    for (Machine* machine : {&leader_, &follower_}) {
+      run(10s, true);
+      machine->wall += wrong;
+      follower_.reckoning = {};
+      restart_leader();
+      run(400ms);
+      EXPECT_NEAR(error(), 0, 2 * kAgree);
+      machine->wall -= wrong;
     }
   }
 }
 
-TEST_F(Clocks, AJumpIsFoundThoughItIsShorterThanTheDelay) {
-  error_after(1s, {0, 0, 0});
-  out_ = 400ms;
-  error_after(1s, {0, 0, 0});
-  steady_ += 300ms;
-  EXPECT_EQ(error_after(1s, {300, 0, 0}), 0);
+// Every fault of one replica's clocks, under every delay, with and without the third replica.
+struct Setting {
+  bool of_leader;
+  bool third_up;
+  Duration out;
+  Duration back;
+};
+class WrongClock : public Clocks, public ::testing::WithParamInterface<Setting> {
+ protected:
+  WrongClock() {
+    run(1s);
+    third_.up = GetParam().third_up;
+    out_ = GetParam().out;
+    back_ = GetParam().back;
+  }
+  void TearDown() override {
+    run(3s);
+    out_ = back_ = 0us;
+    run(1s);
+    EXPECT_NEAR(error(), 0, 2 * kAgree);
+  }
+
+  Machine& wrong_ = GetParam().of_leader ? leader_ : follower_;
+};
+
+TEST_P(WrongClock, JumpsInARowAndAnElection) {
+  for (const Duration jump : {Duration(275ms), Duration(51ms), Duration(99ms), Duration(99ms), Duration(100h)}) {
+    wrong_.jump(jump);
+    run(300ms);
+  }
+  clock_.begin_leading();
 }
 
-TEST_F(Clocks, AJumpIsFoundThoughTheDelayTurnsRoundAtThatMoment) {
-  error_after(1s, {0, 0});
-  out_ = 200ms;
-  error_after(1s, {0, 0});
-  std::swap(out_, back_);
-  steady_ += 600ms;
-  EXPECT_NEAR(error_after(1s, {600, 0}), 0, kBeat / 1ms);
-}
-
-TEST_F(Clocks, AJumpIsFoundInFullThoughADelayEndsAtThatMoment) {
-  error_after(1s, {0, 0});
-  back_ = 400ms;
-  error_after(1s, {0, 0});
-  back_ = 0us;
-  steady_ += 2s;
-  EXPECT_EQ(error_after(400ms, {2000, 0}), 0);
-}
-
-TEST_F(Clocks, APauseIsNotTakenForAJumpOnTheWordOfOneSlowClock) {
-  error_after(1s, {0, 0, 0});
-  pass(1s, {0});
-  answer({0, -400});
-  EXPECT_TRUE(clock_.in_doubt());
-  answer({0, -400, 0});
-  EXPECT_EQ(error(), 0);
-}
-
-TEST_F(Clocks, ALeaderWhoseClocksDriftIsOutvoted) {
-  for (const double drift : {0.5, -0.5}) {
-    drift_ = drift;
-    EXPECT_NEAR(error_after(60s, {drift > 0 ? kHour : -kHour, 0, 0}), 0, 20);
+TEST_P(WrongClock, StandsStillAsTheDelayBeginsAndUnderIt) {
+  for (const Duration length : {350ms, 260ms, 260ms, 3000ms}) {
+    GetParam().of_leader ? stand_still(length) : wrong_.jump(-length);
+    run(1s);
   }
 }
 
-TEST_F(Clocks, ANewLeaderWhoseClocksJumpedTakesItsVotersTime) {
-  steady_ += 1h;
-  pass(500ms, {kHour});
-  clock_.begin_leading();
-  EXPECT_EQ(error_after(1s, {kHour, 0}), 0);
+TEST_P(WrongClock, RunsFast) {
+  wrong_.drift = 0.1;
+  run(60s);
 }
 
-TEST_F(Clocks, ALateAnswerDoesNotStretchAPromptVote) {
-  steady_ += 300ms;
-  for (int beat = 0; beat < 10; ++beat) pass(kBeat, {300});
-  clock_.hear_wall("b", truth());
-  clock_.hear_voter("b", truth());
-  clock_.begin_leading();
-  back_ = 400ms;
-  EXPECT_EQ(error_after(400ms, {300, 0}), 0);
+TEST_P(WrongClock, RunsSlow) {
+  wrong_.drift = -0.1;
+  run(60s);
 }
 
-TEST_F(Clocks, ANewLeaderReadsItsOwnClockWhenAnswersAreLate) {
-  pass(700ms, {0});
-  clock_ = LogClock(kStart, {steady_, truth()});
-  clock_.begin_leading();
-  for (int beat = 0; beat < 10; ++beat) pass(kBeat, {0});
-  back_ = 400ms;
-  EXPECT_EQ(error_after(kBeat, {0, 0, 0}), 0);
+std::vector<Setting> settings() {
+  std::vector<Setting> all;
+  for (const bool of_leader : {true, false}) {
+    for (const bool third_up : {true, false}) {
+      for (const auto& [out, back] : {std::pair(0ms, 0ms), {400ms, 0ms}, {0ms, 400ms}, {200ms, 200ms}})
+        all.push_back({of_leader, third_up, out, back});
+    }
+  }
+  return all;
 }
+INSTANTIATE_TEST_SUITE_P(All, WrongClock, ::testing::ValuesIn(settings()));
 
-TEST_F(Clocks, ANewLeaderWithNoRightClockErrsByHalfTheDelay) {
-  steady_ += 1h;
-  for (int beat = 0; beat < 10; ++beat) pass(kBeat, {kHour});
-  clock_.begin_leading();
-  back_ = 400ms;
-  EXPECT_EQ(error_after(1s, {kHour, 0, 0}), -200);
-}
-
-TEST_F(Clocks, AfterAnOutageTheNodesDecideBetweenTwoClocks) {
-  for (const Errors& errors : {Errors{0, -kHour}, {-kHour, 0}, {0, kHour}, {kHour, 0}}) {
-    true_ += 10s;
-    clock_ = LogClock(last_, {steady_, truth() + errors[0]});
-    clock_.hear_node("x", truth());
-    clock_.hear_node("y", truth());
-    clock_.hear_node("z", truth() + kHour);
-    clock_.begin_leading();
-    EXPECT_EQ(error_after(400ms, errors), 0);
+TEST(Reckoning, FollowsNoLeaderAwayFromARightWallClock) {
+  for (const UnixMs wrong : {UnixMs{-2000}, kTimeLeadMax / 1ms}) {
+    Reckoning reckoning;
+    Instant now;
+    reckoning.hear(kStart, {now, kStart});
+    for (UnixMs time = kStart + 100; time <= kStart + 60'000; time += 100)
+      reckoning.hear(time + wrong, {now += 100ms, time});
+    EXPECT_EQ(reckoning.read(now), kStart + 60'000);
   }
 }
 
-TEST(Reckoning, OutlastsLateWordsButNotAJumpOfItsOwnClock) {
+TEST(Reckoning, OutlastsAWrongWallClockButNotAJumpOfItsOwn) {
   Reckoning reckoning;
   Instant now;
-  reckoning.hear(kStart, now);
-  reckoning.hear(kStart + 1, now += 1s);
-  EXPECT_EQ(reckoning.read(now), kStart + 990);
+  reckoning.hear(kStart, {now, kStart});
+  reckoning.hear(kStart + 600, {now += 1s, kStart - kHour});
+  EXPECT_EQ(reckoning.read(now), kStart + 1000);
   now += 1h;
-  for (UnixMs passed = 0; passed <= 11'000; passed += 100) reckoning.hear(kStart + 1000 + passed, now += 100ms);
+  for (UnixMs time = kStart + 1000; time <= kStart + 12'000; time += 100) reckoning.hear(time, {now += 100ms, time});
   EXPECT_EQ(reckoning.read(now), kStart + 12'000);
 }
 

@@ -69,7 +69,7 @@ void Desk::on_hello(Guest& guest, feed::Hello hello) {
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
     core_.clock().raise_floor(guest.caller.time);
-    core_.clock().hear_node(guest.caller.address, hello.time_reckoned);
+    core_.clock().hear_node(guest.caller.incarnation, hello.time_reckoned);
     core_.witnesses_in_touch()[guest.caller.address] = {guest.caller.epoch, hello.vitals.seen};
   }
   offer(guest);

@@ -63,11 +63,10 @@ void Driver::read(Position from, Callback<void(raft::Records)> done) {
 }
 
 void Driver::work() {
-  const auto sequencing = [this] { return sequencer_ && core_.leader()->keeps_time(); };
   core_.set_time(now());
   core_.advance();
   follow_role();
-  if (sequencing()) sequencer_->work();
+  if (sequencer_) sequencer_->work();
   raft::Effects effects = core_.flush();
   follow_role();
   feed_nodes();  // first, because a client waits for this, and none for word to a follower
@@ -76,7 +75,7 @@ void Driver::work() {
   census_.prune(core_.log().latest());
 
   // An early wake costs less than setting the timer in every turn.
-  const Instant due = std::min(core_.deadline(), sequencing() ? sequencer_->deadline() : Instant::max());
+  const Instant due = std::min(core_.deadline(), sequencer_ ? sequencer_->deadline() : Instant::max());
   if (timer_->pending() && timer_at_ <= due) return;
   timer_at_ = due;
   timer_->after(std::max(due - core_.state().now.steady, 0us));

@@ -23,13 +23,13 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       term_(core.state().term()),
       member_manager_(core, storage, census, options) {}
 
-void Sequencer::submit(raft::Slice runs) {
+void Sequencer::submit(raft::Slice runs, UnixMs sent) {
   dropped_ |= member_manager_.outlook().full;
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;
   proposals_ += *count;
   gathered_bytes_ += runs.bytes.size();
-  gathered_.push_back(std::move(runs));
+  gathered_.push_back({std::move(runs), sent, {}});
   wake_();
 }
 
@@ -39,7 +39,9 @@ uint64_t Sequencer::ask(bool urgent) {
 }
 
 void Sequencer::report(const feed::Vitals& vitals) {
+  wake_();
   if (leader() != nullptr) member_manager_.on_report(vitals);
+  core_.clock().hear_node(vitals.incarnation, vitals.reckoned);
   census_.hear(vitals, core_.state().now.steady);
 }
 
@@ -50,13 +52,24 @@ void Sequencer::enroll(const feed::Register& registration) {
 
 bool Sequencer::congested() const { return gathered_bytes_ > kGatheredBytesMax; }
 
+void Sequencer::wait_for_clock() {
+  const raft::LogClock& clock = core_.clock();
+  const bool news = timed_runs_ < gathered_.size();
+  for (; timed_runs_ < gathered_.size(); ++timed_runs_) gathered_[timed_runs_].arrival = clock.arrival();
+  for (; ready_runs_ < gathered_.size(); ++ready_runs_) {
+    const Gathered& next = gathered_[ready_runs_];
+    if (!clock.may_stamp(next.arrival, next.sent, core_.state().replicas())) break;
+  }
+  if (news && ready_runs_ < gathered_.size()) leader()->request_round(true);
+}
+
 void Sequencer::append_entry() {
   std::vector<raft::Slice> body;
   size_t bytes = 0;
-  for (; !gathered_.empty() && (body.empty() || bytes + gathered_.front().bytes.size() <= 2 * kEntryBytesEnough);
-       gathered_.pop_front()) {
-    bytes += gathered_.front().bytes.size();
-    body.push_back(std::move(gathered_.front()));
+  for (; ready_runs_ > 0 && (body.empty() || bytes + gathered_.front().runs.bytes.size() <= 2 * kEntryBytesEnough);
+       gathered_.pop_front(), --ready_runs_, --timed_runs_) {
+    bytes += gathered_.front().runs.bytes.size();
+    body.push_back(std::move(gathered_.front().runs));
   }
   gathered_bytes_ -= bytes;
   appended_ = leader()->append(body);
@@ -66,7 +79,7 @@ void Sequencer::append_entry() {
 }
 
 Instant Sequencer::deadline() const {
-  if (gathered_.empty() || leader()->handing_over() || leader()->backlog_bytes() >= kBacklogBytesMax)
+  if (ready_runs_ == 0 || leader()->handing_over() || leader()->backlog_bytes() >= kBacklogBytesMax)
     return Instant::max();
   if (gathered_bytes_ >= kEntryBytesEnough) return Instant();
   Duration spacing = crowded_ || gathered_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members) : 0us;
@@ -85,6 +98,7 @@ void Sequencer::work() {
         (std::min(core_.state().now.steady - timed_->second, 2 * feed::kEntrySpacingMax) - commit_time_) / 8;
     timed_.reset();
   }
+  wait_for_clock();
   while (deadline() <= core_.state().now.steady) append_entry();
   yield_if_disk_is_slow();
   if (!std::exchange(yielding_, leader()->yields_for_limping()) && yielding_)

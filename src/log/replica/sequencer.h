@@ -12,7 +12,7 @@ class Sequencer final : public feed::Upward {
   // `wake` asks for `work` to be called in this turn.
   Sequencer(raft::Core& core, const Storage& storage, Census& census, const Options& options, Task wake);
 
-  void submit(raft::Slice runs) override;
+  void submit(raft::Slice runs, UnixMs sent) override;
   uint64_t ask(bool urgent) override;
   void report(const feed::Vitals& vitals) override;
   void enroll(const feed::Register& registration) override;
@@ -29,7 +29,14 @@ class Sequencer final : public feed::Upward {
   uint64_t proposals() const { return proposals_; }
 
  private:
+  struct Gathered {
+    raft::Slice runs;
+    UnixMs sent;
+    raft::LogClock::Arrival arrival;
+  };
+
   raft::Leader* leader() const { return core_.state().term() == term_ ? core_.leader() : nullptr; }
+  void wait_for_clock();
   void append_entry();
   void yield_if_disk_is_slow();
 
@@ -38,7 +45,9 @@ class Sequencer final : public feed::Upward {
   Task wake_;
   raft::Term term_;
   MemberManager member_manager_;
-  std::deque<raft::Slice> gathered_;
+  std::deque<Gathered> gathered_;
+  size_t timed_runs_ = 0;  // the first so many have their arrival
+  size_t ready_runs_ = 0;  // and these may be stamped
   size_t gathered_bytes_ = 0;
   Position appended_ = 0;
   Instant appended_at_;
