@@ -59,8 +59,10 @@ Admission did not slow `game`: 48.2, 49.2, 46.3 and 48.1 µs an operation before
 | `HINCRBYFLOAT` of 2,000 digits | 36 | digits are charged |
 | errors in a transaction, which we first took for the cost of `GEORADIUS` | 22 | an error costs 8 units |
 | `ZUNION` of thousands of keys: 570 bytes each, uncharged | | charged |
+| `LCS` with a very short string | 11 | each row is charged |
+| `RANDOMKEY` in a small table, which has one part and was walked 1,024 times | 8 | it is walked once |
 
-Still over 8 times their charge, on a busy machine: `LCS` with a very short string and `RANDOMKEY`, at 8 to 11. A script's command can
+The worst of 4,000 operations is now 4.5 times its charge, on a busy machine. A script's command can
 build a reply of half the byte limit before it is charged; the cache is now told as it grows.
 
 ## The default limits
@@ -68,6 +70,12 @@ build a reply of half the byte limit before it is charged; the cache is now told
 We meant to raise the units. But a write that runs for over 1.6 s on the slowest node costs it its lease, however well it is paced, and the housekeeping
 that users bring turned out to fit in a million: trimming 500,000 members, `ZRANGESTORE` of 400,000, a script that scans 400,000 keys. Bytes stopped them. So
 those rose to 48 MB, and a listed key counts 48 bytes where it counted 96. `ZRANGESTORE` of 400,000 is charged nearly 80 MB, and is still refused.
+
+## Heavy pipelines
+
+Of 300 pipelined `ZUNIONSTORE`s, 291 are refused. Running them all, slowly, would answer the last after 40 s, and a write must be answered within 2: most clients
+give up then, and some send it again, so that it would run twice. The refusal stays. Three clients on three nodes that each pipelined 30, and sent again what was refused,
+were all done after 11.5 to 11.9 s and ten rounds, with no write in doubt.
 
 ## Left open
 

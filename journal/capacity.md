@@ -28,9 +28,14 @@ The data's size is not enough, since a changed record lies on disk twice until a
 | one operation | 12.5% |
 | a table being merged | 1.6%, or one largest record |
 
-**One term is missing.** No checkpoint fits inside an entry, so an entry that rewrites nearly all the data of a nearly full cluster holds it
-twice: up to 106% of `--disk`, by this sum. We have not seen it happen. Bouncing the entry's later writes once old and new came to 75% would close
-that. It was written but not tested enough to ship: its one trial failed on an overloaded machine, where the same test failed without it too.
+**Two terms were missing.** No checkpoint fits inside an entry, so an entry that rewrites nearly all the data of a nearly full cluster held it
+twice. Its later writes now bounce once old and new come to 62.5% of `--disk`, and a checkpoint follows that entry. One that falls due inside an entry
+is made at its end, even if a spill is under way.
+
+That alone did not help: 15 MB rewritten by one pipeline on a `--disk` of 32 MB peaked at 31.3 MB before and 32.5 after. A merge frees an input table only when it has
+passed all of it, so a merge of 12 runs of two tables each is half done before it frees anything. Tables of a 64th of the disk could take 19% that way, where
+12.5% is kept. They are now a 128th: peaks were 29.0 to 31.0 MB, and on 16 MB 14.6 to 14.8, where one run before had 16.4. A 256th gained no more, and its many syncs made
+writes miss their deadline on a busy disk. Disks of over 1 GB beside 256 MB of memory are not affected.
 
 ## The index
 

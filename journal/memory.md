@@ -35,21 +35,31 @@ the allocator's count of bytes at every 512 units and after each transaction, an
 operation [runs on a fiber](versions.md), and waits there while the cache is over its budget and a write could help. Lua's heap is not the
 allocator's; leaving its charges out of that count took a node to 250 MB.
 
-Twenty extreme inputs on a full cache, one run each, peaked at 88 MB with `--memory 32mb`, when the cache was already empty. We first refused
-less than 128 MB, and took that back, since setups rely on small values. Instead, requests, client buffers and the bytes of the work limit
-shrink with the memory. **That is not enough at 128 MB or less:**
+Restarting after the bulk load was tried last: 0.2.0 lost all three nodes at 2,369,000 keys and again at their restart. This version then served
+after 6 s, at 227 MB, with every acknowledged key and equal digests.
 
-| `--memory` | peak of most inputs | a script that publishes in a loop | 30 readers of largest values |
-| --- | --- | --- | --- |
-| 256 MB | 236 | 249 | 232 |
-| 128 MB | 114 | 114 | **180**, then **145** |
-| 64 MB | 61 | **93** | **107**, then **72** |
-| 32 MB | **36**; 45 with many clients | **54**, and **87** just after | **61** |
+## Small nodes
 
-The readers' second figures are with a finished large reply keeping its turn until it is taken. Still to scale are what holds may keep,
-which is 64 MB at least, the work limit's units, which bound events, the feed's ring and backlog, and the store's buffers. Nor is 256 MB
-proved: an operation that pins small records in every slab stops compaction until it ends. The headroom of 32 MB stays, because a 17 MB
-entry arrives unannounced.
+At first only requests, client buffers and the work limit shrank with `--memory`. We ran 22 extreme inputs on a full cache, beside a second node
+of 256 MB, and read the peak resident size after each (one run each, in MB; 10 of those are the program's own file):
+
+| input | at 32 | at 64 | now | at 128 | now | cause, and cure |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 readers of cold largest strings | 28 | 41 | 48 | **207** | 71 | a cold run writes a whole reply of stand-in bytes, and undoing it left the buffer with each waiting client. It is given back |
+| 30 writers of largest elements | **39** | **67** | 59 | 103 | 104 | the headroom is a third, not a quarter |
+| 10 MB elements sent to the other node | **63** | **75** | 39 | 120 | 100 | the limit was each node's own, and is now the smallest's. Three times the largest recent entry is kept free |
+| a script that publishes in a loop | **52** | **86** | 42 | 117 | 100 | a message takes 128 bytes besides its text, which are now charged |
+| 30 deep pipelines to the other node | **50** | 62 | 46 | 93 | 92 | the feed's ring and backlog follow the memory, as do holds, loads and compiled scripts |
+| 9,000 half-sent requests | **84** | **92** | 44 | 104 | 85 | so does the limit on connections |
+
+We had blamed the readers' peak on holds and on finished replies, and mended both to little effect. At 256 MB the highest peak is 232. At 64 MB a value
+could also be stored that was too large to read back; a request is now at most what a reply may be.
+
+**Under 64 MB is refused.** With an empty cache and any load a node has 22 to 25 MB resident, which leaves a node of 32 MB no room for requests of a useful size.
+Refusing all under 128 MB would have been simpler, but breaks setups that now hold.
+
+**This is not a proof.** The worst cases of all the shares add up to more than the memory at any size, and it is measuring that keeps them apart. A small node
+that joins applies entries which were logged under larger limits. An operation that pins small records in every slab stops compaction until it ends.
 
 ## Spills apart from checkpoints
 
