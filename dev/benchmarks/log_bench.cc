@@ -19,6 +19,7 @@ namespace {
 struct Setup {
   std::vector<Bytes> replicas;
   size_t clients = 3;
+  Bytes host = "127.0.0.1";
   size_t port = 7100;
   size_t bytes = 200;
   size_t rate = 0;
@@ -37,7 +38,7 @@ struct Tally {
 class Client final : feed::LogClient::Listener {
  public:
   Client(const Setup& setup, size_t number, Tally& tally) : setup_(setup), tally_(tally) {
-    const Bytes address = fmt::format("127.0.0.1:{}", setup.port + number);
+    const Bytes address = fmt::format("{}:{}", setup.host, setup.port + number);
     CHECK(endpoint_->listen(address).ok());
     client_ = feed::make_log_client(system_->env(), *endpoint_, {setup.replicas, {.peer_address = address}}, *this);
     system_->run();
@@ -168,6 +169,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): std::te
   CLI::App app("Measures a running log alone.");
   app.add_option("--log", setup.replicas, "The replicas.")->required()->delimiter(',');
   app.add_option("--clients", setup.clients)->check(CLI::PositiveNumber);
+  app.add_option("--host", setup.host, "By which other machines reach these clients.");
   app.add_option("--port", setup.port, "The first client's; the others follow.");
   app.add_option("--bytes", setup.bytes, "In each write.");
   app.add_option("--rate", setup.rate, "Writes a second, from all clients.");
