@@ -50,7 +50,8 @@ that the log now relied on. A node whose copy reaches the log's start now just r
 
 `OneKeepsAFetchedCopy...` fails without that, as `TrimmingWaitsForTheSlowCheckpoint...` does without the pause below.
 
-A node whose disk fails to keep that tail still replaces its copy. That counts as losing a disk.
+A node whose disk failed to keep that tail replaced its copy too, and now also reads on. It reads from the last entry that it has queued: from the
+last that it had applied, it would have queued some twice, and stopped on a check.
 
 ## A removal that never came
 

@@ -83,6 +83,7 @@ Status Node::open_copy() {
   if (absl::IsDataLoss(copy.status()) || absl::IsAborted(copy.status())) return {};
   RETURN_IF_ERROR(copy.status());
   copy_ = *std::move(copy);
+  received_ = applied();
   lease_.revoke(env_.loop.now());
   fit_memory();
   return {};
@@ -113,10 +114,11 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
 }
 
 void Node::follow() {
+  tail_.reset();
   if (!usable()) return soon(&Node::replace_copy);
   copy_->machine().set_cluster(identity_.cluster);
   pace_entries();
-  log_->read_from(applied() + 1);
+  log_->read_from(received_ + 1);
   log_->request_barrier();
 }
 
@@ -160,7 +162,8 @@ void Node::on_entry(feed::Entry entry) {
 }
 
 void Node::apply(feed::Entry entry) {
-  if (entry.position <= applied()) return;  // a fetched checkpoint may be ahead of the entries
+  if (entry.position <= received_) return;  // a fetched checkpoint may be ahead of the entries
+  received_ = entry.position;
   bytes_since_fit_ += entry.bytes;
   large_entry_bytes_ = std::max(large_entry_bytes_, entry.bytes);
   copy_->machine().receive(std::move(entry), &*outbox_);

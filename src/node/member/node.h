@@ -141,6 +141,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
 
   feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
   Position announced_position_ = 0;
+  Position received_ = 0;  // by the copy, which may not have applied it yet
   size_t bytes_since_fit_ = 0;
   size_t large_entry_bytes_ = 0;  // the largest lately, fading
   size_t memory_in_use_ = 0;

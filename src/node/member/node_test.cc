@@ -200,6 +200,19 @@ TEST_F(ThreeNodes, OneKeepsAFetchedCopyThoughTheEntriesBeforeItAreTrimmed) {
   EXPECT_EQ(member.figure("snapshots_installed"), 1);
 }
 
+TEST_F(ThreeNodes, OneKeepsAFetchedCopyThoughTheEntriesThatItKeptAreDamaged) {
+  sim::Member& member = cluster.node(0);
+  member.crash(false);
+  write_past_the_logs_start();
+  for (const char* peer : {"node1", "node2"}) world.network().cut("node0", peer);
+  member.start();
+  write_past_the_logs_start();
+  member.machine.disk().flip_bit("data/tail/0", 100);
+  world.network().heal();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(member.figure("snapshots_installed"), 1);
+}
+
 TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
   sim::Member& member = cluster.node(0);
   sim::Disk& disk = member.machine.disk();

@@ -31,10 +31,7 @@ void Node::distrust(Identity::Health health) {
 
 void Node::on_trimmed(Position first) {
   // A fetched checkpoint may be ahead of the entries that were being kept, and the log may have trimmed on its word.
-  if (usable() && applied() + 1 >= first) {
-    tail_.reset();
-    return soon(&Node::follow);
-  }
+  if (usable() && received_ + 1 >= first) return soon(&Node::follow);
   log_info("the log starts at position {}, so this node needs a peer's data", first);
   log_is_trimmed_ = true;
   soon(&Node::replace_copy);
@@ -136,7 +133,7 @@ void Node::finish_replacement() {
 void Node::drain_tail() {
   if (tail_ && !tail_->status().ok()) {
     log_warning("could not keep the log's tail: {}", message_of(tail_->status()));
-    return soon(&Node::replace_copy);
+    return soon(&Node::follow);
   }
   while (tail_ && usable() && copy_->machine().applier().backlog_bytes() < backlog_bytes_max() / 2) {
     std::vector<feed::Entry> entries = tail_->take();
