@@ -66,6 +66,26 @@ def test_many_clients_move_the_largest_values_at_once(node):
         assert all(pool.map(work, range(40)))
 
 
+def test_many_large_elements_are_popped_at_once(node):
+    client = node.client()
+    jobs = [b"%02d" % number + VALUE[: 8 * MIB] for number in range(16)]
+    for job in jobs:
+        client("RPUSH", "jobs", job)
+    assert client.pipeline([["LINDEX", "jobs", index] for index in range(len(jobs))]) == jobs
+    with ExitStack() as stack:
+        workers = [stack.enter_context(node.client()) for _ in range(8)]
+        for half in jobs[:8], jobs[8:]:
+            for worker in workers:
+                worker.send("LPOP", "jobs")
+            assert sorted(worker.read() for worker in workers) == half
+
+
+def test_a_pipeline_far_larger_than_the_buffers_is_sent_whole_before_any_reply_is_read(node):
+    values = [b"%06d" % number + b"v" * 1018 for number in range(100_000)]
+    replies = node.client().pipeline(command for value in values for command in (["SET", "k", value], ["GET", "k"]))
+    assert replies[1::2] == values and set(replies[::2]) == {"OK"}
+
+
 def test_ten_thousand_connections(node):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))

@@ -140,6 +140,10 @@ def test_the_checker_accepts_an_honest_history():
         ("true replies", {"own": dict(outcome="INDOUBT")}),
         ("true replies", {"first": dict(outcome="OOM")}),
         ("true replies", {"behind it": dict(outcome="NOTRUN")}),
+        (
+            "true replies",
+            {"behind it": dict(outcome=OK, values=[3], sent=71, received=72.1), "between": dict(received=72)},
+        ),
         ("true replies", {"still": dict(start=69.9)}),
         ("once", {"reuse": dict(outcome=OK)}),
         ("once", {"resent": dict(outcome="STALESEQ")}),

@@ -54,6 +54,7 @@ class Host::Socket final : public io::Socket {
   void pause_reading(bool paused) override {
     if (std::exchange(paused_, paused) && !paused) read_soon();
   }
+  size_t unread() const override { return in_->received.size(); }
   Bytes peer_address() const override { return peer_; }
   Bytes local_address() const override { return fmt::format("{}:{}", host_.name_, port_); }
 

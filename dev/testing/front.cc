@@ -22,6 +22,8 @@ class Front::Node::Hold final : public machine::ReadHold {
   ~Hold() override { node_.holds_.erase(place_); }
 
   bool waiting() const override { return node_.cold.contains(key_); }
+  bool is_pinned() const override { return node_.reads_are_long; }
+  bool is_under_way() const override { return node_.reads_are_long; }
   void wake_if_ready() const {
     if (!waiting()) waiter_.wake(waiter_.owner);
   }
@@ -35,6 +37,7 @@ class Front::Node::Hold final : public machine::ReadHold {
 
 Front::Node::Node(Front& front, size_t index, server::Options options) : front_(front), index_(index) {
   options.listen = address_of(index, false);
+  options.spool_path = fmt::format("/etc/spool{}", index);
   options.strict_listen = options.strict_address = address_of(index, true);
   server_ = std::make_unique<server::Server>(front.servers_, *this, std::move(options));
   CHECK(server_->start().ok());
@@ -137,6 +140,7 @@ Front::Front(size_t nodes, server::Options options, View passwords)
       outside_(world.add_machine("outside").env()),
       alarm_(servers_.loop.alarm([this] { apply_all(); })) {
   world.network().timing().split_chance = 0;  // so that a pipeline arrives as one
+  CHECK(servers_.disk.make_directory("/etc").ok());
   if (!passwords.empty()) {
     write_passwords(passwords);
     options.password_file = kPasswordFile;
@@ -153,7 +157,6 @@ Front::Client& Front::connect(size_t node, bool strict) {
 }
 
 void Front::write_passwords(View text) {
-  CHECK(servers_.disk.make_directory("/etc").ok());
   CHECK(servers_.disk.create(kPasswordFile, io::Access::kBuffered).value()->write(0, text).ok());
 }
 
@@ -173,7 +176,13 @@ Bytes Front::run(const machine::Request& request, resp::Protocol protocol) {
 
 void Front::apply_all() {
   if (stalled_) return;
-  for (const Submitted& submitted : std::exchange(log_, {})) {
+  for (size_t left = std::min(log_.size(), requests_per_commit); left > 0; --left) {
+    if (const Node& origin = *log_.front().origin;
+        origin.server_ && origin.observer_->reply_backlog() == machine::Observer::Backlog::kSpooling) {
+      break;
+    }
+    const Submitted submitted = std::move(log_.front());
+    log_.pop_front();
     machine::Operation operation;
     CHECK(operation.decode(Decoder(submitted.request).string()));
     ++position_;
@@ -186,7 +195,12 @@ void Front::apply_all() {
     }
     if (submitted.origin->server_) submitted.origin->submitter_->on_applied(submitted.ticket, reply, data.outcome);
     if (after_each_request) after_each_request();
+    if (submitted.origin->server_ &&
+        submitted.origin->observer_->reply_backlog() != machine::Observer::Backlog::kNone) {
+      break;
+    }
   }
+  if (!log_.empty()) stir();
   for (Node& node : nodes_) {
     if (!node.server_) continue;
     node.submitter_->on_barrier(node.barriers);

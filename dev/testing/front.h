@@ -48,6 +48,7 @@ class Front {
     feed::NodeState condition = feed::NodeState::kServing;
     uint32_t behaviour_in_force = 2;
     bool overloaded = false;
+    bool reads_are_long = false;  // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;
     std::vector<Bytes> prefetched;
     uint64_t submitted = 0;
@@ -100,7 +101,8 @@ class Front {
 
   sim::World world{1};
   Session data;
-  Task after_each_request;  // in the log
+  Task after_each_request;                // in the log
+  size_t requests_per_commit = SIZE_MAX;  // a commit takes 1 ms
 
  private:
   struct Submitted {

@@ -9,7 +9,6 @@ from .model import History, Violation, grouped
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
 CUT_OFF_S = 2
 SILENCE_S = 0.25  # for a node to notice that no more comes
-WAIT_S = 1.5  # after which a node begins to give up on a write
 EARLY_S, LATE_S = 0.25, 2
 RECOVERY_S, VOTING_S = 15, 2
 
@@ -36,23 +35,15 @@ def replies_come_in_time(history: History) -> Iterator[Violation]:
             yield Violation("deadlines", f"no reply for {seconds:.3f} s", (call,))
 
 
-def _may_share_doubt(history: History, read: Call, ahead: list[Call], behind: list[Call]) -> bool:
+def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
     """A refusal of the read would speak for a write behind it too. So if that write was in the log when the log
     stopped, the read shares its doubt. A node that has applied nothing for a while does not let it come to that, unless
     the read needs the log itself, as one of a key at its deadline does."""
     for still in history.spans.get("still", []) if read.kind != "look" else ():
         if still.covers(read.node) and still.start + SILENCE_S < read.sent and read.received < still.end:
             return False
-    # A request that joins a queue on its connection is timed from the queue's start.
-    overdue = read.received - min(call.sent for call in (*ahead, read) if call.received > read.sent) > WAIT_S
-    # A write that bounced in the log may be called off afterwards, and one that was sent later may still be in time.
-    return any(
-        write.in_doubt
-        or write.outcome.startswith("NOTRUN this costly write")
-        or (write.code not in REFUSALS and write.sent > read.sent and overdue)
-        for write in behind
-        if write.writes and write.sent < read.received
-    )
+    write = next((call for call in behind if call.writes), None)
+    return write is not None and write.sent < read.received and write.in_doubt
 
 
 def _may_be_full(history: History, call: Call) -> bool:
@@ -64,7 +55,7 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
     for calls in history.connections.values():
         for index, call in enumerate(calls):
             if call.code == "INDOUBT":
-                proper = call.writes or _may_share_doubt(history, call, calls[:index], calls[index + 1 :])
+                proper = call.writes or _may_share_doubt(history, call, calls[index + 1 :])
             elif call.code == "OOM":
                 adds = call.writes and call.kind != "renew" and (call.kind != "take" or "list" not in call.keys[0])
                 proper = adds and "out of disk" in call.outcome and _may_be_full(history, call)

@@ -39,6 +39,7 @@ class Socket {
   virtual void flush() = 0;  // sends now, for what must leave before this turn's other work
 
   virtual void pause_reading(bool paused) = 0;
+  virtual size_t unread() const = 0;  // has reached this machine, and not yet `on_data`. It costs a system call
   virtual Bytes peer_address() const = 0;
   virtual Bytes local_address() const = 0;
 };

@@ -56,6 +56,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   void watch_drain() override;
   void flush() override;
   void pause_reading(bool paused) override;
+  size_t unread() const override { return inner_->unread(); }
   Bytes peer_address() const override { return inner_->peer_address(); }
   Bytes local_address() const override { return inner_->local_address(); }
 

@@ -17,7 +17,7 @@ constexpr Duration kSliceMax = 4ms;
 constexpr Duration kSliceOfLongOperation = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
 constexpr Duration kRiderPollPeriod = 200us;
-constexpr Duration kRiderWaitMax = 200ms;
+constexpr Duration kRiderWaitMax = 1s;      // from an entry's arrival, so waits cannot add up and cost the lease
 constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
 // Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
 constexpr Duration kLongWait = 500us;
@@ -76,7 +76,7 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
     }
   }
   entry_bytes_ += entry.bytes + sizeof(QueuedEntry);
-  entries_.push_back({std::move(entry), state_.version + operations_.size()});
+  entries_.push_back({std::move(entry), state_.version + operations_.size(), env_.loop.now()});
   if (!pump_->pending()) pump_->this_turn();
 }
 
@@ -89,6 +89,10 @@ void Applier::pump() {
   bool more = false;
   for (int steps = 1; !entries_.empty(); ++steps) {
     if (cache_.congested() && !suspended()) break;
+    if (must_pause()) {
+      pump_->after(kRiderPollPeriod);
+      break;
+    }
     if (!begun_) begin_entry();
     if (warmed_ <= state_.version) warm_after(state_.version);
     if (state_.version < entries_.front().last_version && !apply(operations_.front())) {
@@ -98,7 +102,7 @@ void Applier::pump() {
       break;
     }
     if (state_.version == entries_.front().last_version) end_entry();
-    if (std::exchange(ran_long_, false)) {
+    if (std::exchange(ran_long_, false) || replies_pile_up_) {
       more = true;
       break;
     }
@@ -227,9 +231,24 @@ bool Applier::is_current_sweep() const {
          (operation_.detail.empty() || operation_.detail == serialize(state_.last_sweep));
 }
 
-// A read that is still finishing could not have the records that a later flush or overwrite discards.
+// A read that is still finishing cannot be run again, so apply waits rather than take its state from it: by discarding
+// records, or by changing more of them than the history keeps.
 bool Applier::yields_to_riders() const {
-  return listener_.has_late_riders() && (state_.version >= yielding_through_ || yielded_ < kRiderWaitMax);
+  return listener_.has_late_riders() && env_.loop.now() - entries_.front().received_at < kRiderWaitMax;
+}
+
+Observer::Backlog Applier::reply_backlog() const {
+  const Observer* observer = listener_.observer();
+  return observer != nullptr ? observer->reply_backlog() : Observer::Backlog::kNone;
+}
+
+// Replies that are held back behind a late rider can be neither sent nor spooled.
+bool Applier::must_pause() {
+  const Observer::Backlog backlog = replies_pile_up_ ? reply_backlog() : Observer::Backlog::kNone;
+  if (backlog == Observer::Backlog::kSpooling) return true;
+  if ((backlog == Observer::Backlog::kLarge || cache_.history_is_crowded()) && yields_to_riders()) return true;
+  replies_pile_up_ = false;
+  return false;
 }
 
 // Long operations come in runs, as in a bulk load, and beginning each of them twice would double its cost.
@@ -251,7 +270,6 @@ bool Applier::run_in_turn(Queued& queued) {
   const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
   const Instant start = heavy ? env_.loop.now() : Instant();
   if (queued.discards && yields_to_riders()) {
-    yielded_ += env_.loop.now() - rested_at_;
     pump_->after(kRiderPollPeriod);
     return false;
   }
@@ -267,10 +285,6 @@ bool Applier::run_in_turn(Queued& queued) {
   if (heavy) heavy_time_ += env_.loop.now() - start;
   if (end == Runner::End::kWouldDiscard) {
     queued.discards = true;
-    if (state_.version >= yielding_through_) {
-      yielding_through_ = state_.version + operations_.size();
-      yielded_ = {};
-    }
     pump_->after(kRiderPollPeriod);
     return false;
   }
@@ -419,6 +433,7 @@ void Applier::deliver(Queued& queued) {
   if (queued.own == nullptr) return;
   late_replies_ += state_.version < late_until_ ? 1 : 0;
   if (const auto ticket = std::exchange(queued.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
+  if (reply_.size() > kKiB && reply_backlog() != Observer::Backlog::kNone) replies_pile_up_ = true;
   reply_.clear();
   if (reply_.capacity() > 64 * kKiB) reply_.shrink_to_fit();
 }

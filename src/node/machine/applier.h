@@ -100,6 +100,7 @@ class Applier {
   struct QueuedEntry {
     feed::Entry entry;
     keyspace::Version last_version = 0;
+    Instant received_at;
   };
 
   void pump();
@@ -110,6 +111,8 @@ class Applier {
   bool step(Queued& queued);
   bool is_current_sweep() const;
   bool yields_to_riders() const;
+  Observer::Backlog reply_backlog() const;
+  bool must_pause();
   bool is_like_last_long(const Queued& queued) const;
   bool is_void(const Queued& queued) const;
   void run_rider(Queued& rider);
@@ -153,12 +156,9 @@ class Applier {
   keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall
   bool rehearsal_due_ = false;
 
-  // The operations that were queued at a first yield share one allowance of time, so that yields cannot add up.
-  keyspace::Version yielding_through_ = 0;
-  Duration yielded_{0};
-
   Instant rested_at_;
   Duration heavy_time_{0};                // that the next operation has taken so far, if it is heavy
+  bool replies_pile_up_ = false;          // as of the last large one
   bool ran_long_ = false;                 // the operation just applied
   std::optional<Instant> waiting_since_;  // for the disk, by the first operation
   keyspace::Version late_until_ = 0;      // the last operation that was queued behind a long wait

@@ -22,6 +22,10 @@ class LateRiders {
   }
 
  private:
+  // Apply waits for a rider rather than take its state, but not for so long that the node would lose its lease.
+  static constexpr View kOvertakenError =
+      "ERR this read was too slow for the writes behind it, which ran; send it again";
+
   struct Rider {
     LateRiders* all = nullptr;
     uint64_t ticket = 0;

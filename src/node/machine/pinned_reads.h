@@ -12,10 +12,6 @@
 
 namespace lockstep::machine {
 
-constexpr View kOvertakenError =
-    "ERR so much data was changed or flushed while this read ran that it could not be finished; send it again, or read "
-    "in parts";
-
 class PinnedReads {
  public:
   PinnedReads(io::Env& env, cache::Cache& cache, Checkpoint& state, keyspace::KeyCounts& counts);

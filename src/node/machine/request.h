@@ -62,6 +62,14 @@ class Observer {
   virtual bool wants_events() const = 0;
   virtual void on_events(std::span<const keyspace::Event> events) = 0;
   virtual void on_note(uint64_t origin, View note, const Outcome& outcome) = 0;  // before that request's events
+
+  // Of replies that their clients have not taken. Those to writes cannot be made again, so apply must not outrun them.
+  enum class Backlog : uint8_t {
+    kNone,
+    kLarge,     // the observer needs a turn after each further one
+    kSpooling,  // and is moving some to disk, which apply waits for
+  };
+  virtual Backlog reply_backlog() const { return Backlog::kNone; }
 };
 
 }  // namespace lockstep::machine

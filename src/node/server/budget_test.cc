@@ -50,7 +50,7 @@ class Memory : public ::testing::Test {
     }
   }
 
-  testing::Front front_{1, {.buffer_bytes = kBudgetBytes}};
+  testing::Front front_{1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 64 * kMiB}};
   const Bytes large_ = Bytes(kLargeBytes, 'v');
   uint64_t peak_ = 0;
 };
@@ -107,6 +107,63 @@ TEST_F(Memory, AClientMaySendAWholePipelineBeforeItReads) {
   client.stop_reading(false);
   ASSERT_TRUE(run_until([&] { return client.replies.size() == count; }, 5s));
   EXPECT_EQ(client.replies.back(), ":10000\r\n");
+}
+
+TEST_F(Memory, SuchAPipelineMayBeFarLargerThanTheBuffers) {
+  front_.data({"SET", "big", large_});
+  Client& client = front_.connect();
+  client.stop_reading();
+  const auto text = [&](int number) { return std::to_string(number) + large_.substr(0, 1000); };
+  for (int number = 0; number < 10'000; ++number) {
+    client.send(fmt::format("SET k {}; GET k{}", text(number), number % 4000 == 0 ? "; GET big" : ""));
+  }
+  ASSERT_TRUE(run_until([&] { return client.unsent() == 0; }, 5s));
+  run_for(3s);
+  client.stop_reading(false);
+  ASSERT_TRUE(run_until([&] { return client.replies.size() == 20'003; }, 5s));
+  for (int number = 0; number < 10'000; ++number) {
+    ASSERT_EQ(client.receive(2), fmt::format(R"(OK; "{}")", text(number)));
+    if (number % 4000 == 0) ASSERT_TRUE(client.receive() == '"' + large_ + '"');
+  }
+  run_for(100ms);
+  EXPECT_EQ(front_.node().figure("mem_clients_normal"), 0);
+}
+
+TEST_F(Memory, AClientThatSendsForEverAndNeverReadsIsClosedOnceTheSpoolIsShort) {
+  front_.data({"SET", "k", large_.substr(0, 10 * kKiB)});
+  Client& client = front_.connect();
+  client.stop_reading();
+  client.send(repeated("GET k", 150'000));
+  EXPECT_TRUE(run_until([&] { return front_.node().figure("connected_clients") == 1; }, 1s));
+  EXPECT_TRUE(run_until([&] { return front_.node().figure("connected_clients") == 0; }, 5s));
+}
+
+TEST_F(Memory, NoPoppedElementIsLostHoweverManyAreAnsweredAtOnce) {
+  constexpr size_t kWorkers = 12;
+  for (const View pop : {"LPOP jobs", "BLPOP jobs 0", "MULTI; LPOP jobs; LPOP jobs; EXEC"}) {
+    const size_t each = pop.starts_with("MULTI") ? 2 : 1;
+    const auto job = [&](size_t number) { return std::to_string(number) + large_.substr(0, kLargeBytes / each); };
+    for (size_t number = 0; number < each * kWorkers; ++number) front_.data({"RPUSH", "jobs", job(number)});
+    const std::vector<Client*> workers = crowd(kWorkers, pop);
+    for (Client* worker : workers) worker->stop_reading();
+    run_for(3s);
+    for (Client* worker : workers) worker->stop_reading(false);
+    run_for(2s);
+    Bytes all;
+    for (Client* worker : workers) all += worker->receive(worker->replies.size());
+    for (size_t number = 0; number < each * kWorkers; ++number) {
+      ASSERT_NE(all.find('"' + job(number) + '"'), Bytes::npos) << pop << " " << number;
+    }
+  }
+}
+
+TEST_F(Memory, NorIsOneOfManyInAPipeline) {
+  const auto job = [&](int number) { return std::to_string(number) + large_.substr(0, number * 997 % 40'000); };
+  for (int number = 0; number < 1000; ++number) front_.data({"RPUSH", "jobs", job(number)});
+  Client& worker = front_.connect();
+  worker.send(repeated("LPOP jobs", 1000));
+  ASSERT_TRUE(run_until([&] { return worker.replies.size() == 1000; }, 5s));
+  for (int number = 0; number < 1000; ++number) ASSERT_TRUE(worker.receive() == '"' + job(number) + '"') << number;
 }
 
 TEST_F(Memory, ASubscriberThatNeverReadsIsClosed) {

@@ -14,11 +14,12 @@ constexpr size_t kReportStepBytes = 2 * kMiB;
 
 }  // namespace
 
-ClientMemory::ClientMemory(Clients& clients)
+ClientMemory::ClientMemory(Clients& clients, io::Env& env)
     : clients_(clients),
       budget_(clients.options.buffer_bytes),
       share_alarm_(clients.loop.alarm([this] { share(); })),
-      report_alarm_(clients.loop.alarm([this] { report(); })) {}
+      report_alarm_(clients.loop.alarm([this] { report(); })),
+      spool_(env, *this, clients.options.spool_path, clients.options.spool_bytes) {}
 
 void ClientMemory::await(Connection& connection) {
   share_alarm_->next_turn();

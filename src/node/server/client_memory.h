@@ -4,14 +4,17 @@
 #include "common/io/loop.h"
 #include "node/server/budget.h"
 #include "node/server/connection.h"
+#include "node/server/spool.h"
 
 namespace lockstep::server {
 
 class ClientMemory {
  public:
-  explicit ClientMemory(Clients& clients);
+  ClientMemory(Clients& clients, io::Env& env);
 
   const Budget& budget() const { return budget_; }
+  Spool& spool() { return spool_; }
+  const Spool& spool() const { return spool_; }
   void charge(size_t from_bytes, size_t to_bytes);
   void note_growth();                  // the node is told once it adds up
   void await(Connection& connection);  // room for its reply
@@ -42,6 +45,7 @@ class ClientMemory {
   Instant largest_at_;
   size_t reported_unseen_bytes_ = 0;
   size_t least_bytes_ = 0;  // that clients have held since the last report
+  Spool spool_;
 };
 
 }  // namespace lockstep::server

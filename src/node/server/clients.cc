@@ -22,7 +22,7 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       options(std::move(chosen)),
       started(loop.now()),
       run_id(loop.entropy()),
-      memory(*this),
+      memory(*this, environment),
       users(environment, options.password_file, [this] { review_logins(); }),
       pubsub([this](TopicKind kind, View topic) { census.on_local_change(kind, topic); }),
       delivery(loop, pubsub, options.buffer_bytes / 2),
@@ -236,6 +236,11 @@ void Clients::on_progress() {
   woken_alarm_->this_turn();
 }
 
+machine::Observer::Backlog Clients::reply_backlog() const {
+  if (!memory.budget().crowded()) return Backlog::kNone;
+  return memory.spool().unwritten_bytes() > 0 ? Backlog::kSpooling : Backlog::kLarge;
+}
+
 void Clients::on_events(std::span<const keyspace::Event> events) {
   if (pubsub.any()) delivery.on_events(events, backend.settings().notified_events);
   if (tracker.any()) tracker.on_events(events);
@@ -280,7 +285,8 @@ void Clients::start_following(Connection& connection) {
 
 // One timer keeps every connection's deadlines, so that a request sets none.
 void Clients::sweep() {
-  coarse_now_ = loop.now();
+  const Instant last_sweep = std::exchange(coarse_now_, loop.now());
+  const Duration period = sweeping_often_ ? std::min<Duration>(coarse_now_ - last_sweep, 2 * kSweepPeriod) : 0us;
   hot_reads.collect();
   if (coarse_now_ - rate_since_ >= 1s) {
     const uint64_t commands = counters.commands - std::min(counters.commands, rate_commands_);
@@ -291,7 +297,7 @@ void Clients::sweep() {
   if (draining()) continue_draining();
   const bool serving = !read_refusal();
   for (auto next = followed_.begin(); next != followed_.end();) {
-    next++->sweep(coarse_now_, serving);
+    next++->sweep(coarse_now_, period, serving);
   }
   on_progress();
   memory.sweep();

@@ -112,6 +112,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_gap() override;
   void on_progress() override;
   bool wants_events() const override { return pubsub.any() || tracker.any() || waiters.any(); }
+  Backlog reply_backlog() const override;
   void on_events(std::span<const keyspace::Event> events) override;
   void on_note(uint64_t origin, View note, const machine::Outcome& outcome) override;
 

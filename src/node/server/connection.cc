@@ -14,13 +14,18 @@ constexpr unsigned kSliceRequests = 1024;
 constexpr unsigned kRequestsPerClockRead = 8;
 
 constexpr size_t kBacklogBytes = 32 * kKiB;  // read ahead of a request that waits
-constexpr size_t kUnsentBytes = 64 * kKiB;   // produced ahead of a client that is slow to read
+constexpr size_t kPieceBytes = 256 * kKiB;   // of its queue, for a socket that has just taken all that it had
+// If a socket stays empty for a round trip, its client has nothing more on the way.
+constexpr Duration kRoundTrip = 1ms;
+// A pinned read that has run this long is of a huge collection, and takes as long as it needs. Behind an ordinary one,
+// a write keeps its deadline.
+constexpr Duration kSpanOfHugeRead = 250ms;
 constexpr size_t kArgumentsKept = 4096;
 
 }  // namespace
 
 Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
-    : clients_(clients), socket_(std::move(socket)), inbox_(clients.loop) {
+    : clients_(clients), socket_(std::move(socket)) {
   waiter_.wake = [](void* owner) { static_cast<Connection*>(owner)->wake(); };
   waiter_.owner = this;
   socket_->start(*this);
@@ -37,15 +42,19 @@ Connection::~Connection() {
 
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
+  now_.reset();
   clients_.counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
-  refusals_.on_input(inbox_.received(), bytes.size(), in_flight_ == 0 && inbox_.rest().empty(),
-                     bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite(),
-                     [this] { return clients_.loop.now(); });
+  const bool filled = bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite();
+  refusals_.on_input(inbox_.received(), bytes.size(), in_flight_ == 0 && inbox_.rest().empty(), filled,
+                     [this] { return now(); });
+  if (send_times_.behind()) {
+    if (dry_since_ && now() - *dry_since_ >= kRoundTrip) send_times_.catch_up(inbox_.received());
+    dry_since_ = filled ? std::nullopt : std::optional(now());
+  }
   inbox_.add(bytes, parser_.awaited_bytes());
-  if (wait_ == Wait::kInput) inbox_.restart_clock();
   if (wait_ != Wait::kTurn) return advance();
-  inbox_.keep();
+  keep_input();
   account();
 }
 
@@ -72,16 +81,31 @@ size_t Connection::appetite() const {
 
 void Connection::advance() {
   WaitHook::unlink();
-  // Time that went on the client's own work, or on its slowness to read, does not count against its requests.
-  if (wait_ == Wait::kTurn || wait_ == Wait::kDrain || wait_ == Wait::kPause) inbox_.restart_clock();
+  now_.reset();
+  if (wait_ == Wait::kPause) restart_clock();
+  if (queue_) flush();
   wait_ = Wait::kInput;
   serving_ = false;
   run_requests();
-  inbox_.keep();
+  keep_input();
   if (clients_.arguments.views.capacity() > kArgumentsKept) clients_.arguments.views = std::vector<View>();
   if (!clients_.discarded.empty()) Bytes().swap(clients_.discarded);
   if (finished()) return clients_.remove(*this);
   account();
+}
+
+void Connection::keep_input() {
+  inbox_.keep();
+  send_times_.forget_through(inbox_.offset());
+  if (!inbox_.rest().empty() && !send_times_.covers(inbox_.received())) send_times_.stamp(inbox_.received(), now());
+}
+
+Instant Connection::now() { return now_ ? *now_ : now_.emplace(clients_.loop.now()); }
+
+// Of the first request's last byte, or of the last that has come of it.
+Instant Connection::sent_at() {
+  if (!send_times_.covers(inbox_.received())) send_times_.stamp(inbox_.received(), now());
+  return send_times_.of(request_bytes_ > 0 ? inbox_.offset() + request_bytes_ : inbox_.received());
 }
 
 void Connection::run_requests() {
@@ -98,13 +122,18 @@ void Connection::run_requests() {
 }
 
 // Some clients read nothing until they have sent a whole pipeline. So behind unsent replies the connection goes on
-// reading, and runs requests whenever they take more memory than the replies do.
+// reading, and runs requests whenever they take more memory than the replies do. When both have filled its allowance,
+// the replies are spooled.
 bool Connection::may_produce() {
   if (output_bytes() <= Budget::kLeastBytes || defers_pushes()) return true;
   const size_t usual =
       session_.logged_in ? std::min(kUnsentBytes, clients_.memory.budget().allowance()) : Budget::kLeastBytes;
   if (output_bytes() > usual) flush();
-  if (output_bytes() <= std::max(usual, inbox_.rest().size())) return true;
+  if (output_bytes() <= usual) return true;
+  if (output_bytes() - spooled_bytes() <= inbox_.rest().size()) {
+    if (unsent() > usual) start_queue();
+    return true;
+  }
   wait(unsent() > 0 ? Wait::kDrain : Wait::kReplies);
   return false;
 }
@@ -119,14 +148,18 @@ bool Connection::next_request() {
   }
   request_bytes_ = consumed;
   if (clients_.arguments.views.empty()) {
-    inbox_.take(consumed);
+    inbox_.take(std::exchange(request_bytes_, 0));
     return true;
   }
+  if (waiter_.hold && waiter_.hold->is_under_way() && now() - pinned_at_ > kSpanOfHugeRead) restart_clock();
+  const bool hands_over = answer_ && unsent() + answer_->reply.size() > kUnsentBytes;
+  if (hands_over) start_queue();
   const Flow flow = mid_reply_ ? continue_reply() : dispatch(*this, clients_.arguments.views);
   first_try_ = flow == Flow::kDone || wait_ == Wait::kPause;
   if (flow == Flow::kDone) finish_request();
   if (!late_pushes_.empty() && !defers_pushes()) stream().append(std::exchange(late_pushes_, {}));
   count_held_back();
+  if (hands_over && clients_.memory.budget().crowded()) spool_output();
   return flow == Flow::kDone;
 }
 
@@ -143,11 +176,10 @@ void Connection::reject_unparsed(Found found) {
 }
 
 void Connection::finish_request() {
-  inbox_.take(request_bytes_);
+  inbox_.take(std::exchange(request_bytes_, 0));
   ++session_.commands;
   ++clients_.counters.commands;
   clients_.memory.end_upload(*this);
-  cold_rounds_ = 0;
   needed_bytes_ = 0;
   waiter_.pins_lost = 0;
   if (prefetched_ > 0) --prefetched_;
@@ -177,10 +209,30 @@ Bytes& Connection::out() {
   return clients_.discarded;
 }
 
+void Connection::start_queue() {
+  if (!queue_) queue_ = std::make_unique<PushQueue>();
+}
+
 void Connection::flush() {
   if (!queue_) return socket_->flush();
-  queue_->send(*socket_, std::min(Budget::kSmallBytes, clients_.memory.budget().allowance()));
+  // Spooled bytes come a disk read at a time. Others may be for thousands of subscribers at once.
+  const size_t allowance = clients_.memory.budget().allowance();
+  queue_->send(*socket_, std::min(spooled_bytes() > 0 ? kPieceBytes : Budget::kSmallBytes, allowance));
+  if (queue_->damaged() && std::exchange(phase_, Phase::kDead) != Phase::kDead) wake();
   if (queue_->empty()) queue_.reset();
+}
+
+// The client reads nothing until it has sent more, and the node takes no more until the client has read.
+bool Connection::jammed() const {
+  const Spool& spool = clients_.memory.spool();
+  return paused_ && deaf() && !spool.is_short() && spool.unwritten_bytes() < clients_.memory.budget().total() / 8 &&
+         socket_->unread() > 0;
+}
+
+bool Connection::spool_output() {
+  return queue_ && queue_->move_to(clients_.memory.spool(), [&clients = clients_, id = session_.id] {
+    if (Connection* connection = clients.find(id)) connection->wake();
+  });
 }
 
 // Closes it if not. `charged`: the message's memory has been counted already.
@@ -213,7 +265,7 @@ void Connection::push(Broadcast& message) {
   if (!takes_push(bytes, shares && message.kept())) return;
   if (!shares) return append_push(first, message.text());
   outgoing() += first;
-  if (!queue_) queue_ = std::make_unique<PushQueue>();
+  start_queue();
   queue_->add(message.keep(clients_.memory));
   account();
 }
@@ -240,6 +292,7 @@ bool Connection::finished() const {
 }
 
 void Connection::account() {
+  if (queue_ && jammed()) spool_output();
   size_t output = output_bytes();
   if (output > Budget::kSmallBytes || queue_) {
     flush();
@@ -255,11 +308,18 @@ void Connection::account() {
     clients_.memory.charge(std::exchange(charged_bytes_, held), held);
   }
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
-  if ((output > kUncountedBytes || wait_ == Wait::kDrain || ending) && (unsent() > 0 || wait_ == Wait::kDrain)) {
+  const bool awaits_spool = spooled_bytes() > 0 && socket_->unsent() == 0;  // which will wake it
+  if ((output > kUncountedBytes || wait_ == Wait::kDrain || ending) && (unsent() > 0 || wait_ == Wait::kDrain) &&
+      !awaits_spool) {
     socket_->watch_drain();
   }
-  if (const bool pause = !may_read(); pause != paused_) socket_->pause_reading(paused_ = pause);
-  if (held > kUncountedBytes || in_flight_ > 0 || wait_ != Wait::kInput || paused_ || !session_.logged_in) {
+  if (const bool pause = !may_read(); pause != paused_) {
+    socket_->pause_reading(paused_ = pause);
+    dry_since_.reset();
+    if (pause && !send_times_.behind()) send_times_.fall_behind(clients_.loop.now());
+  }
+  if (held > kUncountedBytes || in_flight_ > 0 || wait_ != Wait::kInput || send_times_.behind() ||
+      !session_.logged_in) {
     clients_.follow(*this);
   } else {
     SweepHook::unlink();
@@ -274,18 +334,27 @@ bool Connection::may_read() {
     clients_.memory.end_upload(*this);
   if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen) return true;
   if (!session_.logged_in) return uploading;
-  if (backlog + output_bytes() < clients_.memory.budget().allowance()) {
+  if (backlog + output_bytes() - spooled_bytes() < clients_.memory.budget().allowance()) {
     UploadHook::unlink();
     // A blocked connection reads on, or it would not learn that its client has gone.
-    return uploading || backlog < kBacklogBytes || blocked() || unsent() > Budget::kSmallBytes;
+    if (uploading || backlog < kBacklogBytes || blocked() || unsent() > Budget::kSmallBytes) return true;
+    return send_times_.is_slow() && backlog < SendTimes::kSenderBytes && clients_.memory.budget().calm();
   }
   return uploading && clients_.memory.may_upload(*this);
 }
 
-void Connection::sweep(Instant now, bool serving) {
-  while (in_flight_ > 0 && clients_.in_flight.at(first_ticket_).deadline <= now) {
-    on_lost(clients_.in_flight.at(first_ticket_));
-  }
+void Connection::follow_sending(Instant now, Duration period) {
+  deaf_ = std::exchange(sent_at_sweep_, socket_->sent()) == socket_->sent() && socket_->unsent() > 0;
+  // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
+  if (deaf_ || wait_ == Wait::kDrain) send_times_.excuse(period, now);
+  send_times_.note_pace(inbox_.offset(), now);
+  if (send_times_.behind()) send_times_.sample(inbox_.received(), socket_->unread(), !paused_, now);
+}
+
+void Connection::sweep(Instant now, Duration period, bool serving) {
+  now_ = now;
+  follow_sending(now, period);
+  end_overdue(now);
   const size_t unsent = this->unsent();
   const bool held_up = unsent == 0 && (paused_ || wait_ != Wait::kInput);  // by the node, so it is not to blame
   if (held_up || inbox_.received() >= moved_received_ + Inbox::kChunkBytes ||
@@ -295,16 +364,20 @@ void Connection::sweep(Instant now, bool serving) {
     moved_unsent_ = unsent;
   }
   moved_unsent_ = std::max(moved_unsent_, unsent);
-  const bool deadlocked = unsent > 0 && (paused_ || phase_ == Phase::kClosing) && stalled(now, kDeadlock);
+  // A node that does not serve may need the spool's share of the disk to catch up.
+  const bool spools = spooled_bytes() > 0;
+  const bool deadlocked =
+      (unsent > 0 && (paused_ || phase_ == Phase::kClosing || (spools && !serving)) && stalled(now, kDeadlock)) ||
+      (spools && clients_.memory.spool().is_short() && stalled(now));
   if (deadlocked || (!session_.logged_in && now - session_.last_active > kLoginMax)) {
     clients_.counters.evicted += deadlocked ? 1 : 0;
     phase_ = Phase::kDead;
     return wake();
   }
-  if (wait_ == Wait::kInput && paused_ && now - inbox_.arrival() >= kWriteWaitMax) abandon_upload();
+  if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - sent_at() >= kWriteWaitMax) abandon_upload();
   const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;
-  if ((timed && now - inbox_.arrival() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
-  if (paused_ && blocked()) return wake();
+  if ((timed && now - sent_at() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
+  if (paused_ && (blocked() || (mid_reply_ && jammed()))) return wake();
   if (paused_ || charged_bytes_ > kUncountedBytes) account();
 }
 
@@ -323,6 +396,7 @@ void Connection::abandon_upload() {
 }
 
 void Connection::shed() {
+  if (spool_output()) return account();
   if (unsent() > kUncountedBytes || queue_) {
     ++clients_.counters.evicted;
     phase_ = Phase::kDead;

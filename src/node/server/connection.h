@@ -11,6 +11,7 @@
 #include "node/server/limits.h"
 #include "node/server/push_queue.h"
 #include "node/server/refusals.h"
+#include "node/server/send_times.h"
 #include "node/server/session.h"
 
 namespace lockstep::server {
@@ -101,7 +102,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Flow wait(Wait reason);
   Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
   Duration waited();
-  void restart_clock() { inbox_.restart_clock(); }  // after a wait that the client asked for
+  void restart_clock() { send_times_.restart(now()); }  // after a wait that the client asked for
   bool hung_up() const { return hung_up_ || phase_ != Phase::kOpen; }
   bool reading() const { return !paused_; }
   bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
@@ -130,7 +131,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void advance();  // may destroy it
   void on_applied(InFlight& request, View reply, const machine::Outcome& outcome);
   void on_lost(InFlight& request);
-  void sweep(Instant now, bool serving);
+  void sweep(Instant now, Duration period, bool serving);
   bool stalled(Instant now, Duration length = kStall) const {
     return charged_bytes_ > kUncountedBytes && now - moved_at_ >= length;
   }
@@ -151,11 +152,20 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   // connection.cc
   Bytes& outgoing() { return queue_ ? queue_->tail() : socket_->output(); }
   size_t unsent() const { return socket_->unsent() + (queue_ ? queue_->bytes() : 0); }
+  size_t spooled_bytes() const { return queue_ ? queue_->spooled_bytes() : 0; }
+  void start_queue();
   void flush();
+  bool deaf() const { return deaf_ && socket_->sent() == sent_at_sweep_; }
+  bool jammed() const;
+  bool spool_output();
+  Instant now();
+  Instant sent_at();
+  void follow_sending(Instant now, Duration period);
   bool takes_push(size_t bytes, bool charged);
   // A pinned read's reply may be older than a push that invalidates it, and may go out in parts.
   bool defers_pushes() const { return answer_ || waiter_.is_pinned(); }
   void append_push(char first, View rest);
+  void keep_input();
   void run_requests();
   bool may_produce();
   bool next_request();
@@ -171,7 +181,6 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Flow read(const machine::Request& request, const Intent& intent);
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
   Flow continue_reply();
-  void excuse_if_huge();
   bool admit_reply(Bytes& out, size_t start);
   Flow submit(const machine::Request& request, const Intent& intent);
   Flow turn_away();
@@ -180,6 +189,9 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);
   Bytes late_refusal(const InFlight& request, View text);
+  InFlight* next_write(const InFlight& read);
+  void end_overdue(Instant now);
+  void fail_read(InFlight& read, bool shares_doubt);
   InFlight* before(const InFlight& request);
   void refuse_unapplied();
   void complete(InFlight& request, View reply, const machine::Outcome& outcome);
@@ -193,6 +205,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Clients& clients_;
   std::unique_ptr<io::Socket> socket_;
   Inbox inbox_;
+  SendTimes send_times_;
   resp::RequestParser parser_;
   Phase phase_ = Phase::kOpen;
   Wait wait_ = Wait::kInput;
@@ -202,10 +215,10 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool serving_ = false;  // the backend has said so during this advance
   bool asking_ = false;   // the request is for `ask`
   bool doubted_ = false;
-  bool mid_reply_ = false;  // a part of the first request's reply has been written
-  uint16_t cold_rounds_ = 0;
+  bool mid_reply_ = false;      // a part of the first request's reply has been written
+  bool deaf_ = false;           // its client took none of its replies between the last two sweeps
   uint16_t prefetched_ = 0;     // requests behind the first
-  uint32_t request_bytes_ = 0;  // the first one's length
+  uint32_t request_bytes_ = 0;  // the first one's length, once it is whole
   uint32_t in_flight_ = 0;
   size_t held_back_bytes_ = 0;  // replies that wait behind those of requests in flight
   size_t charged_bytes_ = 0;
@@ -216,7 +229,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Refusals refusals_;
   Session session_;
 
-  std::unique_ptr<PushQueue> queue_;  // never empty; it goes out behind the socket's output
+  std::unique_ptr<PushQueue> queue_;  // it goes out behind the socket's output
   Bytes late_pushes_;                 // to follow the first request's reply
   uint64_t first_ticket_ = 0;
   uint64_t last_ticket_ = 0;
@@ -225,9 +238,12 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   uint64_t refused_through_ticket_ = 0;  // reads up to here were in the log behind a refusal
   uint64_t warmed_until_ = 0;
   uint64_t prefetched_until_ = 0;
-  uint64_t searched_until_ = 0;  // for a write
-  uint64_t write_until_ = 0;     // the end of the last one found
-  Instant pinned_at_;            // the first request, if it is a pinned read
+  uint64_t searched_until_ = 0;       // for a write
+  uint64_t write_until_ = 0;          // the end of the last one found
+  Instant pinned_at_;                 // the first request, if it is a pinned read
+  std::optional<Instant> now_;        // the clock is read once in an advance, if at all
+  std::optional<Instant> dry_since_;  // nothing has come since the socket was emptied, while it was behind
+  uint64_t sent_at_sweep_ = 0;
   Instant moved_at_;
   uint64_t moved_received_ = 0;
   size_t moved_unsent_ = 0;

@@ -3,7 +3,6 @@
 namespace lockstep::server {
 
 void Inbox::append(View chunk, size_t awaited_bytes) {
-  if (later_arrival_ == kUnread) later_arrival_ = clock_.now();
   const size_t taken = buffer_.size() - rest_.size();
   // A stated length is believed, to spare copies, only once a good part of it has come.
   if (rest_.size() > 2 * kChunkBytes && buffer_.size() + chunk.size() > buffer_.capacity()) {
@@ -13,20 +12,9 @@ void Inbox::append(View chunk, size_t awaited_bytes) {
 }
 
 void Inbox::store() {
-  if (!rest_.empty()) arrival();
   if (!buffer_.empty() && rest_.size() > buffer_.size() / 2) return;
   Bytes(rest_).swap(buffer_);
   rest_ = buffer_;
-}
-
-Instant Inbox::arrival() {
-  if (offset() >= timed_until_) {
-    const Instant later = later_arrival_;
-    restart_clock();
-    arrival_ = later;
-  }
-  if (arrival_ == kUnread) arrival_ = clock_.now();
-  return arrival_;
 }
 
 }  // namespace lockstep::server

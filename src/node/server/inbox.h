@@ -2,9 +2,7 @@
 // is parsed again, so waiting needs no queue of parsed requests. Offsets count from the start of the connection.
 #pragma once
 
-#include <optional>
-
-#include "common/io/loop.h"
+#include "common/base/bytes.h"
 
 namespace lockstep::server {
 
@@ -12,14 +10,11 @@ class Inbox {
  public:
   static constexpr size_t kChunkBytes = 64 * kKiB;
 
-  explicit Inbox(io::Loop& clock) : clock_(clock) {}
-
   // `chunk` is only borrowed, if nothing is waiting, until `keep`. The first request will be `awaited_bytes` long.
   void add(View chunk, size_t awaited_bytes) {
     received_ += chunk.size();
     if (rest_.empty()) {
       rest_ = chunk;
-      restart_clock();
     } else {
       append(chunk, awaited_bytes);
     }
@@ -35,27 +30,13 @@ class Inbox {
   uint64_t received() const { return received_; }
   size_t held_bytes() const { return buffer_.size(); }  // room that was never written to is not resident
 
-  // When the first request arrived, or somewhat earlier. What lies over a chunk behind it counts as still on its way,
-  // like bytes in the socket. Only requests that wait cost a look at the clock.
-  Instant arrival();
-  void restart_clock() {
-    arrival_ = later_arrival_ = kUnread;
-    timed_until_ = std::min<uint64_t>(received_, offset() + kChunkBytes);
-  }
-
  private:
-  static constexpr Instant kUnread = Instant::min();
-
   void append(View chunk, size_t awaited_bytes);
   void store();
 
-  io::Loop& clock_;
   View rest_;  // the end of `buffer_`, unless that is empty
   Bytes buffer_;
   uint64_t received_ = 0;
-  uint64_t timed_until_ = 0;
-  Instant arrival_ = kUnread;        // of the bytes before `timed_until_`
-  Instant later_arrival_ = kUnread;  // and of those behind it
 };
 
 }  // namespace lockstep::server

@@ -18,6 +18,8 @@ constexpr size_t kNameBytesMax = 256;         // of a connection or its library
 constexpr size_t kOnceClientBytesMax = kMiB;  // so that it fits a log entry beside the largest transaction
 constexpr uint64_t kMatchStepsMax = 1 << 22;  // for a pattern that the server matches itself: a few milliseconds
 
+constexpr size_t kUnsentBytes = 64 * kKiB;  // of replies, produced ahead of a client that is slow to read
+
 // Requests in the log and not yet applied. Further ones wait in their sockets.
 constexpr size_t kInFlightPerConnectionMax = 2048;
 constexpr size_t kInFlightMax = 16384;
@@ -25,7 +27,7 @@ constexpr size_t kInFlightMax = 16384;
 constexpr size_t kInFlightWhileCrowded = 16;
 constexpr size_t kRequestBytesWhileCrowded = 4 * kKiB;
 
-// These run from a request's arrival, and are noticed up to one sweep late.
+// These run from when a request was sent (send_times.h), and are noticed up to one sweep late.
 constexpr Duration kSweepPeriod = 50ms;
 constexpr Duration kWriteWaitMax = 1500ms;   // a write that is not in the log by then is refused
 constexpr Duration kWriteReplyMax = 1800ms;  // and one that is, but has not been applied, is in doubt

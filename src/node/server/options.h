@@ -16,7 +16,9 @@ struct Options {
   size_t memory_bytes = 256 * kMiB;  // the whole process's, as INFO and CONFIG GET report it
   resp::RequestLimits request_limits = kRequestLimits;
   size_t buffer_bytes = 24 * kMiB;  // for all clients' requests and replies together
-  size_t log_replicas = 3;          // how many there are, for WAITAOF
+  Bytes spool_path;                 // see Spool
+  uint64_t spool_bytes = 0;
+  size_t log_replicas = 3;  // how many there are, for WAITAOF
   size_t connections_max = 16384;
   // Called, between operations, when clients have taken notably more memory or connections have gone. It is told what
   // they cost beyond the process's resident memory: their sockets in the kernel, and room for large values to pass.

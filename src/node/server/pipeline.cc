@@ -18,10 +18,8 @@ using Read = machine::Backend::Read;
 
 constexpr size_t kWarmedTogether = 16;
 constexpr uint16_t kPrefetchedMax = 64;
-// A read that has gone to the disk this often is of a huge collection, and may take as long as it makes headway.
-constexpr uint16_t kColdRoundsOfHugeRead = 4;
-constexpr Duration kPinnedSpanOfHugeRead = 250ms;  // likewise
-constexpr Duration kSlowWrite = 20ms;              // as the metrics count it
+constexpr size_t kQueuedReplyBytes = kMiB;
+constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
 
@@ -52,8 +50,7 @@ Flow Connection::execute(const machine::Request& request, const Intent& intent) 
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) return submit(request, intent);
   if (in_flight_ == 0) return read(request, intent);
-  if (inbox_.arrival() < clients_.in_flight.last_applied + kLogSilence && write_follows())
-    return submit(request, intent);
+  if (sent_at() < clients_.in_flight.last_applied + kLogSilence && write_follows()) return submit(request, intent);
   if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
 }
@@ -105,31 +102,28 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
       if (bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start)) {
         return wait_in_time(Wait::kMemory, kNoMemory);
       }
-      if (!first_try_ && !asking_) stopwatch.count_wait_since(inbox_.arrival());
+      if (!first_try_ && !asking_) stopwatch.count_wait_since(sent_at());
       if (!outcome.blocked) stopwatch.stop(*this, request);
       if (bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
       if (asking_) keep_answer(std::move(answer), outcome);
+      // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it reads.
+      if (bytes.size() - start > kQueuedReplyBytes && inbox_.rest().size() > request_bytes_ && !queue_ &&
+          &bytes == &outgoing()) {
+        start_queue();
+        queue_->tail().assign(bytes, start);
+        bytes.resize(start);
+        bytes.shrink_to_fit();
+      }
       note_read(request, outcome, was_pinned);
       return Flow::kDone;
     }
     mid_reply_ = result == Read::kPart;
     if (mid_reply_) return wait(Wait::kDisk);
     if (waiter_.is_pinned()) note_read(request, {}, false);  // so that changes from now on invalidate its reply
-    if (cold_rounds_ < kColdRoundsOfHugeRead) {
-      ++cold_rounds_;
-    } else {
-      inbox_.restart_clock();
-    }
   }
   prefetch();
-  if (waiter_.hold && waiter_.hold->is_under_way()) excuse_if_huge();
   return wait_in_time(Wait::kDisk, waiter_.is_pinned() ? "the node is busy with other long reads"
                                                        : "the node's disk is slow to answer");
-}
-
-// Behind an ordinary read that happens to be pinned, a write keeps its deadline.
-void Connection::excuse_if_huge() {
-  if (clients_.loop.now() - pinned_at_ > kPinnedSpanOfHugeRead) inbox_.restart_clock();
 }
 
 void Connection::note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned) {
@@ -143,10 +137,13 @@ void Connection::note_read(const machine::Request& request, const machine::Outco
 
 // Nothing but the rest of the reply may follow its first part, so it is never refused.
 Flow Connection::continue_reply() {
-  excuse_if_huge();
   if (waiter_.hold->waiting()) return wait(Wait::kDisk);
   flush();
-  if (unsent() > Budget::kSmallBytes) return wait(Wait::kDrain);
+  if (unsent() > Budget::kSmallBytes) {
+    if (!jammed()) return wait(Wait::kDrain);
+    start_queue();
+    if (queue_->tail().size() > Budget::kSmallBytes) return wait(Wait::kDrain);
+  }
   needed_bytes_ = waiter_.hold->ready_bytes();
   if (!clients_.memory.budget().admits(needed_bytes_)) return wait(Wait::kMemory);
   resp::Reply writer(out(), session_.protocol);
@@ -184,8 +181,8 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
-  const Instant arrival = inbox_.arrival();
-  if (clients_.coarse_now() - arrival >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
+  const Instant arrival = sent_at();
+  if (now() - arrival >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
   if (cause) return wait(Wait::kRoom);
   if ((in_flight_ >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
       clients_.backend.crowded()) {
@@ -205,7 +202,7 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
                                                   .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   (in_flight_++ == 0 ? first_ticket_ : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
   last_ticket_ = ticket;
-  if (intent.writes) refusals_.on_write_logged(clients_.loop.now());
+  if (intent.writes) refusals_.on_write_logged(now());
   machine::Request own = request;
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = arrival + kWriteWaitMax;
@@ -232,13 +229,15 @@ void Connection::submit_tracked(machine::Request request, uint64_t ticket) {
   clients_.backend.submit(request, ticket);
 }
 
-Duration Connection::waited() { return clients_.loop.now() - inbox_.arrival(); }
+Duration Connection::waited() { return clients_.loop.now() - sent_at(); }
 
 Flow Connection::wait_in_time(Wait reason, View refusal_text) {
   if (first_try_) return wait(reason);
   const Duration age = waited();
   // A request that is too long to be seen whole may be a write too.
-  const auto write_may_follow = [&] { return write_follows() || searched_until_ < inbox_.received(); };
+  const auto write_may_follow = [&] {
+    return write_follows() || searched_until_ + Budget::kLeastBytes <= inbox_.received();
+  };
   const bool late = age >= kReplyMax || (age >= kWriteWaitMax && write_may_follow());
   return late ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
 }
@@ -267,11 +266,12 @@ Bytes Connection::late_refusal(const InFlight& request, View text) {
 }
 
 // A write's reply may be all that is left of what it popped, so a client that reads must not lose it to those that
-// don't.
+// don't. If it can be spooled, it holds memory only until then, and apply waits for that.
 bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
   const Budget& budget = clients_.memory.budget();
   if (budget.fits(bytes)) return true;
   if (!request.writes) return false;
+  if (budget.may_overdraw(0) && clients_.memory.spool().has_room(bytes)) return true;
   flush();
   return (bytes <= Budget::kSmallBytes && unsent() == 0) ||
          (unsent() <= budget.total() / 8 && budget.may_overdraw(bytes));
@@ -332,14 +332,45 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   }
 }
 
-// Ends the request, and those before it, without the command's own reply.
+// The first write behind this read. Null if there is none, or if one has been answered already.
+InFlight* Connection::next_write(const InFlight& read) {
+  for (const InFlight* at = &read; !at->passed_by_write && at->next_ticket != InFlightTable::kNoTicket;) {
+    InFlight& next = clients_.in_flight.at(at->next_ticket);
+    if (next.writes) return &next;
+    at = &next;
+  }
+  return nullptr;
+}
+
+// A read is given up only when a write behind it has to be answered.
+void Connection::end_overdue(Instant now) {
+  while (in_flight_ > 0) {
+    InFlight& first = clients_.in_flight.at(first_ticket_);
+    if (first.deadline > now) return;
+    if (const InFlight* write = first.writes ? nullptr : next_write(first); write != nullptr && write->deadline > now)
+      return;
+    on_lost(first);
+  }
+}
+
+// A refusal would speak for the writes behind it too.
+void Connection::fail_read(InFlight& read, bool shares_doubt) {
+  if (!is_followed_by_write(clients_.in_flight, read))
+    return complete(read, refusal_reply(clients_.write_refusal().value_or(Refusal::kTryAgain), {}), {});
+  complete(read,
+           error_reply(shares_doubt ? "INDOUBT this read waited for a write whose fate is unknown; it had no effect"
+                                    : "ERR this read was too slow for the writes behind it, which ran; send it again"),
+           {});
+}
+
+// Ends the request, and those before it, without the command's own reply. A read takes the write behind it along.
 void Connection::on_lost(InFlight& request) {
-  while (&clients_.in_flight.at(first_ticket_) != &request) on_lost(clients_.in_flight.at(first_ticket_));
+  if (InFlight* write = request.writes ? nullptr : next_write(request)) return on_lost(*write);
+  for (InFlight* first = nullptr; (first = &clients_.in_flight.at(first_ticket_)) != &request;) {
+    first->writes ? on_lost(*first) : fail_read(*first, next_write(*first) != nullptr);
+  }
+  if (!request.writes) return fail_read(request, false);
   const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
-  if (!request.writes && !is_followed_by_write(clients_.in_flight, request))
-    return complete(request, refusal_reply(cause, {}), {});
-  if (!request.writes)
-    return complete(request, error_reply("INDOUBT this read lies between writes whose fate is unknown"), {});
   refusals_.on_write_in_doubt(cause, inbox_.received());
   doubted_ = true;
   ++clients_.counters.in_doubt;
@@ -357,6 +388,9 @@ void Connection::complete(InFlight& request, View reply, const machine::Outcome&
     previous->passed_by_write = previous->passed_by_write || request.writes || request.passed_by_write;
     if (request.next_ticket == InFlightTable::kNoTicket) last_ticket_ = previous->ticket;
   }
+  const bool large =
+      previous == nullptr && !request.asked && unsent() + reply.size() + request.held_back.size() > kUnsentBytes;
+  if (large) start_queue();
   Bytes& bytes = previous != nullptr ? previous->held_back : outgoing();
   --in_flight_;
   if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
@@ -373,6 +407,7 @@ void Connection::complete(InFlight& request, View reply, const machine::Outcome&
   if (previous != nullptr) held_back_bytes_ += bytes.size() - std::exchange(previous->counted_bytes, bytes.size());
   if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
   if (request.tracked_keys) clients_.tracker.remember(session_.id, *std::exchange(request.tracked_keys, nullptr));
+  if (large && clients_.memory.budget().crowded(reply.size())) spool_output();
   if (reply.size() > Budget::kLeastBytes) account();
   if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
 }

@@ -101,6 +101,53 @@ TEST_F(Pipeline, AReadIsNotRefusedOnceAWriteBehindItIsInTheLog) {
   EXPECT_EQ(codes("INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT INDOUBT INDOUBT NOTRUN");
 }
 
+TEST_F(Pipeline, AReadWaitsForAsLongAsTheWriteBehindItMay) {
+  client_("DEL n");
+  front_.stall_log();
+  client_.send("INCR n; GET n");
+  front_.world.run_for(1s);
+  EXPECT_EQ(codes("INCR n", 1200ms), "INDOUBT");
+  front_.stall_log(false);
+  EXPECT_EQ(codes(2), R"("1" 2)");
+}
+
+TEST_F(Pipeline, OnlyAHugeReadGivesTheWritesBehindItMoreTime) {
+  node_.reads_are_long = true;
+  node_.overloaded = true;
+  for (const auto& [length, patience] : {std::pair(200ms, 1500ms), {1000ms, 2500ms}}) {
+    auto& client = front_.connect();
+    node_.cold = {"a"};
+    client.send("GET a; INCR n");
+    front_.world.run_for(length);
+    node_.warm("a");
+    EXPECT_EQ(client.receive(2, patience - length - 10ms), "nil");
+    EXPECT_THAT(client.receive(1, 100ms), StartsWith("-TRYAGAIN"));
+  }
+}
+
+TEST_F(Pipeline, AWriteDeepInAPipelineIsAnsweredInTimeAndTheRefusedOnesDoNotRun) {
+  front_.world.network().timing().window_bytes = 4 * kMiB;
+  front_.requests_per_commit = 10;
+  for (int count = 0; count < 50'000; ++count) client_.send("INCR n");
+  ASSERT_TRUE(front_.world.run_until([&] { return client_.replies.size() == 50'000; }, 1990ms));
+  const auto ran = std::ranges::count_if(client_.replies, [](View reply) { return reply.starts_with(':'); });
+  EXPECT_GT(ran, 15'000);
+  EXPECT_THAT(client_.replies[ran], StartsWith("-NOTRUN"));
+  front_.world.run_for(1s);
+  EXPECT_EQ(front_.data("GET n"), fmt::format(R"("{}")", ran));
+}
+
+TEST_F(Pipeline, AClientThatKeepsMuchUnderWayIsNotRefusedWhileEachWriteIsInTime) {
+  front_.requests_per_commit = 4;
+  const Bytes write = "SET k " + Bytes(500, 'v');
+  size_t sent = 0;
+  for (const Duration end = front_.world.now() + 5s; front_.world.now() < end; front_.world.run_for(1ms)) {
+    for (; sent < client_.replies.size() + 3000; ++sent) client_.send(write);
+  }
+  EXPECT_GT(client_.replies.size(), 15'000);
+  EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), client_.replies.size());
+}
+
 TEST_F(Pipeline, AWriteBehindASlowReadIsRefusedInTime) {
   node_.cold = {"a"};
   EXPECT_EQ(codes("GET a; SET b 1", 1990ms), "TRYAGAIN TRYAGAIN");

@@ -13,28 +13,63 @@ std::shared_ptr<const Bytes> Broadcast::keep(ClientMemory& memory) {
   return {text_, &text_->bytes};
 }
 
+void PushQueue::close_tail() {
+  own_bytes_ += tail_.size();
+  pieces_.push_back({.own = std::exchange(tail_, {})});
+}
+
 void PushQueue::add(std::shared_ptr<const Bytes> message) {
-  closed_bytes_ = own_bytes();
+  close_tail();
   shared_bytes_ += message->size();
-  pieces_.push_back({.message = std::move(message)});
+  pieces_.back().message = std::move(message);
+}
+
+bool PushQueue::move_to(Spool& spool, const std::function<void()>& wake) {
+  const size_t before = spooled_bytes_;
+  const auto move = [&](Piece& piece, size_t& from) {
+    if (piece.message || piece.own.size() <= from + Budget::kSmallBytes || !spool.has_room(piece.own.size())) return;
+    own_bytes_ -= piece.own.size();
+    piece.spooled = spool.put(std::exchange(piece.own, {}), std::exchange(from, 0), wake);
+    spooled_bytes_ += piece.spooled->left();
+  };
+  if (!pieces_.empty()) move(pieces_.front(), sent_bytes_);
+  if (tail_.size() > Budget::kSmallBytes && spool.has_room(tail_.size())) {
+    close_tail();
+    size_t from = 0;
+    move(pieces_.back(), from);
+  }
+  return spooled_bytes_ > before;
 }
 
 void PushQueue::send(io::Socket& socket, size_t piece_bytes) {
   for (socket.flush(); !empty() && socket.unsent() == 0; socket.flush()) {
     while (!empty() && socket.unsent() < piece_bytes) {
-      const auto& [message, after] = pieces_.front();
-      const View rest = sent_bytes_ < message->size() ? View(*message).substr(sent_bytes_)
-                                                      : View(after).substr(sent_bytes_ - message->size());
-      const View part = rest.substr(0, piece_bytes - socket.unsent());
-      socket.output().append(part);
-      sent_bytes_ += part.size();
-      if (sent_bytes_ < message->size() + after.size()) continue;
-      shared_bytes_ -= message->size();
-      if (pieces_.size() > 1) closed_bytes_ -= after.size();
-      sent_bytes_ = 0;
-      pieces_.pop_front();
+      if (pieces_.empty()) close_tail();
+      if (!give_first(socket, piece_bytes - socket.unsent())) return socket.flush();
     }
   }
+}
+
+// Returns false if it has to wait for the disk.
+bool PushQueue::give_first(io::Socket& socket, size_t bytes) {
+  const Piece& piece = pieces_.front();
+  if (piece.spooled) {
+    const size_t before = piece.spooled->left();
+    piece.spooled->take(bytes, socket);
+    spooled_bytes_ -= before - piece.spooled->left();
+    if (piece.spooled->left() > 0) return piece.spooled->left() < before;
+  } else {
+    const View rest = sent_bytes_ < piece.own.size() ? View(piece.own).substr(sent_bytes_)
+                                                     : View(*piece.message).substr(sent_bytes_ - piece.own.size());
+    socket.output().append(rest.substr(0, bytes));
+    sent_bytes_ += std::min(rest.size(), bytes);
+    if (sent_bytes_ < piece.own.size() + piece.message_bytes()) return true;
+  }
+  own_bytes_ -= piece.own.size();
+  shared_bytes_ -= piece.message_bytes();
+  sent_bytes_ = 0;
+  pieces_.pop_front();
+  return true;
 }
 
 }  // namespace lockstep::server

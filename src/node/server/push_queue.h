@@ -3,9 +3,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "common/io/network.h"
+#include "node/server/spool.h"
 
 namespace lockstep::server {
 
@@ -35,31 +37,44 @@ class Broadcast {
   std::shared_ptr<Text> text_;
 };
 
-// What one connection has yet to give to its socket, in order: shared messages, and its own bytes between them.
+// What one connection has yet to give to its socket, in order: its own bytes, in memory or spooled, and shared
+// messages.
 class PushQueue {
  public:
+  Bytes& tail() { return tail_; }  // for its own bytes
   void add(std::shared_ptr<const Bytes> message);
-  Bytes& tail() { return pieces_.back().after; }  // for its own bytes, behind at least one message
+  // Moves its own bytes there, where many lie together. Returns whether it moved any.
+  bool move_to(Spool& spool, const std::function<void()>& wake);
 
-  // Sends until the socket takes no more, and leaves at most `piece_bytes` in its buffer.
+  // Sends until the socket takes no more, and leaves about `piece_bytes` in its buffer at most.
   void send(io::Socket& socket, size_t piece_bytes);
 
-  bool empty() const { return pieces_.empty(); }
-  size_t bytes() const { return shared_bytes_ + own_bytes() - sent_bytes_; }
-  size_t held_bytes() const { return own_bytes() + (pieces_.size() * sizeof(Piece)); }  // by this queue alone
+  bool empty() const { return pieces_.empty() && tail_.empty(); }
+  bool damaged() const { return !pieces_.empty() && pieces_.front().spooled && pieces_.front().spooled->damaged(); }
+  size_t bytes() const { return shared_bytes_ + spooled_bytes_ + own_bytes_ + tail_.size() - sent_bytes_; }
+  size_t spooled_bytes() const { return spooled_bytes_; }
+  // In memory, by this queue alone.
+  size_t held_bytes() const { return own_bytes_ + tail_.size() + (pieces_.size() * sizeof(Piece)); }
 
  private:
+  // Own bytes, with or without a message behind them; or a spooled run alone.
   struct Piece {
+    Bytes own;
     std::shared_ptr<const Bytes> message;
-    Bytes after;
+    std::shared_ptr<Spool::Run> spooled;
+
+    size_t message_bytes() const { return message ? message->size() : 0; }
   };
 
-  size_t own_bytes() const { return closed_bytes_ + (empty() ? 0 : pieces_.back().after.size()); }
+  void close_tail();
+  bool give_first(io::Socket& socket, size_t bytes);
 
   std::deque<Piece> pieces_;
+  Bytes tail_;
   size_t shared_bytes_ = 0;
-  size_t closed_bytes_ = 0;  // in `after` of all pieces but the last
-  size_t sent_bytes_ = 0;    // of the first piece
+  size_t spooled_bytes_ = 0;
+  size_t own_bytes_ = 0;   // of the pieces
+  size_t sent_bytes_ = 0;  // of the first piece, unless that is spooled
 };
 
 }  // namespace lockstep::server

@@ -18,6 +18,7 @@ namespace {
 // Started again, a removed node would join again, and a replaced one would replace its successor.
 constexpr int kTurnedAway = 3;
 constexpr size_t kConnectionsMax = 131072;  // some commands walk them all
+constexpr uint64_t kSpoolShareOfDisk = 16;  // the store leaves an eighth free
 
 class Node final : public Verb {
  public:
@@ -87,6 +88,8 @@ class Node final : public Verb {
     serving_.password_file = process_.password_file();
     serving_.memory_bytes = options_.memory_bytes;
     fit_clients_to_memory();
+    serving_.spool_path = options_.directory + "/spool";
+    serving_.spool_bytes = options_.self.disk_bytes / kSpoolShareOfDisk;
     serving_.log_replicas = options_.replicas.size();
     return {};
   }

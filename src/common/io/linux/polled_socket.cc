@@ -1,5 +1,7 @@
 #include "common/io/linux/polled_socket.h"
 
+#include <sys/ioctl.h>
+
 namespace lockstep::io {
 namespace {
 
@@ -77,6 +79,12 @@ void PolledSocket::pause_reading(bool paused) {
   paused_ = paused;
   if (has_inlet_ && !paused) send_later();
   if (!paused) update_watch();  // a pause mostly ends before more arrives, so epoll hears of it only then
+}
+
+size_t PolledSocket::unread() const {
+  int bytes = 0;
+  ioctl(descriptor(), FIONREAD, &bytes);  // NOLINT(cppcoreguidelines-pro-type-vararg)
+  return bytes + (has_inlet_ ? inlet_->input.size() : 0);
 }
 
 size_t PolledSocket::unsent() const {

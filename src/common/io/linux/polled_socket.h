@@ -34,6 +34,7 @@ class PolledSocket final : public Socket, EventLoop::Sender, CallQueue::Caller, 
   void watch_drain() override;
   void flush() override;
   void pause_reading(bool paused) override;
+  size_t unread() const override;
   Bytes peer_address() const override { return peer_; }
   Bytes local_address() const override { return SocketAddress::local_of(descriptor()).text(); }
 

@@ -9,8 +9,6 @@ namespace {
 
 constexpr size_t kDiscardsPerTurn = 256;
 constexpr size_t kSpacesKept = 256;
-constexpr size_t kHistoryShare = 4;
-constexpr size_t kHistoryBytesMin = 16 * kMiB;  // a largest value
 constexpr int kCheckpointHalvings = 3;
 constexpr size_t kBudgetBytesPerChange = 4 * kKiB;  // fewer changes than that are not worth another run in the store
 constexpr size_t kHalvedChangesMin = 1024;
@@ -157,7 +155,7 @@ void Cache::keep_for_versions(Item* old, bool known_absent) {
     old->loading = known_absent ? 0 : 1;
   }
   history_.keep(old);
-  history_.limit_to(std::max(budget_bytes_ / kHistoryShare, std::min(kHistoryBytesMin, work_bytes_ / 3 * 2)));
+  history_.limit_to(history_bytes_max());
 }
 
 size_t Cache::install(const store::Key& key, std::optional<View> value) {

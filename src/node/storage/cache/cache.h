@@ -69,6 +69,8 @@ class Cache final : private store::Store::Reader {
   // Change no more until a write is done. Each write costs a sync, so however small the budget it waits for a fair
   // amount.
   bool congested() const { return is_crowded(8); }
+  // Pinned versions keep so much that a few more writes could lose the oldest.
+  bool history_is_crowded() const { return history_.memory_bytes() > history_bytes_max() / 2; }
   bool nearly_congested() const { return is_crowded(6); }
   // Whether the write under way keeps so much memory waiting that it had better end soon.
   bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write(); }
@@ -141,6 +143,7 @@ class Cache final : private store::Store::Reader {
   }
   bool has_room_to_hold(size_t bytes) const;
   size_t operation_bytes() const { return work_bytes_ / 3 * 4; }  // beyond the headroom that the node leaves for it
+  size_t history_bytes_max() const { return std::max(budget_bytes_ / 4, std::min(16 * kMiB, work_bytes_ / 3 * 2)); }
   size_t load_bytes_max() const { return std::max(budget_bytes_ / 8, work_bytes_ / 6); }
   size_t held_bytes_max() const { return std::max(budget_bytes_ / 6, 2 * kMiB); }
   void pin(uint64_t hash) { ++pins_[hash]; }

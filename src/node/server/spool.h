@@ -1,0 +1,82 @@
+// Keeps replies on disk that have no room in memory and cannot wait to be made: those to writes, and those to a client
+// that reads nothing until it has sent its whole pipeline. The file has no name, and lasts only while it holds any.
+#pragma once
+
+#include <memory>
+
+#include "common/io/env.h"
+
+namespace lockstep::server {
+
+class ClientMemory;
+
+class Spool {
+ public:
+  // Bytes on their way to the file and back, in order. The spool outlives it.
+  class Run;
+
+  // `bytes_max` may be 0. What waits to be written, or is being read, is charged to `memory`.
+  Spool(io::Env& env, ClientMemory& memory, Bytes path, uint64_t bytes_max);
+  ~Spool();
+
+  bool has_room(size_t bytes) const;
+  // What is left is for the replies to writes.
+  bool is_short() const { return used_slots() >= slots_max_ / 4 * 3; }
+  size_t unwritten_bytes() const { return unwritten_bytes_; }
+  uint64_t used_bytes() const;
+
+  // Takes all of `bytes` from `from` on. `wake` is called when that is written, and after each read.
+  std::shared_ptr<Run> put(Bytes bytes, size_t from, Task wake);
+
+ private:
+  size_t used_slots() const { return slots_ - free_slots_.size(); }
+  Status write(Run& run);
+  Status read(Run& run, size_t bytes);
+  void release(const Run& run);
+
+  io::Env& env_;
+  ClientMemory& memory_;
+  const Bytes path_;
+  const size_t slots_max_;
+  size_t slots_ = 0;  // in the file
+  std::vector<uint32_t> free_slots_;
+  size_t unwritten_bytes_ = 0;
+  Instant failed_at_ = Instant::min();
+  std::unique_ptr<io::File> file_;      // the worker's
+  std::unique_ptr<io::Worker> worker_;  // most nodes never need one
+};
+
+class Spool::Run : public std::enable_shared_from_this<Run> {
+ public:
+  Run(Spool& spool, Bytes bytes, size_t from, Task wake);
+  Run(const Run&) = delete;
+  Run& operator=(const Run&) = delete;
+  ~Run();
+
+  size_t left() const { return size_ - taken_; }
+  bool damaged() const { return damaged_; }
+  // Gives the socket about `bytes` of what is left, or else starts to read them.
+  void take(size_t bytes, io::Socket& socket);
+
+ private:
+  friend class Spool;
+
+  void on_written();
+  void charge(size_t bytes);
+
+  Spool& spool_;
+  Task wake_;
+  const size_t size_;
+  size_t taken_ = 0;
+  size_t charged_bytes_ = 0;
+  bool busy_ = true;  // the worker has the fields below
+  bool on_disk_ = false;
+  bool damaged_ = false;
+
+  Bytes bytes_;  // all of it, at the end, until it is on disk; then what has been read
+  std::vector<uint32_t> slots_;
+  std::vector<uint32_t> checksums_;  // of each block
+  Status status_;
+};
+
+}  // namespace lockstep::server
