@@ -77,7 +77,3 @@ Of 300 pipelined `ZUNIONSTORE`s, 291 are refused. Running them all, slowly, woul
 give up then, and some send it again, so that it would run twice. The refusal stays. Three clients on three nodes that each pipelined 30, and sent again what was refused,
 were all done after 11.5 to 11.9 s and ten rounds, with no write in doubt.
 
-## Left open
-
-A write's deadline runs from when the node reads it. In a pipeline of 30,000 scripts of 0.3 ms, one was answered 5.6 s after it was sent, having sat in the
-sockets. The node cannot see the client's buffer. Assuming that it is full would refuse any steady loader slower than 2.7 MB/s, so that was not built.

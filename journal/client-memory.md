@@ -41,10 +41,26 @@ once, and a connection that is over 16 KB behind holds pointers, from which it f
 with a request of its own in the log still gets a copy, since the message must wait behind that reply.
 
 **Replies to writes.** Clients that never read could fill the budget, and a worker's `LPOP` of 2 KB then got an error in place of
-its job. Such a reply may now overdraw by a quarter, and a small one always goes to a client that reads. That is not the whole cure:
-several pops of megabytes at one moment can still pass the overdraft. A reply's size is known only once the write has run, so
-closing the gap needs the write to be undone on all nodes and sent again with room reserved.
+its job. Such a reply may now overdraw by a quarter, and a small one always goes to a client that reads. Several pops of megabytes at one
+moment still passed the overdraft, which the [spool](#the-spool) mends.
 
 **Gaps.** A node that copied a peer went on with its subscribers, who never learned of what they had missed. Redis loses messages only
 with the connection, and applications resynchronise on that, so the node now closes them. The simulator and the history test
 had an excuse for such gaps; both lost it.
+
+## The spool
+
+Two faults had one cause: replies that must exist, and no memory for them. Pops of some megabytes lost their elements, and a pipeline of 100,000
+commands with replies of 1 KB from redis-py was closed after 10 s.
+
+| option | why not |
+| --- | --- |
+| borrow from the cache | 100 MB would empty it for everyone, and 200 MB still fails |
+| bounce a write whose reply has no room | every node would have to build the reply to learn its size, and a pipeline is not helped |
+| make apply wait for clients | one slow reader stops the node |
+| **put unsent replies in a file** | chosen |
+
+Apply waits for the spool's disk, never for a client. A pipeline's replies go there only on evidence of a deadlock: the node has stopped reading, the socket holds
+more, and the client has taken nothing for a sweep. Otherwise `GET big`, a hundred times and never read, would write a gigabyte. The file is direct, since the page cache counts against `--memory`.
+
+100,000 commands of 1 KB from redis-py, with the data on a disk in memory, one run each: `SET` 2.5 s, `GET` 1.2, both by turns 2.3, `ECHO` 2.1, `GETSET` 2.9.

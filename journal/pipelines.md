@@ -103,6 +103,32 @@ for the fate of the writes behind.
 At first a transaction whose `WATCH` had been refused replied null, as if a key had changed. A pool can hand that connection
 to code that never watched anything, for which null is impossible. It is `NOTRUN` now.
 
+## When a deadline starts
+
+It started when the node read a request, and afresh whenever a connection had used up its turn or had waited for its client to read. In a pipeline of 30,000 scripts
+one was answered 5.6 s after it was sent. The restart after a large reply would also explain the eight writes of 2.1 to 2.2 s in the [fault checks](fault-checks.md), though we did not reproduce those.
+
+| option | why not |
+| --- | --- |
+| count from when the socket was last empty | refuses every steady load after 1.5 s, however fast it runs |
+| read all that comes, and stamp it | a loader then always has 9 MB more waiting, and is refused below about 12 MB/s |
+| count from when bytes reach our kernel | misses up to 4 MB in the client's, which is where those scripts sat |
+| **that, and assume 4 MB more while our socket is full** | chosen |
+
+The assumption wrongs a slow client that keeps only a little more under way than our socket holds. So a connection that runs under 4 MB/s is read ahead, which shows
+where its input ends. Waiting for a client to read now stops the clock, where it used to restart it; and one rule excuses a huge read, where there were three.
+
+One node and one replica on five cores, a thread that sends and one that reads, one run each:
+
+| pipeline | rate | slowest reply after its `send` returned | refused |
+| --- | --- | --- | --- |
+| 30,000 scripts of 0.12 ms | | 1.54 s | 17,842 |
+| 300,000 of them | | 1.61 s | 275,056 |
+| 1.5 million small `SET`s | 11 MB/s | 0.70 s | 0 |
+| 2 million `INCR`s | 9 MB/s | 0.62 s | 0 |
+
+That is the price of the promise: a slow pipeline that used to finish late is now refused in part.
+
 ## Fetching keys together
 
 A `GET` on a million hot keys is three processor cache misses in a row. Parsing a pipeline's next 16 reads ahead and

@@ -30,6 +30,24 @@ Two details were not obvious.
 A rider's keys are asked of the disk when it is submitted, a round of the log ahead. At first one that was still cold stopped apply for a
 disk read; now it pins the state and finishes late.
 
+## Late riders
+
+A late rider cannot be run again, since the writes behind it have run, and cannot be refused, since a refusal speaks for them. So its pin must
+last. It was lost in two ways: to a flush or a replaced long string once apply had waited 200 ms, and, with no wait at all, when the history outgrew its share of the cache.
+
+| option | verdict |
+| --- | --- |
+| run it again on the later state | wrong if a write behind it touched its keys, and a later read of its connection could see an older state |
+| let only hot reads ride | a multiplexed connection would stop at each cold read |
+| keep the store's snapshot with the pin | mends flushes and strings, not the history; a second way to read the disk. Not built |
+| apply waits without a limit | one `EVAL_RO` over a chain of cold keys, with a `DEL` behind it, costs the node its lease |
+| **apply waits in both cases, until its entry is a second old** | chosen |
+
+Counting from the entry's arrival replaced an allowance that operations shared, under which two waits could add up. What is left is a rider that takes over a second.
+
+A rider also timed out by its own clock, so on a shared connection it could get `INDOUBT` just before a write that was sent later and succeeded. It now waits as long as that write may,
+and gets `INDOUBT` only in the step that gives the write the same. The history checker has lost its excuses for anything else.
+
 ## What it gave
 
 Other nodes no longer see reads at all: `riding_reads` counts them, and `applied_operations` only writes. On a single node it gave

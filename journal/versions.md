@@ -60,5 +60,5 @@ starts in slices.
 ## Not done
 
 - A write's commit is not sliced: installing 200,000 records holds the node for tens of milliseconds.
-- A riding read can still lose its pin to a later flush, once apply has waited 200 ms for it.
+- A riding read can still lose its pin to a later flush, once apply has [waited a second](riding-reads.md#late-riders) for it.
 - A riding read does not stream.
