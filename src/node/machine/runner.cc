@@ -1,5 +1,6 @@
 #include "node/machine/runner.h"
 
+#include "node/data/keyspace/subscribers.h"
 #include "node/machine/once.h"
 
 namespace lockstep::machine {
@@ -176,6 +177,11 @@ void Runner::rehearse(Visitor<const Request*(Run&)> next) {
 void Runner::run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
   if (request.once) return run_once(request, *request.once, context, reply, outcome);
   run_bounded(request, context, reply, outcome);
+  if (request.note.empty() || !request.steps.empty()) return;
+  try {
+    ran_through_ = keyspace::record_subscriptions(context, request.note);
+  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): with the limit lifted, the run is cold
+  }
 }
 
 void Runner::run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,

@@ -88,16 +88,19 @@ void Census::on_local_change(TopicKind kind, View topic) {
 
 void Census::on_progress() {
   if (backend_.incarnation() != incarnation_) sender_->this_turn();
+  if (heartbeat_due_ && !sender_->pending() && can_send_heartbeat()) sender_->this_turn();
 }
 
-void Census::on_subscriptions(feed::Incarnation origin, const Subscriptions& note, UnixMs time) {
+void Census::on_subscriptions(feed::Incarnation origin, const Subscriptions& note, const machine::Outcome& outcome) {
   if (origin == backend_.incarnation()) {
     applied_ = note.number;
+    // The records that scripts count from have forgotten this node.
+    list_wanted_ = list_wanted_ || (outcome.failed && list_begun_ <= applied_);
     if (applied_ == sent_) unapplied_bytes_ = 0;
     if (has_news()) sender_->this_turn();
     return;
   }
-  must_ask_ = remote_.on_note(origin, note, time) || must_ask_;
+  must_ask_ = remote_.on_note(origin, note, outcome.time) || must_ask_;
   if (must_ask_) sender_->this_turn();
   keep_ticking();
 }
@@ -138,6 +141,11 @@ void Census::send() {
     if (ListWanted note{remote_.incomplete()}; !note.nodes.empty()) announcer_.post(note);
   }
   if (has_news() && unapplied_bytes_ < kUnappliedBytesMax && !backend_.refusal()) post(true);
+  if (heartbeat_due_ && can_send_heartbeat()) post(false);
+}
+
+bool Census::can_send_heartbeat() const {
+  return backend_.refusal().value_or(machine::Refusal::kTryAgain) == machine::Refusal::kTryAgain;
 }
 
 uint32_t Census::announced_count(const Topic& topic) const {
@@ -161,7 +169,8 @@ std::optional<Census::Topic> Census::next_to_list() {
 }
 
 void Census::post(bool with_counts) {
-  Subscriptions note{.number = ++sent_, .crowded = !remote_.has_room(0)};
+  heartbeat_due_ = false;
+  Subscriptions note{.number = ++sent_, .crowded = !remote_.has_room(0), .sender = backend_.incarnation()};
   if (silent_ || (with_counts && list_wanted_ && !listing_)) {
     note.begins_list = true;
     list_begun_ = sent_;
@@ -193,8 +202,7 @@ void Census::keep_ticking() {
 }
 
 void Census::tick() {
-  const std::optional<machine::Refusal> refusal = backend_.refusal();
-  if (!refusal) {  // else the others may not get through either
+  if (!backend_.refusal()) {  // else the others may not get through either
     remote_.forget_nodes_if([](feed::Incarnation, RemoteSubscriptions::Liveness& liveness) {
       return ++liveness.silent_ticks > kSilentTicksMax;
     });
@@ -203,9 +211,10 @@ void Census::tick() {
   send();
   if (!needs_heartbeat()) {
     silent_ = true;
-  } else if (++ticks_ % kTicksPerHeartbeat == 0 &&
-             refusal.value_or(machine::Refusal::kTryAgain) == machine::Refusal::kTryAgain) {
-    post(false);
+    heartbeat_due_ = false;
+  } else if (++ticks_ % kTicksPerHeartbeat == 0) {
+    heartbeat_due_ = true;
+    send();
   }
   if (needs_heartbeat() || !silent_ || remote_.any_node()) keep_ticking();
 }

@@ -35,7 +35,7 @@ class Census {
 
   void on_local_change(TopicKind kind, View topic);
   void on_progress();
-  void on_subscriptions(feed::Incarnation origin, const Subscriptions& note, UnixMs time);
+  void on_subscriptions(feed::Incarnation origin, const Subscriptions& note, const machine::Outcome& outcome);
   void on_list_wanted(feed::Incarnation origin, const ListWanted& note, UnixMs time);
 
  private:
@@ -43,6 +43,7 @@ class Census {
 
   bool has_news() const { return !changed_.empty() || listing_ || list_wanted_; }
   bool needs_heartbeat() const;
+  bool can_send_heartbeat() const;
   uint32_t announced_count(const Topic& topic) const;
   void send();
   void post(bool with_counts);
@@ -62,6 +63,7 @@ class Census {
   bool must_ask_ = false;              // for the lists of the nodes whose notes it has missed
   bool must_check_members_ = false;
   uint64_t ticks_ = 0;
+  bool heartbeat_due_ = false;  // after an outage it goes at once, as the records count no silent node
 
   std::map<Topic, uint32_t> advances_;
   std::set<Topic> changed_;  // since it was last announced

@@ -48,6 +48,36 @@ TEST_F(Subscribers, AreCountedOnAllNodesOnceConfirmed) {
   EXPECT_EQ(asker_("MULTI; PUBLISH room hi; PUBSUB NUMPAT; EXEC"), "OK; QUEUED; QUEUED; [6, 2]");
 }
 
+TEST_F(Subscribers, AreCountedInScripts) {
+  front_.data.catalog.behaviour = 2;
+  front_.data.options.all_cold = true;
+  const auto in_script = [&](View call) { return asker_(fmt::format("EVAL return\tredis.call({}) 0", call)); };
+  for (const size_t node : {0, 0, 1, 2}) subscribe(node, "SUBSCRIBE room");
+  subscribe(0, "PSUBSCRIBE r* x* *om ro?m room [q-r]oom r*x *" + numbered("r*", 0, 500));
+  Client& leaver = subscribe(2, "PSUBSCRIBE r*");
+  subscribe(1, "SSUBSCRIBE room hall");
+  EXPECT_EQ(in_script("'PUBLISH','room',1"), "11");
+  EXPECT_EQ(in_script("'PUBLISH','r499',1"), "6");
+  EXPECT_EQ(in_script("'SPUBLISH','room',1"), "1");
+  EXPECT_EQ(in_script("'PUBSUB','NUMSUB','room','hall'"), R"(["room", 4, "hall", 0])");
+  EXPECT_EQ(in_script("'PUBSUB','SHARDCHANNELS','h*'"), R"(["hall"])");
+  EXPECT_EQ(in_script("'PUBSUB','NUMPAT'"), "508");
+  leaver.receive(2);  // its messages
+  leaver("PUNSUBSCRIBE");
+  EXPECT_EQ(in_script("'PUBLISH','room',1"), "10");
+
+  const auto pass = [&](Duration time) {
+    for (Duration left = time; left > 0s; left -= 500ms, front_.data.now += 500) run_for(500ms);
+  };
+  front_.node(0).condition = feed::NodeState::kCutOff;
+  pass(4s);
+  EXPECT_EQ(in_script("'PUBLISH','room',1"), "2");
+  pass(60s);
+  front_.node(0).condition = feed::NodeState::kServing;
+  pass(1500ms);
+  EXPECT_EQ(in_script("'PUBLISH','room',1"), "10") << "a node that was forgotten lists its subscribers again";
+}
+
 TEST_F(Subscribers, ThatLeaveOrDieWithTheirNodeStopCounting) {
   Client& polite = subscribe(0, "SUBSCRIBE room");
   Client& abrupt = subscribe(0, "SUBSCRIBE room");

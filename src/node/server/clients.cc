@@ -273,7 +273,7 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },
             [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },
             [&](const Names& names) { named_clients.on_names(origin, names); },
-            [&](const Subscriptions& counts) { census.on_subscriptions(origin, counts, outcome.time); },
+            [&](const Subscriptions& counts) { census.on_subscriptions(origin, counts, outcome); },
             [&](const ListWanted& wanted) { census.on_list_wanted(origin, wanted, outcome.time); }},
       *parsed);
 }
