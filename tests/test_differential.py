@@ -8,7 +8,16 @@ import re
 
 import pytest
 
-from differential import LEFT_OUT, TEMPLATES, Comparison, Damaged, Generator, has_one_reply, watch_agrees
+from differential import (
+    LEFT_OUT,
+    TEMPLATES,
+    TEMPLATES_OF_VALKEY,
+    Comparison,
+    Damaged,
+    Generator,
+    has_one_reply,
+    watch_agrees,
+)
 from harness import ROOT, RedisServer
 
 FIRST, LAST = map(int, os.environ.get("DIFFERENTIAL_SEEDS", "0-11").split("-"))
@@ -65,15 +74,25 @@ def episode(generator, families):
 
 @pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
 def test_random_commands_agree_with_redis(shared_cluster, reference, seed):
+    names = list(TEMPLATES)
+    families = ["generic", *(names[(3 * seed + offset) % len(names)] for offset in range(3))]
+    compare(shared_cluster, reference, seed, TEMPLATES, families)
+
+
+@pytest.mark.skipif("valkey" not in os.environ.get("REDIS_SERVER", ""), reason="REDIS_SERVER must name Valkey 9.1")
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_deadlines_on_fields_agree_with_valkey(shared_cluster, reference, seed):
+    compare(shared_cluster, reference, seed, TEMPLATES_OF_VALKEY, ["generic", "hash", "hash", "hash"])
+
+
+def compare(shared_cluster, reference, seed, templates, families):
     protocol, large, cold = 2 + seed % 2, seed % 4 >= 2, seed % 3 == 0
-    generator = Generator(seed, large)
+    generator = Generator(seed, large, templates)
     ours = [shared_cluster.client(node, strict=True, protocol=protocol) for node in range(3)]
     ours[0]("FLUSHALL")
     ours[0]("CONFIG", "SET", "notify-keyspace-events", "EA")
     our_listener, their_listener = listen(shared_cluster.client(0)), listen(reference.client())
     comparison = Comparison(reference.client(protocol=protocol))
-    names = list(TEMPLATES)
-    families = ["generic", *(names[(3 * seed + offset) % len(names)] for offset in range(3))]
 
     for number in range(1, EPISODES_PER_SEED + 1):
         if cold and number % EPISODES_PER_RESTART == 0:
@@ -100,5 +119,6 @@ def test_every_command_on_data_has_a_template():
     for section in (ROOT / "docs/commands.md").read_text().split("\n## ")[1:]:
         if section.split()[0] in DATA_GROUPS:
             documented.update(re.findall(r"^\| `(\w+)", section, re.MULTILINE))
-    tried = {line.split()[0] for text in TEMPLATES.values() for line in re.split(r"[;\n]", text) if line.strip()}
+    texts = [*TEMPLATES.values(), *TEMPLATES_OF_VALKEY.values()]
+    tried = {line.split()[0] for text in texts for line in re.split(r"[;\n]", text) if line.strip()}
     assert documented - tried == {name.upper() for name in LEFT_OUT} & documented

@@ -314,3 +314,45 @@ def test_following_stops_when_a_slot_moves(redis_server, target, tmp_path):
         wait_until(lambda: "following" in importer.output())
         source("RESTORE-ASKING", "arrives", 0, source("DUMP", "here"))
         wait_until(lambda: "moving slots" in importer.output())
+
+
+def field_deadlines(client, key):
+    fields = sorted(client("HKEYS", key))
+    asked = ("HPEXPIRETIME", key, "FIELDS", len(fields), *fields)
+    return fields, client("HMGET", key, *fields), client(*asked)
+
+
+def fill_timed_hashes(client):
+    client("HSETEX", "small", "EX", 1000, "FIELDS", 1, "code", 4711)
+    client("HSET", "small", "name", "ann")
+    client.pipeline([("HSETEX", "large", "EX", 1000 + i, "FIELDS", 1, i, i) for i in range(3000)])
+    client("HSET", "large", *range(0, 6000, 3))
+
+
+def test_deadlines_on_fields_go_out_and_come_in(target, client, tmp_path):
+    client("SET", "ahead", os.urandom(2 << 20))
+    fill_timed_hashes(client)
+    digest = target.agreed_digest()
+    lockstep("export", *target.admin_flags, "--to", tmp_path / "out.rdb", check=True)
+    assert (tmp_path / "out.rdb").read_bytes().startswith(b"VALKEY080")
+    lockstep("import", "--from", tmp_path / "out.rdb", "--to", addresses(target), "--flush", check=True)
+    assert target.agreed_digest() == digest
+
+
+def test_deadlines_on_fields_are_followed(redis_server, target, client, tmp_path):
+    source = redis_server.client()
+    if source("COMMAND", "INFO", "HSETEX") == [None]:
+        pytest.skip("REDIS_SERVER must name Valkey 9 or Redis 8")
+    fill_timed_hashes(source)
+    with start_following(redis_server, target, tmp_path, "--replace") as importer:
+        wait_until(lambda: "following" in importer.output())
+        for command in (
+            "HSETEX small PX 50 FIELDS 2 brief 1 saved 2; HINCRBY small saved 5; HPERSIST small FIELDS 1 saved;"
+            "HGETEX large EX 50 FIELDS 2 1 2; HGETDEL large FIELDS 1 4; HSETEX large KEEPTTL FIELDS 1 5 x"
+        ).split(";"):
+            source(*command.split())
+        wait_until(lambda: source("HLEN", "small") == 3)
+        cut_over(importer)
+    client("CONSISTENCY", "STRICT")
+    for key in ("small", "large"):
+        assert field_deadlines(client, key) == field_deadlines(source, key)

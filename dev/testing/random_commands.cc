@@ -15,7 +15,7 @@ struct Pool {
   View words;
 };
 constexpr auto kPools = std::to_array<Pool>({
-    {"numkeys bit", "1 1 2 0"},
+    {"numkeys numfields bit", "1 1 2 0"},
     {"group consumer", "g h"},
     {"pattern", "* # string* *->a [a-z]*1 nosort"},
     {"unit", "km m"},

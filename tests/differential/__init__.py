@@ -2,6 +2,15 @@
 
 from .agreement import Comparison, has_one_reply, watch_agrees
 from .generator import Damaged, Generator
-from .templates import LEFT_OUT, TEMPLATES
+from .templates import LEFT_OUT, TEMPLATES, TEMPLATES_OF_VALKEY
 
-__all__ = ["LEFT_OUT", "TEMPLATES", "Comparison", "Damaged", "Generator", "has_one_reply", "watch_agrees"]
+__all__ = [
+    "LEFT_OUT",
+    "TEMPLATES",
+    "TEMPLATES_OF_VALKEY",
+    "Comparison",
+    "Damaged",
+    "Generator",
+    "has_one_reply",
+    "watch_agrees",
+]

@@ -16,6 +16,7 @@ UNORDERED |= {"SMEMBERS", "SDIFF", "SINTER", "SUNION"}
 # Redis promises no order for these either, but programs lean on the one that a small hash has.
 IN_ORDER_WHEN_SMALL = {"HKEYS", "HVALS", "HGETALL"}
 CLOCK_UNITS_PER_SECOND = {"TTL": 1, "EXPIRETIME": 1, "PTTL": 1000, "PEXPIRETIME": 1000}
+CLOCK_UNITS_PER_SECOND |= {"H" + name: units for name, units in CLOCK_UNITS_PER_SECOND.items()}
 CLOCK_SLACK_SECONDS = 5
 # Of XINFO: times, and the layout in memory.
 UNCOMPARED_FIELDS = {b"radix-tree-keys", b"radix-tree-nodes", b"idle", b"seen-time", b"inactive", b"active-time"}
@@ -104,6 +105,8 @@ def _agree(command: Command, ours: Any, theirs: Any) -> bool:
     name = command[0]
     if isinstance(ours, Error) or isinstance(theirs, Error):
         return False
+    if name in CLOCK_UNITS_PER_SECOND and isinstance(theirs, list):
+        return len(ours) == len(theirs) and all(a == b or _agree(command, a, b) for a, b in zip(ours, theirs))
     if name in CLOCK_UNITS_PER_SECOND:
         units = CLOCK_UNITS_PER_SECOND[name]
         from_a_clock = 0 < min(ours, theirs) and max(ours, theirs) < (YEAR_2100 - 1) * units
@@ -126,7 +129,9 @@ def has_one_reply(command: Command) -> bool:
 def watch_agrees(command: Command) -> bool:
     """Whether both servers count it as a change, or both do not: see docs/differences.md."""
     grows_without_writing = command[0] == "BITFIELD" and "FAIL" in command
-    return command[0] not in ("PFCOUNT", "XGROUP", "XACK", "XSETID") and not grows_without_writing
+    sets_and_deletes = command[0] == "HSETEX" and "0" in command[2:6]
+    differs = grows_without_writing or sets_and_deletes
+    return command[0] not in ("PFCOUNT", "XGROUP", "XACK", "XSETID") and not differs
 
 
 class Comparison:

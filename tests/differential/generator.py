@@ -2,7 +2,7 @@
 
 import random
 import re
-from typing import Callable, Iterator, Sequence
+from typing import Callable, Iterator, Mapping, Sequence
 
 from .templates import TEMPLATES
 
@@ -95,10 +95,10 @@ def _compile(templates: str) -> list[Expand]:
 class Generator:
     """With `large`, collections outgrow a single record."""
 
-    def __init__(self, seed: int, large: bool):
+    def __init__(self, seed: int, large: bool, templates: Mapping[str, str] = TEMPLATES):
         self.random = random.Random(seed)
         self._large = large
-        self._templates = {family: _compile(templates) for family, templates in TEMPLATES.items()}
+        self._templates = {family: _compile(text) for family, text in templates.items()}
         self._family = ""
         self._stream_ms = 1
 

@@ -97,6 +97,21 @@ TEMPLATES = {
     """,
 }
 
+# For a reference that has deadlines on fields as Valkey 9.1 does.
+_FIELDS = "FIELDS (member)"
+_IF = "[<NX | XX | GT | LT>]"
+TEMPLATES_OF_VALKEY = {
+    "generic": "COPY any any [DB database] [REPLACE]; DEL any; MOVE any database; RENAME any any; EXISTS any",
+    "hash": f"""{TEMPLATES["hash"]}
+        HEXPIRE key seconds [<NX | XX>] {_FIELDS}; HPEXPIRE key millis [<NX | XX>] {_FIELDS}; HPERSIST key {_FIELDS}
+        HEXPIREAT key unixtime {_IF} {_FIELDS}; HPEXPIREAT key unixmillis {_IF} [<XX | GT>] {_FIELDS}
+        HTTL key {_FIELDS}; HPTTL key {_FIELDS}; HEXPIRETIME key {_FIELDS}; HPEXPIRETIME key {_FIELDS}
+        HGETDEL key {_FIELDS}; HGETEX key [<{_LIFETIME} | PERSIST>] {_FIELDS}
+        HSETEX key [<NX | XX>] [<FNX | FXX>] [<{_LIFETIME} | KEEPTTL>] FIELDS (member value)
+        HSETEX key <{_LIFETIME}> FIELDS (member integer)
+    """,
+}
+
 # Commands on data that have no template, since their replies depend on the server's layout or on chance.
 LEFT_OUT = {"dump", "restore", "lockstep", "memory", "randomkey", "object"}
 LEFT_OUT |= {"delifeq", "msetex"}  # the Redis that is compared with lacks them

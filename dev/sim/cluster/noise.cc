@@ -19,6 +19,8 @@ constexpr std::array kPatterns{
     "HSET h P",
     "HDEL h M",
     "HINCRBY h m n",
+    "HPEXPIRE h n FIELDS 3 m m m",
+    "HSETEX h PX n FIELDS 2 m v m v",
     "SADD e M",
     "SPOP e 9",
     "SUNIONSTORE e e e",

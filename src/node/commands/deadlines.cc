@@ -11,44 +11,9 @@ namespace {
 using keyspace::kNoDeadline;
 using keyspace::Object;
 
-struct Conditions {
-  bool if_none = false;
-  bool if_any = false;
-  bool if_later = false;
-  bool if_earlier = false;
-
-  // No deadline counts as an infinitely late one.
-  bool allow(UnixMs current, UnixMs wanted) const {
-    if (current == kNoDeadline) return !if_any && !if_later;
-    return !if_none && (!if_later || wanted > current) && (!if_earlier || wanted < current);
-  }
-};
-
-Conditions parse_conditions(Args args) {
-  Conditions wanted;
-  for (Options options(args, 3); options.more();) {
-    if (options.take("nx")) {
-      wanted.if_none = true;
-    } else if (options.take("xx")) {
-      wanted.if_any = true;
-    } else if (options.take("gt")) {
-      wanted.if_later = true;
-    } else if (options.take("lt")) {
-      wanted.if_earlier = true;
-    } else {
-      refuse(fmt::format("ERR Unsupported option {}", options.next()));
-    }
-  }
-  if (wanted.if_none && (wanted.if_any || wanted.if_later || wanted.if_earlier)) {
-    refuse("ERR NX and XX, GT or LT options at the same time are not compatible");
-  }
-  if (wanted.if_later && wanted.if_earlier) refuse("ERR GT and LT options at the same time are not compatible");
-  return wanted;
-}
-
 template <TimeUnit kUnit>
 void expire(Call& call) {
-  const Conditions conditions = parse_conditions(call.args);
+  const Conditions conditions = Conditions::parse(call.args);
   const UnixMs deadline = to_deadline(call, call.args[2], kUnit, INT64_MIN);
   Object object = call.db.find(call.args[1]);
   const bool allowed = object && conditions.allow(object.deadline(), deadline);
@@ -61,8 +26,7 @@ void time_to_live(Call& call) {
   const Object object = call.db.find(call.args[1]);
   if (!object) return call.reply.integer(-2);
   if (object.deadline() == kNoDeadline) return call.reply.integer(-1);
-  const int64_t ms = std::max<int64_t>(object.deadline() - (kUnit.relative ? call.context().clock : 0), 0);
-  call.reply.integer(ms / kUnit.ms + (ms % kUnit.ms * 2 >= kUnit.ms ? 1 : 0));
+  call.reply.integer(kUnit.express(object.deadline(), call.context().clock));
 }
 
 void persist_command(Call& call) {
@@ -90,6 +54,33 @@ constexpr auto kCommands = std::to_array<Command>({
 });
 
 }  // namespace
+
+Conditions Conditions::parse(Args args) {
+  Conditions wanted;
+  for (Options options(args, 3); options.more();) {
+    if (options.take("nx")) {
+      wanted.if_none = true;
+    } else if (options.take("xx")) {
+      wanted.if_any = true;
+    } else if (options.take("gt")) {
+      wanted.if_later = true;
+    } else if (options.take("lt")) {
+      wanted.if_earlier = true;
+    } else {
+      refuse(fmt::format("ERR Unsupported option {}", options.next()));
+    }
+  }
+  if (wanted.if_none && (wanted.if_any || wanted.if_later || wanted.if_earlier)) {
+    refuse("ERR NX and XX, GT or LT options at the same time are not compatible");
+  }
+  if (wanted.if_later && wanted.if_earlier) refuse("ERR GT and LT options at the same time are not compatible");
+  return wanted;
+}
+
+int64_t TimeUnit::express(UnixMs deadline, UnixMs clock) const {
+  const int64_t left = std::max<int64_t>(deadline - (relative ? clock : 0), 0);
+  return left / ms + (left % ms * 2 >= ms ? 1 : 0);
+}
 
 UnixMs to_deadline(const Call& call, View argument, TimeUnit unit, int64_t least) {
   const int64_t number = to_integer(argument);

@@ -22,6 +22,7 @@ std::span<const Family> families() {
 
       // Collections.
       hash_family(),
+      hash_deadline_family(),
       list_family(),
       set_family(),
       sorted_set_family(),

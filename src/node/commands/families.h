@@ -22,6 +22,7 @@ Family publish_family();
 
 // Collections.
 Family hash_family();
+Family hash_deadline_family();
 Family list_family();
 Family set_family();
 Family sorted_set_family();

@@ -83,7 +83,7 @@ void hincrby(Call& call) {
   Hash hash(call.db, call.args[1]);
   const int64_t sum =
       checked_sum(to_integer(hash.get(call.args[2]).value_or("0"), "ERR hash value is not an integer"), increment);
-  hash.set(call.args[2], IntegerText(sum).view());
+  hash.update(call.args[2], IntegerText(sum).view());
   hash.changed("hincrby");
   call.reply.integer(sum);
 }
@@ -98,7 +98,7 @@ void hincrbyfloat(Call& call) {
   if (!std::isfinite(sum)) refuse(kNotFinite);
   const Bytes text = format_long_double(sum);
   call.txn().charge_pass(text.size() * kKiB / 4);  // printing digits is slow
-  hash.set(call.args[2], text);
+  hash.update(call.args[2], text);
   hash.changed("hincrbyfloat");
   call.reply.bulk(text);
 }

@@ -32,44 +32,6 @@ void put_expiring(Call& call, View key, View value, UnixMs deadline) {
   call.db.notify(keyspace::kGeneric, "expire", key);
 }
 
-// What SET or GETEX is to do with the deadline. An option may be repeated, but not mixed with another.
-class Lifetime {
- public:
-  // `plain_word` is the one option without a value: KEEPTTL or PERSIST.
-  bool take(Options& options, View plain_word) {
-    if (options.take(plain_word)) return choose(nullptr, {});
-    for (const Timed& timed : kTimed) {
-      if (options.take(timed.word, 1)) return choose(&timed, options.next());
-    }
-    return false;
-  }
-  bool plain() const { return chosen_ && timed_ == nullptr; }
-  bool timed() const { return timed_ != nullptr; }
-  UnixMs deadline(const Call& call) const {
-    return timed() ? to_deadline(call, argument_, timed_->unit, 1) : kNoDeadline;
-  }
-
- private:
-  struct Timed {
-    View word;
-    TimeUnit unit;
-  };
-  static constexpr auto kTimed = std::to_array<Timed>(
-      {{"ex", kSeconds}, {"px", kMilliseconds}, {"exat", kUnixSeconds}, {"pxat", kUnixMilliseconds}});
-
-  bool choose(const Timed* timed, View argument) {
-    if (chosen_ && timed != timed_) refuse(kSyntaxError);
-    chosen_ = true;
-    timed_ = timed;
-    argument_ = argument;
-    return true;
-  }
-
-  bool chosen_ = false;
-  const Timed* timed_ = nullptr;
-  View argument_;
-};
-
 // The options that SET and MSETEX share.
 struct Terms {
   Lifetime lifetime;

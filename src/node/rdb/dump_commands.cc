@@ -91,7 +91,10 @@ void restore(Call& call) {
 
 void extend(Call& call) {
   const View key = call.args[2];
-  if (!call.db.find(key)) refuse(kNoSuchKey);
+  // The fields of a hash's earlier pieces may all have expired.
+  const bool timed =
+      call.context().catalog.behaviour >= 2 && call.args[3].starts_with(static_cast<char>(rdb::Code::kValkeyTimedHash));
+  if (!call.db.find(key) && !timed) refuse(kNoSuchKey);
   rdb::add_value(call.db, key, contents_of(call, call.args[3]));
   call.db.notify(keyspace::kGeneric, "restore", key);
   call.reply.ok();

@@ -54,6 +54,7 @@ constexpr int kRedis70Version = 10;
 constexpr int kRedis72Version = 11;
 constexpr int kNewestRedisVersion = 14;
 constexpr int kValkeyVersion = 80;
+constexpr int64_t kValkeyNoDeadline = -1;  // of a field
 inline bool known_version(int version) {
   return (version >= 1 && version <= kNewestRedisVersion) || version == kValkeyVersion;
 }

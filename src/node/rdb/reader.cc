@@ -10,8 +10,6 @@
 namespace lockstep::rdb {
 namespace {
 
-constexpr View kTimedHash = "a hash whose fields have deadlines";
-
 double score_from(View text) {
   const std::optional<double> score = parse_double(text);
   if (!score) throw Malformed{"a score is not a number"};
@@ -81,8 +79,8 @@ class ValueReader {
       case Code::kValkeyTimedHash:
       case Code::kRedisTimedHash:
       case Code::kRedisTimedHashListpack:
-        skip_timed_hash(code);
-        return Bytes(kTimedHash);
+        sink.begin_timed_hash(), read_timed_hash(code);
+        break;
       default:
         throw Malformed{
             fmt::format("it has a type of value, number {}, that is not known here", static_cast<int>(code))};
@@ -175,18 +173,36 @@ class ValueReader {
     }
   }
 
-  void skip_timed_hash(Code code) {
-    if (code != Code::kValkeyTimedHash) in_.fixed<UnixMs>();
-    if (code == Code::kRedisTimedHashListpack) {
-      in_.string(first_);
-      return;
-    }
+  void read_timed_hash(Code code) {
+    const uint64_t earliest = code == Code::kValkeyTimedHash ? 0 : in_.fixed<uint64_t>();
+    if (code == Code::kRedisTimedHashListpack) return read_timed_listpack();
     for (uint64_t left = in_.length(); left > 0; --left) {
-      if (code == Code::kRedisTimedHash) in_.length();
+      const uint64_t later_by = code == Code::kRedisTimedHash ? in_.length() : 0;  // one more than that, or 0
       in_.string(first_);
       in_.string(second_);
-      if (code == Code::kValkeyTimedHash) in_.fixed<UnixMs>();
+      if (code == Code::kRedisTimedHash) {
+        pass_timed_field(second_, later_by != 0, static_cast<UnixMs>(earliest + later_by - 1));
+      } else {
+        const auto deadline = in_.fixed<UnixMs>();
+        pass_timed_field(second_, deadline != kValkeyNoDeadline, deadline);
+      }
     }
+  }
+
+  void read_timed_listpack() {
+    Bytes value;
+    size_t items = 0;
+    unpack(Packing::kListpack, in_.string(second_), [&](View item) {
+      if (++items % 3 != 0) return void((items % 3 == 1 ? first_ : value) = item);
+      const UnixMs deadline = parse_integer(item).value_or(-1);
+      pass_timed_field(value, deadline != 0, deadline);
+    });
+    if (items % 3 != 0) throw Malformed{"a packed hash ends in the middle of a field"};
+  }
+
+  void pass_timed_field(View value, bool has_deadline, UnixMs deadline) {
+    if (has_deadline && deadline < 0) throw Malformed{"a field's deadline is not a time"};
+    sink_->timed_field(first_, value, has_deadline ? std::max<UnixMs>(deadline, 1) : keyspace::kNoDeadline);
   }
 
   Input& in_;

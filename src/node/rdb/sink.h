@@ -33,6 +33,10 @@ class ValueSink {
   virtual void group(const Group& group) = 0;
   virtual void end() = 0;
 
+  // In place of `begin` and `element`, for a hash whose fields may have deadlines.
+  virtual void begin_timed_hash() = 0;
+  virtual void timed_field(View field, View value, UnixMs deadline) = 0;
+
   virtual void stale_length() {}           // a stream's own count of its entries is wrong; `totals` has the right one
   virtual void left_out(View /*what*/) {}  // a part of the value that has no place here
 };
@@ -63,6 +67,8 @@ class Discard : public ValueSink {
   void totals(const streams::Totals& /*totals*/) override {}
   void group(const Group& /*group*/) override {}
   void end() override {}
+  void begin_timed_hash() override { begin(Type::kHash); }
+  void timed_field(View field, View value, UnixMs /*deadline*/) override { element(field, value); }
 };
 
 }  // namespace lockstep::rdb

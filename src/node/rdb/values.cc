@@ -1,7 +1,9 @@
 #include "node/rdb/values.h"
 
 #include "node/commands/arguments.h"
+#include "node/data/keyspace/field_deadlines.h"
 #include "node/data/keyspace/string.h"
+#include "node/data/types/any.h"
 #include "node/data/types/hash.h"
 #include "node/data/types/list.h"
 #include "node/data/types/set.h"
@@ -114,7 +116,22 @@ class Adder final : public ValueSink {
     for (const streams::Pending& pending : group.pending) stored.set_pending(pending);
   }
 
-  void end() override { expect(static_cast<bool>(db_.find(key_))); }
+  void end() override {
+    if (too_new_) refuse("ERR a hash whose fields have deadlines is not supported");
+    expect(static_cast<bool>(db_.find(key_)));
+  }
+
+  // Behaviour 1 reads the whole payload before it refuses.
+  void begin_timed_hash() override {
+    too_new_ = db_.context().catalog.behaviour < 2;
+    if (!too_new_) begin(Type::kHash);
+  }
+
+  void timed_field(View field, View value, UnixMs deadline) override {
+    if (too_new_) return;
+    element(field, value);
+    std::get<types::Hash>(value_).set_deadline(field, deadline);
+  }
 
   void stale_length() override {
     if (db_.context().catalog.behaviour < 2) refuse(kBadData);
@@ -134,6 +151,7 @@ class Adder final : public ValueSink {
   Database db_;
   View key_;
   Type type_ = Type::kString;
+  bool too_new_ = false;
   std::variant<std::monostate, types::List, types::Set, types::SortedSet, types::Hash, streams::Stream> value_;
 };
 
@@ -162,8 +180,12 @@ Status send_stored_stream(const store::Snapshot& snapshot, store::Space pages, V
 }
 
 Status send_stored(const store::Snapshot& snapshot, store::Space pages, Type type, View record, ValueSink& sink) {
-  sink.begin(type);
-  if (type == Type::kStream) {
+  const View body = record.substr(keyspace::Header::read(record).size());
+  const bool timed = has_field_deadlines(type, body);
+  timed ? sink.begin_timed_hash() : sink.begin(type);
+  if (timed) {
+    RETURN_IF_ERROR(types::walk_timed(snapshot, pages, body, std::bind_front(&ValueSink::timed_field, &sink)));
+  } else if (type == Type::kStream) {
     RETURN_IF_ERROR(send_stored_stream(snapshot, pages, record, sink));
   } else {
     RETURN_IF_ERROR(
@@ -187,6 +209,11 @@ Status scan_space(const store::Snapshot& snapshot, store::Space space, Visitor<S
 void send_value(Database db, View key, ValueSink& sink) {
   const keyspace::Object object = db.find(key);
   const auto send_alone = [&](View element) { sink.element(element, {}); };
+  if (has_field_deadlines(object.type(), object.body())) {
+    sink.begin_timed_hash();
+    types::Hash(db, key).each_with_deadline(std::bind_front(&ValueSink::timed_field, &sink));
+    return sink.end();
+  }
   sink.begin(object.type());
   switch (object.type()) {
     case Type::kString:

@@ -75,6 +75,14 @@ void Writer::drain(size_t above_bytes) {
   out_.clear();
 }
 
+void Writer::overwrite(uint64_t offset, View bytes) {
+  if (offset >= written_) {
+    out_.replace(offset - written_, bytes.size(), bytes);
+  } else if (status_.ok()) {
+    status_ = output_(offset, bytes);
+  }
+}
+
 void Writer::open_count() {
   count_offset_ = written_ + out_.size();
   count_ = 0;
@@ -82,10 +90,7 @@ void Writer::open_count() {
 }
 
 void Writer::close_count() {
-  if (count_offset_ < written_) {
-    if (status_.ok()) status_ = output_(count_offset_, longest_length(count_));
-    return;
-  }
+  if (count_offset_ < written_) return overwrite(count_offset_, longest_length(count_));
   Bytes count;
   add_length(count_, count);
   out_.replace(count_offset_ - written_, kCountBytes, count);
@@ -105,9 +110,21 @@ void Writer::library(View source) {
   put_string(source);
 }
 
-void Writer::begin(Type type) {
+void Writer::begin(Type type) { begin(type, code_of(type, version_)); }
+
+void Writer::begin_timed_hash() {
+  if (!std::exchange(needs_valkey_, true) && output_) overwrite(0, fmt::format("VALKEY{:03}", kValkeyVersion));
+  begin(Type::kHash, Code::kValkeyTimedHash);
+}
+
+void Writer::timed_field(View field, View value, UnixMs deadline) {
+  element(field, value);
+  out_ += bytes_of(deadline == keyspace::kNoDeadline ? kValkeyNoDeadline : deadline);
+}
+
+void Writer::begin(Type type, Code code) {
   type_ = type;
-  put(code_of(type, version_));
+  put(code);
   if (output_) put_string(key_);
   if (type != Type::kString) open_count();
 }
@@ -192,7 +209,7 @@ void Writer::end() {
 }
 
 Bytes Writer::take_payload() {
-  Encoder(out_).fixed<uint16_t>(version_);
+  Encoder(out_).fixed<uint16_t>(std::exchange(needs_valkey_, false) ? kValkeyVersion : version_);
   Checksum checksum;
   checksum.process_bytes(out_.data(), out_.size());
   Encoder(out_).fixed<uint64_t>(checksum.checksum());

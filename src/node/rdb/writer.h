@@ -25,6 +25,9 @@ class Writer final : public ValueSink {
   void totals(const streams::Totals& totals) override;
   void group(const Group& group) override;
   void end() override;
+  // Redis and Valkey do not load each other's form of these. They make the file or payload Valkey 9's.
+  void begin_timed_hash() override;
+  void timed_field(View field, View value, UnixMs deadline) override;
 
   size_t bytes() const { return written_ + out_.size() + node_.bytes(); }
   Bytes take_payload();  // and starts another
@@ -33,16 +36,19 @@ class Writer final : public ValueSink {
 
  private:
   void put(Code code) { out_ += static_cast<char>(code); }
+  void begin(Type type, Code code);
   void put_length(uint64_t length);
   void put_string(View text);
   void put_numbers(streams::Id id);
   void put_raw(streams::Id id);
+  void overwrite(uint64_t offset, View bytes);
   void open_count();
   void close_count();
   void end_node();
   void drain(size_t above_bytes);
 
   int version_;
+  bool needs_valkey_ = false;
   Output output_;
   uint64_t written_ = 0;
   Status status_;

@@ -41,6 +41,11 @@ bool ignores_old_value(View name, resp::Args args) {
   return name == "del" || name == "unlink" || name == "mset" || (name == "set" && args.size() == 3);
 }
 
+// Of an option behind the key, or the number of arguments.
+size_t position_of(resp::Args args, View word) {
+  return std::ranges::find_if(args.subspan(2), [&](View each) { return is_word(each, word); }) - args.begin();
+}
+
 bool is_here(int database) { return database >= 0 && database < keyspace::kDatabases; }
 
 int to_database(View text) { return static_cast<int>(parse_integer(text).value_or(0)); }
@@ -229,9 +234,18 @@ class Mirror {
       return doubt_keys(database_, args, {});
     }
 
-    if (name == "persist" || name.find("expire") != View::npos) uploader_.add(database_, {"PTTL", args[1]}, 1, true);
-    uploader_.add(database_, args, args.size() / 2, moves_values(*command));
+    const bool moves_deadline = name.ends_with("persist") || name.find("expire") != View::npos;
+    if (moves_deadline) check_deadlines(name, args);
+    if (name == "hsetex" && position_of(args, "keepttl") < position_of(args, "fields")) doubt(database_, args[1]);
+    uploader_.add(database_, args, args.size() / 2, moves_values(*command) || name == "hsetex");
     if (!ignores_old_value(name, args)) note_written(name, keys);
+  }
+
+  void check_deadlines(View name, resp::Args args) {
+    if (!name.starts_with('h')) return uploader_.add(database_, {"PTTL", args[1]}, 1, true);
+    std::vector<View> question{"HPTTL", args[1]};
+    std::ranges::copy(args.subspan(position_of(args, "fields")), std::back_inserter(question));
+    uploader_.add(database_, question, question.size(), true);
   }
 
   static const Command* runnable(resp::Args args) {
@@ -279,7 +293,11 @@ class Mirror {
       const Name name{database, key};
       return doubted_.contains(name) || awaited_.contains(name);
     };
-    // A key without a deadline may be new, or it may have expired here.
+    // A key or field without a deadline may be new, or it may have expired here.
+    if (args[0] == "HPTTL") {
+      if (std::ranges::any_of(reply.items, [](const auto& left) { return left.number < 0; })) doubt(database, args[1]);
+      return;
+    }
     const bool sound = args[0] == "PTTL" ? reply.number >= 0
                                          : reply.type != resp::Type::kNull &&
                                                (reply.type != resp::Type::kInteger || reply.number != 0) &&

@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kPieceBytes = 128 * kKiB;
 constexpr size_t kPieceElements = 2000;
-constexpr size_t kGroupSliceItems = 32;  // with the longest names, still about a piece
+constexpr size_t kElementsPerTimedField = 4;  // by the work that it makes
+constexpr size_t kGroupSliceItems = 32;       // with the longest names, still about a piece
 
 }  // namespace
 
@@ -18,13 +19,26 @@ void Pieces::key(const rdb::Key& key) {
   if (key_.deadline) key_.deadline = std::max<UnixMs>(*key_.deadline, 1);
 }
 
-void Pieces::begin(rdb::Type type) {
+void Pieces::begin(rdb::Type type) { start(type, false); }
+
+void Pieces::begin_timed_hash() { start(rdb::Type::kHash, true); }
+
+void Pieces::start(rdb::Type type, bool timed) {
   type_ = type;
+  timed_ = timed;
   first_piece_ = true;
   elements_ = 0;
   totals_ = {};
   totals_written_ = false;
-  if (type != rdb::Type::kString) writer_.begin(type);
+  if (type != rdb::Type::kString) begin_piece();
+}
+
+void Pieces::begin_piece() { timed_ ? writer_.begin_timed_hash() : writer_.begin(type_); }
+
+void Pieces::timed_field(View field, View value, UnixMs deadline) {
+  make_room();
+  elements_ += kElementsPerTimedField;
+  writer_.timed_field(field, value, deadline);
 }
 
 void Pieces::element(View element, View detail) {
@@ -86,7 +100,7 @@ void Pieces::group(const rdb::Group& group) {
 void Pieces::make_room() {
   if (elements_ < kPieceElements && writer_.bytes() < kPieceBytes) return;
   send_piece(false);
-  writer_.begin(type_);
+  begin_piece();
   totals_.length = 0;
   totals_written_ = false;
 }

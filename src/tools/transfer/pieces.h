@@ -19,8 +19,12 @@ class Pieces final : public rdb::ValueSink {
   void totals(const streams::Totals& totals) override;
   void group(const rdb::Group& group) override;
   void end() override;
+  void begin_timed_hash() override;
+  void timed_field(View field, View value, UnixMs deadline) override;
 
  private:
+  void start(rdb::Type type, bool timed);
+  void begin_piece();
   void make_room();
   void send_piece(bool last);
   void close_entries();
@@ -30,6 +34,7 @@ class Pieces final : public rdb::ValueSink {
   rdb::Writer writer_{rdb::kRedis72Version};
   rdb::Key key_;
   rdb::Type type_ = rdb::Type::kString;
+  bool timed_ = false;
   bool first_piece_ = true;
   size_t elements_ = 0;  // in this piece
   // Of a stream: those of this piece's own entries, which are written before its first group or at its end.

@@ -12,16 +12,20 @@ enum class Layout : uint8_t {
   kTree,      // the root of a list, a small sorted set or a Table
   kIndexed,   // a large sorted set: the id of the record that holds its Table's root, then its own root
   kBuffered,  // the same, once it has outgrown memory: changes may be pending in both trees
+  kTimed,     // a hash: the id of the record that holds its FieldDeadlines' root, the earliest, then its Table's root
 };
 
 constexpr size_t kPackedOffset = 3;
 constexpr size_t kTreeOffset = 1;
 constexpr size_t kIndexedOffset = 9;
+constexpr size_t kTimedOffset = 17;
 
 inline Layout layout_of(View body) { return body.empty() ? Layout::kPacked : static_cast<Layout>(body[0]); }
 inline bool has_index(View body) { return layout_of(body) >= Layout::kIndexed; }
 inline size_t contents_offset(View body) {
-  return layout_of(body) == Layout::kTree ? kTreeOffset : has_index(body) ? kIndexedOffset : kPackedOffset;
+  const Layout layout = layout_of(body);
+  if (layout <= Layout::kTree) return layout == Layout::kTree ? kTreeOffset : kPackedOffset;
+  return layout == Layout::kTimed ? kTimedOffset : kIndexedOffset;
 }
 inline View index_name(View indexed_body) { return indexed_body.substr(1, sizeof(tree::PageId)); }
 inline bool has_tree(View body) { return layout_of(body) >= Layout::kTree; }

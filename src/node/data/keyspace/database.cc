@@ -1,6 +1,7 @@
 #include "node/data/keyspace/database.h"
 
 #include "node/data/keyspace/expiry_index.h"
+#include "node/data/keyspace/field_deadlines.h"
 #include "node/data/keyspace/remains.h"
 #include "node/data/keyspace/string.h"
 
@@ -11,6 +12,7 @@ constexpr uint64_t kKeysNotedSinglyMax = 256;
 constexpr uint64_t kDueKeysCheckedMax = 2048;
 constexpr UnixMs kCountedAfterDeadlineMs = 1000;
 constexpr size_t kExpiredBytesPerStep = 2 * kMiB;
+constexpr size_t kExpiredFieldsPerStep = 1024;
 constexpr size_t kUnreadDiscount = 32;  // a piece of a string is erased without being read
 constexpr size_t kFirstWaveKeys = 16;
 constexpr size_t kWaveGrowth = 8;
@@ -78,6 +80,7 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   if (header.paged) free_pages(*this, header.type, object.body());
 
   move_deadline(key, header, deadline);
+  if (has_field_deadlines(type, body)) index_by(key, header, first_field_deadline(body));
   header.type = type;
   header.paged = false;
   header.version = context_->version;
@@ -119,17 +122,27 @@ void Database::set_deadline(Object& object, UnixMs deadline) {
   object.write_header(header);
 }
 
-// Only a deadline earlier than the key's item touches the index. Otherwise the sweep that meets the item moves it.
+void Database::sweep_by(Object& object, UnixMs time) {
+  Header header = object.header();
+  index_by(object.record_.name(), header, time);
+  if (header.indexed != object.header().indexed) object.write_header(header);
+}
+
 void Database::move_deadline(View key, Header& header, UnixMs deadline) {
   if ((header.deadline == kNoDeadline) != (deadline == kNoDeadline)) {
     const uint64_t deadlines = contents().deadlines;
     assign(txn(), contents().deadlines, deadline == kNoDeadline ? deadlines - 1 : deadlines + 1);
   }
   header.deadline = deadline;
-  if (deadline == kNoDeadline || (header.indexed != 0 && header.indexed <= deadline)) return;
+  if (deadline != kNoDeadline) index_by(key, header, deadline);
+}
+
+// Only a time earlier than the key's item touches the index. Otherwise the sweep that meets the item moves it.
+void Database::index_by(View key, Header& header, UnixMs time) {
+  if (header.indexed != 0 && header.indexed <= time) return;
   ExpiryIndex index(*this);
   if (header.indexed != 0) index.erase(header.indexed, key);
-  header.indexed = std::clamp<UnixMs>(deadline, 1, Header::kIndexedTimeMax);
+  header.indexed = std::clamp<UnixMs>(time, 1, Header::kIndexedTimeMax);
   index.insert(header.indexed, key);
   if (header.indexed < contents().first_indexed) assign(txn(), contents().first_indexed, header.indexed);
 }
@@ -240,6 +253,20 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   return catalog.upheavals[index_].unlisted_removal > version || catalog.removals.any_since(index_, key, version, time);
 }
 
+void Database::expire_fields(Object& hash, Visitor<bool()> go_on) {
+  const UnixMs first = first_field_deadline(hash.body());
+  if (first >= context_->now || !go_on()) return sweep_by(hash, first);
+  FieldDeadlines deadlines(*this, hash);
+  const size_t expired = deadlines.expire(go_on);
+  deadlines.settle();
+  if (expired == 0) return;
+  const Bytes key(hash.record_.name());
+  notify(kExpired, "hexpired", key);
+  if (hash.body().size() > contents_offset(hash.body())) return;
+  erase(hash);
+  notify(kGeneric, "del", key);
+}
+
 size_t Database::expire_due(size_t limit) {
   const UnixMs now = context_->now;
   if (contents().first_indexed >= now || limit == 0) return 0;
@@ -260,6 +287,12 @@ size_t Database::expire_due(size_t limit) {
   if (txn().cold()) return due.size();
 
   index.erase_first(due.size());
+  size_t fields = 0;
+  const uint64_t bytes_max = txn().bytes() + kExpiredBytesPerStep;
+  // However large it is, one field goes: the first question is only whether to open its hash.
+  const auto has_room_for_field = [&] {
+    return ++fields <= 2 || (fields <= kExpiredFieldsPerStep && txn().bytes() < bytes_max);
+  };
   for (Object& object : due) {
     Header header = object.header();
     if (header.expired(now)) {
@@ -269,6 +302,7 @@ size_t Database::expire_due(size_t limit) {
     header.indexed = 0;
     move_deadline(object.record_.name(), header, header.deadline);
     object.write_header(header);
+    if (has_field_deadlines(header.type, object.body())) expire_fields(object, has_room_for_field);
   }
   assign(txn(), contents().first_indexed, index.first_time());
   return due.size();

@@ -64,7 +64,8 @@ class Database {
   void erase(Object& object);             // in constant time, whatever its size
   void rename(Object& object, View key);  // likewise; `key` is another key, and is replaced
   void set_deadline(Object& object, UnixMs deadline);
-  uint64_t new_id();  // never given out before
+  void sweep_by(Object& object, UnixMs time);  // has a sweep look at it once that time has passed, or sooner
+  uint64_t new_id();                           // never given out before
 
   void notify(EventClass kind, View event, View key) const { context_->emit(kind, index_, key, event); }
 
@@ -88,6 +89,8 @@ class Database {
   Object open(View key) const { return {*context_, index_, txn().find(contents().keys, key)}; }
 
   void move_deadline(View key, Header& header, UnixMs deadline);
+  void index_by(View key, Header& header, UnixMs time);
+  void expire_fields(Object& hash, Visitor<bool()> go_on);
   void remove(Object& object, Header header);
   void note_expiry(View key);
   void note_removal(View key, const Header& header);

@@ -1,6 +1,6 @@
 #include "node/data/types/any.h"
 
-#include "node/data/keyspace/homes.h"
+#include "node/data/keyspace/field_deadlines.h"
 #include "node/data/types/layout.h"
 #include "node/data/types/score.h"
 #include "node/data/types/table.h"
@@ -50,6 +50,18 @@ Status walk(const store::Snapshot& snapshot, store::Space pages, Type type, View
   });
 }
 
+Status walk_timed(const store::Snapshot& snapshot, store::Space pages, View body,
+                  Visitor<void(View field, View value, UnixMs deadline)> visit) {
+  keyspace::StoredFieldDeadlines deadlines(snapshot, pages, body);
+  Status status;
+  RETURN_IF_ERROR(tree::walk(snapshot, pages, body.substr(keyspace::kTimedOffset), [&](View item) {
+    const Result<UnixMs> deadline = deadlines.of(Table::key_of(item));
+    status.Update(deadline.status());
+    if (status.ok()) Table::unpack(item, [&](View field, View value) { visit(field, value, *deadline); });
+  }));
+  return status;
+}
+
 View encoding(Type type, View body) {
   switch (layout_of(body)) {
     case Layout::kPacked:
@@ -60,6 +72,7 @@ View encoding(Type type, View body) {
     case Layout::kBuffered:
       return "skiplist";
     case Layout::kTree:
+    case Layout::kTimed:
       break;
   }
   if (type == Type::kHash || type == Type::kSet) return "hashtable";

@@ -14,6 +14,10 @@ keyspace::Object copy(const keyspace::Database& from_db, keyspace::Object from, 
 Status walk(const store::Snapshot& snapshot, store::Space pages, keyspace::Type type, View body,
             Visitor<void(View element, View detail)> visit);
 
+// The same for a hash whose fields have deadlines, expired ones too.
+Status walk_timed(const store::Snapshot& snapshot, store::Space pages, View body,
+                  Visitor<void(View field, View value, UnixMs deadline)> visit);
+
 // For OBJECT ENCODING: the name of Redis's nearest layout.
 View encoding(keyspace::Type type, View body);
 

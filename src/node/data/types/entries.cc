@@ -30,26 +30,26 @@ std::optional<typename Entries<kValued>::Found> Entries<kValued>::find_packed(Vi
 
 template <bool kValued>
 uint64_t Entries<kValued>::size() const {
-  if (layout_of(body()) != Layout::kTree) return Packed(body()).entries();
-  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  if (!has_tree(body())) return Packed(body()).entries();
+  keyspace::BodyHome home(db_, object_, contents_offset(body()));
   return Table(home).size();
 }
 
 template <bool kValued>
 std::optional<View> Entries<kValued>::get(View name) const {
   txn().charge(1);
-  if (const View packed = body(); layout_of(packed) != Layout::kTree) {
+  if (const View packed = body(); !has_tree(packed)) {
     const std::optional<Found> found = find_packed(packed, name);
     return found ? std::optional(found->value) : std::nullopt;
   }
-  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  keyspace::BodyHome home(db_, object_, contents_offset(body()));
   return Table(home).get(name);
 }
 
 template <bool kValued>
 void Entries<kValued>::each(Range range, Visit visit) const {
-  if (layout_of(body()) == Layout::kTree) {
-    keyspace::BodyHome home(db_, object_, kTreeOffset);
+  if (has_tree(body())) {
+    keyspace::BodyHome home(db_, object_, contents_offset(body()));
     Table(home).each(range, visit);
     return;
   }
@@ -65,19 +65,19 @@ void Entries<kValued>::each(Range range, Visit visit) const {
 
 template <bool kValued>
 uint64_t Entries<kValued>::scan(uint64_t cursor, uint64_t count, Visit visit) const {
-  if (layout_of(body()) != Layout::kTree) {
+  if (!has_tree(body())) {
     each({}, visit);
     return 0;
   }
-  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  keyspace::BodyHome home(db_, object_, contents_offset(body()));
   return Table(home).scan(cursor, count, visit);
 }
 
 template <bool kValued>
 bool Entries<kValued>::erase(View name) {
   txn().charge(1);
-  if (layout_of(body()) == Layout::kTree) {
-    keyspace::BodyHome home(db_, object_, kTreeOffset);
+  if (has_tree(body())) {
+    keyspace::BodyHome home(db_, object_, contents_offset(body()));
     return Table(home).erase(name);
   }
   const std::optional<Found> found = find_packed(body(), name);

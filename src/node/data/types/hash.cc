@@ -1,12 +1,35 @@
 #include "node/data/types/hash.h"
 
-#include "node/data/keyspace/homes.h"
+#include "node/data/keyspace/field_deadlines.h"
 #include "node/data/types/layout.h"
 #include "node/data/types/table.h"
 
 namespace lockstep::types {
 
+using keyspace::FieldDeadlines;
+using keyspace::kNoDeadline;
+
 bool Hash::set(View field, View value) {
+  if (!has_deadlines()) return put(field, value);
+  const bool expired = has_expired(field);
+  exchange_deadline(field, kNoDeadline);
+  return put(field, value) || expired;
+}
+
+bool Hash::update(View field, View value) {
+  return has_deadlines() && has_expired(field) ? set(field, value) : put(field, value);
+}
+
+bool Hash::erase(View field) {
+  if (has_deadlines()) {
+    if (has_expired(field)) return false;
+    exchange_deadline(field, kNoDeadline);
+  }
+  return Entries::erase(field);
+}
+
+bool Hash::put(View field, View value) {
+  expired_ranks_.reset();
   txn().charge(1);
   create_if_absent(kEmptyPacked);
   if (const View packed = body(); layout_of(packed) == Layout::kPacked) {
@@ -24,8 +47,95 @@ bool Hash::set(View field, View value) {
     move_to_table();
   }
   object_.touch();
-  keyspace::BodyHome home(db_, object_, kTreeOffset);
+  keyspace::BodyHome home(db_, object_, contents_offset(body()));
   return Table(home).set(field, value);
+}
+
+void Hash::each(Range range, Visit visit) const {
+  if (!has_deadlines() || count_expired() == 0) return Entries::each(range, visit);
+  const std::vector<uint32_t>& expired = expired_ranks();
+  // The number of expired fields that come before the first one wanted.
+  auto next = std::ranges::partition_point(expired, [&](const uint32_t& rank) {
+    return rank - static_cast<uint64_t>(&rank - expired.data()) <= range.first;
+  });
+  for (uint64_t rank = range.first + (next - expired.begin()); range.count > 0; rank = uint64_t{*next++} + 1) {
+    const uint64_t count = next == expired.end() ? range.count : std::min(range.count, *next - rank);
+    if (count > 0) Entries::each({rank, count}, visit);
+    range.count -= count;
+    if (next == expired.end()) return;
+  }
+}
+
+uint64_t Hash::scan(uint64_t cursor, uint64_t count, Visit visit) const {
+  if (!has_deadlines()) return Entries::scan(cursor, count, visit);
+  return Entries::scan(cursor, count, [&](View field, View value) {
+    if (!has_expired(field)) visit(field, value);
+  });
+}
+
+UnixMs Hash::deadline_of(View field) const {
+  if (!has_deadlines()) return kNoDeadline;
+  txn().charge(1);
+  tree::Scratch key;
+  return FieldDeadlines(db_, object_).of(Table::write_key(key, field));
+}
+
+void Hash::set_deadline(View field, UnixMs deadline) {
+  if (!has_deadlines()) {
+    if (deadline == kNoDeadline || !object_ || txn().cold()) return;
+    if (!has_tree(body())) move_to_table();
+    FieldDeadlines::prepare(db_, object_);
+  }
+  exchange_deadline(field, deadline);
+  object_.touch();
+}
+
+void Hash::each_with_deadline(Visitor<void(View field, View value, UnixMs deadline)> visit) const {
+  Entries::each({}, [&](View field, View value) { visit(field, value, deadline_of(field)); });
+}
+
+void Hash::exchange_deadline(View field, UnixMs deadline) {
+  txn().charge(2);
+  expired_ranks_.reset();
+  tree::Scratch key;
+  FieldDeadlines deadlines(db_, object_);
+  if (deadlines.exchange(Table::write_key(key, field), deadline) != deadline) deadlines.settle();
+}
+
+bool Hash::may_have_expired() const {
+  const keyspace::Context& context = db_.context();
+  return keyspace::first_field_deadline(body()) < std::max(context.now, context.clock + context.clock_doubt_ms);
+}
+
+bool Hash::has_expired(View field) const {
+  if (!may_have_expired()) return false;
+  const UnixMs deadline = deadline_of(field);
+  keyspace::Context& context = db_.context();
+  if (deadline == kNoDeadline || deadline < context.now) return deadline != kNoDeadline;
+  context.needs_time = context.needs_time || deadline < context.clock + context.clock_doubt_ms;
+  return false;
+}
+
+uint64_t Hash::count_expired() const {
+  if (!may_have_expired()) return 0;
+  keyspace::Context& context = db_.context();
+  const FieldDeadlines deadlines(db_, object_);
+  const uint64_t count = deadlines.count_before(context.now);
+  if (deadlines.count_before(context.clock + context.clock_doubt_ms) > count) context.needs_time = true;
+  return std::min(count, Entries::size());
+}
+
+const std::vector<uint32_t>& Hash::expired_ranks() const {
+  if (expired_ranks_) return *expired_ranks_;
+  std::vector<uint32_t> ranks;
+  keyspace::BodyHome home(db_, object_, keyspace::kTimedOffset);
+  Table table(home);
+  FieldDeadlines(db_, object_).each_before(db_.context().now, [&](View key) {
+    txn().charge(1);
+    if (const tree::Spot spot = table.tree().seek(key); spot.rest()) ranks.push_back(spot.rank());
+  });
+  std::ranges::sort(ranks);
+  return expired_ranks_.emplace(std::move(ranks));
 }
 
 }  // namespace lockstep::types

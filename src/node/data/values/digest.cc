@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include "node/data/keyspace/field_deadlines.h"
+#include "node/data/types/any.h"
 #include "node/data/values/values.h"
 
 namespace lockstep::values {
@@ -15,9 +17,15 @@ Sum hash128(View bytes, uint64_t seed) {
   return static_cast<Sum>(hash.high64) << 64 | hash.low64;
 }
 
-Result<Sum> hash_of_value(const store::Snapshot& snapshot, store::Space pages, Type type, View record) {
+Result<Sum> hash_of_value(const store::Snapshot& snapshot, store::Space pages, Type type, View record, UnixMs now) {
   Sum sum = 0;
   uint64_t index = 0;
+  if (const View body = record.substr(keyspace::Header::read(record).size()); has_field_deadlines(type, body)) {
+    RETURN_IF_ERROR(types::walk_timed(snapshot, pages, body, [&](View field, View value, UnixMs deadline) {
+      if (deadline == keyspace::kNoDeadline || deadline >= now) sum += hash128(field, hash64(value) + deadline);
+    }));
+    return sum;
+  }
   RETURN_IF_ERROR(walk(snapshot, pages, record, [&](View element, View detail) {
     sum += hash128(element, type == Type::kList || type == Type::kString ? index++ : hash64(detail));
   }));
@@ -36,7 +44,7 @@ Result<Bytes> digest(const store::Snapshot& snapshot, const keyspace::Catalog& c
       if (key.space != contents.keys) return false;
       const keyspace::Header header = keyspace::Header::read(record);
       if (header.expired(now)) return true;
-      const Result<Sum> value = hash_of_value(snapshot, contents.pages, header.type, record);
+      const Result<Sum> value = hash_of_value(snapshot, contents.pages, header.type, record, now);
       walked = value.status();
       if (!walked.ok()) return false;
       summary.clear();

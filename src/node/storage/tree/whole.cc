@@ -21,6 +21,14 @@ Bytes copy_page(const Home& from, View original, Home& to) {
   return page;
 }
 
+Result<Bytes> stored_page(const store::Snapshot& snapshot, store::Space space, View name) {
+  Result<std::optional<Bytes>> page = snapshot.get(store::Key::of(space, name));
+  RETURN_IF_ERROR(page.status());
+  std::optional<Bytes>& bytes = *page;
+  if (!bytes) return absl::DataLossError("a page of a large collection is missing from the store");
+  return *std::move(bytes);
+}
+
 }  // namespace
 
 void add_remains(View root, Bytes& remains) {
@@ -56,14 +64,28 @@ Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visi
   }
   const Inner inner(root);
   for (uint32_t child = 0; child < inner.size(); ++child) {
-    const Result<std::optional<Bytes>> page = snapshot.get(store::Key::of(space, inner.name(child)));
-    RETURN_IF_ERROR(page.status());
-    const std::optional<Bytes>& bytes = *page;
-    if (!bytes) return absl::DataLossError("a page of a large collection is missing from the store");
+    const Result<Bytes> bytes = stored_page(snapshot, space, inner.name(child));
+    RETURN_IF_ERROR(bytes.status());
     const View pending = inner.pending(child);
     RETURN_IF_ERROR(walk(snapshot, space, pending.empty() ? View(*bytes) : with_pending(*bytes, pending), visit));
   }
   return {};
+}
+
+Result<std::optional<View>> Cursor::peek() {
+  while (items_.empty() && !pages_.empty()) {
+    const Result<Bytes> page = stored_page(snapshot_, space_, bytes_of(pages_.back()));
+    RETURN_IF_ERROR(page.status());
+    pages_.pop_back();
+    if (is_leaf(*page)) {
+      RETURN_IF_ERROR(walk(snapshot_, space_, *page, [&](View item) { items_.emplace_back(item); }));
+      std::ranges::reverse(items_);
+    } else {
+      const Inner inner(*page);
+      for (uint32_t child = inner.size(); child-- > 0;) pages_.push_back(inner.child(child).id);
+    }
+  }
+  return items_.empty() ? std::nullopt : std::optional<View>(items_.back());
 }
 
 }  // namespace lockstep::tree

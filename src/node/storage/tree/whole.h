@@ -18,4 +18,20 @@ void copy(const Home& from, Home& to);
 // Every item in order. Blocks.
 Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visitor<void(View item)> visit);
 
+// The same an item at a time, for a tree without pending changes whose root is a record named like a page.
+class Cursor {
+ public:
+  Cursor(const store::Snapshot& snapshot, store::Space space, PageId root)
+      : snapshot_(snapshot), space_(space), pages_{root} {}
+
+  Result<std::optional<View>> peek();  // none at the end
+  void advance() { items_.pop_back(); }
+
+ private:
+  const store::Snapshot& snapshot_;
+  store::Space space_;
+  std::vector<PageId> pages_;  // both with the next one last
+  std::vector<Bytes> items_;
+};
+
 }  // namespace lockstep::tree
