@@ -118,16 +118,20 @@ one was answered 5.6 s after it was sent. The restart after a large reply would 
 The assumption wrongs a slow client that keeps only a little more under way than our socket holds. So a connection that runs under 4 MB/s is read ahead, which shows
 where its input ends. Waiting for a client to read now stops the clock, where it used to restart it; and one rule excuses a huge read, where there were three.
 
-One node and one replica on five cores, a thread that sends and one that reads, one run each:
+With a thread that sends and one that reads, the slowest reply to 30,000 scripts of 0.12 ms then came 1.54 s after its `send`, and 17,842 of them were refused. For 1.5 million small
+`SET`s it was 0.70 s, with none refused.
 
-| pipeline | rate | slowest reply after its `send` returned | refused |
-| --- | --- | --- | --- |
-| 30,000 scripts of 0.12 ms | | 1.54 s | 17,842 |
-| 300,000 of them | | 1.61 s | 275,056 |
-| 1.5 million small `SET`s | 11 MB/s | 0.70 s | 0 |
-| 2 million `INCR`s | 9 MB/s | 0.62 s | 0 |
+*Wrong guess: ordinary loads are fast enough.* We had tried only hot keys. `redis-cli --pipe` with 2 million commands, one node on 2 cores in 256 MB, one run each:
 
-That is the price of the promise: a slow pipeline that used to finish late is now refused in part.
+| | refused | with the exception below |
+| --- | --- | --- |
+| `SET` of 100 bytes, `SET` of 1 byte, `HSET` | 0, at 23, 6.7 and 8.3 MB/s | 0 |
+| cold `INCR` | 96% | 0, at 1.4 MB/s |
+| cold `EXPIRE` | 82% | 0 in the 40 s that we let it run |
+| `ZADD` in random order | 23% | 0, at 7.7 MB/s |
+
+Those replies really were late, but such a client has no timeout, and a failed load is worse. We cannot shrink its kernel's buffer. So a stream of more than that buffer holds is timed from
+its last headway, which breaks the promise for it. A rule by commands a second would have spared small loads too, but not a loader of large `ZADD`s, and it needs a rate that fits every machine.
 
 ## Fetching keys together
 

@@ -316,7 +316,7 @@ void Connection::account() {
   if (const bool pause = !may_read(); pause != paused_) {
     socket_->pause_reading(paused_ = pause);
     dry_since_.reset();
-    if (pause && !send_times_.behind()) send_times_.fall_behind(clients_.loop.now());
+    if (pause && !send_times_.behind()) send_times_.fall_behind(inbox_.received(), clients_.loop.now());
   }
   if (held > kUncountedBytes || in_flight_ > 0 || wait_ != Wait::kInput || send_times_.behind() ||
       !session_.logged_in) {
@@ -338,7 +338,7 @@ bool Connection::may_read() {
     UploadHook::unlink();
     // A blocked connection reads on, or it would not learn that its client has gone.
     if (uploading || backlog < kBacklogBytes || blocked() || unsent() > Budget::kSmallBytes) return true;
-    return send_times_.is_slow() && backlog < SendTimes::kSenderBytes && clients_.memory.budget().calm();
+    return send_times_.wants_more() && backlog < SendTimes::kSenderBytes && clients_.memory.budget().calm();
   }
   return uploading && clients_.memory.may_upload(*this);
 }
@@ -347,8 +347,7 @@ void Connection::follow_sending(Instant now, Duration period) {
   deaf_ = std::exchange(sent_at_sweep_, socket_->sent()) == socket_->sent() && socket_->unsent() > 0;
   // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
   if (deaf_ || wait_ == Wait::kDrain) send_times_.excuse(period, now);
-  send_times_.note_pace(inbox_.offset(), now);
-  if (send_times_.behind()) send_times_.sample(inbox_.received(), socket_->unread(), !paused_, now);
+  send_times_.sample({inbox_.offset(), inbox_.received(), send_times_.behind() ? socket_->unread() : 0, !paused_}, now);
 }
 
 void Connection::sweep(Instant now, Duration period, bool serving) {

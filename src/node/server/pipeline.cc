@@ -105,10 +105,12 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
       if (!first_try_ && !asking_) stopwatch.count_wait_since(sent_at());
       if (!outcome.blocked) stopwatch.stop(*this, request);
       if (bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
-      if (asking_) keep_answer(std::move(answer), outcome);
-      // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it reads.
-      if (bytes.size() - start > kQueuedReplyBytes && inbox_.rest().size() > request_bytes_ && !queue_ &&
-          &bytes == &outgoing()) {
+      if (asking_) {
+        keep_answer(std::move(answer), outcome);
+      } else if (bytes.size() - start > kQueuedReplyBytes && inbox_.rest().size() > request_bytes_ && !queue_ &&
+                 &bytes == &outgoing()) {
+        // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it
+        // reads.
         start_queue();
         queue_->tail().assign(bytes, start);
         bytes.resize(start);

@@ -137,6 +137,15 @@ TEST_F(Pipeline, AWriteDeepInAPipelineIsAnsweredInTimeAndTheRefusedOnesDoNotRun)
   EXPECT_EQ(front_.data("GET n"), fmt::format(R"("{}")", ran));
 }
 
+TEST_F(Pipeline, ABulkLoadIsSlowedAndNotRefused) {
+  front_.world.network().timing().window_bytes = 2 * kMiB;
+  front_.requests_per_commit = 4;
+  const Bytes write = "SET k " + Bytes(200, 'v');
+  for (int count = 0; count < 40'000; ++count) client_.send(write);
+  ASSERT_TRUE(front_.world.run_until([&] { return client_.replies.size() == 40'000; }, 20s));
+  EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), 40'000);
+}
+
 TEST_F(Pipeline, AClientThatKeepsMuchUnderWayIsNotRefusedWhileEachWriteIsInTime) {
   front_.requests_per_commit = 4;
   const Bytes write = "SET k " + Bytes(500, 'v');

@@ -35,10 +35,22 @@ void SendTimes::forget_through(uint64_t offset) {
   if (marks_.empty()) marks_.shrink_to_fit();
 }
 
-void SendTimes::sample(uint64_t received, size_t unread, bool reading, Instant now) {
-  const bool full = unread >= kFullSocketBytesMin;
-  catch_up(received + unread + (full ? kSenderBytes : 0));
-  if (full || !reading) fall_behind(now);
+void SendTimes::fall_behind(uint64_t received, Instant now) {
+  behind_from_ = received;
+  bulk_ = false;
+  stamp(kOpen, now);
+}
+
+void SendTimes::sample(const Sample& sample, Instant now) {
+  const bool could_not_read_on = slow_ && !sample.reading;
+  const bool moved = std::exchange(sampled_offset_, sample.offset) != sample.offset;
+  note_pace(sample.offset, now);
+  if (!behind()) return;
+  const bool full = sample.unread >= kFullSocketBytesMin;
+  bulk_ = bulk_ || (full && (could_not_read_on || sample.received - behind_from_ >= kSenderBytes));
+  if (bulk_ && moved) restart(now);
+  catch_up(sample.received + sample.unread + (full ? kSenderBytes : 0));
+  if (full || !sample.reading) stamp(kOpen, now);
 }
 
 void SendTimes::catch_up(uint64_t received) {

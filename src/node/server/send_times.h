@@ -2,6 +2,9 @@
 //
 // Bytes that are read as they come were sent just then. Once the node leaves some in the socket, the client can go on
 // sending into both kernels' buffers, so later bytes count from when those may first have had room for them.
+//
+// A client that sends more than those hold is slowed instead. Such a *bulk load* always has the buffers' worth waiting,
+// so by that clock it would be refused just for being slow. Its time runs from its last headway.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -23,13 +26,18 @@ class SendTimes {
   void forget_through(uint64_t offset);
 
   bool behind() const { return covers(kOpen); }
-  void fall_behind(Instant now) { stamp(kOpen, now); }
-  // Now and then while it is behind. The socket holds `unread` bytes.
-  void sample(uint64_t received, size_t unread, bool reading, Instant now);
+  void fall_behind(uint64_t received, Instant now);
   void catch_up(uint64_t received);  // nothing more had been sent
+
+  struct Sample {
+    uint64_t offset = 0;  // of the first request that has not been dealt with
+    uint64_t received = 0;
+    size_t unread = 0;  // in the socket; needed only while it is behind
+    bool reading = false;
+  };
+  void sample(const Sample& sample, Instant now);  // at each sweep
   // All that may be hidden would take too long at this pace, so it is worth reading on to see how much there is.
-  bool is_slow() const { return slow_; }
-  void note_pace(uint64_t offset, Instant now);
+  bool wants_more() const { return slow_ && !(bulk_ && behind()); }
 
   void restart(Instant now);
   void excuse(Duration length, Instant now);  // that much of the wait so far does not count
@@ -41,9 +49,14 @@ class SendTimes {
     Instant at;
   };
 
+  void note_pace(uint64_t offset, Instant now);
+
   absl::InlinedVector<Mark, 1> marks_;  // both fields rise
   Mark pace_{.at = Instant::min()};     // how far the requests had been dealt with, and when
+  uint64_t sampled_offset_ = 0;
+  uint64_t behind_from_ = 0;
   bool slow_ = false;
+  bool bulk_ = false;  // since it last fell behind
 };
 
 }  // namespace lockstep::server
