@@ -21,9 +21,10 @@ enum class Share : uint8_t {
 // A smaller node could not hold its fixed buffers beside a largest request on its way through the log.
 constexpr uint64_t kMemoryBytesMin = 64 * kMiB;
 
-// What one operation may be charged for on a node of this size: it can take two or three times as much.
+// What one operation may be charged for on a node of this size: it can take two or three times as much. Only
+// a simulated node can be smaller than the least, and its size bounds just its cache.
 constexpr uint64_t work_bytes_in(uint64_t memory_bytes) {
-  return (std::max(memory_bytes, kMemoryBytesMin) - 16 * kMiB) / 5;
+  return memory_bytes < kMemoryBytesMin ? UINT64_MAX : (memory_bytes - 16 * kMiB) / 5;
 }
 
 struct Capacity {
