@@ -27,7 +27,6 @@ constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the
 constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
-constexpr size_t kWarmedTogether = 24;
 
 thread_local Spot running_spot;
 
@@ -66,13 +65,19 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
     size_t number = 0;
     for (Decoder in(proposal.payload); !in.empty();) {
       const std::span<Outbox::Submission> own = all.up_to(number++);
-      operations_.push_back({.bytes = in.string(),
+      const std::span<Outbox::Submission> riders = own.first(own.empty() ? 0 : own.size() - 1);
+      for (Outbox::Submission& rider : riders) {
+        rider.first_key = lookahead_.add(Decoder(rider.read).string(), cache::Expected::Use::kRead).first;
+      }
+      const View bytes = in.string();
+      operations_.push_back({.bytes = bytes,
                              .origin = proposal.origin,
                              .own = own.empty() ? nullptr : &own.back(),
-                             .riders = own.first(own.empty() ? 0 : own.size() - 1),
+                             .riders = riders,
                              .spot = {entry.position, index++},
                              .time = entry.time,
-                             .seed = seeds()});
+                             .seed = seeds(),
+                             .keys = lookahead_.add(bytes, cache::Expected::Use::kWrite)});
     }
   }
   entry_bytes_ += entry.bytes + sizeof(QueuedEntry);
@@ -94,7 +99,6 @@ void Applier::pump() {
       break;
     }
     if (!begun_) begin_entry();
-    if (warmed_ <= state_.version) warm_after(state_.version);
     if (state_.version < entries_.front().last_version && !apply(operations_.front())) {
       if (!waiting_since_) waiting_since_ = env_.loop.now();
       more = !suspended() && scout_ahead(deadline);
@@ -149,6 +153,7 @@ bool Applier::decode(const Queued& queued) { return operation_.decode(queued.byt
 
 bool Applier::apply(Queued& queued) {
   ride(queued);
+  lookahead_.prepare_to_run(queued.keys.first);
   if (!step(queued)) return false;
   ++state_.version;
   ++counters_.operations;
@@ -161,6 +166,7 @@ void Applier::ride(Queued& carrier) {
   for (; !carrier.riders.empty(); carrier.riders = carrier.riders.subspan(1)) {
     Outbox::Submission& read = carrier.riders.front();
     if (!read.ticket) continue;  // an earlier copy has answered it
+    lookahead_.prepare_to_run(read.first_key);
     Queued rider{.bytes = Decoder(read.read).string(),
                  .origin = carrier.origin,
                  .own = &read,
@@ -449,37 +455,15 @@ cache::Hold& Applier::hold_of(Queued& queued, keyspace::Version version) {
   return *queued.hold;
 }
 
-void Applier::warm_after(keyspace::Version version) {
-  std::array<uint64_t, 2 * kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  size_t count = 0;
-  int database = 0;
-  const auto add = [&](View operation) {
-    const std::optional<LikelyKey> key = likely_key(operation);
-    if (!key || (count > 0 && key->database != database)) return;
-    database = key->database;
-    hashes[count++] = hash64(key->name);
-  };
-  const keyspace::Version end = state_.version + operations_.size();
-  for (warmed_ = version; warmed_ < end && count < kWarmedTogether && warmed_ < version + kWarmedTogether; ++warmed_) {
-    const Queued& queued = operations_[warmed_ - state_.version];
-    add(queued.bytes);
-    for (const Outbox::Submission& rider : queued.riders.first(std::min(queued.riders.size(), hashes.size() - count))) {
-      add(Decoder(rider.read).string());
-    }
-  }
-  cache_.warm(state_.catalog.databases[database].keys, std::span(hashes).first(count));
-}
-
 // Returns whether it ran out of time.
 bool Applier::scout_ahead(Instant deadline) {
   scouted_ = std::max(scouted_, state_.version + 1);
   const keyspace::Version end = state_.version + std::min<uint64_t>(operations_.size(), kScoutedAheadMax);
   for (int steps = 1; !to_scout_again_.empty() || (scouted_ < end && !cache_.much_is_held()); ++steps) {
     if (to_scout_again_.empty()) {
-      const std::optional<uint16_t> kind = operations_[scouted_ - state_.version].kind;
-      if (!kind && warmed_ <= scouted_) warm_after(scouted_);
-      ++scouted_;
-      if (!kind || depths_.is_deep(*kind)) scout(scouted_);  // a second pass is only for kinds that have proved deep
+      Queued& queued = operations_[scouted_++ - state_.version];
+      if (!queued.kind && lookahead_.are_cached(queued.keys)) queued.kind = queued.keys.kind;
+      if (!queued.kind || depths_.is_deep(*queued.kind)) scout(scouted_);
     } else {
       if (to_scout_again_.front() > state_.version + 1) scout(to_scout_again_.front());
       to_scout_again_.pop_front();

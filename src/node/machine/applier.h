@@ -14,6 +14,7 @@
 #include "node/machine/admission.h"
 #include "node/machine/checkpoint.h"
 #include "node/machine/depths.h"
+#include "node/machine/lookahead.h"
 #include "node/machine/outbox.h"
 #include "node/machine/sliced.h"
 
@@ -70,7 +71,9 @@ class Applier {
   std::optional<UnixMs> next_time() const {
     return entries_.empty() ? std::nullopt : std::optional(entries_.front().entry.time);
   }
-  size_t backlog_bytes() const { return entry_bytes_ + operations_.size() * sizeof(Queued); }
+  size_t backlog_bytes() const {
+    return entry_bytes_ + operations_.size() * sizeof(Queued) + lookahead_.memory_bytes();
+  }
   uint64_t capacity_bytes() const { return state_.catalog.capacity.limit_bytes(cache_.total()); }
   bool full() const { return !state_.catalog.capacity.holds(cache_.total()); }
   // Whether the latest entry has changed as much as the disk can hold twice.
@@ -91,6 +94,7 @@ class Applier {
     Spot spot;
     UnixMs time = 0;
     uint64_t seed = 0;
+    Lookahead::Keys keys;
     std::unique_ptr<cache::Hold> hold;
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
     bool is_long = false;
@@ -125,7 +129,6 @@ class Applier {
   void rehearse();
   Runner::Run how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const;
   void deliver(Queued& queued);
-  void warm_after(keyspace::Version version);
   bool scout_ahead(Instant deadline);
   void scout(keyspace::Version version);
   bool decode(const Queued& queued);
@@ -143,6 +146,7 @@ class Applier {
   feed::Roster received_roster_;  // as of the last entry received
   std::deque<QueuedEntry> entries_;
   std::deque<Queued> operations_;  // the first has version `state_.version + 1`
+  Lookahead lookahead_{cache_, state_.catalog};
   size_t entry_bytes_ = 0;
   std::set<Spot> skipped_;
 
@@ -150,7 +154,6 @@ class Applier {
   bool full_ = false;              // as it began, which is what counts under behaviour 1
   uint64_t changed_in_entry_ = 0;  // bytes
   keyspace::Version scouted_ = 0;
-  keyspace::Version warmed_ = 0;
   std::deque<keyspace::Version> to_scout_again_;
 
   keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall

@@ -70,7 +70,7 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
                                                 [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
   reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
   if (end == Runner::End::kCold) {
-    if (runner_.has_keys(request)) read_depths_.went_deep(Depths::kind_of(request));
+    if (runner_.has_keys(request)) prefetcher_.note_deep_miss(request);
     return Backend::Read::kCold;
   }
   waiter.hold.reset();
@@ -160,21 +160,6 @@ void Machine::release(ColdReads& reads) {
     read.parked = false;
     if (was_waiting) read.wake(read.owner);
   }
-}
-
-void Machine::prefetch(const Request& request) {
-  cache::Hold passing(cache_, [] {});
-  const auto make_hold = [&]() -> cache::Hold& { return passing; };
-  // Only a command on a key can find a tree's pages. A scan's listing would end with the hold.
-  const bool on_a_key = request.steps.size() == 1 && request.steps[0].command->keys.first != 0;
-  if (!runner_.load_keys(request, make_hold) || !on_a_key) return;
-  const uint16_t kind = Depths::kind_of(request);
-  if (!read_depths_.spend(kind)) return;
-  resp::Reply unwritten(nullptr, nullptr);
-  Outcome outcome;
-  const Runner::Run how{
-      .purpose = Runner::Purpose::kScout, .now = state_.time, .clock = state_.time, .version = state_.version};
-  if (runner_.run(&request, how, unwritten, outcome, make_hold) == Runner::End::kCold) read_depths_.went_deep(kind);
 }
 
 void Machine::checkpoint(Callback<void(SnapshotPtr)> done) {

@@ -6,6 +6,7 @@
 #include "node/machine/applier.h"
 #include "node/machine/backend.h"
 #include "node/machine/late_riders.h"
+#include "node/machine/prefetcher.h"
 
 namespace lockstep::machine {
 
@@ -34,7 +35,7 @@ class Machine final : private Applier::Listener {
                      Outcome& outcome);
   bool read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
-  void prefetch(const Request& request);
+  void prefetch(const Request& request) { prefetcher_.add(request); }
 
   // Made at once between entries, else when this one ends. `done` may be null.
   void checkpoint(Callback<void(SnapshotPtr)> done);
@@ -111,7 +112,7 @@ class Machine final : private Applier::Listener {
   LateRiders late_riders_{[this](auto&&... answer) { listener_.on_own(answer...); }};
   std::optional<PinnedReads> pinned_reads_;
   std::optional<Applier> applier_;
-  Depths read_depths_;
+  Prefetcher prefetcher_{ground()};
   int64_t clock_doubt_ms_ = 0;
   Rng rng_;
   ColdReads cold_reads_;

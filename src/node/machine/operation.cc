@@ -51,8 +51,10 @@ void encode_request(const Request& request, Bytes& out) {
     body.varint(step.args.size());
     for (const View arg : step.args) body.string(arg);
   }
+  const size_t bytes = out.size() - start - 1;
+  if (bytes < 0x80) return void(out[start] = static_cast<char>(bytes));
   Bytes length;
-  Encoder(length).varint(out.size() - start - 1);
+  Encoder(length).varint(bytes);
   out.replace(start, 1, length);
 }
 
@@ -70,17 +72,6 @@ void encode_signal(Kind kind, View detail, Bytes& out) {
 bool writes(const Request& request) {
   return request.once || !request.note.empty() ||
          std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kWrite); });
-}
-
-std::optional<LikelyKey> likely_key(View operation) {
-  Decoder in(operation);
-  const auto flags = in.fixed<uint8_t>();
-  const bool plain = (flags & ~(kIsTransaction | kHasTerms)) == 0;
-  const int database = in.fixed<uint8_t>() & 0x0f;
-  if ((flags & kHasTerms) != 0) decode_terms(in);
-  if (!plain || in.varint() < 2) return std::nullopt;
-  in.string();
-  return LikelyKey{database, in.string()};
 }
 
 bool Operation::decode(View bytes) {

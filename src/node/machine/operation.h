@@ -23,13 +23,6 @@ Bytes operation_of(const Request& request);  // the same without its length
 void encode_signal(Kind kind, View detail, Bytes& out);
 bool writes(const Request& request);  // whether other nodes have to run it
 
-// Most often the key of a plain command, found without looking the command up. Only a hint.
-struct LikelyKey {
-  int database = 0;
-  View name;
-};
-std::optional<LikelyKey> likely_key(View operation);
-
 // Reused from one operation to the next, so that decoding allocates nothing.
 class Operation {
  public:

@@ -6,6 +6,7 @@ namespace lockstep::machine {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr size_t kUsualReadBytes = 63;
 static_assert(kBatchBytes + kRequestBytesMax + kMiB <= feed::kProposalBytesMax);
 
 }  // namespace
@@ -19,7 +20,9 @@ Outbox::Submission Outbox::submission_of(const Request& request, uint64_t ticket
                         .traced = request.traced,
                         .connection = request.connection,
                         .expires = request.expires};
-  if (!writes(request)) encode_request(request, submission.read);
+  if (writes(request)) return submission;
+  submission.read.reserve(kUsualReadBytes);
+  encode_request(request, submission.read);
   return submission;
 }
 

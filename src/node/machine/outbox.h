@@ -26,7 +26,8 @@ class Outbox {
     uint32_t expected_units = 0;  // if it was sent from a lane
     Instant expires;
 
-    Bytes read;  // the operation itself, if it is a read
+    Bytes read;              // the operation itself, if it is a read
+    uint64_t first_key = 0;  // of such a one, in the applier's Lookahead
   };
   static Submission submission_of(const Request& request, uint64_t ticket);
 

@@ -1,6 +1,7 @@
 #include "node/machine/runner.h"
 
 #include "node/data/keyspace/subscribers.h"
+#include "node/machine/named_keys.h"
 #include "node/machine/once.h"
 
 namespace lockstep::machine {
@@ -40,18 +41,6 @@ bool is_dry(Runner::Purpose purpose) {
 
 bool is_lone(const Request* request, commands::Flag unless) {
   return request != nullptr && request->steps.size() == 1 && !request->steps[0].command->has(unless);
-}
-
-template <typename Visit>
-void for_each_named_key(const Request& request, const keyspace::Catalog& catalog, Visit visit) {
-  for (const keyspace::Watch& watch : request.watches) visit(catalog.databases[watch.database].keys, watch.key);
-  for (View rest = request.terms && request.terms->plan ? request.terms->plan->footprint : View(); !rest.empty();) {
-    rest = cache::Footprint::read(rest, [&](const store::Key& key) { visit(key.space, key.name); }, [](const auto&) {});
-  }
-  const store::Space space = catalog.databases[request.database].keys;
-  for (const Step& step : request.steps) {
-    commands::for_each_key(*step.command, step.args, [&](size_t index) { visit(space, step.args[index]); });
-  }
 }
 
 }  // namespace

@@ -49,7 +49,11 @@ void Node::prefetch(const machine::Request& request) {
 }
 
 void Node::expect_keys(int database, std::span<const uint64_t> hashes) {
-  if (copy_) copy_->machine().cache().warm(copy_->machine().state().catalog.databases[database].keys, hashes);
+  if (!copy_) return;
+  const store::Space space = copy_->machine().state().catalog.databases[database].keys;
+  absl::InlinedVector<cache::Expected, 16> records;
+  for (const uint64_t hash : hashes) records.push_back({hash, space});
+  copy_->machine().cache().warm(records);
 }
 
 std::optional<machine::Refusal> Node::refusal() {

@@ -45,6 +45,7 @@ class InFlightTable {
   // The backend is done with this ticket. Those of different connections come back in any order.
   void release(uint64_t ticket) {
     if (ticket == kNoTicket) return;
+    fetch(ticket + kFetchedAhead);
     requests_[ticket - first_ticket_].reset();
     --size_;
     for (; !requests_.empty() && !requests_.front(); ++first_ticket_) requests_.pop_front();
@@ -54,6 +55,14 @@ class InFlightTable {
   Instant last_applied = Instant::min();
 
  private:
+  static constexpr uint64_t kFetchedAhead = 4;  // most come back in order, after a wait that has cooled them
+
+  void fetch(uint64_t ticket) const {
+    if (ticket - first_ticket_ >= requests_.size()) return;
+    const auto* request = reinterpret_cast<const char*>(requests_[ticket - first_ticket_].get());
+    for (size_t at = 0; request != nullptr && at < sizeof(InFlight); at += 64) __builtin_prefetch(request + at);
+  }
+
   std::deque<std::unique_ptr<InFlight>> requests_;
   size_t size_ = 0;  // at most kInFlightMax
   uint64_t first_ticket_ = kNoTicket + 1;

@@ -77,14 +77,6 @@ const Item* Cache::peek(const store::Key& key) const {
   return item != nullptr && item->loading == 0 ? item : nullptr;
 }
 
-void Cache::warm(Space space, std::span<const uint64_t> hashes) const {
-  const SpaceState* state = find_space(space);
-  if (state == nullptr) return;
-  for (const uint64_t hash : hashes) state->table.fetch_part(hash);
-  for (const uint64_t hash : hashes) state->table.fetch_cell(hash);
-  for (const uint64_t hash : hashes) state->table.fetch_item(hash);
-}
-
 void Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
   const SpaceState* state = find_space(space);
   if (state == nullptr) return;

@@ -13,6 +13,7 @@
 
 #include "common/base/random.h"
 #include "node/storage/cache/changes.h"
+#include "node/storage/cache/expected.h"
 #include "node/storage/cache/ghosts.h"
 #include "node/storage/cache/heap.h"
 #include "node/storage/cache/hold.h"
@@ -81,8 +82,9 @@ class Cache final : private store::Store::Reader {
 
   // The record as this cache knows it, without counting as a use. Null if it is cold.
   const Item* peek(const store::Key& key) const;
-  // Brings into the processor's cache what looking up these records will need. Best with a few dozen.
-  void warm(Space space, std::span<const uint64_t> hashes) const;
+  // Brings into the processor's cache what using these records will need, and notes which are in memory. Best with a
+  // few dozen.
+  void warm(std::span<Expected> records) const;
   // Visits the records in a range of hashes that are supposed to equal the store's.
   void visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
 

@@ -51,6 +51,13 @@ struct Item {
     if (before < kUsesMax) count.store(before + 1, std::memory_order_relaxed);
   }
 
+  void fetch(size_t bytes) const {  // its start, into the processor's cache. It does not look at the item
+    constexpr uintptr_t kLineBytes = 64;
+    const auto* start = reinterpret_cast<const char*>(this);
+    const size_t skew = reinterpret_cast<uintptr_t>(this) % kLineBytes;
+    for (size_t at = 0; at < skew + bytes; at += kLineBytes) __builtin_prefetch(start + at);
+  }
+
   char* value_data() { return reinterpret_cast<char*>(this + 1) + name_bytes; }
   View name() const { return {reinterpret_cast<const char*>(this + 1), name_bytes}; }
   View value() const { return {name().data() + name_bytes, value_bytes}; }

@@ -14,7 +14,7 @@ namespace lockstep::cache {
 class Table {
  public:
   static constexpr int kPartBits = 10;
-  static constexpr size_t kUsualBytes = 256;
+  static constexpr size_t kUsualBytes = 192;
 
   // The first `expected_bytes` of the item come from memory side by side with its header, not after it.
   Item* find(uint64_t hash, View name, size_t expected_bytes = kUsualBytes) const {
@@ -24,7 +24,7 @@ class Table {
     for (uint32_t at = part.home(tag); part.cells[at] != 0; at = part.after(at)) {
       if (part.cells[at] >> kPointerBits != tag) continue;
       Item* item = item_of(part.cells[at]);
-      fetch_start_of(item, expected_bytes);
+      item->fetch(expected_bytes);
       if (item->name() == name) return item;
     }
     return nullptr;
@@ -37,12 +37,15 @@ class Table {
     const Part& part = parts_[place_of_part(hash)];
     if (part.count > 0) __builtin_prefetch(&part.cells[part.home(tag_of(hash))]);
   }
-  void fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {
+  const Item* fetch_item(uint64_t hash, size_t bytes = kUsualBytes) const {  // gives the likeliest one, if any
     const Part& part = parts_[place_of_part(hash)];
-    if (part.count == 0) return;
+    if (part.count == 0) return nullptr;
     for (uint32_t at = part.home(tag_of(hash)); part.cells[at] != 0; at = part.after(at)) {
-      if (part.cells[at] >> kPointerBits == tag_of(hash)) return fetch_start_of(item_of(part.cells[at]), bytes);
+      if (part.cells[at] >> kPointerBits != tag_of(hash)) continue;
+      item_of(part.cells[at])->fetch(bytes);
+      return item_of(part.cells[at]);
     }
+    return nullptr;
   }
 
   void insert(Item* item);
@@ -75,10 +78,6 @@ class Table {
   static uint64_t cell_of(const Item* item);
   static Item* item_of(uint64_t cell) {
     return reinterpret_cast<Item*>((cell << kTagBits) >> (kTagBits - 3));  // NOLINT(performance-no-int-to-ptr)
-  }
-  static void fetch_start_of(const Item* item, size_t bytes = kUsualBytes) {
-    constexpr size_t kLineBytes = 64;
-    for (size_t at = 0; at < bytes; at += kLineBytes) __builtin_prefetch(reinterpret_cast<const char*>(item) + at);
   }
   size_t place_of_part(uint64_t hash) const { return (hash >> (64 - kPartBits)) & (parts_.size() - 1); }
   Part& part_of(const Item* item) { return parts_[place_of_part(item->hash)]; }

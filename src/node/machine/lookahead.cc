@@ -1,0 +1,63 @@
+#include "node/machine/lookahead.h"
+
+#include "node/machine/depths.h"
+#include "node/machine/named_keys.h"
+
+namespace lockstep::machine {
+namespace {
+
+using Use = cache::Expected::Use;
+
+constexpr size_t kTogether = 32;
+constexpr size_t kKeysListedMax = 16;             // of one operation
+constexpr size_t kOperationBytesMax = 16 * kKiB;  // a longer one is not worth decoding twice
+constexpr size_t kPassedKeysKept = 1024;
+
+}  // namespace
+
+Lookahead::Keys Lookahead::add(View operation, Use use) {
+  Keys keys{.first = end()};
+  if (operation.size() > kOperationBytesMax || !operation_.decode(operation) || operation_.kind != Kind::kRequest)
+    return keys;
+  size_t named = 0;
+  for_each_named_key(operation_.request, catalog_, [&](store::Space space, View key) {
+    if (++named <= kKeysListedMax) keys_.push_back({hash64(key), space, use});
+  });
+  keys.count = std::min(named, kKeysListedMax);
+  if (named == keys.count && use == Use::kWrite) keys.kind = Depths::kind_of(operation_.request);
+  return keys;
+}
+
+std::span<cache::Expected> Lookahead::batch_from(uint64_t first) {
+  return std::span(keys_).subspan(first - begin_, std::min<uint64_t>(end() - first, kTogether));
+}
+
+void Lookahead::prepare_from(uint64_t first) {
+  if (const size_t passed = first - begin_; passed > std::max(kPassedKeysKept, keys_.size() / 2)) {
+    keys_ = std::vector(keys_.begin() + static_cast<ptrdiff_t>(passed), keys_.end());
+    begin_ = first;
+  }
+  prepared_ = std::max(prepared_, first);
+  const std::span batch = batch_from(prepared_);
+  cache_.warm(batch);
+  prepared_ += batch.size();
+}
+
+bool Lookahead::are_cached(const Keys& keys) {
+  if (!keys.kind) return false;
+  looked_up_ = std::max({looked_up_, prepared_, keys.first});
+  if (looked_up_ < keys.first + keys.count) {
+    const std::span batch = batch_from(looked_up_);
+    std::array<cache::Expected, kTogether> lookups;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const auto& [hash, space, use, cached] = batch[index];
+      lookups[index] = {hash, space, use == Use::kWrite ? Use::kLookup : Use::kNone};
+    }
+    cache_.warm(std::span(lookups).first(batch.size()));
+    for (size_t index = 0; index < batch.size(); ++index) batch[index].cached = lookups[index].cached;
+    looked_up_ += batch.size();
+  }
+  return std::ranges::all_of(std::span(keys_).subspan(keys.first - begin_, keys.count), &cache::Expected::cached);
+}
+
+}  // namespace lockstep::machine

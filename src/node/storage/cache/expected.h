@@ -1,0 +1,17 @@
+#pragma once
+
+#include "node/storage/store/store.h"
+
+namespace lockstep::cache {
+
+// A record that is about to be used: see Cache::warm.
+struct Expected {
+  enum class Use : uint8_t { kNone, kLookup, kRead, kWrite };
+
+  uint64_t hash = 0;
+  store::Space space = 0;
+  Use use = Use::kRead;
+  bool cached = false;  // as `warm` found it, judging by the hash alone
+};
+
+}  // namespace lockstep::cache

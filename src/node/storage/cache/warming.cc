@@ -1,0 +1,44 @@
+// Using a record is a chain of processor cache misses, each waiting for the one before: the table's part, its cell, the
+// item's header, and then its value and whatever a write updates. Taking many records through each step in turn lets
+// their misses overlap, which makes them some twenty times cheaper.
+#include "node/storage/cache/cache.h"
+
+namespace lockstep::cache {
+namespace {
+
+constexpr size_t kTogether = 32;
+constexpr size_t kHeadBytes = 96;            // a header and a usual name
+constexpr size_t kValueBytesMax = 2 * kKiB;  // further on, the processor sees the pattern by itself
+
+}  // namespace
+
+void Cache::warm(std::span<Expected> records) const {
+  for (; records.size() > kTogether; records = records.subspan(kTogether)) warm(records.first(kTogether));
+  struct Lookup {
+    Expected* record;
+    const Table* table;
+    const Item* item;
+  };
+  std::array<Lookup, kTogether> all;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t count = 0;
+  for (Expected& record : records) {
+    const SpaceState* state = record.use != Expected::Use::kNone ? find_space(record.space) : nullptr;
+    if (state == nullptr) continue;
+    state->table.fetch_part(record.hash);
+    all[count++] = {&record, &state->table, nullptr};
+  }
+  const std::span lookups = std::span(all).first(count);
+  for (const Lookup& lookup : lookups) lookup.table->fetch_cell(lookup.record->hash);
+  for (Lookup& lookup : lookups) lookup.item = lookup.table->fetch_item(lookup.record->hash, kHeadBytes);
+  for (const auto& [record, table, item] : lookups) {
+    record->cached = item != nullptr && item->hash == record->hash && item->loading == 0;
+    if (!record->cached || record->use == Expected::Use::kLookup) continue;
+    item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
+    if (record->use != Expected::Use::kWrite) continue;
+    changed_.staying.fetch_place_of(item);
+    queues_[item->queue].fetch_place_of(item);
+    Heap::fetch_slab_of(item);
+  }
+}
+
+}  // namespace lockstep::cache
