@@ -1,6 +1,7 @@
 // A node's own proposals, from their numbering until they are settled.
 #pragma once
 
+#include "log/feed/runs.h"
 #include "log/feed/uplink.h"
 
 namespace lockstep::feed {
@@ -15,7 +16,9 @@ class Outbox {
   void reroute(Uplink* uplink);
 
   void set_members(uint32_t members) { members_ = members; }
-  void allow_packing() { packing_ = true; }
+  void allow_packing() {
+    if (!packer_) packer_.emplace(loop_);
+  }
 
   uint64_t propose(Bytes payload);
   void settle(uint64_t sequence);
@@ -46,7 +49,7 @@ class Outbox {
   uint64_t settled_ = 0;
   Bytes open_;  // payloads that are in no run yet
   size_t open_count_ = 0;
-  bool packing_ = false;
+  std::optional<Packer> packer_;
   uint32_t members_ = 1;
   std::deque<Run> runs_;
   size_t bytes_ = 0;

@@ -11,6 +11,9 @@ constexpr size_t kPackedFromBytes = 128;
 constexpr size_t kPackedUpToBytes = 1 * kMiB;  // a longer one would hold up the loop, and double in memory
 // The log bounds an entry by its packed size, so this bounds what a node makes of it.
 constexpr size_t kExpansionMax = 8;
+constexpr int kAcceleration = 2;  // a few percent more bytes, in about two thirds of the time
+constexpr int kShareOfBusyLoop = 32;
+constexpr Duration kCreditMax = 2ms;
 
 // False if `runs` is malformed, perhaps after some visits.
 template <typename Visit>
@@ -46,30 +49,37 @@ size_t count_in(const Proposal& proposal) { return proposal.origin == kPacked ? 
 // What an entry's proposals point into once some were packed.
 struct Unpacked {
   SharedBytes packed;
-  Bytes runs;
+  std::unique_ptr<char[]> runs;  // NOLINT(*-avoid-c-arrays): a string would be zeroed first
 };
 
 }  // namespace
 
-std::optional<Bytes> pack_run(View header, View payloads, size_t count) {
+std::optional<Bytes> Packer::pack(View header, View payloads, size_t count) {
   const size_t plain_bytes = header.size() + payloads.size();
   if (plain_bytes < kPackedFromBytes || plain_bytes > kPackedUpToBytes) return std::nullopt;
-  Bytes plain;
-  plain.reserve(plain_bytes);
-  plain.append(header).append(payloads);
-  Bytes payload;
-  Encoder(payload).varint(count);
-  const size_t start = payload.size();
+  const Instant start = loop_.now();
+  const Duration idle = loop_.idle_time();
+  credit_ += (idle - std::exchange(paid_idle_, idle)) + ((start - std::exchange(paid_at_, start)) / kShareOfBusyLoop);
+  credit_ = std::min(credit_, kCreditMax);
+  if (credit_ < 0us) return std::nullopt;
+  std::optional<Bytes> run = compress(header, payloads, count);
+  credit_ -= loop_.now() - start;
+  return run;
+}
+
+std::optional<Bytes> Packer::compress(View header, View payloads, size_t count) {
+  const size_t plain_bytes = plain_.assign(header).append(payloads).size();
   const size_t room = plain_bytes - (plain_bytes / 8);
-  payload.resize(start + room);
-  const size_t size =
-      LZ4_compress_default(plain.data(), &payload[start], static_cast<int>(plain_bytes), static_cast<int>(room));
+  if (packed_.size() < room) packed_.resize(room);
+  const size_t size = LZ4_compress_fast(plain_.data(), packed_.data(), static_cast<int>(plain_bytes),
+                                        static_cast<int>(room), kAcceleration);
   if (size * kExpansionMax < plain_bytes) return std::nullopt;
-  payload.resize(start + size);
+  Bytes counted;
+  Encoder(counted).varint(count);
   Bytes run;
   Encoder out(run);
   put_run_header(out, kPacked, plain_bytes, 1);
-  out.string(payload);
+  out.varint(counted.size() + size).raw(counted).raw({packed_.data(), size});
   return run;
 }
 
@@ -87,13 +97,14 @@ void unpack(Entry& entry) {
     plain_bytes += proposal.origin == kPacked ? Packed(proposal).plain_bytes : 0;
   }
   if (plain_bytes == 0) return;
-  const auto unpacked = std::make_shared<Unpacked>(std::move(entry.storage), Bytes(plain_bytes, '\0'));
-  entry.storage = SharedBytes(unpacked, &unpacked->runs);
+  const auto unpacked = std::make_shared<Unpacked>(
+      std::move(entry.storage), std::make_unique_for_overwrite<char[]>(plain_bytes));  // NOLINT(*-avoid-c-arrays)
+  entry.storage = SharedBytes(unpacked, unpacked->packed.get());
   entry.bytes += plain_bytes;
   const std::vector<Proposal> given = std::exchange(entry.proposals, {});
   entry.proposals.reserve(count);
   const auto keep = [&](const Proposal& proposal) { entry.proposals.push_back(proposal); };
-  char* next = unpacked->runs.data();
+  char* next = unpacked->runs.get();
   for (const Proposal& proposal : given) {
     if (proposal.origin != kPacked) {
       keep(proposal);

@@ -2,6 +2,7 @@
 // an entry's body is the result.
 #pragma once
 
+#include "common/io/loop.h"
 #include "log/feed/entry.h"
 #include "log/raft/record.h"
 
@@ -12,9 +13,26 @@ inline void put_run_header(Encoder& out, Incarnation origin, uint64_t first_sequ
   out.varint(origin).varint(first_sequence).varint(count);
 }
 
-// The same run of `count` proposals, compressed, if that pays. To a replica it is a run like any other, but a node that
-// does not know behaviour version 2 would skip it.
-std::optional<Bytes> pack_run(View header, View payloads, size_t count);
+// Compresses runs, which spares the leader's network and the replicas' disks, with time that the loop can spare: as
+// much as it has been idle, and a small share besides. So it stops when the loop becomes the bottleneck.
+class Packer {
+ public:
+  explicit Packer(io::Loop& loop) : loop_(loop), paid_at_(loop.now()), paid_idle_(loop.idle_time()) {}
+
+  // The same run of `count` proposals, compressed, if that pays. To a replica it is a run like any other, but a node
+  // that does not know behaviour version 2 would skip it.
+  std::optional<Bytes> pack(View header, View payloads, size_t count);
+
+ private:
+  std::optional<Bytes> compress(View header, View payloads, size_t count);
+
+  io::Loop& loop_;
+  Instant paid_at_;
+  Duration paid_idle_;
+  Duration credit_{0};
+  Bytes plain_;  // kept, so that they stay in the processor's cache
+  Bytes packed_;
+};
 
 std::optional<size_t> count_proposals(View runs);  // nothing if `runs` is malformed
 

@@ -8,13 +8,31 @@
 namespace lockstep::feed {
 namespace {
 
+// Each reading takes 100 us, and so each compression does.
+struct Clock final : io::Loop {
+  Instant now() override { return time += 100us; }
+  UnixMs wall_ms() override { return 0; }
+  uint64_t entropy() override { return 0; }
+  Duration idle_time() const override { return idle; }
+  std::unique_ptr<io::Alarm> alarm(Task /*task*/) override { return nullptr; }
+  std::unique_ptr<io::Worker> worker(View /*name*/, io::Urgency /*urgency*/) override { return nullptr; }
+  void let_threads_read() override {}
+  void stop(int /*status*/) override {}
+
+  Instant time;
+  Duration idle{0};
+};
+
 struct Plain {
   Plain(Incarnation origin, const std::vector<Bytes>& items) : count(items.size()) {
     Encoder out(header);
     put_run_header(out, origin, 5, count);
     for (const Bytes& item : items) Encoder(payloads).string(item);
   }
-  std::optional<Bytes> packed() const { return pack_run(header, payloads, count); }
+  std::optional<Bytes> packed() const {
+    Clock clock;
+    return Packer(clock).pack(header, payloads, count);
+  }
 
   size_t count;
   Bytes header;
@@ -30,6 +48,24 @@ Bytes noise(Rng& rng, size_t size) {
 Entry entry_of(Bytes body) {
   const raft::Slice slice = raft::Slice::of(std::move(body));
   return to_entry(raft::make_record({{1, 0}, 1}, 0, 0, {}, std::span(&slice, 1)));
+}
+
+TEST(Runs, ABusyLoopPacksFewAndOneWithTimeToSpareAll) {
+  Rng rng(1);
+  const Bytes item = noise(rng, 300);
+  const Plain plain(7, {item, item});
+  Clock clock;
+  Packer packer(clock);
+  const auto packed_of_1000 = [&](Duration idle_each) {
+    int packed = 0;
+    for (int run = 0; run < 1000; ++run) {
+      clock.idle += idle_each;
+      packed += packer.pack(plain.header, plain.payloads, plain.count) ? 1 : 0;
+    }
+    return packed;
+  };
+  EXPECT_NEAR(packed_of_1000(0us), 32, 4);
+  EXPECT_EQ(packed_of_1000(100us), 1000);
 }
 
 TEST(Runs, PackedAndPlainOnesKeepTheirOrder) {

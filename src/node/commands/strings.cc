@@ -15,7 +15,9 @@ using keyspace::Type;
 
 void reply_value(Call& call, String string) {
   if (string) {
-    call.reply.joined_bulk(string.read_parts());
+    const std::span<const View> parts = string.read_parts();
+    call.reply.joined_bulk(parts.size() > 1 && call.db.context().txn.cold() ? parts.first(0)
+                                                                            : parts);  // it will run again
   } else {
     call.reply.null();
   }

@@ -14,6 +14,7 @@ constexpr uint8_t kHasTerms = 0x80;
 constexpr uint8_t kHasPlan = 0x40;   // beside the scale
 constexpr uint8_t kHasRules = 0x80;  // in the second byte
 constexpr size_t kArgsKept = 4096;
+constexpr size_t kLargeBytes = 4 * kKiB;
 
 Terms decode_terms(Decoder& in) {
   Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
@@ -31,9 +32,16 @@ void encode_terms(const Terms& terms, Encoder& out) {
 }  // namespace
 
 void encode_request(const Request& request, Bytes& out) {
+  // The length comes first and is known last. Room for one about as long spares moving a large value.
+  size_t argument_bytes = 0;
+  for (const Step& step : request.steps) {
+    for (const View arg : step.args) argument_bytes += arg.size();
+  }
   const size_t start = out.size();
+  if (argument_bytes > kLargeBytes) out.reserve(start + argument_bytes + kLargeBytes);
   Encoder body(out);
-  body.fixed<uint8_t>(0);  // the length, if it is short
+  body.varint(argument_bytes);
+  const size_t length_bytes = out.size() - start;
   body.fixed<uint8_t>((request.transaction ? kIsTransaction : 0) | (request.once ? kHasOnce : 0) |
                       (request.watches.empty() ? 0 : kHasWatches) | (request.note.empty() ? 0 : kHasNote) |
                       (request.terms ? kHasTerms : 0));
@@ -51,11 +59,11 @@ void encode_request(const Request& request, Bytes& out) {
     body.varint(step.args.size());
     for (const View arg : step.args) body.string(arg);
   }
-  const size_t bytes = out.size() - start - 1;
+  const size_t bytes = out.size() - start - length_bytes;
   if (bytes < 0x80) return void(out[start] = static_cast<char>(bytes));
   Bytes length;
   Encoder(length).varint(bytes);
-  out.replace(start, 1, length);
+  out.replace(start, length_bytes, length);
 }
 
 Bytes operation_of(const Request& request) {

@@ -34,6 +34,7 @@ class Budget {
   // For a write's reply, which cannot be asked for again.
   bool may_overdraw(size_t bytes) const { return used_ + bytes <= total_ + (total_ / 4); }
 
+  bool idle() const { return used_ <= total_ / 8; }
   bool calm() const { return used_ <= total_ / 4; }
   bool crowded(size_t more_bytes = 0) const { return used_ + more_bytes > total_ / 4 * 3; }
   bool exhausted() const { return used_ >= total_; }

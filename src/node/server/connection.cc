@@ -95,7 +95,7 @@ void Connection::advance() {
 }
 
 void Connection::keep_input() {
-  inbox_.keep();
+  inbox_.keep(parser_.awaited_bytes());
   send_times_.forget_through(inbox_.offset());
   if (!inbox_.rest().empty() && !send_times_.covers(inbox_.received())) send_times_.stamp(inbox_.received(), now());
 }
@@ -294,7 +294,10 @@ bool Connection::finished() const {
 void Connection::account() {
   if (queue_ && jammed()) spool_output();
   size_t output = output_bytes();
-  if (output > Budget::kSmallBytes || queue_) {
+  // With memory to spare, a reply leaves at the end of the turn, perhaps on another core. Its charge may outlast it by
+  // a sweep.
+  const bool leisurely = !queue_ && output <= kPieceBytes && wait_ == Wait::kInput && clients_.memory.budget().idle();
+  if ((output > Budget::kSmallBytes && !leisurely) || queue_) {
     flush();
     output = output_bytes();
   }
@@ -309,8 +312,8 @@ void Connection::account() {
   }
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
   const bool awaits_spool = spooled_bytes() > 0 && socket_->unsent() == 0;  // which will wake it
-  if ((output > kUncountedBytes || wait_ == Wait::kDrain || ending) && (unsent() > 0 || wait_ == Wait::kDrain) &&
-      !awaits_spool) {
+  if (((output > kUncountedBytes && !leisurely) || wait_ == Wait::kDrain || ending) &&
+      (unsent() > 0 || wait_ == Wait::kDrain) && !awaits_spool) {
     socket_->watch_drain();
   }
   if (const bool pause = !may_read(); pause != paused_) {

@@ -20,8 +20,8 @@ class Inbox {
     }
   }
   void pass(size_t bytes) { received_ += bytes; }  // that were dealt with elsewhere, while it was empty
-  void keep() {
-    if (!rest_.empty() || !buffer_.empty()) store();
+  void keep(size_t awaited_bytes) {
+    if (!rest_.empty() || !buffer_.empty()) store(awaited_bytes);
   }
 
   View rest() const { return rest_; }
@@ -32,7 +32,7 @@ class Inbox {
 
  private:
   void append(View chunk, size_t awaited_bytes);
-  void store();
+  void store(size_t awaited_bytes);
 
   View rest_;  // the end of `buffer_`, unless that is empty
   Bytes buffer_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kCompressedBytesMin = 256;
 constexpr size_t kCompressedBytesMax = kMiB;  // bounds the scratch memory on both sides
+constexpr int kAccelerationIfLarge = 2;       // a few percent more bytes, in about two thirds of the time
 constexpr size_t kFailuresTolerated = 8;
 constexpr size_t kSkipsMax = 64;
 
@@ -62,8 +63,8 @@ std::optional<View> RecordEncoder::compress(View value) {
   const size_t room = value.size() - (value.size() / 8);
   if (compressed_.size() < record_.size() + room) compressed_.resize(record_.size() + room);
   std::ranges::copy(record_, compressed_.begin());
-  const int size = LZ4_compress_default(value.data(), compressed_.data() + record_.size(),
-                                        static_cast<int>(value.size()), static_cast<int>(room));
+  const int size = LZ4_compress_fast(value.data(), compressed_.data() + record_.size(), static_cast<int>(value.size()),
+                                     static_cast<int>(room), value.size() > kInlineBytesMax ? kAccelerationIfLarge : 1);
   if (size <= 0) {
     if (++failures_ > kFailuresTolerated) skips_ = std::min(failures_ - kFailuresTolerated, kSkipsMax);
     return std::nullopt;
