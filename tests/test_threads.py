@@ -65,6 +65,28 @@ def test_reads_between_writes_take_no_place_in_the_log(node):
     assert rose["applied_operations"] - 200 < rose["riding_reads"] / 4
 
 
+def test_each_read_between_writes_has_its_own_outcome(node):
+    """They travel in bundles, which an error, a large reply or a long read must take apart."""
+    large, members = b"x" * 300_000, 30_000
+    odd_ones = [
+        (("GET", "large"), large),
+        (("ZCOUNT", "board", "-inf", "+inf"), members),
+        (("ZRANGE", "board", 0, -1), [b"%d" % member for member in range(members)]),
+        (("GET", "board"), "WRONGTYPE"),
+    ]
+    with node.client() as client:
+        client("SET", "large", large)
+        client("ZADD", "board", *(word for member in range(members) for word in (member, member)))
+        steps = []
+        for n in range(1, 41):
+            count = (("GET", "n"), b"%d" % n)
+            steps += [(("INCR", "n"), n), *[count] * n, odd_ones[n % 4], count]
+        replies = client.pipeline([command for command, _ in steps])
+        assert client.info("all")["requests_in_flight"] == "0"
+    codes = [str(reply).split()[0] if isinstance(reply, Exception) else reply for reply in replies]
+    assert codes == [reply for _, reply in steps]
+
+
 def test_no_read_sees_half_of_a_write(node):
     script = "redis.call('INCR', 'a') for i = 1, ARGV[1] do redis.call('SET', 'k' .. i, i) end redis.call('INCR', 'b')"
 

@@ -73,9 +73,12 @@ std::optional<machine::Refusal> Front::Node::refusal() {
 }
 
 void Front::Node::submit(const machine::Request& request, uint64_t ticket) {
-  ++submitted;
-  front_.log_.push_back({this, ticket, {}, request.protocol});
-  machine::encode_request(request, front_.log_.back().request);
+  submitted += request.requests();
+  for (size_t index = 0; index < request.requests(); ++index) {
+    front_.log_.push_back({this, ticket + index, {}, request.protocol});
+    machine::encode_request(request.is_bundle() ? request.part(index) : request, front_.log_.back().request);
+    if (index == 0 && request.is_bundle()) machine::encode_request(request, front_.log_.back().bundle);
+  }
   front_.stir();
 }
 
@@ -184,8 +187,12 @@ void Front::apply_all() {
     const Submitted submitted = std::move(log_.front());
     log_.pop_front();
     machine::Operation operation;
-    CHECK(operation.decode(Decoder(submitted.request).string()));
-    ++position_;
+    const bool whole = !submitted.bundle.empty() && answers_bundles_whole;
+    CHECK(operation.decode(Decoder(whole ? submitted.bundle : submitted.request).string()));
+    const size_t requests = operation.request.requests();
+    log_.erase(log_.begin(), log_.begin() + static_cast<ptrdiff_t>(requests - 1));
+    left -= std::min(left, requests) - 1;
+    position_ += requests;
     const Bytes reply = run(operation.request, submitted.protocol);
     for (Node& node : nodes_) {
       if (!node.server_) continue;

@@ -102,6 +102,7 @@ class Front {
   sim::World world{1};
   Session data;
   Task after_each_request;                // in the log
+  bool answers_bundles_whole = false;     // or else read by read. None of them may fail
   size_t requests_per_commit = SIZE_MAX;  // a commit takes 1 ms
 
  private:
@@ -110,6 +111,7 @@ class Front {
     uint64_t ticket;
     Bytes request;
     resp::Protocol protocol;
+    Bytes bundle;  // that it is the first read of
   };
 
   Bytes run(const machine::Request& request, resp::Protocol protocol);

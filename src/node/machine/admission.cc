@@ -51,6 +51,10 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
 
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   if (state_.catalog.behaviour < 2 || request.connection == 0) return outbox.add(request, ticket);
+  if (request.is_bundle() && queues_.contains(request.connection)) {
+    for (size_t index = 0; index < request.steps.size(); ++index) submit(request.part(index), ticket + index, outbox);
+    return;
+  }
   const bool surveyed = needs_survey(request);
   if (surveyed || queues_.contains(request.connection)) {
     Waiting waiting{Outbox::submission_of(request, ticket)};

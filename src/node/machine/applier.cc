@@ -67,7 +67,7 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
       const std::span<Outbox::Submission> own = all.up_to(number++);
       const std::span<Outbox::Submission> riders = own.first(own.empty() ? 0 : own.size() - 1);
       for (Outbox::Submission& rider : riders) {
-        rider.first_key = lookahead_.add(Decoder(rider.read).string(), cache::Expected::Use::kRead).first;
+        rider.keys = lookahead_.add(Decoder(rider.read).string(), cache::Expected::Use::kRead);
       }
       const View bytes = in.string();
       operations_.push_back({.bytes = bytes,
@@ -153,7 +153,7 @@ bool Applier::decode(const Queued& queued) { return operation_.decode(queued.byt
 
 bool Applier::apply(Queued& queued) {
   ride(queued);
-  lookahead_.prepare_to_run(queued.keys.first);
+  lookahead_.prepare_to_run(queued.keys);
   if (!step(queued)) return false;
   ++state_.version;
   ++counters_.operations;
@@ -166,30 +166,40 @@ void Applier::ride(Queued& carrier) {
   for (; !carrier.riders.empty(); carrier.riders = carrier.riders.subspan(1)) {
     Outbox::Submission& read = carrier.riders.front();
     if (!read.ticket) continue;  // an earlier copy has answered it
-    lookahead_.prepare_to_run(read.first_key);
-    Queued rider{.bytes = Decoder(read.read).string(),
-                 .origin = carrier.origin,
-                 .own = &read,
-                 .time = carrier.time,
-                 .seed = carrier.seed + carrier.riders.size()};
-    CHECK(decode(rider));
-    ++counters_.riders;
-    is_void(rider) ? admission_.on_voided(read, {}) : run_rider(rider);
+    lookahead_.prepare_to_run(read.keys);
+    counters_.riders += read.requests;
+    uint64_t seed = carrier.seed + kBundleMax * carrier.riders.size();
+    if (run_rider(read, carrier, seed)) continue;
+    for (Outbox::Submission& one : Outbox::unbundle(read)) run_rider(one, carrier, seed++);
   }
 }
 
-void Applier::run_rider(Queued& rider) {
+// Returns false, having done nothing, for a bundle that cannot be answered whole and at once.
+bool Applier::run_rider(Outbox::Submission& read, const Queued& carrier, uint64_t seed) {
+  Queued rider{
+      .bytes = Decoder(read.read).string(), .origin = carrier.origin, .own = &read, .time = carrier.time, .seed = seed};
+  CHECK(decode(rider));
+  const bool bundled = read.requests > 1;
+  if (is_void(rider)) {
+    if (!bundled) admission_.on_voided(read, {});
+    return !bundled;
+  }
   const Runner::Purpose purpose = Runner::Purpose::kPlace;
   const Runner::End end = env_.chaos.sometimes("a rider seems long")
                               ? Runner::End::kGaveUp
                               : execute(runner_, rider, state_.version + 1, purpose);
-  admission_.on_ran(*rider.own, runner_.txn().units());
-  if (end == Runner::End::kDone) return deliver(rider);
+  if (bundled && end != Runner::End::kDone) return false;
+  admission_.on_ran(read, runner_.txn().units());
+  if (end == Runner::End::kDone) {
+    deliver(rider);
+    return true;
+  }
   Runner::Run how = how_to_run(rider, state_.version + 1, purpose);
   how.traced = rider.own->traced;
   operation_.request.protocol = rider.own->protocol;
   listener_.on_late_rider(operation_.request, how, end == Runner::End::kGaveUp,
                           *std::exchange(rider.own->ticket, std::nullopt));
+  return true;
 }
 
 // Returns whether it is done, or else waits for the disk.

@@ -119,7 +119,7 @@ class Applier {
   bool must_pause();
   bool is_like_last_long(const Queued& queued) const;
   bool is_void(const Queued& queued) const;
-  void run_rider(Queued& rider);
+  bool run_rider(Outbox::Submission& read, const Queued& carrier, uint64_t seed);
   bool run_in_turn(Queued& queued);
   bool settle(Queued& queued);
   void hear(feed::Incarnation origin, View detail);

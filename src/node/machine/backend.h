@@ -94,6 +94,8 @@ class Backend {
   virtual bool crowded() { return false; }
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. A request
   // without writes runs only here, strictly, just before the next one: that is how it sits between a pipeline's writes.
+  // A bundle's reads have the tickets from this one on. Each comes back by itself, unless the first brings all replies,
+  // none of them an error.
   virtual void submit(const Request& request, uint64_t ticket) = 0;
 
   // Once `on_barrier` reaches this number, reads reflect every write acknowledged before this call.

@@ -9,7 +9,7 @@ namespace {
 using Use = cache::Expected::Use;
 
 constexpr size_t kTogether = 32;
-constexpr size_t kKeysListedMax = 16;             // of one operation
+constexpr size_t kKeysListedMax = 64;             // of one operation
 constexpr size_t kOperationBytesMax = 16 * kKiB;  // a longer one is not worth decoding twice
 constexpr size_t kPassedKeysKept = 1024;
 
@@ -32,21 +32,23 @@ std::span<cache::Expected> Lookahead::batch_from(uint64_t first) {
   return std::span(keys_).subspan(first - begin_, std::min<uint64_t>(end() - first, kTogether));
 }
 
-void Lookahead::prepare_from(uint64_t first) {
-  if (const size_t passed = first - begin_; passed > std::max(kPassedKeysKept, keys_.size() / 2)) {
+void Lookahead::prepare(const Keys& keys) {
+  if (const size_t passed = keys.first - begin_; passed > std::max(kPassedKeysKept, keys_.size() / 2)) {
     keys_ = std::vector(keys_.begin() + static_cast<ptrdiff_t>(passed), keys_.end());
-    begin_ = first;
+    begin_ = keys.first;
   }
-  prepared_ = std::max(prepared_, first);
-  const std::span batch = batch_from(prepared_);
-  cache_.warm(batch);
-  prepared_ += batch.size();
+  prepared_ = std::max(prepared_, keys.first);
+  do {
+    const std::span batch = batch_from(prepared_);
+    cache_.warm(batch);
+    prepared_ += batch.size();
+  } while (prepared_ < keys.first + keys.count);
 }
 
 bool Lookahead::are_cached(const Keys& keys) {
   if (!keys.kind) return false;
   looked_up_ = std::max({looked_up_, prepared_, keys.first});
-  if (looked_up_ < keys.first + keys.count) {
+  while (looked_up_ < keys.first + keys.count) {
     const std::span batch = batch_from(looked_up_);
     std::array<cache::Expected, kTogether> lookups;
     for (size_t index = 0; index < batch.size(); ++index) {

@@ -19,16 +19,16 @@ class Lookahead {
   Lookahead(const cache::Cache& cache, const keyspace::Catalog& catalog) : cache_(cache), catalog_(catalog) {}
 
   Keys add(View operation, cache::Expected::Use use);
-  void prepare_to_run(uint64_t first) {  // and forget the keys before
-    if (first + kLead > prepared_) prepare_from(first);
+  void prepare_to_run(const Keys& keys) {  // and forget those before
+    if (keys.first + keys.count + kLead > prepared_) prepare(keys);
   }
   bool are_cached(const Keys& keys);  // of a write, which lies behind the one last asked about
   size_t memory_bytes() const { return keys_.capacity() * sizeof(cache::Expected); }
 
  private:
-  static constexpr size_t kLead = 6;  // keys, so that the last lines that were asked for have time to come
+  static constexpr size_t kLead = 4;  // keys, so that the last lines that were asked for have time to come
 
-  void prepare_from(uint64_t first);
+  void prepare(const Keys& keys);
   uint64_t end() const { return begin_ + keys_.size(); }
   std::span<cache::Expected> batch_from(uint64_t first);
 

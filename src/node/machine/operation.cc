@@ -122,7 +122,7 @@ bool Operation::decode(View bytes) {
   }
   request.steps = steps_;
   request.watches = watches_;
-  return request.transaction || steps_.size() <= 1;
+  return !request.is_bundle() || (steps_.size() <= kBundleMax && !writes(request));
 }
 
 }  // namespace lockstep::machine

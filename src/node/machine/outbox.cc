@@ -1,12 +1,13 @@
 #include "node/machine/outbox.h"
 
+#include "common/base/check.h"
 #include "common/base/codec.h"
 
 namespace lockstep::machine {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
-constexpr size_t kUsualReadBytes = 63;
+constexpr size_t kUsualReadBytes = 47;
 static_assert(kBatchBytes + kRequestBytesMax + kMiB <= feed::kProposalBytesMax);
 
 }  // namespace
@@ -21,9 +22,25 @@ Outbox::Submission Outbox::submission_of(const Request& request, uint64_t ticket
                         .connection = request.connection,
                         .expires = request.expires};
   if (writes(request)) return submission;
-  submission.read.reserve(kUsualReadBytes);
+  submission.requests = request.requests();
+  submission.read.reserve(kUsualReadBytes * submission.requests);
   encode_request(request, submission.read);
   return submission;
+}
+
+std::vector<Outbox::Submission> Outbox::unbundle(Submission& bundle) {
+  Operation operation;
+  CHECK(operation.decode(Decoder(bundle.read).string()));
+  Request& request = operation.request;
+  request.protocol = bundle.protocol;
+  request.connection = bundle.connection;
+  request.expires = bundle.expires;
+  const uint64_t first = *std::exchange(bundle.ticket, std::nullopt);
+  std::vector<Submission> reads;
+  reads.reserve(bundle.requests);
+  for (size_t index = 0; index < bundle.requests; ++index)
+    reads.push_back(submission_of(request.part(index), first + index));
+  return reads;
 }
 
 void Outbox::add(const Request& request, Submission submission) {
@@ -77,7 +94,7 @@ void Outbox::forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost) {
   bytes_ -= batch.bytes;
   operations_ -= batch.submissions.size();
   for (const Submission& submission : batch.submissions) {
-    if (submission.ticket) lost(*submission.ticket);
+    for (size_t index = 0; submission.ticket && index < submission.requests; ++index) lost(*submission.ticket + index);
   }
 }
 

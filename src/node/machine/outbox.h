@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "log/feed/log_client.h"
-#include "node/machine/operation.h"
+#include "node/machine/lookahead.h"
 
 namespace lockstep::machine {
 
@@ -26,10 +26,13 @@ class Outbox {
     uint32_t expected_units = 0;  // if it was sent from a lane
     Instant expires;
 
-    Bytes read;              // the operation itself, if it is a read
-    uint64_t first_key = 0;  // of such a one, in the applier's Lookahead
+    Bytes read;            // the operation itself, if it is a read
+    uint8_t requests = 1;  // with the tickets that follow, if that is a bundle
+    Lookahead::Keys keys;  // its keys, once it has come back
   };
   static Submission submission_of(const Request& request, uint64_t ticket);
+
+  static std::vector<Submission> unbundle(Submission& bundle);  // which is left answered
 
   // What is added in one turn of the loop becomes one proposal.
   Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation);

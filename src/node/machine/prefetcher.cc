@@ -19,6 +19,14 @@ Prefetcher::Prefetcher(const DryRun::Ground& ground)
       alarm_(ground.env.loop.alarm([this] { look_up(); })) {}
 
 void Prefetcher::add(const Request& request) {
+  if (request.is_bundle()) {
+    Request one = request;
+    for (const Step& step : request.steps) {
+      one.steps = {&step, 1};
+      add(one);
+    }
+    return;
+  }
   // Only a command on a key can find a tree's pages. A scan's listing would end with the hold.
   const bool on_a_key = request.steps.size() == 1 && request.steps[0].command->keys.first != 0;
   if (on_a_key && depths_.is_deep(Depths::kind_of(request))) return run_dry(request);

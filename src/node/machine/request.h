@@ -9,6 +9,8 @@ namespace lockstep::machine {
 
 constexpr size_t kRequestBytesMax = 12 * kMiB;  // of all its arguments, counting 8 more for each
 
+constexpr size_t kBundleMax = 32;
+
 struct Step {
   const commands::Command* command = nullptr;  // never a kLocal one
   resp::Args args;
@@ -37,6 +39,15 @@ struct Request {
   bool traced = false;      // asks for `Outcome::trace`
   uint32_t connection = 0;  // requests with the same number, other than 0, keep their order
   Instant expires;          // it may be refused from then on, if it has had no effect
+
+  // Several steps outside a transaction are a *bundle*: reads that have nothing in common but their place.
+  bool is_bundle() const { return steps.size() > 1 && !transaction; }
+  size_t requests() const { return is_bundle() ? steps.size() : 1; }
+  Request part(size_t index) const {  // of a bundle
+    Request one = *this;
+    one.steps = steps.subspan(index, 1);
+    return one;
+  }
 };
 
 // What became of a request, besides its reply. The views end with the call that passes it.
@@ -49,6 +60,7 @@ struct Outcome {
   bool bounced = false;           // no effect, and no reply: see Allowances
   bool strayed = false;           // it bounced for meeting too many records
   bool failed = false;            // one of its commands replied with an error
+  uint8_t requests = 1;           // that the reply answers: one, or a whole bundle
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
   std::optional<Once> once;  // the request's

@@ -7,7 +7,7 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr size_t kSharedReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
+constexpr size_t kBriefReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
 constexpr uint64_t kMemoryBytesPerCompiledByte = 40;
@@ -124,6 +124,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     run_request(*request, context, reply, outcome);
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
+    outcome.requests = request->requests();
     outcome.failed = !ran_through_;
   }
 
@@ -222,8 +223,8 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   const resp::Reply::Mark start = reply.mark();
   const cache::SpaceSize before = txn_.total();
   bool over_limit = false;
-  const bool shared = txn_.kind() == cache::Txn::Kind::kShared;
-  reply.limit_weight(std::min<uint64_t>(shared ? kSharedReplyBytesMax : UINT64_MAX, txn_.limit().bytes / 2),
+  const bool brief = txn_.kind() == cache::Txn::Kind::kShared || request.is_bundle();
+  reply.limit_weight(std::min<uint64_t>(brief ? kBriefReplyBytesMax : UINT64_MAX, txn_.limit().bytes / 2),
                      &reply_grows_);
   try {
     run_steps(request, context, reply, outcome);
@@ -235,7 +236,8 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   reply.limit_weight(UINT64_MAX);
   std::optional<Bytes> error = lack_of_room(before, context);
   if (over_limit && !context.met_full) error = over_limit_error(work_limit_of(catalog_));
-  if (txn_.streams() && (error || !ran_through_)) txn_.abandon();  // what has been sent cannot be taken back
+  // What has been sent cannot be taken back, and each read of a bundle has a limit and an outcome of its own.
+  if ((txn_.streams() || request.is_bundle()) && (error || !ran_through_)) txn_.abandon();
   if (!error) {
     if (context.writable) outcome.changed_bytes = txn_.changed_bytes();
     return;

@@ -76,7 +76,7 @@ bool Node::crowded() {
 
 void Node::submit(const machine::Request& request, uint64_t ticket) {
   if (!outbox_) {
-    lost_.push_back(ticket);
+    for (size_t index = 0; index < request.requests(); ++index) lost_.push_back(ticket + index);
     return ticker_->this_turn();
   }
   if (!machine::writes(request)) prefetch(request);  // while the write that it rides on travels

@@ -192,8 +192,8 @@ machine::Observer* Node::observer() {
 
 void Node::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   if (submitter_ == nullptr) return;
-  if (damaged_) return submitter_->on_lost(ticket);
-  submitter_->on_applied(ticket, reply, outcome);
+  if (!damaged_) return submitter_->on_applied(ticket, reply, outcome);
+  for (size_t index = 0; index < outcome.requests; ++index) submitter_->on_lost(ticket + index);
 }
 
 void Node::lose(uint64_t ticket) {

@@ -199,13 +199,20 @@ void Clients::run_yielded() {
   if (!yielded_.empty()) yielded_alarm_->next_turn();
 }
 
+void Clients::unbundle(uint64_t ticket) {
+  const InFlight* last = in_flight.unbundle(ticket);
+  if (last != nullptr && last->connection != nullptr) last->connection->on_unbundled(*last);
+}
+
 void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   tracker.set_author(0);
+  if (outcome.requests == 1) unbundle(ticket);
   if (InFlight* request = in_flight.find(ticket)) request->connection->on_applied(*request, reply, outcome);
   in_flight.release(ticket);
 }
 
 void Clients::on_lost(uint64_t ticket) {
+  unbundle(ticket);
   if (InFlight* request = in_flight.find(ticket)) request->connection->on_lost(*request);
   in_flight.release(ticket);
 }

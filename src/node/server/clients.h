@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/io/env.h"
+#include "node/server/bundler.h"
 #include "node/server/census.h"
 #include "node/server/client_memory.h"
 #include "node/server/commands/functions.h"
@@ -73,6 +74,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   HotKeys hot_keys;
   FunctionChanges function_changes;
   HotReads hot_reads{*this};
+  Bundler bundler{*this};
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
 
   // Scratch space, which only the connection that is running uses.
@@ -116,6 +118,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_events(std::span<const keyspace::Event> events) override;
   void on_note(uint64_t origin, View note, const machine::Outcome& outcome) override;
 
+  void unbundle(uint64_t ticket);
   void accept(std::unique_ptr<io::Socket> socket, bool strict);
   bool drop_anonymous();
   void review_logins();

@@ -32,9 +32,10 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
 }
 
 Connection::~Connection() {
-  for (uint64_t ticket = first_ticket_; in_flight_ > 0; --in_flight_) {
+  for (uint64_t ticket = first_ticket_; in_flight_ > 0;) {
     InFlight& request = clients_.in_flight.at(ticket);
     request.connection = nullptr;
+    in_flight_ -= request.requests();
     ticket = request.next_ticket;
   }
   clients_.memory.charge(charged_bytes_, 0);

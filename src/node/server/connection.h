@@ -131,6 +131,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void advance();  // may destroy it
   void on_applied(InFlight& request, View reply, const machine::Outcome& outcome);
   void on_lost(InFlight& request);
+  void on_unbundled(const InFlight& last);
   void sweep(Instant now, Duration period, bool serving);
   bool stalled(Instant now, Duration length = kStall) const {
     return charged_bytes_ > kUncountedBytes && now - moved_at_ >= length;

@@ -2,11 +2,12 @@
 
 #include "common/base/hash.h"
 #include "node/server/clients.h"
+#include "node/server/plain_reads.h"
 
 namespace lockstep::server {
 
 size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thread) {
-  if (!allowed(session)) return 0;
+  if (session.strict || !has_plain_reads(clients_, session)) return 0;
   if (!threads_[thread]) threads_[thread] = std::make_unique<Thread>();
   Thread& own = *threads_[thread];
 
@@ -24,10 +25,8 @@ size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thr
   const Instant now = clients_.loop.now();  // after the requests arrived, as the lease requires
   size_t taken = 0;
   for (const Parsed& parsed : std::span(own.parsed).first(count)) {
-    if (session.rules != nullptr && session.rules->forbidden(*parsed.command, parsed.arguments.views)) break;
-    const SlotMap& slots = clients_.slot_map;
-    if (slots.note_keys(session, *parsed.command, parsed.arguments.views, clients_.coarse_now()) ||
-        slots.has_old_map(session, clients_.coarse_now()) || !run(session, parsed, now, replies, thread)) {
+    if (leave_to_read(clients_, session, *parsed.command, parsed.arguments.views) != Leave::kPlain ||
+        !run(session, parsed, now, replies, thread)) {
       break;
     }
     taken += parsed.bytes;
@@ -41,23 +40,12 @@ size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thr
   return taken;
 }
 
-// Whether `dispatch` would do nothing with such a read but run it.
-bool HotReads::allowed(const Session& session) const {
-  const bool plain = session.logged_in && !session.strict && !session.in_multi() && !session.subscribed &&
-                     !session.tracking && session.reply_mode == ReplyMode::kOn;
-  const bool watched = clients_.diagnostics.monitored() || clients_.diagnostics.notes_fast_commands();
-  const bool held = clients_.pause.active() || clients_.waiters.handing_over(clients_.coarse_now());
-  return plain && !watched && !held && !clients_.draining() && !clients_.memory.budget().crowded();
-}
-
 bool HotReads::parse(View input, Parsed& parsed) const {
   const auto [found, consumed] = resp::RequestParser().parse(input, kRequestLimits, parsed.arguments);
   if (found != resp::RequestParser::Found::kRequest) return false;
-  const commands::Command* command = parsed.command = commands::lookup(parsed.arguments.views);
+  parsed.command = commands::lookup(parsed.arguments.views);
   parsed.bytes = consumed;
-  return command != nullptr && command->keys.first > 0 && command->has(commands::kRead) &&
-         !command->has(commands::kWrite) && !command->has(commands::kHidden) &&
-         !clients_.routes.of(*command).handler.exists();
+  return is_plain_read(clients_, parsed.command);
 }
 
 bool HotReads::run(const Session& session, const Parsed& parsed, Instant now, Bytes& replies, size_t number) {

@@ -39,7 +39,6 @@ class HotReads {
     std::vector<uint64_t> sampled_keys;
   };
 
-  bool allowed(const Session& session) const;
   bool parse(View input, Parsed& parsed) const;
   bool run(const Session& session, const Parsed& parsed, Instant now, Bytes& replies, size_t number);
 

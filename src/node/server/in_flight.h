@@ -25,46 +25,32 @@ struct InFlight {
   Bytes held_back;               // replies that are ready, and have to follow this one
   Brief brief;
   std::unique_ptr<std::vector<Bytes>> tracked_keys;
+  std::vector<Tally*> bundled;  // one for each further read that it stands for; they have the tickets that follow
+
+  size_t requests() const { return 1 + bundled.size(); }
 };
 
 class InFlightTable {
  public:
   static constexpr uint64_t kNoTicket = 0;
 
-  uint64_t add(InFlight request) {
-    request.ticket = first_ticket_ + requests_.size();
-    requests_.push_back(std::make_unique<InFlight>(std::move(request)));
-    ++size_;
-    return requests_.back()->ticket;
-  }
+  uint64_t add(InFlight request);
   InFlight& at(uint64_t ticket) { return *requests_[ticket - first_ticket_]; }
   // Null unless a client still waits for it.
   InFlight* find(uint64_t ticket) {
     return ticket != kNoTicket && at(ticket).connection != nullptr ? &at(ticket) : nullptr;
   }
-  // The backend is done with this ticket. Those of different connections come back in any order.
-  void release(uint64_t ticket) {
-    if (ticket == kNoTicket) return;
-    fetch(ticket + kFetchedAhead);
-    requests_[ticket - first_ticket_].reset();
-    --size_;
-    for (; !requests_.empty() && !requests_.front(); ++first_ticket_) requests_.pop_front();
-  }
+  // If the ticket is one of a bundle's, gives each of those a request of its own, and returns the last.
+  InFlight* unbundle(uint64_t ticket);
+  // The backend is done with this ticket, and any that are bundled with it. They come back in any order.
+  void release(uint64_t ticket);
   size_t size() const { return size_; }
 
   Instant last_applied = Instant::min();
 
  private:
-  static constexpr uint64_t kFetchedAhead = 4;  // most come back in order, after a wait that has cooled them
-
-  void fetch(uint64_t ticket) const {
-    if (ticket - first_ticket_ >= requests_.size()) return;
-    const auto* request = reinterpret_cast<const char*>(requests_[ticket - first_ticket_].get());
-    for (size_t at = 0; request != nullptr && at < sizeof(InFlight); at += 64) __builtin_prefetch(request + at);
-  }
-
-  std::deque<std::unique_ptr<InFlight>> requests_;
-  size_t size_ = 0;  // at most kInFlightMax
+  std::deque<std::unique_ptr<InFlight>> requests_;  // null: released, or bundled with one before
+  size_t size_ = 0;                                 // at most kInFlightMax, and a bundle
   uint64_t first_ticket_ = kNoTicket + 1;
 };
 

@@ -191,7 +191,12 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
     return wait(in_flight_ > 0 ? Wait::kReplies : Wait::kProgress);
   }
 
-  if (!intent.writes && inbox_.rest().size() > request_bytes_) warm();
+  Bundler::Bundle bundle{.steps = request.steps};
+  if (!intent.writes && !asking_ && in_flight_ > 0) {
+    bundle = clients_.bundler.gather(session_, request, inbox_.rest().substr(request_bytes_));
+    request_bytes_ += bundle.bytes;
+  }
+  const size_t count = 1 + bundle.tallies.size();
   count_held_back();
   const uint64_t ticket = clients_.in_flight.add({.connection = this,
                                                   .tally = session_.tally,
@@ -201,11 +206,14 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
                                                   .writes = intent.writes,
                                                   .asked = asking_,
                                                   .muted = session_.reply_mode != ReplyMode::kOn,
-                                                  .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
-  (in_flight_++ == 0 ? first_ticket_ : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
+                                                  .brief = Brief(request, clients_.diagnostics.notes_fast_commands()),
+                                                  .bundled = std::move(bundle.tallies)});
+  (std::exchange(in_flight_, in_flight_ + count) == 0 ? first_ticket_
+                                                      : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
   last_ticket_ = ticket;
   if (intent.writes) refusals_.on_write_logged(now());
   machine::Request own = request;
+  own.steps = bundle.steps;
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = arrival + kWriteWaitMax;
   session_.tracking ? submit_tracked(own, ticket) : clients_.backend.submit(own, ticket);
@@ -271,7 +279,7 @@ Bytes Connection::late_refusal(const InFlight& request, View text) {
 // don't. If it can be spooled, it holds memory only until then, and apply waits for that.
 bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
   const Budget& budget = clients_.memory.budget();
-  if (budget.fits(bytes)) return true;
+  if (budget.fits(bytes / request.requests())) return true;
   if (!request.writes) return false;
   if (budget.may_overdraw(0) && clients_.memory.spool().has_room(bytes)) return true;
   flush();
@@ -306,6 +314,7 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   if (outcome.bounced) return refuse_unapplied();
   const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
   clients_.in_flight.last_applied = request.arrival + waited;
+  for (Tally* tally : request.bundled) tally->add_time(waited, 1);
   if (request.writes) {
     Counters& counters = clients_.counters;
     ++counters.writes;
@@ -332,6 +341,10 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   } else {
     complete(request, reply, outcome);
   }
+}
+
+void Connection::on_unbundled(const InFlight& last) {
+  if (last.next_ticket == InFlightTable::kNoTicket) last_ticket_ = last.ticket;
 }
 
 // The first write behind this read. Null if there is none, or if one has been answered already.
@@ -394,8 +407,13 @@ void Connection::complete(InFlight& request, View reply, const machine::Outcome&
       previous == nullptr && !request.asked && unsent() + reply.size() + request.held_back.size() > kUnsentBytes;
   if (large) start_queue();
   Bytes& bytes = previous != nullptr ? previous->held_back : outgoing();
-  --in_flight_;
+  in_flight_ -= request.requests();
   if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
+  // Unless the reply is all of a bundle's, it is an error, which each of its reads gets.
+  for (Tally* tally : std::span(request.bundled).subspan(outcome.requests - 1)) {
+    clients_.count_error(reply.substr(1), tally);
+    bytes.append(reply);
+  }
   if (request.asked) {
     keep_answer(Bytes(reply), outcome);
   } else if (!request.muted) {

@@ -49,6 +49,30 @@ TEST_F(Pipeline, WritesDoNotWaitForEachOther) {
   EXPECT_EQ(client_.receive(6), R"(1; "1"; OK; QUEUED; [2]; 3)");
 }
 
+TEST_F(Pipeline, BundledReadsKeepTheirPlacesAndTheirCounts) {
+  for (const bool whole : {false, true}) {
+    front_.answers_bundles_whole = whole;
+    client_("DEL n; CONFIG RESETSTAT");
+    EXPECT_EQ(client_("INCR n; GET n; STRLEN n; GET x; PING; GET n; EXISTS n; INCR n; GET n; GET n; DEL x"),
+              R"(1; "1"; 1; nil; PONG; "1"; 1; 2; "2"; "2"; 0)");
+    EXPECT_THAT(client_("INFO commandstats"), ::testing::HasSubstr("cmdstat_get:calls=5,"));
+    EXPECT_EQ(node_.figure("requests_in_flight"), 0);
+  }
+}
+
+TEST_F(Pipeline, EachReadOfAnOverdueBundleGetsItsOwnError) {
+  for (const bool whole : {false, true}) {
+    front_.answers_bundles_whole = whole;
+    client_("SET n 0");
+    front_.stall_log();
+    EXPECT_EQ(codes("INCR n; GET n; GET a; GET b; INCR n"), "INDOUBT INDOUBT INDOUBT INDOUBT INDOUBT");
+    front_.stall_log(false);
+    front_.world.run_for(1s);
+    EXPECT_EQ(client_("GET n"), R"("2")");
+    EXPECT_EQ(node_.figure("requests_in_flight"), 0);
+  }
+}
+
 TEST_F(Pipeline, NothingPassesAColdReadButLaterOnesAreFetched) {
   node_.cold = {"a"};
   client_.send("GET a; GET b; SET a 1; HGET c f");
@@ -347,6 +371,7 @@ TEST_F(Pipeline, AnyMixKeepsItsOrder) {
     if (kind == 4) script.client.send("PING"), script.expected.emplace_back("PONG");
     if (kind == 5) rng.chance(0.2) ? void(node_.cold.insert(key)) : node_.warm(key);
     if (rng.chance(0.05)) front_.world.run_for(front_.world.between(0us, 2ms));
+    front_.answers_bundles_whole = step % 2 == 0;
   }
   while (!node_.cold.empty()) node_.warm(*node_.cold.begin());
   for (Script& script : scripts) {

@@ -105,6 +105,7 @@ class Routes {
  public:
   Routes();
   Route& of(const commands::Command& command) { return routes_.find(&command)->second; }
+  const Route& of(const commands::Command& command) const { return routes_.find(&command)->second; }
   void each_tally(Visitor<void(const commands::Command&, Tally&)> visit);  // in the table's order
 
  private:

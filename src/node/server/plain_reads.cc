@@ -1,0 +1,29 @@
+#include "node/server/plain_reads.h"
+
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+
+bool has_plain_reads(const Clients& clients, const Session& session) {
+  const bool plain = session.logged_in && !session.in_multi() && !session.subscribed && !session.tracking &&
+                     session.reply_mode == ReplyMode::kOn;
+  const bool watched = clients.diagnostics.monitored() || clients.diagnostics.notes_fast_commands();
+  const bool held = clients.pause.active() || clients.waiters.handing_over(clients.coarse_now());
+  return plain && !watched && !held && !clients.draining() && !clients.memory.budget().crowded();
+}
+
+bool is_plain_read(const Clients& clients, const commands::Command* command) {
+  return command != nullptr && command->keys.first > 0 && command->has(commands::kRead) &&
+         !command->has(commands::kWrite) && !command->has(commands::kHidden) &&
+         !clients.routes.of(*command).handler.exists() &&
+         (!command->has(commands::kSince2) || clients.backend.behaviour() >= 2);
+}
+
+Leave leave_to_read(const Clients& clients, Session& session, const commands::Command& command, resp::Args args) {
+  if (session.rules != nullptr && session.rules->forbidden(command, args)) return Leave::kNone;
+  const bool strict = clients.slot_map.note_keys(session, command, args, clients.coarse_now()) || session.strict;
+  if (clients.slot_map.has_old_map(session, clients.coarse_now())) return Leave::kNone;
+  return strict ? Leave::kStrict : Leave::kPlain;
+}
+
+}  // namespace lockstep::server
