@@ -20,19 +20,25 @@ Object find_sketch(Call& call, View key) {
 }
 
 bool patch(Object& object, const std::optional<hll::Patch>& change) {
-  if (change) object.splice(change->offset, change->bytes.size(), change->bytes);
-  return change.has_value();
+  if (!change || change->bytes.empty()) return false;
+  object.splice(change->offset, change->removed, change->bytes);
+  return true;
 }
 
 bool raise(Call& call, Object& object, std::span<const hll::Register> registers) {
-  if (!hll::is_dense(object.body())) {
-    call.txn().charge(kUnitsPerSketchRead);
-    const std::optional<Bytes> raised = hll::raise_sparse(object.body(), registers);
-    if (raised) object.set_body(*raised);
-    return raised.has_value();
-  }
   bool changed = false;
-  for (const hll::Register one : registers) changed |= patch(object, hll::raise_dense(object.body(), one));
+  if (hll::is_dense(object.body())) {
+    for (const hll::Register one : registers) changed |= patch(object, hll::raise_dense(object.body(), one));
+  } else {
+    call.txn().charge(kUnitsPerSketchRead);
+    const bool in_place = registers.size() == 1 && call.context().catalog.behaviour >= 2;
+    if (const auto split = in_place ? hll::raise_in_run(object.body(), registers[0]) : std::nullopt) {
+      changed = patch(object, split);
+    } else if (const std::optional<Bytes> raised = hll::raise_sparse(object.body(), registers)) {
+      object.set_body(*raised);
+      changed = true;
+    }
+  }
   if (changed) patch(object, hll::forget_count(object.body()));
   return changed;
 }

@@ -65,40 +65,65 @@ void each_dense(View sketch, Visit visit) {
   }
 }
 
-// Calls `visit(end, count, value)` for each run in order, until it returns false.
+struct Run {
+  size_t offset = kHeaderBytes;
+  size_t first = 0;  // register
+  size_t bytes = 0;
+  size_t count = 0;
+  uint8_t value = 0;
+};
+
+// Calls `visit` for each run in order, until it returns false.
 template <typename Visit>
-void each_run(View sketch, Visit visit) {
-  size_t end = 0;
-  Decoder in(sketch.substr(kHeaderBytes));
-  while (!in.empty()) {
-    const auto run = in.fixed<uint8_t>();
-    const bool zeros = run < kValueRun;
-    size_t count = 1 + (run & (zeros ? 63 : 3));
-    if (zeros && run >= kLongZeroRun) count = 1 + ((run & 63) << 8 | in.fixed<uint8_t>());
-    end += count;
-    if (end > kRegisters) break;
-    if (!visit(end, count, static_cast<uint8_t>(zeros ? 0 : (run >> 2 & 31) + 1))) return;
+void each_run(View sketch, Visit visit, Run run = {}) {
+  for (; run.offset < sketch.size(); run.offset += run.bytes, run.first += run.count) {
+    const auto code = static_cast<uint8_t>(sketch[run.offset]);
+    const bool zeros = code < kValueRun;
+    run.bytes = zeros && code >= kLongZeroRun ? 2 : 1;
+    if (run.offset + run.bytes > sketch.size()) break;
+    run.count = 1 + (code & (zeros ? 63 : 3));
+    if (run.bytes == 2) run.count = 1 + ((code & 63) << 8 | static_cast<uint8_t>(sketch[run.offset + 1]));
+    run.value = zeros ? 0 : (code >> 2 & 31) + 1;
+    if (run.first + run.count > kRegisters) break;
+    if (!visit(run)) return;
   }
-  if (!in.ok() || end != kRegisters) refuse("INVALIDOBJ Corrupted HLL object detected");
+  if (run.offset != sketch.size() || run.first != kRegisters) refuse("INVALIDOBJ Corrupted HLL object detected");
+}
+
+// Runs follow no pattern that a processor could predict, so they are passed a word at a time: those of one byte, and
+// then the next of two.
+Run run_holding(View sketch, size_t index) {
+  constexpr uint64_t kEachByte = 0x0101'0101'0101'0101;
+  Run run;
+  while (run.offset + sizeof(uint64_t) < sketch.size()) {
+    const auto word = load<uint64_t>(sketch.data() + run.offset);
+    const uint64_t values = word >> 7 & kEachByte;
+    const uint64_t long_runs = word >> 6 & ~values & kEachByte;
+    const uint64_t before = (long_runs & -long_runs) - 1;
+    const uint64_t counts = ((word & (63 * kEachByte ^ 60 * values)) + kEachByte) & before;
+    const uint64_t pairs = (counts + (counts >> 8)) & 0x00ff'00ff'00ff'00ff;
+    const size_t short_bytes = std::countr_zero(long_runs) / 8;
+    const uint64_t is_long = long_runs != 0 ? 1 : 0;
+    const uint16_t code = __builtin_bswap16(load<uint16_t>(sketch.data() + run.offset + short_bytes * is_long));
+    const size_t count = (pairs * 0x0001'0001'0001'0001 >> 48) + is_long * (1 + (code & 0x3fff));
+    if (run.first + count > index) break;
+    run.first += count;
+    run.offset += short_bytes + 2 * is_long;
+  }
+  each_run(sketch, [&](const Run& next) { return (run = next).first + next.count <= index; }, run);
+  return run;
 }
 
 Sparse decode_sparse(View sketch) {
   Sparse registers;
   registers.reserve(std::min(sketch.size(), kRegisters));
-  each_run(sketch, [&](size_t end, size_t count, uint8_t value) {
-    for (; value != 0 && count > 0; --count) registers.push_back({static_cast<uint16_t>(end - count), value});
+  each_run(sketch, [&](const Run& run) {
+    for (size_t index = run.first; run.value != 0 && index < run.first + run.count; ++index) {
+      registers.push_back({static_cast<uint16_t>(index), run.value});
+    }
     return true;
   });
   return registers;
-}
-
-uint8_t sparse_value(View sketch, size_t index) {
-  uint8_t found = 0;
-  each_run(sketch, [&](size_t end, size_t, uint8_t value) {
-    found = value;
-    return end <= index;
-  });
-  return found;
 }
 
 void add_zeros(Bytes& sketch, size_t count) {
@@ -174,8 +199,8 @@ uint64_t count_afresh(View sketch) {
   if (is_dense(sketch)) {
     each_dense(sketch, [&](size_t index, uint8_t value) { ++lanes[index % 4][value]; });
   } else {
-    each_run(sketch, [&](size_t end, size_t count, uint8_t value) {
-      lanes[end % 4][value] += count;
+    each_run(sketch, [&](const Run& run) {
+      lanes[run.offset % 4][run.value] += run.count;
       return true;
     });
   }
@@ -202,7 +227,7 @@ bool has_header(View string) {
 bool is_dense(View sketch) { return sketch[kEncodingAt] == 0; }
 
 std::optional<Bytes> raise_sparse(View sketch, std::span<const Register> raised) {
-  if (raised.size() == 1 && sparse_value(sketch, raised[0].index) >= raised[0].value) return std::nullopt;
+  if (raised.size() == 1 && run_holding(sketch, raised[0].index).value >= raised[0].value) return std::nullopt;
   Sparse registers = decode_sparse(sketch);
   bool changed = false;
   for (const Register one : raised) {
@@ -213,6 +238,21 @@ std::optional<Bytes> raise_sparse(View sketch, std::span<const Register> raised)
   }
   if (!changed) return std::nullopt;
   return encode_smallest(registers);
+}
+
+std::optional<Patch> raise_in_run(View sketch, Register raised) {
+  const Run run = run_holding(sketch, raised.index);
+  if (run.value >= raised.value) return Patch{};
+  Bytes runs;
+  const auto add = [&](size_t count, uint8_t value) {
+    if (value == 0) return add_zeros(runs, count);
+    if (count > 0) runs += static_cast<char>(kValueRun | (value - 1) << 2 | (count - 1));
+  };
+  add(raised.index - run.first, run.value);
+  add(1, raised.value);
+  add(run.first + run.count - raised.index - 1, run.value);
+  if (raised.value > kSparseValueMax || sketch.size() + runs.size() > kSparseBytesMax) return std::nullopt;
+  return Patch{run.offset, runs, run.bytes};
 }
 
 std::optional<Patch> raise_dense(View sketch, Register raised) {

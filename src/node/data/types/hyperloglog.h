@@ -28,11 +28,15 @@ bool is_dense(View sketch);
 // The new sketch with each register at least as given, or nothing if it already is.
 std::optional<Bytes> raise_sparse(View sketch, std::span<const Register> raised);
 
-// Bytes to overwrite, since a dense sketch is changed in place.
+// Bytes to put in place of others.
 struct Patch {
   size_t offset = 0;
   Bytes bytes;
+  size_t removed = bytes.size();
 };
+// Splits the register's run. Gives nothing if the result might not be sparse, which `raise_sparse` then settles; and a
+// patch without bytes if the register is high enough.
+std::optional<Patch> raise_in_run(View sparse_sketch, Register raised);
 std::optional<Patch> raise_dense(View sketch, Register raised);
 std::optional<Patch> forget_count(View sketch);  // Redis trusts the count in the header unless it is marked stale
 
