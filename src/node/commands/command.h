@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "node/commands/receivers.h"
 #include "node/commands/script_trace.h"
 #include "node/data/keyspace/database.h"
 #include "node/resp/reply.h"
@@ -47,6 +48,8 @@ struct Scope {
   int database = 0;  // SELECT inside a transaction or script changes it
   std::optional<Blocked> blocked;
   ScriptTrace* trace = nullptr;  // null unless somebody here asked
+  bool is_compound = false;      // a transaction or script
+  Receivers receivers;
 };
 
 // One running command. It refuses by throwing CommandError.

@@ -72,13 +72,15 @@ void ping(Call& call) {
   return call.args.size() == 2 ? echo(call) : call.reply.status("PONG");
 }
 
-// Subscribers are not replicated state, so the count in the log is 0; the node that replies puts in its own.
+// For a lone one, the node that replies puts in the count, which spares the others the matching of patterns.
 template <keyspace::EventClass kKind>
 void publish(Call& call) {
   const size_t event_bytes = call.context().catalog.behaviour >= 2 ? keyspace::Events::kBytesPerMessage : 0;
   call.txn().charge_bytes(event_bytes + call.args[1].size() + call.args[2].size());
   call.context().emit(kKind, call.db.index(), call.args[1], call.args[2]);
-  call.reply.integer(0);
+  if (!call.scope.is_compound || call.context().catalog.behaviour < 2) return call.reply.integer(0);
+  const auto kind = kKind == keyspace::kMessage ? keyspace::TopicKind::kChannel : keyspace::TopicKind::kShardChannel;
+  call.reply.integer(static_cast<int64_t>(call.scope.receivers.of(call.context(), kind, call.args[1])));
 }
 
 constexpr auto kServerCommands = std::to_array<Command>({

@@ -280,7 +280,8 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
                         .privilege = request.privilege,
                         .rules = request.rules,
                         .database = request.database,
-                        .trace = trace_ ? &*trace_ : nullptr};
+                        .trace = trace_ ? &*trace_ : nullptr,
+                        .is_compound = request.transaction};
   outcome.database = request.database;
   if (!request.transaction) {
     for (const Step& step : request.steps) ran_through_ &= commands::run(*step.command, step.args, scope, reply);

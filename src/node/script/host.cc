@@ -7,6 +7,7 @@
 #include "common/base/logging.h"
 #include "node/commands/arguments.h"
 #include "node/script/convert.h"
+#include "node/script/node_commands.h"
 
 namespace lockstep::script {
 namespace {
@@ -114,13 +115,6 @@ std::optional<commands::Command> variant_for_scripts(const commands::Command* co
   return variant;
 }
 
-// Outside scripts only the node that replies counts, which spares the others the matching of patterns.
-void count_receivers(const commands::Command& command, Host& host) {
-  keyspace::Context& context = host.scope->context;
-  if (!command.name.ends_with("publish") || context.catalog.behaviour < 2 || !host.reply.starts_with(':')) return;
-  host.reply = fmt::format(":{}\r\n", host.receivers.of(command, host.args[1], context));
-}
-
 // Pushes the command's reply, and returns whether it is an error.
 bool run_command(lua_State* lua) {
   Host& host = host_of(lua);
@@ -143,8 +137,8 @@ bool run_command(lua_State* lua) {
     if (const auto error = objection(variant ? &*variant : command, host)) return reply.error(*error);
     const size_t misses = context.txn.misses();
     if (host.scope->trace != nullptr) host.scope->trace->add(*command, host.scope->database, host.args);
+    host.scope->is_compound = true;
     commands::run(variant ? *variant : *command, host.args, *host.scope, reply);
-    count_receivers(*command, host);
     if (context.txn.is_rerun()) {
       const bool missed = context.txn.misses() != misses;
       missed ? host.stand_ins.replace(*command, host.args, host.reply)

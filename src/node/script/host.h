@@ -2,7 +2,6 @@
 #pragma once
 
 #include "node/commands/rules.h"
-#include "node/script/node_commands.h"
 #include "node/script/program.h"
 #include "node/script/stand_ins.h"
 #include "node/script/vm/lua.h"
@@ -17,7 +16,6 @@ struct Host {
   resp::Protocol protocol = resp::Protocol::kResp2;
   std::optional<uint64_t> random;  // the state of math.random, drawn at its first use
   StandIns stand_ins;
-  Receivers receivers;
 
   // Kept between commands only to spare allocations.
   std::vector<View> args;

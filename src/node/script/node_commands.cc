@@ -94,18 +94,4 @@ NodeCommand node_command_for(const commands::Command& command) {
   return found == kNodeCommands.end() ? nullptr : found->second;
 }
 
-uint64_t Receivers::of(const commands::Command& publish, View channel, keyspace::Context& context) {
-  if (command_ == &publish && channel_ == channel) return count_;
-  const auto matches = [&](View pattern) {
-    context.txn.charge(1);
-    return commands::matches_pattern(context.txn, pattern, channel);
-  };
-  count_ = publish.name == "spublish" ? count_subscribers(context, TopicKind::kShardChannel, channel)
-                                      : count_subscribers(context, TopicKind::kChannel, channel) +
-                                            count_pattern_subscribers(context, matches, channel);
-  command_ = &publish;
-  channel_ = channel;
-  return count_;
-}
-
 }  // namespace lockstep::script

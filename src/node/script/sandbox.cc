@@ -83,7 +83,6 @@ class Sandbox::Use {
     sandbox.heap_.set_guard(false);
     sandbox.host_.protocol = resp::Protocol::kResp2;
     sandbox.host_.random.reset();
-    sandbox.host_.receivers = {};
   }
   ~Use() {
     Host& host = sandbox_.host_;

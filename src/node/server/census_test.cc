@@ -22,6 +22,8 @@ Bytes numbered(View before, int from, int to, View after = {}) {
 
 class Subscribers : public ::testing::Test {
  protected:
+  Subscribers() { front_.data.catalog.behaviour = 2; }
+
   Client& subscribe(size_t node, const Bytes& command) {
     Client& client = front_.connect(node);
     client.send(command);
@@ -49,7 +51,6 @@ TEST_F(Subscribers, AreCountedOnAllNodesOnceConfirmed) {
 }
 
 TEST_F(Subscribers, AreCountedInScripts) {
-  front_.data.catalog.behaviour = 2;
   front_.data.options.all_cold = true;
   const auto in_script = [&](View call) { return asker_(fmt::format("EVAL return\tredis.call({}) 0", call)); };
   for (const size_t node : {0, 0, 1, 2}) subscribe(node, "SUBSCRIBE room");

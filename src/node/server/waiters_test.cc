@@ -180,6 +180,7 @@ TEST_F(ThreeNodes, AWaiterCanBeUnblockedAndCanUseOnce) {
 }
 
 TEST_F(ThreeNodes, MessagesAndNotificationsReachEveryNode) {
+  front_.data.catalog.behaviour = 2;  // as its nodes say
   Client& old = front_.connect(0);
   Client& modern = front_.connect(2);
   EXPECT_EQ(old("SUBSCRIBE news; PSUBSCRIBE __key*; PING"),

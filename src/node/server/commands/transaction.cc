@@ -91,8 +91,12 @@ void rewatch(Call& call) {
 }
 
 bool is_local(const Step& step) { return step.command->has(commands::kLocal); }
-bool publishes(const Step& step) { return step.command->name == "publish" || step.command->name == "spublish"; }
 bool selects(const Step& step) { return step.command->name == "select"; }
+
+// From behaviour 2 on, the log counts a transaction's receivers.
+bool lacks_receivers(const Call& call, const Step& step) {
+  return step.command->name.ends_with("publish") && call.clients.backend.behaviour() < 2;
+}
 
 // Puts the replies of the commands that the server runs itself among those that the backend gave.
 void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer) {
@@ -114,7 +118,7 @@ void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer
     }
     const View reply = View(answer.reply).substr(start, *end - start);
     start = *end++;
-    if (publishes(step) && reply.starts_with(':')) {
+    if (lacks_receivers(call, step) && reply.starts_with(':')) {
       inner.reply().integer(call.clients.census.receivers(step, match_steps));
     } else {
       merged.append(reply);
@@ -165,7 +169,8 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   request.watches = watches;
   Intent intent = call.intent(transaction.writes());
   intent.strict = intent.strict || transaction.strict || !watches.empty();  // a key may have changed on another node
-  if (std::ranges::any_of(steps, [](const Step& s) { return is_local(s) || selects(s) || publishes(s); })) {
+  if (std::ranges::any_of(steps,
+                          [&](const Step& s) { return is_local(s) || selects(s) || lacks_receivers(call, s); })) {
     return run_and_merge(call, request, intent);
   }
   return call.connection.execute(request, intent);
