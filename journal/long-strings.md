@@ -47,3 +47,14 @@ of keys and bytes (so `DBSIZE`, and whether the next write gets `OOM`), the key'
 event. All are replicated, so they cannot be settled whenever a node's read happens to land. Settling them at a fixed later position
 makes the same read and keeps two versions meanwhile. The reads of queued writes overlap already, so what a cold `SET` costs is that read's
 processor time, not its wait.
+
+## Bitmaps by player number
+
+`SETBIT` at a nine-digit id was refused, because a string ended at 10 MB. Raising the limit alone would have one such command write
+125 MB of zeros on every node, far past the work limit. So padding makes *holes*: pieces that are not stored.
+
+Taking an absent piece for a hole would need no list, but in a cold run absent also means unread, and `DEL` erases pieces without
+reading them, so it must know which exist. The body therefore has a bit for each piece, 2 KB at most, and none for a string that was never padded.
+
+Whatever joins pieces in memory now pays for the result, since holes cost nothing to read: without that, `INCR` on such a key would
+allocate 512 MB. Digest and export go a piece at a time past 10 MB. `GET` does not stream within one string, so it ends at half the work limit's bytes.

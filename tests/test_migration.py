@@ -91,7 +91,7 @@ def test_a_bad_file_changes_nothing(redis_server, target, client, tmp_path):
 def test_what_cannot_be_taken_is_named_first(target, client, tmp_path):
     with RedisServer(tmp_path / "many", ["--databases", 20]) as server:
         server.client().pipeline(
-            [("SET", "fine", 1), ("SETRANGE", "huge", 10 << 20, "x"), ("SELECT", 17), ("SET", "far", 1)]
+            [("SET", "fine", 1), ("RPUSH", "huge", b"x" * ((10 << 20) + 1)), ("SELECT", 17), ("SET", "far", 1)]
         )
         command = ["import", "--from", saved(server), "--to", addresses(target)]
     refused = lockstep(*command)
@@ -221,26 +221,26 @@ def test_following_a_shard_fetches_keys_of_many_slots(target, tmp_path):
 
 def test_a_key_that_was_left_out_arrives_whole_or_not_at_all(target, client, tmp_path):
     huge = b"x" * ((10 << 20) + 1)
-    client("SET", "string", "from an earlier import")
+    client("SET", "queue", "from an earlier import")
     with RedisServer(tmp_path / "source", ["--databases", 20]) as server:
         source = server.client()
-        source.pipeline([("SET", "string", huge), ("SET", "renamed", huge), ("SADD", "set", huge, "a")])
+        source.pipeline([("RPUSH", "queue", huge), ("RPUSH", "renamed", huge), ("SADD", "set", huge, "a")])
         source.pipeline([("HSET", key, "gold", 100, "blob", huge) for key in ("hash", "mended", "swapped")])
         source.pipeline([("RPUSH", "list", 1, 2, huge), ("ZADD", "board", 1, "a", 2, huge), ("SET", "copy", "old")])
         source.pipeline([("XADD", "stream", "1-1", "f", huge), ("SADD", "ids", "hash"), ("SADD", "plain", "a", "b")])
         with start_following(server, target, tmp_path, "--skip-unsupported", "--replace") as importer:
             wait_until(lambda: "following" in importer.output())
-            assert client("STRICT", "EXISTS", "string") == 0
+            assert client("STRICT", "EXISTS", "queue") == 0
             for command in (
-                "APPEND string y; HINCRBY hash gold 5; SADD set b c; ZINCRBY board 1 a; XADD stream 2-1 f v;"
+                "RPUSH queue y; HINCRBY hash gold 5; SADD set b c; ZINCRBY board 1 a; XADD stream 2-1 f v;"
                 "RPUSH list 3; LMOVE list taken LEFT LEFT; SINTERSTORE common set plain; RENAME renamed moved;"
-                "APPEND moved y; COPY string copy REPLACE; APPEND copy y; SORT ids BY nosort GET *->gold STORE sorted;"
+                "RPUSH moved y; COPY queue copy REPLACE; RPUSH copy y; SORT ids BY nosort GET *->gold STORE sorted;"
                 "HDEL mended blob; HINCRBY mended gold 5; SWAPDB 0 1; SELECT 1; HINCRBY swapped gold 1; SWAPDB 0 1;"
                 "SELECT 17; SET far 1; MOVE far 0"
             ).split(";"):
                 source(*command.split())
             cut_over(importer)
-        left_out = {"string", "hash", "set", "board", "stream", "list", "moved", "copy", "swapped"}
+        left_out = {"queue", "hash", "set", "board", "stream", "list", "moved", "copy", "swapped"}
         assert set(re.findall(r'left out of database 0: "(\w+)"', importer.output())) == left_out
         source("SELECT", 0)
         source("DEL", *left_out)
@@ -356,3 +356,15 @@ def test_deadlines_on_fields_are_followed(redis_server, target, client, tmp_path
     client("CONSISTENCY", "STRICT")
     for key in ("small", "large"):
         assert field_deadlines(client, key) == field_deadlines(source, key)
+
+
+def test_a_long_bitmap_comes_in_and_goes_out(redis_server, target, client, tmp_path):
+    source = redis_server.client()
+    source.pipeline([("SETBIT", "seen", bit, 1) for bit in (0, 99_999_999, 300_000_007)])
+    source.pipeline([("SETBIT", "seen", 320_000_000, 0), ("EXPIRE", "seen", 1000)])
+    lockstep("import", "--from", saved(redis_server), "--to", addresses(target), check=True)
+    asked = [("BITCOUNT", "seen"), ("BITPOS", "seen", 1, 1), ("STRLEN", "seen"), ("PEXPIRETIME", "seen")]
+    assert [client("STRICT", *command) for command in asked] == source.pipeline(asked)
+    lockstep("export", *target.admin_flags, "--to", tmp_path / "out/dump.rdb", check=True)
+    with RedisServer(tmp_path / "out") as loaded:
+        assert loaded.client()("GET", "seen") == source("GET", "seen")

@@ -11,7 +11,7 @@ namespace {
 using Wide = __int128_t;  // holds any field's value plus any increment
 
 constexpr View kBadOffset = "ERR bit offset is not an integer or out of range";
-constexpr int64_t kOffsetMax = UINT32_MAX;  // as in Redis; a write is limited further by the size of a string
+constexpr int64_t kOffsetMax = UINT32_MAX;  // as in Redis
 
 // Up to 64 bits anywhere in a string.
 struct Field {
@@ -51,8 +51,8 @@ struct Field {
   }
 };
 
-bool pad(String& string, uint64_t bytes) {
-  check_value_size(bytes);
+bool pad(const Call& call, String& string, uint64_t bytes) {
+  check_grown_size(call, bytes);
   return string.pad(bytes);
 }
 
@@ -71,7 +71,7 @@ void setbit(Call& call) {
   const Field bit = to_bit(call.args[2]);
   const int64_t value = to_integer_in(call.args[3], 0, 1, "ERR bit is not an integer or out of range");
   String string(call.db, key);
-  const bool grew = pad(string, bit.end_byte());
+  const bool grew = pad(call, string, bit.end_byte());
   call.reply.integer(bit.read(string));
   if (bit.write(string, value) || grew) call.db.notify(keyspace::kString, "setbit", key);
 }
@@ -159,7 +159,7 @@ void bitcount(Call& call) {
   charge_pass(call, bits.count / 8);
   int64_t ones = 0;
   each_part(string, bits, [&](View part, Extent within) {
-    ones += count_ones(part, within);
+    if (!String::is_hole(part)) ones += count_ones(part, within);
     return true;
   });
   call.reply.integer(ones);
@@ -175,7 +175,8 @@ void bitpos(Call& call) {
   const bool may_lie_past_end = wanted == 0 && !bounds.last && bits.count > 0;
   uint64_t passed = 0;
   each_part(string, bits, [&](View part, Extent within) {
-    const uint64_t unwanted = find_bit(part, within, wanted == 1) - within.first;
+    const bool lacks_it = wanted == 1 && String::is_hole(part);
+    const uint64_t unwanted = lacks_it ? within.count : find_bit(part, within, wanted == 1) - within.first;
     passed += unwanted;
     return unwanted == within.count;
   });
@@ -204,10 +205,15 @@ void bitop(Call& call) {
   if (negate && sources.size() > 1) refuse("ERR BITOP NOT must be called with a single source key.");
 
   Bytes result;
-  combine<std::bit_or<char>>(result, {call.db, sources[0]});
+  const auto operand = [&](View key) {
+    String string(call.db, key);
+    if (string.size() > std::max(result.size(), cache::kValueBytesMax)) call.txn().charge_bytes(string.size());
+    return string;
+  };
+  combine<std::bit_or<char>>(result, operand(sources[0]));
   if (negate) std::ranges::transform(result, result.begin(), std::bit_not<char>());
   for (size_t i = 1; operation != nullptr && i < sources.size(); ++i) {
-    operation(result, {call.db, sources[i]});
+    operation(result, operand(sources[i]));
     charge_pass(call, result.size() / 4);
   }
   if (result.empty()) {
@@ -292,7 +298,7 @@ void bitfield(Call& call) {
   }
   if (written_end > 0 && !kMayWrite) refuse("ERR BITFIELD_RO only supports the GET subcommand");
   String string(call.db, key);
-  const bool grew = written_end > 0 && pad(string, written_end);
+  const bool grew = written_end > 0 && pad(call, string, written_end);
   bool changed = false;
 
   call.reply.array(steps.size());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/commands/arguments.h"
+
 namespace lockstep::commands {
 
 Extent clamp_extent(int64_t first, int64_t last, uint64_t size) {
@@ -11,6 +13,10 @@ Extent clamp_extent(int64_t first, int64_t last, uint64_t size) {
   last = std::min(from_start(last), end - 1);
   if (first > last) return {};
   return {static_cast<uint64_t>(first), static_cast<uint64_t>(last - first + 1)};
+}
+
+void check_grown_size(const Call& call, uint64_t bytes) {
+  if (call.context().catalog.behaviour < 2 || bytes > String::kGrownBytesMax) check_value_size(bytes);
 }
 
 }  // namespace lockstep::commands

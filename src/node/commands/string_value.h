@@ -16,6 +16,8 @@ struct Extent {
 };
 Extent clamp_extent(int64_t first, int64_t last, uint64_t size);
 
+void check_grown_size(const Call& call, uint64_t bytes);  // refuses a length that no edit may give a string
+
 // For one pass over that many bytes.
 inline void charge_pass(Call& call, uint64_t bytes) { call.txn().charge(bytes / kKiB); }
 

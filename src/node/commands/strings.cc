@@ -217,7 +217,7 @@ void append(Call& call) {
   const View key = call.args[1];
   String string(call.db, key);
   string.pad(0);
-  check_value_size(string.size() + call.args[2].size());
+  check_grown_size(call, string.size() + call.args[2].size());
   string.append(call.args[2]);
   call.db.notify(keyspace::kString, "append", key);
   reply_length(call, string);
@@ -230,7 +230,7 @@ void setrange(Call& call) {
   if (offset < 0) refuse("ERR offset is out of range");
   String string(call.db, key);
   if (!patch.empty()) {
-    check_value_size(offset + patch.size());
+    check_grown_size(call, offset + patch.size());
     string.pad(offset + patch.size());
     string.overwrite(offset, patch);
     call.db.notify(keyspace::kString, "setrange", key);

@@ -37,6 +37,9 @@ class ValueSink {
   virtual void begin_timed_hash() = 0;
   virtual void timed_field(View field, View value, UnixMs deadline) = 0;
 
+  // Behind `begin`, if the string's elements are its parts. Only a snapshot's strings come so.
+  virtual void long_string(uint64_t /*bytes*/) {}
+
   virtual void stale_length() {}           // a stream's own count of its entries is wrong; `totals` has the right one
   virtual void left_out(View /*what*/) {}  // a part of the value that has no place here
 };

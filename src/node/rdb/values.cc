@@ -183,6 +183,7 @@ Status send_stored(const store::Snapshot& snapshot, store::Space pages, Type typ
   const View body = record.substr(keyspace::Header::read(record).size());
   const bool timed = has_field_deadlines(type, body);
   timed ? sink.begin_timed_hash() : sink.begin(type);
+  if (type == Type::kString && keyspace::Header::read(record).paged) sink.long_string(keyspace::length_in_pieces(body));
   if (timed) {
     RETURN_IF_ERROR(types::walk_timed(snapshot, pages, body, std::bind_front(&ValueSink::timed_field, &sink)));
   } else if (type == Type::kStream) {

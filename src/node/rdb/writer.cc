@@ -124,12 +124,22 @@ void Writer::timed_field(View field, View value, UnixMs deadline) {
 
 void Writer::begin(Type type, Code code) {
   type_ = type;
+  in_parts_ = false;
   put(code);
   if (output_) put_string(key_);
   if (type != Type::kString) open_count();
 }
 
+void Writer::long_string(uint64_t bytes) {
+  in_parts_ = true;
+  put_length(bytes);
+}
+
 void Writer::element(View element, View detail) {
+  if (in_parts_) {
+    out_ += element;
+    return drain(kBufferBytes);
+  }
   ++count_;
   put_string(element);
   if (type_ == Type::kHash) put_string(detail);

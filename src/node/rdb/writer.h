@@ -28,6 +28,7 @@ class Writer final : public ValueSink {
   // Redis and Valkey do not load each other's form of these. They make the file or payload Valkey 9's.
   void begin_timed_hash() override;
   void timed_field(View field, View value, UnixMs deadline) override;
+  void long_string(uint64_t bytes) override;
 
   size_t bytes() const { return written_ + out_.size() + node_.bytes(); }
   Bytes take_payload();  // and starts another
@@ -57,6 +58,7 @@ class Writer final : public ValueSink {
   std::optional<uint64_t> database_;
   View key_;
   Type type_ = Type::kString;
+  bool in_parts_ = false;
   // A count comes before what it counts, so room is left for it.
   uint64_t count_offset_ = 0;
   uint64_t count_ = 0;

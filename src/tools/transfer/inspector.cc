@@ -1,6 +1,7 @@
 #include "tools/transfer/inspector.h"
 
 #include "common/base/logging.h"
+#include "node/data/keyspace/string.h"
 #include "node/machine/request.h"
 #include "node/script/program.h"
 
@@ -54,9 +55,11 @@ void Inspector::library(View source) {
 
 void Inspector::element(View element, View detail) {
   count_step();
-  if (std::max(element.size(), detail.size()) > cache::kValueBytesMax ||
-      element.size() + detail.size() > kPairBytesMax) {
-    unsupported("a string or element of over 10 MB", true);
+  if (type_ == rdb::Type::kString) {
+    if (element.size() > keyspace::String::kGrownBytesMax) unsupported("a string of over 512 MB", true);
+  } else if (std::max(element.size(), detail.size()) > cache::kValueBytesMax ||
+             element.size() + detail.size() > kPairBytesMax) {
+    unsupported("an element of over 10 MB", true);
   }
 }
 

@@ -23,6 +23,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   bool rejects(uint64_t number) const { return number < rejected_.size() && rejected_[number]; }
 
  private:
+  void begin(rdb::Type type) override { type_ = type; }
   void element(View element, View detail) override;
   void entry(streams::Id id, std::span<const View> strings) override;
   void group(const rdb::Group& group) override;
@@ -33,6 +34,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   Task tick_;
   uint64_t steps_ = 0;
   rdb::Key key_;
+  rdb::Type type_ = rdb::Type::kString;
   uint64_t keys_ = 0;
   uint64_t problems_ = 0;
   std::vector<Bytes> named_;

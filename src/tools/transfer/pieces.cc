@@ -47,9 +47,24 @@ void Pieces::element(View element, View detail) {
     ++elements_;
     return writer_.element(element, detail);
   }
+  if (element.size() > cache::kValueBytesMax) return send_long_string(element);
   const IntegerText deadline(key_.deadline.value_or(0));
   const std::array<View, 5> set = {"SET", key_.name, element, "PXAT", deadline.view()};
   uploader_.add(static_cast<int>(key_.database), resp::Args(set).first(key_.deadline ? 5 : 3));
+}
+
+// Its last byte gives it its length, so the empty stretches of a bitmap need not be sent.
+void Pieces::send_long_string(View value) {
+  const auto database = static_cast<int>(key_.database);
+  const auto send = [&](size_t offset, View part) {
+    uploader_.add(database, {"SETRANGE", key_.name, IntegerText(static_cast<int64_t>(offset)).view(), part});
+  };
+  uploader_.add(database, {"DEL", key_.name});
+  send(value.size() - 1, value.substr(value.size() - 1));
+  for (size_t offset = 0; (offset = value.find_first_not_of('\0', offset)) != View::npos; offset += kPieceBytes) {
+    send(offset, value.substr(offset, kPieceBytes));
+  }
+  if (key_.deadline) uploader_.add(database, {"PEXPIREAT", key_.name, IntegerText(*key_.deadline).view()});
 }
 
 void Pieces::entry(streams::Id id, std::span<const View> strings) {

@@ -25,6 +25,7 @@ class Pieces final : public rdb::ValueSink {
  private:
   void start(rdb::Type type, bool timed);
   void begin_piece();
+  void send_long_string(View value);
   void make_room();
   void send_piece(bool last);
   void close_entries();

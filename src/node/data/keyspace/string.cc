@@ -5,12 +5,27 @@ namespace {
 
 constexpr size_t kPieceBytes = String::kPieceBytes;
 
+constexpr uint64_t kPiecesPassedPerUnit = 32;
+constexpr std::array<char, kPieceBytes> kZeros{};
+
+View zeros(size_t count) { return {kZeros.data(), count}; }
+
 // The body of a string in pieces. All but the last are full.
 struct Pieces {
   uint64_t id = 0;
   uint64_t length = 0;
+  Bytes holes;  // a bit for each piece, up to the last that has ever been one
 
-  static Pieces of(View body) { return load<Pieces>(body.data()); }
+  static Pieces of(View body) {
+    Decoder in(body);
+    return {in.fixed<uint64_t>(), in.fixed<uint64_t>(), Bytes(in.rest())};
+  }
+  Bytes body() const { return Bytes(bytes_of(id)).append(bytes_of(length)).append(holes); }
+  bool is_hole(uint64_t index) const { return index / 8 < holes.size() && (holes[index / 8] >> index % 8 & 1) != 0; }
+  void toggle_hole(uint64_t index) {
+    holes.resize(std::max<size_t>(holes.size(), index / 8 + 1));
+    holes[index / 8] = static_cast<char>(holes[index / 8] ^ 1 << index % 8);
+  }
   uint64_t count() const { return (length + kPieceBytes - 1) / kPieceBytes; }
   size_t bytes_in(uint64_t index) const { return std::min<uint64_t>(length - index * kPieceBytes, kPieceBytes); }
   Bytes name(uint64_t index) const { return Bytes(bytes_of(id)).append(bytes_of(static_cast<uint32_t>(index))); }
@@ -23,15 +38,23 @@ bool goes_in_pieces(const Database& db, uint64_t length) {
 }
 
 // Visits the parts of pieces that a range within the string covers.
-void each_part(const Database& db, const Pieces& pieces, uint64_t offset, uint64_t count,
-               Visitor<void(cache::Record piece, size_t offset, size_t count)> visit) {
+void each_part(uint64_t offset, uint64_t count, Visitor<void(uint64_t index, size_t offset, size_t count)> visit) {
   while (count > 0) {
     const size_t within = offset % kPieceBytes;
     const size_t taken = std::min<uint64_t>(count, kPieceBytes - within);
-    visit(db.context().txn.find(pages_of(db), pieces.name(offset / kPieceBytes)), within, taken);
+    visit(offset / kPieceBytes, within, taken);
     offset += taken;
     count -= taken;
   }
+}
+
+cache::Record open_to_write(const Database& db, Pieces& pieces, uint64_t index) {
+  cache::Txn& txn = db.context().txn;
+  if (!pieces.is_hole(index)) return txn.find(pages_of(db), pieces.name(index));
+  pieces.toggle_hole(index);
+  cache::Record piece = txn.fresh(pages_of(db), pieces.name(index));
+  piece.assign(zeros(pieces.bytes_in(index)));
+  return piece;
 }
 
 void extend(const Database& db, Pieces& pieces, View bytes) {
@@ -39,15 +62,31 @@ void extend(const Database& db, Pieces& pieces, View bytes) {
   while (!bytes.empty()) {
     const size_t within = pieces.length % kPieceBytes;
     const View part = bytes.substr(0, kPieceBytes - within);
-    const Bytes name = pieces.name(pieces.length / kPieceBytes);
+    const uint64_t index = pieces.length / kPieceBytes;
     if (within == 0) {
-      txn.fresh(pages_of(db), name).assign(part);
+      txn.fresh(pages_of(db), pieces.name(index)).assign(part);
     } else {
-      txn.find(pages_of(db), name).splice(within, 0, part);
+      open_to_write(db, pieces, index).splice(within, 0, part);
     }
     pieces.length += part.size();
     bytes.remove_prefix(part.size());
   }
+}
+
+void extend_with_zeros(const Database& db, Pieces& pieces, uint64_t length) {
+  if (const size_t within = pieces.length % kPieceBytes; within > 0 && !pieces.is_hole(pieces.count() - 1)) {
+    extend(db, pieces, zeros(std::min<uint64_t>(kPieceBytes - within, length - pieces.length)));
+  }
+  const uint64_t first = pieces.count();
+  pieces.length = length;
+  db.context().txn.charge((pieces.count() - first) / kPiecesPassedPerUnit);
+  for (uint64_t index = first; index < pieces.count(); ++index) pieces.toggle_hole(index);
+}
+
+Object create(Database db, View key, const Pieces& pieces, UnixMs deadline) {
+  Object object = db.create(key, Type::kString, pieces.body(), deadline);
+  object.set_paged(true);
+  return object;
 }
 
 }  // namespace
@@ -56,10 +95,23 @@ Object String::put(Database db, View key, View value, UnixMs deadline) {
   if (!goes_in_pieces(db, value.size())) return db.create(key, Type::kString, value, deadline);
   Pieces pieces{db.new_id()};
   extend(db, pieces, value);
-  Object object = db.create(key, Type::kString, bytes_of(pieces), deadline);
-  object.set_paged(true);
-  return object;
+  return create(db, key, pieces, deadline);
 }
+
+void String::copy_to(Database db, View key) const {
+  cache::Txn& txn = db.context().txn;
+  const Pieces from = Pieces::of(object_.body());
+  const Pieces to{db.new_id(), from.length, from.holes};
+  txn.charge(from.count() / kPiecesPassedPerUnit);
+  for (uint64_t index = 0; index < from.count(); ++index) {
+    if (from.is_hole(index)) continue;
+    const cache::Record piece = txn.find(pages_of(db_), from.name(index));
+    txn.fresh(pages_of(db), to.name(index)).assign(piece.value());
+  }
+  create(db, key, to, object_.deadline());
+}
+
+bool String::is_hole(View part) { return part.data() == kZeros.data(); }
 
 uint64_t String::size() const {
   if (!object_) return 0;
@@ -67,16 +119,17 @@ uint64_t String::size() const {
 }
 
 std::span<const View> String::read_parts(uint64_t offset, uint64_t count) {
-  static constexpr std::array<char, kPieceBytes> kColdPiece{};
   const uint64_t length = size();
   if (offset >= length) return {};
   if (!object_.paged()) return {&(whole_ = object_.body().substr(offset, count)), 1};
   parts_.clear();
-  each_part(db_, Pieces::of(object_.body()), offset, std::min(count, length - offset),
-            [&](cache::Record piece, size_t within, size_t taken) {
-              const bool cold = piece.value().size() < within + taken;
-              parts_.push_back(cold ? View(kColdPiece.data(), taken) : piece.value().substr(within, taken));
-            });
+  const Pieces pieces = Pieces::of(object_.body());
+  cache::Txn& txn = db_.context().txn;
+  each_part(offset, std::min(count, length - offset), [&](uint64_t index, size_t within, size_t taken) {
+    const View piece = pieces.is_hole(index) ? View() : txn.find(pages_of(db_), pieces.name(index)).value();
+    parts_.push_back(piece.size() < within + taken ? zeros(taken) : piece.substr(within, taken));  // or it is cold
+  });
+  txn.charge(parts_.size() / kPiecesPassedPerUnit);
   return parts_;
 }
 
@@ -86,6 +139,7 @@ View String::read(uint64_t offset, uint64_t count) {
   size_t bytes = 0;
   for (const View part : parts) bytes += part.size();
   db_.context().txn.charge(bytes / (8 * kKiB));
+  if (!Pieces::of(object_.body()).holes.empty() || bytes > cache::kValueBytesMax) db_.context().txn.charge_bytes(bytes);
   joined_.clear();
   joined_.reserve(bytes);
   for (const View part : parts) joined_.append(part);
@@ -100,8 +154,20 @@ void String::assign(View value) {
 bool String::pad(uint64_t bytes) {
   const uint64_t length = size();
   if (object_ && length >= bytes) return false;
-  const Bytes zeros(bytes - length, '\0');
-  object_ ? append(zeros) : assign(zeros);
+  if (!goes_in_pieces(db_, bytes)) {
+    const Bytes padding(bytes - length, '\0');
+    object_ ? append(padding) : assign(padding);
+    return true;
+  }
+  const bool paged = object_ && object_.paged();
+  Pieces pieces = paged ? Pieces::of(object_.body()) : Pieces{db_.new_id()};
+  if (object_ && !paged) extend(db_, pieces, object_.body());
+  extend_with_zeros(db_, pieces, bytes);
+  if (paged) {
+    object_.set_body(pieces.body());
+  } else {
+    object_ = create(db_, key_, pieces, object_ ? object_.deadline() : kNoDeadline);
+  }
   return true;
 }
 
@@ -109,7 +175,7 @@ void String::append(View bytes) {
   if (object_.paged()) {
     Pieces pieces = Pieces::of(object_.body());
     extend(db_, pieces, bytes);
-    object_.set_body(bytes_of(pieces));
+    object_.set_body(pieces.body());
   } else if (goes_in_pieces(db_, size() + bytes.size())) {
     assign(Bytes(object_.body()).append(bytes));
   } else {
@@ -120,35 +186,45 @@ void String::append(View bytes) {
 void String::overwrite(uint64_t offset, View bytes) {
   if (!object_.paged() && goes_in_pieces(db_, size())) assign(object_.body());  // behaviour 1 left it whole
   if (!object_.paged()) return object_.splice(offset, bytes.size(), bytes);
-  each_part(db_, Pieces::of(object_.body()), offset, bytes.size(),
-            [&](cache::Record piece, size_t within, size_t taken) {
-              piece.splice(within, taken, bytes.substr(0, taken));
-              bytes.remove_prefix(taken);
-            });
-  object_.touch();
+  Pieces pieces = Pieces::of(object_.body());
+  bool fills_hole = false;
+  each_part(offset, bytes.size(), [&](uint64_t index, size_t within, size_t taken) {
+    fills_hole = fills_hole || pieces.is_hole(index);
+    open_to_write(db_, pieces, index).splice(within, taken, bytes.substr(0, taken));
+    bytes.remove_prefix(taken);
+  });
+  fills_hole ? object_.set_body(pieces.body()) : object_.touch();
 }
 
-uint64_t length_in_pieces(View body) { return Pieces::of(body).length; }
+uint64_t length_in_pieces(View body) { return load<uint64_t>(body.data() + sizeof(Pieces::id)); }
 
 void erase_pieces(const Database& db, View body) {
   const Pieces pieces = Pieces::of(body);
+  db.context().txn.charge(pieces.count() / kPiecesPassedPerUnit);
   for (uint64_t index = 0; index < pieces.count(); ++index) {
-    db.context().txn.erase_unread(pages_of(db), pieces.name(index), pieces.bytes_in(index));
+    if (!pieces.is_hole(index)) db.context().txn.erase_unread(pages_of(db), pieces.name(index), pieces.bytes_in(index));
   }
 }
 
-Result<Bytes> join_pieces(const store::Snapshot& snapshot, Space pages, View body) {
+Status walk_pieces(const store::Snapshot& snapshot, Space pages, View body, Visitor<void(View part)> visit) {
   const Pieces pieces = Pieces::of(body);
-  Bytes value;
-  value.reserve(pieces.length);
+  const bool joins = pieces.length <= cache::kValueBytesMax;
+  Bytes joined;
+  joined.reserve(joins ? pieces.length : 0);
+  const auto pass = [&](View piece) { joins ? void(joined += piece) : visit(piece); };
   for (uint64_t index = 0; index < pieces.count(); ++index) {
+    if (pieces.is_hole(index)) {
+      pass(zeros(pieces.bytes_in(index)));
+      continue;
+    }
     const Result<std::optional<Bytes>> piece = snapshot.get(store::Key::of(pages, pieces.name(index)));
     RETURN_IF_ERROR(piece.status());
     const std::optional<Bytes>& bytes = *piece;
     if (!bytes) return absl::DataLossError("a piece of a long string is missing from the store");
-    value += *bytes;
+    pass(*bytes);
   }
-  return value;
+  if (joins) visit(joined);
+  return {};
 }
 
 }  // namespace lockstep::keyspace

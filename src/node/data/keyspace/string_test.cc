@@ -87,6 +87,32 @@ TEST(LongStrings, BehaveAsWholeOnesDoAndLeaveNoPieces) {
   EXPECT_EQ(cold.store().record_count(), 1) << "the script";
 }
 
+TEST(LongStrings, ABitmapStoresOnlyThePiecesThatWereWritten) {
+  testing::Session redis({.all_cold = true});
+  redis.catalog.behaviour = 2;
+  EXPECT_EQ(redis("SETBIT b 100000007 1"), "0");
+  EXPECT_EQ(redis("SETBIT b 4294967295 1"), "0");
+  EXPECT_EQ(redis("COPY b copy"), "1");
+  EXPECT_EQ(redis("STRLEN copy"), "536870912");
+  EXPECT_EQ(redis("BITCOUNT copy"), "2");
+  EXPECT_EQ(redis("BITPOS copy 1 12500001"), "4294967295");
+  EXPECT_EQ(redis("BITFIELD_RO copy GET u8 100000000 GET u8 3000000000"), "[1, 0]");
+  redis.checkpoint();
+  EXPECT_EQ(redis.store().record_count(), 6);
+  EXPECT_THAT(redis("APPEND b x"), ::testing::StartsWith("-ERR string exceeds"));
+  for (const char* words : {"GET b", "DUMP b", "INCR b", "BITOP NOT c b", "LCS b b"}) {
+    EXPECT_THAT(redis(words), ::testing::StartsWith("-ERR too much work")) << words;
+  }
+  redis("DEL b copy");
+  redis.checkpoint();
+  EXPECT_EQ(redis.store().record_count(), 0);
+
+  redis("SETBIT monday 100000007 1");
+  redis("SETBIT tuesday 7 1");
+  EXPECT_EQ(redis("BITOP OR week monday tuesday"), "12500001");
+  EXPECT_EQ(redis("BITCOUNT week"), "2");
+}
+
 TEST(LongStrings, AreReadOnlyAsFarAsACommandNeedsThem) {
   testing::Session redis({.all_cold = true});
   redis.catalog.behaviour = 2;

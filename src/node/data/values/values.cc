@@ -32,7 +32,7 @@ void copy(const Database& source_db, Object source, Database destination, View k
     return;
   }
   if (source.type() == Type::kString) {
-    keyspace::String::put(destination, key, keyspace::String(source_db, {}, source).read(), source.deadline());
+    keyspace::String(source_db, {}, source).copy_to(destination, key);
     return;
   }
   Object copy = (source.type() == Type::kStream ? copy_stream : types::copy)(source_db, source, destination, key);
@@ -45,9 +45,9 @@ Status walk(const store::Snapshot& snapshot, store::Space pages, View record,
   const Type type = header.type;
   const View body = record.substr(header.size());
   if (type == Type::kString) {
-    const Result<Bytes> joined = header.paged ? keyspace::join_pieces(snapshot, pages, body) : Bytes();
-    if (joined.ok()) visit(header.paged ? View(*joined) : body, {});
-    return joined.status();
+    if (header.paged) return keyspace::walk_pieces(snapshot, pages, body, [&](View part) { visit(part, {}); });
+    visit(body, {});
+    return {};
   }
   if (type != Type::kStream) return types::walk(snapshot, pages, type, body, visit);
   visit({}, body.substr(0, kTotalsBytes));

@@ -12,8 +12,8 @@ using keyspace::Type;
 // Replaces `key`, which is another key or in another database, with a deep copy that has the same deadline.
 void copy(const Database& source_db, Object source, Database destination, View key);
 
-// Visits the parts of the value in a key's record; a string is one. Only a list's come in an order that has a meaning.
-// Blocks.
+// Visits the parts of the value in a key's record; a string is one, unless it is longer than cache::kValueBytesMax.
+// Only those of a string or list come in an order that has a meaning. Blocks.
 Status walk(const store::Snapshot& snapshot, store::Space pages, View record,
             Visitor<void(View part, View detail)> visit);
 
