@@ -42,6 +42,7 @@ class Setup:
     server_args: list[str] = field(default_factory=list)
     fresh: bool = False
     one_of: int = 1  # above 1, the first node stands for one of so many, and a second one for all the others
+    others_cores: int = 1  # of that second node
 
     @property
     def bench(self) -> str:
@@ -149,7 +150,7 @@ class Deployment:
     def _lockstep(self) -> None:
         setup, replicas = self.setup, self._replica_addresses
         if setup.one_of > 1:
-            shapes = [(setup.node_cores, setup.memory_mb), (1, BACKGROUND_MEMORY_MB)]
+            shapes = [(setup.node_cores, setup.memory_mb), (setup.others_cores, BACKGROUND_MEMORY_MB)]
         else:
             shapes = [(setup.node_cores, setup.memory_mb)] * setup.nodes
         nodes = [(self._take_cores(cores), memory_mb) for cores, memory_mb in shapes]
