@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kLivelyFor = 500ms;  // a child quiet for longer is sent no newcomers, and holds no place
 constexpr Duration kDropAfter = 3s;
-constexpr Duration kShedInterval = 1s;
 constexpr size_t kBacklogBytesMax = 512 * kKiB;  // to one child; when full, entries wait in the tail
 constexpr size_t kEntriesBytesEnough = 256 * kKiB;
 constexpr size_t kLongMessageBytes = 2 * kMiB;
@@ -102,8 +101,13 @@ void Branches::place(Child& child, Attach attach) {
     if (!is_kin(other, attach.zone) || other.place->address == attach.avoid || same(other)) continue;
     if (lightest == nullptr || other.burden() < lightest->burden()) lightest = &other;
   }
-  const bool fits =
+  bool fits =
       attach.up_only || returning || room_for(attach.zone) > 0 || (lightest == nullptr && attach.depth_below == 0);
+  // A much lighter child makes way, or a subtree that has lost its place would hang from a leaf.
+  if (usable && !fits && attach.depth_below == 0 && attach.weight > kNodeFanout * lightest->place->weight) {
+    drop(*std::exchange(lightest, nullptr));
+    fits = true;
+  }
   if (usable && (fits || (attach.insist && insisting < kInsistingMax))) {
     children_.remove_if(same);
     attach.insist &= !fits;
@@ -231,7 +235,7 @@ void Branches::stream(Child& child) {
 
 // A follower that has become the leader has more children than it should.
 void Branches::shed_excess() {
-  if (upward_ == nullptr || loop_.now() < shed_at_) return;
+  if (upward_ == nullptr) return;
   Child* lightest = nullptr;
   size_t count = 0;
   for (Child& child : children_) {
@@ -239,9 +243,7 @@ void Branches::shed_excess() {
     ++count;
     if (lightest == nullptr || child.place->weight < lightest->place->weight) lightest = &child;
   }
-  if (count <= fanout_) return;
-  shed_at_ = loop_.now() + kShedInterval;
-  drop(*lightest);
+  if (count > fanout_) drop(*lightest);
 }
 
 void Branches::tick() {

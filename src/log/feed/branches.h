@@ -82,7 +82,6 @@ class Branches {
   uint32_t depth_ = 0;
   size_t fanout_ = 0;
   std::optional<Instant> stranded_at_;
-  Instant shed_at_;
   bool limping_ = false;
   Instant warn_at_;
   const Child* long_sender_ = nullptr;  // one huge proposal is taken in at a time
