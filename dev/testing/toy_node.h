@@ -71,6 +71,7 @@ class ToyNode final : private feed::LogClient::Listener {
   void on_checkpoint_wanted(Position position) override;
   void on_expelled() override;
   void on_refused(const Status& cause) override;
+  const feed::Roster* roster() const override { return &roster_; }
 
   void connect();
   void install(State state);

@@ -6,9 +6,8 @@ namespace {
 constexpr Duration kMarginMin = 3ms;
 constexpr Duration kFirstDeviation = 10ms;
 // While no entries come at all, it is more likely the leader or the stream that has stalled.
-constexpr int kPatienceInSilence = 3;
-constexpr Duration kDivertedShortest = 50ms;
-constexpr Duration kDivertedLongest = 800ms;
+constexpr int kPatienceInSilence = 2;
+constexpr Duration kGainWorthCopies = 50ms;  // a copy that is less far ahead only met a replica's stall at another time
 constexpr Duration kFutileFor = 500ms;
 constexpr Duration kKeptOpenFor = 10s;  // after the last proposal
 constexpr Duration kChooseInterval = 1s;
@@ -38,12 +37,17 @@ void Bypass::on_sent(uint64_t last_sequence, std::vector<Slice> run) {
   wrote_at_ = self_.loop.now();
   credit_bytes_ = std::min(credit_bytes_ + 1 + (bytes_in(run) / kBytesPerCredit), kCreditBytesMax);
   const Run& sent = unlogged_.emplace_back(last_sequence, std::move(run), wrote_at_);
-  copying_ = copying_ && wrote_at_ < diverted_at_ + diverted_for_ && copy(sent);
+  copying_ = copying_ && copy(sent);
   if (!overdue_->pending()) plan();
 }
 
-void Bypass::on_entries(uint64_t logged, bool current) {
+void Bypass::on_entries(uint64_t logged, uint64_t repeated, bool current) {
   const Instant now = self_.loop.now();
+  if (copying_ && logged >= first_copied_) {
+    helped_at_ = helped_at_.value_or(now);
+    copying_ = repeated < first_copied_;
+    if (!copying_ && now - *helped_at_ < kGainWorthCopies) futile_until_ = now + kFutileFor;
+  }
   if (now - std::exchange(entries_at_, now) > patience() / 2 || !current) flowing_since_ = now;
   for (; !unlogged_.empty() && unlogged_.front().last_sequence <= logged; unlogged_.pop_front()) {
     // An episode of lateness must not soon pass for the usual.
@@ -72,15 +76,14 @@ void Bypass::plan() {
 void Bypass::divert() {
   const Instant now = self_.loop.now();
   if (unlogged_.empty() || blameless_ || now < futile_until_) return;
-  if (copying_ && unlogged_.front().sent_at < diverted_at_ + diverted_for_) {
+  if (copying_) {
     // Both ways are late, so the log is, and copies would only add to its work.
     copying_ = false;
     futile_until_ = now + kFutileFor;
     return;
   }
-  // Nothing shows when the usual way has mended, except trying it alone. Each failure doubles the time until the next.
-  const bool again = now < diverted_at_ + diverted_for_ + (2 * kPatienceInSilence * patience());
-  diverted_for_ = again ? std::min(2 * diverted_for_, kDivertedLongest) : kDivertedShortest;
+  first_copied_ = unlogged_.front().last_sequence;
+  helped_at_.reset();
   diverted_at_ = now;
   copying_ = std::ranges::all_of(unlogged_, [&](const Run& run) { return copy(run); });
 }

@@ -1,7 +1,8 @@
 // A second way for a node's proposals, while the usual one is stalled.
 //
 // A node that writes keeps a link to a follower. When a proposal is overdue in the log, it sends that way a copy of all
-// that is not yet logged, and for a while of what follows. Each way carries the proposals in order and without gaps,
+// that is not yet logged, and of what follows until a proposal is logged twice, which shows that the usual way has
+// mended. Each way carries the proposals in order and without gaps,
 // and the roster accepts each number once, so the first copy to arrive counts.
 #pragma once
 
@@ -15,7 +16,8 @@ class Bypass {
 
   void on_sent(uint64_t last_sequence, std::vector<Slice> run);  // the usual way
   // After entries have arrived. The log has this node's proposals through `logged`, and perhaps more unless `current`.
-  void on_entries(uint64_t logged, bool current);
+  // `repeated` is the highest number that it has twice.
+  void on_entries(uint64_t logged, uint64_t repeated, bool current);
   void forget_through(uint64_t logged);
   void watch(const Uplink* usual);  // a few times a second; null while there is no way up
 
@@ -49,7 +51,8 @@ class Bypass {
 
   int64_t credit_bytes_;
   Instant diverted_at_;
-  Duration diverted_for_{};
+  uint64_t first_copied_ = 0;         // the last number of that run
+  std::optional<Instant> helped_at_;  // when that run was logged
   Instant futile_until_;
   bool copying_ = false;  // the link has been given every run that is unlogged
 };

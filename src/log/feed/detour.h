@@ -3,22 +3,25 @@
 // One connection can stall or slow down for a few hundred milliseconds: a lost packet, a congestion probe, a follower's
 // slow sync. All the node's writes would wait that long, and the reads of pooled clients behind them. So a node learns
 // how fresh its newest entry usually is, and when that is overdue it asks elsewhere, for as long as the replies bring
-// news: at the top of the tree the other replicas, one level down the followers in its zone, and below that its
-// ancestor at the top.
+// news. At the top of the tree it asks the other followers, and then the leader. Below that it asks leaves of the tree,
+// chosen at random: only they have time to spare, and however many nodes ask at once, each is asked by a few. Its last
+// resort, while its stream is silent, is a follower in its zone or, from depth 3, its ancestor at the top.
 #pragma once
 
 #include "log/feed/desk_call.h"
 #include "log/feed/identity.h"
+#include "log/feed/roster.h"
 
 namespace lockstep::feed {
 
 class Detour final : private DeskCall::Listener {
  public:
   // `take` is given records that continue `ring`, with their epoch. It may call any of the below.
-  Detour(Identity& self, const raft::Tail& ring, Callback<void(uint32_t, raft::Records)> take);
+  Detour(Identity& self, const raft::Tail& ring, const LogClient::Listener& node,
+         Callback<void(uint32_t, raft::Records)> take);
 
-  // With depth 0 no detours are wanted. `top` is the ancestor of depth 1, or empty while that is unknown.
-  void aim(uint32_t depth, const Address& parent, const Address& top);
+  // With depth 0 no detours are wanted. `shortcut` is where its proposals go, or empty while that is unknown.
+  void aim(uint32_t depth, const Address& parent, const Address& shortcut);
   void on_streamed(const raft::Records& records);  // by the parent, new or not
   void on_entries(bool streamed);                  // after the ring has been given any
 
@@ -33,19 +36,26 @@ class Detour final : private DeskCall::Listener {
   void on_hung_up(DeskCall& call, const Status& cause) override;
   Duration patience() const;
   Instant due(Instant stamped) const;  // for the entry after one with that stamp
+  bool is_last_resort(const Address& source) const;
+  bool is_replica(const Address& source) const;
+  bool may_ask(const Address& source) const;
   void on_overdue();
   void keep_lines_open(Instant now);
-  void ask(const Address& replica, Line& line, Position from);
+  void choose_peers();
+  void ask(const Address& source, Line& line, Position from);
 
   Identity& self_;
   const raft::Tail& ring_;
+  const LogClient::Listener& node_;
   Callback<void(uint32_t, raft::Records)> take_;
   uint32_t depth_ = 0;
-  std::vector<Address> sources_;
+  Address parent_;
+  std::vector<Address> last_resorts_;
   std::map<Address, Line> lines_;
   Instant opened_at_;
   std::unique_ptr<io::Alarm> overdue_;
   Duration retry_{};
+  size_t tries_ = 0;  // since the last entry
   int64_t credit_bytes_ = 0;
 
   Position newest_ = 0;

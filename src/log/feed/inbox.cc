@@ -90,7 +90,9 @@ void Inbox::deliver() {
     if (!fetched_.empty()) fetched_.pop_front();
     ++next_;
     for (const Proposal& proposal : entry.proposals) {
-      if (proposal.origin == self_.caller.incarnation && proposal.sequence == logged_ + 1) ++logged_;
+      if (proposal.origin != self_.caller.incarnation) continue;
+      if (proposal.sequence <= logged_) repeated_ = std::max(repeated_, proposal.sequence);
+      if (proposal.sequence == logged_ + 1) ++logged_;
     }
     bytes += entry.bytes;
     self_.caller.bookmark = {{entry.term, entry.position}, entry.time};

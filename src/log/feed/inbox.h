@@ -21,6 +21,7 @@ class Inbox final : private Backfill::Listener {
 
   // This node's proposals through here are in the entries that were delivered, or were settled.
   uint64_t logged() const { return logged_; }
+  uint64_t repeated() const { return repeated_; }  // the highest of them that came a second time
   void on_settled(uint64_t sequence) { logged_ = std::max(logged_, sequence); }
 
   // False if they come from an epoch that this node has disowned.
@@ -58,6 +59,7 @@ class Inbox final : private Backfill::Listener {
   std::deque<raft::Record> fetched_;  // from `next_` on; two batches at most
   Position next_ = 0;
   uint64_t logged_ = 0;
+  uint64_t repeated_ = 0;
   bool paused_ = false;
   bool stopped_ = false;
 };

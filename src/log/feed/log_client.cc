@@ -51,15 +51,15 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
                          .bookmark = options.bookmark}},
         donors_(self_),
         inbox_(self_, listener, [this](Status cause) { end(std::move(cause)); }),
-        detour_(self_, inbox_.ring(),
+        detour_(self_, inbox_.ring(), listener,
                 [this](uint32_t epoch, raft::Records records) {
                   if (!ended_ && epoch == inbox_.epoch() && inbox_.receive(epoch, std::move(records))) pass_on(false);
                 }),
-        ring_desk_(env.loop, endpoint, inbox_),
         bypass_(self_),
         pulse_(env.loop),
         outbox_(env.loop, [this](uint64_t last, std::vector<Slice> run) { bypass_.on_sent(last, std::move(run)); }),
         branches_(env.loop, endpoint, options.self.zone, inbox_.ring(), kStrandedAfter),
+        ring_desk_(env.loop, endpoint, inbox_, branches_),
         lobby_(self_, serialize(options.self), *this),
         placer_(
             self_, lobby_, [this] { return describe(); }, [this](auto uplink) { adopt(std::move(uplink)); }),
@@ -217,7 +217,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     branches_.publish(inbox_.epoch(), inbox_.ring().end() - 1);
     branches_.send_now();
     inbox_.deliver();
-    bypass_.on_entries(inbox_.logged(), inbox_.next() >= inbox_.ring().end());
+    bypass_.on_entries(inbox_.logged(), inbox_.repeated(), inbox_.next() >= inbox_.ring().end());
     pulse_.sample();
     release_ring();
   }
@@ -304,8 +304,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     } else {
       improve_place(now);
     }
-    shortcut_.watch(!outbox_.empty());
-    resend_if_stuck(now);
+    const bool stuck = std::exchange(settled_before_, outbox_.settled()) == outbox_.settled() && !outbox_.empty();
+    shortcut_.watch(stuck);
+    resend_if(stuck, now);
     const bool wary = !outbox_.empty() || (uplink_->depth() > 1 && uplink_->lately_slow());
     const Duration interval = wary ? kBusyBarrierInterval : kIdleBarrierInterval;
     if (now - reported_at_ >= interval) ask_with_vitals();
@@ -341,10 +342,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
 
   // Every loss should be followed by a Route. This is for the one that is not.
-  void resend_if_stuck(Instant now) {
+  void resend_if(bool stuck, Instant now) {
     const bool current = inbox_.next() > commit_ && self_.vitals.report.applied >= commit_ && !unreachable_;
-    const bool moving = std::exchange(settled_before_, outbox_.settled()) != outbox_.settled();
-    if (outbox_.empty() || moving || outlook_.full || quickest()->congested()) resend_at_ = now;
+    if (!stuck || outlook_.full || quickest()->congested()) resend_at_ = now;
     if (!current || now - resend_at_ < kResendAfter) return;
     resend_at_ = now + kResendAfter;
     outbox_.reroute(quickest());
@@ -356,11 +356,11 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   DonorSearch donors_;
   Inbox inbox_;
   Detour detour_;
-  RingDesk ring_desk_;
   Bypass bypass_;
   Pulse pulse_;
   Outbox outbox_;
   Branches branches_;
+  RingDesk ring_desk_;
   Lobby lobby_;
   Placer placer_;
   std::unique_ptr<Uplink> uplink_;

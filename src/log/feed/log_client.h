@@ -5,7 +5,7 @@
 #include <array>
 
 #include "common/wire/link.h"
-#include "log/feed/entry.h"
+#include "log/feed/roster.h"
 
 namespace lockstep::feed {
 
@@ -53,6 +53,8 @@ class LogClient {
     virtual void on_expelled() = 0;
     // The node must not run: it belongs to another cluster, or was replaced or removed by an operator.
     virtual void on_refused(const Status& cause) = 0;
+    // The members, as far as it knows them. A node deep in the tree asks some for entries that are late.
+    virtual const Roster* roster() const { return nullptr; }
   };
 
   virtual ~LogClient() = default;

@@ -100,7 +100,7 @@ constexpr size_t kNodeFanout = 4;
 // Every entry costs every node a packet and a wake. So while several write at once, entries are at least this far
 // apart, and a node gains little by sending more often.
 constexpr Duration kEntrySpacingMax = 2ms;
-constexpr Duration entry_spacing(uint32_t members) { return std::min<Duration>(members * 150us, kEntrySpacingMax); }
+constexpr Duration entry_spacing(uint32_t members) { return std::min<Duration>(members * 50us, kEntrySpacingMax); }
 
 // ---- A replica's desk (Service::kDesk), for all that a node needs only now and then.
 
@@ -172,7 +172,7 @@ struct History {
   uint32_t epoch = 0;
   Position first = 0;
   Position commit = 0;  // the caller is a member as of here; for one that is none, no recovery drops this
-  bool routed = false;
+  bool routed = false;  // a replica has a way to the leader; a node has children
   FIELDS(epoch, first, commit, routed)
 };
 struct Donors {

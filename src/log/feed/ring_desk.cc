@@ -8,8 +8,8 @@ constexpr size_t kHistoryBytesEnough = 256 * kKiB;
 
 }  // namespace
 
-RingDesk::RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox)
-    : loop_(loop), endpoint_(endpoint), inbox_(inbox), sweep_(loop.alarm([this] { sweep(); })) {
+RingDesk::RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox, const Branches& branches)
+    : loop_(loop), endpoint_(endpoint), inbox_(inbox), branches_(branches), sweep_(loop.alarm([this] { sweep(); })) {
   endpoint_.serve(wire::Service::kRing, [this](std::unique_ptr<wire::Link> link) {
     guests_.emplace_back(*this, std::move(link));
     if (!sweep_->pending()) sweep_->after(kDropAfter);
@@ -27,7 +27,8 @@ void RingDesk::Guest::on_message(View head, Slice /*bulk*/) {
   const raft::Tail& ring = desk.inbox_.ring();
   const raft::Records records =
       ring.has(read->from) ? ring.range(read->from, ring.end() - 1, kHistoryBytesEnough) : raft::Records();
-  channel.send(FromDesk(History{.epoch = desk.inbox_.epoch()}), raft::slices_of(records));
+  channel.send(FromDesk(History{.epoch = desk.inbox_.epoch(), .routed = desk.branches_.weight() > 1}),
+               raft::slices_of(records));
 }
 
 void RingDesk::Guest::on_closed(const Status& /*cause*/) {

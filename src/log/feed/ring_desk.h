@@ -1,8 +1,9 @@
-// Lets the nodes below this one read its newest entries, for their detours. It answers `Read` as a replica's desk does.
+// Lets other nodes read this one's newest entries, for their detours. It answers `Read` as a replica's desk does.
 #pragma once
 
 #include <list>
 
+#include "log/feed/branches.h"
 #include "log/feed/channel.h"
 #include "log/feed/inbox.h"
 
@@ -10,7 +11,8 @@ namespace lockstep::feed {
 
 class RingDesk {
  public:
-  RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox);  // serves Service::kRing while it lives
+  RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox,
+           const Branches& branches);  // serves Service::kRing while it lives
   ~RingDesk();
 
  private:
@@ -30,6 +32,7 @@ class RingDesk {
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
   const Inbox& inbox_;
+  const Branches& branches_;
   std::list<Guest> guests_;
   std::unique_ptr<io::Alarm> sweep_;
 };

@@ -22,9 +22,9 @@ void Shortcut::aim(const Address& target) {
                                      static_cast<Uplink::Listener&>(*this));
 }
 
-void Shortcut::watch(bool busy) {
+void Shortcut::watch(bool suspect) {
   if (uplink_ && uplink_->failing()) return on_lost(*uplink_, {});
-  if (get() == nullptr || (!busy && self_.loop.now() < asked_at_ + kIdleAskInterval)) return;
+  if (get() == nullptr || (!suspect && self_.loop.now() < asked_at_ + kIdleAskInterval)) return;
   asked_at_ = self_.loop.now();
   uplink_->ask(false);  // a link that owes an answer can be seen to fail
 }

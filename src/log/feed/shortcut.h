@@ -20,7 +20,7 @@ class Shortcut final : private Uplink::Listener {
   Uplink* get() { return uplink_ && uplink_->attached() ? uplink_.get() : nullptr; }
   void aim(const Address& target);   // empty: none is wanted
   void close() { uplink_.reset(); }  // without a call to `changed`
-  void watch(bool busy);
+  void watch(bool suspect);          // a few times a second
 
  private:
   void on_route(Uplink& /*uplink*/) override { changed_(); }

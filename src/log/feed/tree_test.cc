@@ -1,10 +1,11 @@
-// The relay tree, on simulated machines.
+// The relay tree, on simulated machines. LOCKSTEP_SEEDS=FIRST:1 runs other seeds.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "log/replica/overview.h"
 #include "testing/log_cluster.h"
 #include "testing/quiet.h"
+#include "testing/seeds.h"
 
 namespace lockstep::feed {
 namespace {
@@ -13,7 +14,8 @@ using lockstep::testing::LogCluster;
 
 class Tree {
  public:
-  explicit Tree(LogCluster::Shape shape, uint64_t seed = 1) : cluster(seed, with_room(std::move(shape))) {
+  explicit Tree(LogCluster::Shape shape, uint64_t trial = 1)
+      : cluster(lockstep::testing::seeds(1).first + trial - 1, with_room(std::move(shape))) {
     lockstep::testing::quiet_logs();
     EXPECT_TRUE(cluster.init().ok());
     EXPECT_TRUE(cluster.settles_within(3s));
@@ -110,6 +112,28 @@ TEST(Tree, ADeepNodeGoesRoundARelayWhoseStreamStalls) {
   EXPECT_LT(tree.leader_fanout_in(1s), 6.5) << "the detours have ended";
 }
 
+TEST(Tree, AStreamThatIsLateForAllDeepNodesCostsTheReplicasLittle) {
+  Tree tree({.nodes = 60});
+  tree.load(5'000, 200);
+  tree.world.run_for(2s);
+  const auto sent_in = [&](Duration time) {
+    const auto sent = [&] {
+      uint64_t bytes = 0;
+      for (size_t i = 0; i < 3; ++i) bytes += tree.world.network().bytes_sent(tree.cluster.replica_machine(i).name());
+      return static_cast<double>(bytes);
+    };
+    const double before = sent();
+    tree.world.run_for(time);
+    return sent() - before;
+  };
+  const double usual = sent_in(500ms);
+  const std::vector<Bytes> children = tree.machines_at(2);
+  for (const Bytes& parent : tree.machines_at(1)) {
+    for (const Bytes& child : children) tree.world.network().set_delay(parent, child, {30ms, 30ms});
+  }
+  EXPECT_LT(sent_in(500ms), 1.5 * usual);
+}
+
 TEST(Tree, ProposalsTakeAnotherWayWhileThePathToTheLeaderStalls) {
   for (const size_t writes_per_s : {50, 10'000}) {
     Tree tree({.nodes = 12});
@@ -158,6 +182,17 @@ TEST(Tree, TheReplicasFeedASmallClusterAndTakeItBackAfterAFailover) {
   old.start();
   tree.world.run_for(3s);
   EXPECT_THAT(tree.levels(), ::testing::ElementsAre(12));
+}
+
+TEST(Tree, TheSubtreesOfANewLeaderStayAtTheTop) {
+  Tree tree({.nodes = 150});
+  tree.world.run_for(2s);
+  tree.leader_machine().restart();
+  for (int look = 0; look < 10; ++look) {
+    tree.world.run_for(500ms);
+    EXPECT_LE(tree.levels().size(), 5);
+  }
+  EXPECT_LE(tree.levels().size(), 4);
 }
 
 TEST(Tree, AThousandNodesCostTheLeaderLikeTwelveAndMendWhenATenthDieWithIt) {

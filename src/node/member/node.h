@@ -58,6 +58,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_trimmed(Position first) override;
   void on_checkpoint_wanted(Position position) override;
   void on_expelled() override;
+  const feed::Roster* roster() const override { return copy_ ? &copy_->machine().state().roster : nullptr; }
   void on_refused(const Status& cause) override {
     on_fatal_(absl::IsPermissionDenied(cause) ? cause : absl::CancelledError(cause.message()));
   }
