@@ -41,9 +41,10 @@ last. It was lost in two ways: to a flush or a replaced long string once apply h
 | let only hot reads ride | a multiplexed connection would stop at each cold read |
 | keep the store's snapshot with the pin | mends flushes and strings, not the history; a second way to read the disk. Not built |
 | apply waits without a limit | one `EVAL_RO` over a chain of cold keys, with a `DEL` behind it, costs the node its lease |
-| **apply waits in both cases, until its entry is a second old** | chosen |
+| **apply waits in both cases, until an entry has waited a second for riders** | chosen |
 
-Counting from the entry's arrival replaced an allowance that operations shared, under which two waits could add up. What is left is a rider that takes over a second.
+Counting for each entry replaced an allowance that operations shared, under which two waits could add up. We first counted by the clock, and the simulator failed a rider by pausing
+its node; only time in which the node runs counts now. What is left is a rider that takes over a second, or whose data proves damaged: that one can be neither answered nor refused.
 
 A rider also timed out by its own clock, so on a shared connection it could get `INDOUBT` just before a write that was sent later and succeeded. It now waits as long as that write may,
 and gets `INDOUBT` only in the step that gives the write the same. The history checker has lost its excuses for anything else.

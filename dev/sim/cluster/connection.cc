@@ -61,6 +61,8 @@ void Connection::on_reply(View reply) {
   }
   told_to_resend_ = told_to_resend_ || (answer.kind == Answer::Kind::kRefused && !reply.starts_with("-NOTRUN"));
   if (reply.starts_with("-INDOUBT")) answer.kind = Answer::Kind::kUnknown;
+  // A read whose data proves unreadable after the writes behind it have run can be neither answered nor refused.
+  if (reply.starts_with("-ERR this node's copy is damaged")) answer.kind = Answer::Kind::kUnknown;
   was_refused_ = was_refused_ || answer.kind != Answer::Kind::kReply;
   resp::parse_value(reply, answer.value);
   if (waiting.then) waiting.then(answer);

@@ -17,7 +17,8 @@ constexpr Duration kSliceMax = 4ms;
 constexpr Duration kSliceOfLongOperation = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
 constexpr Duration kRiderPollPeriod = 200us;
-constexpr Duration kRiderWaitMax = 1s;      // from an entry's arrival, so waits cannot add up and cost the lease
+constexpr Duration kRiderWaitMax = 1s;      // of any one entry, so waits cannot add up and cost the lease
+constexpr Duration kRiderPollMax = 10ms;    // in a longer one the node did not run, and so nor did the riders
 constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
 // Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
 constexpr Duration kLongWait = 500us;
@@ -81,12 +82,13 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
     }
   }
   entry_bytes_ += entry.bytes + sizeof(QueuedEntry);
-  entries_.push_back({std::move(entry), state_.version + operations_.size(), env_.loop.now()});
+  entries_.push_back({std::move(entry), state_.version + operations_.size(), yielded_});
   if (!pump_->pending()) pump_->this_turn();
 }
 
 void Applier::pump() {
   const Instant start = env_.loop.now();
+  if (std::exchange(yielding_, false)) yielded_ += std::min(start - rested_at_, kRiderPollMax);
   const bool behind = operations_.size() > kBehindOperations;
   const Instant deadline = start + (behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax));
   deadline_ = std::min(deadline, start + kSliceOfLongOperation);
@@ -95,7 +97,7 @@ void Applier::pump() {
   for (int steps = 1; !entries_.empty(); ++steps) {
     if (cache_.congested() && !suspended()) break;
     if (must_pause()) {
-      pump_->after(kRiderPollPeriod);
+      poll_later();
       break;
     }
     if (!begun_) begin_entry();
@@ -250,7 +252,12 @@ bool Applier::is_current_sweep() const {
 // A read that is still finishing cannot be run again, so apply waits rather than take its state from it: by discarding
 // records, or by changing more of them than the history keeps.
 bool Applier::yields_to_riders() const {
-  return listener_.has_late_riders() && env_.loop.now() - entries_.front().received_at < kRiderWaitMax;
+  return listener_.has_late_riders() && yielded_ - entries_.front().yielded_before < kRiderWaitMax;
+}
+
+void Applier::poll_later() {
+  yielding_ = true;
+  pump_->after(kRiderPollPeriod);
 }
 
 Observer::Backlog Applier::reply_backlog() const {
@@ -286,7 +293,7 @@ bool Applier::run_in_turn(Queued& queued) {
   const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
   const Instant start = heavy ? env_.loop.now() : Instant();
   if (queued.discards && yields_to_riders()) {
-    pump_->after(kRiderPollPeriod);
+    poll_later();
     return false;
   }
   const auto make_hold = [&]() -> cache::Hold& { return hold_of(queued, state_.version + 1); };
@@ -301,7 +308,7 @@ bool Applier::run_in_turn(Queued& queued) {
   if (heavy) heavy_time_ += env_.loop.now() - start;
   if (end == Runner::End::kWouldDiscard) {
     queued.discards = true;
-    pump_->after(kRiderPollPeriod);
+    poll_later();
     return false;
   }
   if (end == Runner::End::kDone) {

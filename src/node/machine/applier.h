@@ -104,7 +104,7 @@ class Applier {
   struct QueuedEntry {
     feed::Entry entry;
     keyspace::Version last_version = 0;
-    Instant received_at;
+    Duration yielded_before{0};
   };
 
   void pump();
@@ -117,6 +117,7 @@ class Applier {
   bool yields_to_riders() const;
   Observer::Backlog reply_backlog() const;
   bool must_pause();
+  void poll_later();
   bool is_like_last_long(const Queued& queued) const;
   bool is_void(const Queued& queued) const;
   bool run_rider(Outbox::Submission& read, const Queued& carrier, uint64_t seed);
@@ -158,6 +159,9 @@ class Applier {
 
   keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall
   bool rehearsal_due_ = false;
+
+  Duration yielded_{0};  // to late riders, in all
+  bool yielding_ = false;
 
   Instant rested_at_;
   Duration heavy_time_{0};                // that the next operation has taken so far, if it is heavy

@@ -362,6 +362,12 @@ void Connection::end_overdue(Instant now) {
   while (in_flight_ > 0) {
     InFlight& first = clients_.in_flight.at(first_ticket_);
     if (first.deadline > now) return;
+    // The node was paused. The writes behind have run and are late anyway, so failing the read would gain nothing.
+    if (!first.writes && now - first.deadline > 2 * kSweepPeriod && next_write(first) == nullptr &&
+        is_followed_by_write(clients_.in_flight, first)) {
+      first.deadline = now + kWriteReplyMax;
+      return;
+    }
     if (const InFlight* write = first.writes ? nullptr : next_write(first); write != nullptr && write->deadline > now)
       return;
     on_lost(first);
@@ -372,10 +378,11 @@ void Connection::end_overdue(Instant now) {
 void Connection::fail_read(InFlight& read, bool shares_doubt) {
   if (!is_followed_by_write(clients_.in_flight, read))
     return complete(read, refusal_reply(clients_.write_refusal().value_or(Refusal::kTryAgain), {}), {});
-  complete(read,
-           error_reply(shares_doubt ? "INDOUBT this read waited for a write whose fate is unknown; it had no effect"
-                                    : "ERR this read was too slow for the writes behind it, which ran; send it again"),
-           {});
+  View text = "ERR this read was too slow for the writes behind it, which ran; send it again";
+  if (clients_.backend.state() == feed::NodeState::kDiverged)
+    text = "ERR this node's copy is damaged, and the writes behind this read ran; send it to another node";
+  if (shares_doubt) text = "INDOUBT this read waited for a write whose fate is unknown; it had no effect";
+  complete(read, error_reply(text), {});
 }
 
 // Ends the request, and those before it, without the command's own reply. A read takes the write behind it along.
