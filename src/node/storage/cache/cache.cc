@@ -12,6 +12,8 @@ constexpr size_t kSpacesKept = 256;
 constexpr int kCheckpointHalvings = 3;
 constexpr size_t kBudgetBytesPerChange = 4 * kKiB;  // fewer changes than that are not worth another run in the store
 constexpr size_t kHalvedChangesMin = 1024;
+constexpr int kFoundPerAbsent = 16;
+constexpr int kFoundToGuess = 64;
 constexpr size_t kLargeBytes = 64 * kKiB;  // smaller records take the memory of those that they evict
 constexpr size_t kBytesPerLoad = 256;      // besides its placeholder: the cache's, the store's and a hold's notes of it
 
@@ -89,16 +91,29 @@ void Cache::visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<v
   }
 }
 
+// Asking about one key waits for memory several times, while the store's reads look up theirs together. So it is not
+// asked while nearly all are found. A wrong guess costs no disk read, only a second run of the transaction.
+bool Cache::may_be_stored(const store::Key& key) {
+  if (lately_found_ >= kFoundToGuess || store_.may_hold(key)) return true;
+  note_found(false);
+  return false;
+}
+
+void Cache::note_found(bool found) {
+  lately_found_ = std::clamp(lately_found_ + (found ? 1 : -kFoundPerAbsent), 0, 2 * kFoundToGuess);
+}
+
 Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) {
   Item* item = heap_.make(key, 0);
   table_bytes_ -= space.table.memory_bytes();
   space.table.insert(item);
   table_bytes_ += space.table.memory_bytes();
-  if (known_absent || !store_.may_hold(key)) {
+  if (known_absent || !may_be_stored(key)) {
     enqueue(item);
     return item;
   }
   ++counters_.misses;
+  ghosts_.prefetch(key.hash);
   item->loading = 1;
   Load& load = loads_[item->key()];
   load.item = item;
@@ -182,6 +197,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   CHECK(!node.empty());
   const Load& load = node.mapped();
   trickle_.on_read(load);
+  note_found(value.has_value());
   // A record that was written while the read was under way is newer than what the read found.
   const size_t bytes = find(key) == load.item ? install(key, value) : 0;
   if (strikes(late_reads_win_)) {

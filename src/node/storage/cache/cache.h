@@ -116,6 +116,8 @@ class Cache final : private store::Store::Reader {
 
   // For a record that is not in memory: a known absence, or a placeholder for a load, which the caller issues.
   Item* admit(SpaceState& space, const store::Key& key, bool known_absent);
+  bool may_be_stored(const store::Key& key);
+  void note_found(bool found);
   bool forget(Load& load);
   size_t install(const store::Key& key, std::optional<View> value);
   void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
@@ -199,6 +201,7 @@ class Cache final : private store::Store::Reader {
 
   absl::node_hash_map<store::Key, Load, KeyHash> loads_;
   size_t load_bytes_ = 0;
+  int lately_found_ = 0;  // rises while the records that are looked for in the store are there
   Trickle trickle_;
   absl::flat_hash_map<uint64_t, uint32_t> pins_;  // by hash, since an item moves when it changes
   size_t held_bytes_ = 0;

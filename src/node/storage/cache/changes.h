@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/base/prefetch.h"
 #include "node/storage/cache/item.h"
 
 namespace lockstep::cache {
@@ -82,9 +83,13 @@ class ChangeBatch final : public store::Batch {
  public:
   size_t size() const override { return changes.staying.items().size() + changes.leaving.items().size(); }
   store::Change at(size_t index) const override {
-    const std::vector<Item*>& staying = changes.staying.items();
-    const Item& item = *(index < staying.size() ? staying[index] : changes.leaving.items()[index - staying.size()]);
+    const Item& item = *item_at(index);
     return {item.key(), item.present != 0 ? std::optional(item.value()) : std::nullopt};
+  }
+  void prefetch(size_t index) const override { prefetch_bytes(item_at(index), sizeof(Item)); }
+  const Item* item_at(size_t index) const {
+    const std::vector<Item*>& staying = changes.staying.items();
+    return index < staying.size() ? staying[index] : changes.leaving.items()[index - staying.size()];
   }
 
   Changes changes;

@@ -4,7 +4,7 @@
 namespace lockstep::cache {
 namespace {
 
-constexpr size_t kProbationShare = 16;  // one part in this many
+constexpr size_t kProbationShare = 32;  // one part in this many
 constexpr size_t kSpareShare = 8;
 constexpr size_t kStepsAtLeisure = 12;
 constexpr int kImmovableSlabsMax = 16;
@@ -13,9 +13,9 @@ constexpr size_t kOverdraftShare = 32;
 constexpr size_t kSpareBytesMax = 64 * kMiB;
 constexpr size_t kBytesBetweenWarnings = kMiB;
 constexpr size_t kExcessShare = 8;  // of the work limit
-constexpr size_t kBudgetBytesPerGhost = 2048;
-constexpr uint64_t kCreditToLeaveProbation = 3;
-constexpr uint64_t kCreditMax = 4;
+constexpr size_t kBudgetBytesPerGhost = 512;
+constexpr uint64_t kCreditToLeaveProbation = 2;
+constexpr uint64_t kCreditMax = 7;
 constexpr double kBytesDoublingReadCost = 8 * kKiB;
 
 size_t spare_bytes_max(size_t budget_bytes) { return std::min(budget_bytes / kSpareShare, kSpareBytesMax); }

@@ -20,6 +20,7 @@ class Ghosts {
     }
     return false;
   }
+  void prefetch(uint64_t hash) { __builtin_prefetch(&bucket_of(hash)); }
   size_t memory_bytes() const { return buckets_.size() * sizeof(uint64_t); }
 
  private:

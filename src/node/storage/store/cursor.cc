@@ -1,6 +1,7 @@
 #include "node/storage/store/cursor.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/io/loop.h"
 
@@ -8,13 +9,14 @@ namespace lockstep::store {
 namespace {
 
 constexpr size_t kAheadBytesMin = 64 * kKiB;
-constexpr size_t kAheadBytesMax = 256 * kKiB;
+constexpr size_t kAheadBytesMax = kMiB;  // a cold read may have to wait behind it
 constexpr size_t kOutsidePieceBytes = 128 * kKiB;
+constexpr uint64_t kPrefetchedBytes = 2 * kKiB;  // ahead of the block in use: what a disk has written is in no cache
 
 }  // namespace
 
-RunCursor::RunCursor(const Run& run, Point from, size_t ahead_bytes_max)
-    : from_(std::max(from, run.floor())), window_(ahead_bytes_max) {
+RunCursor::RunCursor(const Run& run, Point from, Window window)
+    : from_(std::max(from, run.floor())), window_(std::move(window)) {
   parts_ = run.parts_from(from_);
   if (parts_.empty()) return;
   const Segment& segment = *parts_.front().segment;
@@ -92,6 +94,7 @@ bool RunCursor::next_block() {
   const std::optional<View> records = open_block(*block, {table->id().number, offset_});
   if (!records) return fail();
   block_ = Decoder(*records);
+  window_.prefetch({offset_ + std::max(size, kPrefetchedBytes), std::min(size, kPrefetchedBytes)});
   offset_ += size;
   return true;
 }
@@ -108,16 +111,30 @@ std::optional<View> RunCursor::read(Extent extent) {
   return std::nullopt;
 }
 
-MergedCursor::MergedCursor(RunSpan runs, Point from, size_t buffer_bytes, uint64_t expected_bytes) {
-  double total_bytes = 1;
-  for (const auto& run : runs) total_bytes += static_cast<double>(run->data_bytes());
+// A read costs about the same whatever its length. Their number is least with shares by the square root of the size.
+std::vector<Window> windows_for(RunSpan runs, size_t buffer_bytes) {
+  double total = 1;
+  for (const auto& run : runs) total += std::sqrt(run->data_bytes());
+  std::vector<Window> windows;
   for (const auto& run : runs) {
-    const auto share_of = [&](uint64_t bytes) {
-      return static_cast<size_t>(static_cast<double>(bytes) * static_cast<double>(run->data_bytes()) / total_bytes);
-    };
-    const size_t ahead_bytes = std::clamp(share_of(buffer_bytes), kAheadBytesMin, kAheadBytesMax);
-    cursors_.emplace_back(std::make_unique<RunCursor>(*run, from, ahead_bytes))->expect(share_of(expected_bytes));
+    const auto share = static_cast<size_t>(static_cast<double>(buffer_bytes) * std::sqrt(run->data_bytes()) / total);
+    windows.emplace_back(std::clamp<size_t>(align_down(share, io::kBlockBytes), kAheadBytesMin, kAheadBytesMax));
   }
+  return windows;
+}
+
+MergedCursor::MergedCursor(RunSpan runs, Point from, std::vector<Window> windows) {
+  CHECK(windows.size() == runs.size());
+  for (size_t age = 0; age < runs.size(); ++age) {
+    cursors_.push_back(std::make_unique<RunCursor>(*runs[age], from, std::move(windows[age])));
+  }
+}
+
+std::vector<Window> MergedCursor::take_windows() {
+  std::vector<Window> windows;
+  windows.reserve(cursors_.size());
+  for (const auto& cursor : cursors_) windows.push_back(cursor->take_window());
+  return windows;
 }
 
 void MergedCursor::expect_end_near(uint64_t hash) {

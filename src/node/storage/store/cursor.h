@@ -8,13 +8,13 @@ namespace lockstep::store {
 
 class RunCursor {
  public:
-  RunCursor(const Run& run, Point from, size_t ahead_bytes_max);
+  RunCursor(const Run& run, Point from, Window window);
 
-  void expect(size_t bytes) { window_.expect(bytes); }
   void expect_end_near(uint64_t hash);  // before `next`, so that one read brings all that is wanted
   bool next();                          // to the first record, then on. False at the end, or on damage
   const Status& status() const { return status_; }
-  uint64_t bytes_read() const { return window_.bytes_read(); }
+  uint64_t bytes_read() const { return window_.bytes_read() - read_before_; }
+  Window take_window() { return std::move(window_); }  // which ends it
 
   // All that these return lasts until `next`, and the calls that can fail set `status`.
   const Key& key() const { return key_; }
@@ -31,6 +31,7 @@ class RunCursor {
   std::span<const Run::Part> parts_;
   Point from_;
   Window window_;
+  uint64_t read_before_ = window_.bytes_read();
   uint64_t offset_ = 0;  // of the next block
   Decoder block_{{}};
   Key key_;
@@ -39,11 +40,15 @@ class RunCursor {
   Status status_;
 };
 
+// One for each run, of about `buffer_bytes` together, shared out so that the reads are fewest.
+std::vector<Window> windows_for(RunSpan runs, size_t buffer_bytes);
+
 // Gives each key's newest record, erasures included.
 class MergedCursor {
  public:
-  // If it is known to go on for about `expected_bytes` in all, its reads are long from the first.
-  MergedCursor(RunSpan runs, Point from, size_t buffer_bytes, uint64_t expected_bytes = 0);
+  MergedCursor(RunSpan runs, Point from, std::vector<Window> windows);
+  // Ends it. A cursor that goes on from here with these need not read again what they hold.
+  std::vector<Window> take_windows();
 
   void expect_end_near(uint64_t hash);
   RunCursor* next();  // null at the end, or on damage

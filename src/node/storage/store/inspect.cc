@@ -13,7 +13,7 @@ Status check_table(io::Disk& disk, View directory, const TableId& id, Inspection
   facts.index_bytes = (*table)->memory_bytes();
 
   const Run run({.tables = {*table}});
-  RunCursor cursor(run, {}, kMiB);
+  RunCursor cursor(run, {}, Window(kMiB));
   Bytes scratch;
   Point previous;
   while (cursor.next() && (cursor.record().erased() || cursor.value(scratch))) {

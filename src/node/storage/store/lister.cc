@@ -61,7 +61,7 @@ class ListingMaker {
 
   // Up to `listing_.last`, which it lowers if the listing fills first.
   Status add_stretch(const Runs& runs, Point from) {
-    MergedCursor cursor(runs, from, kBufferBytes);
+    MergedCursor cursor(runs, from, windows_for(runs, kBufferBytes));
     cursor.expect_end_near(listing_.last);
     uint64_t previous_hash = 0;
     while (RunCursor* at = cursor.next()) {

@@ -15,7 +15,7 @@ namespace lockstep::store {
 class Merger {
  public:
   // Four merges at once are possible, but two are usual.
-  static constexpr size_t kMemoryBytes = 5 * kMiB;
+  static constexpr size_t kMemoryBytes = 8 * kMiB;
 
   class Owner {
    public:
@@ -48,6 +48,7 @@ class Merger {
     uint64_t debt_bytes = 0;
     uint64_t overdue_bytes = 0;  // to be read before the next write
     std::unique_ptr<MergeLeg> leg;
+    std::vector<Window> windows;  // between legs
   };
 
   void plan();

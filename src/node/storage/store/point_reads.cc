@@ -22,23 +22,36 @@ void PointReads::read(const Key& key) {
 
 void PointReads::dispatch() {
   const Instant now = delay_ == Duration(0) ? Instant() : loop_.now();
-  while (!waiting_.empty()) {
-    if (waiting_.front().due > now) {
-      dispatch_->after(waiting_.front().due - now);
-      return;
+  std::array<Slot*, Lookup::kTogetherMax> slots{};
+  std::array<Lookup, Lookup::kTogetherMax> lookups;
+  for (size_t count = 1; count > 0;) {
+    for (count = 0; count < slots.size() && can_start(now); ++count) {
+      std::shared_ptr<const Runs> runs = owner_.runs_with(waiting_.front().key.space);
+      if (count > 0 && runs != slots[0]->runs) break;
+      Slot& slot = *(slots[count] = take_slot());
+      slot.key = waiting_.front().key;
+      slot.runs = std::move(runs);
+      lookups[count].point = Point::of(slot.key);
+      waiting_.pop_front();
     }
-    if (free_.empty()) {
-      if (slots_.size() == kSlots) return;
-      free_.push_back(&slots_.emplace_back(Slot{.buffer = AlignedBuffer(kSlotBytes)}));
+    if (count > 0) pass_filters(*slots[0]->runs, std::span(lookups).first(count));
+    for (size_t index = 0; index < count; ++index) {
+      slots[index]->older_runs = lookups[index].runs;
+      try_next_run(*slots[index]);
     }
-    Slot& slot = *free_.back();
-    free_.pop_back();
-    slot.key = waiting_.front().key;
-    waiting_.pop_front();
-    slot.runs = owner_.runs_with(slot.key.space);
-    slot.older_runs = *slot.runs;
-    try_next_run(slot);
   }
+  if (!waiting_.empty() && waiting_.front().due > now) dispatch_->after(waiting_.front().due - now);
+}
+
+bool PointReads::can_start(Instant now) const {
+  return !waiting_.empty() && waiting_.front().due <= now && (!free_.empty() || slots_.size() < kSlots);
+}
+
+PointReads::Slot* PointReads::take_slot() {
+  if (free_.empty()) return &slots_.emplace_back(Slot{.buffer = AlignedBuffer(kSlotBytes)});
+  Slot* slot = free_.back();
+  free_.pop_back();
+  return slot;
 }
 
 void PointReads::try_next_run(Slot& slot) {

@@ -45,6 +45,8 @@ class PointReads {
   };
 
   void dispatch();
+  bool can_start(Instant now) const;
+  Slot* take_slot();
   void try_next_run(Slot& slot);
   void issue_large();
   void issue(Slot& slot, const AlignedBuffer& buffer);

@@ -1,6 +1,7 @@
 #include "node/storage/store/run.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 namespace lockstep::store {
@@ -64,6 +65,47 @@ bool may_hold(RunSpan runs, Point point) {
     const Run::Part* part = run->part_at(point);
     return part != nullptr && part->segment->may_hold(point.hash);
   });
+}
+
+void pass_filters(RunSpan runs, std::span<Lookup> lookups) {
+  constexpr size_t kRunsTogether = 32;
+  CHECK(lookups.size() <= Lookup::kTogetherMax);
+  const RunSpan newest = runs.first(std::min(runs.size(), kRunsTogether));
+  // Null where the point is not in the run. Each loop uses what the one before began to load.
+  std::array<const Segment*, kRunsTogether * Lookup::kTogetherMax> all;  // NOLINT(*-member-init)
+  const auto segment_of = [&](size_t run, size_t lookup) -> const Segment*& {
+    return all[run * lookups.size() + lookup];
+  };
+  for (const auto& run : newest) run->prefetch();
+  for (const auto& run : newest) run->prefetch_parts();
+  for (size_t run = 0; run < newest.size(); ++run) {
+    for (size_t lookup = 0; lookup < lookups.size(); ++lookup) {
+      const Point point = lookups[lookup].point;
+      const std::span<const Run::Part> rest = newest[run]->parts_from(point);
+      segment_of(run, lookup) = rest.empty() || point < newest[run]->floor() ? nullptr : rest.front().segment;
+      __builtin_prefetch(segment_of(run, lookup));
+    }
+  }
+  for (size_t run = 0; run < newest.size(); ++run) {
+    for (size_t lookup = 0; lookup < lookups.size(); ++lookup) {
+      const Segment*& segment = segment_of(run, lookup);
+      if (segment != nullptr && lookups[lookup].point < segment->first()) segment = nullptr;
+      if (segment != nullptr) segment->prefetch_filter(lookups[lookup].point.hash);
+    }
+  }
+  for (size_t lookup = 0; lookup < lookups.size(); ++lookup) {
+    const auto passes = [&](const Segment* segment) {
+      return segment != nullptr && segment->passes_filter(lookups[lookup].point.hash);
+    };
+    size_t run = 0;
+    while (run < newest.size() && !passes(segment_of(run, lookup))) ++run;
+    lookups[lookup].runs = runs.subspan(run);
+    if (run < newest.size()) segment_of(run, lookup)->prefetch_self();
+  }
+  for (size_t lookup = 0; lookup < lookups.size(); ++lookup) {
+    const size_t run = runs.size() - lookups[lookup].runs.size();
+    if (run < newest.size()) segment_of(run, lookup)->prefetch_lists(lookups[lookup].point.hash);
+  }
 }
 
 std::optional<Location> locate(RunSpan& runs, Point point) {

@@ -34,6 +34,12 @@ class Run {
 
   std::span<const Part> parts_from(Point point) const;  // those that end at or past it
   const Part* part_at(Point point) const;               // null if none spans it
+  // Start loading what those two need first, and then next.
+  void prefetch() const { prefetch_bytes(this, sizeof *this); }
+  void prefetch_parts() const {
+    __builtin_prefetch(parts_.data() + (parts_.size() / 2));
+    __builtin_prefetch(last_points_.data() + (last_points_.size() / 2));
+  }
 
  private:
   Contents contents_;
@@ -49,6 +55,16 @@ using RunSpan = std::span<const std::shared_ptr<const Run>>;
 // Has the loads of the lookups below overlap. Waiting for memory is most of their cost.
 void prefetch(RunSpan runs, Point point);
 bool may_hold(RunSpan runs, Point point);
+
+// Many lookups taken through their first steps together, so that their loads from memory overlap. Each is left with
+// the runs from the first whose filter it passes, and with what `locate` needs of that one on its way.
+struct Lookup {
+  static constexpr size_t kTogetherMax = 16;
+
+  Point point;
+  RunSpan runs;
+};
+void pass_filters(RunSpan runs, std::span<Lookup> lookups);
 
 struct Location {
   const Table* table = nullptr;

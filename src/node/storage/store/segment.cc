@@ -91,7 +91,6 @@ void Segment::prefetch_lists(uint64_t hash) const {
 
 std::optional<Extent> Segment::locate(uint64_t hash) const {
   if (!bloom_.may_hold(hash)) return std::nullopt;
-  if (!bloom_.empty()) prefetch_lists(hash);
   const EliasFano::Range records = prefixes_.equal_range(prefix_of(hash));
   if (records.empty()) return std::nullopt;
   const size_t first = block_of(records.begin);

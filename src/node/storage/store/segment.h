@@ -6,6 +6,7 @@
 // filter in front, which turns nearly all away after one load from memory.
 #pragma once
 
+#include "common/base/prefetch.h"
 #include "node/storage/store/bloom.h"
 #include "node/storage/store/elias_fano.h"
 #include "node/storage/store/store.h"
@@ -32,7 +33,7 @@ struct Extent {
 // time that a lookup takes.
 enum class Depth : uint8_t { kOldest, kNewer };
 
-class Segment {
+class alignas(kCacheLineBytes) Segment {  // so that a lookup passes it by reading one line
  public:
   struct Contents {
     Space space = 0;
@@ -57,6 +58,10 @@ class Segment {
 
   // These take a hash from the first to the last.
   void prefetch(uint64_t hash) const;
+  void prefetch_self() const { prefetch_bytes(this, sizeof *this); }
+  void prefetch_filter(uint64_t hash) const { bloom_.prefetch(hash); }
+  void prefetch_lists(uint64_t hash) const;
+  bool passes_filter(uint64_t hash) const { return bloom_.may_hold(hash); }
   bool may_hold(uint64_t hash) const {
     return bloom_.may_hold(hash) && !prefixes_.equal_range(prefix_of(hash)).empty();
   }
@@ -68,7 +73,6 @@ class Segment {
 
  private:
   Segment() = default;
-  void prefetch_lists(uint64_t hash) const;
   uint64_t prefix_of(uint64_t hash) const { return (static_cast<__uint128_t>(hash - first_hash_) * scale_) >> 64; }
   size_t block_of(size_t record) const { return block_starts_.equal_range(record).end - 1; }
 

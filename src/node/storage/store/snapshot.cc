@@ -37,7 +37,7 @@ class RunsSnapshot final : public Snapshot {
     const Point from{space, hash};
     Walk walk = resume(from);
     if (!walk.cursor) {
-      walk.cursor = std::make_unique<MergedCursor>(runs_, from, kScanBufferBytes);
+      walk.cursor = std::make_unique<MergedCursor>(runs_, from, windows_for(runs_, kScanBufferBytes));
       walk.at = walk.cursor->next();
     }
     Bytes scratch;

@@ -33,6 +33,7 @@ class Batch {
   virtual ~Batch() = default;
   virtual size_t size() const = 0;
   virtual Change at(size_t index) const = 0;
+  virtual void prefetch(size_t /*index*/) const {}  // what `at` will need
 
   std::vector<Space> dropped;  // spaces that end with this batch, which has no changes in them
   // Present: this batch and all before it become durable together, with these bytes (up to a few hundred KB).

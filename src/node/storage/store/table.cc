@@ -79,6 +79,11 @@ Status Table::damage(uint64_t offset, const Status& disk_error) const {
   return absl::DataLossError(fmt::format("{} is damaged at byte {}: {}", path_, offset, cause));
 }
 
+void Window::prefetch(Extent extent) const {
+  if (extent.offset < held_.offset || extent.offset >= held_.end()) return;
+  prefetch_bytes(buffer_.data() + (extent.offset - held_.offset), std::min(extent.bytes, held_.end() - extent.offset));
+}
+
 Result<View> Window::read(const Table& table, Extent extent) {
   if (extent.bytes == 0) return View();
   const bool same_table = table_number_ == table.id().number;

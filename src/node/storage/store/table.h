@@ -57,6 +57,7 @@ class Window {
 
   void expect(size_t bytes) { expected_bytes_ = bytes; }  // sizes the next read from the disk
   Result<View> read(const Table& table, Extent extent);   // the view lasts until the next call
+  void prefetch(Extent extent) const;                     // the part of it that is in the buffer
   uint64_t bytes_read() const { return bytes_read_; }
 
  private:

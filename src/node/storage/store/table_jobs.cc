@@ -5,9 +5,11 @@
 namespace lockstep::store {
 namespace {
 
-constexpr size_t kMergeBufferBytes = 2 * kMiB;
+constexpr size_t kMergeBufferBytes = 3 * kMiB;
 constexpr uint64_t kReadsPerTableByteMax = 4;  // a leg through garbage ends too, so that its inputs can go
 constexpr size_t kChangesPrefetched = 16;
+constexpr size_t kValuesPrefetched = 3;
+constexpr size_t kPrefetchedValueBytes = 2 * kKiB;
 constexpr size_t kStepsBetweenRests = 256;
 constexpr uint64_t kBytesBetweenLooks = 16 * kKiB;
 
@@ -28,6 +30,7 @@ std::vector<Sorted> sort_changes(const Batch& batch, const Runs& older, uint64_t
   order.reserve(batch.size());
   for (uint32_t index = 0, size = batch.size(); index < size; ++index) {
     if (index % kStepsBetweenRests == 0) io::give_way();
+    if (index + kChangesPrefetched < size) batch.prefetch(index + kChangesPrefetched);
     const Change change = batch.at(index);
     if (change.value || may_hold(older, Point::of(change.key))) {
       order.push_back({change.key.space, index, change.key.hash});
@@ -43,14 +46,13 @@ std::vector<Sorted> sort_changes(const Batch& batch, const Runs& older, uint64_t
   return order;
 }
 
-// A batch's changes are scattered in memory, and key order visits them at random. Fetching several at once lets their
-// cache misses overlap.
+// A batch's changes are scattered in memory, and key order visits them at random. So a change is fetched in two
+// steps, well before its turn.
 void prefetch_changes(const Batch& batch, std::span<const Sorted> coming) {
-  for (const Sorted& each : coming.first(std::min(coming.size(), kChangesPrefetched))) {
-    const Change change = batch.at(each.index);
-    __builtin_prefetch(change.key.name.data());
-    if (change.value) __builtin_prefetch(change.value->data() + (change.value->size() / 2));
-  }
+  if (coming.size() > kChangesPrefetched) batch.prefetch(coming[kChangesPrefetched].index);
+  if (coming.size() <= kValuesPrefetched) return;
+  const View value = batch.at(coming[kValuesPrefetched].index).value.value_or(View());
+  prefetch_bytes(value.data(), std::min(value.size(), kPrefetchedValueBytes));
 }
 
 }  // namespace
@@ -73,10 +75,8 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
   for (auto next = order.begin(); next != order.end();) {
     TableWriter writer(factory, overlaps ? Depth::kNewer : Depth::kOldest, std::min(bytes_left, table_bytes));
     do {
-      if ((next - order.begin()) % kChangesPrefetched == 0) {
-        io::give_way();
-        prefetch_changes(batch, {next, order.end()});
-      }
+      if ((next - order.begin()) % kChangesPrefetched == 0) io::give_way();
+      prefetch_changes(batch, {next, order.end()});
       const Change change = batch.at(next->index);
       bytes_left -= change_bytes(change);
       const auto [record, outside] = encoder.encode(change);
@@ -91,11 +91,14 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
   return tables;
 }
 
-MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes)
+MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes,
+                   std::vector<Window> windows)
     : inputs_(std::move(inputs)),
       depth_(depth),
       table_bytes_(table_bytes),
-      cursor_(inputs_, {}, std::min(kMergeBufferBytes, table_bytes / 4), table_bytes + table_bytes / 2),
+      cursor_(
+          inputs_, {},
+          windows.empty() ? windows_for(inputs_, std::min(kMergeBufferBytes, table_bytes / 2)) : std::move(windows)),
       writer_(factory, depth, std::min(table_bytes, output_bytes)) {}
 
 Status MergeLeg::step(uint64_t bytes) {

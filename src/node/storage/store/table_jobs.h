@@ -14,8 +14,9 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
 // The stretch of a merge that makes one table, in steps so that it can be paced.
 class MergeLeg {
  public:
-  // `output_bytes` is about what the merge has yet to write.
-  MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes);
+  // `output_bytes` is about what the merge has yet to write. `windows` are the last leg's, or none.
+  MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes,
+           std::vector<Window> windows);
 
   // Reads about this much. DataLoss: an input is damaged. Any other failure is the output's.
   Status step(uint64_t bytes);
@@ -24,6 +25,7 @@ class MergeLeg {
   bool finished() const { return finished_; }
   const std::shared_ptr<Table>& table() const { return table_; }  // null if no record was left
   std::optional<Point> rest() const { return rest_; }             // where the next leg starts, if there is one
+  std::vector<Window> take_windows() { return cursor_.take_windows(); }
 
  private:
   Status finish(std::optional<Point> rest);

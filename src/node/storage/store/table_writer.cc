@@ -1,6 +1,7 @@
 #include "node/storage/store/table_writer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace lockstep::store {
@@ -8,7 +9,10 @@ namespace {
 
 constexpr size_t kBlockBytesGoal = 1536;        // only a block of one record is longer
 constexpr size_t kSegmentRecordsGoal = 16'000;  // its arrays then fall just short of sizes that allocators round to
-constexpr size_t kWriteBytes = 256 * kKiB;      // a read may have to wait behind one
+// A write costs the processor about the same whatever its length, but a cold read may have to wait behind it.
+constexpr uint64_t kWriteBytesMin = 256 * kKiB;
+constexpr uint64_t kWriteBytesMax = kMiB;
+constexpr uint64_t kWritesPerTableMin = 4;
 
 }  // namespace
 
@@ -17,7 +21,7 @@ TableWriter::TableWriter(TableFactory& factory, Depth depth, uint64_t expected_b
       depth_(depth),
       expected_bytes_(expected_bytes),
       number_(factory.next_number++),
-      buffer_(kWriteBytes) {}
+      buffer_(std::clamp(std::bit_floor(expected_bytes / kWritesPerTableMin), kWriteBytesMin, kWriteBytesMax)) {}
 
 void TableWriter::add(Point point, View record, uint64_t outside_bytes) {
   const std::vector<uint64_t>& hashes = contents_.hashes;
@@ -68,10 +72,10 @@ void TableWriter::end_segment() {
 
 void TableWriter::append(View bytes) {
   while (!bytes.empty()) {
-    const size_t copied = bytes.copy(buffer_.data() + buffered_bytes_, kWriteBytes - buffered_bytes_);
+    const size_t copied = bytes.copy(buffer_.data() + buffered_bytes_, buffer_.size() - buffered_bytes_);
     bytes.remove_prefix(copied);
     buffered_bytes_ += copied;
-    if (buffered_bytes_ == kWriteBytes) write_buffer();
+    if (buffered_bytes_ == buffer_.size()) write_buffer();
   }
 }
 
@@ -89,7 +93,7 @@ Status TableWriter::write_to_file(View bytes) {
 Status TableWriter::open_file() {
   const Bytes path = table_path(factory_.directory, number_);
   // One that is finished before its first write knows its size.
-  const uint64_t bytes = buffered_bytes_ < kWriteBytes ? buffered_bytes_ : expected_bytes_;
+  const uint64_t bytes = buffered_bytes_ < buffer_.size() ? buffered_bytes_ : expected_bytes_;
   const std::optional<Spares::Spare> spare = factory_.spares.take(bytes + (bytes / 4));
   if (spare) RETURN_IF_ERROR(factory_.disk.rename(spare->path, path));
   auto file = spare ? factory_.disk.open(path, io::Access::kDirect) : factory_.disk.create(path, io::Access::kDirect);
