@@ -4,6 +4,7 @@
 #include "common/base/codec.h"
 #include "common/base/logging.h"
 #include "common/base/planted.h"
+#include "common/base/prefetch.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
 
@@ -26,6 +27,7 @@ constexpr Duration kSlicePerLateReply = 20us;
 constexpr int kOperationsPerClockReading = 8;
 constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the clock need not be read to end it
 constexpr uint64_t kScoutedAheadMax = 4096;
+constexpr size_t kFetchedBytesMax = 512;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
 
@@ -68,7 +70,7 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
       const std::span<Outbox::Submission> own = all.up_to(number++);
       const std::span<Outbox::Submission> riders = own.first(own.empty() ? 0 : own.size() - 1);
       for (Outbox::Submission& rider : riders) {
-        rider.keys = lookahead_.add(Decoder(rider.read).string(), cache::Expected::Use::kRead);
+        rider.keys = lookahead_.add_read(rider.database, rider.hashes);
       }
       const View bytes = in.string();
       operations_.push_back({.bytes = bytes,
@@ -78,7 +80,7 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
                              .spot = {entry.position, index++},
                              .time = entry.time,
                              .seed = seeds(),
-                             .keys = lookahead_.add(bytes, cache::Expected::Use::kWrite)});
+                             .keys = lookahead_.add_write(bytes)});
     }
   }
   entry_bytes_ += entry.bytes + sizeof(QueuedEntry);
@@ -154,6 +156,7 @@ void Applier::end_entry() {
 bool Applier::decode(const Queued& queued) { return operation_.decode(queued.bytes); }
 
 bool Applier::apply(Queued& queued) {
+  fetch_queue();
   ride(queued);
   lookahead_.prepare_to_run(queued.keys);
   if (!step(queued)) return false;
@@ -162,6 +165,21 @@ bool Applier::apply(Queued& queued) {
   operations_.pop_front();
   env_.loop.let_threads_read();
   return true;
+}
+
+// What has waited in the queue has mostly left the processor's cache. Each step needs the one before, so they are taken
+// for successive operations.
+void Applier::fetch_queue() const {
+  if (operations_.size() <= 3) return;
+  prefetch_bytes(&operations_[3], sizeof(Queued));
+  const Queued& later = operations_[2];
+  prefetch_bytes(later.bytes.data(), std::min(later.bytes.size(), kFetchedBytesMax));
+  if (later.own != nullptr)
+    prefetch_bytes(later.riders.data(), std::min<size_t>(later.riders.size() + 1, 2) * sizeof *later.own);
+  if (const Queued& next = operations_[1]; !next.riders.empty()) {
+    const Bytes& read = next.riders.front().read;
+    prefetch_bytes(read.data(), std::min(read.size(), kFetchedBytesMax));
+  }
 }
 
 void Applier::ride(Queued& carrier) {

@@ -111,6 +111,7 @@ class Applier {
   void begin_entry();
   void end_entry();
   bool apply(Queued& queued);
+  void fetch_queue() const;
   void ride(Queued& carrier);
   bool step(Queued& queued);
   bool is_current_sweep() const;

@@ -3,6 +3,8 @@
 // queue between those two is. Nothing but speed depends on it.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "node/machine/operation.h"
 
 namespace lockstep::machine {
@@ -13,12 +15,16 @@ class Lookahead {
   struct Keys {
     uint64_t first = 0;
     uint8_t count = 0;
-    std::optional<uint16_t> kind;  // as Depths has it; none unless it is a request, and these are all its keys
+    std::optional<uint16_t> kind;  // as Depths has it; none unless it is a write, and these are all its keys
   };
 
   Lookahead(const cache::Cache& cache, const keyspace::Catalog& catalog) : cache_(cache), catalog_(catalog) {}
 
-  Keys add(View operation, cache::Expected::Use use);
+  using Hashes = absl::InlinedVector<uint64_t, 12>;
+  static Hashes hashes_of(const Request& read);  // of its first keys
+
+  Keys add_write(View operation);
+  Keys add_read(int database, const Hashes& hashes);
   void prepare_to_run(const Keys& keys) {  // and forget those before
     if (keys.first + keys.count + kLead > prepared_) prepare(keys);
   }

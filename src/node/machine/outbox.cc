@@ -23,6 +23,8 @@ Outbox::Submission Outbox::submission_of(const Request& request, uint64_t ticket
                         .expires = request.expires};
   if (writes(request)) return submission;
   submission.requests = request.requests();
+  submission.database = request.database;
+  submission.hashes = Lookahead::hashes_of(request);
   submission.read.reserve(kUsualReadBytes * submission.requests);
   encode_request(request, submission.read);
   return submission;

@@ -26,9 +26,11 @@ class Outbox {
     uint32_t expected_units = 0;  // if it was sent from a lane
     Instant expires;
 
-    Bytes read;            // the operation itself, if it is a read
-    uint8_t requests = 1;  // with the tickets that follow, if that is a bundle
-    Lookahead::Keys keys;  // its keys, once it has come back
+    Bytes read;            // the operation itself, if it is a read; the rest is about that
+    uint8_t requests = 1;  // with the tickets that follow, if it is a bundle
+    uint8_t database = 0;
+    Lookahead::Hashes hashes;
+    Lookahead::Keys keys;  // once it has come back
   };
   static Submission submission_of(const Request& request, uint64_t ticket);
 

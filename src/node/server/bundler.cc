@@ -10,32 +10,38 @@ constexpr size_t kInputBytesMax = 4 * kKiB;
 
 }  // namespace
 
-Bundler::Bundle Bundler::gather(Session& session, const machine::Request& first, View input) {
+size_t Bundler::parse(const Session& session, const machine::Request& first, View input) {
   if (first.steps.size() != 1 || first.transaction || !is_plain_read(clients_, first.steps[0].command) ||
       !has_plain_reads(clients_, session)) {
-    return {.steps = first.steps};
+    return 0;
   }
   input = input.substr(0, kInputBytesMax);
-  std::array<Tally*, machine::kBundleMax> tallies;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   steps_[0] = first.steps[0];
-  size_t count = 1;
-  size_t bytes = 0;
-  for (; count < steps_.size(); ++count) {
-    const auto [found, consumed] = resp::RequestParser().parse(input.substr(bytes), kRequestLimits, arguments_[count]);
+  for (parsed_ = 1; parsed_ < steps_.size(); ++parsed_) {
+    const uint32_t start = ends_[parsed_ - 1];
+    const auto [found, consumed] =
+        resp::RequestParser().parse(input.substr(start), kRequestLimits, arguments_[parsed_]);
     if (found != resp::RequestParser::Found::kRequest) break;
-    const resp::Args args = arguments_[count].views;
-    const commands::Command* command = commands::lookup(args);
-    if (!is_plain_read(clients_, command) || leave_to_read(clients_, session, *command, args) == Leave::kNone) break;
-    steps_[count] = {command, args};
-    bytes += consumed;
-    tallies[count] = &clients_.routes.of(*command).tally;
-    ++tallies[count]->calls;
+    steps_[parsed_] = {commands::lookup(arguments_[parsed_].views), arguments_[parsed_].views};
+    if (!is_plain_read(clients_, steps_[parsed_].command)) break;
+    ends_[parsed_] = start + consumed;
+  }
+  return ends_[parsed_ - 1];
+}
+
+Bundler::Bundle Bundler::take(Session& session) {
+  std::vector<Tally*> tallies;
+  tallies.reserve(parsed_ - 1);
+  for (const auto& [command, args] : std::span(steps_).subspan(1, parsed_ - 1)) {
+    if (leave_to_read(clients_, session, *command, args) == Leave::kNone) break;
+    ++tallies.emplace_back(&clients_.routes.of(*command).tally)->calls;
     clients_.hot_keys.note(*command, args, session.database);
     session.last_command = command;
   }
-  session.commands += count - 1;
-  clients_.counters.commands += count - 1;
-  return {std::span(steps_).first(count), {tallies.begin() + 1, tallies.begin() + count}, bytes};
+  const size_t joined = tallies.size();
+  session.commands += joined;
+  clients_.counters.commands += joined;
+  return {std::span(steps_).first(1 + joined), std::move(tallies), ends_[joined]};
 }
 
 }  // namespace lockstep::server

@@ -21,14 +21,18 @@ class Bundler {
 
   explicit Bundler(Clients& clients) : clients_(clients) {}
 
-  // `first` is being dispatched, and is sure to be submitted. The reads that it takes from `input`, which follows,
-  // count as dispatched too.
-  Bundle gather(Session& session, const machine::Request& first, View input);
+  // `first` is being dispatched. Parses the plain reads that follow it in `input`, and returns how many bytes they
+  // take.
+  size_t parse(const Session& session, const machine::Request& first, View input);
+  // Once `first` is sure to be submitted. The reads that join it count as dispatched too.
+  Bundle take(Session& session);
 
  private:
   Clients& clients_;
   std::array<machine::Step, machine::kBundleMax> steps_;
   std::array<resp::Arguments, machine::kBundleMax> arguments_;
+  std::array<uint32_t, machine::kBundleMax> ends_{};  // in the input
+  size_t parsed_ = 0;
 };
 
 }  // namespace lockstep::server

@@ -128,7 +128,7 @@ void Connection::run_requests() {
 bool Connection::may_produce() {
   if (output_bytes() <= Budget::kLeastBytes || defers_pushes()) return true;
   const size_t usual =
-      session_.logged_in ? std::min(kUnsentBytes, clients_.memory.budget().allowance()) : Budget::kLeastBytes;
+      session_.logged_in ? std::min(unsent_bytes_max(), clients_.memory.budget().allowance()) : Budget::kLeastBytes;
   if (output_bytes() > usual) flush();
   if (output_bytes() <= usual) return true;
   if (output_bytes() - spooled_bytes() <= inbox_.rest().size()) {
@@ -209,6 +209,8 @@ Bytes& Connection::out() {
   clients_.discarded.clear();
   return clients_.discarded;
 }
+
+size_t Connection::unsent_bytes_max() const { return clients_.memory.budget().idle() ? kPieceBytes : kUnsentBytes; }
 
 void Connection::start_queue() {
   if (!queue_) queue_ = std::make_unique<PushQueue>();
@@ -297,7 +299,7 @@ void Connection::account() {
   size_t output = output_bytes();
   // With memory to spare, a reply leaves at the end of the turn, perhaps on another core. Its charge may outlast it by
   // a sweep.
-  const bool leisurely = !queue_ && output <= kPieceBytes && wait_ == Wait::kInput && clients_.memory.budget().idle();
+  const bool leisurely = !queue_ && output <= kPieceBytes && wait_ != Wait::kDrain && clients_.memory.budget().idle();
   if ((output > Budget::kSmallBytes && !leisurely) || queue_) {
     flush();
     output = output_bytes();

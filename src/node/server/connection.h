@@ -155,6 +155,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   size_t unsent() const { return socket_->unsent() + (queue_ ? queue_->bytes() : 0); }
   size_t spooled_bytes() const { return queue_ ? queue_->spooled_bytes() : 0; }
   void start_queue();
+  size_t unsent_bytes_max() const;  // that are produced ahead of the client
   void flush();
   bool deaf() const { return deaf_ && socket_->sent() == sent_at_sweep_; }
   bool jammed() const;
@@ -183,7 +184,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
   Flow continue_reply();
   bool admit_reply(Bytes& out, size_t start);
-  Flow submit(const machine::Request& request, const Intent& intent);
+  std::optional<Flow> ride(const machine::Request& request, const Intent& intent);
+  Flow submit(const machine::Request& request, const Intent& intent, bool bundles = false);
   Flow turn_away();
   bool keeps_reply(const InFlight& request, size_t bytes);
   void submit_tracked(machine::Request request, uint64_t ticket);

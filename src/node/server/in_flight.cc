@@ -1,11 +1,8 @@
 #include "node/server/in_flight.h"
 
+#include "common/base/prefetch.h"
+
 namespace lockstep::server {
-namespace {
-
-constexpr size_t kLineBytes = 64;
-
-}  // namespace
 
 uint64_t InFlightTable::add(InFlight request) {
   const uint64_t ticket = request.ticket = first_ticket_ + requests_.size();
@@ -41,11 +38,9 @@ void InFlightTable::release(uint64_t ticket) {
   if (ticket == kNoTicket) return;
   const size_t count = at(ticket).requests();
   // Most come back in order, after a wait that has put them out of the processor's cache.
-  for (size_t index = ticket - first_ticket_ + count, left = 2; index < requests_.size() && left > 0; ++index) {
-    const auto* next = reinterpret_cast<const char*>(requests_[index].get());
-    if (next == nullptr) break;
-    for (size_t at = 0; at < sizeof(InFlight); at += kLineBytes) __builtin_prefetch(next + at);
-    --left;
+  const size_t next = ticket - first_ticket_ + count;
+  for (size_t index = next; index < std::min(next + 2, requests_.size()); ++index) {
+    if (requests_[index]) prefetch_bytes(requests_[index].get(), sizeof(InFlight));
   }
   requests_[ticket - first_ticket_].reset();
   size_ -= count;

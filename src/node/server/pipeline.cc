@@ -50,9 +50,20 @@ Flow Connection::execute(const machine::Request& request, const Intent& intent) 
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) return submit(request, intent);
   if (in_flight_ == 0) return read(request, intent);
-  if (sent_at() < clients_.in_flight.last_applied + kLogSilence && write_follows()) return submit(request, intent);
+  if (const std::optional<Flow> flow = ride(request, intent)) return *flow;
   if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
+}
+
+// Submits a read that has writes in flight before it, if another write follows.
+std::optional<Flow> Connection::ride(const machine::Request& request, const Intent& intent) {
+  if (sent_at() >= clients_.in_flight.last_applied + kLogSilence) return std::nullopt;
+  const uint64_t end = inbox_.offset() + request_bytes_;
+  if (searched_until_ > end && !write_follows()) return std::nullopt;  // the reads at a pipeline's end are parsed once
+  const size_t plain_bytes = clients_.bundler.parse(session_, request, inbox_.rest().substr(request_bytes_));
+  searched_until_ = std::max(searched_until_, end + plain_bytes);
+  if (!write_follows()) return std::nullopt;
+  return submit(request, intent, plain_bytes > 0);
 }
 
 std::optional<Answer> Connection::ask(const machine::Request& request, const Intent& intent) {
@@ -178,7 +189,7 @@ bool Connection::strict_barrier_passed() {
   return barrier_ <= clients_.barrier_passed();
 }
 
-Flow Connection::submit(const machine::Request& request, const Intent& intent) {
+Flow Connection::submit(const machine::Request& request, const Intent& intent, bool bundles) {
   if (in_flight_ >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
@@ -191,11 +202,8 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
     return wait(in_flight_ > 0 ? Wait::kReplies : Wait::kProgress);
   }
 
-  Bundler::Bundle bundle{.steps = request.steps};
-  if (!intent.writes && !asking_ && in_flight_ > 0) {
-    bundle = clients_.bundler.gather(session_, request, inbox_.rest().substr(request_bytes_));
-    request_bytes_ += bundle.bytes;
-  }
+  Bundler::Bundle bundle = bundles ? clients_.bundler.take(session_) : Bundler::Bundle{.steps = request.steps};
+  request_bytes_ += bundle.bytes;
   const size_t count = 1 + bundle.tallies.size();
   count_held_back();
   const uint64_t ticket = clients_.in_flight.add({.connection = this,
@@ -411,7 +419,7 @@ void Connection::complete(InFlight& request, View reply, const machine::Outcome&
     if (request.next_ticket == InFlightTable::kNoTicket) last_ticket_ = previous->ticket;
   }
   const bool large =
-      previous == nullptr && !request.asked && unsent() + reply.size() + request.held_back.size() > kUnsentBytes;
+      previous == nullptr && !request.asked && unsent() + reply.size() + request.held_back.size() > unsent_bytes_max();
   if (large) start_queue();
   Bytes& bytes = previous != nullptr ? previous->held_back : outgoing();
   in_flight_ -= request.requests();

@@ -23,7 +23,6 @@ class Crew final : EventLoop::Assistant {
   bool enlisted() const { return !threads_.empty(); }
   // One thread alone does not: the loop would stand still for each read that it answers, and be woken for the others.
   bool receives() const { return threads_.size() > 1; }
-  void send_later(EventLoop::Sender& sender) { loop_.send_later(sender); }
 
   // For `send_gathered`. Each returns null if the caller has to make the call itself.
   CallQueue::Call* send(CallQueue::Caller& caller, int descriptor, Visitor<Bytes()> take_bytes);

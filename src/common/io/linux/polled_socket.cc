@@ -91,7 +91,7 @@ size_t PolledSocket::unsent() const {
   return output_.unsent().size() + (sending_ == nullptr ? 0 : sending_->unsent()) + answer_bytes();
 }
 
-void PolledSocket::send_later() { shared_.crew.send_later(*this); }
+void PolledSocket::send_later() { shared_.loop.send_later(*this); }
 
 bool PolledSocket::ready_to_send() {
   if (sending_ != nullptr) shared_.crew.sends().recall(*sending_);

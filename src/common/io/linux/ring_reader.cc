@@ -25,7 +25,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
         crew_(crew),
         ring_(ring),
         deliver_(loop.alarm([this] { deliver(); })),
-        batch_due_(loop.alarm([this] { crew_.send_later(*this); })) {
+        batch_due_(loop.alarm([this] { loop_.send_later(*this); })) {
     for (Read& slot : slots_) free_.push_back(&slot);
     watch_.emplace(loop, ring_.ring_fd, [this](uint32_t) { deliver(); }).set(EPOLLIN);
   }
@@ -38,12 +38,12 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
   void read(Source& source, uint64_t offset, std::span<char> into, Done done) override {
     ++source.reads;
     waiting_.push_back({&source, offset, into, std::move(done)});
-    crew_.send_later(*this);
+    loop_.send_later(*this);
   }
 
   void hurry() override {
     next_batch_ = {};
-    if (!waiting_.empty()) crew_.send_later(*this);
+    if (!waiting_.empty()) loop_.send_later(*this);
   }
 
   void abandon(Source& source) override {
@@ -121,7 +121,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
 
   void on_returned(Bytes& /*bytes*/, ssize_t result) override { note_submitted(result); }
   void note_submitted(ssize_t result) {
-    if (result < 0) crew_.send_later(*this);  // the kernel was short of memory
+    if (result < 0) loop_.send_later(*this);  // the kernel was short of memory
   }
 
   void reap() {
@@ -148,7 +148,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
       loop_.let_threads_read();
     }
     const bool left_behind = io_uring_sq_ready(&ring_) > 0 && crew_.submissions().waiting() == 0;
-    if (!waiting_.empty() || left_behind) crew_.send_later(*this);
+    if (!waiting_.empty() || left_behind) loop_.send_later(*this);
   }
 
   EventLoop& loop_;

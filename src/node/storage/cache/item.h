@@ -4,6 +4,7 @@
 #include <atomic>
 #include <bit>
 
+#include "common/base/prefetch.h"
 #include "node/storage/store/store.h"
 
 namespace lockstep::cache {
@@ -51,12 +52,7 @@ struct Item {
     if (before < kUsesMax) count.store(before + 1, std::memory_order_relaxed);
   }
 
-  void fetch(size_t bytes) const {  // its start, into the processor's cache. It does not look at the item
-    constexpr uintptr_t kLineBytes = 64;
-    const auto* start = reinterpret_cast<const char*>(this);
-    const size_t skew = reinterpret_cast<uintptr_t>(this) % kLineBytes;
-    for (size_t at = 0; at < skew + bytes; at += kLineBytes) __builtin_prefetch(start + at);
-  }
+  void fetch(size_t bytes) const { prefetch_bytes(this, bytes); }  // its start. It does not look at the item
 
   char* value_data() { return reinterpret_cast<char*>(this + 1) + name_bytes; }
   View name() const { return {reinterpret_cast<const char*>(this + 1), name_bytes}; }
