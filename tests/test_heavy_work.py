@@ -73,3 +73,12 @@ def test_long_reads_from_many_clients_are_all_answered(cluster):
         assert replies.count(1) == len(replies) or time.monotonic() - start >= 4.5, "refused before its deadline"
         assert all(reply == 1 or reply.prefix == "TRYAGAIN" for reply in replies)
         unanswered -= replies.count(1)
+
+
+def test_a_large_board_is_copied_and_trimmed_in_256_mb(make_cluster):
+    client = make_cluster(nodes=1, logs=1, cgroup_bytes=256 << 20).client()
+    for first in range(0, 600_000, 5000):
+        client("ZADD", "board", *[word for rank in range(first, first + 5000) for word in (rank, f"player:{rank}")])
+    assert client("ZRANGESTORE", "top", "board", -400_000, -1) == 400_000
+    assert client("ZREMRANGEBYRANK", "board", 0, 299_999) == 300_000
+    assert [client("ZRANK", key, "player:300000") for key in ("board", "top")] == [0, 100_000]

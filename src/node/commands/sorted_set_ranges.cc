@@ -150,7 +150,12 @@ void run_query(Call& call, Query query) {
   const Interval interval(by, direction, args[1], args[2]);
   const SortedSet set(call.db, args[0]);
   const Range range = by == By::kRank ? interval.ranks(set) : query.limited(interval.ranks(set));
-  if (query.stores) {
+  if (query.stores && call.args[1] != args[0] && call.context().catalog.behaviour >= 2) {
+    return store_result<SortedSet>(call, "zrangestore", [&](SortedSet& result) {
+      result.fill([&](SortedSet::Visit add) { set.each(range, kForward, add); });
+    });
+  }
+  if (query.stores) {  // gathered first, as the source may be about to go
     Members members;
     set.each(range, kForward, [&](View member, double score) {
       Members::charge(call.txn(), member);

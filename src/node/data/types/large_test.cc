@@ -131,6 +131,30 @@ TEST(BufferedSortedSet, TakesNewMembersWithFewReadsAndAnswersLikeAnother) {
   EXPECT_EQ(buffered.cache().sizes()[buffered.catalog.databases[0].pages].records, 0);
 }
 
+TEST_F(Large, TrimsOfAnyShareLeaveTheIndexRightAndKeepTheDeadline) {
+  redis_({"ZADD", "z", "30000", Bytes(300, 'a'), "30000", Bytes(300, 'z'), "90000", Bytes(300, 'm')});
+  redis_("EXPIRE z 100");
+  // From between equal scores; then so much that the rest is built anew.
+  EXPECT_EQ(redis_("ZREMRANGEBYRANK z 30001 60000"), "30000");
+  EXPECT_EQ(redis_({"ZMSCORE", "z", Bytes(300, 'a'), "player:30000", Bytes(300, 'z'), "player:59998", "player:59999"}),
+            R"(["30000", nil, nil, nil, "59999"])");
+  EXPECT_EQ(redis_("ZINTERCARD 2 z s"), "70001");
+  EXPECT_EQ(redis_("ZREMRANGEBYSCORE z 1000 (99000"), "68003");
+  EXPECT_EQ(redis_("ZINTERCARD 2 s z"), "2000");
+  EXPECT_EQ(redis_("ZRANK z player:99000"), "1000");
+  EXPECT_EQ(redis_("TTL z"), "100");
+  redis_("DEL h s z l");
+  redis_.sweep();
+  EXPECT_EQ(redis_.cache().sizes()[redis_.catalog.databases[0].pages].records, 0);
+}
+
+// A quarter of the default limit, for a quarter of the members that it is meant for.
+TEST_F(Large, HousekeepingFitsTheWorkLimit) {
+  redis_(fmt::format("LOCKSTEP SET work-limit-bytes {}", 12 * kMiB));
+  EXPECT_EQ(redis_("ZRANGESTORE copy z 0 -1"), "100000");
+  EXPECT_EQ(redis_("ZREMRANGEBYRANK copy 0 74999"), "75000");
+}
+
 TEST_F(Large, DeletedCollectionsLeaveNoPages) {
   EXPECT_EQ(redis_("COPY z copy"), "1");
   EXPECT_EQ(redis_("LTRIM l 54321 54322"), "OK");

@@ -12,6 +12,8 @@ namespace lockstep::types {
 namespace {
 
 constexpr uint64_t kUnindexedMembersMax = 128;
+constexpr size_t kGatheredTwiceBytesMax = 4 * kMiB;
+constexpr uint64_t kMembersPerStep = 1024;
 constexpr uint64_t kUnitsPerMember = 2;
 constexpr uint64_t kUnitsPerBufferedMember = 16;  // its three pages are seldom in the processor's caches
 constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - Table::kKeyOverheadBytes;
@@ -320,7 +322,12 @@ void SortedSet::erase(Range range) {
     clear();
     return;
   }
-  if (indexed()) {
+  const uint64_t kept = size() - range.count;
+  const bool many = in_batches() && range.count >= kMembersPerStep;
+  if (many && range.count >= 8 * kept) return keep_all_but(range);
+  if (many && 8 * range.count >= kept) {
+    sift_index(range);
+  } else if (indexed()) {
     keyspace::RecordHome home(db_, index_name(body()));
     Table index(home, shape_for(object_, true));
     Gathered erased(txn());
@@ -338,6 +345,49 @@ void SortedSet::erase(Range range) {
   Order(db_, object_).to_edit().erase(range);
 }
 
+void SortedSet::keep_all_but(Range range) {
+  fill([&](Visit add) {
+    each({0, range.first}, Direction::kForward, add);
+    each({.first = range.first + range.count}, Direction::kForward, add);
+    object_ = db_.create(key(), keyspace::Type::kSortedSet, kEmptyTree, object_.deadline());
+  });
+}
+
+// The index has the scores too, so one pass over it finds the members of a range, with nothing to gather or sort.
+void SortedSet::sift_index(Range range) {
+  using Place = std::pair<double, View>;
+  std::vector<std::pair<double, Bytes>> ends;
+  for (const uint64_t rank : {range.first, range.first + range.count - 1}) {
+    each({rank, 1}, Direction::kForward, [&](View member, double score) { ends.emplace_back(score, member); });
+  }
+  if (txn().cold()) return;
+  keyspace::RecordHome home(db_, index_name(body()));
+  Table index(home, shape_for(object_, true));
+  std::vector<Bytes> items;
+  std::vector<tree::Change> changes;
+  for (uint64_t end = index.size(); end > 0; items.clear(), changes.clear()) {  // backward, so that ranks stay
+    const uint64_t count = std::min(end, kMembersPerStep);
+    index.tree().each({end -= count, count}, Direction::kForward, [&](View item) {
+      const View member = Table::name_of(item);
+      const Place place(Scored::unpack(item.substr(Table::key_of(item).size())).score, member);
+      if (place < Place(ends.front()) || place > Place(ends.back())) return;
+      if (!is_short(member)) txn().charge_bytes(item.size());
+      items.emplace_back(item);
+    });
+    txn().charge(items.size());
+    for (const Bytes& item : items) {
+      const View member = Table::name_of(item);
+      if (is_short(member)) {
+        changes.push_back({item, false});
+      } else {
+        settle(index, member);
+        index.erase(member);
+      }
+    }
+    index.tree().apply(changes, tree::Writing::kWhileWarm);
+  }
+}
+
 void SortedSet::fill(Visitor<void(Visit add)> source) {
   Strings strings(txn());
   source([&](View member, double score) { strings.add(ScoreBytes(score).view(), member); });
@@ -345,6 +395,10 @@ void SortedSet::fill(Visitor<void(Visit add)> source) {
   create_if_absent(kEmptyTree);
   Order(db_, object_).to_edit().fill(strings.sorted());
   if (db_.context().catalog.behaviour < 2) return index_if_large();
+  if (strings.charged_bytes() > kGatheredTwiceBytesMax) {
+    strings.free();
+    return index_if_large();
+  }
   // They have often come in the order of the index.
   index_if_large([&](Visit add) {
     for (size_t index = 0; index < strings.size(); ++index) {

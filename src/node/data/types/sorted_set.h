@@ -47,6 +47,8 @@ class SortedSet : public Collection {
   void settle(Table& index, View member) const;
   void move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from,
                      std::optional<double> to);
+  void keep_all_but(Range range);
+  void sift_index(Range range);
   using Source = Visitor<void(Visit add)>;
   void index_if_large();
   void index_if_large(Source members);

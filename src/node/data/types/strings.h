@@ -16,6 +16,12 @@ class Strings {
     ends_.push_back(bytes_.append(head).append(tail).size());
   }
   size_t size() const { return ends_.size(); }
+  size_t charged_bytes() const { return bytes_.size() + size() * sizeof(View); }
+  void free() {  // so that they no longer count toward the work limit
+    txn_.refund_bytes(charged_bytes());
+    Bytes().swap(bytes_);
+    ends_ = std::vector<size_t>();
+  }
   // Views end with the next `add`.
   View operator[](size_t index) const {
     const size_t start = index == 0 ? 0 : ends_[index - 1];

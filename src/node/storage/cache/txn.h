@@ -154,8 +154,9 @@ class Txn {
     count_bytes(bytes);
     if (bytes_ > kQuietBytes) grow(bytes);
   }
-  void expect_growth(size_t bytes);          // of memory that is not charged
-  uint64_t units() const { return units_; }  // charged so far. Lasts until `begin`
+  void refund_bytes(uint64_t bytes) { bytes_ -= bytes; }  // that were charged so, and have been freed
+  void expect_growth(size_t bytes);                       // of memory that is not charged
+  uint64_t units() const { return units_; }               // charged so far. Lasts until `begin`
   uint64_t bytes() const { return bytes_; }
   const WorkLimit& limit() const { return limit_; }
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
