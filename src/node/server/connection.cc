@@ -25,21 +25,13 @@ constexpr size_t kArgumentsKept = 4096;
 }  // namespace
 
 Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
-    : clients_(clients), socket_(std::move(socket)) {
+    : clients_(clients), socket_(std::move(socket)), unanswered_(clients.in_flight) {
   waiter_.wake = [](void* owner) { static_cast<Connection*>(owner)->wake(); };
   waiter_.owner = this;
   socket_->start(*this);
 }
 
-Connection::~Connection() {
-  for (uint64_t ticket = first_ticket_; in_flight_ > 0;) {
-    InFlight& request = clients_.in_flight.at(ticket);
-    request.connection = nullptr;
-    in_flight_ -= request.requests();
-    ticket = request.next_ticket;
-  }
-  clients_.memory.charge(charged_bytes_, 0);
-}
+Connection::~Connection() { clients_.memory.charge(charged_bytes_, 0); }
 
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
@@ -47,7 +39,7 @@ void Connection::on_data(View bytes) {
   clients_.counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
   const bool filled = bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite();
-  refusals_.on_input(inbox_.received(), bytes.size(), in_flight_ == 0 && inbox_.rest().empty(), filled,
+  refusals_.on_input(inbox_.received(), bytes.size(), unanswered_.empty() && inbox_.rest().empty(), filled,
                      [this] { return now(); });
   if (send_times_.behind()) {
     if (dry_since_ && now() - *dry_since_ >= kRoundTrip) send_times_.catch_up(inbox_.received());
@@ -61,7 +53,7 @@ void Connection::on_data(View bytes) {
 
 size_t Connection::on_data_aside(View bytes, Bytes& replies, size_t thread) {
   const bool idle =
-      phase_ == Phase::kOpen && in_flight_ == 0 && inbox_.rest().empty() && !parser_.skipping() && !queue_;
+      phase_ == Phase::kOpen && unanswered_.empty() && inbox_.rest().empty() && !parser_.skipping() && !queue_;
   if (!idle || refusals_.in_pipeline()) return 0;
   const size_t taken = clients_.hot_reads.answer(session_, bytes, replies, thread);
   inbox_.pass(taken);
@@ -183,7 +175,7 @@ void Connection::finish_request() {
   clients_.memory.end_upload(*this);
   needed_bytes_ = 0;
   waiter_.pins_lost = 0;
-  if (prefetched_ > 0) --prefetched_;
+  preview_.on_request_done();
   waiter_.hold.reset();
   job_.reset();
   answer_.reset();
@@ -197,12 +189,10 @@ void Connection::finish_request() {
 }
 
 void Connection::count_held_back() {
-  if (in_flight_ == 0) return;
-  InFlight& last = clients_.in_flight.at(last_ticket_);
-  held_back_bytes_ += last.held_back.size() - std::exchange(last.counted_bytes, last.held_back.size());
+  if (!unanswered_.empty()) unanswered_.recount(unanswered_.last());
 }
 
-Bytes& Connection::stream() { return in_flight_ == 0 ? outgoing() : clients_.in_flight.at(last_ticket_).held_back; }
+Bytes& Connection::stream() { return unanswered_.empty() ? outgoing() : unanswered_.last().held_back; }
 
 Bytes& Connection::out() {
   if (session_.reply_mode == ReplyMode::kOn) return stream();
@@ -264,7 +254,7 @@ void Connection::push(View message) {
 void Connection::push(Broadcast& message) {
   const size_t bytes = 1 + message.text().size();
   const char first = session_.protocol == resp::Protocol::kResp2 ? '*' : '>';
-  const bool shares = in_flight_ == 0 && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
+  const bool shares = unanswered_.empty() && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
   if (!takes_push(bytes, shares && message.kept())) return;
   if (!shares) return append_push(first, message.text());
   outgoing() += first;
@@ -289,7 +279,7 @@ void Connection::close() {
 bool Connection::finished() const {
   if (phase_ == Phase::kDead) return true;
   if (phase_ == Phase::kOpen && !hung_up_ && !clients_.draining()) return false;
-  if (in_flight_ > 0 || unsent() > 0) return false;
+  if (!unanswered_.empty() || unsent() > 0) return false;
   if (phase_ == Phase::kClosing) return true;
   return hung_up_ ? wait_ == Wait::kInput : inbox_.rest().empty() && !session_.in_multi();
 }
@@ -324,7 +314,7 @@ void Connection::account() {
     dry_since_.reset();
     if (pause && !send_times_.behind()) send_times_.fall_behind(inbox_.received(), clients_.loop.now());
   }
-  if (held > kUncountedBytes || in_flight_ > 0 || wait_ != Wait::kInput || send_times_.behind() ||
+  if (held > kUncountedBytes || !unanswered_.empty() || wait_ != Wait::kInput || send_times_.behind() ||
       !session_.logged_in) {
     clients_.follow(*this);
   } else {

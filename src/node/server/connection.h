@@ -9,15 +9,16 @@
 #include "node/machine/backend.h"
 #include "node/server/inbox.h"
 #include "node/server/limits.h"
+#include "node/server/preview.h"
 #include "node/server/push_queue.h"
 #include "node/server/refusals.h"
 #include "node/server/send_times.h"
 #include "node/server/session.h"
+#include "node/server/unanswered.h"
 
 namespace lockstep::server {
 
 class Clients;
-struct InFlight;
 
 constexpr View kNoMemory = "the node's client buffers are full";
 
@@ -87,7 +88,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   // For the command that is being dispatched.
 
   bool first_try() const { return first_try_; }
-  size_t in_flight() const { return in_flight_; }
+  size_t in_flight() const { return unanswered_.size(); }
   Bytes& out();     // where its reply belongs
   Bytes& stream();  // the same, even if replies are turned off
   resp::Reply reply() { return {out(), session_.protocol}; }
@@ -123,7 +124,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool unblock(bool with_error) { return job_ && job_->unblock(with_error); }
   uint64_t received_bytes() const { return inbox_.received(); }
   size_t input_bytes() const { return inbox_.rest().size(); }
-  size_t output_bytes() const { return unsent() + held_back_bytes_ + late_pushes_.size(); }
+  size_t output_bytes() const { return unsent() + unanswered_.held_back_bytes() + late_pushes_.size(); }
   size_t held_bytes() const { return charged_bytes_; }
 
   // For Clients.
@@ -131,7 +132,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void advance();  // may destroy it
   void on_applied(InFlight& request, View reply, const machine::Outcome& outcome);
   void on_lost(InFlight& request);
-  void on_unbundled(const InFlight& last);
+  void on_unbundled(const InFlight& last) { unanswered_.on_unbundled(last); }
   void sweep(Instant now, Duration period, bool serving);
   bool stalled(Instant now, Duration length = kStall) const {
     return charged_bytes_ > kUncountedBytes && now - moved_at_ >= length;
@@ -192,18 +193,12 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);
   Bytes late_refusal(const InFlight& request, View text);
-  InFlight* next_write(const InFlight& read);
   void end_overdue(Instant now);
   void fail_read(InFlight& read, bool shares_doubt);
-  InFlight* before(const InFlight& request);
   void refuse_unapplied();
   void complete(InFlight& request, View reply, const machine::Outcome& outcome);
   void follow_scripts(const machine::Outcome& outcome, bool cached);
   void keep_answer(Bytes reply, const machine::Outcome& outcome);
-  void look_ahead(uint64_t& offset, Visitor<bool(const commands::Command*, resp::Args)> visit);
-  bool write_follows();
-  void prefetch();
-  void warm();
 
   Clients& clients_;
   std::unique_ptr<io::Socket> socket_;
@@ -220,10 +215,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool doubted_ = false;
   bool mid_reply_ = false;      // a part of the first request's reply has been written
   bool deaf_ = false;           // its client took none of its replies between the last two sweeps
-  uint16_t prefetched_ = 0;     // requests behind the first
   uint32_t request_bytes_ = 0;  // the first one's length, once it is whole
-  uint32_t in_flight_ = 0;
-  size_t held_back_bytes_ = 0;  // replies that wait behind those of requests in flight
+  Unanswered unanswered_;
   size_t charged_bytes_ = 0;
   size_t needed_bytes_ = 0;
   std::unique_ptr<Job> job_;
@@ -234,15 +227,10 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
 
   std::unique_ptr<PushQueue> queue_;  // it goes out behind the socket's output
   Bytes late_pushes_;                 // to follow the first request's reply
-  uint64_t first_ticket_ = 0;
-  uint64_t last_ticket_ = 0;
   uint64_t barrier_ = 0;
-  uint64_t barrier_until_ = 0;           // an offset in the inbox, like the other "until"s
+  uint64_t barrier_until_ = 0;           // an offset in the inbox
   uint64_t refused_through_ticket_ = 0;  // reads up to here were in the log behind a refusal
-  uint64_t warmed_until_ = 0;
-  uint64_t prefetched_until_ = 0;
-  uint64_t searched_until_ = 0;       // for a write
-  uint64_t write_until_ = 0;          // the end of the last one found
+  Preview preview_{clients_, inbox_, request_bytes_};
   Instant pinned_at_;                 // the first request, if it is a pinned read
   std::optional<Instant> now_;        // the clock is read once in an advance, if at all
   std::optional<Instant> dry_since_;  // nothing has come since the socket was emptied, while it was behind

@@ -16,8 +16,6 @@ namespace {
 using machine::Refusal;
 using Read = machine::Backend::Read;
 
-constexpr size_t kWarmedTogether = 16;
-constexpr uint16_t kPrefetchedMax = 64;
 constexpr size_t kQueuedReplyBytes = kMiB;
 constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
 // If no request of this node has come back from the log for this long, the log may have stopped.
@@ -33,23 +31,12 @@ Bytes error_reply(View text) {
   return out;
 }
 
-// Whether a write that is in the log behind this request has run, or may yet.
-bool is_followed_by_write(InFlightTable& table, const InFlight& request) {
-  if (request.passed_by_write) return true;
-  for (uint64_t ticket = request.next_ticket; ticket != InFlightTable::kNoTicket;) {
-    const InFlight& later = table.at(ticket);
-    if (later.writes || later.passed_by_write) return true;
-    ticket = later.next_ticket;
-  }
-  return false;
-}
-
 }  // namespace
 
 Flow Connection::execute(const machine::Request& request, const Intent& intent) {
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) return submit(request, intent);
-  if (in_flight_ == 0) return read(request, intent);
+  if (unanswered_.empty()) return read(request, intent);
   if (const std::optional<Flow> flow = ride(request, intent)) return *flow;
   if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
@@ -58,21 +45,20 @@ Flow Connection::execute(const machine::Request& request, const Intent& intent) 
 // Submits a read that has writes in flight before it, if another write follows.
 std::optional<Flow> Connection::ride(const machine::Request& request, const Intent& intent) {
   if (sent_at() >= clients_.in_flight.last_applied + kLogSilence) return std::nullopt;
-  const uint64_t end = inbox_.offset() + request_bytes_;
-  if (searched_until_ > end && !write_follows()) return std::nullopt;  // the reads at a pipeline's end are parsed once
+  if (preview_.has_searched() && !preview_.write_follows()) return std::nullopt;  // so a pipeline's end is parsed once
   const size_t plain_bytes = clients_.bundler.parse(session_, request, inbox_.rest().substr(request_bytes_));
-  searched_until_ = std::max(searched_until_, end + plain_bytes);
-  if (!write_follows()) return std::nullopt;
+  preview_.skip_reads(plain_bytes);
+  if (!preview_.write_follows()) return std::nullopt;
   return submit(request, intent, plain_bytes > 0);
 }
 
 std::optional<Answer> Connection::ask(const machine::Request& request, const Intent& intent) {
-  if (in_flight_ == 0 && !answer_) {
+  if (unanswered_.empty() && !answer_) {
     asking_ = true;
     execute(request, intent);
     asking_ = false;
   }
-  if (in_flight_ > 0) wait(Wait::kReplies);
+  if (!unanswered_.empty()) wait(Wait::kReplies);
   if (!answer_) return std::nullopt;
   waiter_.hold.reset();
   return std::move(*std::exchange(answer_, nullptr));
@@ -95,7 +81,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
   if (needed_bytes_ > 0 && !clients_.memory.budget().admits(needed_bytes_))
     return wait_in_time(Wait::kMemory, kNoMemory);
   if (!waiter_.hold || !waiter_.hold->waiting()) {
-    if (inbox_.rest().size() > request_bytes_) warm();
+    if (inbox_.rest().size() > request_bytes_) preview_.warm(session_);
     Bytes answer;
     Bytes& bytes = asking_ ? answer : out();
     const size_t start = bytes.size();
@@ -134,7 +120,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
     if (mid_reply_) return wait(Wait::kDisk);
     if (waiter_.is_pinned()) note_read(request, {}, false);  // so that changes from now on invalidate its reply
   }
-  prefetch();
+  preview_.prefetch(session_);
   return wait_in_time(Wait::kDisk, waiter_.is_pinned() ? "the node is busy with other long reads"
                                                        : "the node's disk is slow to answer");
 }
@@ -190,35 +176,30 @@ bool Connection::strict_barrier_passed() {
 }
 
 Flow Connection::submit(const machine::Request& request, const Intent& intent, bool bundles) {
-  if (in_flight_ >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
+  if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
   const Instant arrival = sent_at();
   if (now() - arrival >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
   if (cause) return wait(Wait::kRoom);
-  if ((in_flight_ >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
+  if ((unanswered_.size() >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
       clients_.backend.crowded()) {
-    return wait(in_flight_ > 0 ? Wait::kReplies : Wait::kProgress);
+    return wait(!unanswered_.empty() ? Wait::kReplies : Wait::kProgress);
   }
 
   Bundler::Bundle bundle = bundles ? clients_.bundler.take(session_) : Bundler::Bundle{.steps = request.steps};
   request_bytes_ += bundle.bytes;
-  const size_t count = 1 + bundle.tallies.size();
-  count_held_back();
-  const uint64_t ticket = clients_.in_flight.add({.connection = this,
-                                                  .tally = session_.tally,
-                                                  .arrival = arrival,
-                                                  .deadline = arrival + intent.patience,
-                                                  .receivers = intent.receivers,
-                                                  .writes = intent.writes,
-                                                  .asked = asking_,
-                                                  .muted = session_.reply_mode != ReplyMode::kOn,
-                                                  .brief = Brief(request, clients_.diagnostics.notes_fast_commands()),
-                                                  .bundled = std::move(bundle.tallies)});
-  (std::exchange(in_flight_, in_flight_ + count) == 0 ? first_ticket_
-                                                      : clients_.in_flight.at(last_ticket_).next_ticket) = ticket;
-  last_ticket_ = ticket;
+  const uint64_t ticket = unanswered_.add({.connection = this,
+                                           .tally = session_.tally,
+                                           .arrival = arrival,
+                                           .deadline = arrival + intent.patience,
+                                           .receivers = intent.receivers,
+                                           .writes = intent.writes,
+                                           .asked = asking_,
+                                           .muted = session_.reply_mode != ReplyMode::kOn,
+                                           .brief = Brief(request, clients_.diagnostics.notes_fast_commands()),
+                                           .bundled = std::move(bundle.tallies)});
   if (intent.writes) refusals_.on_write_logged(now());
   machine::Request own = request;
   own.steps = bundle.steps;
@@ -252,11 +233,7 @@ Duration Connection::waited() { return clients_.loop.now() - sent_at(); }
 Flow Connection::wait_in_time(Wait reason, View refusal_text) {
   if (first_try_) return wait(reason);
   const Duration age = waited();
-  // A request that is too long to be seen whole may be a write too.
-  const auto write_may_follow = [&] {
-    return write_follows() || searched_until_ + Budget::kLeastBytes <= inbox_.received();
-  };
-  const bool late = age >= kReplyMax || (age >= kWriteWaitMax && write_may_follow());
+  const bool late = age >= kReplyMax || (age >= kWriteWaitMax && preview_.write_may_follow());
   return late ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
 }
 
@@ -278,8 +255,8 @@ Bytes Connection::refusal_reply(Refusal cause, View text) {
 
 // A refusal says that nothing behind it runs either. Where something may, this is an ordinary error, as in Redis.
 Bytes Connection::late_refusal(const InFlight& request, View text) {
-  if (is_followed_by_write(clients_.in_flight, request)) return error_reply(fmt::format("OOM {}", text));
-  refused_through_ticket_ = last_ticket_;
+  if (unanswered_.is_followed_by_write(request)) return error_reply(fmt::format("OOM {}", text));
+  refused_through_ticket_ = unanswered_.last().ticket;
   return refusal_reply(Refusal::kTryAgain, text);
 }
 
@@ -295,25 +272,13 @@ bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
          (unsent() <= budget.total() / 8 && budget.may_overdraw(bytes));
 }
 
-// The request in flight just before this one, if there is one. Only reads that finish late make this a search.
-InFlight* Connection::before(const InFlight& request) {
-  InFlight* previous = nullptr;
-  for (InFlight* at = &clients_.in_flight.at(first_ticket_); at != &request;
-       at = &clients_.in_flight.at(at->next_ticket)) {
-    previous = at;
-  }
-  return previous;
-}
-
 // All but the late reads that a write has passed, since a refusal says that nothing behind it has run.
 void Connection::refuse_unapplied() {
   std::vector<InFlight*> refused;
-  for (uint64_t next = first_ticket_; next != InFlightTable::kNoTicket;) {
-    InFlight& request = clients_.in_flight.at(next);
-    next = request.next_ticket;
-    if (request.writes) refusals_.on_write_without_effect();
-    refused.push_back(&request);
-    if (request.passed_by_write) refused.clear();
+  for (InFlight* request = &unanswered_.first(); request != nullptr; request = unanswered_.after(*request)) {
+    if (request->writes) refusals_.on_write_without_effect();
+    refused.push_back(request);
+    if (request->passed_by_write) refused.clear();
   }
   for (InFlight* request : refused) complete(*request, refusal_reply(Refusal::kTryAgain, kNoTurn), {});
 }
@@ -331,13 +296,11 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   }
   if (request.writes && request.asked && outcome.blocked) refusals_.on_write_without_effect();
   // An earlier read may finish later, but an earlier write has been skipped.
-  for (uint64_t ticket = first_ticket_; ticket != request.ticket;) {
-    InFlight& earlier = clients_.in_flight.at(ticket);
-    ticket = earlier.next_ticket;
+  for (InFlight* next = &unanswered_.first(); next != &request;) {
+    InFlight& earlier = *std::exchange(next, unanswered_.after(*next));
     if (earlier.writes) on_lost(earlier);
   }
-  if (!request.writes && request.ticket <= refused_through_ticket_ &&
-      !is_followed_by_write(clients_.in_flight, request)) {
+  if (!request.writes && request.ticket <= refused_through_ticket_ && !unanswered_.is_followed_by_write(request)) {
     complete(request, refusal_reply(Refusal::kTryAgain, {}), {});
   } else if (!keeps_reply(request, reply.size())) {
     complete(request,
@@ -351,32 +314,19 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   }
 }
 
-void Connection::on_unbundled(const InFlight& last) {
-  if (last.next_ticket == InFlightTable::kNoTicket) last_ticket_ = last.ticket;
-}
-
-// The first write behind this read. Null if there is none, or if one has been answered already.
-InFlight* Connection::next_write(const InFlight& read) {
-  for (const InFlight* at = &read; !at->passed_by_write && at->next_ticket != InFlightTable::kNoTicket;) {
-    InFlight& next = clients_.in_flight.at(at->next_ticket);
-    if (next.writes) return &next;
-    at = &next;
-  }
-  return nullptr;
-}
-
 // A read is given up only when a write behind it has to be answered.
 void Connection::end_overdue(Instant now) {
-  while (in_flight_ > 0) {
-    InFlight& first = clients_.in_flight.at(first_ticket_);
+  while (!unanswered_.empty()) {
+    InFlight& first = unanswered_.first();
     if (first.deadline > now) return;
     // The node was paused. The writes behind have run and are late anyway, so failing the read would gain nothing.
-    if (!first.writes && now - first.deadline > 2 * kSweepPeriod && next_write(first) == nullptr &&
-        is_followed_by_write(clients_.in_flight, first)) {
+    if (!first.writes && now - first.deadline > 2 * kSweepPeriod && unanswered_.next_write(first) == nullptr &&
+        unanswered_.is_followed_by_write(first)) {
       first.deadline = now + kWriteReplyMax;
       return;
     }
-    if (const InFlight* write = first.writes ? nullptr : next_write(first); write != nullptr && write->deadline > now)
+    if (const InFlight* write = first.writes ? nullptr : unanswered_.next_write(first);
+        write != nullptr && write->deadline > now)
       return;
     on_lost(first);
   }
@@ -384,7 +334,7 @@ void Connection::end_overdue(Instant now) {
 
 // A refusal would speak for the writes behind it too.
 void Connection::fail_read(InFlight& read, bool shares_doubt) {
-  if (!is_followed_by_write(clients_.in_flight, read))
+  if (!unanswered_.is_followed_by_write(read))
     return complete(read, refusal_reply(clients_.write_refusal().value_or(Refusal::kTryAgain), {}), {});
   View text = "ERR this read was too slow for the writes behind it, which ran; send it again";
   if (clients_.backend.state() == feed::NodeState::kDiverged)
@@ -395,9 +345,9 @@ void Connection::fail_read(InFlight& read, bool shares_doubt) {
 
 // Ends the request, and those before it, without the command's own reply. A read takes the write behind it along.
 void Connection::on_lost(InFlight& request) {
-  if (InFlight* write = request.writes ? nullptr : next_write(request)) return on_lost(*write);
-  for (InFlight* first = nullptr; (first = &clients_.in_flight.at(first_ticket_)) != &request;) {
-    first->writes ? on_lost(*first) : fail_read(*first, next_write(*first) != nullptr);
+  if (InFlight* write = request.writes ? nullptr : unanswered_.next_write(request)) return on_lost(*write);
+  for (InFlight* first = nullptr; (first = &unanswered_.first()) != &request;) {
+    first->writes ? on_lost(*first) : fail_read(*first, unanswered_.next_write(*first) != nullptr);
   }
   if (!request.writes) return fail_read(request, false);
   const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
@@ -411,18 +361,11 @@ void Connection::on_lost(InFlight& request) {
 }
 
 void Connection::complete(InFlight& request, View reply, const machine::Outcome& outcome) {
-  request.connection = nullptr;
-  InFlight* previous = before(request);
-  (previous != nullptr ? previous->next_ticket : first_ticket_) = request.next_ticket;
-  if (previous != nullptr) {
-    previous->passed_by_write = previous->passed_by_write || request.writes || request.passed_by_write;
-    if (request.next_ticket == InFlightTable::kNoTicket) last_ticket_ = previous->ticket;
-  }
+  InFlight* previous = unanswered_.remove(request);
   const bool large =
       previous == nullptr && !request.asked && unsent() + reply.size() + request.held_back.size() > unsent_bytes_max();
   if (large) start_queue();
   Bytes& bytes = previous != nullptr ? previous->held_back : outgoing();
-  in_flight_ -= request.requests();
   if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
   // Unless the reply is all of a bundle's, it is an error, which each of its reads gets.
   for (Tally* tally : std::span(request.bundled).subspan(outcome.requests - 1)) {
@@ -436,10 +379,9 @@ void Connection::complete(InFlight& request, View reply, const machine::Outcome&
   }
   if (!request.held_back.empty()) {
     (request.asked ? late_pushes_ : bytes).append(request.held_back);
-    held_back_bytes_ -= request.counted_bytes;
     Bytes().swap(request.held_back);
   }
-  if (previous != nullptr) held_back_bytes_ += bytes.size() - std::exchange(previous->counted_bytes, bytes.size());
+  if (previous != nullptr) unanswered_.recount(*previous);
   if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
   if (request.tracked_keys) clients_.tracker.remember(session_.id, *std::exchange(request.tracked_keys, nullptr));
   if (large && clients_.memory.budget().crowded(reply.size())) spool_output();
@@ -459,55 +401,6 @@ void Connection::keep_answer(Bytes reply, const machine::Outcome& outcome) {
                                             .blocked = outcome.blocked,
                                             .version = outcome.version,
                                             .time = outcome.time});
-}
-
-// Visits the whole requests behind the first one and behind `offset`, which it moves, while `visit` says so.
-void Connection::look_ahead(uint64_t& offset, Visitor<bool(const commands::Command*, resp::Args)> visit) {
-  offset = std::max(offset, inbox_.offset() + request_bytes_);
-  resp::Arguments& ahead = clients_.arguments_ahead;
-  for (bool more = true; more && offset < inbox_.received();) {
-    const View window = inbox_.rest().substr(offset - inbox_.offset(), 2 * Inbox::kChunkBytes);
-    const auto [found, consumed] = resp::RequestParser().parse(window, kRequestLimits, ahead);
-    if (found != resp::RequestParser::Found::kRequest) return;
-    offset += consumed;
-    if (!ahead.views.empty()) more = visit(commands::lookup(ahead.views), ahead.views);
-  }
-}
-
-bool Connection::write_follows() {
-  const auto found = [&] { return write_until_ > inbox_.offset() + request_bytes_; };
-  if (found()) return true;
-  look_ahead(searched_until_, [&](const commands::Command* command, resp::Args args) {
-    while (command != nullptr && command->name == "strict") command = commands::lookup(args = args.subspan(1));
-    if (command != nullptr && command->has(commands::kWrite)) write_until_ = searched_until_;
-    return !found();
-  });
-  return found();
-}
-
-void Connection::warm() {
-  if (warmed_until_ > inbox_.offset() + request_bytes_) return;
-  std::array<uint64_t, kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  size_t count = 0;
-  look_ahead(warmed_until_, [&](const commands::Command* command, resp::Args args) {
-    if (command == nullptr || command->keys.first != 1 || args.size() < 2 || command->has(commands::kWrite))
-      return false;
-    hashes[count++] = hash64(args[1]);
-    return count < hashes.size();
-  });
-  if (count > 1) clients_.backend.expect_keys(session_.database, std::span(hashes).first(count));
-}
-
-void Connection::prefetch() {
-  if (prefetched_ >= kPrefetchedMax) return;
-  look_ahead(prefetched_until_, [&](const commands::Command* command, resp::Args args) {
-    if (command != nullptr && command->has(commands::kRead) && !command->has(commands::kWrite) &&
-        command->keys.first > 0) {
-      const machine::Step step{command, args};
-      clients_.backend.prefetch({.steps = {&step, 1}, .database = session_.database, .privilege = session_.privilege});
-    }
-    return ++prefetched_ < kPrefetchedMax;
-  });
 }
 
 }  // namespace lockstep::server

@@ -1,0 +1,66 @@
+#include "node/server/preview.h"
+
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+constexpr size_t kWarmedTogether = 16;
+constexpr uint16_t kPrefetchedMax = 64;
+
+}  // namespace
+
+// Visits the whole requests behind the first one and behind `offset`, which it moves, while `visit` says so.
+void Preview::visit_from(uint64_t& offset, Visitor<bool(const commands::Command*, resp::Args)> visit) {
+  offset = std::max(offset, start());
+  resp::Arguments& ahead = clients_.arguments_ahead;
+  for (bool more = true; more && offset < inbox_.received();) {
+    const View window = inbox_.rest().substr(offset - inbox_.offset(), 2 * Inbox::kChunkBytes);
+    const auto [found, consumed] = resp::RequestParser().parse(window, kRequestLimits, ahead);
+    if (found != resp::RequestParser::Found::kRequest) return;
+    offset += consumed;
+    if (!ahead.views.empty()) more = visit(commands::lookup(ahead.views), ahead.views);
+  }
+}
+
+bool Preview::write_follows() {
+  const auto found = [&] { return write_until_ > start(); };
+  if (found()) return true;
+  visit_from(searched_until_, [&](const commands::Command* command, resp::Args args) {
+    while (command != nullptr && command->name == "strict") command = commands::lookup(args = args.subspan(1));
+    if (command != nullptr && command->has(commands::kWrite)) write_until_ = searched_until_;
+    return !found();
+  });
+  return found();
+}
+
+bool Preview::write_may_follow() {
+  return write_follows() || searched_until_ + Budget::kLeastBytes <= inbox_.received();
+}
+
+void Preview::warm(const Session& session) {
+  if (warmed_until_ > start()) return;
+  std::array<uint64_t, kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t count = 0;
+  visit_from(warmed_until_, [&](const commands::Command* command, resp::Args args) {
+    if (command == nullptr || command->keys.first != 1 || args.size() < 2 || command->has(commands::kWrite))
+      return false;
+    hashes[count++] = hash64(args[1]);
+    return count < hashes.size();
+  });
+  if (count > 1) clients_.backend.expect_keys(session.database, std::span(hashes).first(count));
+}
+
+void Preview::prefetch(const Session& session) {
+  if (prefetched_ >= kPrefetchedMax) return;
+  visit_from(prefetched_until_, [&](const commands::Command* command, resp::Args args) {
+    if (command != nullptr && command->has(commands::kRead) && !command->has(commands::kWrite) &&
+        command->keys.first > 0) {
+      const machine::Step step{command, args};
+      clients_.backend.prefetch({.steps = {&step, 1}, .database = session.database, .privilege = session.privilege});
+    }
+    return ++prefetched_ < kPrefetchedMax;
+  });
+}
+
+}  // namespace lockstep::server
