@@ -1,6 +1,8 @@
 // The same log gives the same state and the same replies, whatever a machine's memory, disk and past.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "node/storage/catchup/donor.h"
 #include "node/storage/catchup/fetch.h"
 #include "testing/machine_rig.h"
@@ -105,6 +107,43 @@ TEST_P(SameLog, GivesTheSameStateAndReplies) {
   world.run_until([&] { return compared == tickets; }, 1s);  // a cold read may finish after the last write
   EXPECT_EQ(compared, tickets);
   EXPECT_GT(cramped.machine->applier().counters().scouted, 0);
+}
+
+// A script's clock is its work so far, so the records show any charge that depends on what was in memory.
+TEST(BufferedBoard, CostsTheSameHotAndColdAndReadsSideBySide) {
+  sim::World world(1);
+  Rng& rng = world.rng();
+  testing::WrittenLog log;
+  Bytes upgrade;
+  encode_signal(Kind::kUpgrade, serialize(uint64_t{256 * kKiB}), upgrade);
+  log.propose(std::move(upgrade));
+  const Bytes script = "redis.call('ZADD', 'z', unpack(ARGV)) redis.call('RPUSH', 'work', tostring(os.clock()))";
+  std::set<Bytes> members;
+  const auto write_batch = [&](testing::Words words, uint64_t size) {
+    for (; size > 0; --size) {
+      const Bytes member = fmt::format("{:x<60}", hash64(std::to_string(rng.below(200'000))));
+      members.insert(member);
+      words.insert(words.end(), {std::to_string(rng.below(1'000'000)), member});
+    }
+    log.write({words});
+  };
+  for (int batch = 0; batch < 200; ++batch)
+    write_batch({"EVAL", script, "0"}, batch % 2 == 0 ? 600 : 1 + rng.below(40));
+
+  MachineRig roomy(world, {});
+  MachineRig cramped(world, {.memory_bytes = 0, .read_delay = 300us});
+  MachineRig middling(world, {.memory_bytes = 2 * kMiB, .read_delay = 50us});
+  for (MachineRig* rig : {&roomy, &cramped, &middling}) {
+    rig->play(log);
+    EXPECT_EQ(rig->machine->fingerprint(), roomy.machine->fingerprint());
+    EXPECT_EQ(rig->read("LRANGE work 0 -1"), roomy.read("LRANGE work 0 -1"));
+    EXPECT_EQ(rig->read("ZCARD z"), std::to_string(members.size()));
+  }
+
+  // From a cold start this takes over 350 reads that no filter foresees.
+  roomy.go_cold();
+  write_batch({"ZADD", "z"}, 600);
+  EXPECT_LT(roomy.play(log), 100 * roomy.options.read_delay);
 }
 
 int seeds() {

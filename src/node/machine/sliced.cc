@@ -30,7 +30,7 @@ void Lane::enter(Pin& pin) {
   CHECK(!running());
   catalog_ = pin.catalog;
   runner_.txn().read_from(&pin.records);
-  runner_.txn().suspend_with(nullptr);
+  runner_.txn().suspend_with([this] { return wait(); }, true);
 }
 
 void Lane::start(bool suspends, Task body) {

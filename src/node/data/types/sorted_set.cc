@@ -1,5 +1,7 @@
 #include "node/data/types/sorted_set.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "node/data/keyspace/homes.h"
@@ -15,7 +17,7 @@ constexpr uint64_t kUnindexedMembersMax = 128;
 constexpr size_t kGatheredTwiceBytesMax = 4 * kMiB;
 constexpr uint64_t kMembersPerStep = 1024;
 constexpr uint64_t kUnitsPerMember = 2;
-constexpr uint64_t kUnitsPerBufferedMember = 16;  // its three pages are seldom in the processor's caches
+constexpr uint64_t kUnitsPerBufferedMember = 16;  // the pages on its way are seldom in the processor's caches
 constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - Table::kKeyOverheadBytes;
 static_assert(tree::kShortKeyBytesMax + ScoreBytes::kBytesMax <= tree::kChangeBytesMax);
 
@@ -33,10 +35,11 @@ uint64_t memory_per_member(const keyspace::Object& object) {
 tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
   if (!object || !is_buffered(object)) return {};
   constexpr uint32_t kPendingBytesMax = 400;
+  constexpr uint32_t kUpperPendingBytes = 128;
   const auto for_leaf =
       static_cast<uint32_t>(15 * std::clamp<uint64_t>(memory_per_member(object), 6, kPendingBytesMax / 15));
   return {.leaf_bytes = 4 * kKiB,
-          .pending_bytes = {for_leaf, kPendingBytesMax},
+          .pending_bytes = {for_leaf, kPendingBytesMax, kUpperPendingBytes},
           .filter_by = of_index ? Table::key_of : nullptr};
 }
 
@@ -260,6 +263,8 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
   // Paid first, so that a run which is to be stopped and tried again stops before its work.
   txn().charge(places.size() * (is_buffered(object_) ? kUnitsPerBufferedMember : kUnitsPerMember));
   keyspace::RecordHome home(db_, index_name(body()));
+  txn().set_reads_ahead(is_buffered(object_));
+  const absl::Cleanup ends_reading_ahead = [&] { txn().set_reads_ahead(false); };
   const tree::Tree index(home, shape_for(object_, true));
   Gathered indexed(txn());
   Gathered ordered(txn());

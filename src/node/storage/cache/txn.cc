@@ -18,6 +18,8 @@ constexpr size_t kBudgetBytesPerMiss = kKiB;  // each takes about a quarter of t
 constexpr size_t kMissesMaxAtLeast = 32'768;
 constexpr size_t kUndosBetweenPauses = 1024;
 constexpr size_t kSlotsKept = 1024;
+constexpr uint32_t kUnforeseenMax = 16;
+constexpr int kRunsOnMax = 12;
 
 bool overlaps(View bytes, const Item& item) {
   const auto start = reinterpret_cast<uintptr_t>(&item);
@@ -48,7 +50,8 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   patience_ = {UINT64_MAX, UINT64_MAX};
   restart_limit(limit);
   footprint_ = nullptr;
-  cold_ = gave_up_ = streams_ = false;
+  unforeseen_ = 0;
+  cold_ = gave_up_ = streams_ = reads_ahead_ = false;
   if (kind_ == Kind::kAside) own_total_ = version_->total_;
 }
 
@@ -91,6 +94,10 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
 // Starts the read, and returns whether to suspend for it.
 bool Txn::await_load(const store::Key& key, bool known_absent) {
   Load& load = cache_.loads_.find(key)->second;
+  // Reads that were not foreseen are made one by one, and running on cold finds the rest sooner. But no hold keeps what
+  // was only glanced at, so only waiting is sure to end.
+  if (const int runs = hold_ != nullptr ? hold_->waits() : 0; reads_ahead_ && !load.issued && runs < kRunsOnMax)
+    reads_ahead_ = runs == 0 && ++unforeseen_ <= kUnforeseenMax;
   known_absent || missed_.size() < Trickle::kMissesAtOnce ? cache_.trickle_.issue(load) : cache_.trickle_.add(load);
   if (known_absent || !may_suspend()) return false;
   if (kind_ == Kind::kAside && !hold_->waiting()) hold_->let_go();  // the transaction pins what it has opened
@@ -116,6 +123,7 @@ Record Txn::note_opened(Slot& slot, bool known_absent) {
   const bool met = (item->present | item->loading) != 0 && !known_absent;
   if (met && footprint_ != nullptr) footprint_->add(item->key());
   if (item->loading != 0 && !known_absent) {
+    if (reads_ahead_ && !cold_ && patience_.units != UINT64_MAX) give_up();
     cold_ = true;
     missed_.push_back(item);
     if (missed_.size() >= misses_max()) throw OverWorkLimit{};  // enough for this run; the next finds more

@@ -95,7 +95,13 @@ class Txn {
   // While this is set, a miss makes the transaction's hold wait and calls it, in place of running on cold. It returns
   // true once the hold is ready, or false to give up.
   using Suspend = Callback<bool()>;
-  void suspend_with(Suspend suspend) { suspend_ = std::move(suspend); }
+  void suspend_with(Suspend suspend, bool only_if_read_ahead = false) {
+    suspend_ = std::move(suspend);
+    suspends_always_ = !only_if_read_ahead;
+  }
+  // Meanwhile the caller reads ahead for all that it will need, so a write does better to wait at a miss than to run
+  // again. One that cannot wait gives up at its first miss, if it is allowed to.
+  void set_reads_ahead(bool reads_ahead) { reads_ahead_ = reads_ahead && fingerprint_ != nullptr; }
   // Aside, this is called every few hundred units, and may let others run. It returns false to give up.
   void pause_with(Suspend pause) { pause_ = std::move(pause); }
   void pause();  // for long work that was charged beforehand
@@ -118,6 +124,11 @@ class Txn {
 
   Record find(Space space, View name, size_t expected_bytes = Table::kUsualBytes);  // a hint at how much will be read
   Record fresh(Space space, View name);  // for a name that the caller knows to be absent: never cold
+  // For records that a search only passes through, by the hundred. It is as cold as `find`, but the record is not kept
+  // or counted, and the caller charges for the work. The view ends with the next charge or lookup, and `name` must
+  // outlast those.
+  View glance(Space space, View name);
+  std::optional<View> peek(const store::Key& key);  // likewise, but it is nothing unless the record is in memory
   // For a later transaction: it is not charged, and leaves this one warm. Returns whether a read began.
   bool read_ahead(Space space, View name);
   bool cold() const { return cold_; }
@@ -252,7 +263,7 @@ class Txn {
   void recount(Slot& slot, size_t size, bool present);
   void edit(Slot& slot, size_t offset, size_t removed, View head, View tail, bool present, bool moves);
   void move_to(Slot& slot, size_t room_bytes, size_t kept_bytes);
-  bool may_suspend() const { return suspend_ && !cold_; }
+  bool may_suspend() const { return suspend_ && !cold_ && (suspends_always_ || reads_ahead_); }
   void suspend();
   void end(bool committed);
   void end_main(bool committed);
@@ -288,6 +299,9 @@ class Txn {
   bool cold_ = false;
   bool gave_up_ = false;
   bool streams_ = false;
+  bool suspends_always_ = false;
+  bool reads_ahead_ = false;
+  uint32_t unforeseen_ = 0;  // misses meanwhile
   bool passes_cost_ = true;
 
   std::deque<Slot> slots_;  // a deque, since handles point into it; the first `slot_count_` are in use

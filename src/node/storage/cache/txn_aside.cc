@@ -52,6 +52,32 @@ Record Txn::open_aside(const store::Key& key, bool known_absent) {
   return note_opened(slot, known_absent);
 }
 
+std::optional<View> Txn::peek(const store::Key& key) {
+  if (kind_ == Kind::kShared || footprint_ != nullptr) return std::nullopt;  // a footprint must list it
+  const Item* item = kind_ == Kind::kAside ? seen_aside(key) : nullptr;
+  if (item == nullptr) {
+    Item* cached = cache_.find(key);
+    if (cached == nullptr) return std::nullopt;
+    cached->note_use();
+    item = kind_ == Kind::kMain && cached->slot != 0 ? slots_[cached->slot - 1].item : cached;
+  }
+  return item->loading == 0 ? std::optional(item->value()) : std::nullopt;
+}
+
+// Only a run whose charges do not count may open the record: a dry one, or one that is cold by it.
+View Txn::glance(Space space, View name) {
+  const store::Key key = store::Key::of(space, name);
+  for (;; suspend()) {
+    if (const std::optional<View> value = peek(key)) return *value;
+    SpaceState* state = cache_.find_space(space);
+    if (kind_ == Kind::kShared || footprint_ != nullptr || state == nullptr) break;
+    const Item* item = cache_.find(key);
+    if (item == nullptr) item = cache_.admit(*state, key, false);
+    if (item->loading == 0 || !may_suspend() || !await_load(key, false)) break;
+  }
+  return find(space, name).value();
+}
+
 void Txn::pin(Slot& slot) {
   slot.pinned = true;
   cache_.pin(slot.cached->hash);

@@ -38,18 +38,16 @@ using Children = absl::InlinedVector<uint32_t, 16>;
 // comes first, so that splitting one moves none of the others.
 Children overdue(Inner inner, const Shape& shape) {
   if (!inner.has_notes()) return {};
-  size_t bytes = 0;
-  for (uint32_t child = 0; child < inner.size(); ++child) bytes += inner.pending(child).size();
+  absl::InlinedVector<uint16_t, 128> sizes(inner.size());
+  inner.pending_sizes({sizes.data(), sizes.size()});
+  size_t bytes = std::accumulate(sizes.begin(), sizes.end(), size_t{0});
   const size_t allowed = size_t{inner.size()} * shape.pending_bytes_at(inner.height());
-  if (bytes <= allowed) return {};
-
-  Children children(inner.size());
-  std::iota(children.begin(), children.end(), 0);
-  std::ranges::sort(children, std::greater(),
-                    [&](uint32_t child) { return std::pair(inner.pending(child).size(), child); });
-  size_t count = 0;
-  while (count < children.size() && bytes > allowed) bytes -= inner.pending(children[count++]).size();
-  children.resize(count);
+  Children children;
+  while (bytes > allowed) {
+    const auto most = std::ranges::max_element(sizes);
+    bytes -= std::exchange(*most, 0);
+    children.push_back(most - sizes.begin());
+  }
   std::ranges::sort(children, std::greater());
   return children;
 }
@@ -152,7 +150,7 @@ class Tree::Batch {
       flush_to_leaf(node, child, pending);
       return;
     }
-    const std::vector<Change> changes = changes_in(pending);
+    const ChangeList changes = changes_in(pending);
     edit_below(node, child, [&](Node below) {
       if (!only_looks()) set_notes(node, child, std::nullopt, {});
       apply(below, changes);

@@ -141,6 +141,13 @@ class Inner {
   size_t note_ends_offset(uint32_t child) const { return notes_offset() + child * kNoteEndsBytes; }
   View filter(uint32_t child) const { return note(size_t{2} * child); }
   View pending(uint32_t child) const { return note(2 * child + 1); }
+  void pending_sizes(std::span<uint16_t> sizes) const {  // of a page with notes
+    const char* ends = data_ + notes_offset();
+    for (uint16_t& size : sizes) {
+      size = load<uint16_t>(ends + sizeof(uint16_t)) - load<uint16_t>(ends);
+      ends += kNoteEndsBytes;
+    }
+  }
   Child child(uint32_t index) const {
     return {load<PageId>(name(index).data()), count(index), separator(index), filter(index), pending(index)};
   }

@@ -97,8 +97,8 @@ int combine(View pending, std::span<const Change> changes, Scratch& combined) {
   return gain;
 }
 
-std::vector<Change> changes_in(View pending) {
-  std::vector<Change> changes;
+ChangeList changes_in(View pending) {
+  ChangeList changes;
   for (PendingReader reader(pending); reader.more();) changes.push_back(reader.next());
   return changes;
 }
@@ -109,16 +109,44 @@ Bytes with_pending(View page, View pending) {
     for (PendingReader changes(pending); changes.more();) merge.make(changes.next());
     return merge.finish();
   }
+  const Branches branches(Inner(page), pending);
   std::vector<Child> children = children_of(page);
   std::vector<Scratch> notes(children.size());
-  PendingReader changes(pending);
-  for (size_t index = 0; index < children.size(); ++index) {
-    const View own = changes.take_below(index + 1 < children.size() ? children[index + 1].separator : View());
-    const int64_t gain = combine(children[index].pending, changes_in(own), notes[index]);
-    children[index].count = std::max<int64_t>(children[index].count + gain, 0);
-    children[index].pending = notes[index].view();
+  for (uint32_t index = 0; index < children.size(); ++index) {
+    children[index].count = branches.count(index);
+    children[index].pending = branches.pending(index, notes[index]);
   }
   return inner_page(page[0], children);
+}
+
+Branches::Branches(Inner inner, View pending) : inner_(inner) {
+  if (pending.empty()) return;
+  PendingReader changes(pending);
+  for (uint32_t child = 0; child < inner.size(); ++child) {
+    const View own = changes.take_below(child + 1 < inner.size() ? inner.separator(child + 1) : View());
+    int64_t count = inner.count(child);
+    for (PendingReader reader(own); reader.more();) count += reader.next().adds ? 1 : -1;
+    shares_.push_back({own, static_cast<uint32_t>(std::max<int64_t>(count, 0))});
+  }
+}
+
+uint64_t Branches::total() const {
+  uint64_t sum = 0;
+  for (uint32_t child = 0; child < inner_.size(); ++child) sum += count(child);
+  return sum;
+}
+
+uint32_t Branches::holding(uint64_t rank, uint64_t& start) const {
+  if (shares_.empty()) return inner_.child_holding(rank, start);
+  uint32_t child = 0;
+  for (start = 0; child + 1 < shares_.size() && start + count(child) <= rank; ++child) start += count(child);
+  return child;
+}
+
+View Branches::pending(uint32_t child, Scratch& room) const {
+  if (shares_.empty() || shares_[child].pending.empty()) return inner_.pending(child);
+  combine(inner_.pending(child), changes_in(shares_[child].pending), room);
+  return room.view();
 }
 
 Bytes filter_of(View leaf, KeyOf key_of) {

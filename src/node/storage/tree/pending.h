@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "node/storage/tree/page.h"
 #include "node/storage/tree/scratch.h"
 #include "node/storage/tree/tree.h"
 
@@ -40,9 +41,31 @@ class PendingReader {
 
 // Writes `pending` followed by `changes`, where a change cancels its opposite. Returns the gain in items.
 int combine(View pending, std::span<const Change> changes, Scratch& combined);
-std::vector<Change> changes_in(View pending);
+using ChangeList = absl::InlinedVector<Change, 32>;
+ChangeList changes_in(View pending);
 // The page once it has had the changes. An inner page notes them in turn, and some of its children may then count 0.
 Bytes with_pending(View page, View pending);
+
+// An inner page's children as they would be once it has had `pending`, which is not copied.
+class Branches {
+ public:
+  Branches(Inner inner, View pending);
+
+  Inner inner() const { return inner_; }
+  uint32_t count(uint32_t child) const { return shares_.empty() ? inner_.count(child) : shares_[child].count; }
+  uint64_t total() const;
+  uint32_t holding(uint64_t rank, uint64_t& start) const;  // as Inner::child_holding
+  View pending(uint32_t child, Scratch& room) const;
+
+ private:
+  struct Share {
+    View pending;
+    uint32_t count;
+  };
+
+  Inner inner_;
+  absl::InlinedVector<Share, 64> shares_;  // none if nothing is pending
+};
 
 Bytes filter_of(View leaf, KeyOf key_of);
 bool may_hold(View filter, View key);  // always, for a filter of no bytes

@@ -24,9 +24,8 @@ void Tree::prefetch(std::span<const View> keys, Purpose purpose) const {
       if (is_leaf(search.page)) continue;
       const Inner inner(search.page);
       const uint32_t child = route(search.page, keys[index]);
-      fetch_lines(inner.filter(child));
       fetch_lines(inner.pending(child));
-      if (purpose == Purpose::kGet ? !inner.filter(child).empty() : shape_.pending_bytes_at(height) > 0) continue;
+      if (purpose == Purpose::kApply && shape_.pending_bytes_at(height) > 0) continue;
       search.name = inner.name(child);
       table.fetch_cell(search.hash = hash64(search.name));
     }

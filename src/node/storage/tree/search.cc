@@ -34,13 +34,27 @@ class Walk {
     const View root = home_.root();
     const uint64_t size = items_below(root);
     if (range.first < size && range.count > 0)
-      page(root, range.first, range.first + std::min(range.count, size - range.first));
+      page(root, {}, range.first, range.first + std::min(range.count, size - range.first));
   }
 
  private:
-  // The items from `first` up to `end` below this page. Each returns whether to go on.
-  bool page(View page, uint64_t first, uint64_t end) {
-    if (!is_leaf(page)) return inner(Inner(page), first, end);
+  // The items from `first` up to `end` below this page, once it has had `pending`. Each returns whether to go on.
+  bool page(View page, View pending, uint64_t first, uint64_t end) {
+    if (!is_leaf(page)) {
+      const Branches branches(Inner(page), pending);
+      if (!pending.empty()) {
+        home_.txn().charge(1);
+        end = std::min(end, branches.total());  // it is less only in a cold transaction
+      }
+      return first >= end || inner(branches, first, end);
+    }
+    Bytes merged;
+    if (!pending.empty()) {
+      page = merged = with_pending(page, pending);
+      home_.txn().charge(merged.size() / kBytesMergedPerUnit);
+      end = std::min(end, items_below(merged));  // likewise
+    }
+    if (first >= end) return true;
     ++leaves_seen_;
     home_.txn().charge_pass(page.size());
     home_.txn().charge((end - first) / kItemsPassedPerUnit);
@@ -67,37 +81,32 @@ class Walk {
     return true;
   }
 
-  bool inner(Inner inner, uint64_t first, uint64_t end) {
+  bool inner(const Branches& branches, uint64_t first, uint64_t end) {
     uint64_t start = 0;
     if (forward_) {
-      for (uint32_t index = inner.child_holding(first, start); start < end; start += inner.count(index++)) {
-        if (!child(inner, index, start, first, end)) return false;
+      for (uint32_t index = branches.holding(first, start); start < end; start += branches.count(index++)) {
+        if (!child(branches, index, start, first, end)) return false;
       }
       return true;
     }
-    for (uint32_t index = inner.child_holding(end - 1, start);; start -= inner.count(--index)) {
-      if (!child(inner, index, start, first, end)) return false;
+    for (uint32_t index = branches.holding(end - 1, start);; start -= branches.count(--index)) {
+      if (!child(branches, index, start, first, end)) return false;
       if (start <= first) return true;
     }
   }
 
-  bool child(Inner inner, uint32_t index, uint64_t start, uint64_t first, uint64_t end) {
-    if (inner.count(index) == 0) return true;
+  bool child(const Branches& branches, uint32_t index, uint64_t start, uint64_t first, uint64_t end) {
+    const Inner inner = branches.inner();
+    if (branches.count(index) == 0) return true;
     if (home_.txn().streams() && (forward_ ? index : inner.size() - 1 - index) % kStreamedPerLook == 0)
       read_onward(inner, index);
     cache::Record record = open_child(home_, inner, index);
     // Reading ahead by a multiple of what was seen keeps both the rounds and the waste of a search small.
     if (!record.exists()) return !may_stop_ || (leaves_seen_ > 1 && ++pages_missed_ < kReadAhead * leaves_seen_);
     first = std::max(first, start) - start;
-    end = std::min<uint64_t>(end - start, inner.count(index));
-    View below = record.value();
-    Bytes merged;
-    if (const View pending = inner.pending(index); !pending.empty()) {
-      below = merged = with_pending(below, pending);
-      home_.txn().charge(merged.size() / kBytesMergedPerUnit);
-      end = std::min(end, items_below(merged));  // it is less only in a cold transaction
-    }
-    const bool goes_on = first >= end || page(below, first, end);
+    end = std::min<uint64_t>(end - start, branches.count(index));
+    Scratch combined;
+    const bool goes_on = page(record.value(), branches.pending(index, combined), first, end);
     record.let_go();
     return goes_on;
   }
@@ -219,9 +228,9 @@ Spot Tree::seek(View key, View next_key) const {
   return spot;
 }
 
-Found Tree::get(View key) const { return get(key, nullptr); }
+Found Tree::get(View key) const { return get(key, nullptr, false); }
 
-Found Tree::get(View key, Trail* trail) const {
+Found Tree::get(View key, Trail* trail, bool glances) const {
   View page = home_.root();
   for (size_t depth = 0; !is_leaf(page); ++depth) {
     const Inner inner(page);
@@ -235,6 +244,13 @@ Found Tree::get(View key, Trail* trail) const {
         erased = true;
       }
       if (erased || !may_hold(inner.filter(child), key)) return {true};
+    }
+    if (glances) {
+      const auto id = load<PageId>(inner.name(child).data());
+      page = inner.height() > 1 ? home_.txn().glance(home_.space(), bytes_of(id))
+                                : home_.txn().find(home_.space(), bytes_of(id), kUsualLeafBytes).value();
+      if (page.empty()) return {};
+      continue;
     }
     if (trail != nullptr && depth < trail->size() && (*trail)[depth].name() == inner.name(child)) {
       page = (*trail)[depth].value();
@@ -250,13 +266,14 @@ Found Tree::get(View key, Trail* trail) const {
 }
 
 void Tree::get_each(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const {
+  if (shape_.filter_by != nullptr) return get_each_filtered(keys, visit);
   const bool scattered = are_scattered(keys.size());
   Trail trail;
   for (size_t index = 0; index < keys.size(); ++index) {
     if (scattered && index % kPrefetchedMax == 0) {
       prefetch(keys.subspan(index, std::min(kPrefetchedMax, keys.size() - index)), Purpose::kGet);
     }
-    visit(index, get(keys[index], &trail).rest);
+    visit(index, get(keys[index], &trail, false).rest);
   }
 }
 

@@ -16,6 +16,7 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "node/storage/tree/home.h"
 
@@ -32,10 +33,12 @@ struct Shape {
   bool ordered = true;
   uint32_t leaf_bytes = 1024;               // a leaf is split past this; an item that is larger has a leaf to itself
   uint32_t root_bytes = 4096;               // the same, while the root is the only leaf
-  std::array<uint32_t, 2> pending_bytes{};  // that `apply` lets wait for a leaf, and for its parent, on average
+  std::array<uint32_t, 3> pending_bytes{};  // that `apply` lets wait for a leaf and for each page above, on average
   KeyOf filter_by = nullptr;                // with it, `get` rules out most absent keys without their leaves
 
-  uint32_t pending_bytes_at(int height) const { return height <= 2 ? pending_bytes[height - 1] : 0; }
+  uint32_t pending_bytes_at(int height) const {
+    return height <= std::ssize(pending_bytes) ? pending_bytes[height - 1] : 0;
+  }
 };
 
 struct Change {
@@ -103,7 +106,8 @@ class Tree {
   Spot seek(View key, View next_key = {}) const;
   Spot at(uint64_t rank) const;
   Found get(View key) const;
-  // For short keys in their order. It is faster than a `get` for each.
+  // For short keys in their order. It is faster than a `get` for each. With filters, the caller charges for each key.
+  // `rest` ends with the next charge.
   void get_each(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const;
 
   void apply(Changes changes,
@@ -129,9 +133,11 @@ class Tree {
 
   using Trail = absl::InlinedVector<cache::Record, 6>;  // the pages below the root that the last search opened
 
-  Found get(View key, Trail* trail) const;
+  Found get(View key, Trail* trail, bool glances) const;
   bool are_scattered(size_t keys) const { return keys > 2 && keys < size() / 16; }
   void prefetch(std::span<const View> keys, Purpose purpose) const;
+  void get_each_filtered(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const;
+  bool sift(std::span<const View> keys, std::span<const uint32_t> some, std::vector<uint32_t>& open) const;
   bool descend(Spot& spot, uint32_t child) const;
   uint32_t route(View page, View key) const;
   bool reaches(View name, View key) const;

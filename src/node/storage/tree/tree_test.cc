@@ -196,7 +196,7 @@ TEST_P(TreeTest, InOrderItEqualsASortedVector) {
 
 // Long items are edited in their leaves meanwhile, as a sorted set's are.
 TEST_P(TreeTest, WithChangesPendingItEqualsASortedVector) {
-  shape_.pending_bytes = {24, 200};
+  shape_.pending_bytes = {24, 200, 64};
   shape_.filter_by = [](View item) { return item; };
   for (int step = 0; step < 3000 && !HasFailure(); ++step) {
     apply_some(rng_.chance(0.01) ? 300 : 3, step < 1500 ? 0.7 : 0.3);
