@@ -2,13 +2,13 @@
 """Runs the rows of docs/performance.md once, and prints a short line for each. Examples:
 
   tools/headline.py --dir data/headline --cores 0-21
-  tools/headline.py --dir data/headline --cores 0-21 --system valkey two eight
+  tools/headline.py --dir data/headline --cores 0-21 --system valkey --server-args '--io-threads 8' eight
   tools/headline.py --dir data/headline --cores 0-21 twelve --rows m100 --seconds 60
   tools/headline.py --dir data/headline --cores 0-21 eight --profile 30
 
 A line has the operations a second, read/write latency in ms, the node's cores (its main thread's in brackets), its
-processor time an operation, and the load generator's cores. One node of twelve adds disk reads an operation, peak
-memory, and how busy the main thread of the node that stands for the other eleven was.
+processor time an operation, and the load generator's cores. One node of twelve adds whether it kept the limits, disk
+reads an operation, peak memory, and how busy the main thread of the node that stands for the other eleven was.
 """
 
 import argparse
@@ -61,7 +61,7 @@ GROUPS = {
         {"nodes": 2, "one_of": 12, "others_cores": 4},
         "--players 300000",
         "--one-of 12 --rate 40000 --seconds 8",
-        [at_rate(name) for name in ("p30", "p50", "m50", "m100", "p80", "m150")],
+        [at_rate(name) for name in ("p30", "p50", "m50", "m75", "m100", "p80")],
     ),
     "two": Group(
         {"nodes": 1, "memory_mb": 4096},
@@ -151,7 +151,8 @@ def figures(outcome: Outcome) -> str:
     node, rate = next(iter(result["nodes"].values())), result["achieved_rate"]
 
     def latency(rank: str) -> str:
-        return f"{rank} {node['reads'][f'{rank}_ms']:.3g}/{node['writes'][f'{rank}_ms']:.3g}"
+        times = (node[side][f"{rank}_ms"] for side in ("reads", "writes"))
+        return f"{rank} " + "/".join(f"{ms:.3g}" if ms < 100 else f"{ms:.0f}" for ms in times)
 
     return (
         f"{rate / 1e3:.1f}k {latency('p50')} {latency('p99')} {used.cores:.2f}c({used.threads.get('lockstep', 0):.2f}) "
@@ -177,6 +178,8 @@ def run_row(deployment: Deployment, row: Row, options: argparse.Namespace) -> bo
     words = [row.name, figures(outcome)]
     if of_twelve:
         operations = result["offered_rate"] * (options.seconds + options.warm_up)
+        node = next(iter(result["nodes"].values()))
+        words.append("MISS" if node["misses"] else "ok")
         words.append(f"reads {(disk_reads(deployment) - reads_before) / operations:.2f} {used.peak_rss_mb:.0f}MB")
         words.append(f"others {outcome.usage[1].threads.get('lockstep', 0):.2f}")
     if rebuilds:

@@ -13,7 +13,7 @@ KERNEL_WORK = {
     "sched": re.compile(r"schedule|futex|eventfd|try_to_wake"),
     "fault": re.compile(r"page_fault"),
 }
-SYSTEM_CALL = re.compile(r"_sys_(\w+)")
+SYSTEM_CALL = re.compile(r"sys_(?!call)(\w+)")
 KERNEL_ADDRESS = re.compile(r"ffff[0-9a-f]{12}")
 LEAST_THREAD_SHARE = 0.02
 
