@@ -216,6 +216,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     detour_.on_entries(streamed);
     branches_.publish(inbox_.epoch(), inbox_.ring().end() - 1);
     branches_.send_now();
+    outbox_.on_entries();
     inbox_.deliver();
     bypass_.on_entries(inbox_.logged(), inbox_.repeated(), inbox_.next() >= inbox_.ring().end());
     pulse_.sample();

@@ -60,10 +60,17 @@ void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes p
 void Outbox::flush() {
   if (open_count_ == 0) return;
   const Instant now = loop_.now();
-  const Duration spacing = std::clamp(round_trip_ / kSendsPerRoundTrip, entry_spacing(members_), kEntrySpacingMax);
+  // Sending much more often than the leader makes entries gains little, and it may be sparing.
+  const Duration least = std::clamp(entry_gap_ * 3 / 4, entry_spacing(members_, false), entry_spacing(members_, true));
+  const Duration spacing = std::clamp(round_trip_ / kSendsPerRoundTrip, least, kEntrySpacingMax);
   const Instant due = runs_.empty() ? now : runs_.back().sealed_at + spacing;
   if (now < due) return flush_->after(due - now);
   seal();
+}
+
+void Outbox::on_entries() {
+  const Instant now = loop_.now();
+  entry_gap_ += (std::min(now - std::exchange(entries_at_, now), 2 * kEntrySpacingMax) - entry_gap_) / 16;
 }
 
 void Outbox::settle(uint64_t sequence) {

@@ -16,6 +16,7 @@ class Outbox {
   void reroute(Uplink* uplink);
 
   void set_members(uint32_t members) { members_ = members; }
+  void on_entries();  // have arrived
   void allow_packing() {
     if (!packer_) packer_.emplace(loop_);
   }
@@ -53,6 +54,8 @@ class Outbox {
   uint32_t members_ = 1;
   std::deque<Run> runs_;
   size_t bytes_ = 0;
+  Instant entries_at_;
+  Duration entry_gap_{};   // a moving mean
   Duration round_trip_{};  // a moving mean, from sending to settling
 };
 

@@ -98,9 +98,11 @@ constexpr size_t kFollowerFanout = 6;
 constexpr size_t kNodeFanout = 4;
 
 // Every entry costs every node a packet and a wake. So while several write at once, entries are at least this far
-// apart, and a node gains little by sending more often.
+// apart. A leader that has stalled is *sparing*, since under a CPU quota its own packets are what stalls it.
 constexpr Duration kEntrySpacingMax = 2ms;
-constexpr Duration entry_spacing(uint32_t members) { return std::min<Duration>(members * 50us, kEntrySpacingMax); }
+constexpr Duration entry_spacing(uint32_t members, bool sparing) {
+  return std::min<Duration>(members * (sparing ? 150us : 50us), kEntrySpacingMax);
+}
 
 // ---- A replica's desk (Service::kDesk), for all that a node needs only now and then.
 

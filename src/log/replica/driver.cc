@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kStrandedAfter = 200ms;
 constexpr Duration kLearnerKeptFor = 10s;  // after the last request to add it
+constexpr Duration kSparingFor = 5min;     // finding out whether it is still needed costs half a second of stalls
 constexpr Position kCaughtUpWithin = 1000;
 
 raft::Planted planted(io::Chaos& chaos) {
@@ -66,6 +67,7 @@ void Driver::work() {
   core_.set_time(now());
   core_.advance();
   follow_role();
+  if (sequencer_) set_pace();
   if (sequencer_) sequencer_->work();
   raft::Effects effects = core_.flush();
   follow_role();
@@ -115,6 +117,16 @@ void Driver::follow_role() {
     learner_until_ = Instant::max();
     core_.leader()->set_learner({});
   }
+}
+
+void Driver::set_pace() {
+  const Instant now = core_.state().now.steady;
+  if (core_.log().last().position > core_.log().commit()) pulse_.sample();
+  if (pulse_.limping()) {
+    if (now >= sparing_until_) log_info("this replica often stalls, so it batches more for a while");
+    sparing_until_ = now + kSparingFor;
+  }
+  sequencer_->set_sparing(now < sparing_until_);
 }
 
 void Driver::carry_out(raft::Effects effects) {

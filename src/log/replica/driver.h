@@ -2,6 +2,7 @@
 // go into the core as they come, and once a turn its work is carried out.
 #pragma once
 
+#include "log/feed/pulse.h"
 #include "log/replica/admin_protocol.h"
 #include "log/replica/desk.h"
 #include "log/replica/forwarder.h"
@@ -36,6 +37,7 @@ class Driver final : private Desk::Host {
   void work();
   void follow_role();
   void carry_out(raft::Effects effects);
+  void set_pace();
   void feed_nodes();
   void trim();
   Result<raft::Leader*> settled_leader();
@@ -51,6 +53,8 @@ class Driver final : private Desk::Host {
   Peers peers_;
   feed::Branches branches_;
   Desk desk_;
+  feed::Pulse pulse_{env_.loop};
+  Instant sparing_until_;
   std::optional<Sequencer> sequencer_;
   std::optional<Forwarder> forwarder_;
   std::unique_ptr<io::Alarm> work_;

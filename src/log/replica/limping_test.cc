@@ -97,6 +97,17 @@ TEST_P(Limping, WhenLeadingIsWhatMakesThemLimpEachTriesOnce) {
   EXPECT_EQ(terms_led(), terms + 2);
 }
 
+TEST_P(Limping, ALeaderThatItsPacketsPushOverItsQuotaBatchesMoreAndStays) {
+  const uint64_t terms = terms_led();
+  for (size_t i = 0; i < 3; ++i) replica(i).loop().processor().set_costs({.packet = 20us, .quota_cores = 0.35});
+  cluster_.load(0us, 0);
+  for (Duration at = 0us; at < 3s; at += 25us)
+    world_.after(at, [this] { cluster_.node(world_.rng().below(12))->write(20); });
+  EXPECT_GT(slowest_write_in(2s), 20ms);
+  EXPECT_LT(slowest_write_in(1s), 10ms);
+  EXPECT_EQ(terms_led(), terms);
+}
+
 TEST_P(Limping, ASilentLeaderStopsWritesForUnderAFifthOfASecond) {
   for (const bool paused : {true, false}) {
     sim::Machine& old = replica(leader());

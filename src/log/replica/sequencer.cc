@@ -82,7 +82,8 @@ Instant Sequencer::deadline() const {
   if (ready_runs_ == 0 || leader()->handing_over() || leader()->backlog_bytes() >= kBacklogBytesMax)
     return Instant::max();
   if (gathered_bytes_ >= kEntryBytesEnough) return Instant();
-  Duration spacing = crowded_ || gathered_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members) : 0us;
+  Duration spacing =
+      crowded_ || gathered_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members, sparing_) : 0us;
   if (appended_ > core_.log().commit()) spacing = std::max({spacing, commit_time_, kOverlapAfterMin});
   return appended_at_ + std::min(spacing, feed::kEntrySpacingMax);
 }

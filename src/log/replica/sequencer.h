@@ -19,6 +19,7 @@ class Sequencer final : public feed::Upward {
   bool is_root() const override { return true; }
   bool congested() const override;
 
+  void set_sparing(bool sparing) { sparing_ = sparing; }
   void work();
   Instant deadline() const;
   std::optional<feed::Answer> take_answer();
@@ -56,6 +57,7 @@ class Sequencer final : public feed::Upward {
   Duration commit_time_{};                             // a running mean
   Instant held_up_at_;
   uint64_t answered_ = 0;
+  bool sparing_ = false;
   bool yielding_ = false;
   bool dropped_ = false;
   bool reopened_ = false;
