@@ -52,6 +52,8 @@ promised, and nearly all of that was the donor resting. A donor with under 512 M
 [scaling.md](../docs/scaling.md#sizing-3-tb-on-12-nodes-of-256-gb) has the times, and what a donor's clients see. We had
 extrapolated an hour for a new node at 3 TB from the network's speed. The measured rate says that the donors set it.
 
+Fetching from one donor alone looks like a leftover, but donors give no share to another zone, so it is how a zone gets its first copy. Backups use it too.
+
 ## Drift
 
 A hash of every record before and after each write would find drift at once, but doubles the cost of touching a tree

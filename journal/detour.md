@@ -47,8 +47,8 @@ through a follower would be harmless.
 | **Entries keep arriving without the proposal** | built (`feed/bypass.h`). In silence it waits three times as long, for then the leader is the likelier cause |
 
 The first three were rejected by reasoning. Every node that writes keeps a link to a follower, which merges what it gets, so the
-leader has no more connections. Nothing shows when the usual way has mended, so copies stop after 50 ms, and the period doubles
-while the stall lasts. In the simulator a stall of 0.8 s now delays no write by 30 ms, at 50 or 10,000 writes a second.
+leader has no more connections. Copies at first stopped after 50 ms, and the period doubled
+while the stall lasted. In the simulator a stall of 0.8 s now delays no write by 30 ms, at 50 or 10,000 writes a second.
 
 **As first built it fed an overload:** with a saturated leader every node sent copies, and p50 went from 24 to 115 ms. If the copies
 are late too, a node now stops for 0.5 s.
@@ -57,5 +57,10 @@ are late too, a node now stops for 0.5 s.
 as they brought news, which through the leader can be for ever. They now end once the stream is on time. Under stalls on every path that took the
 median node's p99 from 96 ms to 46 and 74. We had also blamed them for the leader's sending 18 MB/s there, in place of 10, but it still does.
 
-**Two ways are not always enough.** When every path stalls for 200 ms in 10 s, 100 nodes whose work costs nothing have a p99 of 16 ms, but a
-few meet a stall on both ways and wait it out. With costs and 250 nodes it is [much worse](../docs/scaling.md), and the followers are nearly full.
+**Two ways are not always enough.** When every path stalls for 200 ms in 10 s, a few nodes meet a stall on both ways and wait it out ([figures](../docs/scaling.md)).
+
+## When copies end
+
+*Wrong guess: nothing shows when the usual way has mended.* The originals then reach the log, as repeats. Copies now go on until the first repeat, so a stall costs one wait, where the doubling
+periods cost three in 200 ms. If the repeat follows within 50 ms, the copy had only met a replica's stall at another moment, and the node makes none for 0.5 s. With 3 ms for that, replicas
+that froze in turn added 15 to 23% to the log in four seeds of eight. False alarms being cheaper, the wait in silence is now two times the usual, not three.

@@ -47,6 +47,39 @@ nor under a real quota.
 Two more pairs fell into stalls of the disk, with p99s of 25 and 145 ms before and 655 and 249 after. Where the leader has cores to spare,
 then, this is a loss of about 1 ms at the median, and more at p99 and for closed loops on many nodes.
 
+## Spacing, again
+
+That loss was larger than it had looked through the disk's noise. With the log on a RAM disk, 12 clients had a p50 of 3.1 ms against 0.2.0's 1.4, and with ten
+writes in flight each they made 64,000 a second against 140,000. A write waited twice, for up to 1.8 ms at its node and 2 ms at the leader.
+
+| simulator as above; a node's and the entries' spacing, ms | p50, p99 | the leader's packets/s | a follower's |
+| --- | --- | --- | --- |
+| 1.8, 2 | 6.6, 8.6 | 10,700 | 5,200 |
+| 1, 2 | 6.1, 8.0 | 15,700 | 5,200 |
+| 2.5, 1 | 5.9, 7.8 | 12,300 | 9,800 |
+| 1.8, 1 | 5.5, 7.1 | 14,200 | 9,800 |
+| 1, 1 | 5.1, 6.3 | 19,300 | 9,900 |
+| 0.5, 0.5 | 704, 970 | over its quota | |
+| by the round trip alone | 6.2, 8.1 | 11,300 | 5,100 |
+
+On a slow network the round trip already spaces them, so the floor by members only cost time on a quick one. Entries every 1 ms would gain another millisecond
+there, but real machines stalled at about 15,000 packets, and none could be had to find the edge. We kept the round trip's rule.
+
+| loopback, RAM disk, 50,000 writes/s | p50, p99 (ms) | p99 under a real quota of 0.45 cores | ten in flight each, thousands/s |
+| --- | --- | --- | --- |
+| 0.2.0 | 1.4, 3.0 to 4.3 | 42, 46 | 140 |
+| a floor of 150 µs a member | 3.1, 4.7 to 5.1 | 4.0 | 64 |
+| 50 µs (d890e92) | 1.3 to 1.6, 3.1 to 4.0 | 16, 34 | 157 |
+| 50 µs at the nodes, 150 at the leader | | 16 | |
+| **50 µs, and 150 once the leader has stalled** | 1.0 to 1.2, 1.6 to 2.4, in a quieter minute | 3.7, 3.9, 7.8 | 168 |
+
+Neither floor suits both, so the leader chooses by its own late timers (`feed/pulse.h`). The fourth row shows that the nodes must slow down too. They follow the gaps between
+entries, which needs no new message. The price: a leader on a noisy machine is as slow as the second row for five minutes, and one that overshoots its quota
+by under a tenth does not notice. On a quick network its packets are now only a third fewer than 0.2.0's.
+
+Not built: timing each node's send to arrive just before an entry is cut, which would remove one wait. Jitter on real machines is about half of the spacing, so little
+would be left of the gain. *Wrong guess: the leader wastes time on each proposal.* Its profile is sends, receives and wakes in the kernel, with no function of ours near the top.
+
 ## Compression
 
 A run is compressed as a whole, since single writes are too short. It poses as a run from no node, so replicas of 0.2.0 carry it.

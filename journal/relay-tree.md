@@ -99,6 +99,12 @@ It asks its children to move, and takes none that has a place. So when all limp,
 The timer is set at random, since one of 100 ms falls into step with a quota's period. Of 250 simulated nodes, 99 in 100 are
 back at their usual p99 within 5 s. Children of 0.2.0 take the request as a dismissal, and find a place again.
 
+## Subtrees that lose their place
+
+A follower that becomes the leader sheds its six subtrees. It shed one a second, leaves that were too deep took the free places at the top first, and the subtrees hung from the
+bottom: 200 nodes were 6 deep. A test saw that in one seed of eight. We first blamed moves from slow hops, and a stricter rule for those changed nothing. Shedding ten times as
+fast was not enough either. A subtree without a place now displaces a child of under a quarter of its weight. Letting a node that merely wants a better place do so moved nodes when all limped alike.
+
 ## What failed
 
 - *A slow parent will show as entries arriving after barriers.* Both were equally late, and its children stayed. A parent

@@ -44,18 +44,25 @@ Our first suspect was the audit's checkpoint, which all nodes make at once. The 
 anyway, but that does not clear it. **None of this was confirmed on machines: none could be had.** `tools/scale.py` now
 prints bare sleeps, round trips and fsyncs beside each run, and each time slice's slowest write, in which an audit would show.
 
-## What is left
+## The detours again
 
-**250 nodes can still tip over.** Three seeds on the build of the choice above all had a worst node under 14 ms. On the final build,
-where the seeds draw other machines, they had 14, 22 and 140. In the last a follower was at its quota, only 8 nodes stayed at the
-top, and the tree grew 8 deep. The nodes at the top run at 0.9 of their quota, so there is no room for a lost place. We did not
-find what began it, nor whether leaving limping relays helps or harms there. The other rows of the manual's table are from builds a few commits earlier.
+One seed in three still tipped over at 250 nodes, with a follower at its quota and a p99 of 90 ms, and 1,000 nodes had 550 ms. We blamed the proposals that the top
+nodes merge. That was wrong: a twelfth of 50,000 writes cannot be the 18,000 packets that each had. The rest were detours. A late stream sent every deep node to a follower or to its
+ancestor at the top, which made the stream later, and each node had 16 MB of credit to keep that up.
 
-**1,000 nodes overload the top.** With these costs each of the 12 nodes there has 18,000 packets a second from its 80
-descendants, and passes its quota. Their children leave, the tree grows 9 deep, and p50 is 0.3 s (one seed). The next thing to
-try is merging proposals at depth 2 as well, which costs one hop.
+| the median node's p99, ms; 1 s of each | 250 nodes, seed 3 | 250, every path stalls | 1,000 |
+| --- | --- | --- | --- |
+| as it was | 35 | 35 | 550¹ |
+| no detours | 12.0 | 12.1, but 175 over all writes | 12.2 |
+| deep nodes ask two random leaves | 12.0 | 16.4, 14.5 | |
+| **and the top only while their stream is silent**, with [copies that end by evidence](detour.md#when-copies-end) | 11.9 | 12.4, 12.1 | 12.7, 13.0 |
 
-**Stalls on every path, on machines this loaded,** are not hidden: see [detour.md](detour.md).
+¹ An earlier build, over 2 s.
+
+Three nodes in four are leaves, and use under half of their quota. Leaves alone failed a test in which a whole level is cut off from the one above, since they all lie below the cut.
+
+**What is left.** The top nodes run at up to 0.9 of their quota. At 1,000 nodes the worst node had 25 and 57 ms, against 18 with no detours (one seed), most likely because last resorts still
+meet a top node as it thaws. Merging proposals on leaves would free the top, and was not tried. All of this is simulated: every request for machines was refused.
 
 # Earlier measurements
 
