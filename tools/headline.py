@@ -155,7 +155,7 @@ def figures(outcome: Outcome) -> str:
         return f"{rank} " + "/".join(f"{ms:.3g}" if ms < 100 else f"{ms:.0f}" for ms in times)
 
     return (
-        f"{rate / 1e3:.1f}k {latency('p50')} {latency('p99')} {used.cores:.2f}c({used.threads.get('lockstep', 0):.2f}) "
+        f"{rate / 1e3:.1f}k {latency('p50')} {latency('p99')} {used.cores:.2f}c({used.threads['main']:.2f}) "
         f"{used.cores / max(rate, 1) * 1e6:.1f}us gen {outcome.usage[-1].cores:.1f}"
     )
 
@@ -181,7 +181,7 @@ def run_row(deployment: Deployment, row: Row, options: argparse.Namespace) -> bo
         node = next(iter(result["nodes"].values()))
         words.append("MISS" if node["misses"] else "ok")
         words.append(f"reads {(disk_reads(deployment) - reads_before) / operations:.2f} {used.peak_rss_mb:.0f}MB")
-        words.append(f"others {outcome.usage[1].threads.get('lockstep', 0):.2f}")
+        words.append(f"others {outcome.usage[1].threads['main']:.2f}")
     if rebuilds:
         words.append(f"rebuild {statistics.median(rebuilds.result()) * 1e3:.0f}ms")
     if result["failed"]:

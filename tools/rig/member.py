@@ -78,7 +78,7 @@ class Meter:
             (pid, "kernel"): kernel_ticks * 1e9 / os.sysconf("SC_CLK_TCK"),
         }
         for task in (process / "task").iterdir():
-            name = (task / "comm").read_text().strip().rstrip("0123456789-:_")
+            name = "main" if task.name == process.name else (task / "comm").read_text().strip().rstrip("0123456789-:_")
             counters[int(task.name), f"thread {name}"] = int((task / "schedstat").read_text().split()[0])
         return counters
 
