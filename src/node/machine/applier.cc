@@ -497,7 +497,7 @@ bool Applier::scout_ahead(Instant deadline) {
   for (int steps = 1; !to_scout_again_.empty() || (scouted_ < end && !cache_.much_is_held()); ++steps) {
     if (to_scout_again_.empty()) {
       Queued& queued = operations_[scouted_++ - state_.version];
-      if (!queued.kind && lookahead_.are_cached(queued.keys)) queued.kind = queued.keys.kind;
+      if (!queued.kind) look_over(queued);
       if (!queued.kind || depths_.is_deep(*queued.kind)) scout(scouted_);
     } else {
       if (to_scout_again_.front() > state_.version + 1) scout(to_scout_again_.front());
@@ -506,6 +506,18 @@ bool Applier::scout_ahead(Instant deadline) {
     if (steps % kOperationsPerClockReading == 0 && env_.loop.now() > deadline) return true;
   }
   return false;
+}
+
+// Spares the scouting of an operation whose keys are all in memory. Its riders' keys were asked for when they were
+// submitted, but behind a backlog they may have been evicted again, and each late rider would add to that backlog.
+void Applier::look_over(Queued& queued) {
+  using State = cache::Expected::State;
+  for (const Outbox::Submission& rider : queued.riders) {
+    if (!rider.ticket || lookahead_.coldest_of(rider.keys) != State::kCold) continue;
+    CHECK(operation_.decode(Decoder(rider.read).string()));
+    listener_.on_cold_rider(operation_.request);
+  }
+  if (lookahead_.coldest_of(queued.keys) == State::kCached) queued.kind = queued.keys.kind;
 }
 
 void Applier::scout(keyspace::Version version) {

@@ -38,6 +38,7 @@ class Applier {
     // A riding read has proved cold or long. The listener pins the state, and answers it later.
     virtual void on_late_rider(const Request& /*request*/, const Runner::Run& /*how*/, bool /*is_long*/,
                                uint64_t /*ticket*/) {}
+    virtual void on_cold_rider(const Request& /*request*/) {}  // ahead of its turn; the listener starts its disk reads
     virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
     virtual bool has_late_riders() const { return false; }
     virtual void on_entry_applied() {}
@@ -132,6 +133,7 @@ class Applier {
   Runner::Run how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const;
   void deliver(Queued& queued);
   bool scout_ahead(Instant deadline);
+  void look_over(Queued& queued);
   void scout(keyspace::Version version);
   bool decode(const Queued& queued);
   cache::Hold& hold_of(Queued& queued, keyspace::Version version);

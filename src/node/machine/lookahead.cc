@@ -61,21 +61,21 @@ void Lookahead::prepare(const Keys& keys) {
   } while (prepared_ < keys.first + keys.count);
 }
 
-bool Lookahead::are_cached(const Keys& keys) {
-  if (!keys.kind) return false;
+cache::Expected::State Lookahead::coldest_of(const Keys& keys) {
   looked_up_ = std::max({looked_up_, prepared_, keys.first});
   while (looked_up_ < keys.first + keys.count) {
     const std::span batch = batch_from(looked_up_);
     std::array<cache::Expected, kTogether> lookups;
-    for (size_t index = 0; index < batch.size(); ++index) {
-      const auto& [hash, space, use, cached] = batch[index];
-      lookups[index] = {hash, space, use == Use::kWrite ? Use::kLookup : Use::kNone};
-    }
+    for (size_t index = 0; index < batch.size(); ++index)
+      lookups[index] = {batch[index].hash, batch[index].space, Use::kLookup};
     cache_.warm(std::span(lookups).first(batch.size()));
-    for (size_t index = 0; index < batch.size(); ++index) batch[index].cached = lookups[index].cached;
+    for (size_t index = 0; index < batch.size(); ++index) batch[index].state = lookups[index].state;
     looked_up_ += batch.size();
   }
-  return std::ranges::all_of(std::span(keys_).subspan(keys.first - begin_, keys.count), &cache::Expected::cached);
+  auto coldest = cache::Expected::State::kCached;
+  for (const cache::Expected& key : std::span(keys_).subspan(keys.first - begin_, keys.count))
+    coldest = std::min(coldest, key.state);
+  return coldest;
 }
 
 }  // namespace lockstep::machine

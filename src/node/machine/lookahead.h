@@ -28,7 +28,7 @@ class Lookahead {
   void prepare_to_run(const Keys& keys) {  // and forget those before
     if (keys.first + keys.count + kLead > prepared_) prepare(keys);
   }
-  bool are_cached(const Keys& keys);  // of a write, which lies behind the one last asked about
+  cache::Expected::State coldest_of(const Keys& keys);  // which lie behind those last asked about
   size_t memory_bytes() const { return keys_.capacity() * sizeof(cache::Expected); }
 
  private:

@@ -89,6 +89,7 @@ class Machine final : private Applier::Listener {
   void on_late_rider(const Request& request, const Runner::Run& how, bool is_long, uint64_t ticket) override {
     late_riders_.add(*pinned_reads_, request, how, is_long, ticket);
   }
+  void on_cold_rider(const Request& request) override { prefetcher_.add(request); }
   void on_signal(Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
   void on_rest() override;

@@ -45,7 +45,7 @@ void Prefetcher::look_up() {
   Decoder names(names_);
   for (const cache::Expected& key : keys_) {
     const View name = names.string();
-    if (!key.cached) runner_.txn().read_ahead(key.space, name);
+    if (key.state == cache::Expected::State::kCold) runner_.txn().read_ahead(key.space, name);
   }
   keys_.clear();
   names_.clear();

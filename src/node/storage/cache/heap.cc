@@ -12,7 +12,6 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kSlabHeaderBytes = 64;
-constexpr size_t kFetchedBytesMax = 512;  // of the hole that its class will fill next
 constexpr size_t kSlabsCompared = 8;
 
 size_t class_of(size_t bytes) {
@@ -63,9 +62,6 @@ void* Heap::allocate(size_t bytes) {
     cell = slab.cell(slab.cells_begun++);
   }
   if (++slab.items == size.cells_per_slab) slab.unlink();
-  if (!size.open.empty()) {
-    if (const Item* next = size.open.front().first_hole) next->fetch(std::min(bytes, kFetchedBytesMax));
-  }
   size.count_holes(-1);
   ASAN_UNPOISON_MEMORY_REGION(cell, bytes);
   return cell;
@@ -90,7 +86,8 @@ Item* Heap::copy(const Item& item) {
 
 void Heap::free(Item* item) {
   if (item->in_slab == 0) return ::operator delete(item);
-  Slab& slab = slab_of(item);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  Slab& slab = *reinterpret_cast<Slab*>(reinterpret_cast<uintptr_t>(item) & ~(kSlabBytes - 1));
   Class& size = *slab.owner;
   item->in_slab = 0;  // which marks a hole
   item->hash = std::bit_cast<uint64_t>(std::exchange(slab.first_hole, item));

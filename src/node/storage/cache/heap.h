@@ -23,9 +23,6 @@ class Heap {
   Item* make(const store::Key& key, size_t room_bytes);  // an absent record with room for a value
   Item* copy(const Item& item);
   static void free(Item* item);
-  static void fetch_slab_of(const Item* item) {  // into the processor's cache, for `free`
-    if (item->in_slab != 0) __builtin_prefetch(&slab_of(item));
-  }
 
   size_t loose_bytes() const { return loose_slabs_ * kSlabBytes; }  // that moving items could give back
   // Tries one slab of the class with the most holes. If all its items `can_move`, each is passed to `move`, which
@@ -55,10 +52,6 @@ class Heap {
     void count_holes(ptrdiff_t change);
   };
 
-  static Slab& slab_of(const Item* item) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    return *reinterpret_cast<Slab*>(reinterpret_cast<uintptr_t>(item) & ~(kSlabBytes - 1));
-  }
   void* allocate(size_t bytes);
   static void release(Slab& slab);
 

@@ -31,9 +31,6 @@ class Queue {
     bytes_ -= item->allocation() + sizeof(Item*);
     return item;
   }
-  void fetch_place_of(const Item* item) const {  // into the processor's cache, for `replace`
-    __builtin_prefetch(static_cast<const void*>(&items_[item->queue_place - front_place_]));
-  }
   void replace(const Item* old, Item* item) {
     item->queue = id_;
     item->queue_place = old->queue_place;

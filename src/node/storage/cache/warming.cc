@@ -22,7 +22,8 @@ void Cache::warm(std::span<Expected> records) const {
   std::array<Lookup, kTogether> all;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   size_t count = 0;
   for (Expected& record : records) {
-    const SpaceState* state = record.use != Expected::Use::kNone ? find_space(record.space) : nullptr;
+    const SpaceState* state = find_space(record.space);
+    record.state = Expected::State::kCold;
     if (state == nullptr) continue;
     state->table.fetch_part(record.hash);
     all[count++] = {&record, &state->table, nullptr};
@@ -31,13 +32,11 @@ void Cache::warm(std::span<Expected> records) const {
   for (const Lookup& lookup : lookups) lookup.table->fetch_cell(lookup.record->hash);
   for (Lookup& lookup : lookups) lookup.item = lookup.table->fetch_item(lookup.record->hash, kHeadBytes);
   for (const auto& [record, table, item] : lookups) {
-    record->cached = item != nullptr && item->hash == record->hash && item->loading == 0;
-    if (!record->cached || record->use == Expected::Use::kLookup) continue;
+    if (item == nullptr || item->hash != record->hash) continue;
+    record->state = item->loading != 0 ? Expected::State::kLoading : Expected::State::kCached;
+    if (record->use == Expected::Use::kLookup) continue;
     item->fetch(sizeof(Item) + item->name_bytes + std::min<size_t>(item->value_bytes, kValueBytesMax));
-    if (record->use != Expected::Use::kWrite) continue;
-    changed_.staying.fetch_place_of(item);
-    queues_[item->queue].fetch_place_of(item);
-    Heap::fetch_slab_of(item);
+    if (record->use == Expected::Use::kWrite) changed_.staying.fetch_place_of(item);
   }
 }
 
