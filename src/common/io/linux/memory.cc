@@ -50,10 +50,16 @@ T allocator_figure(const char* name) {
   return figure;
 }
 
-// Free places in the allocator's pages, beyond the share that it always has.
-size_t hole_bytes() {
+void refresh_figures() {
   uint64_t epoch = 1;
   mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
+}
+
+// Whole pages that are free, and that a purge would give back.
+size_t freed_bytes() { return allocator_figure("stats.arenas.4096.pdirty") * allocator_figure("arenas.page"); }
+
+// Free places in the allocator's pages, beyond the share that it always has.
+size_t hole_bytes() {
   const size_t allocated = allocator_figure("stats.allocated");
   const size_t active = allocator_figure("stats.active");
   return active - std::min(active, allocated + (allocated / 16));
@@ -70,6 +76,9 @@ size_t resident_bytes(size_t wanted_bytes) {
     mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // MALLCTL_ARENAS_ALL
     resident = measure();
   }
+  refresh_figures();
+  // What was evicted for an excess stays resident for a while, and must not be taken for the same excess again.
+  if (resident > wanted_bytes) resident -= std::min(freed_bytes(), resident - wanted_bytes);
   // Evicting leaves holes and frees few pages. If those counted in full, the cache would never grow back into them.
   return resident - std::min({hole_bytes() / 4, slack, resident});
 }
