@@ -143,24 +143,20 @@ void keys(Call& call) {
 
 // Listing cold keys costs a disk read in each of the store's runs, however few are wanted. Returns whether it replied.
 bool draw_from_stretch(Call& call) {
-  keyspace::Context& context = call.context();
-  const bool logged = context.writable && context.catalog.behaviour >= 2;
-  keyspace::Stretch* kept = logged ? &context.catalog.since2.stretch : context.stretch;
-  const store::Space space = context.catalog.databases[call.db.index()].keys;
-  if (kept == nullptr || call.txn().size(space).records < kKeysForStretchesMin) return false;
-  keyspace::Stretch stretch = *kept;
-  // Other reads move a node's own stretch while this one waits, so it goes back to the keys that it has asked for.
-  if (stretch.keys_left == 0 || stretch.space != space || (!logged && call.txn().is_rerun())) {
-    stretch = {space, context.rng.below(Database::kCursors), kKeysPerStretch};
-    call.db.scan(stretch.cursor, kKeysPerStretch + kKeysDrawnFrom, [](View, Type) {});
+  keyspace::Stretch* stretch = call.context().stretch;
+  const store::Space space = call.context().catalog.databases[call.db.index()].keys;
+  if (stretch == nullptr || call.txn().size(space).records < kKeysForStretchesMin) return false;
+  if (stretch->keys_left == 0 || stretch->space != space || call.txn().is_rerun()) {
+    const uint64_t cursor = call.context().rng.below(Database::kCursors);
+    call.db.scan(cursor, kKeysPerStretch + kKeysDrawnFrom, [](View, Type) {});
     if (call.txn().cold()) return true;
+    *stretch = {space, cursor, kKeysPerStretch};
   }
   bool replied = false;
-  stretch.cursor = call.db.scan(stretch.cursor, 1, [&](View key, Type) {
+  stretch->cursor = call.db.scan(stretch->cursor, 1, [&](View key, Type) {
     if (!std::exchange(replied, true)) call.reply.bulk(key);
   });
-  stretch.keys_left = replied ? stretch.keys_left - 1 : 0;
-  logged ? keyspace::assign(call.txn(), *kept, stretch) : void(*kept = stretch);
+  stretch->keys_left = replied ? stretch->keys_left - 1 : 0;
   return replied || call.txn().cold();
 }
 

@@ -62,22 +62,6 @@ TEST_P(Stories, ASketchHoldsTheSameWhetherElementsComeSinglyOrTogether) {
   }
 }
 
-TEST_P(Stories, RandomKeysInTheLogShareAListing) {
-  redis.catalog.behaviour = 2;
-  for (int first = 0; first < 70'000; first += 10'000) {
-    redis({"EVAL", "for i = ARGV[1], ARGV[1] + 9999 do redis.call('SET', i, 1) end", "0", std::to_string(first)});
-  }
-  redis.go_cold();
-  redis.options.all_cold = false;
-  std::set<Bytes> drawn;
-  int waits = 0;
-  for (int draw = 0; draw < 500; ++draw, waits += redis.restarts) {
-    drawn.insert(redis({"EVAL", "return redis.call('RANDOMKEY')", "0"}));
-  }
-  EXPECT_EQ(drawn.size(), 500);
-  EXPECT_LT(waits, 20);
-}
-
 TEST_P(Stories, TimeComesFromTheLog) {
   redis.now = 5'000'123;
   EXPECT_EQ(redis("TIME"), R"(["5000", "123000"])");

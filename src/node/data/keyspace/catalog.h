@@ -50,15 +50,6 @@ struct OnceSpaces {
   FIELDS(ids, small_replies, large_replies, converted_to)
 };
 
-// Neighbouring keys that were listed for one RANDOMKEY and can serve the next ones. Their hashes make them a fair
-// sample.
-struct Stretch {
-  uint64_t space = 0;
-  uint64_t cursor = 0;
-  uint64_t keys_left = 0;
-  FIELDS(space, cursor, keys_left)
-};
-
 // Whoever changes it inside a transaction does so with `assign`.
 struct Catalog {
   Catalog();
@@ -79,8 +70,7 @@ struct Catalog {
     OnceSpaces once;
     std::map<Bytes, uint64_t> memory_bytes;  // of each member that has said, by its peer address
     uint64_t subscribers = 0;                // the space that lists their nodes (subscribers.h), once there is one
-    Stretch stretch;                         // for RANDOMKEY in the log
-    FIELDS(memory_bytes, once, subscribers, stretch)
+    FIELDS(memory_bytes, once, subscribers)
   } since2;
 
   Capacity capacity;  // not encoded: the applier derives it

@@ -16,6 +16,14 @@ struct KeyCounts {
   void add(const KeyCounts& other) { *this = {hits + other.hits, misses + other.misses, expired + other.expired}; }
 };
 
+// Neighbouring keys that were listed for one RANDOMKEY and can serve the next ones. Their hashes make them a fair
+// sample.
+struct Stretch {
+  Space space = 0;
+  uint64_t cursor = 0;
+  size_t keys_left = 0;
+};
+
 struct Context {
   cache::Txn& txn;
   Catalog& catalog;
