@@ -87,6 +87,23 @@ and misses from 21,700 to 19,500 a second (e006df7).
 That only hid them. Under pressure the node still evicted most of its cache to free a few pages. Items of up to 8 KB now lie in
 the cache's own slabs of 64 KB, with eight size classes to a doubling instead of four, and the cache empties slabs by moving items.
 
+## Evicting twice for one excess
+
+At a rate that it carried easily, a node still had a p99 of 200 to 500 ms. We had put such seconds down to neighbours and merges. Printing
+the cache's size twice a second showed it falling from 185 MB to 150, 140 or 120 every few seconds, with a backlog each time.
+
+The budget is what the cache holds, less the excess of resident memory. Evicted slabs stay resident until the allocator purges them, and a small excess is
+not purged. So ten times a second the same few megabytes were found again, and evicted for again, on the loop. Free pages now count against an excess. They
+do not count as room to grow into, or every tick would end in a purge.
+
+| two nodes of one cluster at the same moment, 70,000 a second each, multiplexed, one run of 28 s | before | after |
+| --- | --- | --- |
+| p99 | 422 ms | 14 ms |
+| the worst second's | 491 ms | 40 ms |
+| disk reads a second | 18,600 | 17,700 |
+
+The cache then stayed between 178 and 187 MB. Profiles had not shown this: it adds little time in all, and only a series in time has the pattern.
+
 ## Size, and compression
 
 A model of the cache replayed one node's share of `game`: its reads, and twelve nodes' writes. Misses for each operation:

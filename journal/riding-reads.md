@@ -54,6 +54,24 @@ and gets `INDOUBT` only in the step that gives the write the same. The history c
 Other nodes no longer see reads at all: `riding_reads` counts them, and `applied_operations` only writes. On a single node it gave
 nothing, as it should not: 285, 305 and 328 thousand a second against 209, 330 and 338 (two cores, in memory, closed loop, alternately).
 
+## Bundles
+
+In a closed loop, the commands were then under a quarter of the loop's time. Some 40% went on each read's way there and back: it was parsed three times,
+encoded, decoded twice, and had its own entry in flight, submission and transaction.
+
+| option | verdict |
+| --- | --- |
+| slim down each step | keeps every step |
+| run riders early on other threads, and check them at their place | by our estimate a third of their time would be run again, for the board and the hottest players; at most 30% gained, on many cores only |
+| **one request for a run of plain reads** | chosen |
+
+A transaction's steps were already encoded and run as one, so a bundle is such a request without the brackets. The hard part is everything that can go wrong with one read of it:
+an error, the work limit, a cold record, a large reply, a bounce. We handle none of that. A bundle has a ticket for each read, and if it is not answered whole and at once,
+both the machine and the server take it apart, and the old paths run. A bundle with an error in it therefore runs twice.
+
+On a quiet machine, with [the lookahead](processor-cache.md), three runs each in turn of 3 s: from 481, 361 and 362 thousand a second to 540, 456 and 565 on two cores, and from
+423, 399 and 407 to 491, 537 and 581 on eight. Afterwards a bundle came to be parsed once, and its replies to be sent by another thread.
+
 ## Wrong guess
 
 We expected the node's second core to carry these reads. It cannot: a rider runs between two operations, so on the loop. With

@@ -27,7 +27,7 @@ node's state standing still: lease, catalog, pauses, its own connection. It need
 
 **Versions,** with readers running beside apply, would need a table that can be read while it changes, a copy of each page that is
 written, and a second way to guard every connection. We built the half of it that phases cannot do without: a long write or read runs in
-slices on a pinned state, on the loop. We did not build reads of a published version on other threads, so that comparison is still owed.
+slices on a pinned state, on the loop. We did not build reads of a published version on other threads.
 
 What we did compare is whether a reader waits for its phase. One node, data in memory, closed loop on 128 connections, thousands a second,
 three runs each in turn on a machine that ran nothing else:
@@ -44,6 +44,12 @@ With several it is shared.
 On twelve machines, the spinning build was worse than 0.2.0 at 600,000 a second: none and 2 nodes were within the limits in two runs of 15 s
 (the first just after a restart, the second not built by profile), against 4. That set was slow, at 22 to 35 µs an operation for 0.2.0.
 Multiplexed, 792,000 offered gave 658,000, with the loop full at 1.15 cores. No machines could be had for the builds that followed.
+
+### What versions could gain
+
+A profile on eight cores, at 358,000 a second, bounds it. Of 7.4 cores, 4.5 went to `send`, at 12.5 µs a reply on loopback, and 0.8 to waiting for phases: 9% of each
+client thread and a quarter of the loop. Readers that never waited could thus gain about 12%, before the cost of copying each page that is written. Twice Valkey's rate would need
+15 µs for a whole operation, which sending and receiving already take. On two cores nobody waits for a phase. So we left it unbuilt; this is a bound, not a comparison.
 
 ## Two cores
 
