@@ -164,6 +164,7 @@ class Cache final : private store::Store::Reader {
   void compact();
   size_t spare_bytes() const;
   bool earns_a_pass(Item& item);
+  void prepare_step(const Queue& from);
   void step(Queue& from);
   void evict(Item* item);
 

@@ -4,9 +4,10 @@
 namespace lockstep::cache {
 namespace {
 
-constexpr size_t kProbationShare = 32;  // one part in this many
+constexpr size_t kProbationShare = 16;  // one part in this many
 constexpr size_t kSpareShare = 8;
 constexpr size_t kStepsAtLeisure = 12;
+constexpr size_t kStepsPrepared = 3;
 constexpr int kImmovableSlabsMax = 16;
 constexpr size_t kFewPins = 256;
 constexpr size_t kOverdraftShare = 32;
@@ -123,7 +124,18 @@ bool Cache::earns_a_pass(Item& item) {
   return earned;
 }
 
+// The queue has fetched the headers of its next items. This fetches what their steps will need besides.
+void Cache::prepare_step(const Queue& from) {
+  if (from.size() <= kStepsPrepared) return;
+  const Item* item = from.items()[kStepsPrepared];
+  changed_.staying.fetch_place_of(item);
+  if (item->queue == kMain) return;
+  ghosts_.prefetch(item->hash);
+  if (const SpaceState* state = find_space(item->space)) state->table.fetch_cell(item->hash);
+}
+
 void Cache::step(Queue& from) {
+  prepare_step(from);
   Item* item = from.pop();
   const bool on_probation = item->queue == kProbation;
   const bool used = earns_a_pass(*item);

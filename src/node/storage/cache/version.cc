@@ -5,6 +5,8 @@
 namespace lockstep::cache {
 namespace {
 
+constexpr size_t kPlacesKept = 4096;
+
 size_t bytes_of(const Item& item) {
   constexpr size_t kEntryBytes = 80;
   return item.allocation() + kEntryBytes;
@@ -41,19 +43,25 @@ void History::remove(Version& version) {
   Version* older = place == versions_.begin() ? nullptr : *std::prev(place);
   versions_.erase(place);
   for (Item* item : std::exchange(version.kept_, {})) {
-    if (older != nullptr && find(item->key(), *older) == item) {
-      older->kept_.push_back(item);
-      continue;
-    }
-    items_.erase(items_.lower_bound({item->key(), version.number_}));
-    bytes_ -= bytes_of(*item);
-    Item::destroy(item);
+    older != nullptr&& find(item->key(), *older) == item ? older->kept_.push_back(item) : erase(item);
   }
+  if (versions_.empty()) ordered_.reset();
+  if (items_.capacity() > kPlacesKept + (8 * items_.size())) items_.rehash(0);
+}
+
+void History::erase(Item* item) {
+  const auto found = items_.find(item->hash);
+  auto& kept = found->second;
+  kept.size() == 1 ? items_.erase(found) : void(kept.erase(std::ranges::find(kept, item, &Kept::item)));
+  if (ordered_) ordered_->erase(place_of(item));
+  bytes_ -= bytes_of(*item);
+  Item::destroy(item);
 }
 
 void History::keep(Item* item) {
   Version& newest = *versions_.back();
-  items_.emplace(Place(item->key(), newest.number_), item);
+  items_[item->hash].push_back({item, newest.number_});
+  if (ordered_) ordered_->insert(place_of(item));
   newest.kept_.push_back(item);
   bytes_ += bytes_of(*item);
 }
@@ -63,15 +71,25 @@ void History::limit_to(size_t bytes) {
 }
 
 const Item* History::find(const store::Key& key, const Version& version) const {
-  if (items_.empty()) return nullptr;
-  const auto found = items_.lower_bound({key, version.number_});
-  return found != items_.end() && found->first.first == key ? found->second : nullptr;
+  const auto found = items_.find(key.hash);
+  if (found == items_.end()) return nullptr;
+  for (const auto& [item, last_version] : found->second) {
+    if (last_version >= version.number_ && item->key() == key) return item;
+  }
+  return nullptr;
 }
 
-void History::visit(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
-  for (auto at = items_.lower_bound({{space, from, {}}, 0}); at != items_.end(); ++at) {
-    if (at->second->space != space || at->second->hash > last) return;
-    visit(*at->second);
+void History::visit(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) {
+  if (!ordered_) {
+    ordered_.emplace();
+    for (const auto& [hash, kept] : items_) {
+      for (const Kept& each : kept) ordered_->insert(place_of(each.item));
+    }
+  }
+  for (auto at = ordered_->lower_bound({space, from, nullptr}); at != ordered_->end(); ++at) {
+    const auto [its_space, hash, item] = *at;
+    if (its_space != space || hash > last) return;
+    visit(*item);
   }
 }
 

@@ -5,10 +5,13 @@
 // version pinned, none of this costs anything.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
+#include <optional>
+#include <tuple>
 #include <vector>
 
 #include "node/storage/cache/item.h"
@@ -72,14 +75,22 @@ class History {
 
   const Item* find(const store::Key& key, const Version& version) const;  // null: it has not changed since
   // Every item in a range of hashes, both ends included, whichever version sees it.
-  void visit(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
+  void visit(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit);
   size_t memory_bytes() const { return bytes_; }
 
  private:
-  using Place = std::pair<store::Key, uint64_t>;  // with the number of the last version that sees the item
+  struct Kept {
+    Item* item;
+    uint64_t last_version;  // that sees it
+  };
+  using Place = std::tuple<Space, uint64_t, const Item*>;
+  static Place place_of(const Item* item) { return {item->space, item->hash, item}; }
 
-  absl::btree_map<Place, Item*> items_;
-  std::vector<Version*> versions_;  // oldest first
+  void erase(Item* item);
+
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<Kept, 1>> items_;  // by hash; each record's oldest first
+  std::optional<absl::btree_set<Place>> ordered_;  // from the first `visit` until no version is left
+  std::vector<Version*> versions_;                 // oldest first
   uint64_t last_number_ = 0;
   size_t bytes_ = 0;
 };
