@@ -14,8 +14,9 @@ constexpr size_t kOverdraftShare = 32;
 constexpr size_t kSpareBytesMax = 64 * kMiB;
 constexpr size_t kBytesBetweenWarnings = kMiB;
 constexpr size_t kExcessShare = 8;  // of the work limit
-constexpr size_t kBudgetBytesPerGhost = 512;
+constexpr size_t kBudgetBytesPerGhost = 1024;
 constexpr uint64_t kCreditToLeaveProbation = 2;
+constexpr uint8_t kUsesOfGhost = 2;
 constexpr uint64_t kCreditMax = 7;
 constexpr double kBytesDoublingReadCost = 8 * kKiB;
 
@@ -50,7 +51,11 @@ bool Cache::has_room_to_hold(size_t bytes) const {
          std::max(budget_bytes_ / 3 * 2, operation_bytes());
 }
 
-void Cache::enqueue(Item* item) { queues_[ghosts_.holds(item->hash) ? kMain : kProbation].push(item); }
+// One that comes back has a head start, but is still weighed by its size.
+void Cache::enqueue(Item* item) {
+  if (ghosts_.holds(item->hash)) item->uses = kUsesOfGhost;
+  queues_[kProbation].push(item);
+}
 
 // What waits for a write takes the room of spare records, so that it pushes nothing else out.
 size_t Cache::spare_bytes() const { return queues_[kSpare].bytes() + queues_[kLeaving].bytes() + batch_bytes_; }
@@ -143,7 +148,7 @@ void Cache::step(Queue& from) {
     queues_[kMain].push(item);
     return;
   }
-  if (on_probation) ghosts_.add(item->hash);
+  if (on_probation || (item->queue == kSpare && !ghosts_.holds(item->hash))) ghosts_.add(item->hash);
   if (changed_.staying.holds(item)) {
     changed_.staying.remove(item);
     changed_.leaving.add(item);

@@ -1,4 +1,4 @@
-// Remembers, in two bytes each, roughly which records lately left probation unused.
+// Remembers, in two bytes each, roughly which records lately left the cache.
 #pragma once
 
 #include <cstdint>
