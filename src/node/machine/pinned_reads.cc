@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
+#include "node/machine/named_keys.h"
 
 namespace lockstep::machine {
 namespace {
@@ -16,6 +17,20 @@ constexpr size_t kBudgetBytesPerLane = 2 * kMiB;
 constexpr size_t kLanesMin = 8;
 constexpr size_t kLightBytes = kMiB;  // a read that holds no more may wait for its client without a turn
 constexpr size_t kIdleLanesMax = 2;
+constexpr size_t kRestingKeysMax = 64;
+
+// Most reads want only the keys that they name, and then writes to other keys need keep nothing for them.
+void rest_on_keys(cache::Version& version, const Request& request, const keyspace::Catalog& catalog) {
+  const auto names_its_keys = [](const Step& step) {
+    return step.command->keys.first != 0 && !step.command->has(commands::kHidden);
+  };
+  if (!std::ranges::all_of(request.steps, names_its_keys)) return;
+  absl::InlinedVector<uint64_t, kRestingKeysMax + 1> hashes;
+  for_each_named_key(request, catalog, [&](store::Space /*space*/, View key) {
+    if (hashes.size() <= kRestingKeysMax) hashes.push_back(hash64(key));
+  });
+  if (hashes.size() <= kRestingKeysMax) version.rest(hashes);
+}
 
 }  // namespace
 
@@ -33,6 +48,7 @@ class PinnedReads::Read final : public ReadHold {
     CHECK(operation_.decode(bytes_));
     operation_.request.protocol = request.protocol;
     pin_.emplace(reads.cache_, reads.state_, !request.watches.empty(), [this] { reads_->schedule(*this); });
+    rest_on_keys(pin_->records, operation_.request, reads.state_.catalog);
     make_hold();
     reads.all_.push_back(member_);
   }

@@ -86,6 +86,7 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
     if (item->loading == 0 || item->slot != 0 || !await_load(key, known_absent)) break;
   }
   if (item->slot != 0) return {this, &slots_[item->slot - 1]};
+  cache_.history_.wake_for(key.hash);
   Slot& slot = add_slot(item, &state);
   item->slot = slot_count_;
   return note_opened(slot, known_absent);

@@ -130,7 +130,10 @@ const Item* Txn::seen_aside(const store::Key& key) const {
 void Txn::end_aside(bool committed) {
   const bool writes = committed && (!undo_.empty() || !dropped_.empty() || !unread_.empty());
   for (Slot& slot : slots()) unpin(slot);
-  if (writes) cache_.history_.remove(*version_);
+  if (writes) {
+    cache_.history_.remove(*version_);
+    for (const Slot& slot : slots()) cache_.history_.wake_for(slot.cached->hash);
+  }
   for (Slot& slot : slots()) {
     if (committed) slot.cached->note_use();
     if (slot.item == slot.cached) continue;

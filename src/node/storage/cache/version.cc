@@ -23,6 +23,8 @@ Version::Version(Cache& cache, Task on_lost) : cache_(cache), on_lost_(std::move
 
 Version::~Version() { cache_.history_.remove(*this); }
 
+void Version::rest(std::span<const uint64_t> hashes) { cache_.history_.rest(*this, hashes); }
+
 void Version::lose() {
   if (!std::exchange(lost_, true) && on_lost_) on_lost_();
 }
@@ -37,7 +39,28 @@ void History::add(Version& version) {
   versions_.push_back(&version);
 }
 
+void History::rest(Version& version, std::span<const uint64_t> hashes) {
+  remove(version);
+  version.number_ = UINT64_MAX;  // it sees every record as it is now
+  version.resting_on_.assign(hashes.begin(), hashes.end());
+  for (const uint64_t hash : hashes) resting_[hash].push_back(&version);
+}
+
+// What it wants has not changed since it was made, so it may as well be made now.
+void History::wake(uint64_t hash) {
+  for (auto found = resting_.find(hash); found != resting_.end(); found = resting_.find(hash)) {
+    Version& version = *found->second.front();
+    remove(version);
+    add(version);
+  }
+}
+
 void History::remove(Version& version) {
+  for (const uint64_t hash : std::exchange(version.resting_on_, {})) {
+    auto& versions = resting_.at(hash);
+    versions.erase(std::ranges::find(versions, &version));
+    if (versions.empty()) resting_.erase(hash);
+  }
   const auto place = std::ranges::find(versions_, &version);
   if (place == versions_.end()) return;
   Version* older = place == versions_.begin() ? nullptr : *std::prev(place);

@@ -2,7 +2,8 @@
 //
 // While a version is pinned, a write leaves the item that the version sees as it is, and the history takes that item
 // when its copy replaces it. Records that have not changed are read from the cache and the store as usual. With no
-// version pinned, none of this costs anything.
+// version pinned, none of this costs anything. Nor does it while a version *rests*: its reader wants only what belongs
+// to a few records, and no writer has yet opened one of those.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -42,6 +43,10 @@ class Version {
   Version& operator=(const Version&) = delete;
   ~Version();
 
+  // Just after it is made. Its reader will open only records with these hashes, and others that nobody changes without
+  // first opening one of them, as the pages of a key. It may not scan.
+  void rest(std::span<const uint64_t> hashes);
+
   // It kept too much memory from others, or its reader wanted a record that has been dropped.
   bool lost() const { return lost_; }
 
@@ -58,6 +63,7 @@ class Version {
   absl::flat_hash_map<Space, SpaceSize> sizes_;
   SpaceSize total_;
   std::vector<Item*> kept_;  // the history's items that no later version sees
+  absl::InlinedVector<uint64_t, 2> resting_on_;
   bool lost_ = false;
 };
 
@@ -65,6 +71,10 @@ class History {
  public:
   void add(Version& version);
   void remove(Version& version);  // if it is still there
+  void rest(Version& version, std::span<const uint64_t> hashes);
+  void wake_for(uint64_t hash) {  // before a record, or what belongs to it, may change
+    if (!resting_.empty()) wake(hash);
+  }
 
   bool in_use() const { return !versions_.empty(); }
   // Whether some version sees the record as it is now.
@@ -86,11 +96,13 @@ class History {
   using Place = std::tuple<Space, uint64_t, const Item*>;
   static Place place_of(const Item* item) { return {item->space, item->hash, item}; }
 
+  void wake(uint64_t hash);
   void erase(Item* item);
 
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Kept, 1>> items_;  // by hash; each record's oldest first
   std::optional<absl::btree_set<Place>> ordered_;  // from the first `visit` until no version is left
   std::vector<Version*> versions_;                 // oldest first
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<Version*, 1>> resting_;  // by hash
   uint64_t last_number_ = 0;
   size_t bytes_ = 0;
 };

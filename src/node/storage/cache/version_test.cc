@@ -89,6 +89,35 @@ TEST(Version, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvicted) {
   EXPECT_GT(finished, 100);
 }
 
+TEST(Version, RestsUntilAWriterOpensOneOfItsRecords) {
+  for (const bool writes_aside : {false, true}) {
+    CacheRig rig(1, 64 * kMiB);
+    for (const View name : {"key", "its page", "other"}) rig.put(name, Bytes(kMiB, 'a'));
+    Version version(rig.cache, nullptr);
+    version.rest(std::array{hash64("key"), hash64("absent"), hash64("key")});
+    const size_t bytes = rig.cache.memory_bytes();
+    rig.put("other", Bytes(kMiB, 'b'));
+    EXPECT_LT(rig.cache.memory_bytes(), bytes + kMiB);
+
+    Version writers(rig.cache, nullptr);
+    if (!writes_aside) writers.rest({});
+    Txn writer(rig.cache, writes_aside ? Txn::Kind::kAside : Txn::Kind::kMain);
+    if (writes_aside) writer.read_from(&writers);
+    rig.transact(writer, [&] {
+      writer.find(kSpace, "key");
+      writer.find(kSpace, "its page").splice(0, 1, "b");
+    });
+    rig.put("absent", "b");
+    Txn reader(rig.cache, Txn::Kind::kAside);
+    reader.read_from(&version);
+    rig.transact(reader, [&] {
+      EXPECT_EQ(reader.find(kSpace, "its page").value()[0], 'a');
+      EXPECT_FALSE(reader.find(kSpace, "absent").exists());
+    });
+    EXPECT_EQ(rig.get("its page")[0], 'b');
+  }
+}
+
 TEST(Version, TheOldestIsLostOnceTheHistoryIsTooLarge) {
   CacheRig rig(1, kMiB);
   for (int key = 0; key < 20; ++key) rig.put(std::to_string(key), Bytes(kMiB, 'a'));
