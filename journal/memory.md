@@ -143,6 +143,30 @@ failed their probation. We replayed `game`'s keys through a model of the cache:
 | **failed records only fill what room is left** (6bc0e13) | 26,300 | 41,300 |
 | and large records need more uses to stay | 24,700 | |
 
+## How far a policy can go
+
+We recorded every record that a node's committed transactions touched, with a million players and 52% writes, which is one node of twelve: 5.7 million
+commands of `game`, and 5 million with Zipf 0.6. Models of 170 MB replayed them. Misses for each command, in the second half:
+
+| | `game` | Zipf 0.6 |
+| --- | --- | --- |
+| as it was | 0.140 | 0.224 |
+| with 200 MB; with 300 | 0.132; 0.117 | |
+| item headers of 16 bytes, not 32 | 0.138 | |
+| four times the ghosts, and two uses to leave probation | 0.131 | **0.239** |
+| twice the ghosts, three uses | 0.135 | 0.227 |
+| **twice the ghosts; one that returns starts probation with two uses** | 0.134 | 0.223 |
+| decayed counts for each byte, a million remembered, the worst of 12 samples evicted | 0.127 | 0.211 |
+| a cache without limit | 0.101 | 0.133 |
+
+The fourth row was committed on the strength of the first trace alone, and replaced when the second showed it to be fitted to the skew: a ghost went straight to the main
+queue whatever its size. The best policy gains 5% more, for twelve cache misses at each eviction and a clock in each item, so it was not built. A request is 1.9 commands,
+so a warm node makes 0.27 disk reads a request by the model; a real one made 0.28 to 0.31. The 0.42 of short runs is a cache that is still filling, which takes 30 s.
+
+Giving the cache half of the headroom would save 3% of the misses, and was not thought worth a kill. Writes cause 46% of the misses, on every node. Two ways to spare those
+were considered and not built. `SET` needs the old record's size and deadline, so writing blind needs those counts to be put right later, equally on all nodes. Or the node that takes a write could
+log the cold record that it read, which would spare perhaps a third of all reads, and add about 45% to the log's bytes, which set the leader's tail.
+
 ## Huge pages
 
 Tried three times, because the profile keeps pointing at them: prefetch instructions themselves stall, as they do on a page walk.

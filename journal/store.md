@@ -169,3 +169,26 @@ the small arrays of marks had shared pages with each other. The index is as it w
 
 **Merges** write about twice what the batches do in a steady state, and we found no cheaper policy. About 40% of their time was in system
 calls, and each table began with three short reads of every input. They now begin with long ones: 5,597 samples against 4,756, side by side.
+
+### Together, and in longer calls
+
+Those trials all kept one lookup at a time, and each miss was looked up twice: once to learn whether the store may hold the key, and once to read it. Now a turn's
+reads pass all runs' filters together, a step at a time, so that their loads overlap. And the cache stops asking while nearly all keys are found: a key
+that proves absent then costs a second run of its transaction, and no disk read. One absent key in 17 turns the asking on again.
+
+A blocking call cost its thread 210 to 240 µs on this virtual machine, for 64 KB or 256; and 360 for 1 MB, or 230 from huge pages. So merges are priced by their calls. Each table
+of a merge began by reading again from every input. The buffers now pass from one table to the next, are shared out by the square root of each run's size, which makes the reads fewest,
+and go up to 1 MB, as writes do. A cold read may wait behind such a call.
+
+Two nodes of one cluster side by side, with a million players and a merge of everything under way, on a busy machine. One run each:
+
+| | before | after |
+| --- | --- | --- |
+| the index, as a share of the node's samples | 6.4% | 2.9% |
+| merging 52 MB/s: hundredths of a core in the kernel, and outside it | 7.5, 6.1 | 4.2, 6.8 |
+| the whole node, at 21,000 applied writes a second | 88 | 79 |
+
+Equal builds differed by 1% in such a run. Prefetching the next block took a merge's checksums from 2.6% of the node to 1.3%, but the time outside the kernel did not fall in the
+second run. Prefetching a batch's items moved its wait into the prefetches themselves, and gained little. Submitting reads, at 8% of a node, is as it was.
+
+We took 50 MB/s for the steady rate of writing until we logged the merges. Each restart had begun the merge of everything again. Without one, the same load writes 13 MB/s.

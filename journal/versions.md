@@ -44,6 +44,14 @@ In 0.2.0 a read waits for the whole operation. The goal of 5 ms is missed for wr
 runs, undoing learned to pause. A long write also costs more, as it is begun up to three times, so one that resembles the last long one now
 starts in slices.
 
+## Resting pins
+
+A riding read that proves cold pins the state until the disk answers, and meanwhile every write copied each page that it changed and noted it in an ordered tree. On an overloaded
+multiplexed node that tree alone was 4.5% of the loop. It is now a hash table, with an order built only for a scan. And a read that names its keys needs nothing kept until one of those is opened, since
+no page changes before its key is. So its pin *rests*, and becomes a version only then. A long `SMEMBERS` is no longer overtaken by writes to other keys.
+
+The gain in processor time is small. Side by side, with and without resting, one run each: 77 against 81% of a core when overloaded, and 107 against 104 when not. Only 2 or 3 reads were pinned for each 1,000 writes.
+
 ## Wrong turns
 
 - A lost pin first freed its items at once. A paused script still has views into them, and touches them as it unwinds. Losing
