@@ -204,6 +204,14 @@ only a twelfth, saved nothing. We had expected it to save one dry run in five wr
 only takes earlier, and which a list has to take too. A cold write also waits for two disks in a row. So lists are kept for writes that meet many records,
 and small ones are scouted as before. The two builds differ from 0.2.0 in much else, client threads above all.
 
+### Trades on a slow disk, again
+
+`standin.py --cores 0-19 --one-of 12 --players 200000 --server-args '--read-delay-ms 5' -- --rate 4167 --warm-up 3 --seconds 6 --connections 1024 --write-share 1
+--only trade_multi,trade_watch,trade_script --jump 3`, by turns with 0.2.0. The write p99 was 54, 16 and 28 ms, against its 22, 16 and 17. The first run of each followed the load, and in our third the
+processors waited 15 s for their host. An hour's changes earlier, with 128 connections, it was 991 (after the load), 17 and 18.
+
+This offers 50,000 but the generator left 81,000 to 92,000 unsent, so about 35,000 a second ran. That is the share of the second node's `WATCH` trades, which have few connections. The goal is not shown.
+
 ## Still short
 
 - The 5 ms row needs 1.0 to 1.4 cores on a fast machine, over half of that in the kernel. On cores half as fast, `MULTI` and scripts

@@ -83,6 +83,7 @@ would be left of the gain. *Wrong guess: the leader wastes time on each proposal
 ## Compression
 
 A run is compressed as a whole, since single writes are too short. It poses as a run from no node, so replicas of 0.2.0 carry it.
+It is done only with [time that the loop can spare](long-strings.md#the-way-of-a-large-write).
 A run that would shrink more than eightfold is left plain, which bounds the memory that an entry can unpack to.
 
 *Wrong guess: values compress 2 times, so the log will.* On `game` from one node at 2,500 writes a second, a follower received 4.27 MB

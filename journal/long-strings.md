@@ -40,6 +40,38 @@ We had guessed that the old value's read was most of the processor's time. Decom
 16 to 19%, merging about 20%, and the rest is copies and checksums on the way through the log. So this mends the reads and the small edits, and
 not the gap to an unsaved Valkey on rewrites, which has none of that work.
 
+## The way of a large write
+
+Rewriting saves of 20 to 280 KB had become slower than in 0.2.0. On the loop, a quarter of the time went to compressing runs for the log, which 0.2.0 does not do, an eighth to sending
+replies at once, and a sixth to copies.
+
+| change | instead of |
+| --- | --- |
+| runs are compressed with the loop's idle time, and a 32nd of the rest | always, which slows a busy node; never for large runs, which doubles the leader's bytes when there is time to spare; a worker, which has no core on a small node |
+| LZ4 with acceleration 2 for runs and large records: 2 to 4% more bytes | 4 or more, which costs text 12% or more |
+| a reply of up to 256 KB leaves at the end of the turn, so the second core can send it | at once, so as not to be charged |
+| a request is framed without moving it, an upload is copied once, and no buffer is zeroed first | |
+
+With the disk in memory, the first three and most of the last gave 7.5 and 10.8 thousand a second against 6.1 and 8.4 (five cores of a busy machine, by turns), and the loop's profile is now flat.
+**On a real disk the regression remains.** Three replicas and the node on one disk of a quiet machine, `make quick-build`, by turns:
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| thousands a second, 3 s | 10.3, 9.5, 9.9 | 9.4, 9.2, 8.2 |
+| the same for 5 s | 10.6, 9.6, 7.1 | 9.0, 8.5, 7.9 |
+| its write p99, ms | 229, 242, 328 | 123, 126, 170 |
+| with `--retain 2gb` | 10.3, 9.6, 8.6 | 8.7, 8.0, 8.0 |
+| there, the store's writes in MB/s | 50, 51, 51 | 206, 185, 179 |
+
+*Wrong guess: the processor is the limit.* The node uses 1.2 to 1.4 cores, and waits for its store. Our reading is that 0.2.0 lets the whole cache be unsaved, so these 135 MB are rewritten in memory, while
+we now write from about 50 MB on, to keep room for the largest operation. Without that room, one noisy run wrote 17 KB an operation in place of 22, and 0.2.0 wrote 9. Making the room only when a heavy write's turn
+comes is the thing to try.
+
+Letting garbage gather for a few seconds' writes, however little is live, cut the store's writes by about a fifth. It doubled the space on disk, past twice the data, and was dropped.
+Valkey's 40 thousand would be 900 MB a second into each replica's log, which this disk cannot take.
+
+In the first of those sessions, in thousands a second: bursts of cold logins 98, 89 and 58 against Valkey's 85, 88 and 69, and contended trades 71, 71 and 61 against 67, 55 and 69.
+
 ## A `SET` that does not wait
 
 We looked for a way to apply a plain `SET` without its key's old header, and found none that is worth having. The header decides the count

@@ -52,6 +52,18 @@ no page changes before its key is. So its pin *rests*, and becomes a version onl
 
 The gain in processor time is small. Side by side, with and without resting, one run each: 77 against 81% of a core when overloaded, and 107 against 104 when not. Only 2 or 3 reads were pinned for each 1,000 writes.
 
+Timed again on a quiet machine, by turns, in ms:
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| `ZUNIONSTORE` of 100,000 | 141, 134, 180 | 89, 104, 108 |
+| `COPY` of it | 8, 11, 12 | 11, 11, 11 |
+| a script of 60,000 `ZADD`s | 358, 261, 250 | **439, 544, 604** |
+| a script of 100,000 `INCR`s on 20,000 keys that exist | 130, 197, 222 | **280, 317, 378** |
+
+The scripts' profile is flat. They run more than once: up to the ordinary allowance before they bounce, and whole in a survey if they meet many records. Remembering which writes were heavy would spare
+only the first part, and was not built.
+
 ## Wrong turns
 
 - A lost pin first freed its items at once. A paused script still has views into them, and touches them as it unwinds. Losing
