@@ -238,6 +238,21 @@ TEST(Cache, ACheckpointLetsGoOfItsBusiestRecordsFirst) {
   EXPECT_EQ(records, 20'000);
 }
 
+TEST(Cache, ListingsThatWaitForTheirTurnCountAsHeld) {
+  Rig rig(1, 4 * kMiB);
+  for (int number = 0; number < 1000; ++number) rig.put(std::to_string(number), "v");
+  rig.go_cold();
+  std::deque<Hold> holds;
+  while (!rig.cache.much_is_held() && holds.size() < 100) {
+    rig.txn.begin({});
+    rig.txn.scan(kSpace, holds.size() << 56, 2000, [](View, View) {});
+    rig.txn.abort_and_wait(holds.emplace_back(rig.cache, [] {}));
+  }
+  EXPECT_LT(holds.size(), 10);
+  holds.clear();
+  EXPECT_FALSE(rig.cache.much_is_held());
+}
+
 TEST(Cache, ColdRecordsInPassingLeaveNearlyAllOfItToThoseInUse) {
   constexpr int kInUse = 6400;  // 80% of the budget
   Rig rig(1, 4 * kMiB);

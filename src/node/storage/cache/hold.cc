@@ -5,12 +5,15 @@
 namespace lockstep::cache {
 namespace {
 
-constexpr int kFetchedAtOnce = 4096;  // about a millisecond of lookups
+constexpr int kFetchedAtOnce = 4096;      // about a millisecond of lookups
+constexpr size_t kListedMax = 16 * kKiB;  // at once by the store
+constexpr size_t kBytesPerListed = 160;
 
 }  // namespace
 
 Hold::~Hold() {
   let_go();
+  cache_.held_bytes_ -= listed_bytes_;
   if (queued_) std::ranges::replace(cache_.woken_, this, nullptr);
   if (cache_.favoured_ == this) cache_.favoured_ = nullptr;
 }
@@ -82,6 +85,10 @@ void Hold::await(Load& load) {
 }
 
 void Hold::await_listing(Space space, uint64_t from, size_t count) {
+  // Counted before it is read, or scouts would ask for thousands while the operation ahead of them waits.
+  const size_t bytes = urgent_ ? 0 : std::min(count, kListedMax) * kBytesPerListed;
+  listed_bytes_ += bytes;
+  cache_.held_bytes_ += bytes;
   ++missing_;
   windows_.push_back(cache_.windows_.open(space, from, count, [this] { one_less(); }));
 }

@@ -58,6 +58,7 @@ class Hold {
   absl::InlinedVector<uint64_t, 4> pins_;
   absl::InlinedVector<Load*, 2> loads_;  // null once they have arrived
   std::vector<std::shared_ptr<Window>> windows_;
+  size_t listed_bytes_ = 0;  // what they count for among the held bytes
   size_t bytes_ = 0;
   size_t arrived_bytes_ = 0;  // whether it could keep them or not
   size_t bytes_max_ = 0;
