@@ -40,5 +40,5 @@ for the fields' deadlines before it moves them, and fetches the hash whole if on
 
 ## Checked
 
-24 seeds of 1,500 random episodes agree with Valkey 9.1.0 in replies and events. Its source of some months before was a poor guide:
+24 seeds of 1,500 random episodes agree with Valkey 9.1.0 in replies and events. An earlier version of its source was a poor guide:
 9.1 applies `NX` and `GT` to deadlines that have passed, and publishes `hset` and `hexpire` before `hexpired`. Following was run against Valkey 9.1 and Redis 8.8.

@@ -47,7 +47,7 @@ log. The price is a lookup for each node that has subscribers, a few thousand un
 last note is at most 3 s old in log time, so nobody has to declare it dead. After an outage its heartbeat goes at once, and its
 records are kept for a minute, so no list is needed. If they are gone the note fails, and the node that sees its own note fail lists again.
 
-Matching is charged to the script. Many distinct channels against thousands of patterns like `*:N:*` therefore end in the work
+A transaction counts the same way, so that its connection need not wait to put the counts in. Matching is charged to the script or transaction. Many distinct channels against thousands of patterns like `*:N:*` therefore end in the work
 limit's error, and never in a count that is too low. A loop that repeats a channel counts once.
 
 ## Delivering
