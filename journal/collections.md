@@ -139,7 +139,7 @@ written again at every checkpoint.
 | --- | --- |
 | Several sorted runs, merged in the background | Not built. A page by rank has to search all runs together, and the merging would still be going on just after a load |
 | Changes and filters in the pages just above the leaves, for every indexed set ("Try changes and filters in the pages just above the leaves") | Reads fell from 0.73 to 0.16 a member, but it wrote more and was no faster: 184 checkpoints in a minute. Those pages fit in memory, but every one is changed all the time, and changed records may take only about a third of the cache |
-| **The same, under a second level of buffers,** and only for a set with a member for each 128 bytes of memory | Shipped. What changes all the time is about a tenth as large, and a page above leaves is written once for some 40 changes |
+| **The same, under a second level of buffers,** and only for a set with a member for each 128 bytes of memory | Shipped, and later given a third. What changes all the time is about a tenth as large, and a page above leaves is written once for some 40 changes |
 
 A filter is needed because `ZADD` must know whether a member is new. It sits beside the leaf's pending changes and is built
 again whenever the leaf is written, so it needs no resizing, copying or reclaiming of its own.
@@ -147,7 +147,7 @@ again whenever the leaf is written, so it needs no resizing, copying or reclaimi
 One node of 256 MB, members `player:N` with random scores below 10 million, four `ZADD`s in flight. One run each, side by
 side on a machine whose host was short of cores:
 
-| | 0.2.0 | 0.3.0 with buffering off | 0.3.0 |
+| | 0.2.0 | 0.3.0 with buffering off | two levels of buffers |
 | --- | --- | --- | --- |
 | the first 4 million | 23 s | 32 s | 29 s |
 | the first 10 million | 223 s | 252 s | 119 s |
@@ -156,21 +156,44 @@ side on a machine whose host was short of cores:
 | disk reads a member | 0.98 | 0.74 | 0.08 |
 | processor time a member | 46 µs | 60 µs | 20 µs |
 
-From 10 to 12 million it took 41,000 a second, and falling. The goal of 40 million in 5 minutes needs 133,000, and the
-full load was not run. The limit is now the loop's thread, not the disk. A `ZADD` runs nearly three times (dry, cold, and in
-earnest), because one new member in 18 passes its filter and needs a leaf. Each run touches three pages a member that are
-out of the processor's caches. A run that goes on where it met a cold page, in place of starting again, is the next thing to try.
+From 10 to 12 million it took 41,000 a second, and falling. The limit was then the loop's thread, not the disk.
 
-**Serving just after a load is not shown to have gained.** Half `ZINCRBY`, half ranks and pages; no run held its rate, and all
-were on machines short of cores and disk.
+### Running a batch once
 
-| members, memory, offered a second | 0.2.0 | 0.3.0 |
-| --- | --- | --- |
-| about 11 and 12 million, 256 MB, 20,000 | all answered, read p99 of 1 s | 15% answered. It ran while two other loads used the disk, and 0.2.0 after they had ended |
-| 3.6 and 4 million, 128 MB, 10,000, at the same time | 45% answered | 59% answered, with a tenth fewer disk reads |
+A `ZADD` of 500 ran about three times (dry, cold, and in earnest), because one new member in 18 passes its filter and needs a leaf. Each run opened
+some 1,500 pages, and copied 1,000 of them, since it ran aside. The table has the loop's processor time for a member at 10 to 12 million, in 256 MB. The host was
+overloaded and its memory slow, and the runs were not side by side, so the counts are the better evidence.
 
-**Small loads can be slower.** In 128 MB the first 2 million took 50 s against 28 s, with 55 checkpoints against 2, since changed
-records now have a smaller share of the cache. Buffering that begins sooner in a small node was not tried.
+| step | µs | records opened a member | dry runs a `ZADD` |
+| --- | --- | --- | --- |
+| two levels of buffers | 34 | 8.9 | 2.9 |
+| a third level, of 128 bytes a child; pages that only rule a member out are *glanced* at, not opened; run in place, not aside | 29 | 2.5 | 1.3 |
+| **the same but aside, and it waits at a miss in place of running again** | 13 to 16 | 0.8 | 0 |
+
+I expected the second row to be most of the gain. It gave 8.6 µs against 17.9 while the set fitted in memory, but past that nearly every `ZADD` still met a
+leaf whose read had only just begun, and was undone. Now the filters are asked first, a level at a time, all the leaves are read side by side, and the batch waits for them.
+
+Waiting makes unforeseen reads serial: from a cold start on a 5 ms disk, one batch took 1.9 s. So after 16 of them it runs on cold, as other writes do. Doing that
+without limit never ended on a node with no cache, since nothing holds a page that was glanced at, so after 12 runs it waits whatever the cost.
+
+**40 million took 474 s, and so misses the goal of 300.** That is one node with `--memory 256mb` and no cgroup, one replica, files in tmpfs, members `pN` with random scores
+below 10 million, and four `ZADD`s in flight. An earlier run, while the host was busier, took 881 s. It falls from 149,000 a second to 63,000, and writes 50 GB. At the end a member costs 12 µs of the loop,
+0.33 reads and 2.2 KB written, and the profile is flat. A leaf is rewritten for some 8 changes, and only more memory for pending changes, or sorted runs, would alter that. A real disk was not tried.
+
+**Serving that board misses its goal too, and has not gained.** Half `ZINCRBY`, half ranks and pages, 40,000 offered a second on 256 connections, for 15 s after 12 to 25 s of warming
+up. The node had three cores of its own, but shared the memory bus. The runs were minutes apart.
+
+| | loop, µs an operation | disk reads | answered a second | read p99 |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 23.6 | 0.47 | 39,900 | 11 ms |
+| 0.3.0 on the same, unbuffered, board | 28.9, 22.7 | 0.47, 0.45 | 33,800, 40,200 | 2.5 s, 59 ms |
+| 0.3.0, buffered | 20.5, 23.1 | 0.42, 0.41 | 42,100, 36,900 | 1.5 s, 2.3 s |
+
+All have the loop over 90% busy, so the tails say only who fell behind. A first run of the buffered board, with 5 s of warming up, answered 26,000. At 20,000 offered its read p99 was 4.9 ms.
+Opening pages is the largest cost, 11 to 21%, all of it cache misses. Taking the queued operations down the trees together, as a batch's members are, is the next thing to try.
+
+**Small loads can be slower.** In 128 MB, side by side, the first 2 million took 23 s against 0.2.0's 16 s, with 25 checkpoints against 1, since changed records now have a smaller share of
+the cache. The first 3 million took 38 s against 51 s. Buffering that begins sooner in a small node was not tried.
 
 **A set that fits in memory is not buffered.** With one level of buffers on a board of a million (`board_bench`, a busy
 machine), an increment took 5.2 µs against 4.2, a rank 3.2 against 2.5 and a page 4.8 against 2.5: a walk merges each leaf
