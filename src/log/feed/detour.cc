@@ -9,6 +9,7 @@ constexpr Duration kLateForAllMax = 20ms;
 constexpr Duration kClockStep = 1s;
 constexpr Duration kKeepOpenInterval = 1s;  // a desk drops a silent caller
 constexpr size_t kPeers = 2;
+constexpr int kPatiencesOfSilence = 3;  // the time that trying those takes; a stream that flows has shorter gaps
 // Detours may add an eighth to the stream, or they would make it worse where every way is congested.
 constexpr int64_t kStreamBytesPerCredit = 8;
 constexpr int64_t kCreditBytesMax = 16 * kMiB;
@@ -46,7 +47,8 @@ bool Detour::is_replica(const Address& source) const { return depth_ == 1 || (de
 
 // A crowd that went round a late stream by way of the top would make it later still.
 bool Detour::may_ask(const Address& source) const {
-  return depth_ == 1 || !is_last_resort(source) || self_.loop.now() >= streamed_at_ + patience();
+  return depth_ == 1 || !is_last_resort(source) ||
+         self_.loop.now() >= streamed_at_ + (kPatiencesOfSilence * patience());
 }
 
 Duration Detour::patience() const { return std::max(4 * deviation_, kPatienceMin); }

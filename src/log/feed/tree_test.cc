@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "log/feed/uplink.h"
 #include "log/replica/overview.h"
 #include "testing/log_cluster.h"
 #include "testing/quiet.h"
@@ -184,15 +185,29 @@ TEST(Tree, TheReplicasFeedASmallClusterAndTakeItBackAfterAFailover) {
   EXPECT_THAT(tree.levels(), ::testing::ElementsAre(12));
 }
 
-TEST(Tree, TheSubtreesOfANewLeaderStayAtTheTop) {
-  Tree tree({.nodes = 150});
+TEST(Tree, ASubtreeThatHasLostItsPlaceDisplacesALeaf) {
+  Tree tree({.nodes = 12});
   tree.world.run_for(2s);
-  tree.leader_machine().restart();
-  for (int look = 0; look < 10; ++look) {
-    tree.world.run_for(500ms);
-    EXPECT_LE(tree.levels().size(), 5);
-  }
-  EXPECT_LE(tree.levels().size(), 4);
+  struct Orphan final : Uplink::Listener {
+    void on_route(Uplink& /*uplink*/) override { placed = true; }
+    void on_lost(Uplink& /*uplink*/, const Address& /*redirect*/) override {}
+    void on_answer(const Answer& /*answer*/) override {}
+    void on_uncongested() override {}
+    bool placed = false;
+  };
+  io::Env& env = tree.world.add_machine("orphan").env();
+  const auto endpoint = wire::make_endpoint(env.loop, env.network);
+  const auto is_placed = [&](const Attach& attach) {
+    Orphan orphan;
+    const Address& follower = tree.cluster.addresses()[(tree.cluster.leader().value() + 1) % 3];
+    const Uplink uplink(env.loop, *endpoint, follower, attach, orphan);
+    tree.world.run_for(1s);
+    return orphan.placed;
+  };
+  EXPECT_FALSE(is_placed({.address = "orphan:7000", .weight = 4}));
+  EXPECT_FALSE(is_placed({.address = "orphan:7000", .weight = 5, .depth_below = 2})) << "this one has a place";
+  EXPECT_TRUE(is_placed({.address = "orphan:7000", .weight = 5}));
+  EXPECT_TRUE(tree.cluster.settles_within(100ms));
 }
 
 TEST(Tree, AThousandNodesCostTheLeaderLikeTwelveAndMendWhenATenthDieWithIt) {
