@@ -8,6 +8,7 @@ constexpr Duration kPatienceMax = 100ms;  // a stream that is less regular than 
 constexpr Duration kLateForAllMax = 20ms;
 constexpr Duration kClockStep = 1s;
 constexpr Duration kKeepOpenInterval = 1s;  // a desk drops a silent caller
+constexpr Position kNoEntry = UINT64_MAX;
 constexpr size_t kPeers = 2;
 constexpr int kPatiencesOfSilence = 3;  // the time that trying those takes; a stream that flows has shorter gaps
 // Detours may add an eighth to the stream, or they would make it worse where every way is congested.
@@ -98,7 +99,7 @@ void Detour::keep_lines_open(Instant now) {
   if (depth_ > 1 && lines_.size() < last_resorts_.size() + kPeers) choose_peers();
   lines_.erase(parent_);
   for (auto& [source, line] : lines_) {
-    if (!line.waiting) ask(source, line, ring_.end());
+    if (!line.waiting) ask(source, line, kNoEntry);
   }
 }
 
