@@ -61,8 +61,11 @@ ancestor at the top, which made the stream later, and each node had 16 MB of cre
 
 Three nodes in four are leaves, and use under half of their quota. Leaves alone failed a test in which a whole level is cut off from the one above, since they all lie below the cut.
 
-**What is left.** The top nodes run at up to 0.9 of their quota. At 1,000 nodes the worst node had 25 and 57 ms, against 18 with no detours (one seed), most likely because last resorts still
-meet a top node as it thaws. Merging proposals on leaves would free the top, and was not tried. All of this is simulated: every request for machines was refused.
+The worst of 1,000 nodes still had 25 and 57 ms. A test of the replicas' bytes, run on other seeds, showed two leaks. Ordinary gaps in a late stream passed for silence; three times the wait
+gave 23 and 26 ms. And the read that keeps a line open fetched all that the node was behind; asking for nothing gave 18 and 18.
+
+**What is left.** The top nodes run at up to 0.9 of their quota. When every path stalls, the runs differ widely: the last two had a worst node of 25 and 344 ms, and in the second over one node in a hundred waited out a stall.
+Merging proposals on leaves would free the top, and was not tried. All of this is simulated: every request for machines was refused.
 
 # Earlier measurements
 
