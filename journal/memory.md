@@ -52,7 +52,8 @@ of 256 MB, and read the peak resident size after each (one run each, in MB; 10 o
 | 30 deep pipelines to the other node | **50** | 62 | 46 | 93 | 92 | the feed's ring and backlog follow the memory, as do holds, loads and compiled scripts |
 | 9,000 half-sent requests | **84** | **92** | 44 | 104 | 85 | so does the limit on connections |
 
-We had blamed the readers' peak on holds and on finished replies, and mended both to little effect. At 256 MB the highest peak is 232. At 64 MB a value
+We had blamed the readers' peak on holds and on finished replies, and mended both to little effect. At 256 MB the highest peak was 232. A second pass, after merges got larger buffers, had highest peaks of 62, 123 and 238. The 123 was
+the half-sent requests, whose sockets come on top; run again in a cgroup of 128 MB, they peaked at 94 and the node lived. At 64 MB a value
 could also be stored that was too large to read back; a request is now at most what a reply may be.
 
 **Under 64 MB is refused.** With an empty cache and any load a node has 22 to 25 MB resident, which leaves a node of 32 MB no room for requests of a useful size.

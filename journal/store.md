@@ -191,4 +191,4 @@ Two nodes of one cluster side by side, with a million players and a merge of eve
 Equal builds differed by 1% in such a run. Prefetching the next block took a merge's checksums from 2.6% of the node to 1.3%, but the time outside the kernel did not fall in the
 second run. Prefetching a batch's items moved its wait into the prefetches themselves, and gained little. Submitting reads, at 8% of a node, is as it was.
 
-We took 50 MB/s for the steady rate of writing until we logged the merges. Each restart had begun the merge of everything again. Without one, the same load writes 13 MB/s.
+We took 50 MB/s for the steady rate of writing until we logged the merges. Each restart had begun the merge of everything again. In 15 s with hardly any merging, the same load wrote 13 MB/s. The mean over many minutes was not measured.
