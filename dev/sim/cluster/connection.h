@@ -47,6 +47,7 @@ class Connection final : private io::Socket::Handler {
     Bytes name;
     Duration sent;
     Duration deadline;
+    bool write;
     Then then;
   };
 
