@@ -75,7 +75,7 @@ def test_little_memory_holds_whatever_scripts_make_beside_a_listener(make_cluste
     listener = cluster.client()
     listener("SUBSCRIBE", "unused")
     for script in SCRIPTS:
-        while str(reply := cluster.client().ask("EVAL", script, 0)).startswith(("TRYAGAIN", "LOADING")):
+        while str(reply := cluster.client().ask("EVAL", script, 0)).startswith("TRYAGAIN"):
             pass  # it has not run: the last one is still under way
         assert reply is None or "too much work" in str(reply) or str(reply).startswith("INDOUBT")
     assert wait_until(lambda: cluster.client()("PUBLISH", "unused", "still there")) == 1
