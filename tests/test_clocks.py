@@ -1,33 +1,20 @@
 """Keys expire on time while one replica's clocks jump, the wall clock and the monotonic one together."""
 
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from harness import lockstep, wait_until
+from harness.clocks import WrongClocks
 
 HOUR_S = 3600
 
 
-@pytest.fixture(scope="module")
-def wrong_clocks(tmp_path_factory):
-    library = tmp_path_factory.mktemp("clocks") / "wrong_clocks.so"
-    source = Path(__file__).parent / "harness" / "wrong_clocks.cc"
-    subprocess.run(["g++", "-shared", "-fPIC", source, "-o", library], check=True)
-    return library
-
-
-def error_link(replica):
-    return replica.directory.with_suffix(".clocks")
-
-
 @pytest.mark.parametrize("error_s, followers", [(HOUR_S, 2), (HOUR_S, 1), (-30, 2), (-30, 1)])
-def test_a_jump_of_the_leaders_clocks_moves_no_deadline(make_cluster, wrong_clocks, error_s, followers):
-    cluster = make_cluster(nodes=1, form=False)
+def test_a_jump_of_the_leaders_clocks_moves_no_deadline(make_cluster, tmp_path, error_s, followers):
+    cluster, clocks = make_cluster(nodes=1, form=False), WrongClocks(tmp_path)
     for replica in cluster.logs:
-        replica.command[:0] = ["env", f"LD_PRELOAD={wrong_clocks}", f"CLOCK_ERROR_LINK={error_link(replica)}"]
+        replica.command[:0] = clocks.wrapper(replica.directory)
     cluster.form()
     leader = cluster.leader()
     for follower in [replica for replica in cluster.logs if replica is not leader][followers:]:
@@ -35,7 +22,7 @@ def test_a_jump_of_the_leaders_clocks_moves_no_deadline(make_cluster, wrong_cloc
         follower.kill()
     with cluster.client() as client:
         client("SET", "login", 1, "EX", HOUR_S // 2)
-        error_link(leader).symlink_to(str(error_s))
+        clocks.set_error(leader.directory, error_s)
         sent = time.time()
         client("SET", "lock", 1, "PX", 1000)
         acknowledged = time.time()

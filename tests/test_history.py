@@ -51,6 +51,7 @@ def honest():
     """Each call is as close to breaking a promise as it may be. Ledgers are named by one letter."""
     once = dict(token="o", once_id="c", once_seq=1)
     ledgers = {"x": ["p", "m", "o", "w"], "y": ["m", "w", "d"], "z": ["q", "r"], "s": ["s"], "t": ["e", "f"]}
+    ledgers |= {"u": ["h"], "v": list("01234567")}
     return {
         "push": call("append", "x", 10, [1], token="p"),
         "lagging": call("read", "x", 12, [""], node="B"),
@@ -102,6 +103,17 @@ def honest():
         "full": Span("full", 160, 161),
         "no room": call("append", "t", 160.5, outcome="OOM out of disk", token="g"),
         "goes on": call("read", "t", 160.5, ["f"]),
+        "flip": Span("damaged", 170, 170, ["A"]),
+        "unreadable": call("read", "t", 171, outcome="ERR this node's copy is damaged"),
+        "passed it": call("append", "u", 171, [1], token="h"),
+        **{f"beat {n}": call("append", "v", 180 + n / 2, [n + 1], token=str(n)) for n in range(8)},
+        "news": call("publish", "", 183.6, [5, 1]),
+        "alive at last": Span("alive", 175, 185, ["A"]),
+        "unread": call("read", "u", 190, ["h"], took=6, unread=True),
+        "reset": call("append", "u", 144, outcome=CLOSED, token="i", unread=True, took=1),
+        "refused meanwhile": call("read", "u", 144.5, outcome="LOADING"),
+        "spooled": call("append", "u", 147, outcome=CLOSED, token="j", form="loud", unread=True),
+        "small disk": Span("disk", 0, 0, ["A"], "2300000"),
         "recovery": Span("recovery", 110, 124.9),
         "voting": Span("voting", 130, 131.9),
         "digest A": Digest("A", 7, "aa"),
@@ -160,6 +172,12 @@ def test_the_checker_accepts_an_honest_history():
         ("messages", {"subscription": dict(values=[1, 2, 2])}),
         ("messages", {"subscription": dict(values=[2, 1])}),
         ("messages", {"subscription": dict(values=[1, 2, 4])}),
+        ("messages", {"news": dict(values=[5, 0])}),
+        ("messages", {"news": dict(values=[5, 2])}),
+        ("true replies", {"flip": dict(nodes=["B"])}),
+        ("true replies", {"passed it": dict(connection=4)}),
+        ("deadlines", {"unread": dict(unread=False)}),
+        ("deadlines", {"unread": dict(outcome="timeout", values=[])}),
         ("watch", {"watched": dict(basis="m")}),
         ("never stale", {"lagging": dict(sent=12.02, received=12.03)}),
         ("own writes", {"own": dict(values=[""])}),
@@ -186,6 +204,9 @@ def test_the_checker_accepts_an_honest_history():
         ("deadlines", {"multi": dict(received=22.01)}),
         ("deadlines", {"waited": dict(received=91.1)}),
         ("deadlines", {"pause": dict(nodes=["B"])}),
+        ("no closing", {"refused meanwhile": dict(node="B")}),
+        ("no closing", ends_with(u=["i", "h"])),
+        ("no closing", {"small disk": dict(note="2310000")}),
         ("no closing", {"alive": dict(end=56)}),
         ("cut off", {"leased": dict(sent=72.01, received=72.02)}),
         ("cut off", {"leased": dict(strict=True)}),

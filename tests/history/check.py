@@ -24,6 +24,7 @@ CHECKS = (
     connection_checks.nodes_answer_before_closing,
     delivery_checks.jobs_are_delivered_once,
     delivery_checks.messages_come_once_and_in_order,
+    delivery_checks.subscribers_are_counted,
     time_checks.replies_come_in_time,
     time_checks.replies_are_proper,
     time_checks.cut_off_nodes_fall_silent,

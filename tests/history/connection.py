@@ -28,6 +28,7 @@ class Request:
     call: Call
     commands: Sequence[Command]
     decode: Callable[[Any], list[Any]] = lambda reply: [reply]
+    right_error: str = ""  # the prefix of an error that is the right answer
 
 
 Send = Callable[[list[Request]], Awaitable[None]]  # as one pipeline, to any node
@@ -95,6 +96,14 @@ class Connection:
                 start = end
                 await asyncio.sleep(seconds)
 
+    async def run_unread(self, record: Writer, steps: Sequence[Sequence[Request]], seconds: float) -> None:
+        """Sends each step as a burst, and reads nothing until it has sent all and waited for `seconds`."""
+        async with asyncio.TaskGroup() as bursts, self._reading:
+            for step in steps:
+                bursts.create_task(self.run(record, step))
+                await asyncio.sleep(0.001)
+            await asyncio.sleep(seconds)
+
     def send(self, commands: Sequence[Command]) -> None:
         self._writer.write(_encode(commands))
 
@@ -160,7 +169,7 @@ def _judge(request: Request, replies: list[Any]) -> None:
     if opening and opening != ["OK"] + ["QUEUED"] * (len(opening) - 1):
         call.outcome = f"malformed {replies}"
     elif isinstance(reply, ErrorReply):
-        call.outcome = reply
+        call.outcome = OK if reply.split()[0] == request.right_error else reply
     elif reply is None and call.form == "watch":
         call.outcome = CONFLICT
     else:

@@ -13,7 +13,7 @@ from .events import OK, Call, Writer, now
 
 # Pops of the first two are resent under ONCE until they are answered, so those queues may lose nothing at all.
 QUEUES = ("list", "stream", "bare list")
-PUBLISH_SCRIPT = "redis.call('PUBLISH',KEYS[1],redis.call('INCR',KEYS[1]))"
+PUBLISH_SCRIPT = "local n=redis.call('INCR',KEYS[1]) return{n,redis.call('PUBLISH',KEYS[1],n)}"
 ADD_SCRIPT = "redis.pcall('XGROUP','CREATE',KEYS[1],'g',0,'MKSTREAM') redis.call('XADD',KEYS[1],'*','job',ARGV[1])"
 
 
@@ -49,7 +49,7 @@ class Deliveries:
                 pass
 
     async def publish(self) -> None:
-        await self._send([Request(Call("publish", []), [("EVAL", PUBLISH_SCRIPT, 1, f"{self._run}:news")])])
+        await self._send([Request(Call("publish", []), [("EVAL", PUBLISH_SCRIPT, 1, f"{self._run}:news")], list)])
 
     async def listen(self, node: str, password: Optional[str], record: Writer) -> None:
         """Until it is cancelled."""

@@ -1,10 +1,13 @@
 """The promises about what is handed out: jobs to blocking pops, and messages to subscribers."""
 
+from bisect import bisect_left
 from itertools import pairwise
 from typing import Iterator
 
 from .events import OK
 from .model import History, Violation, grouped
+
+CENSUS_S, BEAT_S = 3, 0.5
 
 
 def jobs_are_delivered_once(history: History) -> Iterator[Violation]:
@@ -38,3 +41,24 @@ def messages_come_once_and_in_order(history: History) -> Iterator[Violation]:
                 yield Violation("messages", f"{subscription.node} published {later} after {earlier}")
             elif later > earlier + 1:
                 yield Violation("messages", f"{subscription.node} published nothing between {earlier} and {later}")
+
+
+def subscribers_are_counted(history: History) -> Iterator[Violation]:
+    """The recorder has one subscriber on each node. Counts may lag by 3 s in which the log and the node are at work."""
+    appends = grouped(history.answered("append"), lambda call: call.node)
+    times = {node: sorted(c.sent for c in calls if c.received < c.sent + BEAT_S) for node, calls in appends.items()}
+
+    def at_work(node: str, until: float) -> bool:
+        sent = times.get(node, [])
+        places = [bisect_left(sent, until - beat * BEAT_S) for beat in range(round(CENSUS_S / BEAT_S) + 2)]
+        return len(set(places)) == len(places)
+
+    subscriptions = [call for call in history.answered("listen") if call.values]
+    for call in (call for call in history.answered("publish") if at_work(call.node, call.sent)):
+        (number, count), since = call.values, call.sent - CENSUS_S
+        heard = (each for each in subscriptions if each.sent < since and each.values[0] <= number <= each.values[-1])
+        least = sum(at_work(each.node, call.sent) for each in heard)
+        lives = (span for span in history.spans.get("alive", []) if span.start < call.received + BEAT_S)
+        most = sum(span.end > since - BEAT_S for span in lives)  # a node's last process may count beside its new one
+        if count < least or (history.faults_known and count > most):
+            yield Violation("messages", f"a script counted {count} subscribers, not {least} to {most}", (call,))

@@ -31,14 +31,14 @@ class Call:
     append  the length of each ledger afterwards, in tokens
     reuse   (an append under a ONCE number that another command has used)
     read    the last token of each ledger, or ""
-    lease   (sets a key that lives for `lifetime`)
+    lease   (sets a key, or a hash's field, that lives for `lifetime`)
     renew   whether the key was there to be given a new `lifetime`
     look    whether the key was there
     put     (adds the job `basis` to a queue)
     take    the job that a blocking pop got, if it got one
-    publish (sends subscribers the next number)
+    publish the next number, which it sent to the subscribers, and how many those were said to be
     listen  the numbers that one subscription got
-    glance  (a read of no key in particular, or PING)
+    glance  (PING, or a read of no ledger)
     wait    how many other nodes have applied the connection's writes
     other   (a command of which only the deadline and the error matter)
     """
@@ -46,13 +46,14 @@ class Call:
     kind: str
     keys: list[str]
     token: str = ""
-    form: str = "plain"  # or multi, script, watch, await, cached, or as in ledgers.py
+    form: str = "plain"  # or multi, script, watch, await, cached, field, or as in ledgers.py
     # For watch: the last token read under WATCH. For await: a token that the node is said to have applied.
     basis: str = ""
     once_id: str = ""
     once_seq: int = 0
     strict: bool = False
     lifetime: float = 0
+    unread: bool = False  # its client left replies unread for a while, so it has no deadline
     node: str = ""
     connection: int = 0
     opened: float = 0  # when the connection was asked for
@@ -85,6 +86,7 @@ class Span:
 
     From the recorder:
       alive      one connection to the node stayed open and was answered, so its process lived; `note` has its counts
+      disk       `note` is the node's --disk, in bytes
       silent     the node owed an answer to INFO
       still      by INFO, the node applied nothing
       stalled    the recorder itself did not run
@@ -95,6 +97,7 @@ class Span:
       recovery   from the end of a fault until the nodes took writes and reads again
       voting     from a replica's start on an old or empty disk until it could vote
       full       the cluster may have been full
+      damaged    a bit on the node's disk was flipped at `start`
       fault      only names what was done, in `note`
     """
 

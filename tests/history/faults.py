@@ -5,6 +5,7 @@ import random
 import re
 import shutil
 import time
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Callable
 
@@ -38,7 +39,7 @@ class Faults:
             [self.replica_forgets, self.leader_forgets_beside_laggard],
             [self.node_forgets, self.nodes_forget_in_turn],
             [self.flip_node_bit, self.flip_replica_bit],
-            [self.move_replica],
+            [self.move_replica, self.former_replicas_return],
             [self.storm],
         ]
         if self._bed.network:
@@ -233,6 +234,26 @@ class Faults:
         bed.await_votes()
         bed.remove_replica(self._expendable(bed.logs[:-1], bed.logs[0], bed.leader()))
 
+    def former_replicas_return(self) -> None:
+        """A majority of a former set runs again, on old or empty disks, while all of today's replicas are down."""
+        bed = self._bed
+        former = sorted(self._replicas(len(bed.logs) // 2 + 1), key=lambda log: log not in self._flawed)
+        copies = [self._copy(log) for log in former]
+        for log in former:
+            bed.add_replica()
+            bed.await_votes()
+            bed.remove_replica(log)
+        bed.await_recovery()
+        restarted = self._chance.sample(bed.nodes, self._chance.randint(0, len(bed.nodes)))
+        bed.kill(*bed.logs, *restarted)
+        with ExitStack() as stack, bed.cut_off(bed.nodes):
+            for log, copy in zip(former, copies):
+                self._forget(log, copy)
+                stack.callback(log.kill)
+            for member in (*former, *restarted):
+                member.start()  # with the list of replicas that it had
+            time.sleep(HOLD_S)
+
     def isolate_node(self) -> None:
         node = self._node()
         self._bed.isolate([node])
@@ -348,6 +369,7 @@ class Faults:
         path.write_bytes(content)
         self._flawed.add(member)
         member.ever_damaged = True
+        self._bed.spans.append(Span("damaged", now(), now(), [member.address]))
         print(f"flipped a bit of byte {at} in {path}", flush=True)
 
     def _outrun(self, absent: Member) -> None:

@@ -39,10 +39,20 @@ WIDE_READ_SCRIPT = """local seen,tokens={},{}
 for _,token in ipairs(redis.call('HVALS',KEYS[1])) do
   if not seen[token] then seen[token]=1 tokens[#tokens+1]=token end end
 return tokens"""
+# Keys that have the last token in their names, far apart in any order of keys.
+MARKS = 12
+MARK_SCRIPT = f"""local c=redis.call local last=c('LINDEX',KEYS[1],-1)
+for i=1,{MARKS} do c('SET',i..KEYS[1]..'@'..ARGV[1],1) if last then c('DEL',i..KEYS[1]..'@'..last) end end
+return c('RPUSH',KEYS[1],ARGV[1])"""
+# A write with a long reply.
+LOUD_TIMES = 12000
+LOUD_SCRIPT = f"return{{redis.call('RPUSH',KEYS[1],ARGV[1]),ARGV[1]:rep({LOUD_TIMES})}}"
 # By an append's form: the script, and what it gets after the token. "heavy" needs a turn, and "excessive" is undone.
 LOADED: dict[str, tuple[str, Command]] = {
     "large": (LARGE_SCRIPT, ()),
     "blob": (BLOB_SCRIPT, ()),
+    "mark": (MARK_SCRIPT, ()),
+    "loud": (LOUD_SCRIPT, ()),
     "wide": (WIDE_SCRIPT, (0,)),
     "heavy": (WIDE_SCRIPT, (14,)),
     "excessive": (WIDE_SCRIPT, (1000,)),
@@ -75,9 +85,17 @@ def _blob_token(key: str, blob: str) -> list[Any]:
     return [blob[:TOKEN_BYTES]]
 
 
+def _loud_length(token: str, length: int, echo: str) -> list[Any]:
+    if echo != token * LOUD_TIMES:
+        raise ValueError(f"{len(echo)} bytes, of {sorted(set(tokens_of(echo)))[:5]}")
+    return [length]
+
+
 def _mirror_read(form: str, key: str) -> tuple[Command, Callable[[Any], list[Any]]]:
     if form == "blob":
         return ("GET", f"{key}:blob"), lambda blob: _blob_token(key, blob or "")
+    if form == "keys":
+        return ("KEYS", f"*{key}@*"), lambda names: _only_token([name[-TOKEN_BYTES:] for name in names], MARKS)
     if form == "hash":
         return ("HVALS", f"{key}:hash"), lambda values: _only_token(values, 9000)
     if form == "hash script":
@@ -90,6 +108,8 @@ def request_for(call: Call) -> Request:
     """An append or a read, of one ledger or two."""
 
     def decode_each(reply: Any) -> list[Any]:
+        if call.form == "loud":
+            return _loud_length(call.token, *reply)
         pairs = zip(call.keys, reply if len(call.keys) > 1 else [reply], strict=True)
         if call.writes:
             return [length / (1 if is_list(key) else TOKEN_BYTES) for key, length in pairs]
@@ -110,7 +130,7 @@ def request_for(call: Call) -> Request:
     elif call.writes and call.form in LOADED:
         script, more = LOADED[call.form]
         commands = [("EVALSHA", hashlib.sha1(script.encode()).hexdigest(), 1, *call.keys, call.token, *more)]
-    elif call.form in ("blob", "hash", "hash script", "board"):
+    elif call.form in ("blob", "keys", "hash", "hash script", "board"):
         commands[0], decode = _mirror_read(call.form, call.keys[0])
     prefix = ("ONCE", call.once_id, call.once_seq) if call.once_id else ("STRICT",) if call.strict else ()
     commands[-1] = (*prefix, *commands[-1])

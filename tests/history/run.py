@@ -33,7 +33,8 @@ def _play_game(options: argparse.Namespace, nodes: list[str], stop: threading.Ev
     mix = ["--rate", options.load, "--write-share", 0.3, "--cold-share", 0.5, "--connections", 16]
     finished = 0
     while not stop.wait(0.1):
-        run = lockstep("bench", "run", *nodes, *mix, "--seconds", 8, "--warm-up", 0, "--verify", "nothing")
+        style = ["--multiplexed"] if finished % 2 == 0 else []
+        run = lockstep("bench", "run", *nodes, *mix, *style, "--seconds", 8, "--warm-up", 0, "--verify", "nothing")
         assert run.returncode != WRONG_DATA, f"the benchmark got wrong answers: {run.stdout}{run.stderr}"
         finished += run.returncode == 0
     assert finished, "the benchmark never ran"
@@ -101,6 +102,7 @@ def main() -> None:
     parser.add_argument("--full", action="store_true", help="keeps the cluster at its capacity; give a small --disk")
     parser.add_argument("--cgroup-mb", type=int, help="runs each node in a memory cgroup of this size")
     parser.add_argument("--cores", type=int, help="holds each node to this many, which decides what its threads do")
+    parser.add_argument("--wrong-clock", action="store_true", help="one replica's clocks jump, all through the faults")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="between the members")
     parser.add_argument("--players", type=int, default=15000, help="about 3 KB each")
     parser.add_argument("--load", type=int, default=2000, help="the benchmark's operations a second")
@@ -123,6 +125,8 @@ def main() -> None:
                 bed.confine_nodes(options.cgroup_mb << 20)
             if options.cores:
                 bed.pin_nodes(options.cores)
+            if options.wrong_clock:
+                bed.derange_a_clock(options.seed)
             bed.form()
             _strike_under_load(options, bed)
         finally:

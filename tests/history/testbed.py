@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import os
+import random
 import re
 import secrets
 import shutil
@@ -16,6 +17,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence
 
 from harness import PROGRAM, Process, free_port, lockstep, wait_until
 from harness.cgroup import MemoryCgroup
+from harness.clocks import WrongClocks
 
 from .connection import ask_anew
 from .events import Span, now
@@ -56,6 +58,7 @@ class Testbed:
             (directory / "secret").write_text(secrets.token_hex(16))
             self._security += ["--secret-file", directory / "secret"]
         self._cgroups: list[MemoryCgroup] = []
+        self._clocks: Optional[WrongClocks] = None
         self._closing = threading.Event()
         threading.Thread(target=self._note_disk_use, daemon=True).start()
         threading.Thread(target=self._note_starvation, daemon=True).start()
@@ -77,6 +80,11 @@ class Testbed:
         allowed = itertools.cycle(sorted(os.sched_getaffinity(0)))
         for node in self.nodes:
             node.program[:0] = ["taskset", "-c", ",".join(map(str, itertools.islice(allowed, cores)))]
+
+    def derange_a_clock(self, seed: int) -> None:
+        """From now on, the clocks of one replica jump ahead every few seconds."""
+        self._clocks = WrongClocks(self.logs[0].directory.parent)
+        threading.Thread(target=self._jump_clocks, args=(self._clocks, random.Random(seed)), daemon=True).start()
 
     def form(self) -> None:
         for member in self.members:
@@ -106,6 +114,8 @@ class Testbed:
         role = ["node", "--peer-listen", member.peer_address, *self._node_flags]
         role = role if member in self.nodes else ["log", "--retain", "4mb"]
         member.command = [*member.program, *role, "--dir", member.directory, "--listen", member.address, *self._flags]
+        if self._clocks and member in self.logs:
+            member.command[:0] = self._clocks.wrapper(member.directory)
         member.start()
 
     def add_replica(self) -> None:
@@ -208,6 +218,12 @@ class Testbed:
         if member.paused_since is not None:
             self.spans.append(Span("paused", member.paused_since, now(), [member.address], member.name))
         member.paused_since = None
+
+    def _jump_clocks(self, clocks: WrongClocks, chance: random.Random) -> None:
+        error_s = 0
+        while not self._closing.wait(chance.uniform(0, 8)):
+            error_s += chance.choice((1, 1, 3, 60, 3600))
+            clocks.set_error(self.logs[0].directory, error_s)
 
     def _note_disk_use(self) -> None:
         nodes = {str(node.directory): node for node in self.nodes}

@@ -29,7 +29,9 @@ def _running_seconds(call: Call, stops: list[Span]) -> float:
 
 def replies_come_in_time(history: History) -> Iterator[Violation]:
     stops = _in_order(history, "stalled", "paused" if history.faults_known else "silent")
-    for call in (call for call in history.calls if call.kind not in ("take", "wait")):
+    for call in history.calls:
+        if call.kind in ("take", "wait") or call.form == "keys" or (call.unread and call.outcome != TIMEOUT):
+            continue
         limit = WRITE_DEADLINE_S if call.writes else OTHER_DEADLINE_S
         if call.received - call.sent >= limit and (seconds := _running_seconds(call, stops)) >= limit:
             yield Violation("deadlines", f"no reply for {seconds:.3f} s", (call,))
@@ -44,6 +46,12 @@ def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
             return False
     write = next((call for call in behind if call.writes), None)
     return write is not None and write.sent < read.received and write.in_doubt
+
+
+def _may_meet_damage(history: History, read: Call, behind: list[Call]) -> bool:
+    """A read whose data proves unreadable after a write behind it has run can be neither answered nor refused."""
+    damaged = any(span.covers(read.node) and span.start < read.sent for span in history.spans.get("damaged", []))
+    return damaged and not read.writes and any(call.writes and call.sent < read.received for call in behind)
 
 
 def _may_be_full(history: History, call: Call) -> bool:
@@ -63,6 +71,8 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
                 proper = any(earlier.writes for earlier in calls[:index])
             elif call.code == "STALESEQ":
                 proper = bool(call.once_id)
+            elif call.outcome.startswith("ERR this node's copy is damaged"):
+                proper = _may_meet_damage(history, call, calls[index + 1 :])
             elif call.code == "ERR":
                 proper = call.kind == "reuse" or (call.form == "excessive" and "too much work" in call.outcome)
             else:

@@ -8,9 +8,10 @@ from contextlib import closing, suppress
 from dataclasses import replace
 from typing import Awaitable, Iterator, Callable, Optional
 
-from .connection import Connection, Pool, Request, SharedConnection, ask_anew
+from .connection import Command, Connection, Pool, Request, SharedConnection, ask_anew
 from .deliveries import Deliveries
 from .events import OK, Call, Writer, now
+from .fixtures import Fixtures
 from .ledgers import LOADED, TOKEN_BYTES, request_for
 
 LEDGERS, HOT_LEDGERS, HOT_FOR_S = 3000, 6, 2
@@ -43,12 +44,16 @@ class Workload:
         self._pools = {(node, reading): Pool(node, password) for node in nodes for reading in (False, True)}
         self._shared = {node: SharedConnection(node, password) for node in nodes}
         self.deliveries = Deliveries(self._send, self._chance)
+        self._fixtures = Fixtures(f"{self._run}:fixed", self._chance)
         self._weights: dict[Callable[[], Awaitable[None]], float] = {
             self.plain_read: 40,
             self.single: 25,
             self.pipeline: 6,
             self.weave: 2,
+            self.runs_of_reads: 0.8,
             self.pipeline_in_pieces: 1,
+            self.read_late: 0.03 * boost,
+            self.list_keys: 0.05 * boost,
             self.write_then_read: 8,
             self.watched: 5,
             self.once: 6,
@@ -63,11 +68,12 @@ class Workload:
             self.deliveries.publish: 2,
         }
 
-    async def load_scripts(self) -> None:
+    async def prepare(self) -> None:
         """Only this once, so they must outlast every fault."""
-        commands = [("SCRIPT", "LOAD", script) for script, _ in LOADED.values()]
-        for node in self._nodes:
-            while not await ask_anew(node, self._password, commands, 5):
+        commands: list[Command] = [("SCRIPT", "LOAD", script) for script, _ in LOADED.values()]
+        steps = [(self._nodes[0], [filling]) for filling in self._fixtures.fillings()]
+        for node, step in steps + [(node, commands) for node in self._nodes]:
+            while not await ask_anew(node, self._password, step, 5):
                 await asyncio.sleep(0.2)
 
     async def keep_cache(self, node: str) -> None:
@@ -93,11 +99,43 @@ class Workload:
     async def weave(self) -> None:
         await self._send(self._woven())
 
+    async def runs_of_reads(self) -> None:
+        """Long runs between appends. In half of them, a few reads are cold or large, or fail."""
+        keys, requests = self._keys(3), []
+        for length in self._chance.choices((2, 3, 8, 31, 32, 33, 40), k=self._chance.randint(1, 3)):
+            trouble = self._chance.choice((0, 0, 0.05, 0.3))
+            requests.append(request_for(self._append_to([self._chance.choice(keys)])))
+            requests += (self._read_in_run(keys, self._chance.random() < trouble) for _ in range(length))
+        last = self._append() if self._chance.random() < 0.3 else self._append_to(keys[:1])
+        await self._send([*requests, request_for(last)])
+
+    async def read_late(self) -> None:
+        """As a library that sends a whole pipeline before it reads, here with more than the kernels' buffers hold."""
+        key, padding = f"{self._run}:list-loud{self._chance.randrange(50)}", "." * 100_000
+        steps = []
+        for _ in range(self._chance.choice((20, 140))):
+            calls = self._append_to([key], "loud"), self._read_of(key, strict=False)
+            steps += [list(map(request_for, calls)), [Request(Call("glance", []), [("EXISTS", padding)])]]
+        for request in itertools.chain(*steps):
+            request.call.unread = True
+        with suppress(OSError), closing(await self._connect()) as connection:
+            await connection.run_unread(self._record, steps, self._chance.uniform(0, 3))
+
+    async def list_keys(self) -> None:
+        """The keys that it looks for are renamed again and again while it runs."""
+        key = f"{self._run}:list-marked"
+        with suppress(OSError), closing(await self._connect()) as connection:
+            read = Call("read", [key], form="keys", strict=self._chance.random() < 0.3)
+            listing = asyncio.create_task(connection.run(self._record, [request_for(read)]))
+            for _ in range(20):
+                await self._send([request_for(self._append_to([key], "mark"))])
+                await asyncio.wait([listing], timeout=0.01)
+            await listing
+
     async def pipeline_in_pieces(self) -> None:
         """Cut at any byte, and slow enough for an outage to begin or end in between."""
         cuts = {self._chance.random(): self._chance.choice(PAUSES_S) for _ in range(self._chance.randint(1, 3))}
-        node = self._chance.choice(self._nodes)
-        with suppress(OSError), closing(await Connection.open(node, self._password)) as connection:
+        with suppress(OSError), closing(await self._connect()) as connection:
             await connection.run_in_pieces(self._record, self._woven(), cuts)
 
     async def write_then_read(self) -> None:
@@ -162,18 +200,28 @@ class Workload:
         await self._send([request_for(self._append()) for _ in range(3)], abandon=True)
 
     async def lease(self) -> None:
-        """Sets a key with a lifetime, perhaps renews it at the last moment, and watches it go from all nodes."""
+        """Sets a key or a field with a lifetime, perhaps renews it at the last moment, and watches it go."""
         key, lifetime_ms = f"{self._run}:lease{next(self._tokens)}", self._chance.randint(500, 5000)
-        lease = Call("lease", [key], lifetime=lifetime_ms / 1000)
-        await self._send([Request(lease, [("SET", key, 1, "PX", lifetime_ms)])])
+        form = self._chance.choice(["plain", "field"])
+        holder = f"{self._run}:fields{self._chance.choice([0, 0, key])}"
+        commands: dict[str, Command] = {
+            "plain lease": ("SET", key, 1, "PX", lifetime_ms),
+            "plain renew": ("PEXPIRE", key, 1000),
+            "plain look": ("EXISTS", key),
+            "field lease": ("HSETEX", holder, "PX", lifetime_ms, "FIELDS", 1, key, 1),
+            "field renew": ("HPEXPIRE", holder, 1000, "FIELDS", 1, key),
+            "field look": ("HEXISTS", holder, key),
+        }
+        lease = Call("lease", [key], form=form, lifetime=lifetime_ms / 1000)
+        await self._send([Request(lease, [commands[f"{form} lease"]])])
         if not lease.outcome:
             return
 
         async def after(seconds: float, kind: str = "look") -> Call:
             await asyncio.sleep(lease.sent + lease.lifetime + seconds - now())
-            call = Call(kind, [key], lifetime=1, strict=kind == "look" and self._chance.random() < 0.3)
-            command = ("PEXPIRE", key, 1000) if kind == "renew" else ("STRICT", "EXISTS", key)[not call.strict :]
-            await self._send([Request(call, [command])], reading=kind == "look")
+            call = Call(kind, [key], form=form, lifetime=1, strict=kind == "look" and self._chance.random() < 0.3)
+            command = (*["STRICT"] * call.strict, *commands[f"{form} {kind}"])
+            await self._send([Request(call, [command], lambda r: [int(r in (1, [1]))])], reading=kind == "look")
             return call
 
         async def chase() -> None:
@@ -226,6 +274,15 @@ class Workload:
         elif connection := await pool.take():
             with pool.lending(connection):
                 await connection.run(self._record, requests, abandon)
+
+    async def _connect(self) -> Connection:
+        return await Connection.open(self._chance.choice(self._nodes), self._password)
+
+    def _read_in_run(self, keys: list[str], troubled: bool) -> Request:
+        if self._chance.random() < 0.5:
+            return self._fixtures.read(troubled)
+        key = (self._special_key(boost=8) or self._keys(1)[0]) if troubled else self._chance.choice(keys)
+        return request_for(self._read_of(key, strict=False))
 
     def _keys(self, count: int) -> list[str]:
         """Mostly from a few that all nodes fight over. Those move on, so no ledger grows long and most are cold."""
