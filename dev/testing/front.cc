@@ -82,6 +82,10 @@ void Front::Node::submit(const machine::Request& request, uint64_t ticket) {
   front_.stir();
 }
 
+void Front::Node::answer(size_t index, View reply, const machine::Outcome& outcome) {
+  submitter_->on_applied(std::exchange(front_.log_.at(index).ticket, 0), reply, outcome);
+}
+
 uint64_t Front::Node::request_barrier() {
   front_.stir();
   return ++barriers;

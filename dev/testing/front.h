@@ -44,6 +44,8 @@ class Front {
     void drain(Task done) { server_->drain(std::move(done)); }
     void warm(View key);  // ends the wait for a cold key
     uint64_t figure(View name) const;
+    // Ends what is at this place in a stalled log, out of turn.
+    void answer(size_t index, View reply, const machine::Outcome& outcome = {});
 
     feed::NodeState condition = feed::NodeState::kServing;
     uint32_t behaviour_in_force = 2;

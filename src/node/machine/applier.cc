@@ -18,9 +18,10 @@ constexpr Duration kSliceMax = 4ms;
 constexpr Duration kSliceOfLongOperation = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
 constexpr Duration kRiderPollPeriod = 200us;
-constexpr Duration kRiderWaitMax = 1s;      // of any one entry, so waits cannot add up and cost the lease
-constexpr Duration kRiderPollMax = 10ms;    // in a longer one the node did not run, and so nor did the riders
-constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
+constexpr Duration kRiderWaitMax = 1s;         // of any one entry, so waits cannot add up and cost the lease
+constexpr Duration kRiderPollMax = 10ms;       // in a longer one the node did not run, and so nor did the riders
+constexpr Duration kRiderLastStretch = 400ms;  // from its expiry until the server has given it up
+constexpr size_t kBehindOperations = 4096;     // then always the longest, or the node would lose its lease
 // Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
 constexpr Duration kLongWait = 500us;
 constexpr Duration kSlicePerLateReply = 20us;
@@ -158,6 +159,11 @@ bool Applier::decode(const Queued& queued) { return operation_.decode(queued.byt
 bool Applier::apply(Queued& queued) {
   fetch_queue();
   ride(queued);
+  if (queued.awaits_riders && yields_to_riders()) {
+    poll_later();
+    return false;
+  }
+  queued.awaits_riders = false;
   lookahead_.prepare_to_run(queued.keys);
   if (!step(queued)) return false;
   ++state_.version;
@@ -195,7 +201,7 @@ void Applier::ride(Queued& carrier) {
 }
 
 // Returns false, having done nothing, for a bundle that cannot be answered whole and at once.
-bool Applier::run_rider(Outbox::Submission& read, const Queued& carrier, uint64_t seed) {
+bool Applier::run_rider(Outbox::Submission& read, Queued& carrier, uint64_t seed) {
   Queued rider{
       .bytes = Decoder(read.read).string(), .origin = carrier.origin, .own = &read, .time = carrier.time, .seed = seed};
   CHECK(decode(rider));
@@ -214,6 +220,10 @@ bool Applier::run_rider(Outbox::Submission& read, const Queued& carrier, uint64_
     deliver(rider);
     return true;
   }
+  // Once a write has passed it, a read can be neither refused nor put in doubt with that write. So one that has little
+  // time left is not passed.
+  const Instant now = env_.loop.now();
+  if (now >= read.expires && now < read.expires + kRiderLastStretch) carrier.awaits_riders = true;
   Runner::Run how = how_to_run(rider, state_.version + 1, purpose);
   how.traced = rider.own->traced;
   operation_.request.protocol = rider.own->protocol;

@@ -99,6 +99,7 @@ class Applier {
     std::unique_ptr<cache::Hold> hold;
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
     bool is_long = false;
+    bool awaits_riders = false;
     bool discards = false;  // records, so it yields to late riders
     uint16_t lookups = 0;   // of records; known once it has been run dry, or has stalled
   };
@@ -122,7 +123,7 @@ class Applier {
   void poll_later();
   bool is_like_last_long(const Queued& queued) const;
   bool is_void(const Queued& queued) const;
-  bool run_rider(Outbox::Submission& read, const Queued& carrier, uint64_t seed);
+  bool run_rider(Outbox::Submission& read, Queued& carrier, uint64_t seed);
   bool run_in_turn(Queued& queued);
   bool settle(Queued& queued);
   void hear(feed::Incarnation origin, View detail);

@@ -293,7 +293,7 @@ void Clients::start_following(Connection& connection) {
 // One timer keeps every connection's deadlines, so that a request sets none.
 void Clients::sweep() {
   const Instant last_sweep = std::exchange(coarse_now_, loop.now());
-  const Duration period = sweeping_often_ ? std::min<Duration>(coarse_now_ - last_sweep, 2 * kSweepPeriod) : 0us;
+  const Duration period = sweeping_often_ ? coarse_now_ - last_sweep : 0us;
   hot_reads.collect();
   if (coarse_now_ - rate_since_ >= 1s) {
     const uint64_t commands = counters.commands - std::min(counters.commands, rate_commands_);

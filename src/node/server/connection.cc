@@ -348,8 +348,8 @@ void Connection::follow_sending(Instant now, Duration period) {
 
 void Connection::sweep(Instant now, Duration period, bool serving) {
   now_ = now;
-  follow_sending(now, period);
-  end_overdue(now);
+  follow_sending(now, std::min(period, 2 * kSweepPeriod));
+  end_overdue(now, period);
   const size_t unsent = this->unsent();
   const bool held_up = unsent == 0 && (paused_ || wait_ != Wait::kInput);  // by the node, so it is not to blame
   if (held_up || inbox_.received() >= moved_received_ + Inbox::kChunkBytes ||

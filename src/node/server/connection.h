@@ -193,9 +193,9 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);
   Bytes late_refusal(const InFlight& request, View text);
-  void end_overdue(Instant now);
+  void end_overdue(Instant now, Duration period);
   void fail_read(InFlight& read, bool shares_doubt);
-  void refuse_unapplied();
+  void refuse_from(InFlight& first);
   void complete(InFlight& request, View reply, const machine::Outcome& outcome);
   void follow_scripts(const machine::Outcome& outcome, bool cached);
   void keep_answer(Bytes reply, const machine::Outcome& outcome);

@@ -17,6 +17,7 @@ using machine::Refusal;
 using Read = machine::Backend::Read;
 
 constexpr size_t kQueuedReplyBytes = kMiB;
+constexpr Duration kWritePromise = 2s;
 constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
@@ -44,7 +45,7 @@ Flow Connection::execute(const machine::Request& request, const Intent& intent) 
 
 // Submits a read that has writes in flight before it, if another write follows.
 std::optional<Flow> Connection::ride(const machine::Request& request, const Intent& intent) {
-  if (sent_at() >= clients_.in_flight.last_applied + kLogSilence) return std::nullopt;
+  if (now() >= clients_.in_flight.last_applied + kLogSilence) return std::nullopt;
   if (preview_.has_searched() && !preview_.write_follows()) return std::nullopt;  // so a pipeline's end is parsed once
   const size_t plain_bytes = clients_.bundler.parse(session_, request, inbox_.rest().substr(request_bytes_));
   preview_.skip_reads(plain_bytes);
@@ -272,19 +273,19 @@ bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
          (unsent() <= budget.total() / 8 && budget.may_overdraw(bytes));
 }
 
-// All but the late reads that a write has passed, since a refusal says that nothing behind it has run.
-void Connection::refuse_unapplied() {
-  std::vector<InFlight*> refused;
-  for (InFlight* request = &unanswered_.first(); request != nullptr; request = unanswered_.after(*request)) {
+// It and all behind it. What is still before it are late reads, which have had their place and may finish.
+void Connection::refuse_from(InFlight& first) {
+  for (InFlight* request = &first; request != nullptr; request = unanswered_.after(*request)) {
     if (request->writes) refusals_.on_write_without_effect();
-    refused.push_back(request);
-    if (request->passed_by_write) refused.clear();
   }
-  for (InFlight* request : refused) complete(*request, refusal_reply(Refusal::kTryAgain, kNoTurn), {});
+  for (InFlight* next = &first; next != nullptr;) {
+    InFlight& request = *std::exchange(next, unanswered_.after(*next));
+    complete(request, refusal_reply(Refusal::kTryAgain, kNoTurn), {});
+  }
 }
 
 void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
-  if (outcome.bounced) return refuse_unapplied();
+  if (outcome.bounced) return refuse_from(request);
   const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
   clients_.in_flight.last_applied = request.arrival + waited;
   for (Tally* tally : request.bundled) tally->add_time(waited, 1);
@@ -315,15 +316,15 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
 }
 
 // A read is given up only when a write behind it has to be answered.
-void Connection::end_overdue(Instant now) {
+void Connection::end_overdue(Instant now, Duration period) {
   while (!unanswered_.empty()) {
     InFlight& first = unanswered_.first();
     if (first.deadline > now) return;
-    // The node was paused. The writes behind have run and are late anyway, so failing the read would gain nothing.
-    if (!first.writes && now - first.deadline > 2 * kSweepPeriod && unanswered_.next_write(first) == nullptr &&
-        unanswered_.is_followed_by_write(first)) {
-      first.deadline = now + kWriteReplyMax;
-      return;
+    // The writes behind have run, and a pause of the node has made them late anyway. The read gets that time back.
+    if (!first.writes && now - first.deadline > kWritePromise - kWriteReplyMax &&
+        unanswered_.next_write(first) == nullptr && unanswered_.is_followed_by_write(first)) {
+      first.deadline += period - kSweepPeriod;
+      if (first.deadline > now) return;
     }
     if (const InFlight* write = first.writes ? nullptr : unanswered_.next_write(first);
         write != nullptr && write->deadline > now)

@@ -73,6 +73,27 @@ TEST_F(Pipeline, EachReadOfAnOverdueBundleGetsItsOwnError) {
   }
 }
 
+TEST_F(Pipeline, ALateReadIsNotRefusedWithAWriteBehindIt) {
+  client_("DEL n");
+  front_.stall_log();
+  client_.send("INCR n; GET late; GET n; INCR n; GET n; INCR n");
+  front_.world.run_for(10ms);
+  node_.answer(0, ":1\r\n");
+  node_.answer(2, "+second\r\n");
+  node_.answer(3, {}, {.bounced = true});
+  node_.answer(1, "+first\r\n");
+  EXPECT_EQ(codes(6, 100ms), "1 first second NOTRUN NOTRUN NOTRUN");
+}
+
+TEST_F(Pipeline, AReadThatHasWaitedDoesNotTakeAWriteIntoASilentLog) {
+  client_("DEL n");
+  front_.stall_log();
+  client_.send("INCR n; GET n");
+  front_.world.run_for(300ms);
+  client_.send("GET n; INCR n");
+  EXPECT_EQ(codes(4), "INDOUBT NOTRUN NOTRUN NOTRUN");
+}
+
 TEST_F(Pipeline, NothingPassesAColdReadButLaterOnesAreFetched) {
   node_.cold = {"a"};
   client_.send("GET a; GET b; SET a 1; HGET c f");
@@ -129,7 +150,10 @@ TEST_F(Pipeline, AReadWaitsForAsLongAsTheWriteBehindItMay) {
   client_("DEL n");
   front_.stall_log();
   client_.send("INCR n; GET n");
-  front_.world.run_for(1s);
+  front_.world.run_for(990ms);
+  front_.connect().send("DEL other");
+  front_.world.run_for(10ms);
+  node_.answer(1, ":0\r\n");  // so the log is not silent, and the read may ride
   EXPECT_EQ(codes("INCR n", 1200ms), "INDOUBT");
   front_.stall_log(false);
   EXPECT_EQ(codes(2), R"("1" 2)");
