@@ -113,7 +113,7 @@ def request_for(call: Call) -> Request:
         pairs = zip(call.keys, reply if len(call.keys) > 1 else [reply], strict=True)
         if call.writes:
             return [length / (1 if is_list(key) else TOKEN_BYTES) for key, length in pairs]
-        return [token or "" for _, token in pairs]
+        return [str("" if token is None else token) for _, token in pairs]
 
     commands: list[Command]
     decode: Callable[[Any], list[Any]] = decode_each
