@@ -63,14 +63,39 @@ With the disk in memory, the first three and most of the last gave 7.5 and 10.8 
 | with `--retain 2gb` | 10.3, 9.6, 8.6 | 8.7, 8.0, 8.0 |
 | there, the store's writes in MB/s | 50, 51, 51 | 206, 185, 179 |
 
-*Wrong guess: the processor is the limit.* The node uses 1.2 to 1.4 cores, and waits for its store. Our reading is that 0.2.0 lets the whole cache be unsaved, so these 135 MB are rewritten in memory, while
-we now write from about 50 MB on, to keep room for the largest operation. Without that room, one noisy run wrote 17 KB an operation in place of 22, and 0.2.0 wrote 9. Making the room only when a heavy write's turn
-comes is the thing to try.
+*Wrong guess: the processor is the limit.* The node uses 1.2 to 1.4 cores, and waits for its store. 0.2.0 lets the whole cache be unsaved, so these 135 MB are rewritten in memory, while
+we now write from about 50 MB on, to keep room for the largest operation. [Where the store's bytes go](#where-the-stores-bytes-go) follows that up.
 
 Letting garbage gather for a few seconds' writes, however little is live, cut the store's writes by about a fifth. It doubled the space on disk, past twice the data, and was dropped.
 Valkey's 40 thousand would be 900 MB a second into each replica's log, which this disk cannot take.
 
 In the first of those sessions, in thousands a second: bursts of cold logins 98, 89 and 58 against Valkey's 85, 88 and 69, and contended trades 71, 71 and 61 against 67, 55 and 69.
+
+## Where the store's bytes go
+
+The same large saves, by `tools/headline.py saves`, with `disk_bytes_written` divided by the commands served. On a busy disk, in four runs of 4 s by turns, we wrote 19 to 22 KB an
+operation and 0.2.0 wrote 8 to 12. Short runs end with merges still owed, so the table has the disk in memory and no cgroup, for 6 s, where the counts are steady.
+
+A trace of the store showed a cycle. Changed records reach 50 MB, and half of them are spilled, about 15 MB on disk. Two spills pass the 16 MB at which the store asks for a checkpoint,
+which writes 20 MB more. That makes half as much garbage as there is live data, so all 90 MB are merged. **Merges are 57% of the bytes**, spills 25% and checkpoints 18%.
+Every write that memory does not absorb is thus paid for more than twice.
+
+| | KB an operation | peak on disk, MB | thousands a second | write p99, ms |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 14 to 15 | 196, 237 | 9.4, 10.4, 9.4 | 120 to 145 |
+| now | 27 to 29 | 224 to 238 | 7.5, 6.7, 6.8, 9.6, 8.5, 10.5 | 56 to 73 |
+| no room kept for the largest operation, which is unsafe | 23 | 275, 289 | 8.3, 9.4, 9.1 | 50 to 66 |
+| a checkpoint once spills come to a quarter of the memory, not a 16th | 23 | 235, 238 | 7.0, 7.3 | 63, 72 |
+| spills from 5/8 of the limit, not a half, taking an eighth of the records, not half | 25 | | 6.3 | 86 |
+| the last two together | 21 to 23 | 258 to 278 | 7.6, 9.2, 8.8, 7.0, 9.6, 7.4 | 70 to 99 |
+
+The machine was overloaded, so the rates show nothing: the unchanged program spans 6.7 to 10.5. Two rounds suggested that the last row was a third faster, and the next three that it was slower.
+On the real disk it gave 4.2 and 4.8 against 4.0 and 5.1. It saves a quarter of the bytes for a sixth more space and a worse p99, so **nothing was changed**. Later checkpoints alone
+cost little here, and are the thing to time on a quiet machine, with a node of twelve too, since they also leave more runs to read.
+
+*Wrong guess: the room for the largest operation is the whole cause.* Giving it up closes only two fifths of the gap in bytes. A spill still starts at half the limit, since clients are held
+at three quarters, so the data never fits. To match 0.2.0 nearly all the cache would have to be unsaved, which is [what killed its nodes](memory.md#bounds-that-do-not-depend-on-sampling). The room could be made only when an
+operation moves to a fiber, as all past 4 MB do. We did not build that: the first such write would hold up all others while some 50 MB are written.
 
 ## A `SET` that does not wait
 
