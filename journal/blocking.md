@@ -39,6 +39,9 @@ non-empty and never waits.
   hand-over waits for it, up to 100 ms. Pushes and scripts do not wait, or BullMQ's producers would pay a round each.
 - A blocked connection stopped reading once enough requests were behind it, and so never saw its client close. A random test
   found the connection still there at the end. It now reads on, and if memory forbids that, the command is refused.
+- A node that resumed from a pause could apply a push before it had read a waiter's earlier close, and popped for a client that
+  had gone: 6 of 30 runs of the system test on a loaded machine. Client threads report a close later than the loop hears the log.
+  A waiter now asks the kernel before it pops, for one system call.
 - `SUBSCRIBE` took effect at once. A restarted node replays the log, and would have shown old messages to a subscriber that
   had just reconnected. It now waits for a barrier.
 

@@ -55,6 +55,7 @@ class Host::Socket final : public io::Socket {
     if (std::exchange(paused_, paused) && !paused) read_soon();
   }
   size_t unread() const override { return in_->received.size(); }
+  bool peer_has_finished() const override { return in_->finished || in_->broken; }
   Bytes peer_address() const override { return peer_; }
   Bytes local_address() const override { return fmt::format("{}:{}", host_.name_, port_); }
 

@@ -40,6 +40,8 @@ class Socket {
 
   virtual void pause_reading(bool paused) = 0;
   virtual size_t unread() const = 0;  // has reached this machine, and not yet `on_data`. It costs a system call
+  // Whether `on_closed` has come or is sure to, by what has reached this machine. It costs a system call.
+  virtual bool peer_has_finished() const = 0;
   virtual Bytes peer_address() const = 0;
   virtual Bytes local_address() const = 0;
 };

@@ -57,6 +57,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   void flush() override;
   void pause_reading(bool paused) override;
   size_t unread() const override { return inner_->unread(); }
+  bool peer_has_finished() const override { return inner_->peer_has_finished(); }
   Bytes peer_address() const override { return inner_->peer_address(); }
   Bytes local_address() const override { return inner_->local_address(); }
 

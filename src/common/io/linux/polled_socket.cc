@@ -1,5 +1,6 @@
 #include "common/io/linux/polled_socket.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 
 namespace lockstep::io {
@@ -85,6 +86,11 @@ size_t PolledSocket::unread() const {
   int bytes = 0;
   ioctl(descriptor(), FIONREAD, &bytes);  // NOLINT(cppcoreguidelines-pro-type-vararg)
   return bytes + (has_inlet_ ? inlet_->input.size() : 0);
+}
+
+bool PolledSocket::peer_has_finished() const {
+  pollfd state{.fd = descriptor(), .events = POLLRDHUP};
+  return poll(&state, 1, 0) > 0;
 }
 
 size_t PolledSocket::unsent() const {

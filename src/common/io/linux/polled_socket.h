@@ -35,6 +35,7 @@ class PolledSocket final : public Socket, EventLoop::Sender, CallQueue::Caller, 
   void flush() override;
   void pause_reading(bool paused) override;
   size_t unread() const override;
+  bool peer_has_finished() const override;
   Bytes peer_address() const override { return peer_; }
   Bytes local_address() const override { return SocketAddress::local_of(descriptor()).text(); }
 

@@ -39,7 +39,9 @@ class BlockingJob final : public Job {
   Flow resume(Call& call) {
     for (;;) {
       if (!trying_) {
-        if (connection_.hung_up() && blocks()) {
+        // After a stall, the push can be seen before the close that came first. A pop then would lose its element.
+        const bool pops = takes(call) && (waiter_.has_turn() || timed_out_);
+        if (blocks() && (connection_.hung_up() || (pops && connection_.is_hanging_up()))) {
           connection_.close();
           return Flow::kDone;
         }
