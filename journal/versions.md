@@ -71,7 +71,9 @@ only the first part, and was not built.
 - Pausing inside the reply's growth was unsafe: it can happen within a `catch`, and C++ keeps one stack of caught exceptions for each
   thread, not for each fiber. Only charges pause, and a stream, which has no error under way.
 - Long reads first gave up their turn while they waited for the disk. Forty scripts of 30,000 cold keys then evicted each other's
-  records and fell back to one read at a time: 47 s, against 7.5 s before slices.
+  records and fell back to one read at a time: 47 s, against 7.5 s before slices. But once `KEYS` was pinned, it held a small node's
+  only turn for 1 to 10 s, and in a fault run 43 long scripts were refused beside it. So a read that streams, and therefore keeps nothing,
+  does give it up. Going by the bytes held alone would bring the evictions back, and would miss a script's own heap.
 - The first probe sent one read at a time at 1,000 a second. Each waited a slice of 1 ms, so it built its own queue and showed no gain.
 - A reader that looked into a space which had been empty at its pin made that space again, after a flush had dropped it. Eviction then
   looked for the dropped items in the new table. One simulated seed in thousands found the crash, though there it was a

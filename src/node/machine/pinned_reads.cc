@@ -15,7 +15,7 @@ constexpr int kWaitsBeforeSuspending = 16;
 constexpr size_t kBudgetBytesPerTurn = 64 * kMiB;
 constexpr size_t kBudgetBytesPerLane = 2 * kMiB;
 constexpr size_t kLanesMin = 8;
-constexpr size_t kLightBytes = kMiB;  // a read that holds no more may wait for its client without a turn
+constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more waits without a turn
 constexpr size_t kIdleLanesMax = 2;
 constexpr size_t kRestingKeysMax = 64;
 
@@ -69,14 +69,15 @@ class PinnedReads::Read final : public ReadHold {
       case Lane::Stop::kOver:
         return on_end(end_);
       case Lane::Stop::kSliceEnded:
+        share_turn();
         return reads_->schedule(*this);
       case Lane::Stop::kShortOfMemory:
         reads_->memory_poll_->after(kMemoryPollPeriod);
         return reads_->awaiting_memory_.push_back(place);
       case Lane::Stop::kWaits:
-        if (progress_ != Progress::kPart) return;
-        if (lane_->runner().txn().bytes() + reply_.size() < kLightBytes) reads_->end_turn(*this);
-        return wake_(owner_);
+        share_turn();
+        if (progress_ == Progress::kPart) wake_(owner_);
+        return;
     }
   }
 
@@ -120,11 +121,17 @@ class PinnedReads::Read final : public ReadHold {
     lane_ = reads_->take_lane();
     lane_->enter(*pin_);
     if (long_ && !std::exchange(set_apart_, true)) {
-      // It keeps its turn while it waits for the disk, so few such holds compete for room.
+      // Unless it streams, it keeps its turn while it waits for the disk, so few such holds compete for room.
       make_hold();
       hold_->set_apart();
     }
     if (long_) lane_->start(suspends(), [this] { end_ = run(); });
+  }
+
+  // Any other read needs all that it has touched until it ends, and several such would evict each other's records.
+  void share_turn() {
+    const cache::Txn& txn = lane_->runner().txn();
+    if (txn.streams() && txn.bytes() + reply_.size() < kLightBytes) reads_->end_turn(*this);
   }
 
   bool suspends() const { return hold_->waits() > kWaitsBeforeSuspending || hold_->is_stubborn(); }

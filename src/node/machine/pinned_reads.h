@@ -2,7 +2,8 @@
 //
 // One that is merely cold runs at one go when its records have come. A long one runs in slices, and since each may take
 // as much memory as the work limit allows, only a few have a *turn* at once. A long reply of a lone command is handed
-// over in parts as it is made; such a read has no limit on its size, and needs no turn while its client takes a part.
+// over in parts as it is made; such a read has no limit on its size. It holds little, so it gives up its turn after
+// each slice and whenever it waits for the disk or its client.
 #pragma once
 
 #include <boost/intrusive/list.hpp>

@@ -76,6 +76,29 @@ TEST(Sliced, AStreamedReplyIsOfOneStateWhateverIsWrittenBetweenItsParts) {
   EXPECT_TRUE(out == expected);
 }
 
+TEST(Sliced, KeysLetsAnotherLongReadPassWhileItWaitsForTheDisk) {
+  WrittenLog log;
+  log.write({{"EVAL", "for i = 1, 30000 do redis.call('SET', i, 1) end", "0"}});
+  sim::World world(1);
+  MachineRig rig(world, {.memory_bytes = 64 * kMiB, .read_delay = 100ms});
+  rig.play(log);
+  rig.go_cold();
+
+  const testing::Parsed keys({split("KEYS 12345")});
+  Bytes out;
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  Backend::Waiter waiter{.wake = [](void*) {}, .takes_parts = true};
+  Outcome outcome;
+  ASSERT_NE(rig.machine->read(keys.request, 0, reply, waiter, outcome), Backend::Read::kDone);
+  ASSERT_TRUE(world.run_until([&] { return waiter.hold->is_under_way(); }, 1s));
+
+  EXPECT_EQ(rig.read("EVAL_RO for\ti=1,20000\tdo\tredis.call('EXISTS','none')end\treturn(7) 0"), "7");
+  EXPECT_TRUE(waiter.hold->waiting());
+  ASSERT_TRUE(world.run_until([&] { return !waiter.hold->waiting(); }, 10s));
+  ASSERT_EQ(rig.machine->read(keys.request, 0, reply, waiter, outcome), Backend::Read::kDone);
+  EXPECT_EQ(resp::describe(out), R"(["12345"])");
+}
+
 // Returns the reply to a read of two cold keys in a row, which rides on the first of these writes.
 Bytes late_rider(const std::vector<testing::Words>& writes) {
   WrittenLog log;
