@@ -27,6 +27,11 @@ for which it may be given, plus the longest lag of the node that gives it, the l
 
 The second and the last were not timed against each other; a test counts which reads ask for a barrier.
 
+A node's own slots were not enough. ioredis once missed its own write in the system test, as a node was replaced; twelve more runs did
+not repeat it, so the cause is inferred. Two holes were found, and each has a test. A library resends to any node after a lost connection, and an
+old map still names the address of a node that has restarted without a share. So other slots count too, if the connection follows the map or the node
+has no share, and all count as moved when it gets one.
+
 ## Making clients move
 
 node-redis asks for the map only after `MOVED`, which we never sent. A standalone client must never get one, and no library

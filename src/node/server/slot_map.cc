@@ -88,7 +88,9 @@ bool SlotMap::note_keys(Session& session, const commands::Command& command, resp
       strict = true;  // a library that lets this through may have sent its writes of that key elsewhere
     }
     if (handover_->pending()) {
-      strict = strict || now < moving_until_[bucket] || (share.own[bucket] && !use.is_settled_in(bucket));
+      // Other nodes' keys come too: by an old map if this node has no share, and when a library resends to any node.
+      const bool by_map = share.own[bucket] || use.follows_map() || plain_.own.none();
+      strict = strict || now < moving_until_[bucket] || (by_map && !use.is_settled_in(bucket));
     }
   });
   return strict;
@@ -122,6 +124,8 @@ void SlotMap::on_deal(feed::Incarnation origin, const Deal& deal) {
   roll_call.on_question(origin);
   const bool missed_one = deal.replaces != own_.deal && deal.replaces != earlier_deal_;
   const Buckets before = plain_.own;
+  // Older maps may name this address for any bucket, since it may have been another incarnation's.
+  const bool was_left_out = !deal_.hands.empty() && before.none();
   if (deal.hands != deal_.hands) {
     deal_ = deal;
     ++deal_number_;
@@ -132,7 +136,7 @@ void SlotMap::on_deal(feed::Incarnation origin, const Deal& deal) {
   }
   const Instant until = loop_.now() + kMoving;
   for (size_t bucket = 0; bucket < kBuckets; ++bucket) {
-    if (missed_one || before[bucket] != plain_.own[bucket]) moving_until_[bucket] = until;
+    if (missed_one || was_left_out || before[bucket] != plain_.own[bucket]) moving_until_[bucket] = until;
   }
 }
 

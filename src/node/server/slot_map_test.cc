@@ -189,6 +189,27 @@ TEST_F(ClusterMode, ReadsAreStrictOnlyWhereAClientMayJustHaveArrived) {
   EXPECT_FALSE(is_strict(fresh, gained));
 }
 
+TEST_F(ClusterMode, AReadThatALibraryResendsToAnyNodeIsStrict) {
+  Client& client = client_of("ioredis");
+  read_for(21s, client, own_keys_);
+  asker_("CLUSTER SLOTS");
+  EXPECT_TRUE(is_strict(client, "GET " + keys_in(6000, 7000, 1)[0]));
+}
+
+TEST_F(ClusterMode, ANodeThatComesBackIsStrictForWhateverAnOldMapSendsIt) {
+  const Bytes foreign = "GET " + keys_in(6000, 7000, 1)[0];
+  front_.node(0).condition = feed::NodeState::kCatchingUp;
+  front_.world.run_until([] { return false; }, 2s);
+  EXPECT_THAT(asker_("CLUSTER NODES"), Not(HasSubstr(":6000")));
+  front_.node(0).condition = feed::NodeState::kServing;
+  EXPECT_TRUE(is_strict(front_.connect(0), foreign));
+  front_.world.run_until([] { return false; }, 2s);
+  asker_("CLUSTER SLOTS");  // it answers this summons, and so is awaited for the next
+  front_.world.run_until([] { return false; }, 2s);
+  EXPECT_THAT(asker_("CLUSTER NODES"), HasSubstr(":6000"));
+  EXPECT_TRUE(is_strict(front_.connect(0), foreign));
+}
+
 TEST_F(ClusterMode, AClientThatRoutesByTheFirstKeyReadsTheOthersStrictly) {
   Client& client = client_of("ioredis");
   read_for(8s, client, own_keys_);
