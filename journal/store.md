@@ -121,6 +121,11 @@ One node in a 256 MB cgroup, before the last two changes of pacing unless said.
 | 40 million keys of 24 bytes | 65 MB of index in mid-merge; 1.00 disk reads for a cold GET, 0.011 for an absent key; the whole cluster stopped and served again in 1.5 s; the store alone opens in 0.16 s |
 | 5,000 values of 200 KB, 150 rewrites a second for 3 minutes | peak disk 923 MB, and 994 MB after the third change, for 954 MB of values that take about 500 MB compressed |
 
+On a nearly full disk, each leg of a merge waited until the manifest had been saved and the last leg's inputs removed: four syncs for
+128 KB on a disk of 16 MB, with the removal at low priority. Rewriting 7 MB then took over 2 s on a busy machine. While a write waits, legs now run
+ahead to 29/32 of the disk, and removals are prompt. Side by side at a load average of 59, the test of that failed 7 of 8 runs before and
+none of 8 after, but once in a later run: the margin is thin.
+
 ## Misses and what is left
 
 - "No stall over 100 ms" with large values is **not shown**. Writes paused for up to 5.3 s at a load average of 107,

@@ -201,8 +201,10 @@ bool Merger::any_overdue() const {
 
 // The newest that is overdue, or else in debt, or else the newest.
 Merger::Merge* Merger::most_urgent() const {
-  // While a snapshot holds its inputs, another leg would only add to the disk.
-  const bool no_new_legs = short_of_disk() && leaving_bytes() > 0;
+  // While a snapshot or the saved manifest holds its inputs, another leg only adds to the disk. But if each leg waited
+  // for a save of its own, a waiting write would wait for dozens. So legs may use its room and a little more.
+  const bool runs_ahead = waiting_write_bytes_ && disk_bytes() < options_.disk_bytes / 32 * 29;
+  const bool no_new_legs = short_of_disk() && leaving_bytes() > 0 && !runs_ahead;
   const auto urgency = [](const Merge& merge) { return std::pair(merge.overdue_bytes > 0, merge.debt_bytes > 0); };
   Merge* chosen = nullptr;
   for (const auto& merge : merges_) {
