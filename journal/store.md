@@ -124,7 +124,7 @@ One node in a 256 MB cgroup, before the last two changes of pacing unless said.
 On a nearly full disk, each leg of a merge waited until the manifest had been saved and the last leg's inputs removed: four syncs for
 128 KB on a disk of 16 MB, with the removal at low priority. Rewriting 7 MB then took over 2 s on a busy machine. While a write waits, legs now run
 ahead to 29/32 of the disk, and removals are prompt. Side by side at a load average of 59, the test of that failed 7 of 8 runs before and
-none of 8 after, but once in a later run: the margin is thin.
+none of 8 after, but once in a later run: the margin is thin. A thread of their own for manifests made no difference in seven runs each.
 
 ## Misses and what is left
 
