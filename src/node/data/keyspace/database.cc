@@ -291,7 +291,8 @@ size_t Database::expire_due(size_t limit) {
   const uint64_t bytes_max = txn().bytes() + kExpiredBytesPerStep;
   // However large it is, one field goes: the first question is only whether to open its hash.
   const auto has_room_for_field = [&] {
-    return ++fields <= 2 || (fields <= kExpiredFieldsPerStep && txn().bytes() < bytes_max);
+    ++fields;
+    return fields <= 2 || (fields <= kExpiredFieldsPerStep && txn().bytes() < bytes_max);
   };
   for (Object& object : due) {
     Header header = object.header();
