@@ -27,7 +27,7 @@ void fuzz_record(View input) {
   Encoder(sealed).fixed(hash64(input)).raw(input);
   const auto records = raft::parse_records(raft::Slice::of(std::move(sealed)));
   feed::Roster roster;
-  for (const raft::Record& record : records.value_or(raft::Records())) {
+  for (const raft::LogRecord& record : records.value_or(raft::Records())) {
     const feed::Entry entry = feed::to_entry(record);
     roster.observe(entry);
     for (const feed::Proposal& proposal : entry.proposals) roster.accept(proposal);
@@ -70,8 +70,8 @@ void fuzz_channel(View input) {
 constexpr std::array kTargets = {fuzz_struct<Packet>,
                                  fuzz_struct<feed::ToParent>,
                                  fuzz_struct<feed::ToChild>,
-                                 fuzz_struct<feed::ToDesk>,
-                                 fuzz_struct<feed::FromDesk>,
+                                 fuzz_struct<feed::ToService>,
+                                 fuzz_struct<feed::FromService>,
                                  fuzz_struct<AdminRequest>,
                                  fuzz_struct<AdminReply>,
                                  fuzz_struct<Root>,

@@ -14,7 +14,7 @@ void fuzz_block(View input) {
   search_blocks(Bytes(block).append(in.rest()), {}, name, scratch);
 
   Decoder records(open_block(block, {}).value_or(View()));
-  for (Record record = Record::decode(records); records.ok(); record = Record::decode(records)) {
+  for (BlockEntry record = BlockEntry::decode(records); records.ok(); record = BlockEntry::decode(records)) {
     CHECK(head_of(record, scratch).value_or(View()).size() <= Listing::kHeadBytes);
   }
 }

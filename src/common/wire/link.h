@@ -11,7 +11,7 @@ namespace lockstep::wire {
 constexpr size_t kMessageBytesMax = 24 * kMiB;
 
 // What a connection is for. One listening port serves several.
-enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kDesk, kShare, kRing, kRoom };
+enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom };
 
 // Destroying a link closes it and ends its callbacks; that is allowed inside one of them.
 class Link {

@@ -26,8 +26,8 @@ void Backfill::cancel() {
 void Backfill::request() {
   if (!call_) {
     const auto& choices = failures_ == 0 && !self_.nearby.empty() ? self_.nearby : self_.replicas;
-    call_ = std::make_unique<DeskCall>(self_.loop, self_.endpoint, choices[turn_++ % choices.size()],
-                                       static_cast<DeskCall::Listener&>(*this));
+    call_ = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, choices[turn_++ % choices.size()],
+                                          static_cast<ServiceCall::Listener&>(*this));
   }
   call_->send(Read{self_.caller, from_});
   asked_at_ = self_.loop.now();
@@ -47,13 +47,13 @@ void Backfill::check() {
   check_->after(kReplyPatience / 4);
 }
 
-void Backfill::on_hung_up(DeskCall& /*call*/, const Status& cause) {
+void Backfill::on_hung_up(ServiceCall& /*call*/, const Status& cause) {
   denials_ = absl::IsPermissionDenied(cause) ? denials_ + 1 : 0;
   try_another();
   if (denials_ >= self_.replicas.size()) listener_.on_denied(cause);
 }
 
-void Backfill::on_reply(DeskCall& /*call*/, FromDesk reply, Slice bulk) {
+void Backfill::on_reply(ServiceCall& /*call*/, FromService reply, Slice bulk) {
   if (const auto* dismissed = std::get_if<Dismissed>(&reply)) return listener_.on_dismissed(*dismissed);
   const auto* history = std::get_if<History>(&reply);
   auto records = raft::parse_records(bulk);
@@ -92,20 +92,20 @@ void DonorSearch::round() {
   }
   for (const Address& replica : self_.replicas) {
     calls_.push_back(
-        std::make_unique<DeskCall>(self_.loop, self_.endpoint, replica, static_cast<DeskCall::Listener&>(*this)));
+        std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica, static_cast<ServiceCall::Listener&>(*this)));
     calls_.back()->send(FindDonors{self_.caller});
   }
   round_->after(kDonorRound);
 }
 
-void DonorSearch::on_reply(DeskCall& /*call*/, FromDesk reply, Slice /*bulk*/) {
+void DonorSearch::on_reply(ServiceCall& /*call*/, FromService reply, Slice /*bulk*/) {
   auto* donors = std::get_if<Donors>(&reply);
   if (donors == nullptr || best_.from_leader) return;
   best_ = std::move(*donors);
   if (best_.from_leader && !best_.addresses.empty()) round_->this_turn();
 }
 
-void DonorSearch::on_hung_up(DeskCall& call, const Status& /*cause*/) {
+void DonorSearch::on_hung_up(ServiceCall& call, const Status& /*cause*/) {
   std::erase_if(calls_, [&](const auto& other) { return other.get() == &call; });
 }
 

@@ -1,12 +1,12 @@
 // Reads committed entries from the replicas, a batch at a time, for a reader that the tree's stream has left behind.
 #pragma once
 
-#include "log/feed/desk_call.h"
 #include "log/feed/identity.h"
+#include "log/feed/service_call.h"
 
 namespace lockstep::feed {
 
-class Backfill final : private DeskCall::Listener {
+class Backfill final : private ServiceCall::Listener {
  public:
   class Listener {
    public:
@@ -27,8 +27,8 @@ class Backfill final : private DeskCall::Listener {
   ClusterId cluster() { return call_ ? call_->cluster() : 0; }
 
  private:
-  void on_reply(DeskCall& call, FromDesk reply, Slice bulk) override;
-  void on_hung_up(DeskCall& call, const Status& cause) override;
+  void on_reply(ServiceCall& call, FromService reply, Slice bulk) override;
+  void on_hung_up(ServiceCall& call, const Status& cause) override;
   void request();
   void try_another();
   void check();
@@ -36,7 +36,7 @@ class Backfill final : private DeskCall::Listener {
   Identity& self_;
   Listener& listener_;
   std::unique_ptr<io::Alarm> check_;
-  std::unique_ptr<DeskCall> call_;
+  std::unique_ptr<ServiceCall> call_;
   Position from_ = 0;
   Instant asked_at_;
   size_t turn_;
@@ -45,19 +45,19 @@ class Backfill final : private DeskCall::Listener {
 };
 
 // Asks every replica for donors until it has some. The leader's answer is preferred.
-class DonorSearch final : private DeskCall::Listener {
+class DonorSearch final : private ServiceCall::Listener {
  public:
   explicit DonorSearch(Identity& self);
   void find(Callback<void(std::vector<Bytes>)> done);
 
  private:
-  void on_reply(DeskCall& call, FromDesk reply, Slice bulk) override;
-  void on_hung_up(DeskCall& call, const Status& cause) override;
+  void on_reply(ServiceCall& call, FromService reply, Slice bulk) override;
+  void on_hung_up(ServiceCall& call, const Status& cause) override;
   void round();
 
   Identity& self_;
   std::unique_ptr<io::Alarm> round_;
-  std::vector<std::unique_ptr<DeskCall>> calls_;
+  std::vector<std::unique_ptr<ServiceCall>> calls_;
   std::vector<Callback<void(std::vector<Bytes>)>> waiting_;
   Donors best_;
 };

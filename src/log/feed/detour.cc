@@ -7,7 +7,7 @@ constexpr Duration kPatienceMin = 3ms;
 constexpr Duration kPatienceMax = 100ms;  // a stream that is less regular than this is too thin to judge
 constexpr Duration kLateForAllMax = 20ms;
 constexpr Duration kClockStep = 1s;
-constexpr Duration kKeepOpenInterval = 1s;  // a desk drops a silent caller
+constexpr Duration kKeepOpenInterval = 1s;  // a service drops a silent caller
 constexpr Position kNoEntry = UINT64_MAX;
 constexpr size_t kPeers = 2;
 constexpr int kPatiencesOfSilence = 3;  // the time that trying those takes; a stream that flows has shorter gaps
@@ -15,7 +15,7 @@ constexpr int kPatiencesOfSilence = 3;  // the time that trying those takes; a s
 constexpr int64_t kStreamBytesPerCredit = 8;
 constexpr int64_t kCreditBytesMax = 16 * kMiB;
 
-Instant time_of(const raft::Record& record) { return Instant(std::chrono::milliseconds(record.time)); }
+Instant time_of(const raft::LogRecord& record) { return Instant(std::chrono::milliseconds(record.time)); }
 
 }  // namespace
 
@@ -62,7 +62,7 @@ Instant Detour::due(Instant stamped) const {
 
 void Detour::on_streamed(const raft::Records& records) {
   int64_t bytes = 0;
-  for (const raft::Record& record : records) bytes += static_cast<int64_t>(record.size());
+  for (const raft::LogRecord& record : records) bytes += static_cast<int64_t>(record.size());
   credit_bytes_ = std::min(credit_bytes_ + (bytes / kStreamBytesPerCredit), kCreditBytesMax);
   streamed_time_ = time_of(records.back());
   streamed_at_ = self_.loop.now();
@@ -129,18 +129,19 @@ void Detour::on_overdue() {
 
 void Detour::ask(const Address& source, Line& line, Position from) {
   if (!line.call) {
-    line.call = std::make_unique<DeskCall>(self_.loop, self_.endpoint, source, static_cast<DeskCall::Listener&>(*this),
-                                           is_replica(source) ? wire::Service::kDesk : wire::Service::kRing);
+    line.call =
+        std::make_unique<ServiceCall>(self_.loop, self_.endpoint, source, static_cast<ServiceCall::Listener&>(*this),
+                                      is_replica(source) ? wire::Service::kNodes : wire::Service::kRing);
   }
   line.call->send(Read{self_.caller, from});
   line.asked_at = self_.loop.now();
   line.waiting = true;
 }
 
-void Detour::on_hung_up(DeskCall& call, const Status& /*cause*/) { lines_.erase(Address(call.replica())); }
+void Detour::on_hung_up(ServiceCall& call, const Status& /*cause*/) { lines_.erase(Address(call.replica())); }
 
-// What else a desk may say, the stream will say too.
-void Detour::on_reply(DeskCall& call, FromDesk reply, Slice bulk) {
+// What else a service may say, the stream will say too.
+void Detour::on_reply(ServiceCall& call, FromService reply, Slice bulk) {
   Line& line = lines_.at(call.replica());
   line.waiting = false;
   credit_bytes_ -= std::ssize(bulk.bytes);

@@ -8,13 +8,13 @@
 // resort, while its stream is silent, is a follower in its zone or, from depth 3, its ancestor at the top.
 #pragma once
 
-#include "log/feed/desk_call.h"
 #include "log/feed/identity.h"
 #include "log/feed/roster.h"
+#include "log/feed/service_call.h"
 
 namespace lockstep::feed {
 
-class Detour final : private DeskCall::Listener {
+class Detour final : private ServiceCall::Listener {
  public:
   // `take` is given records that continue `ring`, with their epoch. It may call any of the below.
   Detour(Identity& self, const raft::Tail& ring, const LogClient::Listener& node,
@@ -27,13 +27,13 @@ class Detour final : private DeskCall::Listener {
 
  private:
   struct Line {
-    std::unique_ptr<DeskCall> call;
+    std::unique_ptr<ServiceCall> call;
     Instant asked_at;
     bool waiting = false;
   };
 
-  void on_reply(DeskCall& call, FromDesk reply, Slice bulk) override;
-  void on_hung_up(DeskCall& call, const Status& cause) override;
+  void on_reply(ServiceCall& call, FromService reply, Slice bulk) override;
+  void on_hung_up(ServiceCall& call, const Status& cause) override;
   Duration patience() const;
   Instant due(Instant stamped) const;  // for the entry after one with that stamp
   bool is_last_resort(const Address& source) const;

@@ -43,7 +43,7 @@ void Inbox::stop() {
   backfill_.cancel();
 }
 
-void Inbox::check_membership(const raft::Record& record) {
+void Inbox::check_membership(const raft::LogRecord& record) {
   const Caller& caller = self_.caller;
   if (const auto control = record.control.empty() ? std::nullopt : deserialize<raft::Control>(record.control)) {
     const auto* remove = std::get_if<raft::Remove>(&*control);
@@ -63,7 +63,7 @@ void Inbox::check_membership(const raft::Record& record) {
 bool Inbox::receive(uint32_t epoch, raft::Records records) {
   if (!self_.witness(epoch, records.back().stamp)) return false;
   if (std::exchange(epoch_, epoch) != epoch) ring_.restart(ring_.end());
-  for (raft::Record& record : records) {
+  for (raft::LogRecord& record : records) {
     if (record.position() < ring_.end()) continue;
     if (record.position() > ring_.end()) ring_.restart(record.position());
     if (record.position() > member_through_) check_membership(record);

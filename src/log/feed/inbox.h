@@ -40,7 +40,7 @@ class Inbox final : private Backfill::Listener {
   void on_history(const History& history, raft::Records records) override;
   void on_gone(const History& history) override;
   void on_dismissed(const Dismissed& dismissed) override { ended_(dismissal(dismissed, self_.caller.address)); }
-  void check_membership(const raft::Record& record);
+  void check_membership(const raft::LogRecord& record);
   bool in_ring(Position position) const;
   void plan_backfill();
 
@@ -56,7 +56,7 @@ class Inbox final : private Backfill::Listener {
   // final.
   Position member_through_ = 0;
   Position expected_ = 0;
-  std::deque<raft::Record> fetched_;  // from `next_` on; two batches at most
+  std::deque<raft::LogRecord> fetched_;  // from `next_` on; two batches at most
   Position next_ = 0;
   uint64_t logged_ = 0;
   uint64_t repeated_ = 0;

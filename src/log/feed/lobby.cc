@@ -36,8 +36,8 @@ void Lobby::greet() {
     Line& line = lines_[replica];
     if (!line.call || line.call->quiet() > kRedialAfter) {
       offers_.erase(replica);
-      line.call =
-          std::make_unique<DeskCall>(self_.loop, self_.endpoint, replica, static_cast<DeskCall::Listener&>(*this));
+      line.call = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica,
+                                                static_cast<ServiceCall::Listener&>(*this));
     }
     line.call->send(Hello{self_.caller, self_.vitals, self_.reckoning.read(self_.loop.now())});
   }
@@ -45,7 +45,7 @@ void Lobby::greet() {
   interval_ = std::min(interval_ * 2, kGreetLatest);
 }
 
-void Lobby::on_hung_up(DeskCall& call, const Status& cause) {
+void Lobby::on_hung_up(ServiceCall& call, const Status& cause) {
   offers_.erase(call.replica());
   lines_[call.replica()] = {.heard = true, .denied = absl::IsPermissionDenied(cause)};
   // One replica that refuses may be the stranger itself.
@@ -57,7 +57,7 @@ void Lobby::on_hung_up(DeskCall& call, const Status& cause) {
   listener_.on_offers();
 }
 
-void Lobby::on_offer(DeskCall& call, Offer offer) {
+void Lobby::on_offer(ServiceCall& call, Offer offer) {
   const Address& replica = call.replica();
   lines_[replica].heard = true;
   lines_[replica].denied = false;
@@ -78,7 +78,7 @@ void Lobby::on_offer(DeskCall& call, Offer offer) {
   listener_.on_offers();
 }
 
-void Lobby::testify(DeskCall& call, const Summon& summon) {
+void Lobby::testify(ServiceCall& call, const Summon& summon) {
   const bool again = summon.epoch == self_.caller.epoch && summon.epoch == testified_.epoch &&
                      summon.candidate == testified_.candidate;
   if (!self_.joined() || (summon.epoch <= self_.caller.epoch && !again)) return;
@@ -87,7 +87,7 @@ void Lobby::testify(DeskCall& call, const Summon& summon) {
   call.send(Testimony{summon.candidate, {summon.epoch, self_.vitals.seen}});
 }
 
-void Lobby::on_reply(DeskCall& call, FromDesk reply, Slice /*bulk*/) {
+void Lobby::on_reply(ServiceCall& call, FromService reply, Slice /*bulk*/) {
   std::visit(Cases{
                  [&](Offer& offer) { on_offer(call, std::move(offer)); },
                  [&](const Registered& registered) {

@@ -2,12 +2,12 @@
 // at once, can register, and can be called as a witness.
 #pragma once
 
-#include "log/feed/desk_call.h"
 #include "log/feed/identity.h"
+#include "log/feed/service_call.h"
 
 namespace lockstep::feed {
 
-class Lobby final : private DeskCall::Listener {
+class Lobby final : private ServiceCall::Listener {
  public:
   // None of these may destroy the lobby.
   class Listener {
@@ -28,15 +28,15 @@ class Lobby final : private DeskCall::Listener {
 
  private:
   struct Line {
-    std::unique_ptr<DeskCall> call;
+    std::unique_ptr<ServiceCall> call;
     bool heard = false;  // an offer or a failure
     bool denied = false;
   };
 
-  void on_reply(DeskCall& call, FromDesk reply, Slice bulk) override;
-  void on_hung_up(DeskCall& call, const Status& cause) override;
-  void on_offer(DeskCall& call, Offer offer);
-  void testify(DeskCall& call, const Summon& summon);
+  void on_reply(ServiceCall& call, FromService reply, Slice bulk) override;
+  void on_hung_up(ServiceCall& call, const Status& cause) override;
+  void on_offer(ServiceCall& call, Offer offer);
+  void testify(ServiceCall& call, const Summon& summon);
   void greet();
 
   Identity& self_;

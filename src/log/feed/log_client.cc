@@ -9,7 +9,7 @@
 #include "log/feed/outbox.h"
 #include "log/feed/placer.h"
 #include "log/feed/pulse.h"
-#include "log/feed/ring_desk.h"
+#include "log/feed/ring_service.h"
 #include "log/feed/shortcut.h"
 #include "log/feed/trim_gate.h"
 
@@ -59,7 +59,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
         pulse_(env.loop),
         outbox_(env.loop, [this](uint64_t last, std::vector<Slice> run) { bypass_.on_sent(last, std::move(run)); }),
         branches_(env.loop, endpoint, options.self.zone, inbox_.ring(), kStrandedAfter),
-        ring_desk_(env.loop, endpoint, inbox_, branches_),
+        ring_service_(env.loop, endpoint, inbox_, branches_),
         lobby_(self_, serialize(options.self), *this),
         placer_(
             self_, lobby_, [this] { return describe(); }, [this](auto uplink) { adopt(std::move(uplink)); }),
@@ -361,7 +361,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Pulse pulse_;
   Outbox outbox_;
   Branches branches_;
-  RingDesk ring_desk_;
+  RingService ring_service_;
   Lobby lobby_;
   Placer placer_;
   std::unique_ptr<Uplink> uplink_;

@@ -104,7 +104,7 @@ constexpr Duration entry_spacing(uint32_t members, bool sparing) {
   return std::min<Duration>(members * (sparing ? 150us : 50us), kEntrySpacingMax);
 }
 
-// ---- A replica's desk (Service::kDesk), for all that a node needs only now and then.
+// ---- A replica's node service (Service::kNodes), for all that a node needs only now and then.
 
 struct Caller {
   Address address;
@@ -125,7 +125,7 @@ struct Hello {
   FIELDS(caller, vitals, time_reckoned)
 };
 struct Testimony {
-  raft::Life candidate = 0;
+  raft::Incarnation candidate = 0;
   raft::Witness witness;
   FIELDS(candidate, witness)
 };
@@ -138,7 +138,7 @@ struct FindDonors {
   Caller caller;
   FIELDS(caller)
 };
-using ToDesk = std::variant<Hello, Register, Testimony, Read, FindDonors>;
+using ToService = std::variant<Hello, Register, Testimony, Read, FindDonors>;
 
 struct Offer {
   bool routed = false;  // it has a way to the leader
@@ -166,7 +166,7 @@ struct Dismissed {
 };
 struct Summon {
   uint32_t epoch = 0;
-  raft::Life candidate = 0;
+  raft::Incarnation candidate = 0;
   FIELDS(epoch, candidate)
 };
 // Its bulk is committed records from the position asked for, if this replica has any.
@@ -182,6 +182,6 @@ struct Donors {
   std::vector<Address> addresses;
   FIELDS(from_leader, addresses)
 };
-using FromDesk = std::variant<Offer, Registered, Dismissed, Summon, History, Donors>;
+using FromService = std::variant<Offer, Registered, Dismissed, Summon, History, Donors>;
 
 }  // namespace lockstep::feed

@@ -38,7 +38,7 @@ void Reader::note(const History& history) {
 void Reader::on_history(const History& history, raft::Records records) {
   note(history);
   poll_->this_turn();
-  for (const raft::Record& record : records) {
+  for (const raft::LogRecord& record : records) {
     if (record.position() != next_) return;  // the listener has moved it
     ++next_;
     listener_.on_entry(to_entry(record));

@@ -119,7 +119,7 @@ void unpack(Entry& entry) {
   }
 }
 
-Entry to_entry(const raft::Record& record) {
+Entry to_entry(const raft::LogRecord& record) {
   Entry entry{.position = record.position(),
               .term = record.stamp.term,
               .time = record.time,

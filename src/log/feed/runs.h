@@ -38,6 +38,6 @@ std::optional<size_t> count_proposals(View runs);  // nothing if `runs` is malfo
 
 void unpack(Entry& entry);  // replaces each packed run by its proposals
 
-Entry to_entry(const raft::Record& record);  // unpacked
+Entry to_entry(const raft::LogRecord& record);  // unpacked
 
 }  // namespace lockstep::feed

@@ -161,19 +161,20 @@ Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
       give_up_at_(state.now.steady + patience),
       ask_at_(state.now.steady) {
   state_.enter(plan.term);
-  state_.hard_state.vote = state_.life;
+  state_.hard_state.vote = state_.incarnation;
   state_.save_hard_state();
-  voters_[state_.self] = {state_.life, state_.hard_state.lost > state_.log.last(), true};
+  voters_[state_.self] = {state_.incarnation, state_.hard_state.lost > state_.log.last(), true};
 }
 
-void Candidate::on_vote(const Address& from, Life life, const Vote& vote) {
+void Candidate::on_vote(const Address& from, Incarnation incarnation, const Vote& vote) {
   if (!state_.log.latest().has_replica(from)) return;
   state_.clock.raise_floor(vote.time_floor);
   state_.clock.hear_voter(from, vote.time_reckoned);
   if (phase_ == Phase::kVotes) {
-    if (!vote.confirming) voters_.try_emplace(from, Voter{life, vote.damaged});
+    if (!vote.confirming) voters_.try_emplace(from, Voter{incarnation, vote.damaged});
   } else if (const auto voter = voters_.find(from); voter != voters_.end()) {
-    voter->second.confirmed |= phase_ == Phase::kConfirmations && vote.confirming && voter->second.life == life;
+    voter->second.confirmed |=
+        phase_ == Phase::kConfirmations && vote.confirming && voter->second.incarnation == incarnation;
   }
 }
 
@@ -211,11 +212,11 @@ bool Candidate::won() const {
          std::ranges::all_of(voters_, [](const auto& voter) { return voter.second.confirmed; });
 }
 
-std::vector<Life> Candidate::recovered_voters() const {
-  std::vector<Life> lives;
-  if (!recovering()) return lives;
-  for (const auto& [address, voter] : voters_) lives.push_back(voter.life);
-  return lives;
+std::vector<Incarnation> Candidate::recovered_voters() const {
+  std::vector<Incarnation> incarnations;
+  if (!recovering()) return incarnations;
+  for (const auto& [address, voter] : voters_) incarnations.push_back(voter.incarnation);
+  return incarnations;
 }
 
 }  // namespace lockstep::raft

@@ -52,19 +52,19 @@ class Candidate {
   // Enters the plan's term. Gives up after `patience`.
   Candidate(State& state, PreVoter::Plan plan, Duration patience);
 
-  void on_vote(const Address& from, Life life, const Vote& vote);
+  void on_vote(const Address& from, Incarnation incarnation, const Vote& vote);
   void on_testimony(const Address& node, Stamp seen);
   void flush();
   Instant deadline() const { return std::min(ask_at_, give_up_at_); }
 
   bool won() const;
   bool gave_up() const { return state_.now.steady >= give_up_at_; }
-  std::vector<Life> recovered_voters() const;
+  std::vector<Incarnation> recovered_voters() const;
 
  private:
   enum class Phase : uint8_t { kVotes, kWitnesses, kConfirmations };
   struct Voter {
-    Life life = 0;
+    Incarnation incarnation = 0;
     bool damaged = false;
     bool confirmed = false;
   };

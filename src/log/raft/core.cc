@@ -103,37 +103,38 @@ void Core::on_loaded(const Address& to, Records records) {
   if (leader_) leader_->on_loaded(to, std::move(records));
 }
 
-void Core::on_testimony(const Address& node, Life candidate, const Witness& witness) {
-  if (candidate_ && candidate == state_.life && witness.epoch == state_.term().epoch) {
+void Core::on_testimony(const Address& node, Incarnation candidate, const Witness& witness) {
+  if (candidate_ && candidate == state_.incarnation && witness.epoch == state_.term().epoch) {
     candidate_->on_testimony(node, witness.seen);
   }
 }
 
-void Core::on_pre_vote(const Address& from, Life life) {
+void Core::on_pre_vote(const Address& from, Incarnation incarnation) {
   if (follower_ && follower_->leader() == from) heeded_until_ = state_.now.steady;  // it has stepped down
   if (!led()) pre_vote_at_ = std::min(pre_vote_at_, state_.now.steady);  // this replica may be the better placed
-  state_.send(from, opinion(), life);
+  state_.send(from, opinion(), incarnation);
 }
 
-void Core::on_vote_request(const Address& from, Life life, const VoteRequest& request) {
+void Core::on_vote_request(const Address& from, Incarnation incarnation, const VoteRequest& request) {
   HardState& hard_state = state_.hard_state;
   if (!follower_ || request.last < state_.log.last() || (hard_state.term.round > 0 && !state_.trusted)) return;
   if (hard_state.vote == 0 && !request.confirming) {
-    hard_state.vote = life;
+    hard_state.vote = incarnation;
     state_.save_hard_state();
   }
-  if (hard_state.vote != life) return;
+  if (hard_state.vote != incarnation) return;
   heed(kPatienceMax);
   const LogClock& clock = state_.clock;
-  state_.promise(from, Vote{request.confirming, hard_state.lost > request.last, clock.floor(), clock.reckoned()}, life);
+  state_.promise(from, Vote{request.confirming, hard_state.lost > request.last, clock.floor(), clock.reckoned()},
+                 incarnation);
 }
 
 void Core::receive(const Address& from, Message message, Records records) {
-  if (from == state_.self || (message.asker != 0 && message.asker != state_.life)) return;
-  const Life life = message.sender;
+  if (from == state_.self || (message.asker != 0 && message.asker != state_.incarnation)) return;
+  const Incarnation incarnation = message.sender;
   state_.clock.hear_wall(from, message.wall);
   state_.vigil.on_message(from);
-  if (std::holds_alternative<PreVote>(message.body)) return on_pre_vote(from, life);
+  if (std::holds_alternative<PreVote>(message.body)) return on_pre_vote(from, incarnation);
   if (message.term > state_.term()) {
     state_.enter(message.term);
     step_down(std::holds_alternative<Opinion>(message.body) ? 0us : kElectionPatience);
@@ -141,7 +142,7 @@ void Core::receive(const Address& from, Message message, Records records) {
     if (auto* older = std::get_if<Opinion>(&message.body)) {
       older->trusted &= message.term.epoch == state_.term().epoch;
     } else {
-      if (message.asker == 0) state_.send(from, opinion(), life);  // the reply bears the term
+      if (message.asker == 0) state_.send(from, opinion(), incarnation);  // the reply bears the term
       return;
     }
   }
@@ -150,27 +151,27 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [&](const Opinion& opinion) {
                    if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                  },
-                 [&](const VoteRequest& request) { on_vote_request(from, life, request); },
+                 [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
                  [&](const Vote& vote) {
                    if (leader_) state_.clock.hear_voter(from, vote.time_reckoned);
-                   if (candidate_) candidate_->on_vote(from, life, vote);
+                   if (candidate_) candidate_->on_vote(from, incarnation, vote);
                  },
                  [&](const Beat& beat) {
-                   if (Follower* follower = follow(from, message.wall)) follower->on_beat(from, life, beat);
+                   if (Follower* follower = follow(from, message.wall)) follower->on_beat(from, incarnation, beat);
                  },
                  [&](const Append& append) {
                    check_base(append.previous);
-                   for (const Record& record : records) check_base(record.stamp);
+                   for (const LogRecord& record : records) check_base(record.stamp);
                    if (Follower* follower = follow(from, message.wall))
-                     follower->on_append(from, life, append, std::move(records));
+                     follower->on_append(from, incarnation, append, std::move(records));
                  },
                  [&](Rebase& rebase) {
                    check_base(rebase.base.stamp);
                    if (Follower* follower = follow(from, message.wall))
-                     follower->on_rebase(from, life, std::move(rebase.base));
+                     follower->on_rebase(from, incarnation, std::move(rebase.base));
                  },
                  [&](const Ack& ack) {
-                   if (leader_) leader_->on_ack(from, life, ack);
+                   if (leader_) leader_->on_ack(from, incarnation, ack);
                  },
                  [&](const Handover&) {
                    if (leader_) leader_->on_complaint(from);

@@ -30,7 +30,7 @@ class Core {
   void on_hung_up(const Address& from);                        // if it leads, it has most likely died
   void on_synced(size_t writes) { state_.on_synced(writes); }  // that many more are durable
   void on_loaded(const Address& to, Records records);          // empty if they are gone
-  void on_testimony(const Address& node, Life candidate, const Witness& witness);
+  void on_testimony(const Address& node, Incarnation candidate, const Witness& witness);
   void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
   LogClock& clock() { return state_.clock; }
   Witnesses& witnesses_in_touch() { return state_.in_touch; }
@@ -67,8 +67,8 @@ class Core {
   Follower* follow(const Address& leader, UnixMs sent);
   void check_base(Stamp leaders);
   void stand(PreVoter::Plan plan);
-  void on_pre_vote(const Address& from, Life life);
-  void on_vote_request(const Address& from, Life life, const VoteRequest& request);
+  void on_pre_vote(const Address& from, Incarnation incarnation);
+  void on_vote_request(const Address& from, Incarnation incarnation, const VoteRequest& request);
 
   State state_;
   // One of the first three is the role. A follower that hears no leader also holds a pre-vote.

@@ -46,7 +46,7 @@ class Script : public ::testing::Test {
 
   void start(size_t i, Disk disk) {
     Log log({.membership = {{name(kA), name(kB), name(kC)}}});
-    for (const Record& record : disk.records) log.append(record);
+    for (const LogRecord& record : disk.records) log.append(record);
     cores_[i].emplace(name(i), disk.hard_state, std::move(log), Now{now_}, ++seeds_);
     core(i).copies_in_touch()["node"] = {};  // it has an empty disk
     disks_[i] = std::move(disk);
@@ -70,7 +70,7 @@ class Script : public ::testing::Test {
   void sync(size_t i) {
     for (const Write& write : unsynced_[i]) {
       if (const auto* hard_state = std::get_if<HardState>(&write)) disks_[i].hard_state = *hard_state;
-      if (const auto* record = std::get_if<Record>(&write)) {
+      if (const auto* record = std::get_if<LogRecord>(&write)) {
         disks_[i].records.resize(record->position() - 1);
         disks_[i].records.push_back(*record);
       }
@@ -114,7 +114,9 @@ class Script : public ::testing::Test {
     for (const size_t i : {kA, kB, kC}) start(i, disks_[i]);
   }
   void put_node_in_touch(size_t i) { core(i).witnesses_in_touch()["node"] = {1, seen_}; }
-  void testify(size_t i) { core(i).on_testimony("node", core(i).state().life, {core(i).state().term().epoch, seen_}); }
+  void testify(size_t i) {
+    core(i).on_testimony("node", core(i).state().incarnation, {core(i).state().term().epoch, seen_});
+  }
 
   Instant now_{1h};
   uint64_t seeds_ = 0;
@@ -274,22 +276,22 @@ TEST_F(Script, ACandidateThatWentBackInTimeIsNotGivenTheSameVotesAgain) {
   start(kA, before);
   flush(kA);
   for (const size_t i : {kB, kC})
-    deliver({i, kA, {"a", {{1, 0}, 1, core(kA).state().life, 0, Opinion{.last = seen_}}}});
+    deliver({i, kA, {"a", {{1, 0}, 1, core(kA).state().incarnation, 0, Opinion{.last = seen_}}}});
   ASSERT_EQ(core(kA).state().term(), (Term{2, 0}));
   for (const Letter& vote : votes) deliver(vote);
   run(300ms, {kA, kB, kC}, [](const Letter& letter) { return is<VoteRequest>(letter) || is<Vote>(letter); });
   EXPECT_FALSE(leads(kA));
 }
 
-TEST_F(Script, EvenAUnanimousRecoveryIsConfirmedByTheLivesThatVoted) {
+TEST_F(Script, EvenAUnanimousRecoveryIsConfirmedByTheIncarnationsThatVoted) {
   form();
   restart_all();
   const Disk before = disks_[kB];
   run(20ms, {kA, kB, kC}, [](const Letter& letter) { return !confirms(letter); });
-  ASSERT_EQ(disks_[kB].hard_state.vote, core(kA).state().life);
+  ASSERT_EQ(disks_[kB].hard_state.vote, core(kA).state().incarnation);
   EXPECT_FALSE(leads(kA));
 
-  start(kB, before);  // in this life it could help another to win the same epoch
+  start(kB, before);  // in this incarnation it could help another to win the same epoch
   run(500ms, {kA}, among({kA, kB, kC}));
   EXPECT_FALSE(leads(kA));
 }
@@ -298,10 +300,10 @@ TEST_F(Script, AVoterThatHasCaughtUpSinceDoesNotConfirm) {
   form();
   restart_all();
   run(20ms, {kA, kB, kC}, [](const Letter& letter) { return !confirms(letter); });
-  ASSERT_EQ(disks_[kB].hard_state.vote, core(kA).state().life);
+  ASSERT_EQ(disks_[kB].hard_state.vote, core(kA).state().incarnation);
 
   // A leader of the same epoch, whose voters have since gone back in time.
-  const Record first = make_record({{2, 0}, seen_.position + 1}, 0, 0, serialize(Control(Lead{})), {});
+  const LogRecord first = make_record({{2, 0}, seen_.position + 1}, 0, 0, serialize(Control(Lead{})), {});
   deliver({kC, kB, {"b", {{2, 0}, 1, 0, 0, Append{.previous = seen_, .attempt = 1}}, {first}}});
   ASSERT_EQ(core(kB).log().last(), first.stamp);
   run(500ms, {kA}, among({kA, kB, kC}));

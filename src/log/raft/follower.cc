@@ -14,9 +14,9 @@ bool Follower::current() const {
   return !late_ && !(chased_since_ && state_.now.steady - *chased_since_ > kLagAllowed);
 }
 
-void Follower::on_beat(const Address& from, Life life, const Beat& beat) {
+void Follower::on_beat(const Address& from, Incarnation incarnation, const Beat& beat) {
   leader_ = from;
-  leader_life_ = life;
+  leader_incarnation_ = incarnation;
   ack_due_ |= beat.round > heard_.round;
   heard_.round = std::max(heard_.round, beat.round);
   heard_.commit = std::max(heard_.commit, beat.commit);
@@ -27,8 +27,8 @@ void Follower::on_beat(const Address& from, Life life, const Beat& beat) {
   remind_at_ = state_.now.steady + kBeatOverdueAfter;
 }
 
-void Follower::on_append(const Address& from, Life life, const Append& append, Records records) {
-  on_beat(from, life, append.beat);
+void Follower::on_append(const Address& from, Incarnation incarnation, const Append& append, Records records) {
+  on_beat(from, incarnation, append.beat);
   if (!records.empty() && records.front().position() != append.previous.position + 1) return;
   if (!state_.log.holds(append.previous)) {
     if (append.attempt < ack_.rejected_attempt) return;
@@ -38,26 +38,27 @@ void Follower::on_append(const Address& from, Life life, const Append& append, R
     return;
   }
   matched_ = std::max(matched_, append.previous.position + records.size());
-  for (Record& record : records) {
+  for (LogRecord& record : records) {
     if (!state_.log.holds(record.stamp)) store(std::move(record));
   }
   ack_due_ |= records.empty();
 }
 
-void Follower::store(Record record) {
+void Follower::store(LogRecord record) {
   const Position position = record.position();
   const Control* control = state_.append(std::move(record));
   if (control == nullptr || state_.trusted || trusted_at_ != 0) return;
   if (const auto* lead = std::get_if<Lead>(control)) {
-    if (std::ranges::count(lead->voters, state_.life) > 0) trusted_at_ = position;
-  } else if (const auto* rejoin = std::get_if<Rejoin>(control); rejoin != nullptr && rejoin->life == state_.life) {
+    if (std::ranges::count(lead->voters, state_.incarnation) > 0) trusted_at_ = position;
+  } else if (const auto* rejoin = std::get_if<Rejoin>(control);
+             rejoin != nullptr && rejoin->incarnation == state_.incarnation) {
     trusted_at_ = position;
     trust_needs_commit_ = true;
   }
 }
 
-void Follower::on_rebase(const Address& from, Life life, Base base) {
-  on_beat(from, life, {.time = base.time});
+void Follower::on_rebase(const Address& from, Incarnation incarnation, Base base) {
+  on_beat(from, incarnation, {.time = base.time});
   matched_ = std::max(matched_, base.stamp.position);
   if (!state_.log.holds(base.stamp)) state_.rebase(std::move(base));
   ack_due_ = true;
@@ -88,7 +89,7 @@ void Follower::flush() {
   }
   if (state_.now.steady >= complain_at_ && state_.trusted && current() && state_.vigil.would_lead_better()) {
     complain_at_ = state_.now.steady + kComplaintInterval;
-    state_.send(leader_, Handover{}, leader_life_);
+    state_.send(leader_, Handover{}, leader_incarnation_);
   }
   // A leader whose clocks stand still while it is paused learns the time from these when it wakes.
   if (state_.now.steady >= remind_at_) {
@@ -101,8 +102,9 @@ void Follower::flush() {
   ack_.stored = stored;
   ack_due_ = false;
   // An ack has room only for the wall clock. The term has its leader, so a vote can only tell the time.
-  if (state_.clock.wall_is_slow()) state_.send(leader_, Vote{.time_reckoned = state_.clock.reckoned()}, leader_life_);
-  state_.send(leader_, ack_, leader_life_);
+  if (state_.clock.wall_is_slow())
+    state_.send(leader_, Vote{.time_reckoned = state_.clock.reckoned()}, leader_incarnation_);
+  state_.send(leader_, ack_, leader_incarnation_);
 }
 
 }  // namespace lockstep::raft

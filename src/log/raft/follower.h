@@ -14,18 +14,18 @@ class Follower {
   // It has all that the leader had committed a moment ago.
   bool current() const;
 
-  void on_beat(const Address& from, Life life, const Beat& beat);
-  void on_append(const Address& from, Life life, const Append& append, Records records);
-  void on_rebase(const Address& from, Life life, Base base);
+  void on_beat(const Address& from, Incarnation incarnation, const Beat& beat);
+  void on_append(const Address& from, Incarnation incarnation, const Append& append, Records records);
+  void on_rebase(const Address& from, Incarnation incarnation, Base base);
   void flush();
   Instant deadline() const { return remind_at_; }
 
  private:
-  void store(Record record);
+  void store(LogRecord record);
 
   State& state_;
   Address leader_;
-  Life leader_life_ = 0;
+  Incarnation leader_incarnation_ = 0;
   Beat heard_;            // the greatest of each field
   Position matched_ = 0;  // the log is known to equal the leader's up to here
   Ack ack_;               // the last one sent
@@ -35,7 +35,7 @@ class Follower {
   Position chased_ = 0;  // a commit position, and when it was heard
   std::optional<Instant> chased_since_;
   bool late_ = true;         // for the one before
-  Position trusted_at_ = 0;  // the entry that names this life, or 0
+  Position trusted_at_ = 0;  // the entry that names this incarnation, or 0
   bool trust_needs_commit_ = false;
 };
 

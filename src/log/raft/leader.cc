@@ -17,7 +17,7 @@ constexpr Duration kPresumedLeadMax = 2s;  // more comes from a jump of this clo
 
 }  // namespace
 
-Leader::Leader(State& state, std::vector<Life> voters)
+Leader::Leader(State& state, std::vector<Incarnation> voters)
     : state_(state), voters_(std::move(voters)), backlog_after_(state.log.last().position) {
   state_.trust();
   state_.clock.begin_leading();
@@ -54,7 +54,7 @@ void Leader::set_learner(Address address) {
 
 Position Leader::append(View control, std::span<const Slice> body) {
   const Stamp stamp{state_.term(), state_.log.last().position + 1};
-  Record record = make_record(stamp, state_.clock.floor(), state_.rng(), control, body);
+  LogRecord record = make_record(stamp, state_.clock.floor(), state_.rng(), control, body);
   backlog_bytes_ += record.size();
   state_.append(std::move(record));
   return stamp.position;
@@ -89,13 +89,14 @@ Position Leader::stored_everywhere() const {
 bool Leader::has_quorum() const {
   // A voter in a recovery may need long to reach the entry that makes it trusted. A peer not yet heard gets one period.
   return reached_by_majority(1, [&](const Peer& peer) {
-           const bool counts = peer.trusted || peer.life == 0 || std::ranges::count(voters_, peer.life) > 0;
+           const bool counts =
+               peer.trusted || peer.incarnation == 0 || std::ranges::count(voters_, peer.incarnation) > 0;
            return counts && state_.now.steady - peer.heard < kQuorumLostAfter;
          }) != 0;
 }
 
 void Leader::on_heard(const Address& from) {
-  if (Peer* peer = find(from); peer != nullptr && peer->life != 0) peer->heard = state_.now.steady;
+  if (Peer* peer = find(from); peer != nullptr && peer->incarnation != 0) peer->heard = state_.now.steady;
 }
 
 // One follower alone may be blaming the leader for its own network, so a majority must agree. The leader is one of it
@@ -127,8 +128,8 @@ void Leader::on_disconnected(const Address& from) {
 
 // The entry that makes this peer trusted, or 0. Once that is trimmed the peer may never see it, and needs another.
 Position Leader::admission_of(const Peer& peer) const {
-  if (peer.rejoin_logged == peer.life) return peer.rejoin_position;
-  return std::ranges::count(voters_, peer.life) > 0 ? first_ : 0;
+  if (peer.rejoin_logged == peer.incarnation) return peer.rejoin_position;
+  return std::ranges::count(voters_, peer.incarnation) > 0 ? first_ : 0;
 }
 
 void Leader::time_answer(const Peer& peer, uint64_t round) {
@@ -136,11 +137,11 @@ void Leader::time_answer(const Peer& peer, uint64_t round) {
   state_.clock.note_answer(peer.address, round_starts_[round_starts_.size() - 1 - (round_ - round)]);
 }
 
-void Leader::on_ack(const Address& from, Life life, const Ack& ack) {
+void Leader::on_ack(const Address& from, Incarnation incarnation, const Ack& ack) {
   Peer* peer = find(from);
   const Position last = state_.log.last().position;
   if (peer == nullptr || ack.stored > last) return;
-  const bool reborn = std::exchange(peer->life, life) != life;
+  const bool reborn = std::exchange(peer->incarnation, incarnation) != incarnation;
   if (reborn) peer->stored = peer->counted = 0;
   if (reborn || ack.round > peer->last_ack.round) time_answer(*peer, ack.round);
   // A follower repeats itself when it hears nothing, so that is no sign of a quorum.
@@ -155,8 +156,8 @@ void Leader::on_ack(const Address& from, Life life, const Ack& ack) {
     peer->counted = std::max(peer->counted, ack.stored);
     peer->round = std::max(peer->round, ack.round);
   } else if (admission_of(*peer) <= state_.log.base().stamp.position && !handing_over()) {
-    peer->rejoin_logged = life;
-    peer->rejoin_position = append(Rejoin{life});
+    peer->rejoin_logged = incarnation;
+    peer->rejoin_position = append(Rejoin{incarnation});
   }
   for (; !peer->in_flight.empty() && peer->in_flight.front().first <= peer->stored; peer->in_flight.pop_front()) {
     peer->in_flight_bytes -= peer->in_flight.front().second;
@@ -195,7 +196,7 @@ Beat Leader::beat_for(Peer& peer) {
 void Leader::send_records(Peer& peer, Records records) {
   const Append append{beat_for(peer), state_.log.stamp_at(peer.next - 1), peer.attempt};
   size_t bytes = 0;
-  for (const Record& record : records) bytes += record.size();
+  for (const LogRecord& record : records) bytes += record.size();
   peer.next += records.size();
   if (!records.empty()) peer.in_flight.emplace_back(peer.next - 1, bytes);
   peer.in_flight_bytes += bytes;

@@ -18,11 +18,11 @@ class Leader {
  public:
   struct Peer {
     Address address;
-    Life life = 0;
+    Incarnation incarnation = 0;
     bool trusted = false;
     bool streaming = false;  // it has answered since the last disconnection
     bool loading = false;
-    Life rejoin_logged = 0;
+    Incarnation rejoin_logged = 0;
     Position rejoin_position = 0;
     Instant heard;
     Ack last_ack;
@@ -41,7 +41,7 @@ class Leader {
   };
 
   // `voters` is empty after an ordinary election.
-  Leader(State& state, std::vector<Life> voters);
+  Leader(State& state, std::vector<Incarnation> voters);
 
   // Its first entry is committed, so its commit position is the log's.
   bool established() const { return state_.log.commit() >= first_; }
@@ -64,7 +64,7 @@ class Leader {
   bool yields_for_limping() const { return handing_over() && !successor_.empty(); }
   size_t sound_followers() const;  // they keep up, and do not limp
 
-  void on_ack(const Address& from, Life life, const Ack& ack);
+  void on_ack(const Address& from, Incarnation incarnation, const Ack& ack);
   void on_complaint(const Address& from);
   void on_heard(const Address& from);
   void on_disconnected(const Address& from);
@@ -90,7 +90,7 @@ class Leader {
   void send_records(Peer& peer, Records records);
 
   State& state_;
-  std::vector<Life> voters_;
+  std::vector<Incarnation> voters_;
   std::vector<Peer> peers_;
   Address learner_;
   Position first_ = 0;

@@ -79,7 +79,7 @@ std::vector<Address> Log::witnesses_needed(Position shown) const {
   return addresses;
 }
 
-const Control* Log::append(Record record) {
+const Control* Log::append(LogRecord record) {
   const Stamp stamp = record.stamp;
   const View encoded = record.control;
   CHECK(stamp.term >= runs_.back().term);

@@ -38,7 +38,7 @@ class Log {
   std::vector<Address> witnesses_needed(Position shown) const;
 
   // Returns the entry's control, if it has one.
-  const Control* append(Record record);
+  const Control* append(LogRecord record);
   void drop_from(Position position);
   void commit_through(Position position);
   void forget_commit();

@@ -18,8 +18,8 @@ void Membership::apply(Stamp stamp, const Control& control) {
                  [&](const Admit& admit) {
                    for (auto& [address, seat] : seats) seat.admitted |= seat.incarnation <= admit.through;
                  },
-                 [&](const Hold& hold) {
-                   for (const Address& address : hold.addresses) {
+                 [&](const CountCopies& counted) {
+                   for (const Address& address : counted.addresses) {
                      if (const auto found = seats.find(address); found != seats.end()) found->second.holder = true;
                    }
                  },

@@ -7,13 +7,13 @@ namespace lockstep::raft {
 
 // A leader's first entry. After a recovery, each of the voters is trusted once it stores this.
 struct Lead {
-  std::vector<Life> voters;
+  std::vector<Incarnation> voters;
   FIELDS(voters)
 };
-// This life is trusted once it stores this entry and hears that it is committed.
+// This incarnation is trusted once it stores this entry and hears that it is committed.
 struct Rejoin {
-  Life life = 0;
-  FIELDS(life)
+  Incarnation incarnation = 0;
+  FIELDS(incarnation)
 };
 // Takes effect when it is stored. Differs from the set before by one replica at most.
 struct SetReplicas {
@@ -33,7 +33,7 @@ struct Admit {
   FIELDS(through)
 };
 // These members have held a copy of the data, so from now on trimming waits for a majority that counts them.
-struct Hold {
+struct CountCopies {
   std::vector<Address> addresses;
   FIELDS(addresses)
 };
@@ -47,7 +47,7 @@ struct Rebuild {
   std::vector<Address> replicas;
   FIELDS(replicas)
 };
-using Control = std::variant<Lead, Rejoin, SetReplicas, Join, Admit, Hold, Remove, Rebuild>;
+using Control = std::variant<Lead, Rejoin, SetReplicas, Join, Admit, CountCopies, Remove, Rebuild>;
 
 struct Seat {
   Position incarnation = 0;

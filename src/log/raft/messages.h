@@ -69,8 +69,8 @@ struct Message {
   using Body = std::variant<PreVote, Opinion, VoteRequest, Vote, Beat, Append, Rebase, Ack, Handover>;
 
   Term term;
-  Life sender = 0;
-  Life asker = 0;  // in a reply, the life that it answers; 0 in a request
+  Incarnation sender = 0;
+  Incarnation asker = 0;  // in a reply, the incarnation that it answers; 0 in a request
   UnixMs wall = 0;
   Body body;
   FIELDS(term, sender, asker, wall, body)

@@ -18,9 +18,9 @@ struct Header {
 };
 static_assert(sizeof(Header) == 48);
 
-constexpr size_t kOverheadBytes = sizeof(Record) + 64;  // what a record in memory costs beyond its bytes
+constexpr size_t kOverheadBytes = sizeof(LogRecord) + 64;  // what a record in memory costs beyond its bytes
 
-Record view_record(const SharedBytes& owner, View bytes) {
+LogRecord view_record(const SharedBytes& owner, View bytes) {
   const auto header = load<Header>(bytes.data());
   return {.whole = {owner, bytes},
           .checksum = header.checksum,
@@ -41,7 +41,7 @@ Slice Slice::of(Bytes bytes) {
   return {std::move(owner), view};
 }
 
-Record make_record(Stamp stamp, UnixMs time, uint64_t seed, View control, std::span<const Slice> body) {
+LogRecord make_record(Stamp stamp, UnixMs time, uint64_t seed, View control, std::span<const Slice> body) {
   size_t body_bytes = 0;
   for (const Slice& part : body) body_bytes += part.bytes.size();
   Bytes bytes;
@@ -71,9 +71,9 @@ std::optional<Records> parse_records(const Slice& bytes) {
   return records;
 }
 
-std::vector<Slice> slices_of(std::span<const Record> records) {
+std::vector<Slice> slices_of(std::span<const LogRecord> records) {
   std::vector<Slice> slices;
-  for (const Record& record : records) {
+  for (const LogRecord& record : records) {
     Slice* last = slices.empty() ? nullptr : &slices.back();
     if (last != nullptr && last->owner == record.whole.owner && last->bytes.end() == record.whole.bytes.begin()) {
       last->bytes = View(last->bytes.begin(), record.whole.bytes.end());
@@ -99,7 +99,7 @@ void Tail::restart(Position next) {
   bytes_ = 0;
 }
 
-void Tail::push(Record record) {
+void Tail::push(LogRecord record) {
   CHECK(record.position() == end_);
   ++end_;
   bytes_ += record.size() + kOverheadBytes;

@@ -16,7 +16,7 @@ struct Slice {
   static Slice of(Bytes bytes);
 };
 
-struct Record {
+struct LogRecord {
   Slice whole;
   uint64_t checksum = 0;
   Stamp stamp;
@@ -28,12 +28,12 @@ struct Record {
   Position position() const { return stamp.position; }
   size_t size() const { return whole.bytes.size(); }
 };
-using Records = std::vector<Record>;
+using Records = std::vector<LogRecord>;
 
-Record make_record(Stamp stamp, UnixMs time, uint64_t seed, View control, std::span<const Slice> body);
+LogRecord make_record(Stamp stamp, UnixMs time, uint64_t seed, View control, std::span<const Slice> body);
 // Nothing, unless `bytes` is whole records with good checksums and consecutive positions.
 std::optional<Records> parse_records(const Slice& bytes);
-std::vector<Slice> slices_of(std::span<const Record> records);
+std::vector<Slice> slices_of(std::span<const LogRecord> records);
 
 // The newest records, without gaps, kept in memory.
 class Tail {
@@ -42,19 +42,19 @@ class Tail {
   Position first() const { return end_ - records_.size(); }
   Position end() const { return end_; }  // one past the last
   bool has(Position position) const { return position >= first() && position < end_; }
-  const Record& at(Position position) const { return records_[position - first()]; }
+  const LogRecord& at(Position position) const { return records_[position - first()]; }
   size_t bytes() const { return bytes_; }
   // From `from` up to `through`, stopping once `bytes_enough` are reached.
   Records range(Position from, Position through, size_t bytes_enough) const;
 
   void restart(Position next);
-  void push(Record record);  // the one at `end`
+  void push(LogRecord record);  // the one at `end`
   void drop_from(Position position);
   // Drops the oldest records, none after `through`, until at most `bytes_max` are left.
   void shrink(size_t bytes_max, Position through);
 
  private:
-  std::deque<Record> records_;
+  std::deque<LogRecord> records_;
   Position end_ = 1;
   size_t bytes_ = 0;
 };

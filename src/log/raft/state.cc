@@ -14,14 +14,14 @@ State::State(Address address, HardState stored_hard_state, Log stored_log, Now s
       rng(seed),
       clock(log.latest_time(), start),
       vigil(start.steady),
-      life(rng() | 1),
+      incarnation(rng() | 1),
       synced(log.last().position) {
   if (hard_state.term < log.last().term) hard_state = {.term = log.last().term, .lost = hard_state.lost};
 }
 
 void State::enter(Term later) {
   if (later.epoch > hard_state.term.epoch) {
-    life = rng() | 1;
+    incarnation = rng() | 1;
     trusted = false;
     log.forget_commit();
   }
@@ -50,7 +50,7 @@ void State::save_hard_state() {
   hard_state_ticket_ = writes_queued_;
 }
 
-const Control* State::append(Record record) {
+const Control* State::append(LogRecord record) {
   const Position position = record.position();
   if (position <= log.last().position) {
     log.drop_from(position);
@@ -74,7 +74,7 @@ void State::rebase(Base base) {
 }
 
 void State::discard_log() {
-  life = rng() | 1;
+  incarnation = rng() | 1;
   trusted = false;
   trimmable = shown = 0;
   hard_state.lost = kAnyStamp;
@@ -92,11 +92,11 @@ void State::on_synced(size_t writes) {
   promises_.clear();
 }
 
-void State::send(const Address& to, Message::Body body, Life asker, Records records) {
-  effects.sends.push_back({to, {term(), life, asker, now.wall, std::move(body)}, std::move(records)});
+void State::send(const Address& to, Message::Body body, Incarnation asker, Records records) {
+  effects.sends.push_back({to, {term(), incarnation, asker, now.wall, std::move(body)}, std::move(records)});
 }
 
-void State::promise(const Address& to, Message::Body body, Life asker) {
+void State::promise(const Address& to, Message::Body body, Incarnation asker) {
   send(to, std::move(body), asker);
   if (hard_state_synced()) return;
   std::erase_if(promises_, [&](const Envelope& held) { return held.to == to; });

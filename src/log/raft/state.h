@@ -15,7 +15,7 @@ constexpr Duration kComplaintInterval = 200ms;
 constexpr Duration kHandoverPatience = 500ms;
 
 // A record whose position is not past the log's end replaces that entry and all after it. A base replaces the log.
-using Write = std::variant<HardState, Record, Base>;
+using Write = std::variant<HardState, LogRecord, Base>;
 
 struct Envelope {
   Address to;
@@ -33,7 +33,7 @@ struct Effects {
   std::vector<Write> writes;  // to be made durable in this order
   std::vector<Envelope> sends;
   std::vector<Load> loads;
-  bool summon = false;  // ask every data node to testify, for this term's epoch and this life
+  bool summon = false;  // ask every data node to testify, for this term's epoch and this incarnation
 };
 
 // What a serving data node knows.
@@ -56,7 +56,7 @@ struct State {
   Rng rng;
   LogClock clock;
   Vigil vigil;
-  Life life;
+  Incarnation incarnation;
   bool trusted = false;
   Position synced;              // the log is on this disk up to here
   Position trimmable = 0;       // a majority of data nodes has checkpointed this far
@@ -72,19 +72,19 @@ struct State {
   size_t majority() const { return majority_of(replicas().size()); }
   Duration jitter(Duration most) { return Duration(rng.below(most.count())); }
 
-  // Takes a later term. A new epoch also means a new life, untrusted and with no commit position.
+  // Takes a later term. A new epoch also means a new incarnation, untrusted and with no commit position.
   void enter(Term later);
   void trust();
   void save_hard_state();
   bool hard_state_synced() const { return hard_state_ticket_ <= writes_synced_; }
-  const Control* append(Record record);
+  const Control* append(LogRecord record);
   void rebase(Base base);
-  void discard_log();  // and goes on as a new life on an empty disk
+  void discard_log();  // and goes on as a new incarnation on an empty disk
   void on_synced(size_t writes);
 
-  void send(const Address& to, Message::Body body, Life asker = 0, Records records = {});
+  void send(const Address& to, Message::Body body, Incarnation asker = 0, Records records = {});
   // For a message that binds this replica: it leaves once the hard state is on disk.
-  void promise(const Address& to, Message::Body body, Life asker = 0);
+  void promise(const Address& to, Message::Body body, Incarnation asker = 0);
 
  private:
   struct Unsynced {

@@ -27,14 +27,14 @@ struct Stamp {
 
 constexpr Stamp kAnyStamp{{UINT32_MAX, UINT32_MAX}, UINT64_MAX};
 
-// A replica's random name, drawn anew at every start and in every epoch. What was promised to or by one life binds no
-// other, because the disk may have gone back in time between them. Never 0.
-using Life = uint64_t;
+// A replica's random name, drawn anew at every start and in every epoch. What was promised to or by one incarnation
+// binds no other, because the disk may have gone back in time between them. Never 0.
+using Incarnation = uint64_t;
 
 // What a replica must remember besides its log.
 struct HardState {
   Term term;
-  Life vote = 0;
+  Incarnation vote = 0;
   // It began empty or was cut at corruption, and has not caught up since. Its log may once have reached this far.
   std::optional<Stamp> lost;
   FIELDS(term, vote, lost)

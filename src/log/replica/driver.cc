@@ -28,7 +28,7 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       core_(options.address, stored.hard_state, std::move(stored.log), now(), env.loop.entropy(), planted(env.chaos)),
       peers_(env.loop, endpoint, core_, [this] { wake(); }),
       branches_(env.loop, endpoint, options.zone, core_.log().tail(), kStrandedAfter),
-      desk_(env.loop, endpoint, core_, branches_, census_, options, *this),
+      node_service_(env.loop, endpoint, core_, branches_, census_, options, *this),
       work_(env.loop.alarm([this] { work(); })),
       timer_(env.loop.alarm([this] { wake(); })),
       epoch_(core_.state().term().epoch) {
@@ -92,17 +92,17 @@ void Driver::follow_role() {
     branches_.dismiss_up_only();
     counters_.proposals += sequencer_->proposals();
     sequencer_.reset();
-    desk_.offer_to_all();
+    node_service_.offer_to_all();
   }
   const View leader = core_.leader() == nullptr ? core_.leader_address() : View();
   if (forwarder_ && forwarder_->leader() != leader) {
     forwarder_.reset();
-    desk_.offer_to_all();
+    node_service_.offer_to_all();
   }
   if (!forwarder_ && !leader.empty() && !retired_) {
     log_info("following {} in term {}.{}", leader, state.term().epoch, state.term().round);
     forwarder_.emplace(env_.loop, endpoint_, branches_, options_.address, Bytes(leader),
-                       [this] { desk_.offer_to_all(); });
+                       [this] { node_service_.offer_to_all(); });
   }
   if (!sequencer_ && core_.leader() != nullptr) {
     log_info("leading in term {}.{}, from position {}", state.term().epoch, state.term().round,
@@ -110,7 +110,7 @@ void Driver::follow_role() {
     ++counters_.terms_led;
     sequencer_.emplace(core_, storage_, census_, options_, [this] { wake(); });
     branches_.reroute(&*sequencer_, 0, feed::kLeaderFanout);
-    desk_.offer_to_all();
+    node_service_.offer_to_all();
   }
   if (std::exchange(trusted_, state.trusted) != trusted_ && trusted_ && !sequencer_) log_info("caught up, and voting");
   if (sequencer_ && state.now.steady > learner_until_) {
@@ -131,7 +131,7 @@ void Driver::set_pace() {
 
 void Driver::carry_out(raft::Effects effects) {
   for (const raft::Write& write : effects.writes) {
-    if (const auto* record = std::get_if<raft::Record>(&write)) {
+    if (const auto* record = std::get_if<raft::LogRecord>(&write)) {
       ++counters_.entries_written;
       counters_.bytes_written += record->size();
     }
@@ -142,17 +142,17 @@ void Driver::carry_out(raft::Effects effects) {
     read(load.from,
          [this, peer = std::move(load.peer)](raft::Records records) { core_.on_loaded(peer, std::move(records)); });
   }
-  if (effects.summon) desk_.summon_all();
+  if (effects.summon) node_service_.summon_all();
 }
 
 void Driver::feed_nodes() {
   const raft::Log& log = core_.log();
   branches_.publish(epoch_, log.commit());
   if (std::exchange(controls_committed_, log.controls_committed()) != controls_committed_)
-    desk_.on_controls_committed();
+    node_service_.on_controls_committed();
   const bool lagging = upward() != nullptr && core_.lagging();
   if (forwarder_ && upward() != nullptr) branches_.set_failing(lagging, true);
-  if (std::exchange(lagging_, lagging) != lagging) desk_.offer_to_all();
+  if (std::exchange(lagging_, lagging) != lagging) node_service_.offer_to_all();
   if (!sequencer_) return;
   if (const auto answer = sequencer_->take_answer()) branches_.answer(*answer);
   if (sequencer_->take_reopened()) branches_.reroute(&*sequencer_, 0, feed::kLeaderFanout);
@@ -217,7 +217,7 @@ void Driver::describe(Standing& standing, bool with_nodes) {
     standing.counters.proposals += sequencer_->proposals();
   }
   if (!with_nodes) return;
-  standing.waiters = desk_.waiters(standing.cluster);
+  standing.waiters = node_service_.waiters(standing.cluster);
   standing.rebuilds = state.log.latest().rebuilds;
   for (const auto& [address, seat] : state.log.latest().seats) {
     NodeStanding& node = standing.nodes.emplace_back(

@@ -4,14 +4,14 @@
 
 #include "log/feed/pulse.h"
 #include "log/replica/admin_protocol.h"
-#include "log/replica/desk.h"
 #include "log/replica/forwarder.h"
+#include "log/replica/node_service.h"
 #include "log/replica/peers.h"
 #include "log/replica/sequencer.h"
 
 namespace lockstep::log {
 
-class Driver final : private Desk::Host {
+class Driver final : private NodeService::Host {
  public:
   // `damaged` is called when a read finds the disk corrupt. It must not destroy the driver at once.
   Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, Storage& storage, Storage::Stored stored,
@@ -52,7 +52,7 @@ class Driver final : private Desk::Host {
   Census census_;
   Peers peers_;
   feed::Branches branches_;
-  Desk desk_;
+  NodeService node_service_;
   feed::Pulse pulse_{env_.loop};
   Instant sparing_until_;
   std::optional<Sequencer> sequencer_;

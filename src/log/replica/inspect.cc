@@ -9,7 +9,7 @@
 namespace lockstep::log {
 namespace {
 
-Bytes contents_text(const raft::Record& record) {
+Bytes contents_text(const raft::LogRecord& record) {
   const auto control = deserialize<raft::Control>(record.control);
   if (!control)
     return fmt::format("{} proposal(s) in {} bytes", feed::count_proposals(record.body).value_or(0),
@@ -25,7 +25,9 @@ Bytes contents_text(const raft::Record& record) {
           },
           [](const raft::Join& join) { return fmt::format("{} joins", join.address); },
           [](const raft::Admit& admit) { return fmt::format("nodes that joined by {} are admitted", admit.through); },
-          [](const raft::Hold& hold) { return fmt::format("a copy is held by {}", fmt::join(hold.addresses, ",")); },
+          [](const raft::CountCopies& counted) {
+            return fmt::format("a copy is held by {}", fmt::join(counted.addresses, ","));
+          },
           [](const raft::Remove& remove) { return fmt::format("{} is removed", remove.address); },
           [](const raft::Rebuild&) { return Bytes("an operator rebuilds the log"); },
       },
@@ -35,7 +37,7 @@ Bytes contents_text(const raft::Record& record) {
 }  // namespace
 
 Result<Description> inspect(io::Disk& disk, View directory, bool each_file, Visitor<void(View)> each_entry) {
-  const auto contents = scan(disk, directory, [&](const raft::Record& record) {
+  const auto contents = scan(disk, directory, [&](const raft::LogRecord& record) {
     each_entry(fmt::format("{} {}.{} {} {}", record.position(), record.stamp.term.epoch, record.stamp.term.round,
                            format_time(record.time), contents_text(record)));
   });

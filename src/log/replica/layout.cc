@@ -27,7 +27,7 @@ size_t whole_blocks(size_t bytes) { return (bytes + io::kBlockBytes - 1) / io::k
 
 size_t record_bytes(const raft::Records& records) {
   size_t bytes = 0;
-  for (const raft::Record& record : records) bytes += record.size();
+  for (const raft::LogRecord& record : records) bytes += record.size();
   return bytes;
 }
 
@@ -104,7 +104,7 @@ Result<raft::Slice> read_blocks(io::File& file, uint64_t offset, size_t bytes) {
 // Each record has a checksum of its own, so this need only bind them together.
 uint64_t Frame::checksum() const {
   uint64_t sum = hash64(bytes_of(std::array{cluster, segment, previous}));
-  for (const raft::Record& record : records) sum = hash64(bytes_of(record.checksum), sum);
+  for (const raft::LogRecord& record : records) sum = hash64(bytes_of(record.checksum), sum);
   return sum;
 }
 
@@ -127,7 +127,7 @@ Status write_frame(io::File& file, uint64_t offset, const Frame& frame, const Bl
   };
   RETURN_IF_ERROR(put(bytes_of(FrameHeader{kFrameMagic, kFormatVersion, frame.cluster, frame.segment, frame.previous,
                                            record_bytes(frame.records), frame.checksum()})));
-  for (const raft::Record& record : frame.records) RETURN_IF_ERROR(put(record.whole.bytes));
+  for (const raft::LogRecord& record : frame.records) RETURN_IF_ERROR(put(record.whole.bytes));
   std::memset(room.data() + filled, 0, whole_blocks(filled) - filled);
   RETURN_IF_ERROR(file.write(offset, {room.data(), whole_blocks(filled)}));
   return file.sync();

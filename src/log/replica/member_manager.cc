@@ -92,16 +92,16 @@ void MemberManager::admit() {
 }
 
 void MemberManager::note_holders() {
-  raft::Hold hold;
+  raft::CountCopies counted;
   holders_.clear();
   for (const auto& [address, seat] : core_.log().latest().seats) {
     if (const feed::Vitals* vitals = believed(seat)) core_.set_shown(vitals->seen.position);
     if (!has_held_copy(seat)) continue;
     holders_.insert(seat.incarnation);
-    if (!seat.holder) hold.addresses.push_back(address);
+    if (!seat.holder) counted.addresses.push_back(address);
   }
-  if (!hold.addresses.empty()) {
-    uncommitted_.push_back({newcomers_round_.value_or(leader().request_round(false)), leader().append(hold)});
+  if (!counted.addresses.empty()) {
+    uncommitted_.push_back({newcomers_round_.value_or(leader().request_round(false)), leader().append(counted)});
   }
   newcomers_.clear();
   newcomers_round_.reset();

@@ -58,7 +58,7 @@ class MemberManager {
 
   struct Counting {
     uint64_t round;     // the first that may stand for a newcomer's report
-    Position position;  // of the Hold that counts it
+    Position position;  // of the CountCopies that counts it
   };
   std::set<feed::Incarnation> holders_;    // as of the last review
   std::set<feed::Incarnation> newcomers_;  // have reported a checkpoint since, and were none of those

@@ -46,7 +46,7 @@ Peers::Line* Peers::dial(const raft::Address& address) {
 void Peers::send(raft::Envelope envelope) {
   Line* line = envelope.message.asker == 0 ? dial(envelope.to) : find(envelope.to, false);
   if (line == nullptr) return;
-  for (const raft::Record& record : envelope.records) bytes_sent_ += record.size();
+  for (const raft::LogRecord& record : envelope.records) bytes_sent_ += record.size();
   line->channel.send(Packet(std::move(envelope.message)), raft::slices_of(envelope.records));
 }
 

@@ -26,10 +26,10 @@ class LogReplica final : public Replica {
   ~LogReplica() override {
     endpoint_.serve(wire::Service::kAdmin, nullptr);
     endpoint_.serve(wire::Service::kRaft, nullptr);
-    endpoint_.serve(wire::Service::kDesk, nullptr);
+    endpoint_.serve(wire::Service::kNodes, nullptr);
   }
 
-  // Opening again is how damage is repaired: the log is cut there, and a new, untrusted life copies the rest.
+  // Opening again is how damage is repaired: the log is cut there, and a new, untrusted incarnation copies the rest.
   Status open() {
     storage_.reset();  // first, since its callbacks refer to the driver
     driver_.reset();
@@ -43,7 +43,7 @@ class LogReplica final : public Replica {
       log_info("{} is empty: waiting for `lockstep init`, or for the cluster to call", options_.directory);
       endpoint_.serve(wire::Service::kRaft,
                       [this](auto link) { take_call(std::move(link), &LogReplica::on_greeting); });
-      endpoint_.serve(wire::Service::kDesk, [this](auto link) { take_call(std::move(link), &LogReplica::on_hello); });
+      endpoint_.serve(wire::Service::kNodes, [this](auto link) { take_call(std::move(link), &LogReplica::on_hello); });
     }
     return {};
   }
@@ -140,12 +140,12 @@ class LogReplica final : public Replica {
 
   // An empty replica has nothing to offer a node, but `rebuild` needs to know who is waiting.
   bool on_hello(Caller& caller, View head) {
-    const auto request = deserialize<feed::ToDesk>(head);
+    const auto request = deserialize<feed::ToService>(head);
     const auto* hello = request ? std::get_if<feed::Hello>(&*request) : nullptr;
     if (hello == nullptr) return false;
     caller.waiter = {hello->caller.address, caller.channel.link().peer_cluster(), hello->caller.epoch,
                      hello->caller.bookmark, hello->vitals.report.checkpointed};
-    caller.channel.send(feed::FromDesk(feed::Offer{}));
+    caller.channel.send(feed::FromService(feed::Offer{}));
     return true;
   }
 

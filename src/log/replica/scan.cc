@@ -9,7 +9,7 @@ constexpr size_t kExtentBytes = 512 * kKiB;
 
 class Scanner {
  public:
-  Scanner(Contents& contents, Visitor<void(const raft::Record&)> visit) : contents_(contents), visit_(visit) {}
+  Scanner(Contents& contents, Visitor<void(const raft::LogRecord&)> visit) : contents_(contents), visit_(visit) {}
 
   // Takes the frames that continue the log. Any other good frame proves that something before it was lost.
   void read(ClusterId cluster, uint64_t segment, const raft::Slice& bytes, size_t offset) {
@@ -42,7 +42,7 @@ class Scanner {
     raft::Log& log = contents_.log;
     const Position first = frame.records.front().position();
     if (first <= log.last().position) log.drop_from(first);
-    for (const raft::Record& record : frame.records) {
+    for (const raft::LogRecord& record : frame.records) {
       visit_(record);
       log.append(record);
     }
@@ -53,7 +53,7 @@ class Scanner {
   }
 
   Contents& contents_;
-  Visitor<void(const raft::Record&)> visit_;
+  Visitor<void(const raft::LogRecord&)> visit_;
   std::optional<raft::Stamp> beyond_damage_;
 };
 
@@ -91,7 +91,7 @@ void Extents::drop_through(Position position) {
   while (!extents_.empty() && extents_.front().first <= position) extents_.pop_front();
 }
 
-Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::Record&)> visit) {
+Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::LogRecord&)> visit) {
   Contents contents;
   const auto names = disk.list(directory);
   if (!names.ok()) return names.status();

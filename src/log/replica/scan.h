@@ -44,6 +44,6 @@ struct Contents {
 };
 
 // A directory that holds no replica gives cluster 0. `visit` sees every record read, also those later replaced.
-Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::Record&)> visit);
+Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::LogRecord&)> visit);
 
 }  // namespace lockstep::log

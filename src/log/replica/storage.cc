@@ -29,7 +29,7 @@ Result<raft::Records> read_extent(io::File& file, ClusterId cluster, const Exten
     auto frame = parse_frame(*rest, cluster, extent.place.segment);
     if (!frame) return absl::DataLossError(fmt::format("segment {} is damaged", extent.place.segment));
     rest->bytes.remove_prefix(frame->bytes());
-    for (raft::Record& record : frame->records) {
+    for (raft::LogRecord& record : frame->records) {
       if (record.position() != from || from == extent.end) continue;
       records.push_back(std::move(record));
       ++from;
@@ -56,7 +56,7 @@ Status Storage::remove_segments(std::span<const uint64_t> numbers) {
 }
 
 Result<std::optional<Storage::Stored>> Storage::open() {
-  auto contents = scan(env_.disk, directory_, [](const raft::Record&) {});
+  auto contents = scan(env_.disk, directory_, [](const raft::LogRecord&) {});
   if (!contents.ok()) return contents.status();
   const bool damaged = !contents->damage.empty();
   lost_ = damaged ? std::max(contents->saved.hard_state.lost, {contents->reached}) : std::nullopt;
@@ -140,7 +140,7 @@ void Storage::write(std::vector<raft::Write> writes) {
 void Storage::write_next() {
   if (writing_ || queue_.empty()) return;
   writing_ = true;
-  if (std::holds_alternative<raft::Record>(queue_.front())) return write_records();
+  if (std::holds_alternative<raft::LogRecord>(queue_.front())) return write_records();
   const raft::Write write = std::move(queue_.front());
   queue_.pop_front();
   if (const auto* hard_state = std::get_if<raft::HardState>(&write)) {
@@ -158,7 +158,7 @@ void Storage::write_records() {
   raft::Records& records = frame->records;
   for (size_t bytes = 0; !queue_.empty() && bytes < std::min(kFrameBytesEnough, segment_bytes_ / 2);
        queue_.pop_front()) {
-    auto* record = std::get_if<raft::Record>(&queue_.front());
+    auto* record = std::get_if<raft::LogRecord>(&queue_.front());
     if (record == nullptr || (!records.empty() && record->position() != records.back().position() + 1)) break;
     bytes += record->size();
     records.push_back(std::move(*record));

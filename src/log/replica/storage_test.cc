@@ -38,9 +38,9 @@ class Rig {
   }
 
   Program& program() { return *machine.program<Program>(); }
-  raft::Record write(Position position, uint32_t round, size_t bytes) {
+  raft::LogRecord write(Position position, uint32_t round, size_t bytes) {
     const raft::Slice body = raft::Slice::of(Bytes(bytes, 'x'));
-    raft::Record record = raft::make_record({{1, round}, position}, 0, world.rng()(), {}, std::span(&body, 1));
+    raft::LogRecord record = raft::make_record({{1, round}, position}, 0, world.rng()(), {}, std::span(&body, 1));
     program().storage.write({record});
     return record;
   }
@@ -57,7 +57,7 @@ class Rig {
       std::optional<raft::Records> read;
       program().storage.read(next, [&](const Result<raft::Records>& records) { read = *records; });
       CHECK(world.run_until([&] { return read.has_value(); }, 1s) && !read->empty());
-      for (const raft::Record& record : *read) checksums.push_back(record.checksum);
+      for (const raft::LogRecord& record : *read) checksums.push_back(record.checksum);
       next += read->size();
     }
     return checksums;
@@ -74,7 +74,7 @@ TEST(Storage, ACrashLosesOnlyWhatWasNotSynced) {
     Rng& rng = rig.world.rng();
     std::vector<uint64_t> log;  // checksums, from position 1
     uint32_t round = 0;
-    for (int life = 0; life < 5; ++life) {
+    for (int incarnation = 0; incarnation < 5; ++incarnation) {
       Storage& storage = rig.program().storage;
       std::vector<std::vector<uint64_t>> versions{log};
       Position fixed = log.size();  // never replaced, so it may be trimmed
@@ -109,7 +109,7 @@ TEST(Storage, DamageInTheMiddleIsToldFromATornTail) {
   rig.program().storage.write({raft::HardState{}});
   rig.write_synced(30);
   rig.machine.kill();
-  const Contents whole = *scan(rig.machine.disk(), kDirectory, [](const raft::Record&) {});
+  const Contents whole = *scan(rig.machine.disk(), kDirectory, [](const raft::LogRecord&) {});
   const sim::DiskImage image = rig.machine.disk().copy();
 
   rig.machine.disk().flip_bit(segment_path(kDirectory, whole.end.segment), whole.end.offset - 4096);

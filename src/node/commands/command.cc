@@ -14,7 +14,7 @@ constexpr size_t kBytesPerError = 8 * kKiB;  // wording and throwing one takes a
 constexpr size_t kBytesPerArgument = 64;     // looking at one takes as long as passing over that many
 
 // Finds a top-level name in about one probe, without copying it.
-class Table {
+class NameIndex {
  public:
   struct Entry {
     View name;
@@ -29,7 +29,7 @@ class Table {
     }
   };
 
-  Table() {
+  NameIndex() {
     for (const Family& family : families()) {
       for (const Command& command : family.commands) add(command);
     }
@@ -75,12 +75,12 @@ class Table {
   std::vector<Entry> entries_;
 };
 
-const Table& table() {
-  static const Table instance;
+const NameIndex& table() {
+  static const NameIndex instance;
   return instance;
 }
 
-const Command* named_by(const Table::Entry& entry, Args args) {
+const Command* named_by(const NameIndex::Entry& entry, Args args) {
   return entry.subcommands.empty() || args.size() == 1 ? entry.command : entry.subcommand(args[1]);
 }
 
@@ -90,7 +90,7 @@ View clipped(View text, size_t bytes = 128) { return text.substr(0, std::min(byt
 }  // namespace
 
 const Command* lookup(Args args) {
-  const Table::Entry* entry = args.empty() ? nullptr : table().find(args[0]);
+  const NameIndex::Entry* entry = args.empty() ? nullptr : table().find(args[0]);
   const Command* command = entry == nullptr ? nullptr : named_by(*entry, args);
   if (command == nullptr) return nullptr;
   const auto count = static_cast<int64_t>(args.size());
@@ -99,7 +99,7 @@ const Command* lookup(Args args) {
 
 Bytes unknown(Args args) {
   const View name = args.empty() ? View() : args[0];
-  if (const Table::Entry* entry = table().find(name)) {
+  if (const NameIndex::Entry* entry = table().find(name)) {
     if (const Command* command = named_by(*entry, args)) return wrong_arity(command->name);
     if (args.size() == 1) return wrong_arity(entry->name);
     return fmt::format("ERR unknown subcommand '{}'. Try {} HELP.", clipped(args[1]),
@@ -114,13 +114,13 @@ Bytes unknown(Args args) {
 
 const Command* find_command(View name) {
   const size_t bar = name.find('|');
-  const Table::Entry* entry = table().find(name.substr(0, bar));
+  const NameIndex::Entry* entry = table().find(name.substr(0, bar));
   if (entry == nullptr) return nullptr;
   return bar == View::npos ? entry->command : entry->subcommand(name.substr(bar + 1));
 }
 
 std::span<const Command* const> subcommands(View container) {
-  const Table::Entry* entry = table().find(container);
+  const NameIndex::Entry* entry = table().find(container);
   if (entry == nullptr) return {};
   return entry->subcommands;
 }

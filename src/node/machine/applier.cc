@@ -32,7 +32,7 @@ constexpr size_t kFetchedBytesMax = 512;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
 
-thread_local Spot running_spot;
+thread_local OperationId running_id;
 
 }  // namespace
 
@@ -53,9 +53,9 @@ Applier::Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& 
 
 Applier::~Applier() { lane_.give_up(); }
 
-Spot Applier::running() { return running_spot; }
+OperationId Applier::running() { return running_id; }
 
-void Applier::set_running(Spot spot) { running_spot = spot; }
+void Applier::set_running(OperationId operation_id) { running_id = operation_id; }
 
 void Applier::receive(feed::Entry entry, Outbox* outbox) {
   CHECK(entry.position == state_.position + entries_.size() + 1);
@@ -78,7 +78,7 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
                              .origin = proposal.origin,
                              .own = own.empty() ? nullptr : &own.back(),
                              .riders = riders,
-                             .spot = {entry.position, index++},
+                             .operation_id = {entry.position, index++},
                              .time = entry.time,
                              .seed = seeds(),
                              .keys = lookahead_.add_write(bytes)});
@@ -245,15 +245,15 @@ bool Applier::step(Queued& queued) {
     depths_.set_read_delay(stall_);
   }
 
-  if (!skipped_.empty() && skipped_.contains(queued.spot)) {
-    log_warning("skipping operation {}.{}, as told", queued.spot.position, queued.spot.index);
+  if (!skipped_.empty() && skipped_.contains(queued.operation_id)) {
+    log_warning("skipping operation {}.{}, as told", queued.operation_id.position, queued.operation_id.index);
   } else {
-    running_spot = queued.spot;
+    running_id = queued.operation_id;
     if (!suspended() && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
     const bool voided = is_void(queued);
     const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
     const bool done = !runs || run_in_turn(queued);
-    running_spot = {};
+    running_id = {};
     if (!done) return false;
     if (operation_.kind == Kind::kUpgrade) {
       upgrade(state_, cache_.sizes());
@@ -398,13 +398,13 @@ void Applier::rehearse() {
       if (!decode(queued) || operation_.kind != Kind::kRequest || env_.loop.now() > deadline) break;
       --left;
       ++counters_.dry_runs;
-      running_spot = queued.spot;
+      running_id = queued.operation_id;
       how = how_to_run(queued, state_.version + index, Runner::Purpose::kScout);
       return &operation_.request;
     }
     return nullptr;
   });
-  running_spot = {};
+  running_id = {};
 }
 
 Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const {
@@ -533,10 +533,10 @@ void Applier::look_over(Queued& queued) {
 void Applier::scout(keyspace::Version version) {
   Queued& queued = operations_[version - state_.version - 1];
   if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= cache::Hold::kStubbornWaits)) return;
-  if (skipped_.contains(queued.spot) || !decode(queued)) return;
+  if (skipped_.contains(queued.operation_id) || !decode(queued)) return;
   if (operation_.kind != Kind::kRequest && !is_current_sweep()) return;
   ++counters_.scouted;
-  running_spot = queued.spot;
+  running_id = queued.operation_id;
   const Request& request = operation_.request;
   const uint16_t kind = queued.kind.emplace(Depths::kind_of(request));
   const auto dry_run = [&] {  // returns whether it found anything new to read
@@ -551,7 +551,7 @@ void Applier::scout(keyspace::Version version) {
              !(request.terms && request.terms->plan) && depths_.spend(kind) && dry_run()) {
     depths_.went_deep(kind);
   }
-  running_spot = {};
+  running_id = {};
 }
 
 }  // namespace lockstep::machine

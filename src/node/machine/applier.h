@@ -21,10 +21,10 @@
 namespace lockstep::machine {
 
 // One operation's place: the entry, and its number among the operations that count there.
-struct Spot {
+struct OperationId {
   Position position = 0;
   uint32_t index = 0;
-  auto operator<=>(const Spot&) const = default;
+  auto operator<=>(const OperationId&) const = default;
 };
 
 class Applier {
@@ -64,7 +64,7 @@ class Applier {
 
   void receive(feed::Entry entry, Outbox* outbox);
   void resume() { pump_->this_turn(); }  // after the cache has become less congested
-  void skip(std::set<Spot> spots) { skipped_ = std::move(spots); }
+  void skip(std::set<OperationId> operation_ids) { skipped_ = std::move(operation_ids); }
 
   Position shown() const { return begun_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !begun_; }
@@ -82,9 +82,10 @@ class Applier {
   const Counters& counters() const { return counters_; }
 
   // What is being applied, for a report of a crash. Position 0: nothing is.
-  static Spot running();
-  static void set_running(Spot spot);  // for work that an operation has set off, and that skipping it would spare
-  Spot next_spot() const { return operations_.front().spot; }
+  static OperationId running();
+  static void set_running(
+      OperationId operation_id);  // for work that an operation has set off, and that skipping it would spare
+  OperationId next_id() const { return operations_.front().operation_id; }
 
  private:
   struct Queued {
@@ -92,7 +93,7 @@ class Applier {
     feed::Incarnation origin = 0;
     Outbox::Submission* own = nullptr;
     std::span<Outbox::Submission> riders;  // this node's reads that have yet to run before it
-    Spot spot;
+    OperationId operation_id;
     UnixMs time = 0;
     uint64_t seed = 0;
     Lookahead::Keys keys;
@@ -153,7 +154,7 @@ class Applier {
   std::deque<Queued> operations_;  // the first has version `state_.version + 1`
   Lookahead lookahead_{cache_, state_.catalog};
   size_t entry_bytes_ = 0;
-  std::set<Spot> skipped_;
+  std::set<OperationId> skipped_;
 
   bool begun_ = false;             // the first entry
   bool full_ = false;              // as it began, which is what counts under behaviour 1

@@ -16,7 +16,7 @@ struct Options {
   uint64_t cache_bytes_max = 0;  // 0: whatever the memory leaves
   Duration read_delay{0};
   Duration audit_interval = 10s;  // every member makes a checkpoint then, too
-  std::set<machine::Spot> skipped;
+  std::set<machine::OperationId> skipped;
 
   // All the memory that the process is charged for. Without it, `memory_bytes` bounds just the cache and the store.
   std::function<size_t(size_t wanted_bytes)> memory_in_use;

@@ -21,8 +21,8 @@ Result<UnixMs> parse_time(View text) {
   return failure("{} is not a time with its zone, like 2031-05-17T09:30:00Z", quoted(text));
 }
 
-Result<machine::Spot> parse_before(View text) {
-  return parse_spot(fmt::format("{}{}", text, text.find('.') == View::npos ? ".0" : ""));
+Result<machine::OperationId> parse_before(View text) {
+  return parse_operation_id(fmt::format("{}{}", text, text.find('.') == View::npos ? ".0" : ""));
 }
 
 template <typename T>

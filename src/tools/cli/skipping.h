@@ -6,9 +6,9 @@
 
 namespace lockstep::cli {
 
-Result<machine::Spot> parse_spot(View text);  // POSITION.INDEX
+Result<machine::OperationId> parse_operation_id(View text);  // POSITION.INDEX
 
-void declare_skip(Flags& flags, std::set<machine::Spot>& spots, View help);
+void declare_skip(Flags& flags, std::set<machine::OperationId>& operation_ids, View help);
 void explain_crashes();
 
 }  // namespace lockstep::cli

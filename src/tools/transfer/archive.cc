@@ -18,7 +18,8 @@ struct BlockHeader {
 
 }  // namespace
 
-void each_operation(const feed::Entry& entry, feed::Roster& roster, Visitor<void(machine::Spot, View bytes)> visit) {
+void each_operation(const feed::Entry& entry, feed::Roster& roster,
+                    Visitor<void(machine::OperationId, View bytes)> visit) {
   roster.observe(entry);
   uint32_t index = 0;
   for (const feed::Proposal& proposal : entry.proposals) {

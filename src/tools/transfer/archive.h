@@ -65,6 +65,7 @@ class Archive {
 };
 
 // The operations that count, numbered as the applier numbers them. It must be given every entry in order.
-void each_operation(const feed::Entry& entry, feed::Roster& roster, Visitor<void(machine::Spot, View bytes)> visit);
+void each_operation(const feed::Entry& entry, feed::Roster& roster,
+                    Visitor<void(machine::OperationId, View bytes)> visit);
 
 }  // namespace lockstep::transfer

@@ -19,7 +19,8 @@ void check_range(const Archive& archive, const RestoreOptions& options) {
   const Archive::End end = archive.end();
   const auto within = [](auto value, auto least, auto most) { return !value || (*value >= least && *value <= most); };
   if (!within(options.position, first.position, end.position) || !within(options.time, first.time, end.time) ||
-      !within(options.before, machine::Spot{first.position + 1}, machine::Spot{end.position, UINT32_MAX})) {
+      !within(options.before, machine::OperationId{first.position + 1},
+              machine::OperationId{end.position, UINT32_MAX})) {
     fail("that is outside the backup, which has {}", archive.describe());
   }
 }
@@ -58,9 +59,9 @@ class Replay final : private machine::Machine::Listener {
   // Returns whether to go on.
   bool take(feed::Entry entry, const RestoreOptions& options) {
     if (entry.time > options.time.value_or(INT64_MAX)) return false;
-    std::set<machine::Spot> left_out = options.skipped;
-    each_operation(entry, roster_, [&](machine::Spot spot, View /*bytes*/) {
-      if (options.before && spot >= *options.before) left_out.insert(spot);
+    std::set<machine::OperationId> left_out = options.skipped;
+    each_operation(entry, roster_, [&](machine::OperationId operation_id, View /*bytes*/) {
+      if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
     });
     machine_->applier().skip(std::move(left_out));
     received_ = entry.position;

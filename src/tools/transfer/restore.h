@@ -11,11 +11,11 @@ struct RestoreOptions {
   Bytes directory;
   Bytes rdb_path;  // optional
   uint64_t memory_bytes = 256 * kMiB;
-  std::set<machine::Spot> skipped;
+  std::set<machine::OperationId> skipped;
   // At most one; with none, all of the backup.
   std::optional<Position> position;
   std::optional<UnixMs> time;
-  std::optional<machine::Spot> before;
+  std::optional<machine::OperationId> before;
 };
 
 void run_restore(Errand& errand, const RestoreOptions& options);

@@ -9,10 +9,10 @@ namespace lockstep::keyspace {
 enum class Layout : uint8_t {
   kPacked,    // a hash or set: the number of entries in 2 bytes, then length-prefixed strings
   kIntegers,  // the same, for a set of integers in their order
-  kTree,      // the root of a list, a small sorted set or a Table
-  kIndexed,   // a large sorted set: the id of the record that holds its Table's root, then its own root
+  kTree,      // the root of a list, a small sorted set or a NameTree
+  kIndexed,   // a large sorted set: the id of the record that holds its NameTree's root, then its own root
   kBuffered,  // the same, once it has outgrown memory: changes may be pending in both trees
-  kTimed,     // a hash: the id of the record that holds its FieldDeadlines' root, the earliest, then its Table's root
+  kTimed,  // a hash: the id of the record that holds its FieldDeadlines' root, the earliest, then its NameTree's root
 };
 
 constexpr size_t kPackedOffset = 3;

@@ -25,8 +25,8 @@ struct Contents {
   Space pages = 0;                // the rest of large collections, the expiry index, what awaits reclaiming
   uint64_t deadlines = 0;         // keys that have one
   UnixMs first_indexed = kNever;  // no item of the expiry index is earlier
-  uint64_t remains = 0;           // records on the stack of pages to reclaim
-  FIELDS(keys, pages, deadlines, first_indexed, remains)
+  uint64_t garbage = 0;           // records on the stack of pages to reclaim
+  FIELDS(keys, pages, deadlines, first_indexed, garbage)
 };
 
 // For WATCH: the last operations that changed a database wholesale.

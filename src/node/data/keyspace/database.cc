@@ -2,7 +2,7 @@
 
 #include "node/data/keyspace/expiry_index.h"
 #include "node/data/keyspace/field_deadlines.h"
-#include "node/data/keyspace/remains.h"
+#include "node/data/keyspace/garbage.h"
 #include "node/data/keyspace/string.h"
 
 namespace lockstep::keyspace {
@@ -18,7 +18,7 @@ constexpr size_t kFirstWaveKeys = 16;
 constexpr size_t kWaveGrowth = 8;
 
 void free_pages(const Database& db, Type type, View body) {
-  type == Type::kString ? erase_pieces(db, body) : leave_remains(db, type, body);
+  type == Type::kString ? erase_pieces(db, body) : leave_garbage(db, type, body);
 }
 
 }  // namespace
@@ -193,7 +193,7 @@ uint64_t Database::size() {
 void Database::flush() {
   const Contents old = contents();
   context_->emit(kDatabase, index_, {}, "flushdb");
-  if (txn().size(old.keys).records == 0 && old.remains == 0) return;
+  if (txn().size(old.keys).records == 0 && old.garbage == 0) return;
   note_removal_of_all(*this);
   txn().drop(old.keys);
   txn().drop(old.pages);

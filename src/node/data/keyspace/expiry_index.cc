@@ -39,16 +39,16 @@ void ExpiryIndex::insert(UnixMs time, View key) {
 
 void ExpiryIndex::erase(UnixMs time, View key) {
   const Item item(time, key);
-  const tree::Spot spot = tree_.seek(item.view());
-  if (spot.rest() == View()) tree_.erase(spot);
+  const tree::Location location = tree_.seek(item.view());
+  if (location.rest() == View()) tree_.erase(location);
 }
 
 void ExpiryIndex::erase_first(uint64_t count) { tree_.erase(tree::Range{0, count}); }
 
 uint64_t ExpiryIndex::count_before(UnixMs time) const {
   const Item item(std::max<UnixMs>(time, 0), {});
-  const tree::Spot spot = tree_.seek(item.view());
-  return spot.reached() ? spot.rank() : 0;
+  const tree::Location location = tree_.seek(item.view());
+  return location.reached() ? location.rank() : 0;
 }
 
 UnixMs ExpiryIndex::first_time() const {

@@ -18,7 +18,7 @@ Bytes time_key(UnixMs time, View field) {
 UnixMs time_in(View item) { return static_cast<UnixMs>(__builtin_bswap64(load<uint64_t>(item.data() + 1))); }
 
 void erase_item(tree::Tree& tree, View key) {
-  if (const tree::Spot spot = tree.seek(key); spot.rest()) tree.erase(spot);
+  if (const tree::Location location = tree.seek(key); location.rest()) tree.erase(location);
 }
 
 }  // namespace
@@ -42,8 +42,8 @@ UnixMs FieldDeadlines::of(View field) const {
 
 uint64_t FieldDeadlines::count_before(UnixMs time) const {
   const Bytes key = time_key(time, {});
-  const tree::Spot spot = tree_.seek(key);
-  return spot.reached() ? spot.rank() - std::min(spot.rank(), tree_.size() / 2) : 0;
+  const tree::Location location = tree_.seek(key);
+  return location.reached() ? location.rank() - std::min(location.rank(), tree_.size() / 2) : 0;
 }
 
 void FieldDeadlines::each_before(UnixMs time, Visitor<void(View field)> visit) const {
@@ -53,13 +53,13 @@ void FieldDeadlines::each_before(UnixMs time, Visitor<void(View field)> visit) c
 
 UnixMs FieldDeadlines::exchange(View field, UnixMs deadline) {
   const Bytes key = field_key(field);
-  const tree::Spot spot = tree_.seek(key);
-  const UnixMs old = spot.rest() ? load<UnixMs>(spot.rest()->data()) : kNoDeadline;
-  if (old == deadline || !spot.reached()) return old;
+  const tree::Location location = tree_.seek(key);
+  const UnixMs old = location.rest() ? load<UnixMs>(location.rest()->data()) : kNoDeadline;
+  if (old == deadline || !location.reached()) return old;
   if (deadline == kNoDeadline) {
-    tree_.erase(spot);
+    tree_.erase(location);
   } else {
-    old == kNoDeadline ? tree_.insert(spot, bytes_of(deadline)) : tree_.replace(spot, bytes_of(deadline));
+    old == kNoDeadline ? tree_.insert(location, bytes_of(deadline)) : tree_.replace(location, bytes_of(deadline));
     const Bytes by_time = time_key(deadline, field);
     tree_.insert(tree_.seek(by_time));
   }

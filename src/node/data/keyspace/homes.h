@@ -1,7 +1,7 @@
 // The two places where a key's trees keep their roots.
 #pragma once
 
-#include "node/data/keyspace/remains.h"
+#include "node/data/keyspace/garbage.h"
 #include "node/storage/tree/home.h"
 
 namespace lockstep::keyspace {
@@ -24,7 +24,7 @@ class BodyHome final : public tree::Home {
     if (!object_.paged()) object_.set_paged(true);
     return db_.new_id();
   }
-  void discard(View remains) override { leave_pages(db_, remains); }
+  void discard(View garbage) override { leave_pages(db_, garbage); }
 
  private:
   Database db_;
@@ -52,7 +52,7 @@ class RecordHome final : public tree::Home {
     }
   }
   tree::PageId new_id() override { return db_.new_id(); }
-  void discard(View remains) override { leave_pages(db_, remains); }
+  void discard(View garbage) override { leave_pages(db_, garbage); }
 
  private:
   Database db_;

@@ -62,11 +62,12 @@ class Topics final : private tree::Home {
 
   void set(const Subscriptions::Count& count) {
     const Bytes key = key_of(count.kind, count.topic);
-    const tree::Spot spot = tree_.seek(key);
+    const tree::Location location = tree_.seek(key);
     if (count.subscribers > 0) {
-      spot.rest() ? tree_.replace(spot, bytes_of(count.subscribers)) : tree_.insert(spot, bytes_of(count.subscribers));
-    } else if (spot.rest()) {
-      tree_.erase(spot);
+      location.rest() ? tree_.replace(location, bytes_of(count.subscribers))
+                      : tree_.insert(location, bytes_of(count.subscribers));
+    } else if (location.rest()) {
+      tree_.erase(location);
     }
   }
 
@@ -93,8 +94,8 @@ class Topics final : private tree::Home {
 
  private:
   void search_from(View key, Visitor<bool(View item)> visit) const {
-    const tree::Spot spot = tree_.seek(key);
-    if (spot.reached()) tree_.search({.first = spot.rank()}, tree::Direction::kForward, visit);
+    const tree::Location location = tree_.seek(key);
+    if (location.reached()) tree_.search({.first = location.rank()}, tree::Direction::kForward, visit);
   }
 
   View root() const override { return root_.value(); }
@@ -105,7 +106,7 @@ class Topics final : private tree::Home {
     assign(txn(), catalog_.last_id, catalog_.last_id + 1);
     return catalog_.last_id;
   }
-  void discard(View /*remains*/) override {}  // they go with the space
+  void discard(View /*garbage*/) override {}  // they go with the space
 
   Catalog& catalog_;
   cache::Record root_;

@@ -1,6 +1,6 @@
 #include "node/data/keyspace/upkeep.h"
 
-#include "node/data/keyspace/remains.h"
+#include "node/data/keyspace/garbage.h"
 
 namespace lockstep::keyspace {
 namespace {
@@ -19,14 +19,14 @@ void sweep(Context& context) {
     keys_left -= Database(context, static_cast<int>(first - databases.begin())).expire_due(keys_left);
     if (first->first_indexed < context.now) break;  // it had more than one step may do
   }
-  const auto littered = std::ranges::max_element(databases, {}, &Contents::remains);
-  if (littered->remains > 0) reclaim_remains(Database(context, static_cast<int>(littered - databases.begin())));
+  const auto littered = std::ranges::max_element(databases, {}, &Contents::garbage);
+  if (littered->garbage > 0) reclaim_garbage(Database(context, static_cast<int>(littered - databases.begin())));
 }
 
 std::optional<UnixMs> next_sweep(const Catalog& catalog) {
   UnixMs first = catalog.since2.once.converted_to ? 0 : kNever;
   for (const Contents& contents : catalog.databases) {
-    first = std::min(first, contents.remains > 0 ? 0 : contents.first_indexed);
+    first = std::min(first, contents.garbage > 0 ? 0 : contents.first_indexed);
   }
   if (first == kNever) return std::nullopt;
   return first + 1;

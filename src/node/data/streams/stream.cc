@@ -7,7 +7,7 @@ constexpr tree::Shape kShape{.ordered = true, .leaf_bytes = 2048, .root_bytes = 
 
 ItemKey entries() { return ItemKey(Section::kEntry); }
 
-Range between(const tree::Spot& first, const tree::Spot& end, uint64_t more) {
+Range between(const tree::Location& first, const tree::Location& end, uint64_t more) {
   if (!first.reached() || !end.reached()) return {0, 0};
   return {first.rank(), end.rank() + more - first.rank()};
 }
@@ -88,8 +88,8 @@ void Stream::note_erased(Totals totals, uint64_t count) {
 
 bool Stream::find(Id id, Visitor<void(const Entry&)> visit) const {
   const ItemKey key = entries().with(id);
-  const tree::Spot spot = tree_.seek(key.view());
-  const std::optional<View>& encoded = spot.rest();
+  const tree::Location location = tree_.seek(key.view());
+  const std::optional<View>& encoded = location.rest();
   if (encoded) visit({id, *encoded});
   return encoded.has_value();
 }
@@ -129,21 +129,21 @@ std::vector<Bytes> Stream::group_names() const {
 }
 
 bool Stream::put(const ItemKey& key, View value) {
-  const tree::Spot spot = tree_.seek(key.view());
-  const bool is_new = !spot.rest();
+  const tree::Location location = tree_.seek(key.view());
+  const bool is_new = !location.rest();
   if (is_new) {
-    tree_.insert(spot, value);
+    tree_.insert(location, value);
   } else {
-    tree_.replace(spot, value);
+    tree_.replace(location, value);
   }
   object_.touch();
   return is_new;
 }
 
 bool Stream::remove(const ItemKey& key) {
-  const tree::Spot spot = tree_.seek(key.view());
-  if (!spot.rest()) return false;
-  tree_.erase(spot);
+  const tree::Location location = tree_.seek(key.view());
+  if (!location.rest()) return false;
+  tree_.erase(location);
   return true;
 }
 
@@ -156,7 +156,7 @@ Range Stream::locate(const ItemKey& prefix, Interval interval) const {
   if (interval.first > interval.last) return {0, 0};
   const ItemKey first = prefix.with(interval.first);
   const ItemKey last = prefix.with(interval.last);
-  const tree::Spot end = tree_.seek(last.view());
+  const tree::Location end = tree_.seek(last.view());
   return between(tree_.seek(first.view()), end, end.rest() ? 1 : 0);
 }
 

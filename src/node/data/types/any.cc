@@ -2,8 +2,8 @@
 
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/types/layout.h"
+#include "node/data/types/name_tree.h"
 #include "node/data/types/score.h"
-#include "node/data/types/table.h"
 #include "node/storage/tree/page.h"
 #include "node/storage/tree/whole.h"
 
@@ -45,7 +45,7 @@ Status walk(const store::Snapshot& snapshot, store::Space pages, Type type, View
       const Scored scored = Scored::unpack(item);
       visit(scored.member, bytes_of(scored.score));
     } else {
-      Table::unpack(item, visit);
+      NameTree::unpack(item, visit);
     }
   });
 }
@@ -55,9 +55,9 @@ Status walk_timed(const store::Snapshot& snapshot, store::Space pages, View body
   keyspace::StoredFieldDeadlines deadlines(snapshot, pages, body);
   Status status;
   RETURN_IF_ERROR(tree::walk(snapshot, pages, body.substr(keyspace::kTimedOffset), [&](View item) {
-    const Result<UnixMs> deadline = deadlines.of(Table::key_of(item));
+    const Result<UnixMs> deadline = deadlines.of(NameTree::key_of(item));
     status.Update(deadline.status());
-    if (status.ok()) Table::unpack(item, [&](View field, View value) { visit(field, value, *deadline); });
+    if (status.ok()) NameTree::unpack(item, [&](View field, View value) { visit(field, value, *deadline); });
   }));
   return status;
 }

@@ -2,7 +2,7 @@
 
 #include "node/data/keyspace/homes.h"
 #include "node/data/types/layout.h"
-#include "node/data/types/table.h"
+#include "node/data/types/name_tree.h"
 
 namespace lockstep::types {
 namespace {
@@ -32,7 +32,7 @@ template <bool kValued>
 uint64_t Entries<kValued>::size() const {
   if (!has_tree(body())) return Packed(body()).entries();
   keyspace::BodyHome home(db_, object_, contents_offset(body()));
-  return Table(home).size();
+  return NameTree(home).size();
 }
 
 template <bool kValued>
@@ -43,14 +43,14 @@ std::optional<View> Entries<kValued>::get(View name) const {
     return found ? std::optional(found->value) : std::nullopt;
   }
   keyspace::BodyHome home(db_, object_, contents_offset(body()));
-  return Table(home).get(name);
+  return NameTree(home).get(name);
 }
 
 template <bool kValued>
 void Entries<kValued>::each(Range range, Visit visit) const {
   if (has_tree(body())) {
     keyspace::BodyHome home(db_, object_, contents_offset(body()));
-    Table(home).each(range, visit);
+    NameTree(home).each(range, visit);
     return;
   }
   Packed packed(body());
@@ -70,7 +70,7 @@ uint64_t Entries<kValued>::scan(uint64_t cursor, uint64_t count, Visit visit) co
     return 0;
   }
   keyspace::BodyHome home(db_, object_, contents_offset(body()));
-  return Table(home).scan(cursor, count, visit);
+  return NameTree(home).scan(cursor, count, visit);
 }
 
 template <bool kValued>
@@ -78,7 +78,7 @@ bool Entries<kValued>::erase(View name) {
   txn().charge(1);
   if (has_tree(body())) {
     keyspace::BodyHome home(db_, object_, contents_offset(body()));
-    return Table(home).erase(name);
+    return NameTree(home).erase(name);
   }
   const std::optional<Found> found = find_packed(body(), name);
   if (found) splice_packed(object_, found->offset, found->end - found->offset, {}, -1);
@@ -90,7 +90,7 @@ void Entries<kValued>::move_to_table() {
   const Bytes old(body());
   object_.set_body(kEmptyTree);
   keyspace::BodyHome home(db_, object_, kTreeOffset);
-  Table(home).fill([&](Table::Visit add) {
+  NameTree(home).fill([&](NameTree::Visit add) {
     for (Packed packed(old); packed.more();) {
       const View name = packed.next();
       add(name, next_value<kValued>(packed));

@@ -1,5 +1,5 @@
-// What hashes and sets share: named entries, packed in the key's body while small and in a Table from then on. A set's
-// entries have no values, which read as empty.
+// What hashes and sets share: named entries, packed in the key's body while small and in a NameTree from then on. A
+// set's entries have no values, which read as empty.
 #pragma once
 
 #include "node/data/types/collection.h"

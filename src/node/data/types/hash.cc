@@ -2,7 +2,7 @@
 
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/types/layout.h"
-#include "node/data/types/table.h"
+#include "node/data/types/name_tree.h"
 
 namespace lockstep::types {
 
@@ -48,7 +48,7 @@ bool Hash::put(View field, View value) {
   }
   object_.touch();
   keyspace::BodyHome home(db_, object_, contents_offset(body()));
-  return Table(home).set(field, value);
+  return NameTree(home).set(field, value);
 }
 
 void Hash::each(Range range, Visit visit) const {
@@ -77,7 +77,7 @@ UnixMs Hash::deadline_of(View field) const {
   if (!has_deadlines()) return kNoDeadline;
   txn().charge(1);
   tree::Scratch key;
-  return FieldDeadlines(db_, object_).of(Table::write_key(key, field));
+  return FieldDeadlines(db_, object_).of(NameTree::write_key(key, field));
 }
 
 void Hash::set_deadline(View field, UnixMs deadline) {
@@ -99,7 +99,7 @@ void Hash::exchange_deadline(View field, UnixMs deadline) {
   expired_ranks_.reset();
   tree::Scratch key;
   FieldDeadlines deadlines(db_, object_);
-  if (deadlines.exchange(Table::write_key(key, field), deadline) != deadline) deadlines.settle();
+  if (deadlines.exchange(NameTree::write_key(key, field), deadline) != deadline) deadlines.settle();
 }
 
 bool Hash::may_have_expired() const {
@@ -129,10 +129,10 @@ const std::vector<uint32_t>& Hash::expired_ranks() const {
   if (expired_ranks_) return *expired_ranks_;
   std::vector<uint32_t> ranks;
   keyspace::BodyHome home(db_, object_, keyspace::kTimedOffset);
-  Table table(home);
+  NameTree table(home);
   FieldDeadlines(db_, object_).each_before(db_.context().now, [&](View key) {
     txn().charge(1);
-    if (const tree::Spot spot = table.tree().seek(key); spot.rest()) ranks.push_back(spot.rank());
+    if (const tree::Location location = table.tree().seek(key); location.rest()) ranks.push_back(location.rank());
   });
   std::ranges::sort(ranks);
   return expired_ranks_.emplace(std::move(ranks));

@@ -1,5 +1,5 @@
-// A small hash is its fields and values packed in the key's body, in the order they came. A large one is a Table, and
-// so is one whose fields have deadlines (keyspace/field_deadlines.h). Fields past their deadlines are absent here.
+// A small hash is its fields and values packed in the key's body, in the order they came. A large one is a NameTree,
+// and so is one whose fields have deadlines (keyspace/field_deadlines.h). Fields past their deadlines are absent here.
 #pragma once
 
 #include "node/data/keyspace/body.h"

@@ -3,7 +3,7 @@
 #include "common/base/numbers.h"
 #include "node/data/keyspace/homes.h"
 #include "node/data/types/layout.h"
-#include "node/data/types/table.h"
+#include "node/data/types/name_tree.h"
 
 namespace lockstep::types {
 namespace {
@@ -43,7 +43,7 @@ bool Set::add(View member) {
     move_to_table();
   }
   keyspace::BodyHome home(db_, object_, kTreeOffset);
-  return Table(home).set(member, {});
+  return NameTree(home).set(member, {});
 }
 
 void Set::fill(std::span<const View> members) {
@@ -53,7 +53,7 @@ void Set::fill(std::span<const View> members) {
   }
   create_if_absent(kEmptyTree);
   keyspace::BodyHome home(db_, object_, kTreeOffset);
-  Table(home).fill([&](Table::Visit add) {
+  NameTree(home).fill([&](NameTree::Visit add) {
     for (const View member : members) add(member, {});
   });
 }

@@ -1,5 +1,5 @@
 // A small set is its members packed in the key's body: in numeric order while all are integers, and from then on in
-// the order they came. A large one is a Table.
+// the order they came. A large one is a NameTree.
 #pragma once
 
 #include "node/data/types/entries.h"

@@ -6,9 +6,9 @@
 
 #include "node/data/keyspace/homes.h"
 #include "node/data/types/layout.h"
+#include "node/data/types/name_tree.h"
 #include "node/data/types/score.h"
 #include "node/data/types/strings.h"
-#include "node/data/types/table.h"
 
 namespace lockstep::types {
 namespace {
@@ -18,7 +18,7 @@ constexpr size_t kGatheredTwiceBytesMax = 4 * kMiB;
 constexpr uint64_t kMembersPerStep = 1024;
 constexpr uint64_t kUnitsPerMember = 2;
 constexpr uint64_t kUnitsPerBufferedMember = 16;  // the pages on its way are seldom in the processor's caches
-constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - Table::kKeyOverheadBytes;
+constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - NameTree::kKeyOverheadBytes;
 static_assert(tree::kShortKeyBytesMax + ScoreBytes::kBytesMax <= tree::kChangeBytesMax);
 
 // A set is buffered once its members, at about 32 bytes each, would take a quarter of the smallest node's memory.
@@ -40,7 +40,7 @@ tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
       static_cast<uint32_t>(15 * std::clamp<uint64_t>(memory_per_member(object), 6, kPendingBytesMax / 15));
   return {.leaf_bytes = 4 * kKiB,
           .pending_bytes = {for_leaf, kPendingBytesMax, kUpperPendingBytes},
-          .filter_by = of_index ? Table::key_of : nullptr};
+          .filter_by = of_index ? NameTree::key_of : nullptr};
 }
 
 bool is_short(View member) { return member.size() <= kBufferedMemberBytesMax; }
@@ -92,7 +92,8 @@ class Order {
   void erase(double score, View member, View next_key = {}) {
     const tree::Scratch key = item(score, member);
     settle(key.view());
-    if (const tree::Spot spot = tree().seek(key.view(), next_key); spot.rest() == View()) to_edit().erase(spot);
+    if (const tree::Location location = tree().seek(key.view(), next_key); location.rest() == View())
+      to_edit().erase(location);
   }
   void move(View member, std::optional<double> from, double to) {
     const tree::Scratch key = item(to, member);
@@ -105,7 +106,8 @@ class Order {
     tree().seek(item(to, member).view());
     if (!from) return;
     const tree::Scratch key = item(*from, member);
-    if (const tree::Spot spot = tree().seek(key.view()); tree().erasing_may_join(spot)) to_edit().erase(spot);
+    if (const tree::Location location = tree().seek(key.view()); tree().erasing_may_join(location))
+      to_edit().erase(location);
   }
 
   std::optional<double> search(View member) {
@@ -140,8 +142,8 @@ bool SortedSet::in_batches() const { return db_.context().catalog.behaviour >= 2
 
 bool SortedSet::buffers(View member) const { return is_buffered(object_) && is_short(member); }
 
-void SortedSet::settle(Table& index, View member) const {
-  if (tree::Scratch key; is_buffered(object_)) index.tree().settle(Table::write_key(key, member));
+void SortedSet::settle(NameTree& index, View member) const {
+  if (tree::Scratch key; is_buffered(object_)) index.tree().settle(NameTree::write_key(key, member));
 }
 
 void SortedSet::buffer_if_huge() {
@@ -169,7 +171,7 @@ std::optional<double> SortedSet::score(View member) const {
   txn().charge(1);
   if (!indexed()) return Order(db_, object_).search(member);
   keyspace::RecordHome home(db_, index_name(body()));
-  return score_of(Table(home).get(member));
+  return score_of(NameTree(home).get(member));
 }
 
 uint64_t SortedSet::rank(double score, View member) const { return Order(db_, object_).rank(score, member); }
@@ -193,18 +195,19 @@ uint64_t SortedSet::scan(uint64_t cursor, uint64_t count, Visit visit) const {
     return 0;
   }
   keyspace::RecordHome home(db_, index_name(body()));
-  return Table(home).scan(cursor, count, [&](View member, View score) { visit(member, Scored::unpack(score).score); });
+  return NameTree(home).scan(cursor, count,
+                             [&](View member, View score) { visit(member, Scored::unpack(score).score); });
 }
 
 void SortedSet::each_by_key(Visitor<void(View key, double score)> visit) const {
   keyspace::RecordHome home(db_, index_name(body()));
-  Table(home).tree().each({}, Direction::kForward, [&](View item) {
-    const View key = Table::key_of(item);
+  NameTree(home).tree().each({}, Direction::kForward, [&](View item) {
+    const View key = NameTree::key_of(item);
     visit(key, Scored::unpack(item.substr(key.size())).score);
   });
 }
 
-View SortedSet::member_of(View key) { return Table::name_of(key); }
+View SortedSet::member_of(View key) { return NameTree::name_of(key); }
 
 void SortedSet::update(View member, Rescore rescore) {
   txn().charge(1);
@@ -222,16 +225,16 @@ void SortedSet::update(View member, Rescore rescore) {
   keyspace::RecordHome home(db_, index_name(body()));
   if (buffers(member)) {
     tree::Scratch key;
-    const tree::Found found = Table(home).tree().get(Table::write_key(key, member));
+    const tree::Found found = NameTree(home).tree().get(NameTree::write_key(key, member));
     const std::optional<double> before = score_of(found.rest);
     const std::optional<double> after = rescore(before);
     if (!after || after == before || !found.reached || home.root().empty()) return;
     move_buffered(home, key.view(), member, before, after);
     return;
   }
-  Table index(home, shape_for(object_, true));
+  NameTree index(home, shape_for(object_, true));
   settle(index, member);
-  const Table::Place place(index, member);
+  const NameTree::Place place(index, member);
   const std::optional<double> before = score_of(place.value());
   const std::optional<double> after = rescore(before);
   // With the old score unknown, a guess at the new one would only read the wrong pages.
@@ -255,7 +258,7 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
       continue;
     }
     tree::Scratch key;
-    keys.add(Table::write_key(key, member));
+    keys.add(NameTree::write_key(key, member));
     places.push_back(place);
   }
   if (places.empty()) return;
@@ -277,7 +280,7 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
   index.get_each(distinct, [&](size_t at, std::optional<View> rest) {
     constexpr size_t kAhead = 8;  // sorted views point anywhere
     if (at + kAhead < distinct.size()) __builtin_prefetch(distinct[at + kAhead].data());
-    const View member = Table::name_of(distinct[at]);
+    const View member = NameTree::name_of(distinct[at]);
     const std::optional<double> before = score_of(rest);
     std::optional<double> after = before;
     for (; next != order.end() && keys[*next] == distinct[at]; ++next) {
@@ -311,10 +314,10 @@ bool SortedSet::erase(View member) {
     keyspace::RecordHome home(db_, index_name(body()));
     if (buffers(member)) {
       tree::Scratch key;
-      move_buffered(home, Table::write_key(key, member), member, before, std::nullopt);
+      move_buffered(home, NameTree::write_key(key, member), member, before, std::nullopt);
       return true;
     }
-    Table index(home, shape_for(object_, true));
+    NameTree index(home, shape_for(object_, true));
     settle(index, member);
     index.erase(member);
   }
@@ -334,12 +337,12 @@ void SortedSet::erase(Range range) {
     sift_index(range);
   } else if (indexed()) {
     keyspace::RecordHome home(db_, index_name(body()));
-    Table index(home, shape_for(object_, true));
+    NameTree index(home, shape_for(object_, true));
     Gathered erased(txn());
     each(range, Direction::kForward, [&](View member, double score) {
       if (tree::Scratch key; buffers(member) || (is_short(member) && in_batches() && range.count > 1)) {
         txn().charge(1);
-        erased.add(Table::write_key(key, member), ScoreBytes(score).view(), false);
+        erased.add(NameTree::write_key(key, member), ScoreBytes(score).view(), false);
       } else {
         settle(index, member);
         index.erase(member);
@@ -367,21 +370,21 @@ void SortedSet::sift_index(Range range) {
   }
   if (txn().cold()) return;
   keyspace::RecordHome home(db_, index_name(body()));
-  Table index(home, shape_for(object_, true));
+  NameTree index(home, shape_for(object_, true));
   std::vector<Bytes> items;
   std::vector<tree::Change> changes;
   for (uint64_t end = index.size(); end > 0; items.clear(), changes.clear()) {  // backward, so that ranks stay
     const uint64_t count = std::min(end, kMembersPerStep);
     index.tree().each({end -= count, count}, Direction::kForward, [&](View item) {
-      const View member = Table::name_of(item);
-      const Place place(Scored::unpack(item.substr(Table::key_of(item).size())).score, member);
+      const View member = NameTree::name_of(item);
+      const Place place(Scored::unpack(item.substr(NameTree::key_of(item).size())).score, member);
       if (place < Place(ends.front()) || place > Place(ends.back())) return;
       if (!is_short(member)) txn().charge_bytes(item.size());
       items.emplace_back(item);
     });
     txn().charge(items.size());
     for (const Bytes& item : items) {
-      const View member = Table::name_of(item);
+      const View member = NameTree::name_of(item);
       if (is_short(member)) {
         changes.push_back({item, false});
       } else {
@@ -424,7 +427,7 @@ void SortedSet::index_if_large(Source members) {
   object_.splice(0, kTreeOffset, tree::Scratch().raw(bytes_of(Layout::kIndexed)).raw(bytes_of(id)).view());
   object_.set_paged(true);
   keyspace::RecordHome home(db_, bytes_of(id));
-  Table(home, shape_for(object_, true)).fill([&](Table::Visit add) {
+  NameTree(home, shape_for(object_, true)).fill([&](NameTree::Visit add) {
     members([&](View member, double score) { add(member, ScoreBytes(score).view()); });
   });
 }

@@ -1,12 +1,12 @@
 // A sorted set is a tree of (score, member) with its root in the key's body. A small one is searched for a member
-// from end to end; a large one also has a Table from member to score.
+// from end to end; a large one also has a NameTree from member to score.
 #pragma once
 
 #include "node/data/types/collection.h"
 
 namespace lockstep::types {
 
-class Table;
+class NameTree;
 
 class SortedSet : public Collection {
  public:
@@ -44,7 +44,7 @@ class SortedSet : public Collection {
   bool indexed() const;
   bool buffers(View member) const;  // whether even a single change to it goes through Tree::apply
   void buffer_if_huge();
-  void settle(Table& index, View member) const;
+  void settle(NameTree& index, View member) const;
   void move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from,
                      std::optional<double> to);
   void keep_all_but(Range range);

@@ -127,7 +127,7 @@ bool Cache::forget(Load& load) {
   if (item->slot != 0 || find(item->key()) != item) return false;
   end_load(load);
   loads_.erase(item->key());
-  Table& table = space(item->space).table;
+  HashIndex& table = space(item->space).table;
   table_bytes_ -= table.memory_bytes();
   table.erase(item);
   table_bytes_ += table.memory_bytes();

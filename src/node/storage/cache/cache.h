@@ -15,10 +15,10 @@
 #include "node/storage/cache/changes.h"
 #include "node/storage/cache/expected.h"
 #include "node/storage/cache/ghosts.h"
+#include "node/storage/cache/hash_index.h"
 #include "node/storage/cache/heap.h"
 #include "node/storage/cache/hold.h"
 #include "node/storage/cache/queue.h"
-#include "node/storage/cache/table.h"
 #include "node/storage/cache/trickle.h"
 #include "node/storage/cache/version.h"
 
@@ -26,7 +26,7 @@ namespace lockstep::cache {
 
 struct SpaceState {
   SpaceSize size;
-  Table table;
+  HashIndex table;
   uint64_t cached_records = 0;  // present ones in the table: if that is all of them, a scan needs no disk
 };
 

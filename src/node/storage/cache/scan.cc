@@ -26,7 +26,7 @@ const Item* Txn::seen(const store::Key& key, const Item* cached) const {
 }
 
 uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit) {
-  charge(Table::kPartBits);
+  charge(HashIndex::kPartBits);
   if (size(space).records == 0) return 0;
   count = std::max<size_t>(count, 1);
 
@@ -89,7 +89,8 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
     charge(0);  // not before, since it may evict what `found` points to
     if (end == kLastHash) break;
   }
-  charge_pass((((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - Table::kPartBits)) * kBytesPerPart);
+  charge_pass((((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - HashIndex::kPartBits)) *
+              kBytesPerPart);
   if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
   records_met_ += 1 + chosen.size() / kListedPerRecordMet;
   if (records_met_ > limit_.records) throw OverWorkLimit{};

@@ -146,8 +146,8 @@ void Txn::visit_records(Visitor<void(const store::Key&, bool)> visit) const {
   }
 }
 
-const Table& Txn::table_of(Space space) const {
-  static const Table kEmpty;
+const HashIndex& Txn::table_of(Space space) const {
+  static const HashIndex kEmpty;
   const SpaceState* state = cache_.find_space(space);
   return state != nullptr ? state->table : kEmpty;
 }

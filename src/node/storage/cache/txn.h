@@ -122,7 +122,8 @@ class Txn {
   void abandon() { gave_up_ = cold_ = true; }  // the same without throwing
   bool gave_up() const { return gave_up_; }
 
-  Record find(Space space, View name, size_t expected_bytes = Table::kUsualBytes);  // a hint at how much will be read
+  Record find(Space space, View name,
+              size_t expected_bytes = HashIndex::kUsualBytes);  // a hint at how much will be read
   Record fresh(Space space, View name);  // for a name that the caller knows to be absent: never cold
   // For records that a search only passes through, by the hundred. It is as cold as `find`, but the record is not kept
   // or counted, and the caller charges for the work. The view ends with the next charge or lookup, and `name` must
@@ -141,7 +142,7 @@ class Txn {
   // Visits the records with hashes from `from` on, in order, about `count` of them: which ones depends on the data
   // alone. `head` is the start of the value, store::Listing::kHeadBytes at most. Returns where to go on, 0 at the end.
   uint64_t scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit);
-  const Table& table_of(Space space) const;  // only to prefetch from, until the next charge
+  const HashIndex& table_of(Space space) const;  // only to prefetch from, until the next charge
   SpaceSize size(Space space) const;
   SpaceSize total() const { return kind_ == Kind::kAside ? own_total_ : cache_.total(); }
   // Those that it has touched, whether they were cold or not.

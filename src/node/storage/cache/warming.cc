@@ -16,7 +16,7 @@ void Cache::warm(std::span<Expected> records) const {
   for (; records.size() > kTogether; records = records.subspan(kTogether)) warm(records.first(kTogether));
   struct Lookup {
     Expected* record;
-    const Table* table;
+    const HashIndex* table;
     const Item* item;
   };
   std::array<Lookup, kTogether> all;  // NOLINT(cppcoreguidelines-pro-type-member-init)

@@ -89,7 +89,7 @@ std::optional<View> open_block(View bytes, BlockAddress address) {
   return block.substr(kBlockHeaderBytes);
 }
 
-std::optional<View> value_of(const Record& record, View outside, Bytes& scratch) {
+std::optional<View> value_of(const BlockEntry& record, View outside, Bytes& scratch) {
   View stored = record.body;
   if (record.outside_bytes() > 0) {
     stored = outside.substr(0, record.stored_bytes);
@@ -98,7 +98,7 @@ std::optional<View> value_of(const Record& record, View outside, Bytes& scratch)
   return record.form == Form::kCompressed ? decompress(stored, kCompressedBytesMax, scratch) : stored;
 }
 
-std::optional<View> head_of(const Record& record, Bytes& scratch) {
+std::optional<View> head_of(const BlockEntry& record, Bytes& scratch) {
   if (record.form == Form::kCompressed && record.outside_bytes() == 0) {
     return decompress(record.body, Listing::kHeadBytes, scratch);
   }
@@ -111,7 +111,7 @@ Search search_blocks(View blocks, BlockAddress address, View name, Bytes& scratc
     if (!records) return {Search::kDamaged};
     uint64_t passed = kBlockHeaderBytes + records->size();
     for (Decoder in(*records); !in.empty();) {
-      const Record record = Record::decode(in);
+      const BlockEntry record = BlockEntry::decode(in);
       if (!in.ok() || record.outside_bytes() > blocks.size() - passed) return {Search::kDamaged};
       if (record.name == name) {
         if (record.erased()) return {Search::kErased};

@@ -16,7 +16,7 @@ constexpr size_t kInlineBytesMax = 8 * kKiB;
 enum class Form : uint8_t { kErased, kPlain, kCompressed };
 
 // Views into a block.
-struct Record {
+struct BlockEntry {
   View encoded;
   View name;
   Form form = Form::kErased;
@@ -26,11 +26,11 @@ struct Record {
   bool erased() const { return form == Form::kErased; }
   uint64_t outside_bytes() const { return stored_bytes > kInlineBytesMax ? stored_bytes : 0; }
 
-  static Record decode(Decoder& in) {
+  static BlockEntry decode(Decoder& in) {
     const View start = in.rest();
     const uint64_t name_bytes = in.varint();
     const uint64_t tag = in.varint();
-    Record record{.name = in.raw(name_bytes), .form = static_cast<Form>(tag & 3), .stored_bytes = tag >> 2};
+    BlockEntry record{.name = in.raw(name_bytes), .form = static_cast<Form>(tag & 3), .stored_bytes = tag >> 2};
     record.body = in.raw(record.outside_bytes() > 0 ? Listing::kHeadBytes + sizeof(uint64_t) : record.stored_bytes);
     if (record.form > Form::kCompressed) in.fail();
     record.encoded = start.substr(0, start.size() - in.rest().size());
@@ -69,8 +69,8 @@ uint64_t block_bytes(View header);
 std::optional<View> open_block(View bytes, BlockAddress address);
 
 // `outside` is what follows the record's block. The result may lie in `scratch`.
-std::optional<View> value_of(const Record& record, View outside, Bytes& scratch);
-std::optional<View> head_of(const Record& record, Bytes& scratch);
+std::optional<View> value_of(const BlockEntry& record, View outside, Bytes& scratch);
+std::optional<View> head_of(const BlockEntry& record, Bytes& scratch);
 
 // Looks through whole blocks, with the values outside them.
 struct Search {

@@ -33,13 +33,13 @@ void RunCursor::expect_end_near(uint64_t hash) {
 bool RunCursor::next() {
   do {
     if (block_.empty() && !next_block()) return false;
-    record_ = Record::decode(block_);
+    record_ = BlockEntry::decode(block_);
     if (!block_.ok()) return fail();
     if (record_.outside_bytes() > 0) {
       if (!block_.empty()) return fail();
       record_copy_ = record_.encoded;
       Decoder copy(record_copy_);
-      record_ = Record::decode(copy);
+      record_ = BlockEntry::decode(copy);
       offset_ += record_.outside_bytes();
     }
     key_.name = record_.name;

@@ -18,7 +18,7 @@ class RunCursor {
 
   // All that these return lasts until `next`, and the calls that can fail set `status`.
   const Key& key() const { return key_; }
-  const Record& record() const { return record_; }
+  const BlockEntry& record() const { return record_; }
   std::optional<View> value(Bytes& scratch);
   std::optional<View> head(Bytes& scratch);
   bool copy_outside(Visitor<void(View)> take);  // in pieces, and unchecked: the record carries their checksum
@@ -35,7 +35,7 @@ class RunCursor {
   uint64_t offset_ = 0;  // of the next block
   Decoder block_{{}};
   Key key_;
-  Record record_;
+  BlockEntry record_;
   Bytes record_copy_;  // of one whose value is outside, since reading that moves the window
   Status status_;
 };

@@ -114,7 +114,7 @@ Status MergeLeg::step(uint64_t bytes) {
     if (full && previous_ && *previous_ != point) return finish(point);
     previous_ = point;
 
-    const Record& record = at->record();
+    const BlockEntry& record = at->record();
     if (!record.erased() || depth_ != Depth::kOldest) {
       writer_.add(point, record.encoded, record.outside_bytes());
       if (!at->copy_outside([&](View piece) { writer_.add_outside(piece); })) return at->status();

@@ -7,61 +7,62 @@
 
 namespace lockstep::tree {
 
-void Tree::insert(const Spot& spot, View rest) {
-  if (!spot.reached_) return;
+void Tree::insert(const Location& location, View rest) {
+  if (!location.reached_) return;
   // Counts have 32 bits, and a tree that fills them has a root far above its leaves.
-  if (spot.path_.size() > 2 && size() == kItemsMax) throw cache::OverWorkLimit{};
-  const View leaf = spot.path_.back().page;
-  const size_t shared = std::min(spot.shared_before_, kSharedBytesMax);
+  if (location.path_.size() > 2 && size() == kItemsMax) throw cache::OverWorkLimit{};
+  const View leaf = location.path_.back().page;
+  const size_t shared = std::min(location.shared_before_, kSharedBytesMax);
   LeafEdit edit;
-  edit.offset = spot.offset_;
+  edit.offset = location.offset_;
   edit.items_added = 1;
-  edit.start_entry(shared, spot.key_.size() - shared + rest.size()).raw(spot.key_.substr(shared)).raw(rest);
-  if (spot.offset_ < leaf.size()) {
-    const char* start = leaf.data() + spot.offset_;
+  edit.start_entry(shared, location.key_.size() - shared + rest.size()).raw(location.key_.substr(shared)).raw(rest);
+  if (location.offset_ < leaf.size()) {
+    const char* start = leaf.data() + location.offset_;
     const Entry next = Entry::at(start);
-    if (const size_t now_shared = std::min(spot.shared_after_, kSharedBytesMax); now_shared > next.shared) {
+    if (const size_t now_shared = std::min(location.shared_after_, kSharedBytesMax); now_shared > next.shared) {
       const View suffix = next.suffix.substr(now_shared - next.shared);
       edit.start_entry(now_shared, suffix.size());
       edit.removed = suffix.data() - start;
     }
   }
-  edit_leaf(spot, edit);
+  edit_leaf(location, edit);
 }
 
-void Tree::replace(const Spot& spot, View rest) {
-  if (!spot.rest_ || *spot.rest_ == rest) return;
-  const View leaf = spot.path_.back().page;
-  const size_t depth = spot.path_.size() - 1;
-  const size_t rest_offset = spot.rest_->data() - leaf.data();
-  if (rest.size() == spot.rest_->size()) {
-    splice(spot, depth, rest_offset, rest.size(), rest);
+void Tree::replace(const Location& location, View rest) {
+  if (!location.rest_ || *location.rest_ == rest) return;
+  const View leaf = location.path_.back().page;
+  const size_t depth = location.path_.size() - 1;
+  const size_t rest_offset = location.rest_->data() - leaf.data();
+  if (rest.size() == location.rest_->size()) {
+    splice(location, depth, rest_offset, rest.size(), rest);
     return;
   }
-  const Entry entry = Entry::at(leaf.data() + spot.offset_);
-  const View key_end = entry.suffix.substr(0, entry.suffix.size() - spot.rest_->size());
+  const Entry entry = Entry::at(leaf.data() + location.offset_);
+  const View key_end = entry.suffix.substr(0, entry.suffix.size() - location.rest_->size());
   LeafEdit edit;
-  edit.offset = spot.offset_;
+  edit.offset = location.offset_;
   edit.start_entry(entry.shared, key_end.size() + rest.size());
   if (depth > 0 && entries(leaf) == 1) {  // the key may be huge, and the leaf needs no splitting
-    splice(spot, depth, rest_offset, spot.rest_->size(), rest);
-    splice(spot, depth, spot.offset_, rest_offset - key_end.size() - spot.offset_, edit.inserted.view());
+    splice(location, depth, rest_offset, location.rest_->size(), rest);
+    splice(location, depth, location.offset_, rest_offset - key_end.size() - location.offset_, edit.inserted.view());
     return;
   }
-  edit.removed = entry.end() - leaf.data() - spot.offset_;
+  edit.removed = entry.end() - leaf.data() - location.offset_;
   edit.inserted.raw(key_end).raw(rest);
-  edit_leaf(spot, edit);
+  edit_leaf(location, edit);
 }
 
-void Tree::erase(const Spot& spot) {
-  const View leaf = spot.path_.back().page;
-  if (spot.reached_ && spot.offset_ < leaf.size()) edit_leaf(spot, LeafEdit::erasing(leaf, spot.offset_, 1));
+void Tree::erase(const Location& location) {
+  const View leaf = location.path_.back().page;
+  if (location.reached_ && location.offset_ < leaf.size())
+    edit_leaf(location, LeafEdit::erasing(leaf, location.offset_, 1));
 }
 
-bool Tree::erasing_may_join(const Spot& spot) const {
-  const View leaf = spot.path_.back().page;
-  if (!spot.reached_ || spot.path_.size() == 1 || spot.offset_ >= leaf.size()) return false;
-  const char* entry = leaf.data() + spot.offset_;
+bool Tree::erasing_may_join(const Location& location) const {
+  const View leaf = location.path_.back().page;
+  if (!location.reached_ || location.path_.size() == 1 || location.offset_ >= leaf.size()) return false;
+  const char* entry = leaf.data() + location.offset_;
   return leaf.size() - (Entry::at(entry).end() - entry) < shape_.leaf_bytes / 4;
 }
 
@@ -69,10 +70,10 @@ void Tree::erase(Range range) {
   const uint64_t items = size();
   if (range.first >= items || range.count == 0) return;
   const uint64_t count = std::min(range.count, items - range.first);
-  const Spot spot = at(range.first);
-  if (const Spot::Step& leaf = spot.path_.back();
-      spot.reached_ && !spot.has_pending() && leaf.index + count <= entries(leaf.page)) {
-    edit_leaf(spot, LeafEdit::erasing(leaf.page, spot.offset_, count));
+  const Location location = at(range.first);
+  if (const Location::Step& leaf = location.path_.back();
+      location.reached_ && !location.has_pending() && leaf.index + count <= entries(leaf.page)) {
+    edit_leaf(location, LeafEdit::erasing(leaf.page, location.offset_, count));
     return;
   }
   Pages(home_, shape_).erase(range.first, range.first + count);
@@ -83,47 +84,47 @@ void Tree::fill(std::span<const View> items) {
   Pages(home_, shape_).fill(items);
 }
 
-void Tree::splice(const Spot& spot, size_t depth, size_t offset, size_t removed, View inserted) {
+void Tree::splice(const Location& location, size_t depth, size_t offset, size_t removed, View inserted) {
   if (depth == 0) {
     home_.splice_root(offset, removed, inserted);
   } else {
-    cache::Record(spot.path_[depth].record).splice(offset, removed, inserted);
+    cache::Record(location.path_[depth].record).splice(offset, removed, inserted);
   }
 }
 
-void Tree::edit_leaf(const Spot& spot, const LeafEdit& edit) {
-  const size_t depth = spot.path_.size() - 1;
-  if (spot.has_pending()) {
+void Tree::edit_leaf(const Location& location, const LeafEdit& edit) {
+  const size_t depth = location.path_.size() - 1;
+  if (location.has_pending()) {
     CHECK(home_.txn().cold());
     return;
   }
   for (size_t above = 0; above < depth && edit.items_added != 0; ++above) {
-    const Spot::Step& step = spot.path_[above];
+    const Location::Step& step = location.path_[above];
     const uint32_t count = Inner(step.page).count(step.index) + edit.items_added;
-    splice(spot, above, Inner::count_offset(step.index), sizeof count, bytes_of(count));
+    splice(location, above, Inner::count_offset(step.index), sizeof count, bytes_of(count));
   }
 
-  const View leaf = spot.path_.back().page;
+  const View leaf = location.path_.back().page;
   const size_t bytes = leaf.size() + edit.inserted.view().size() - edit.removed;
   const uint16_t count = entries(leaf) + edit.items_added;
   const bool too_large = depth == 0 ? bytes > shape_.root_bytes : count > 1 && bytes > shape_.leaf_bytes;
   const bool too_small = depth > 0 && edit.items_added < 0 && bytes < shape_.leaf_bytes / 4;
   if (leaf.empty() || count == 0 || too_large || too_small) {
-    restructure(spot, edit.applied_to(leaf), edit.items_added < 0);
+    restructure(location, edit.applied_to(leaf), edit.items_added < 0);
     return;
   }
-  splice(spot, depth, edit.offset, edit.removed, edit.inserted.view());
-  if (edit.items_added != 0) splice(spot, depth, kEntriesOffset, sizeof count, bytes_of(count));
+  splice(location, depth, edit.offset, edit.removed, edit.inserted.view());
+  if (edit.items_added != 0) splice(location, depth, kEntriesOffset, sizeof count, bytes_of(count));
 }
 
-// Puts `page` in place of the spot's leaf, and goes up as far as pages are out of bounds.
-void Tree::restructure(const Spot& spot, Bytes page, bool shrank) {
+// Puts `page` in place of the location's leaf, and goes up as far as pages are out of bounds.
+void Tree::restructure(const Location& location, Bytes page, bool shrank) {
   Pages pages(home_, shape_);
-  for (size_t depth = spot.path_.size() - 1; depth-- > 0;) {
-    cache::Record parent = spot.path_[depth].record;
+  for (size_t depth = location.path_.size() - 1; depth-- > 0;) {
+    cache::Record parent = location.path_[depth].record;
     // A copy, since taking a page's id may write to the home.
     const Bytes before(depth == 0 ? home_.root() : parent.value());
-    page = pages.place(before, spot.path_[depth].index, std::move(page), shrank);
+    page = pages.place(before, location.path_[depth].index, std::move(page), shrank);
     shrank = entries(page) < entries(before);
     if (depth > 0 && !pages.oversized(page) && !(shrank && pages.undersized(page))) {
       parent.assign(page);

@@ -18,7 +18,7 @@ class Home {
   virtual View root() const = 0;  // no bytes at all for an empty tree
   virtual void splice_root(size_t offset, size_t removed, View inserted) = 0;
   virtual PageId new_id() = 0;
-  virtual void discard(View remains) = 0;  // branches that were cut off, for `reclaim` to free later
+  virtual void discard(View garbage) = 0;  // branches that were cut off, for `reclaim` to free later
 
   cache::Txn& txn() const { return *txn_; }
   store::Space space() const { return space_; }

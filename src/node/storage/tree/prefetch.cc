@@ -15,7 +15,7 @@ void Tree::prefetch(std::span<const View> keys, Purpose purpose) const {
   std::array<Search, kPrefetchedMax> all;
   const std::span searches = std::span(all).first(keys.size());
   for (Search& search : searches) search.page = home_.root();
-  const cache::Table& table = home_.txn().table_of(home_.space());
+  const cache::HashIndex& table = home_.txn().table_of(home_.space());
 
   for (int height = paged() ? Inner(home_.root()).height() : 0; height > 0; --height) {
     for (size_t index = 0; index < keys.size(); ++index) {

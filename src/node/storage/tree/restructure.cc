@@ -84,7 +84,7 @@ void Pages::fill(std::span<const View> items) {
 
 void Pages::erase(uint64_t first, uint64_t end) {
   set_root(cut(home_.root(), first, end));
-  home_.discard(remains_);
+  home_.discard(garbage_);
 }
 
 // A tree that loses pages at one end is likely a queue, and its next pages have been idle for longest.
@@ -133,7 +133,7 @@ void Pages::drop(const Child& child, bool is_leaf) {
   if (is_leaf && child.count > 1 && ++leaves_freed_ <= kLeavesFreedAtOnce) {
     find(child.id).erase();
   } else {
-    remains_.append(bytes_of(child.id));
+    garbage_.append(bytes_of(child.id));
   }
 }
 

@@ -32,7 +32,7 @@ class Pages {
   Home& home_;
   Shape shape_;
   uint64_t leaves_freed_ = 0;
-  Bytes remains_;
+  Bytes garbage_;
 };
 
 }  // namespace lockstep::tree

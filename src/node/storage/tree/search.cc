@@ -143,13 +143,13 @@ cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
   return record;
 }
 
-bool Spot::has_pending() const {
+bool Location::has_pending() const {
   return std::any_of(path_.begin(), path_.end(), [](const Step& step) {
     return !is_leaf(step.page) && !Inner(step.page).pending(step.index).empty();
   });
 }
 
-uint64_t Spot::rank() const {
+uint64_t Location::rank() const {
   uint64_t rank = 0;
   for (const Step& step : path_) {
     if (is_leaf(step.page)) return rank + step.index;
@@ -166,10 +166,10 @@ uint64_t Tree::size_of(View root) { return items_below(root); }
 
 bool Tree::paged() const { return !is_leaf(home_.root()); }
 
-bool Tree::descend(Spot& spot, uint32_t child) const {
-  spot.path_.back().index = child;
-  const cache::Record record = open_child(home_, Inner(spot.path_.back().page), child);
-  if (record.exists()) spot.path_.push_back({record, record.value()});
+bool Tree::descend(Location& location, uint32_t child) const {
+  location.path_.back().index = child;
+  const cache::Record record = open_child(home_, Inner(location.path_.back().page), child);
+  if (record.exists()) location.path_.push_back({record, record.value()});
   return record.exists();
 }
 
@@ -201,31 +201,31 @@ uint32_t Tree::route(View page, View key) const {
   return low;
 }
 
-Spot Tree::seek(View key, View next_key) const {
-  Spot spot;
-  spot.key_ = key;
-  spot.path_.push_back({{}, home_.root()});
-  while (!is_leaf(spot.path_.back().page)) {
-    const View page = spot.path_.back().page;
+Location Tree::seek(View key, View next_key) const {
+  Location location;
+  location.key_ = key;
+  location.path_.push_back({{}, home_.root()});
+  while (!is_leaf(location.path_.back().page)) {
+    const View page = location.path_.back().page;
     // To route a long key may take lookups, which count as work.
     const bool hinted = Inner(page).height() == 1 && !next_key.empty() && next_key.size() < kSeparatorBytesMax;
-    const cache::Table* table = hinted ? &home_.txn().table_of(home_.space()) : nullptr;
+    const cache::HashIndex* table = hinted ? &home_.txn().table_of(home_.space()) : nullptr;
     const uint64_t next_leaf = hinted ? hash64(Inner(page).name(route(page, next_key))) : 0;
     if (hinted) table->fetch_cell(next_leaf);
-    if (!descend(spot, route(page, key))) return spot;
+    if (!descend(location, route(page, key))) return location;
     if (hinted) table->fetch_item(next_leaf, kUsualLeafBytes);
   }
-  spot.reached_ = true;
+  location.reached_ = true;
 
-  const View leaf = spot.path_.back().page;
+  const View leaf = location.path_.back().page;
   home_.txn().charge_pass(key.size() + std::min(leaf.size(), key.size()));
   const LeafPlace place = search_leaf(leaf, key);
-  spot.path_.back().index = place.passed;
-  spot.rest_ = place.rest;
-  spot.offset_ = place.entry - leaf.data();
-  spot.shared_before_ = place.shared_before;
-  spot.shared_after_ = place.shared_after;
-  return spot;
+  location.path_.back().index = place.passed;
+  location.rest_ = place.rest;
+  location.offset_ = place.entry - leaf.data();
+  location.shared_before_ = place.shared_before;
+  location.shared_after_ = place.shared_after;
+  return location;
 }
 
 Found Tree::get(View key) const { return get(key, nullptr, false); }
@@ -277,25 +277,25 @@ void Tree::get_each(std::span<const View> keys, Visitor<void(size_t index, std::
   }
 }
 
-Spot Tree::at(uint64_t rank) const {
-  Spot spot;
-  spot.path_.push_back({{}, home_.root()});
-  while (!is_leaf(spot.path_.back().page)) {
+Location Tree::at(uint64_t rank) const {
+  Location location;
+  location.path_.push_back({{}, home_.root()});
+  while (!is_leaf(location.path_.back().page)) {
     uint64_t start = 0;
-    if (!descend(spot, Inner(spot.path_.back().page).child_holding(rank, start))) return spot;
+    if (!descend(location, Inner(location.path_.back().page).child_holding(rank, start))) return location;
     rank -= start;
   }
-  spot.reached_ = true;
+  location.reached_ = true;
 
-  const View leaf = spot.path_.back().page;
-  spot.path_.back().index = std::min<uint64_t>(rank, entries(leaf));
-  spot.offset_ = leaf.size();
+  const View leaf = location.path_.back().page;
+  location.path_.back().index = std::min<uint64_t>(rank, entries(leaf));
+  location.offset_ = leaf.size();
   if (rank < entries(leaf)) {
     const char* start = skip_entries(leaf.data() + kHeaderBytes, rank);
-    spot.offset_ = start - leaf.data();
-    if (!shape_.ordered) spot.rest_ = Entry::at(start).suffix;
+    location.offset_ = start - leaf.data();
+    if (!shape_.ordered) location.rest_ = Entry::at(start).suffix;
   }
-  return spot;
+  return location;
 }
 
 void Tree::each(Range range, Direction direction, Visitor<void(View item)> visit) const {

@@ -27,7 +27,7 @@ bool Tree::sift(std::span<const View> keys, std::span<const uint32_t> some, std:
     store::Key below;
   };
   cache::Txn& txn = home_.txn();
-  const cache::Table& table = txn.table_of(home_.space());
+  const cache::HashIndex& table = txn.table_of(home_.space());
   const size_t open_before = open.size();
   absl::InlinedVector<Search, kPrefetchedMax> searches;
   absl::InlinedVector<PageId, kPrefetchedMax> wanted;

@@ -64,7 +64,7 @@ struct Range {
 };
 
 // A place in a tree: before an item, or at the end. It lasts until the tree's next edit.
-class Spot {
+class Location {
  public:
   bool reached() const { return reached_; }  // false if a page on the way is cold
   uint64_t rank() const;                     // the number of items before it
@@ -101,10 +101,10 @@ class Tree {
   uint64_t size() const { return size_of(home_.root()); }
   bool paged() const;  // whether there is more than the root
 
-  // Before the first item that is not less than `key`, which must outlive the spot. `next_key` is a hint at a key
+  // Before the first item that is not less than `key`, which must outlive the location. `next_key` is a hint at a key
   // nearby that will be sought next, so that its leaf comes from memory side by side with this one.
-  Spot seek(View key, View next_key = {}) const;
-  Spot at(uint64_t rank) const;
+  Location seek(View key, View next_key = {}) const;
+  Location at(uint64_t rank) const;
   Found get(View key) const;
   // For short keys in their order. It is faster than a `get` for each. With filters, the caller charges for each key.
   // `rest` ends with the next charge.
@@ -114,12 +114,12 @@ class Tree {
              Writing writing = Writing::kAlways);  // whose items differ, and are in order. The caller charges for each
   void settle(View key);                           // before a `seek` for an edit, if changes may be pending
 
-  void insert(const Spot& spot, View rest = {});  // the item is the key sought, if any, and then `rest`
-  void replace(const Spot& spot, View rest);      // of a spot that has a `rest`
-  void erase(const Spot& spot);                   // the item there
+  void insert(const Location& location, View rest = {});  // the item is the key sought, if any, and then `rest`
+  void replace(const Location& location, View rest);      // of a location that has a `rest`
+  void erase(const Location& location);                   // the item there
   void erase(Range range);
-  bool erasing_may_join(const Spot& spot) const;  // and so need the neighbouring leaf
-  void fill(std::span<const View> items);         // of an empty tree, in their order; it writes each page once
+  bool erasing_may_join(const Location& location) const;  // and so need the neighbouring leaf
+  void fill(std::span<const View> items);                 // of an empty tree, in their order; it writes each page once
 
   // The view ends with the call, and the visitor must not edit this tree. `each` asks for all cold pages of the range
   // at once. `search` stops when the visitor returns false, and so reads ahead only in proportion to what it has seen.
@@ -138,12 +138,12 @@ class Tree {
   void prefetch(std::span<const View> keys, Purpose purpose) const;
   void get_each_filtered(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const;
   bool sift(std::span<const View> keys, std::span<const uint32_t> some, std::vector<uint32_t>& open) const;
-  bool descend(Spot& spot, uint32_t child) const;
+  bool descend(Location& location, uint32_t child) const;
   uint32_t route(View page, View key) const;
   bool reaches(View name, View key) const;
-  void edit_leaf(const Spot& spot, const LeafEdit& edit);
-  void splice(const Spot& spot, size_t depth, size_t offset, size_t removed, View inserted);
-  void restructure(const Spot& spot, Bytes page, bool shrank);
+  void edit_leaf(const Location& location, const LeafEdit& edit);
+  void splice(const Location& location, size_t depth, size_t offset, size_t removed, View inserted);
+  void restructure(const Location& location, Bytes page, bool shrank);
 
   Home& home_;
   Shape shape_;

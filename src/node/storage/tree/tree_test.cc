@@ -75,10 +75,10 @@ class TreeTest : public ::testing::TestWithParam<int> {
     uint64_t rank = 0;
     bool found = false;
     with_tree([&](Tree& tree) {
-      const Spot spot = tree.seek(item);
-      rank = spot.rank();
-      found = spot.rest() == View();
-      if (!found) tree.insert(spot);
+      const Location location = tree.seek(item);
+      rank = location.rank();
+      found = location.rest() == View();
+      if (!found) tree.insert(location);
     });
     ASSERT_EQ(rank, place - model_.begin());
     ASSERT_EQ(found, known);
@@ -250,18 +250,18 @@ TEST_P(TreeTest, FilledAtOnceItIsAsGoodAsAnyOther) {
 TEST_P(TreeTest, ACopyOutlivesItsReclaimedOriginal) {
   fill(2000);
   const uint64_t original_records = records();
-  Bytes remains;
+  Bytes garbage;
   session_.transact([&](keyspace::Context& context) {
     keyspace::RecordHome from(keyspace::Database(context, 0), "tree");
     keyspace::RecordHome to(keyspace::Database(context, 0), "copy");
     copy(from, to);
-    remains.clear();
-    add_remains(from.root(), remains);
+    garbage.clear();
+    add_garbage(from.root(), garbage);
     context.txn.find(pages(), "tree").erase();
   });
-  while (!remains.empty()) {
-    const Bytes before = remains;
-    session_.transact([&](keyspace::Context& context) { reclaim(context.txn, pages(), remains = before); });
+  while (!garbage.empty()) {
+    const Bytes before = garbage;
+    session_.transact([&](keyspace::Context& context) { reclaim(context.txn, pages(), garbage = before); });
   }
   EXPECT_EQ(records(), original_records);
   EXPECT_EQ(read({}, Direction::kForward, "copy"), model_);

@@ -31,27 +31,27 @@ Result<Bytes> stored_page(const store::Snapshot& snapshot, store::Space space, V
 
 }  // namespace
 
-void add_remains(View root, Bytes& remains) {
+void add_garbage(View root, Bytes& garbage) {
   if (is_leaf(root)) return;
   const Inner inner(root);
-  for (uint32_t child = 0; child < inner.size(); ++child) remains.append(inner.name(child));
+  for (uint32_t child = 0; child < inner.size(); ++child) garbage.append(inner.name(child));
 }
 
-void add_remains(PageId root_record, Bytes& remains) { remains.append(bytes_of(root_record)); }
+void add_garbage(PageId root_record, Bytes& garbage) { garbage.append(bytes_of(root_record)); }
 
-// Taking the newest ids first keeps `remains` to one step's children for each level of the tree.
-void reclaim(cache::Txn& txn, store::Space space, Bytes& remains) {
+// Taking the newest ids first keeps `garbage` to one step's children for each level of the tree.
+void reclaim(cache::Txn& txn, store::Space space, Bytes& garbage) {
   Bytes below;
   size_t freed_bytes = 0;
-  for (size_t pages = 0; pages < kPagesPerStep && freed_bytes < kMiB && !remains.empty(); ++pages) {
-    const size_t rest = remains.size() - sizeof(PageId);
-    cache::Record record = txn.find(space, View(remains).substr(rest));
-    remains.resize(rest);
+  for (size_t pages = 0; pages < kPagesPerStep && freed_bytes < kMiB && !garbage.empty(); ++pages) {
+    const size_t rest = garbage.size() - sizeof(PageId);
+    cache::Record record = txn.find(space, View(garbage).substr(rest));
+    garbage.resize(rest);
     freed_bytes += record.value().size();
-    add_remains(record.value(), below);
+    add_garbage(record.value(), below);
     record.erase();
   }
-  remains += below;
+  garbage += below;
 }
 
 void copy(const Home& from, Home& to) { to.splice_root(0, 0, copy_page(from, from.root(), to)); }

@@ -1,4 +1,4 @@
-#include "node/storage/cache/table.h"
+#include "node/storage/cache/hash_index.h"
 
 #include "common/base/check.h"
 
@@ -10,25 +10,25 @@ constexpr uint32_t kUnsplitItemsMax = 512;
 
 }  // namespace
 
-uint64_t Table::cell_of(const Item* item) {
+uint64_t HashIndex::cell_of(const Item* item) {
   const uint64_t pointer = reinterpret_cast<uintptr_t>(item) >> 3;
   CHECK(pointer >> kPointerBits == 0);
   return tag_of(item->hash) << kPointerBits | pointer;
 }
 
-void Table::Part::put(uint64_t cell) {
+void HashIndex::Part::put(uint64_t cell) {
   uint32_t at = home(cell >> kPointerBits);
   while (cells[at] != 0) at = after(at);  // NOLINT(clang-analyzer-core.UndefinedBinaryOperatorResult): they are zeroed
   cells[at] = cell;
 }
 
-uint32_t Table::Part::place_of(uint64_t cell) const {
+uint32_t HashIndex::Part::place_of(uint64_t cell) const {
   uint32_t at = home(cell >> kPointerBits);
   for (; cells[at] != cell; at = after(at)) CHECK(cells[at] != 0);
   return at;
 }
 
-void Table::resize(Part& part, uint32_t size) {
+void HashIndex::resize(Part& part, uint32_t size) {
   Part resized{std::make_unique<uint64_t[]>(size), size, part.count};
   for (uint32_t at = 0; at < part.size; ++at) {
     if (part.cells[at] != 0) resized.put(part.cells[at]);
@@ -37,7 +37,7 @@ void Table::resize(Part& part, uint32_t size) {
   part = std::move(resized);
 }
 
-void Table::split() {
+void HashIndex::split() {
   const Part whole = std::move(parts_.front());
   parts_ = std::vector<Part>(size_t{1} << kPartBits);
   cells_ = 0;
@@ -46,19 +46,19 @@ void Table::split() {
   }
 }
 
-void Table::insert(Item* item) {
+void HashIndex::insert(Item* item) {
   if (parts_.size() == 1 && parts_.front().count == kUnsplitItemsMax) split();
   Part& part = part_of(item);
   if (uint64_t{++part.count} * 4 > uint64_t{part.size} * 3) resize(part, std::max(kCellsMin, part.size * 3 / 2));
   part.put(cell_of(item));
 }
 
-void Table::replace(const Item* old, Item* item) {
+void HashIndex::replace(const Item* old, Item* item) {
   Part& part = part_of(old);
   part.cells[part.place_of(cell_of(old))] = cell_of(item);
 }
 
-void Table::erase(const Item* item) {
+void HashIndex::erase(const Item* item) {
   Part& part = part_of(item);
   uint32_t gap = part.place_of(cell_of(item));
   const auto distance = [&](uint32_t from, uint32_t to) { return to >= from ? to - from : to + part.size - from; };
@@ -71,7 +71,7 @@ void Table::erase(const Item* item) {
   if (--part.count < part.size / 4 && part.size >= 2 * kCellsMin) resize(part, part.size / 2);
 }
 
-void Table::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
+void HashIndex::visit(uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const {
   const Part& part = parts_[place_of_part(from)];
   for (uint32_t at = 0; at < part.size; ++at) {
     const uint64_t cell = part.cells[at];

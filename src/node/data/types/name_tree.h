@@ -7,27 +7,27 @@
 
 namespace lockstep::types {
 
-class Table {
+class NameTree {
  public:
   using Visit = Visitor<void(View name, View value)>;
 
   // Where one name is or would be, until the table's next change.
   class Place {
    public:
-    Place(const Table& table, View name);
+    Place(const NameTree& table, View name);
     Place(const Place&) = delete;
     Place& operator=(const Place&) = delete;
 
-    bool reached() const { return spot_.reached(); }  // false if a page on the way is cold
-    const std::optional<View>& value() const { return spot_.rest(); }
+    bool reached() const { return location_.reached(); }  // false if a page on the way is cold
+    const std::optional<View>& value() const { return location_.rest(); }
 
    private:
-    friend class Table;
+    friend class NameTree;
     tree::Scratch key_;
-    tree::Spot spot_;
+    tree::Location location_;
   };
 
-  explicit Table(tree::Home& home, tree::Shape shape = {}) : tree_(home, shape), txn_(home.txn()) {}
+  explicit NameTree(tree::Home& home, tree::Shape shape = {}) : tree_(home, shape), txn_(home.txn()) {}
 
   // For those who build its items themselves: each is a name's key and then the value.
   static constexpr size_t kKeyOverheadBytes = 3;  // for a short name
@@ -42,8 +42,8 @@ class Table {
   uint64_t scan(uint64_t cursor, uint64_t count, Visit visit) const;  // returns the next cursor, 0 at the end
 
   void set(const Place& place, View value);
-  bool set(View name, View value);                              // whether the name is new
-  void erase(const Place& place) { tree_.erase(place.spot_); }  // of a name that is there
+  bool set(View name, View value);                                  // whether the name is new
+  void erase(const Place& place) { tree_.erase(place.location_); }  // of a name that is there
   bool erase(View name);
   void fill(Visitor<void(Visit add)> source);  // of an empty table, with names that differ
 

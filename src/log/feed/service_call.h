@@ -1,4 +1,4 @@
-// A connection to one replica's desk, or to a node's RingDesk.
+// A connection to one replica's node service, or to a node's RingService.
 #pragma once
 
 #include "log/feed/channel.h"
@@ -6,18 +6,18 @@
 
 namespace lockstep::feed {
 
-class DeskCall final : private Channel::Handler {
+class ServiceCall final : private Channel::Handler {
  public:
   // Each of these may destroy the call.
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void on_reply(DeskCall& call, FromDesk reply, Slice bulk) = 0;
-    virtual void on_hung_up(DeskCall& call, const Status& cause) = 0;
+    virtual void on_reply(ServiceCall& call, FromService reply, Slice bulk) = 0;
+    virtual void on_hung_up(ServiceCall& call, const Status& cause) = 0;
   };
 
-  DeskCall(io::Loop& loop, wire::Endpoint& endpoint, Address replica, Listener& listener,
-           wire::Service service = wire::Service::kDesk)
+  ServiceCall(io::Loop& loop, wire::Endpoint& endpoint, Address replica, Listener& listener,
+              wire::Service service = wire::Service::kNodes)
       : loop_(loop),
         replica_(std::move(replica)),
         listener_(listener),
@@ -27,12 +27,12 @@ class DeskCall final : private Channel::Handler {
   const Address& replica() const { return replica_; }
   ClusterId cluster() { return channel_.link().peer_cluster(); }
   Duration quiet() const { return loop_.now() - heard_; }
-  void send(const ToDesk& request) { channel_.send(request); }
+  void send(const ToService& request) { channel_.send(request); }
 
  private:
   void on_message(View head, Slice bulk) override {
     heard_ = loop_.now();
-    auto reply = deserialize<FromDesk>(head);
+    auto reply = deserialize<FromService>(head);
     if (!reply) return on_closed(garbled());
     listener_.on_reply(*this, std::move(*reply), std::move(bulk));
   }

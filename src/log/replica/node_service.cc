@@ -1,4 +1,4 @@
-#include "log/replica/desk.h"
+#include "log/replica/node_service.h"
 
 #include <algorithm>
 
@@ -16,8 +16,8 @@ constexpr Position kBusyEntries = 50;  // received and not applied
 
 }  // namespace
 
-Desk::Desk(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const feed::Branches& branches, Census& census,
-           const Options& options, Host& host)
+NodeService::NodeService(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const feed::Branches& branches,
+                         Census& census, const Options& options, Host& host)
     : loop_(loop),
       endpoint_(endpoint),
       core_(core),
@@ -27,39 +27,39 @@ Desk::Desk(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const fee
       host_(host),
       rng_(loop.entropy()),
       sweep_(loop.alarm([this] { sweep(); })) {
-  endpoint_.serve(wire::Service::kDesk, [this](std::unique_ptr<wire::Link> link) {
+  endpoint_.serve(wire::Service::kNodes, [this](std::unique_ptr<wire::Link> link) {
     const uint64_t number = ++guests_seen_;
     guests_.try_emplace(number, *this, number, std::move(link));
     if (!sweep_->pending()) sweep_->after(kSweepInterval);
   });
 }
 
-Desk::~Desk() { endpoint_.serve(wire::Service::kDesk, nullptr); }
+NodeService::~NodeService() { endpoint_.serve(wire::Service::kNodes, nullptr); }
 
-void Desk::Guest::on_message(View head, raft::Slice /*bulk*/) {
-  heard = desk.loop_.now();
-  auto request = deserialize<feed::ToDesk>(head);
-  if (!request) return desk.drop(*this);
+void NodeService::Guest::on_message(View head, raft::Slice /*bulk*/) {
+  heard = service.loop_.now();
+  auto request = deserialize<feed::ToService>(head);
+  if (!request) return service.drop(*this);
   std::visit(Cases{
-                 [&](feed::Hello& hello) { desk.on_hello(*this, std::move(hello)); },
+                 [&](feed::Hello& hello) { service.on_hello(*this, std::move(hello)); },
                  [&](const feed::Register& registration) {
-                   if (feed::Upward* upward = desk.host_.upward()) upward->enroll(registration);
+                   if (feed::Upward* upward = service.host_.upward()) upward->enroll(registration);
                  },
                  [&](const feed::Testimony& testimony) {
-                   desk.host_.wake();
-                   if (in_lobby) desk.core_.on_testimony(caller.address, testimony.candidate, testimony.witness);
+                   service.host_.wake();
+                   if (in_lobby) service.core_.on_testimony(caller.address, testimony.candidate, testimony.witness);
                  },
                  [&](feed::Read& read) {
                    caller = std::move(read.caller);
-                   if (!std::exchange(wants, read.from) && !reading) desk.read_queue_.push_back(number);
-                   desk.start_reads();
+                   if (!std::exchange(wants, read.from) && !reading) service.read_queue_.push_back(number);
+                   service.start_reads();
                  },
-                 [&](const feed::FindDonors& find) { send(desk.donors_for(find.caller)); },
+                 [&](const feed::FindDonors& find) { send(service.donors_for(find.caller)); },
              },
              *request);
 }
 
-void Desk::on_hello(Guest& guest, feed::Hello hello) {
+void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   guest.caller = std::move(hello.caller);
   if (dismiss_stranger(guest)) return;
   guest.in_lobby = true;
@@ -77,7 +77,7 @@ void Desk::on_hello(Guest& guest, feed::Hello hello) {
 }
 
 // One from before a rebuild, or one whose copy is not of this history.
-bool Desk::dismiss_stranger(Guest& guest) {
+bool NodeService::dismiss_stranger(Guest& guest) {
   const feed::Caller& caller = guest.caller;
   const raft::Log& log = core_.log();
   const auto& rebuilds = log.latest().rebuilds;
@@ -92,7 +92,7 @@ bool Desk::dismiss_stranger(Guest& guest) {
   return true;
 }
 
-std::vector<Waiter> Desk::waiters(ClusterId cluster) const {
+std::vector<Waiter> NodeService::waiters(ClusterId cluster) const {
   std::vector<Waiter> waiters;
   for (const auto& [number, guest] : guests_) {
     if (!guest.in_lobby) continue;
@@ -103,7 +103,7 @@ std::vector<Waiter> Desk::waiters(ClusterId cluster) const {
   return waiters;
 }
 
-void Desk::offer(Guest& guest) {
+void NodeService::offer(Guest& guest) {
   const raft::Membership& membership = core_.log().latest();
   const raft::Seat* seat = membership.find_seat(guest.caller.address);
   const bool believed = core_.state().term().epoch >= guest.caller.epoch;
@@ -115,19 +115,19 @@ void Desk::offer(Guest& guest) {
                          .replicas = membership.replicas});
 }
 
-void Desk::offer_to_all() {
+void NodeService::offer_to_all() {
   for (auto& [number, guest] : guests_) {
     if (guest.in_lobby && !dismiss_stranger(guest)) offer(guest);
   }
 }
 
-void Desk::summon_all() {
+void NodeService::summon_all() {
   for (auto& [number, guest] : guests_) {
-    if (guest.in_lobby) guest.send(feed::Summon{core_.state().term().epoch, core_.state().life});
+    if (guest.in_lobby) guest.send(feed::Summon{core_.state().term().epoch, core_.state().incarnation});
   }
 }
 
-void Desk::on_controls_committed() {
+void NodeService::on_controls_committed() {
   for (auto& [number, guest] : guests_) {
     if (guest.in_lobby && guest.caller.incarnation == 0) settle_membership(guest);
   }
@@ -135,7 +135,7 @@ void Desk::on_controls_committed() {
 
 // Tells a guest that it has joined, or that it no longer is a member. Returns whether it is one, as of the commit
 // position.
-bool Desk::settle_membership(Guest& guest) {
+bool NodeService::settle_membership(Guest& guest) {
   const raft::Log& log = core_.log();
   feed::Caller& caller = guest.caller;
   const uint32_t epoch = core_.state().term().epoch;
@@ -159,13 +159,13 @@ bool Desk::settle_membership(Guest& guest) {
 }
 
 // A member is a witness of what it reads. Anyone else gets only what some member has seen.
-Position Desk::readable(const Guest& guest) const {
+Position NodeService::readable(const Guest& guest) const {
   const raft::Log& log = core_.log();
   if (!guest.caller.address.empty()) return log.commit();
   return std::clamp(core_.state().shown, log.base().stamp.position, log.commit());
 }
 
-void Desk::start_reads() {
+void NodeService::start_reads() {
   while (reads_ < kReadsMax && !read_queue_.empty()) {
     const auto found = guests_.find(read_queue_.front());
     read_queue_.pop_front();
@@ -186,9 +186,9 @@ void Desk::start_reads() {
   }
 }
 
-void Desk::reply_with_history(Guest& guest, raft::Records records) {
+void NodeService::reply_with_history(Guest& guest, raft::Records records) {
   const raft::Log& log = core_.log();
-  std::erase_if(records, [&](const raft::Record& record) { return record.position() > readable(guest); });
+  std::erase_if(records, [&](const raft::LogRecord& record) { return record.position() > readable(guest); });
   const bool member = guest.caller.address.empty() ? !dismiss_stranger(guest) : settle_membership(guest);
   if (!member || (!records.empty() && !log.holds(records.back().stamp))) records.clear();
   guest.send(feed::History{core_.state().term().epoch, log.base().stamp.position + 1, readable(guest),
@@ -198,7 +198,7 @@ void Desk::reply_with_history(Guest& guest, raft::Records records) {
   guest.channel.watch_drain();
 }
 
-void Desk::finish_reading(Guest& guest) {
+void NodeService::finish_reading(Guest& guest) {
   if (!std::exchange(guest.reading, false)) return;
   --reads_;
   if (guest.wants) read_queue_.push_back(guest.number);
@@ -207,7 +207,7 @@ void Desk::finish_reading(Guest& guest) {
 
 // In random order, so that a crowd spreads over all who serve; those in the caller's zone come first, and
 // then those with time to spare. A caller uses all that it is given, so in a crowd each is given few.
-feed::Donors Desk::donors_for(const feed::Caller& caller) {
+feed::Donors NodeService::donors_for(const feed::Caller& caller) {
   const bool leads = core_.leader() != nullptr;
   std::vector<std::pair<uint64_t, View>> ranked;
   size_t callers = 1;
@@ -229,7 +229,7 @@ feed::Donors Desk::donors_for(const feed::Caller& caller) {
   return donors;
 }
 
-void Desk::drop(Guest& guest) {
+void NodeService::drop(Guest& guest) {
   if (guest.in_lobby) {
     core_.witnesses_in_touch().erase(guest.caller.address);
     core_.copies_in_touch().erase(guest.caller.address);
@@ -239,7 +239,7 @@ void Desk::drop(Guest& guest) {
   start_reads();
 }
 
-void Desk::sweep() {
+void NodeService::sweep() {
   for (auto next = guests_.begin(); next != guests_.end();) {
     Guest& guest = (next++)->second;
     const size_t backlog = guest.channel.backlog();

@@ -11,7 +11,7 @@
 
 namespace lockstep::log {
 
-class Desk {
+class NodeService {
  public:
   class Host {
    public:
@@ -21,9 +21,9 @@ class Desk {
     virtual void read(Position from, Callback<void(raft::Records)> done) = 0;
   };
 
-  Desk(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const feed::Branches& branches, Census& census,
-       const Options& options, Host& host);
-  ~Desk();
+  NodeService(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const feed::Branches& branches,
+              Census& census, const Options& options, Host& host);
+  ~NodeService();
 
   void offer_to_all();
   void summon_all();
@@ -32,14 +32,16 @@ class Desk {
 
  private:
   struct Guest final : feed::Channel::Handler {
-    Guest(Desk& owner, uint64_t guest_number, std::unique_ptr<wire::Link> link)
-        : desk(owner), number(guest_number), channel(std::move(link), *this), heard(owner.loop_.now()) {}
+    Guest(NodeService& owner, uint64_t guest_number, std::unique_ptr<wire::Link> link)
+        : service(owner), number(guest_number), channel(std::move(link), *this), heard(owner.loop_.now()) {}
     void on_message(View head, raft::Slice bulk) override;
-    void on_closed(const Status& /*cause*/) override { desk.drop(*this); }
-    void on_drained() override { desk.finish_reading(*this); }
-    void send(const feed::FromDesk& reply, std::vector<raft::Slice> bulk = {}) { channel.send(reply, std::move(bulk)); }
+    void on_closed(const Status& /*cause*/) override { service.drop(*this); }
+    void on_drained() override { service.finish_reading(*this); }
+    void send(const feed::FromService& reply, std::vector<raft::Slice> bulk = {}) {
+      channel.send(reply, std::move(bulk));
+    }
 
-    Desk& desk;
+    NodeService& service;
     uint64_t number;
     feed::Channel channel;
     Instant heard;

@@ -11,7 +11,7 @@
 
 namespace lockstep::cache {
 
-class Table {
+class HashIndex {
  public:
   static constexpr int kPartBits = 10;
   static constexpr size_t kUsualBytes = 192;

@@ -1,4 +1,4 @@
-#include "log/feed/ring_desk.h"
+#include "log/feed/ring_service.h"
 
 namespace lockstep::feed {
 namespace {
@@ -8,7 +8,7 @@ constexpr size_t kHistoryBytesEnough = 256 * kKiB;
 
 }  // namespace
 
-RingDesk::RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox, const Branches& branches)
+RingService::RingService(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox, const Branches& branches)
     : loop_(loop), endpoint_(endpoint), inbox_(inbox), branches_(branches), sweep_(loop.alarm([this] { sweep(); })) {
   endpoint_.serve(wire::Service::kRing, [this](std::unique_ptr<wire::Link> link) {
     guests_.emplace_back(*this, std::move(link));
@@ -16,26 +16,26 @@ RingDesk::RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox,
   });
 }
 
-RingDesk::~RingDesk() { endpoint_.serve(wire::Service::kRing, nullptr); }
+RingService::~RingService() { endpoint_.serve(wire::Service::kRing, nullptr); }
 
-void RingDesk::Guest::on_message(View head, Slice /*bulk*/) {
-  const auto request = deserialize<ToDesk>(head);
+void RingService::Guest::on_message(View head, Slice /*bulk*/) {
+  const auto request = deserialize<ToService>(head);
   const Read* read = request ? std::get_if<Read>(&*request) : nullptr;
   // A guest waits for each reply, which bounds what is queued for it.
   if (read == nullptr || channel.backlog() > kHistoryBytesEnough) return on_closed(garbled());
-  heard = desk.loop_.now();
-  const raft::Tail& ring = desk.inbox_.ring();
+  heard = service.loop_.now();
+  const raft::Tail& ring = service.inbox_.ring();
   const raft::Records records =
       ring.has(read->from) ? ring.range(read->from, ring.end() - 1, kHistoryBytesEnough) : raft::Records();
-  channel.send(FromDesk(History{.epoch = desk.inbox_.epoch(), .routed = desk.branches_.weight() > 1}),
+  channel.send(FromService(History{.epoch = service.inbox_.epoch(), .routed = service.branches_.weight() > 1}),
                raft::slices_of(records));
 }
 
-void RingDesk::Guest::on_closed(const Status& /*cause*/) {
-  desk.guests_.remove_if([this](const Guest& guest) { return &guest == this; });
+void RingService::Guest::on_closed(const Status& /*cause*/) {
+  service.guests_.remove_if([this](const Guest& guest) { return &guest == this; });
 }
 
-void RingDesk::sweep() {
+void RingService::sweep() {
   guests_.remove_if([&](const Guest& guest) { return loop_.now() - guest.heard > kDropAfter; });
   if (!guests_.empty()) sweep_->after(kDropAfter);
 }

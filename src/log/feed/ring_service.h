@@ -1,4 +1,5 @@
-// Lets other nodes read this one's newest entries, for their detours. It answers `Read` as a replica's desk does.
+// Lets other nodes read this one's newest entries, for their detours. It answers `Read` as a replica's node service
+// does.
 #pragma once
 
 #include <list>
@@ -9,20 +10,20 @@
 
 namespace lockstep::feed {
 
-class RingDesk {
+class RingService {
  public:
-  RingDesk(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox,
-           const Branches& branches);  // serves Service::kRing while it lives
-  ~RingDesk();
+  RingService(io::Loop& loop, wire::Endpoint& endpoint, const Inbox& inbox,
+              const Branches& branches);  // serves Service::kRing while it lives
+  ~RingService();
 
  private:
   struct Guest final : Channel::Handler {
-    Guest(RingDesk& owner, std::unique_ptr<wire::Link> link)
-        : desk(owner), channel(std::move(link), *this), heard(owner.loop_.now()) {}
+    Guest(RingService& owner, std::unique_ptr<wire::Link> link)
+        : service(owner), channel(std::move(link), *this), heard(owner.loop_.now()) {}
     void on_message(View head, Slice bulk) override;
     void on_closed(const Status& cause) override;
 
-    RingDesk& desk;
+    RingService& service;
     Channel channel;
     Instant heard;
   };

@@ -1,4 +1,4 @@
-#include "node/data/types/table.h"
+#include "node/data/types/name_tree.h"
 
 #include "common/base/hash.h"
 #include "node/data/types/strings.h"
@@ -14,34 +14,34 @@ NameHash hash_of_item(View item) { return __builtin_bswap16(load<NameHash>(item.
 
 }  // namespace
 
-View Table::write_key(tree::Scratch& key, View name) {
+View NameTree::write_key(tree::Scratch& key, View name) {
   return key.raw(bytes_of(static_cast<NameHash>(hash64(name)))).string(name).view();
 }
 
-View Table::name_of(View item) { return tree::load_string(item.data() + sizeof(NameHash)); }
+View NameTree::name_of(View item) { return tree::load_string(item.data() + sizeof(NameHash)); }
 
-View Table::key_of(View item) { return item.substr(0, name_of(item).end() - item.data()); }
+View NameTree::key_of(View item) { return item.substr(0, name_of(item).end() - item.data()); }
 
-std::optional<View> Table::get(View name) const {
+std::optional<View> NameTree::get(View name) const {
   tree::Scratch key;
   return tree_.get(write_key(key, name)).rest;
 }
 
-Table::Place::Place(const Table& table, View name) : spot_(table.tree_.seek(write_key(key_, name))) {}
+NameTree::Place::Place(const NameTree& table, View name) : location_(table.tree_.seek(write_key(key_, name))) {}
 
-void Table::unpack(View item, Visit visit) {
+void NameTree::unpack(View item, Visit visit) {
   const View name = name_of(item);
   visit(name, item.substr(name.end() - item.data()));
 }
 
-void Table::each(tree::Range range, Visit visit) const {
+void NameTree::each(tree::Range range, Visit visit) const {
   tree_.each(range, tree::Direction::kForward, [&](View item) { unpack(item, visit); });
 }
 
-uint64_t Table::scan(uint64_t cursor, uint64_t count, Visit visit) const {
+uint64_t NameTree::scan(uint64_t cursor, uint64_t count, Visit visit) const {
   if (cursor > UINT16_MAX) return 0;
   const NameHash from = __builtin_bswap16(static_cast<NameHash>(cursor));
-  const tree::Spot start = tree_.seek(bytes_of(from));
+  const tree::Location start = tree_.seek(bytes_of(from));
   if (!start.reached()) return 0;
 
   // A step ends early when its items are large, but never between two of one hash.
@@ -62,21 +62,21 @@ uint64_t Table::scan(uint64_t cursor, uint64_t count, Visit visit) const {
   return next;
 }
 
-void Table::set(const Place& place, View value) {
+void NameTree::set(const Place& place, View value) {
   if (place.value()) {
-    tree_.replace(place.spot_, value);
+    tree_.replace(place.location_, value);
   } else {
-    tree_.insert(place.spot_, value);
+    tree_.insert(place.location_, value);
   }
 }
 
-bool Table::set(View name, View value) {
+bool NameTree::set(View name, View value) {
   const Place place(*this, name);
   set(place, value);
   return !place.value();
 }
 
-void Table::fill(Visitor<void(Visit add)> source) {
+void NameTree::fill(Visitor<void(Visit add)> source) {
   Strings strings(txn_);
   source([&](View name, View value) {
     tree::Scratch key;
@@ -85,7 +85,7 @@ void Table::fill(Visitor<void(Visit add)> source) {
   tree_.fill(strings.sorted());
 }
 
-bool Table::erase(View name) {
+bool NameTree::erase(View name) {
   const Place place(*this, name);
   if (place.value()) erase(place);
   return place.value().has_value();

@@ -5,8 +5,8 @@
 
 namespace lockstep::keyspace {
 
-void leave_remains(const Database& db, Type type, View body);
-void leave_pages(const Database& db, View remains);  // as `tree::reclaim` takes them
-void reclaim_remains(const Database& db);            // one bounded step
+void leave_garbage(const Database& db, Type type, View body);
+void leave_pages(const Database& db, View garbage);  // as `tree::reclaim` takes them
+void reclaim_garbage(const Database& db);            // one bounded step
 
 }  // namespace lockstep::keyspace
