@@ -285,7 +285,7 @@ fate was unknown when the read was answered: the write bounced and is then calle
 | `test_memory` takes a streamed `MGET` of 30 MB, and waits out `LOADING` after its largest scripts | As strict on memory, and the refusal is still checked in a script. It no longer shows that such a script costs no lease |
 | Long reads from many clients may get `TRYAGAIN` (dc6e868) | The old test held a speed, not a promise. A refusal must now have waited for its deadline |
 
-### The last pass for 0.3.0
+### A first pass
 
 A round is all 30 faults. The first four runs were at 5a98b50, two at a time, at a load of 35 to 50 on 22 cores: 829,501 calls, 240 faults,
 no violation, and a slowest recovery of 11.3 s. The program then changed for nodes with two cores, so five more ran at 75376ef, side by side and beside other work, at a load of 94.
@@ -315,7 +315,88 @@ objected to one close, 1.996 s after a write. That write had joined a queue 11 m
 shortens the protection by as much. The node now counts from when it logs the write, and the check is as it was. The review also found that allowing a read `INDOUBT`
 ahead of a write that then succeeds is weaker than the interface, and that the check allows 250 ms of silence where the manual says 50. Both stand.
 
+## Bundles, the spool and former sets
+
+Reads between two writes now travel as a bundle, replies can wait on disk, and `KEYS` reads a pinned state. The recorder reached little of that:
+its pipelines had ten commands at most, and it always read at once. Someone who wrote none of the code listed the promises again.
+
+| promise | now |
+| --- | --- |
+| Each read of a bundle has its own reply, at its own place | runs of 2 to 40 reads between appends. Half read ledgers, and half fixed keys of six types whose replies name their key. Some are cold or large, or get `WRONGTYPE`. Every other run of the bench is multiplexed |
+| No reply is lost to a client that reads late | it sends up to 14 MB, and is owed up to 15 MB of writes' replies, before it reads. Those calls have no deadline |
+| `KEYS` sees one state | each append renames 12 scattered keys. `KEYS` must find 12 with one token, and then counts as a read of the ledger |
+| Fields expire as keys do | half of the leases are fields |
+| A script's `PUBLISH` counts every node's subscribers | bounded from both sides, wherever the node has been at work for 3.5 s |
+| A former set of replicas takes up nothing | `former_replicas_return`: they run on old or empty disks while today's are all down, and some nodes restart |
+| One wrong clock moves no deadline | `--wrong-clock`: a replica's clocks jump ahead by 1 s to 1 h, every few seconds, through all other faults |
+
+One bug was put in: a bundle that is taken apart gives its reads from the 22nd on in reverse. It first crashed the checker, on a list where a string belonged,
+and then drew 91 violations in 14,904 calls. The other new checks have met only doctored records, or no planted bug at all.
+
+### What that found
+
+Six runs at fb04bd0 and b2b3be5 made 971,000 calls. No data was wrong. The first two had `--boost 2`, and ran while the machine's load reached 80.
+
+| finding | then |
+| --- | --- |
+| A write was answered after 3.7 s, 3.0 of them running. Pauses of 150 ms gave the slow read ahead of it 1.8 s more (1e1ebb5) | the read gets back only the pause (b1b2626) |
+| A late read got `NOTRUN` when a later write bounced, though the read behind it had its value | such a read is left to finish (b1b2626) |
+| A read that had waited since the log stopped took a later read into its bundle, and so a write into the silent log. Both got `INDOUBT`, 270 ms into the silence | the old read no longer rides (b1b2626) |
+| `KEYS` held a small node's only turn for long reads, for up to 10 s. All 43 failures of a long `EVAL_RO` were beside one | it gives up its turn between slices (214ccdf) |
+| Short reads of the multiplexed game got "this read was too slow": 109 in 8 s, with 5 ms reads and a cache of 2 MB | **only rarer.** A write no longer passes a read with little time left. The same seed then gave 12, and 14 on cores of its own |
+| Recoveries took 15.7, 20.5, 20.9 and 30.5 s. A read was refused after 5.2 s, as its node's loop stood for 1 s, and writes got `INDOUBT` after up to 2.1 s | **not explained,** and nothing was changed for them. At b1b2626 the same two seeds had no late answer, and slowest recoveries of 6.5 and 18.0 s; the latter 5.1 s on cores of its own |
+
+The bench then stopped counting "too slow" as a wrong answer (fdd8436). That is right, since the read had no effect and the manual names the error, but it was changed after
+it failed, and the history run no longer notices that error in the bench. The recorder still objects to it. In those four runs the bench stopped at its first such error, so their later faults had less load.
+
+**One wrong answer in 2 million** had been counted by one of two independent generators, and its text was lost. Two causes would fit. One is that error. The other is the
+generators themselves: against one Valkey, with one of them paused for 10 ms at a time, the other counted 129 "missed a write" in 479,000 operations, since an older stamp
+can land last. Without pauses they counted none. One job in two parts had no wrong answer in 1.5 million multiplexed operations on two nodes. Which it was, we cannot say.
+
+The new checks were wrong three times, and were corrected before their first commit:
+
+- A killed node's subscriber may count for 3 s beside that of its next process: 14 objections.
+- A node may close a connection after refusing it, and the reset takes the unread refusal along: 3. That is admitted only if no write of the connection ran, and the node was refusing others.
+- With `--disk 128mb` the spool has 6 MB for a client that does not read, and the node closed 3 that were owed 15 MB. The manual states that limit, so a close is admitted past it. It does lose the replies of writes that ran.
+
+A seventh run, with 20 nodes, broke off: a paused node got SIGHUP when its shell ended, as once before. It was run again.
+
+### The tests changed since 8a08993
+
+| change | verdict |
+| --- | --- |
+| The simulator accepts "this node's copy is damaged" | Needed, but too wide: any command could get it. Now only a read with a write behind it. A node that finds its copy wrong without harm to its disk already fails the seed |
+| A read's `INDOUBT` in `time_checks.py` | Stricter: the next write must be in doubt too. That ends the older weakness. It still allows 250 ms of silence where the manual says 50 |
+| The simulator's clock faults | Stricter: clocks drift and stand still beside every other fault, under delays of up to 450 ms. That ends the weakness of cb3e33e |
+| `log_clock_test` is rewritten | Several exact results became bounds, as the new rule allows log time 125 ms of lead. In return both bounds are checked at every step, in 16 settings |
+| `test_memory` | Gains 64 MB. It still waited out `LOADING` after the largest scripts; without that it passed 8 times of 8 at a load of 45. Restored |
+| `cluster_mode.js` | Still weaker than it first was, and stays so: no server can redirect a client that sends it nothing |
+| The feed's `tree_test` | Older tests keep their seeds and bounds. A new one of 150 nodes was replaced by a direct test of its rule (3754653); it still passes, on 8 seeds of 8 |
+| `test_migration` uses a list where it had a string of 10 MB | Sound: such strings are now imported |
+| The differential test leaves out `WATCH` on an `HSETEX` that expires at once | A new command, so nothing is lost; that case is not compared |
+| `core_test` has a node in touch; `replica_test` cuts its ledger before a rebuild; `pipeline_test` keeps the log from falling silent; `reader_test` expects a warning | They follow changed rules, and no assertion was eased |
+| The test of `RANDOMKEY`'s shared listing is deleted | With its code |
+
+### The last runs
+
+All at 8f78336. A round is all 31 faults. Other work kept the machine's load between 30 and 67; *own* runs had five cores to themselves for all members and clients, but shared the disk.
+
+| flags of `history.run` | cores | calls | slowest recovery |
+| --- | --- | --- | --- |
+| `--rounds 1 --seed 521 --cores 2 --players 40000 --load 4000 --boost 2 --cgroup-mb 128 --node-flags "--memory 128mb --disk 700mb"` | own | 155,096 | 14.6 s |
+| `--rounds 2 --seed 522 --wrong-clock` | shared | 225,584 | 7.9 s |
+| `--rounds 1 --seed 523 --players 5000 --boost 2 --full --node-flags "--memory 64mb --disk 128mb --read-delay-ms 2"` | shared | 170,822 | 9.4 s |
+| `--rounds 1 --seed 524 --logs 5 --nodes 5 --players 8000 --node-flags "--memory 64mb --cache 2mb --read-delay-ms 5"` | own | 179,676 | **15.9 s** |
+| `--rounds 1 --seed 525 --nodes 20 --players 3000 --load 500 --boost 0.3` (relays) | shared | 252,427 | **24.6 s** |
+| the same with `--rounds 5 --only lose_log` | own | 87,069 | 13.6 s |
+
+Those two recoveries were the only violations. The nodes counted 222,330 riding reads and 92 installed copies. A rolling upgrade from 0.2.0 passed too.
+
+- In the first, a node that had been cut off for 2.5 s was past the 4 MB that the test's log keeps. It took 9.8 s to fetch 4 MB, and 5.8 s to apply the log.
+- In the second, eight nodes were one or two entries short of a rebuilt log. They took 5 to 23 s to compare their copies, and fetched under 1 MB. A donor's worker runs at low priority,
+  which would explain both on full cores. We did not try raising it.
+
 ## Not covered
 
-Wrong clocks, which only the simulator has; power loss, beyond the runs above; removing data nodes, which only the simulator
+Clocks that drift, stand still or go back, beyond `test_clocks.py` and the simulator; power loss, beyond the runs above; removing data nodes, which only the simulator
 does; TLS for clients. A kill "in a checkpoint" comes as a new table appears, which may also be a merge.
