@@ -85,6 +85,8 @@ void Connection::advance() {
   if (!clients_.discarded.empty()) Bytes().swap(clients_.discarded);
   if (finished()) return clients_.remove(*this);
   account();
+  // Another thread may have sent the last reply just in between, and then no drain is being watched for.
+  if (finished()) clients_.remove(*this);
 }
 
 void Connection::keep_input() {
