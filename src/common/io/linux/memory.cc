@@ -68,6 +68,8 @@ size_t hole_bytes() {
 }  // namespace
 
 size_t resident_bytes(size_t wanted_bytes) {
+  // Freed pages age out only while the allocator is in use, so an idle process would keep them for good.
+  mallctl("arena.4096.decay", nullptr, nullptr, nullptr, 0);
   // Purging takes milliseconds, and the pages must be faulted in again, so a small excess is left to the allocator.
   const size_t slack = wanted_bytes / 64;
   size_t resident = measure();
