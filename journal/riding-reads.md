@@ -54,6 +54,10 @@ and gets `INDOUBT` only in the step that gives the write the same. The history c
 Other nodes no longer see reads at all: `riding_reads` counts them, and `applied_operations` only writes. On a single node it gave
 nothing, as it should not: 285, 305 and 328 thousand a second against 209, 330 and 338 (two cores, in memory, closed loop, alternately).
 
+The fault check then found ordinary reads failing so on an overloaded node: 109 in 8 s, with a 2 MB cache and a 5 ms disk. They had reached their place with almost no time left, and
+their writes passed them. Putting those writes in doubt too would throw away known results, and waiting for every cold rider would let a slow disk stop apply. So only a rider that is over 1.5 s old
+is not passed. That left 12 on the same seeds, on a node 1.8 s behind. It is not solved: any such line has riders just before it.
+
 ## Bundles
 
 In a closed loop, the commands were then under a quarter of the loop's time. Some 40% went on each read's way there and back: it was parsed three times,
