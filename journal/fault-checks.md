@@ -396,6 +396,8 @@ Those two recoveries were the only violations. The nodes counted 222,330 riding 
 - In the second, eight nodes were one or two entries short of a rebuilt log. They took 5 to 23 s to compare their copies, and fetched under 1 MB. A donor's worker runs at low priority,
   which would explain both on full cores. We did not try raising it.
 
+Two small fixes followed. At d94779c the first row, with `--seed 531` and without `--boost`, gave 127,477 calls, no violation and a slowest recovery of 7.5 s.
+
 ## Not covered
 
 Clocks that drift, stand still or go back, beyond `test_clocks.py` and the simulator; power loss, beyond the runs above; removing data nodes, which only the simulator
