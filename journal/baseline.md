@@ -64,10 +64,19 @@ cmake --preset release -DCMAKE_AR=/usr/bin/llvm-ar-19 -DCMAKE_RANLIB=/usr/bin/ll
 make build
 ```
 
-The commands and machine are [the manual's](../docs/performance.md), with `--binary BASELINE --generator build/lockstep`. The baseline ran once
-beside 0.3.0's three runs, and once before on a like machine (in brackets).
+The commands and machine are [the manual's](../docs/performance.md), with `--rows p30 --binary BASELINE --generator build/lockstep`. The baseline ran once,
+for 4 s, beside 0.3.0's three runs.
 
-| | baseline | 0.3.0 |
+| one node of twelve at 30,000 a second | baseline | 0.3.0 |
+| --- | --- | --- |
+| read p99, ms | 4.9 | 1.2, 1.1, 1.5 |
+| write p99 | 12.5 | 3.1, 3.0, 4.4 |
+| µs of processor time an operation | 53 | 40, 37, 42 |
+
+It kept the limits there, as it had not in two earlier runs, and we do not know why. Those were by `tools/standin.py`, with the second node on one core:
+one beside an earlier build of 0.3.0, and one before on a like machine (in brackets).
+
+| | baseline | the earlier build |
 | --- | --- | --- |
 | closed loop, 2 cores, data in memory: thousands a second | 57 (58) | 123, 106, 104 |
 | one node of twelve at 30,000 a second: read p99, ms | 188 (54) | 1.1, 1.1, 1.3 |

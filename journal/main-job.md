@@ -5,7 +5,79 @@ each. [performance.md](../docs/performance.md) has the figures; this is how we f
 
 ## 0.3.0 against 0.2.0
 
-Both were built by `make build` and run in turn, three times each, by the manual's commands and with 0.3.0's bench. No run waited over a
+Both were built by `make build` and run in turn, three times each, by the manual's commands and with 0.3.0's bench. 0.3.0 is commit 8f78336.
+Rates are thousands a second. The first round of 0.2.0, which also ran [the baseline](baseline.md#against-030), waited 15 s in all for the host's
+processors, and the first of 0.3.0 waited 4 s; the others under 2 s. Rows of one node of twelve last 4 s, and the others 3 s.
+
+| one node of twelve | 0.2.0 | 0.3.0 | medians |
+| --- | --- | --- | --- |
+| pooled at 30: µs an operation | 44, 45, 42 | 40, 37, 42 | 8% less |
+| read p99, ms | 1.0, 1.4, 0.9 | 1.2, 1.1, 1.5 | 0.2 ms worse, ranges overlap |
+| pooled at 50: µs an operation | 33, 34, 34 | 31, 29, 32 | 7% less |
+| read p99; write p99 | 2.0, 1.9, 2.0; 6.0, 6.2, 5.8 | 2.6, 1.7, 7.5; 6.2, 7.1, 14 | **worse, and one run misses** |
+| pooled, achieved of 80 | 64, 74, 76 | 83, 81, 83 | 1.1; both miss the limits |
+| multiplexed at 50: µs an operation | 24, 23, 24 | 22, 21, 21 | 11% less |
+| read p99 | 19, 7.2, 5.8 | 4.7, 4.1, 4.8 | a third less |
+| multiplexed at 75: read p99 | 26, 13, 115 | 7.3, 5.8, 11 | within the limit in three runs, from one |
+| disk reads an operation | 0.53, 0.51, 0.52 | 0.51, 0.42, 0.41 | 19% fewer |
+| multiplexed at 100: read p99 | 279, 1,065, 852 | 97, 9.1, 22 | within the limit in one run, from none |
+| peak RSS, MB | 246, 229, 230 | 232, 230, 230 | |
+
+A rate above the offered one is the warm-up's backlog being worked off.
+
+| one node | 0.2.0 | 0.3.0 | medians |
+| --- | --- | --- | --- |
+| pooled, 2 cores | 102, 104, 100 | 133, 127, 113 | 1.24 |
+| pooled, 8 cores | 223, 208, 189 | 318, 342, 291 | 1.5 |
+| multiplexed, 2 cores | 286, 356, 394 | 739, 705, 664 | 2.0 |
+| multiplexed, 8 cores | 358, 365, 338 | 708, 719, 671 | 2.0 |
+| every read strict | 103, 103, 89 | 122, 102, 100 | level |
+| hot `GET`, pipelined 16 | 1,536, 1,619, 1,824 | 1,481, 1,813, 1,404 | **0.91**, ranges overlap |
+| contended trades | 87, 89, 87 | 92, 101, 81 | 1.05, ranges overlap |
+| cold logins | 90, 104, 99 | 106, 108, 102 | 1.07, ranges overlap |
+| large saves | 9.5, 12.5, 9.8 | 10.6, 9.5, 9.6 | level |
+| their µs an operation | 111, 96, 115 | 123, 135, 126 | **14% more** |
+| their read p99; write p99, ms | 4.2, 3.0, 3.8; 324, 209, 172 | 4.7, 4.1, 5.6; 130, 133, 135 | |
+| read p99 beside a board's rebuilding, ms | 117, 97, 120 | 6.0, 4.8, 6.5 | a twentieth |
+| the rebuild itself, ms | 121, 113, 127 | 79, 73, 95 | |
+| a lone write's median, ms | 1.28, 0.98, 1.01 | 0.90, 0.82, 0.94 | 11% less |
+| a lone read's | 0.24, 0.18, 0.18 | 0.16, 0.14, 0.19 | level |
+
+Multiplexing clients gained most. **Pooled clients at 50 gained processor time but not a better tail:** that row is near the edge, and under `perf` its
+read p99 was 85 ms. The 60 s run shows that short rows overstate disk reads, 0.41 against 0.26, since the cache is still filling.
+
+The second node, which carries the other eleven's writes, now has 4 cores, and the generator 8. In a run on commit 4ffd6cd at 100 and 150 multiplexed,
+that node's loop was at most 81% busy and the generator used 2.2 cores, while the measured node saturated at 90 to 109. So they were not the limit.
+One node of twelve still gets none of the others' logged reads, which flatters 0.2.0 with multiplexing clients.
+
+## Where the time goes in 0.3.0
+
+One node of twelve, from one call-graph profile of 3 s each (`--profile`). An operation here is one request and about one applied write.
+Kernel time is split by call chain, and the rest by the function that was running, so inlined code counts for its caller. Both runs missed the limits under `perf`.
+
+| | pooled at 50: 35 µs | multiplexed at 100: 12 µs |
+| --- | --- | --- |
+| sending (kernel; on loopback that includes the client's side of TCP) | 49% | 8% |
+| receiving, and `epoll` (kernel) | 8% | 10% |
+| the disk, and io_uring (kernel) | 7% | 14% |
+| sleeping and waking (kernel) | 2% | 4% |
+| the rest of the kernel | 3% | 4% |
+| the cache, transactions and looking up keys | 7% | 14% |
+| trees | 3% | 6% |
+| the store's index and merges | 3% | 6% |
+| compression and checksums | 1% | 4% |
+| the rest: apply, commands, parsing, copying | 17% | 30% |
+| cores used by the loop; the client thread; the store's threads | 0.95; 0.78; 0.04 | 0.95; 0.25; 0.12 |
+
+Pooled, the kernel is over two thirds of a node, and one send for each reply is most of that. Multiplexed, the loop is full at 1.3 of the 2 cores,
+and no one part of it is large. The same holds in memory: 8 cores serve no more than 2, and use 1.4.
+
+On 8 cores pooled (commit 4ffd6cd), seven client threads were 91% busy each, two thirds of it in sends. The loop spent 31% in sends and about a quarter
+reading the clock and letting readers in. The median read took 0.14 ms and the median write 2.2, so a closed loop's connections spend much of their time waiting for the log.
+
+## An earlier build of 0.3.0 against 0.2.0
+
+This was before bundled reads and the lookahead, with the second node on one core. Both were built by `make build` and run in turn, three times each, by `tools/standin.py` with 0.3.0's bench. No run waited over a
 second in all for the host's processors. The 0.3.0 build had the code of "On two cores, let the client thread only send and submit";
 the fixes after it were not timed. Rates are thousands a second. Closed loops slowed from one round to the next, so compare first with first.
 
@@ -57,7 +129,7 @@ What these runs cannot show:
 This comparison first found a loss: 8% more processor time pooled and 22% multiplexed, mostly in sleeping and waking.
 [Client threads](threads.md) has the cure. [The baseline](baseline.md#against-030) has its own comparison.
 
-## Where the time goes in 0.3.0
+### Where its time went
 
 One node of twelve at 50,000 a second, from one call-graph profile of 3 s each. An operation here is one request and about one applied write.
 Kernel time is split by call chain, and the rest by the function that was running.
