@@ -6,6 +6,7 @@ each. [performance.md](../docs/performance.md) has the figures; this is how we f
 ## 0.3.0 against 0.2.0
 
 Both were built by `make build` and run in turn, three times each, by the manual's commands and with 0.3.0's bench. 0.3.0 is commit 8f78336.
+Two small fixes came after that build and were not timed: a killed connection could stay open, and freed pages now decay on a timer.
 Rates are thousands a second. The first round of 0.2.0, which also ran [the baseline](baseline.md#against-030), waited 15 s in all for the host's
 processors, and the first of 0.3.0 waited 4 s; the others under 2 s. Rows of one node of twelve last 4 s, and the others 3 s.
 
