@@ -131,3 +131,12 @@ fault. That hid two ways to lose writes ([trimming.md](trimming.md)). These are 
 
 They are the first to notice in the seeds that find four of the six planted bugs. `expire-by-local-clock` now shows within
 0.2 to 0.8 simulated seconds in four seeds of five.
+
+## Seeds 5,000,000 to 5,067,999
+
+They ran in batches of 2,000, each on the newest commit from 78221f9 to efc5b48, so no one build passed them all. Four failed.
+
+| seed | what | cause |
+| --- | --- | --- |
+| 5011534, 5015010, 5017086 | a read between two writes got an error | [late riders](riding-reads.md#late-riders). The first no longer replayed, so its path is unconfirmed; the second met a damaged table, and such a read still fails |
+| 5064662 | reading a cold list of 5.5 MB took 5.8 s | Its elements of 1.4 KB had a leaf each, and a streamed read did not read such leaves ahead, since one might be huge: 2,711 disk reads in a row. It now judges by the leaves that it has seen |

@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kItemsPassedPerUnit = 4;
 constexpr uint64_t kReadAhead = 8;
 constexpr uint32_t kStreamedPerLook = 16;
+constexpr size_t kSmallLeafBytes = 32 * kKiB;
 
 // The first 8 bytes as a number, filled up with zeros. Where two such numbers differ, the strings differ likewise.
 uint64_t head_of(View key) {
@@ -56,6 +57,7 @@ class Walk {
     }
     if (first >= end) return true;
     ++leaves_seen_;
+    largest_leaf_bytes_ = std::max(largest_leaf_bytes_, page.size());
     home_.txn().charge_pass(page.size());
     home_.txn().charge((end - first) / kItemsPassedPerUnit);
     LeafReader reader(page);
@@ -115,8 +117,10 @@ class Walk {
   void read_onward(Inner inner, uint32_t index) {
     for (uint32_t step = 1; step <= 2 * kStreamedPerLook; ++step) {
       const uint32_t child = forward_ ? index + step : index - step;
-      // A leaf with one item may be huge.
-      if (child < inner.size() && inner.count(child) > 1) home_.txn().read_ahead(home_.space(), inner.name(child));
+      if (child >= inner.size()) return;
+      // A leaf with one item may be huge, which is judged by those that have been seen.
+      const bool seems_small = inner.count(child) > 1 || (leaves_seen_ > 0 && largest_leaf_bytes_ <= kSmallLeafBytes);
+      if (seems_small) home_.txn().read_ahead(home_.space(), inner.name(child));
     }
   }
 
@@ -126,6 +130,7 @@ class Walk {
   Visitor<bool(View)> visit_;
   uint64_t leaves_seen_ = 0;
   uint64_t pages_missed_ = 0;
+  size_t largest_leaf_bytes_ = 0;
 };
 
 }  // namespace
