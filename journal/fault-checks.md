@@ -397,6 +397,16 @@ Those two recoveries were the only violations. The nodes counted 222,330 riding 
   which would explain both on full cores. We did not try raising it.
 
 Two small fixes followed. At d94779c the first row, with `--seed 531` and without `--boost`, gave 127,477 calls, no violation and a slowest recovery of 7.5 s.
+Streamed reads of long elements then gained read-ahead. At db6fe95 the same with `--seed 541`, run once on five cores, gave 125,023 calls, no violation and a slowest recovery of 6.6 s.
+We did not confirm that it reached the new read-ahead.
+
+The three checks that were [eased after they failed](#what-that-found) were then read against the promises, apart from their making. Seed 541 passes without the last two excuses.
+
+| excuse | verdict |
+| --- | --- |
+| A killed node's subscriber still counts | Sound. Only the manual promises this count, within 3 s; the check allows 3.5 |
+| A reset takes an unread refusal along | Sound, but inferred. The interface allows a close after a refusal if no unanswered write can run, and the check asks that none ran. It cannot see that *this* connection was refused, so a harmless close without a refusal would pass while the node refuses others |
+| A close once the spool is full | **Excuses a broken promise.** The interface says that a node never closes in place of answering a write, and its one exception is not this. Here writes ran, and a library that resends would repeat them. docs/guarantees.md lists the shortfall, but "no violation" does not count it. The check is also wider than the manual: it counts refused writes as large replies, and does not ask that the client stood still for a second |
 
 ## Not covered
 
