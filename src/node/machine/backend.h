@@ -10,6 +10,9 @@ class Dump;
 
 enum class Refusal : uint8_t { kLoading, kClusterDown, kTryAgain };  // no effect, now or ever
 
+// Apply waits for a rider rather than take its state, but not for so long that the node would lose its lease.
+inline constexpr View kOvertakenError = "ERR this read was too slow for the writes behind it, which ran; send it again";
+
 // Keeps what cold reads need in memory until they have run. Destroying it ends the wait.
 class ReadHold {
  public:

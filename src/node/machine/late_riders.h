@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "node/machine/backend.h"
 #include "node/machine/pinned_reads.h"
 
 namespace lockstep::machine {
@@ -22,10 +23,6 @@ class LateRiders {
   }
 
  private:
-  // Apply waits for a rider rather than take its state, but not for so long that the node would lose its lease.
-  static constexpr View kOvertakenError =
-      "ERR this read was too slow for the writes behind it, which ran; send it again";
-
   struct Rider {
     LateRiders* all = nullptr;
     uint64_t ticket = 0;

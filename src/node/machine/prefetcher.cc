@@ -20,11 +20,7 @@ Prefetcher::Prefetcher(const DryRun::Ground& ground)
 
 void Prefetcher::add(const Request& request) {
   if (request.is_bundle()) {
-    Request one = request;
-    for (const Step& step : request.steps) {
-      one.steps = {&step, 1};
-      add(one);
-    }
+    for (size_t index = 0; index < request.steps.size(); ++index) add(request.part(index));
     return;
   }
   // Only a command on a key can find a tree's pages. A scan's listing would end with the hold.

@@ -337,7 +337,7 @@ void Connection::end_overdue(Instant now, Duration period) {
 void Connection::fail_read(InFlight& read, bool shares_doubt) {
   if (!unanswered_.is_followed_by_write(read))
     return complete(read, refusal_reply(clients_.write_refusal().value_or(Refusal::kTryAgain), {}), {});
-  View text = "ERR this read was too slow for the writes behind it, which ran; send it again";
+  View text = machine::kOvertakenError;
   if (clients_.backend.state() == feed::NodeState::kDiverged)
     text = "ERR this node's copy is damaged, and the writes behind this read ran; send it to another node";
   if (shares_doubt) text = "INDOUBT this read waited for a write whose fate is unknown; it had no effect";

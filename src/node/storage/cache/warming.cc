@@ -1,6 +1,6 @@
 // Using a record is a chain of processor cache misses, each waiting for the one before: the table's part, its cell, the
 // item's header, and then its value and whatever a write updates. Taking many records through each step in turn lets
-// their misses overlap, which makes them some twenty times cheaper.
+// their misses overlap.
 #include "node/storage/cache/cache.h"
 
 namespace lockstep::cache {
