@@ -14,6 +14,12 @@ uint32_t known_to_all(const feed::Roster& roster) {
   return version;
 }
 
+void enter_version_2(keyspace::Catalog& catalog, const cache::SpaceSizes& sizes) {
+  if (sizes.contains(keyspace::kOnceSpace)) catalog.since2.once.converted_to = 0;
+  uint64_t& work_bytes = catalog.settings.work.bytes;
+  if (work_bytes == cache::WorkLimit().bytes) work_bytes = kDefaultWorkBytes;
+}
+
 }  // namespace
 
 bool can_upgrade(const Checkpoint& state) { return known_to_all(state.roster) > state.catalog.behaviour; }
@@ -25,9 +31,7 @@ void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes) {
     DIE(fmt::format("the cluster has gone on to behaviour version {}, and this program knows {}: upgrade it", version,
                     kBehaviourVersion));
   }
-  if (sizes.contains(keyspace::kOnceSpace)) state.catalog.since2.once.converted_to = 0;
-  uint64_t& work_bytes = state.catalog.settings.work.bytes;
-  if (state.catalog.behaviour < 2 && work_bytes == cache::WorkLimit().bytes) work_bytes = kDefaultWorkBytes;
+  if (state.catalog.behaviour < 2) enter_version_2(state.catalog, sizes);
   state.catalog.behaviour = version;
   log_info("every node knows behaviour version {}, so it applies from position {}", version, state.position + 1);
 }

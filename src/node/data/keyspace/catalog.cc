@@ -15,12 +15,15 @@ Space Catalog::new_space(cache::Txn& txn) {
 }
 
 Bytes Catalog::encode() const {
-  return behaviour < 2 ? '\1' + serialize(*this) : '\2' + serialize(*this) + serialize(since2);
+  Bytes bytes = static_cast<char>(behaviour) + serialize(*this);
+  if (behaviour >= 2) bytes += serialize(since2);
+  if (behaviour >= 3) bytes += serialize(since3);
+  return bytes;
 }
 
 Result<Catalog> Catalog::decode(View bytes) {
   const char format = bytes.empty() ? '\0' : bytes[0];
-  if (format != 1 && format != 2) return failure("the keyspace has a format that this release does not know");
+  if (format < 1 || format > 3) return failure("the keyspace has a format that this release does not know");
   Catalog catalog;
   catalog.databases.clear();
   catalog.upheavals.clear();
@@ -28,7 +31,8 @@ Result<Catalog> Catalog::decode(View bytes) {
   catalog.removals.deadlines.clear();
   Decoder in(bytes.substr(1));
   Serial<Catalog>::get(in, catalog);
-  if (format == 2) Serial<Since2>::get(in, catalog.since2);
+  if (format >= 2) Serial<Since2>::get(in, catalog.since2);
+  if (format >= 3) Serial<Since3>::get(in, catalog.since3);
   if (!in.finished() || catalog.databases.size() != kDatabases || catalog.upheavals.size() != kDatabases ||
       catalog.removals.versions.size() != Removals::kSlots || catalog.removals.deadlines.size() != Removals::kSlots) {
     return absl::DataLossError("the keyspace's catalog is damaged");

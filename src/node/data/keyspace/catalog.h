@@ -73,6 +73,10 @@ struct Catalog {
     FIELDS(memory_bytes, once, subscribers)
   } since2;
 
+  // Likewise until behaviour 3.
+  struct Since3 {
+  } since3;
+
   Capacity capacity;  // not encoded: the applier derives it
 
   Space new_space(cache::Txn& txn);
