@@ -31,6 +31,10 @@ feed::NodeState Node::state() {
 
 machine::Outbox* Node::outbox() { return state() == feed::NodeState::kServing ? &*outbox_ : nullptr; }
 
+machine::Outbox* Node::outbox_if_current() {
+  return usable() && lease_.is_current(env_.loop.now()) ? &*outbox_ : nullptr;
+}
+
 Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) {
   if (!copy_) return Read::kBroken;  // only the rest of a reply is asked for whatever the state
   copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms(now_));

@@ -83,7 +83,8 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
   } else if (kind == machine::Kind::kStrain) {
     if (!own) pacer_.on_strain(loop_.now());
   } else if (kind == machine::Kind::kUpgrade) {
-    upgrade_unchecked_ = upgrade_unchecked_ || !own;
+    upgrade_unchecked_ = true;
+    upgrade_proposed_ = upgrade_proposed_ && !own;
   } else if (kind == machine::Kind::kFinding) {
     auditor_->on_finding(origin, detail);
   }
@@ -118,13 +119,18 @@ void Copy::on_rest() {
   }
   sweeper_->schedule();
   owner_.on_rest();
-  if (upgrade_unchecked_) {
-    upgrade_unchecked_ = owner_.outbox() == nullptr;
-    const machine::Checkpoint& state = machine_->state();
-    if (!upgrade_unchecked_ &&
-        (machine::can_upgrade(state) || machine::wants_memory(state, owner_.incarnation(), memory_bytes_))) {
-      propose(machine::Kind::kUpgrade, serialize(memory_bytes_));
-    }
+  if (!introduced_ || upgrade_unchecked_) introduce();
+}
+
+void Copy::introduce() {
+  machine::Outbox* outbox = owner_.outbox_if_current();
+  if (outbox == nullptr) return;
+  upgrade_unchecked_ = false;
+  const machine::Checkpoint& state = machine_->state();
+  if (machine::can_upgrade(state) || machine::wants_memory(state, owner_.incarnation(), memory_bytes_)) {
+    if (!std::exchange(upgrade_proposed_, true)) outbox->add_signal(machine::Kind::kUpgrade, serialize(memory_bytes_));
+  } else if (!std::exchange(introduced_, true)) {
+    owner_.on_rest();
   }
 }
 

@@ -27,6 +27,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_growth(size_t bytes) = 0;
     // Null unless the node is serving, and so may propose.
     virtual machine::Outbox* outbox() = 0;
+    virtual machine::Outbox* outbox_if_current() = 0;  // also while it does not serve for a cause other than its age
     virtual feed::Incarnation incarnation() const = 0;
     virtual UnixMs log_time() = 0;
     virtual bool awaits_entries() const = 0;  // it knows of committed ones that it has not applied
@@ -42,6 +43,9 @@ class Copy final : private machine::Machine::Listener {
   catchup::Donor& donor() { return *donor_; }
   uint64_t audits_agreed() const { return auditor_->agreed(); }
   void sweep_now_if_due() { sweeper_->sweep_now_if_due(); }
+  // Whether the newest behaviour that all nodes know has been put in force, and this node's memory counted, since the
+  // copy was opened. No client may be served before: its commands would run under the old rules and limits.
+  bool is_introduced() const { return introduced_; }
   // A write had better wait outside the log than in it: once apply has to pause, the lease runs out and reads stop too.
   bool holds_writes(Instant now) const { return pacer_.holds(now) || machine_->cache().nearly_congested(); }
 
@@ -63,6 +67,7 @@ class Copy final : private machine::Machine::Listener {
   void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
 
   void pace();
+  void introduce();
   bool propose(machine::Kind kind, View detail = {});
   size_t members() const { return machine_->state().roster.seats().size(); }
 
@@ -80,7 +85,9 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<io::Alarm> pace_;
   uint64_t paced_operations_ = 0;
   bool audit_due_ = false;
-  bool upgrade_unchecked_ = true;  // since this node began to serve, or last asked for an audit
+  bool introduced_ = false;
+  bool upgrade_unchecked_ = false;  // since the last upgrade, or this node last asked for an audit
+  bool upgrade_proposed_ = false;
 };
 
 }  // namespace lockstep::node

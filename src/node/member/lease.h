@@ -54,8 +54,9 @@ class Lease {
     valid_from_ = now;
   }
 
+  bool is_current(Instant now) const { return begun_ && now < until_; }
   feed::NodeState state(Instant now) const {
-    if (begun_ && !withheld_ && now < until_) return feed::NodeState::kServing;
+    if (is_current(now) && !withheld_) return feed::NodeState::kServing;
     return now < last_contact_ + kLength ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
   }
   bool awaits_entries() const { return !unapplied_.empty(); }

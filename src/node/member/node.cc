@@ -228,7 +228,7 @@ void Node::on_room() {
 
 void Node::announce() {
   const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
-  lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed));
+  lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced());
   const feed::NodeState current = state();
   if (log_) {
     log_->report({.state = current,

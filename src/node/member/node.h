@@ -72,6 +72,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_growth(size_t bytes) override { fit_memory(bytes); }
   void on_damage(const Status& cause) override;
   machine::Outbox* outbox() override;
+  machine::Outbox* outbox_if_current() override;
   UnixMs log_time() override { return lease_.log_time(env_.loop.now()); }
   bool awaits_entries() const override { return lease_.awaits_entries(); }
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "common/base/logging.h"
+#include "node/machine/behaviour.h"
 #include "sim/cluster/connection.h"
 #include "testing/recorder.h"
 
@@ -73,6 +74,22 @@ class ThreeNodes : public ::testing::Test {
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
 };
+
+TEST(NewCluster, HasTheNewestBehaviourAndItsNodesLimitsBeforeItServes) {
+  set_least_severity(Severity::kFatal);
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    sim::World world(seed);
+    sim::Cluster cluster(world);
+    Node* first = nullptr;
+    const auto serves = [&](sim::Member& member) {
+      first = member.node();
+      return first != nullptr && first->state() == feed::NodeState::kServing;
+    };
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::any_of(cluster.nodes(), serves); }, 15s));
+    EXPECT_EQ(first->behaviour(), machine::kBehaviourVersion) << seed;
+    EXPECT_LT(first->least_memory_bytes(), UINT64_MAX) << seed;
+  }
+}
 
 // While an entry waits for the replicas' disks, barriers give its time and not the present.
 TEST_F(ThreeNodes, AKeyThatExpiresDuringASlowSyncDoesNotComeBack) {
