@@ -14,6 +14,20 @@ constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with 
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
 
+// What it is sent without asking was allowed by the rights that it had then.
+bool may_keep_receiving(const Session& session, const PubSub& pubsub) {
+  const auto may = [&](std::initializer_list<View> words) {
+    const std::vector<View> args(words);
+    return !session.denial(*commands::lookup(args), args);
+  };
+  const auto may_keep = [&](TopicKind kind, View command) {
+    return std::ranges::all_of(pubsub.topics_of(session.id, kind), [&](View topic) { return may({command, topic}); });
+  };
+  return may_keep(TopicKind::kChannel, "subscribe") && may_keep(TopicKind::kPattern, "psubscribe") &&
+         may_keep(TopicKind::kShardChannel, "ssubscribe") && (!session.monitoring || may({"monitor"})) &&
+         (!session.tracking || may({"client", "tracking", "on"})) && (!session.rdb_only || may({"sync"}));
+}
+
 }  // namespace
 
 Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
@@ -101,12 +115,9 @@ void Clients::review_logins() {
     Session& session = connection.session();
     if (!session.logged_in) continue;
     const Users::User* user = users.find(session.user);
-    // Subscriptions and queued commands were checked against the old rules.
-    const bool same_rules =
-        user != nullptr && user->rules == (session.rules ? std::optional(*session.rules) : std::nullopt);
-    if (user != nullptr && (same_rules || !(session.subscribed || session.in_multi()))) {
-      user->give_rights_to(session);
-    } else {
+    if (user != nullptr) user->give_rights_to(session);
+    if (user == nullptr || !may_keep_receiving(session, pubsub)) {
+      end_pushes(connection);
       log_out(session);
       connection.close();
     }

@@ -134,7 +134,10 @@ bool Connection::may_produce() {
 }
 
 bool Connection::next_request() {
-  const resp::RequestLimits& limits = session_.logged_in ? clients_.options.request_limits : kAnonymousLimits;
+  // One that has been found whole may be in the log by now, so it is not held to limits that have fallen since.
+  const resp::RequestLimits& limits = request_bytes_ > 0   ? kRequestLimits
+                                      : session_.logged_in ? clients_.options.request_limits
+                                                           : kAnonymousLimits;
   const auto [found, consumed] = parser_.parse(inbox_.rest(), limits, clients_.arguments);
   if (found != Found::kRequest) {
     inbox_.take(consumed);

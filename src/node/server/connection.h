@@ -97,6 +97,10 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   // Runs the request and hands over its reply, which may be a refusal. Until then the command returns kLater, and asks
   // for the same again when it is next dispatched.
   std::optional<Answer> ask(const machine::Request& request, const Intent& intent);
+  // What was asked for is still in the log.
+  bool awaits_answer() const { return !unanswered_.empty() && unanswered_.last().asked; }
+  // It was a write, and has been answered. So the command may have taken effect, and nothing may refuse it any more.
+  bool has_written() const { return answer_ && asked_write_; }
   bool has_job() const { return job_ != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});
@@ -213,6 +217,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool paused_ = false;
   bool serving_ = false;  // the backend has said so during this advance
   bool asking_ = false;   // the request is for `ask`
+  bool asked_write_ = false;
   bool doubted_ = false;
   bool mid_reply_ = false;      // a part of the first request's reply has been written
   bool deaf_ = false;           // its client took none of its replies between the last two sweeps

@@ -7,9 +7,22 @@
 namespace lockstep::server {
 namespace {
 
-using commands::Privilege;
-
 constexpr Duration kHandOverWaitMax = 100ms;
+
+// Whatever is wrong with it, its client takes the transaction to be over.
+bool is_exec(resp::Args args) {
+  for (;;) {
+    const size_t prefix = commands::is_word(args[0], "strict") ? 1 : commands::is_word(args[0], "once") ? 3 : 0;
+    if (prefix == 0 || prefix >= args.size()) return commands::is_word(args[0], "exec");
+    args = args.subspan(prefix);
+  }
+}
+
+Flow reject(Call& call, View error) {
+  if (!call.session.in_multi() || !is_exec(call.args)) return reject(call.connection, error);
+  call.session.transaction.reset();
+  return reject(call.connection, discarded_for(error));
+}
 
 Flow reject_unknown(Call& call) {
   // A web page can make a browser send commands in the body of a request to a local port.
@@ -17,7 +30,7 @@ Flow reject_unknown(Call& call) {
     call.connection.close();
     return Flow::kDone;
   }
-  return reject(call.connection, commands::unknown(call.args));
+  return reject(call, commands::unknown(call.args));
 }
 
 std::optional<Bytes> objection(const Call& call, const Handler& handler) {
@@ -38,15 +51,11 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
       (session.in_multi() || !call.clients.read_refusal())) {
     return fmt::format("ERR '{}' can be used once every node has been upgraded", call.command->name);
   }
-  if (session.rules != nullptr) {
-    if (reaches_beyond_arguments(*call.command) && call.clients.backend.behaviour() < 2 &&
-        !call.clients.read_refusal()) {
-      return "NOPERM a user with ACL rules can run scripts and SORT once every node has been upgraded";
-    }
-    return session.rules->forbidden(*call.command, call.args);
+  if (session.rules != nullptr && reaches_beyond_arguments(*call.command) && call.clients.backend.behaviour() < 2 &&
+      !call.clients.read_refusal()) {
+    return "NOPERM a user with ACL rules can run scripts and SORT once every node has been upgraded";
   }
-  if (session.privilege == Privilege::kAdmin) return std::nullopt;
-  return commands::forbidden(*call.command, session.privilege);
+  return session.denial(*call.command, call.args);
 }
 
 // In Redis a push serves the waiters before anything else runs. Here their claims take a round of the log, so what
@@ -92,9 +101,10 @@ Flow route(Call& call) {
   if (call.command == nullptr) return reject_unknown(call);
   Route& route = call.clients.routes.of(*call.command);
   const Handler& handler = route.handler;
+  if (call.connection.has_written()) return handler.stepwise(call);
   if (const auto error = objection(call, handler)) {
     ++route.tally.rejected;
-    return reject(call.connection, *error);
+    return reject(call, *error);
   }
   call.monitored = call.clients.diagnostics.monitored();
   call.strict =
@@ -129,10 +139,10 @@ Flow strict(Call& call) {
 
 Flow once(Call& call) {
   const int64_t sequence = parse_integer(call.args[2]).value_or(0);
-  if (call.once) return reject(call.connection, "ERR ONCE cannot wrap itself");
-  if (sequence < 1) return reject(call.connection, "ERR ONCE takes a sequence number from 1");
+  if (call.once) return reject(call, "ERR ONCE cannot wrap itself");
+  if (sequence < 1) return reject(call, "ERR ONCE takes a sequence number from 1");
   if (call.args[1].size() > kOnceClientBytesMax) {
-    return reject(call.connection, fmt::format("ERR a ONCE client id is at most {} bytes", kOnceClientBytesMax));
+    return reject(call, fmt::format("ERR a ONCE client id is at most {} bytes", kOnceClientBytesMax));
   }
   call.once = machine::Once{call.args[1], static_cast<uint64_t>(sequence)};
   call.args = call.args.subspan(3);
@@ -149,6 +159,7 @@ void consistency(Call& call) {
 }  // namespace
 
 Flow dispatch(Connection& connection, resp::Args args) {
+  if (connection.awaits_answer()) return connection.wait(Wait::kReplies);
   Call call{connection, connection.clients(), connection.session(), args};
   try {
     return route(call);

@@ -56,6 +56,7 @@ std::optional<Flow> Connection::ride(const machine::Request& request, const Inte
 std::optional<Answer> Connection::ask(const machine::Request& request, const Intent& intent) {
   if (unanswered_.empty() && !answer_) {
     asking_ = true;
+    asked_write_ = intent.writes;
     execute(request, intent);
     asking_ = false;
   }

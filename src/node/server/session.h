@@ -37,6 +37,10 @@ struct Session {
   Bytes library;
   Bytes library_version;
 
+  // The NOPERM error, unless its user may run that now.
+  std::optional<Bytes> denial(const commands::Command& command, resp::Args args) const {
+    return rules != nullptr ? rules->forbidden(command, args) : commands::forbidden(command, privilege);
+  }
   bool in_multi() const { return transaction && transaction->open; }
 };
 

@@ -47,6 +47,7 @@ class BlockingJob final : public Job {
         }
         if (blocks()) {
           connection_.restart_clock();
+          if (const auto error = call.session.denial(*call.command, call.args)) refuse(*error);
           if (const auto cause = connection_.read_refusal()) return connection_.refuse(*cause);
           if (call.clients.draining()) return connection_.refuse(machine::Refusal::kTryAgain, "this node is stopping");
           if (timed_out_ && !call.once) return finish(timeout_reply_);

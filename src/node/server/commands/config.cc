@@ -102,7 +102,7 @@ Bytes lower_name(View given) { return absl::AsciiStrToLower(to_absl(given.substr
 
 // What one CONFIG SET changes, once all of it has been found valid.
 struct Change {
-  std::vector<View> logged{"lockstep", "set"};
+  std::vector<Bytes> logged{"lockstep", "set"};
   std::vector<std::pair<const NodeSetting*, int64_t>> node;
   Values inert;
 
@@ -112,7 +112,7 @@ struct Change {
     if (const auto setting = std::ranges::find(shared, View(name), &keyspace::Setting::name); setting != shared.end()) {
       keyspace::Settings trial;
       if (const View wrong = setting->set(trial, value); !wrong.empty()) refuse_value(name, wrong);
-      logged.insert(logged.end(), {setting->name, value});
+      logged.insert(logged.end(), {Bytes(setting->name), Bytes(value)});
     } else if (const auto* own = std::ranges::find(kNodeSettings, View(name), &NodeSetting::name);
                own != std::end(kNodeSettings)) {
       const std::optional<int64_t> number = parse_integer(value);
@@ -158,10 +158,16 @@ void set_in_transaction(Call& call) {
   finish(call, change);
 }
 
+struct SetJob final : Job {
+  Change change;
+};
+
 Flow set(Call& call) {
-  const Change change = parse_change(call);
+  Change& change = call.connection.job<SetJob>().change;
+  if (!call.connection.has_written()) change = parse_change(call);
   if (change.logged.size() > 2) {
-    const machine::Step step{commands::lookup(change.logged), change.logged};
+    const std::vector<View> args(change.logged.begin(), change.logged.end());
+    const machine::Step step{commands::lookup(args), args};
     const std::optional<Answer> answer = call.connection.ask(call.request({&step, 1}), call.intent(true));
     if (!answer) return Flow::kLater;
     if (answer->failed()) return call.forward(*answer);

@@ -93,13 +93,17 @@ void rewatch(Call& call) {
 bool is_local(const Step& step) { return step.command->has(commands::kLocal); }
 bool selects(const Step& step) { return step.command->name == "select"; }
 
-// From behaviour 2 on, the log counts a transaction's receivers.
-bool lacks_receivers(const Call& call, const Step& step) {
-  return step.command->name.ends_with("publish") && call.clients.backend.behaviour() < 2;
-}
+bool publishes(const Step& step) { return step.command->name.ends_with("publish"); }
+
+// Of a transaction that the connection has to look at afterwards.
+struct MergeJob final : Job {
+  explicit MergeJob(bool counts) : counts_receivers(counts) {}
+
+  const bool counts_receivers;  // from behaviour 2 on, the log does
+};
 
 // Puts the replies of the commands that the server runs itself among those that the backend gave.
-void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer) {
+void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer, const MergeJob& job) {
   Bytes merged;
   resp::Reply(merged, call.session.protocol).array(steps.size());
   size_t start = answer.reply.find('\n') + 1;
@@ -110,6 +114,7 @@ void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer
     inner.inside = &merged;
     if (is_local(step)) {
       try {
+        if (const auto error = call.session.denial(*step.command, step.args)) refuse(*error);
         call.clients.routes.of(*step.command).handler.at_once(inner);
       } catch (const CommandError& error) {
         inner.reply().error(error.text);
@@ -118,7 +123,7 @@ void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer
     }
     const View reply = View(answer.reply).substr(start, *end - start);
     start = *end++;
-    if (lacks_receivers(call, step) && reply.starts_with(':')) {
+    if (job.counts_receivers && publishes(step) && reply.starts_with(':')) {
       inner.reply().integer(call.clients.census.receivers(step, match_steps));
     } else {
       merged.append(reply);
@@ -127,13 +132,11 @@ void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer
   call.connection.out().append(merged);
 }
 
-// The slow way, for a transaction that the connection has to look at afterwards.
-Flow run_and_merge(Call& call, machine::Request request, const Intent& intent) {
+Flow run_and_merge(Call& call, machine::Request request, const Intent& intent, const MergeJob& job) {
   const std::span<const Step> steps = request.steps;
   std::vector<Step> logged;
   std::ranges::remove_copy_if(steps, std::back_inserter(logged), is_local);
   if (call.once && logged.size() < steps.size()) {
-    call.session.transaction.reset();
     refuse("EXECABORT Transaction discarded: ONCE cannot wrap commands that belong to the connection or the node");
   }
   request.steps = logged;
@@ -143,47 +146,63 @@ Flow run_and_merge(Call& call, machine::Request request, const Intent& intent) {
   const bool ran = answer->reply.starts_with('*') && !answer->reply.starts_with("*-");
   if (ran && std::ranges::any_of(steps, selects)) call.session.database = answer->database;
   if (ran && answer->step_ends.size() == logged.size()) {
-    merge_replies(call, steps, *answer);
+    merge_replies(call, steps, *answer, job);
   } else {
     call.connection.out().append(answer->reply);
   }
   return Flow::kDone;
 }
 
+// Answers instead, if it cannot run. Its user's rights may have changed since it was queued.
+bool turn_down(Call& call, const Transaction& transaction, std::span<const Step> steps) {
+  if (transaction.rejected) refuse("EXECABORT Transaction discarded because of previous errors.");
+  for (const Step& step : steps) {
+    if (const auto error = call.session.denial(*step.command, step.args)) refuse(discarded_for(*error));
+  }
+  if (transaction.was_shed()) {
+    call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
+  } else if (transaction.unguarded) {
+    const auto cause = call.connection.read_refusal();
+    if (!cause) refuse("NOTRUN the WATCH before this transaction was refused");  // a resend would be unguarded
+    call.connection.refuse(*cause);
+  }
+  return transaction.was_shed() || transaction.unguarded;
+}
+
 Flow run_transaction(Call& call, const Transaction& transaction) {
-  if (transaction.rejected) {
-    call.reply().error("EXECABORT Transaction discarded because of previous errors.");
-    return Flow::kDone;
-  }
-  if (transaction.was_shed()) return call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
-  if (transaction.unguarded) {
-    if (const auto cause = call.connection.read_refusal()) return call.connection.refuse(*cause);
-    call.reply().error("NOTRUN the WATCH before this transaction was refused");  // a resend would be unguarded
-    return Flow::kDone;
-  }
   std::vector<View> args;
   const std::vector<Step> steps = transaction.steps(args);
+  if (!call.connection.has_written() && turn_down(call, transaction, steps)) return Flow::kDone;
   const std::vector<keyspace::Watch> watches = transaction.watches();
   machine::Request request = call.request(steps);
   request.transaction = true;
   request.watches = watches;
   Intent intent = call.intent(transaction.writes());
   intent.strict = intent.strict || transaction.strict || !watches.empty();  // a key may have changed on another node
-  if (std::ranges::any_of(steps,
-                          [&](const Step& s) { return is_local(s) || selects(s) || lacks_receivers(call, s); })) {
-    return run_and_merge(call, request, intent);
-  }
-  return call.connection.execute(request, intent);
+  const bool counts_receivers = call.clients.backend.behaviour() < 2;
+  const auto needs_merge = [&](const Step& s) {
+    return is_local(s) || selects(s) || (counts_receivers && publishes(s));
+  };
+  if (!call.connection.has_job() && std::ranges::none_of(steps, needs_merge))
+    return call.connection.execute(request, intent);
+  return run_and_merge(call, request, intent, call.connection.job<MergeJob>(counts_receivers));
 }
 
 Flow exec(Call& call) {
   if (!call.session.in_multi()) refuse("ERR EXEC without MULTI");
-  const Flow flow = run_transaction(call, *call.session.transaction);
-  if (flow == Flow::kDone) call.session.transaction.reset();
-  return flow;
+  try {
+    if (run_transaction(call, *call.session.transaction) == Flow::kLater) return Flow::kLater;
+  } catch (const CommandError&) {
+    call.session.transaction.reset();
+    throw;
+  }
+  call.session.transaction.reset();
+  return Flow::kDone;
 }
 
 }  // namespace
+
+Bytes discarded_for(View error) { return fmt::format("EXECABORT Transaction discarded because of: {}", error); }
 
 Flow queue_in_transaction(Call& call, const Handler& handler) {
   Transaction& transaction = *call.session.transaction;
