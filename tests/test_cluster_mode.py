@@ -44,6 +44,18 @@ def test_a_client_that_takes_a_new_map_sees_what_it_wrote_by_the_old_one(make_cl
         assert read_beside_a_write(old, reader, new, key) == b"written"
 
 
+def test_a_client_sees_its_writes_by_a_map_that_is_older_than_every_node(cluster):
+    cluster.client()("CLUSTER", "SLOTS")
+    for node in cluster.nodes:
+        assert node.stop() == 0
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_serving()
+    writer, reader = cluster.client(0), cluster.client(1)
+    for number in range(20):
+        assert read_beside_a_write(writer, reader, cluster.nodes[1], f"key:{number}") == b"written"
+
+
 def test_functions_are_loaded_and_deleted_through_every_node_at_once(cluster):
     source = "#!lua name=shop\nredis.register_function('price', function() return {} end)".format
     library = redis.RedisCluster("127.0.0.1", cluster.nodes[0].port)

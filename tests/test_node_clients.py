@@ -3,6 +3,7 @@
 import fcntl
 import os
 import subprocess
+import time
 
 import pytest
 
@@ -61,3 +62,15 @@ def test_cluster_mode_leaves_a_node_that_is_away_and_returns_to_it(cluster, run_
         wait_until(lambda: b":%d@" % killed.port not in cluster.client()("CLUSTER", "NODES"))
 
     run_script("cluster_mode.js", cluster, replace_a_node_and_kill_another)
+
+
+def test_node_redis_in_cluster_mode_works_after_a_rolling_restart(cluster, run_script):
+    def restart_each_node(cluster):
+        for node in cluster.nodes:
+            assert node.stop() == 0
+            node.start()
+            cluster.wait_until_serving()
+            time.sleep(1.5)  # for the slots to be dealt anew
+            wait_until(lambda: b"cmd=exists" in node.client()("CLIENT", "LIST"), "the library's return")
+
+    run_script("rolling_restart.js", cluster, restart_each_node)

@@ -10,6 +10,7 @@
 #include <list>
 #include <set>
 
+#include "node/machine/behaviour.h"
 #include "node/resp/reply_parser.h"
 #include "node/server/server.h"
 #include "testing/session.h"
@@ -48,7 +49,7 @@ class Front {
     void answer(size_t index, View reply, const machine::Outcome& outcome = {});
 
     feed::NodeState condition = feed::NodeState::kServing;
-    uint32_t behaviour_in_force = 2;
+    uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;
     bool reads_are_long = false;  // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;

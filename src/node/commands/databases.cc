@@ -44,7 +44,7 @@ void time(Call& call) {
 
 void set_settings(Call& call) {
   if (call.args.size() % 2 != 0) refuse(wrong_arity("lockstep|set"));
-  const std::span<const keyspace::Setting> known = keyspace::all_settings();
+  const std::span<const keyspace::Setting> known = keyspace::all_settings(call.context().catalog.behaviour);
   keyspace::Settings settings = call.context().catalog.settings;
   for (Options options(call.args, 2); options.more();) {
     const View name = options.next();

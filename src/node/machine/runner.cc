@@ -1,5 +1,6 @@
 #include "node/machine/runner.h"
 
+#include "node/data/keyspace/cluster_mode.h"
 #include "node/data/keyspace/subscribers.h"
 #include "node/machine/named_keys.h"
 #include "node/machine/once.h"
@@ -168,6 +169,7 @@ void Runner::run_request(const Request& request, keyspace::Context& context, res
   if (request.once) return run_once(request, *request.once, context, reply, outcome);
   run_bounded(request, context, reply, outcome);
   if (request.note.empty() || !request.steps.empty()) return;
+  keyspace::record_cluster_mode(context, request.note);
   try {
     ran_through_ = keyspace::record_subscriptions(context, request.note);
   } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): with the limit lifted, the run is cold

@@ -107,8 +107,7 @@ Flow route(Call& call) {
     return reject(call, *error);
   }
   call.monitored = call.clients.diagnostics.monitored();
-  call.strict =
-      call.clients.slot_map.note_keys(call.session, *call.command, call.args, call.clients.coarse_now()) || call.strict;
+  call.strict = call.clients.slot_map.note_keys(call.session, *call.command, call.args) || call.strict;
   if (call.connection.first_try()) {
     if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now()) && send_for_new_map(call))
       return Flow::kDone;
@@ -153,6 +152,7 @@ void consistency(Call& call) {
   const bool strict = commands::is_word(call.args[1], "strict");
   if (!strict && !commands::is_word(call.args[1], "session")) refuse("ERR CONSISTENCY takes STRICT or SESSION");
   call.session.strict = strict;
+  call.session.chose_consistency = true;
   call.reply().ok();
 }
 

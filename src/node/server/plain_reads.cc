@@ -21,7 +21,7 @@ bool is_plain_read(const Clients& clients, const commands::Command* command) {
 
 Leave leave_to_read(const Clients& clients, Session& session, const commands::Command& command, resp::Args args) {
   if (session.rules != nullptr && session.rules->forbidden(command, args)) return Leave::kNone;
-  const bool strict = clients.slot_map.note_keys(session, command, args, clients.coarse_now()) || session.strict;
+  const bool strict = clients.slot_map.note_keys(session, command, args) || session.strict;
   if (clients.slot_map.has_old_map(session, clients.coarse_now())) return Leave::kNone;
   return strict ? Leave::kStrict : Leave::kPlain;
 }

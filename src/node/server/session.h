@@ -16,6 +16,7 @@ struct Session {
   const commands::Rules* rules = nullptr;  // its user's, if that has any
   bool logged_in = false;
   bool strict = false;
+  bool chose_consistency = false;
   ReplyMode reply_mode = ReplyMode::kOn;
   bool subscribed = false;
   bool monitoring = false;

@@ -1,18 +1,26 @@
 #include "node/server/slot_map.h"
 
 #include "common/base/hash.h"
+#include "node/data/keyspace/cluster_mode.h"
 
 namespace lockstep::server {
 namespace {
 
-constexpr Duration kRoundLife = 1s;  // maps are made from one summons for this long
-// The node that gives the map may see the summons 2 s late. A write sent by the old map is answered within 2 s, and
-// plain reads reflect it 2 s after that.
-constexpr Duration kHandover = kRoundLife + 3 * 2s;
-// A connection can seem settled in a bucket that its client has meanwhile used elsewhere.
-constexpr Duration kMoving = 2 * SlotUse::kPeriod + kHandover + 3s;
+static_assert(std::is_same_v<std::variant_alternative_t<keyspace::kSummonsNote, Note>, Summons>);
+static_assert(std::is_same_v<std::variant_alternative_t<keyspace::kSurveyNote, Note>, Survey>);
+
+constexpr Duration kRoundLife = 1s;     // maps are made from one summons for this long
+constexpr Duration kLongAbsence = 10s;  // longer than a restart
 
 uint64_t id_of(const Deal& deal) { return hash64(serialize(deal.hands)); }
+
+std::set<feed::Incarnation> nodes_with_slots(const Deal& deal) {
+  std::set<feed::Incarnation> nodes;
+  for (const Deal::Hand& hand : deal.hands) {
+    if (hand.weight > 0) nodes.insert(hand.node);
+  }
+  return nodes;
+}
 
 }  // namespace
 
@@ -22,12 +30,10 @@ SlotMap::SlotMap(io::Loop& loop, machine::Backend& backend, Announcer& announcer
       backend_(backend),
       announcer_(announcer),
       options_(options),
-      own_{.strict_address = options.strict_address, .weight = Headroom::kFullWeight},
-      handover_(loop.alarm([] {})),
-      moving_until_(kBuckets) {}
+      own_{.strict_address = options.strict_address, .weight = Headroom::kFullWeight} {}
 
 std::optional<RollCall::Round> SlotMap::recent_round() const {
-  return loop_.now() < summoned_at_ + kRoundLife ? std::optional(roll_call.latest()) : std::nullopt;
+  return reads_strictly() && loop_.now() < summoned_at_ + kRoundLife ? std::optional(roll_call.latest()) : std::nullopt;
 }
 
 std::vector<feed::Member> SlotMap::members_to_await() const {
@@ -61,39 +67,30 @@ Deal SlotMap::propose(Visitor<bool(feed::Incarnation)> is_present) const {
 }
 
 bool SlotMap::is_agreed(std::span<const feed::Member> present) const {
-  std::set<feed::Incarnation> dealt;
-  for (const Deal::Hand& hand : deal_.hands) {
-    if (hand.weight > 0) dealt.insert(hand.node);
-  }
+  const std::set<feed::Incarnation> dealt = nodes_with_slots(deal_);
   return dealt.size() == present.size() && std::ranges::all_of(present, [&](const feed::Member& member) {
            return dealt.contains(member.incarnation) && standing_of(member.incarnation).deal == own_.deal;
          });
 }
 
-bool SlotMap::note_keys(Session& session, const commands::Command& command, resp::Args args, Instant now) const {
-  if (deal_.hands.empty()) return handover_->pending();
-  if (!session.slot_use) session.slot_use = std::make_unique<SlotUse>(deal_number_);
-  SlotUse& use = *session.slot_use;
-  const Share& share = session.strict_port ? strict_ : plain_;
-  bool strict = false;
-  use.routed_by.reset();
-  commands::for_each_key(command, args, [&](size_t index) {
-    if (use.routed_by && !use.follows_map()) return;
-    const uint16_t slot = slot_of(args[index]);
-    const size_t bucket = slot / kBucketSlots;
-    if (!use.routed_by) {
-      use.routed_by = slot;
-      use.note(slot, now, share.expected, share.slots_needed);
-    } else if (slot != use.routed_by) {
-      strict = true;  // a library that lets this through may have sent its writes of that key elsewhere
-    }
-    if (handover_->pending()) {
-      // Other nodes' keys come too: by an old map if this node has no share, and when a library resends to any node.
-      const bool by_map = share.own[bucket] || use.follows_map() || plain_.own.none();
-      strict = strict || now < moving_until_[bucket] || (by_map && !use.is_settled_in(bucket));
-    }
-  });
-  return strict;
+bool SlotMap::reads_strictly() const {
+  if (backend_.behaviour() < 3) return summoned_ || !deal_.hands.empty();  // the log does not keep it yet
+  return backend_.settings().default_consistency == keyspace::Settings::Consistency::kStrict;
+}
+
+bool SlotMap::note_keys(Session& session, const commands::Command& command, resp::Args args) const {
+  if (!deal_.hands.empty()) {
+    if (!session.slot_use) session.slot_use = std::make_unique<SlotUse>(deal_number_);
+    SlotUse& use = *session.slot_use;
+    const Share& share = session.strict_port ? strict_ : plain_;
+    use.routed_by.reset();
+    commands::for_each_key(command, args, [&](size_t index) {
+      if (use.routed_by) return;
+      use.routed_by = slot_of(args[index]);
+      use.note(*use.routed_by, share.expected, share.slots_needed);
+    });
+  }
+  return !session.chose_consistency && reads_strictly();
 }
 
 bool SlotMap::has_old_map(const Session& session, Instant now) const {
@@ -103,8 +100,17 @@ bool SlotMap::has_old_map(const Session& session, Instant now) const {
   if (session.library.empty() || session.library.starts_with("redis-py") || session.library.starts_with("valkey-py")) {
     return false;
   }
+  // node-redis never reopens a connection on which it was told, so that would cost it this node at its next restart.
+  if (session.library.starts_with("node-redis") && !use->was_told() && !has_long_absence_after(use->deal_number(), now))
+    return false;
   const Share& share = session.strict_port ? strict_ : plain_;
   return use->may_have_old_map(deal_number_, use->routed_by && !share.own[*use->routed_by / kBucketSlots], now);
+}
+
+bool SlotMap::has_long_absence_after(uint64_t deal_number, Instant now) const {
+  return std::ranges::any_of(absences_, [&](const auto& entry) {
+    return entry.second.deal_number > deal_number && now - entry.second.since >= kLongAbsence;
+  });
 }
 
 Bytes SlotMap::own_address(bool strict) const {
@@ -116,27 +122,29 @@ Bytes SlotMap::own_address(bool strict) const {
 
 void SlotMap::on_summons(feed::Incarnation origin) {
   roll_call.on_question(origin);
-  handover_->after(kHandover);
+  summoned_ = true;
   if (backend_.state() == feed::NodeState::kServing) summoned_at_ = loop_.now();
 }
 
 void SlotMap::on_deal(feed::Incarnation origin, const Deal& deal) {
   roll_call.on_question(origin);
-  const bool missed_one = deal.replaces != own_.deal && deal.replaces != earlier_deal_;
-  const Buckets before = plain_.own;
-  // Older maps may name this address for any bucket, since it may have been another incarnation's.
-  const bool was_left_out = !deal_.hands.empty() && before.none();
-  if (deal.hands != deal_.hands) {
-    deal_ = deal;
-    ++deal_number_;
-    dealt_at_ = backend_.shown();
-    earlier_deal_ = std::exchange(own_.deal, id_of(deal));
-    plain_ = share_of(false);
-    strict_ = share_of(true);
-  }
-  const Instant until = loop_.now() + kMoving;
-  for (size_t bucket = 0; bucket < kBuckets; ++bucket) {
-    if (missed_one || was_left_out || before[bucket] != plain_.own[bucket]) moving_until_[bucket] = until;
+  if (deal.hands == deal_.hands) return;
+  deal_ = deal;
+  ++deal_number_;
+  dealt_at_ = backend_.shown();
+  own_.deal = id_of(deal);
+  plain_ = share_of(false);
+  strict_ = share_of(true);
+  note_absences();
+}
+
+void SlotMap::note_absences() {
+  const std::set<feed::Incarnation> dealt = nodes_with_slots(deal_);
+  for (const Bytes& address : std::exchange(dealt_addresses_, {})) absences_[address] = {loop_.now(), deal_number_};
+  for (const feed::Member& member : backend_.members()) {
+    if (!dealt.contains(member.incarnation)) continue;
+    dealt_addresses_.insert(member.client_address);
+    absences_.erase(member.client_address);
   }
 }
 

@@ -1,9 +1,8 @@
 // Which node the cluster map names for each slot. Every node serves every key; the slots are dealt out only so that
 // clients in cluster mode spread their load by what each node can carry, and move on from a node that has died.
 //
-// A client that takes a new map may read a key at its new node just after the old one acknowledged a write to it. So a
-// map is given only when each node in it knows the deal and that a map was asked for. For some seconds from then, a
-// node reads its slots strictly, except for connections that have long been using them there.
+// Such a client may read a key at another node than the one that took its write. So a map is given only when each node
+// in it has applied a summons, from which on its reads are strict by default (keyspace/cluster_mode.h).
 #pragma once
 
 #include "node/server/deal.h"
@@ -31,8 +30,8 @@ class SlotMap {
 
   // For each command. These change only the session.
 
-  // Whether a read of these keys has to be strict, for the client to see its own writes.
-  bool note_keys(Session& session, const commands::Command& command, resp::Args args, Instant now) const;
+  // Returns whether reads have to be strict, for the client to see its own writes.
+  bool note_keys(Session& session, const commands::Command& command, resp::Args args) const;
   // Whether the client should be made to ask for the map again, once `note_keys` has seen the command.
   bool has_old_map(const Session& session, Instant now) const;
   Bytes own_address(bool strict) const;
@@ -53,6 +52,9 @@ class SlotMap {
     size_t slots_needed = SIZE_MAX;
   };
 
+  bool reads_strictly() const;
+  void note_absences();
+  bool has_long_absence_after(uint64_t deal_number, Instant now) const;
   void answer(Position question);
   std::optional<int> others_busy() const;
   Share share_of(bool strict) const;
@@ -65,15 +67,20 @@ class SlotMap {
   Standing own_;
   std::map<feed::Incarnation, Standing> standings_;
   Instant summoned_at_ = Instant::min();
-  std::unique_ptr<io::Alarm> handover_;  // pending while a map may be changing hands
+  bool summoned_ = false;  // since this process started
 
   Deal deal_;
   uint64_t deal_number_ = 0;
-  uint64_t earlier_deal_ = 0;  // the id of the one before
   Position dealt_at_ = 0;
   Share plain_;
   Share strict_;
-  std::vector<Instant> moving_until_;  // by bucket: it has lately come to this node or left it
+
+  struct Absence {
+    Instant since;
+    uint64_t deal_number = 0;  // the first without it
+  };
+  std::set<Bytes> dealt_addresses_;
+  std::map<Bytes, Absence> absences_;  // of the addresses that earlier deals had, and this one lacks
 };
 
 }  // namespace lockstep::server

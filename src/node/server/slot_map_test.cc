@@ -91,6 +91,7 @@ TEST(Headroom, NothingMovesForLightLoadEqualOverloadOrShortStalls) {
 class ClusterMode : public ::testing::Test {
  protected:
   ClusterMode() {
+    front_.data.catalog.behaviour = machine::kBehaviourVersion;
     front_.after_each_request = [this, start = front_.data.now] { front_.data.now = start + front_.world.now() / 1ms; };
     asker_("CLUSTER SLOTS");
   }
@@ -134,7 +135,7 @@ class ClusterMode : public ::testing::Test {
 };
 
 TEST_F(ClusterMode, ClientsAreToldOnceWhenANodeGoesAndWhenItIsBack) {
-  Client& client = client_of("node-redis");
+  Client& client = client_of("ioredis");
   EXPECT_EQ(read_for(5s, client, own_keys_), 0);
   front_.node(2).condition = feed::NodeState::kCatchingUp;
   EXPECT_EQ(read_for(1500ms, client, own_keys_), 1);
@@ -146,8 +147,20 @@ TEST_F(ClusterMode, ClientsAreToldOnceWhenANodeGoesAndWhenItIsBack) {
   EXPECT_THAT(asker_("CLUSTER NODES"), HasSubstr(":6002"));
 }
 
-TEST_F(ClusterMode, AStalledLogMovesNoSlots) {
+TEST_F(ClusterMode, NodeRedisIsToldOnlyOfANodeThatStaysAwayAndThenOfItsReturn) {
   Client& client = client_of("node-redis");
+  read_for(2s, client, own_keys_);
+  for (const int seconds_away : {5, 5, 12}) {
+    const int told = seconds_away > 10 ? 1 : 0;
+    front_.node(2).condition = feed::NodeState::kCatchingUp;
+    EXPECT_EQ(read_for(seconds_away * 1s, client, own_keys_), told);
+    front_.node(2).condition = feed::NodeState::kServing;
+    EXPECT_EQ(read_for(12s, client, own_keys_), told);
+  }
+}
+
+TEST_F(ClusterMode, AStalledLogMovesNoSlots) {
+  Client& client = client_of("ioredis");
   read_for(2s, client, own_keys_);
   front_.stall_log();
   front_.world.run_until([] { return false; }, 3s);
@@ -170,30 +183,27 @@ TEST_F(ClusterMode, MovedGoesToNoOtherClientAndStaysAwayFromWrites) {
   EXPECT_EQ(read_for(100ms, clustered, own_keys_), 1);
 }
 
-TEST_F(ClusterMode, ReadsAreStrictOnlyWhereAClientMayJustHaveArrived) {
-  Client& settled = client_of("go-redis");
-  read_for(21s, settled, own_keys_);
-  const Bytes own = "GET " + own_keys_[0];
-  const Bytes gained = "GET " + keys_in(11000, 12000, 1)[0];
-  const Bytes foreign = "GET " + keys_in(6000, 7000, 1)[0];
-  Client& fresh = front_.connect(0);
-  EXPECT_FALSE(is_strict(fresh, own));
-
-  front_.node(2).kill();
-  asker_("CLUSTER SLOTS");
-  EXPECT_FALSE(is_strict(settled, own));
-  EXPECT_TRUE(is_strict(fresh, own));
-  EXPECT_TRUE(is_strict(fresh, gained));
-  EXPECT_FALSE(is_strict(fresh, foreign));
-  front_.world.run_until([] { return false; }, 8s);
-  EXPECT_FALSE(is_strict(fresh, gained));
+TEST_F(ClusterMode, ReadsAreStrictHoweverLongAgoTheMapWasGivenAndWhateverTheConnectionHasSent) {
+  Client& settled = client_of("ioredis");
+  read_for(30s, settled, own_keys_);
+  for (Client* client : {&settled, &front_.connect(0)}) {
+    EXPECT_TRUE(is_strict(*client, "GET " + own_keys_[0]));
+    EXPECT_TRUE(is_strict(*client, "GET " + keys_in(6000, 7000, 1)[0]));
+    EXPECT_TRUE(is_strict(*client, fmt::format("MGET {} {}", own_keys_[0], keys_in(6000, 7000, 1)[0])));
+    EXPECT_TRUE(is_strict(*client, "KEYS *"));
+  }
 }
 
-TEST_F(ClusterMode, AReadThatALibraryResendsToAnyNodeIsStrict) {
-  Client& client = client_of("ioredis");
-  read_for(21s, client, own_keys_);
+TEST_F(ClusterMode, AConnectionOrTheOperatorCanChoosePlainReadsAgain) {
+  Client& client = front_.connect(0);
+  client("CONSISTENCY SESSION");
+  EXPECT_FALSE(is_strict(client, "GET k"));
+  client("RESET");
+  EXPECT_TRUE(is_strict(client, "GET k"));
+  EXPECT_EQ(client("CONFIG SET default-consistency session"), "OK");
+  EXPECT_FALSE(is_strict(client, "GET k"));
   asker_("CLUSTER SLOTS");
-  EXPECT_TRUE(is_strict(client, "GET " + keys_in(6000, 7000, 1)[0]));
+  EXPECT_TRUE(is_strict(client, "GET k"));
 }
 
 TEST_F(ClusterMode, ANodeThatComesBackIsStrictForWhateverAnOldMapSendsIt) {
@@ -208,13 +218,6 @@ TEST_F(ClusterMode, ANodeThatComesBackIsStrictForWhateverAnOldMapSendsIt) {
   front_.world.run_until([] { return false; }, 2s);
   EXPECT_THAT(asker_("CLUSTER NODES"), HasSubstr(":6000"));
   EXPECT_TRUE(is_strict(front_.connect(0), foreign));
-}
-
-TEST_F(ClusterMode, AClientThatRoutesByTheFirstKeyReadsTheOthersStrictly) {
-  Client& client = client_of("ioredis");
-  read_for(8s, client, own_keys_);
-  EXPECT_FALSE(is_strict(client, fmt::format("MGET {0} {{{0}}}:more", own_keys_[0])));
-  EXPECT_TRUE(is_strict(client, fmt::format("MGET {} {}", own_keys_[0], keys_in(6000, 7000, 1)[0])));
 }
 
 }  // namespace

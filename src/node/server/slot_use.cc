@@ -20,15 +20,7 @@ size_t SlotUse::slots_needed(size_t buckets) {
   return static_cast<size_t>(std::ceil(kBitsOfEvidence / std::log2(double{kBuckets} / static_cast<double>(buckets))));
 }
 
-void SlotUse::note(uint16_t slot, Instant now, const Buckets& expected, size_t slots_needed) {
-  if (now >= period_end_) {
-    const bool unbroken = now < period_end_ + kPeriod;
-    before_last_ = last_;
-    last_ = unbroken ? current_ : Buckets();
-    current_.reset();
-    period_end_ = (unbroken ? period_end_ : now) + kPeriod;
-  }
-  current_[slot / kBucketSlots] = true;
+void SlotUse::note(uint16_t slot, const Buckets& expected, size_t slots_needed) {
   if (follows_map_) return;
   if (!expected[slot / kBucketSlots]) {
     seen_.reset();
@@ -43,7 +35,7 @@ bool SlotUse::may_have_old_map(uint64_t deal_number, bool astray, Instant now) c
   if (!follows_map_) return false;
   // Libraries drop a wish to ask again if they have just asked.
   return deal_number != deal_number_ ||
-         (astray && times_told_ < kTimesToldMax && now - told_at_ >= 1s * (1 << times_told_));
+         (astray && times_told_ < kTimesToldMax && now - told_at_.value_or(Instant()) >= 1s * (1 << times_told_));
 }
 
 void SlotUse::on_told(uint64_t deal_number, Instant now) {

@@ -11,14 +11,13 @@ class SlotUse {
   explicit SlotUse(uint64_t deal_number) : deal_number_(deal_number) {}
 
   // `expected` are the buckets for which a map is likely to have named this node, and `slots_needed` of their share.
-  void note(uint16_t slot, Instant now, const Buckets& expected, size_t slots_needed);
+  void note(uint16_t slot, const Buckets& expected, size_t slots_needed);
   // How many different slots in a row, all among that many buckets, are too many to be chance.
   static size_t slots_needed(size_t buckets);
 
   bool follows_map() const { return follows_map_; }
-  // Whether it has used the bucket for longer than a write elsewhere can stay unseen, and without a long break.
-  bool is_settled_in(size_t bucket) const { return last_[bucket] && before_last_[bucket]; }
-  static constexpr Duration kPeriod = 5s;
+  uint64_t deal_number() const { return deal_number_; }
+  bool was_told() const { return told_at_.has_value(); }
 
   // Whether its map may be older than that deal. `astray`: it has just sent a key of another node.
   bool may_have_old_map(uint64_t deal_number, bool astray, Instant now) const;
@@ -31,11 +30,6 @@ class SlotUse {
   std::optional<uint16_t> routed_by;  // the slot of the latest command's first key
 
  private:
-  Buckets current_;  // used in this period
-  Buckets last_;
-  Buckets before_last_;
-  Instant period_end_;
-
   std::bitset<256> seen_;  // by their low bits: the slots since the last unexpected one
   uint16_t seen_count_ = 0;
   bool follows_map_ = false;
@@ -44,7 +38,7 @@ class SlotUse {
   bool batch_writes_ = false;
   uint8_t times_told_ = 0;
   uint64_t deal_number_;  // that it knows of, or was told to ask for
-  Instant told_at_;
+  std::optional<Instant> told_at_;
 };
 
 }  // namespace lockstep::server

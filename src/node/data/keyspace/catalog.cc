@@ -17,7 +17,7 @@ Space Catalog::new_space(cache::Txn& txn) {
 Bytes Catalog::encode() const {
   Bytes bytes = static_cast<char>(behaviour) + serialize(*this);
   if (behaviour >= 2) bytes += serialize(since2);
-  if (behaviour >= 3) bytes += serialize(since3);
+  if (behaviour >= 3) bytes += serialize(settings.default_consistency) + serialize(since3);
   return bytes;
 }
 
@@ -32,7 +32,10 @@ Result<Catalog> Catalog::decode(View bytes) {
   Decoder in(bytes.substr(1));
   Serial<Catalog>::get(in, catalog);
   if (format >= 2) Serial<Since2>::get(in, catalog.since2);
-  if (format >= 3) Serial<Since3>::get(in, catalog.since3);
+  if (format >= 3) {
+    Serial<Settings::Consistency>::get(in, catalog.settings.default_consistency);
+    Serial<Since3>::get(in, catalog.since3);
+  }
   if (!in.finished() || catalog.databases.size() != kDatabases || catalog.upheavals.size() != kDatabases ||
       catalog.removals.versions.size() != Removals::kSlots || catalog.removals.deadlines.size() != Removals::kSlots) {
     return absl::DataLossError("the keyspace's catalog is damaged");

@@ -1,5 +1,7 @@
 #include "node/data/keyspace/settings.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 
@@ -73,14 +75,29 @@ View set_bytes(Settings& settings, View text) {
   return {};
 }
 
+Bytes get_consistency(const Settings& settings) {
+  return settings.default_consistency == Settings::Consistency::kStrict ? "strict" : "session";
+}
+
+View set_consistency(Settings& settings, View text) {
+  const Bytes word = absl::AsciiStrToLower(to_absl(text));
+  if (word != "strict" && word != "session") return "argument(s) must be one of the following: session, strict";
+  settings.default_consistency = word == "strict" ? Settings::Consistency::kStrict : Settings::Consistency::kSession;
+  return {};
+}
+
+constexpr size_t kSettingsBefore3 = 3;
 constexpr auto kSettings = std::to_array<Setting>({
     {"notify-keyspace-events", get_events, set_events},
     {"work-limit-units", [](const Settings& settings) { return std::to_string(settings.work.units); }, set_units},
     {"work-limit-bytes", [](const Settings& settings) { return std::to_string(settings.work.bytes); }, set_bytes},
+    {"default-consistency", get_consistency, set_consistency},
 });
 
 }  // namespace
 
-std::span<const Setting> all_settings() { return kSettings; }
+std::span<const Setting> all_settings(uint32_t behaviour) {
+  return std::span(kSettings).first(behaviour < 3 ? kSettingsBefore3 : kSettings.size());
+}
 
 }  // namespace lockstep::keyspace

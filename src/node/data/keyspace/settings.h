@@ -32,6 +32,9 @@ struct Settings {
   cache::WorkLimit work;
   uint32_t notified_events = 0;  // notify-keyspace-events
   FIELDS(work.units, work.bytes, notified_events)
+
+  enum class Consistency : uint32_t { kSession, kStrict };
+  Consistency default_consistency = Consistency::kSession;  // encoded from behaviour 3 on
 };
 
 // One of them, as CONFIG names and spells it.
@@ -40,6 +43,6 @@ struct Setting {
   Bytes (*get)(const Settings& settings);
   View (*set)(Settings& settings, View text);  // returns what is wrong with the text, or nothing
 };
-std::span<const Setting> all_settings();
+std::span<const Setting> all_settings(uint32_t behaviour);
 
 }  // namespace lockstep::keyspace

@@ -74,7 +74,7 @@ void get(Call& call) {
   all.insert(clients.inert_settings.begin(), clients.inert_settings.end());
   for (const auto& [name, value] : kInertSettings) all.emplace(name, value);
   for (const NodeSetting& setting : kNodeSettings) all.emplace(setting.name, fmt::to_string(setting.get(clients)));
-  for (const keyspace::Setting& setting : keyspace::all_settings())
+  for (const keyspace::Setting& setting : keyspace::all_settings(clients.backend.behaviour()))
     all.emplace(setting.name, setting.get(clients.backend.settings()));
   Values found;
   uint64_t steps = kMatchStepsMax;
@@ -108,7 +108,7 @@ struct Change {
 
   void add(const Clients& clients, View given_name, View value) {
     const Bytes name = lower_name(given_name);
-    const auto shared = keyspace::all_settings();
+    const auto shared = keyspace::all_settings(clients.backend.behaviour());
     if (const auto setting = std::ranges::find(shared, View(name), &keyspace::Setting::name); setting != shared.end()) {
       keyspace::Settings trial;
       if (const View wrong = setting->set(trial, value); !wrong.empty()) refuse_value(name, wrong);

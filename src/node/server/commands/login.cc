@@ -104,6 +104,7 @@ void reset(Call& call) {
   session.protocol = resp::Protocol::kResp2;
   session.reply_mode = ReplyMode::kOn;
   session.strict = session.strict_port;
+  session.chose_consistency = false;
   session.database = 0;
   session.name.clear();
   call.reply().status("RESET");
