@@ -1,5 +1,7 @@
 #include "node/member/auditor.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "common/base/logging.h"
 #include "common/base/random.h"
 
@@ -10,6 +12,7 @@ constexpr uint64_t kLastHash = ~uint64_t{0};
 
 constexpr uint64_t kSmallRangeBytes = 16 * kMiB;
 constexpr uint64_t kAuditsPerDay = 8640;
+constexpr size_t kAbsentNameBytesMax = kMiB;
 
 // The last hash of the range that starts at `from` and holds about that many of the stored bytes.
 uint64_t range_end(uint64_t from, uint64_t range_bytes, uint64_t stored_bytes) {
@@ -26,11 +29,22 @@ struct Auditor::Examination {
   uint64_t from = 0;
   uint64_t last = 0;
   std::vector<store::Space> spaces;
-  // Cached records that should be just as the store has them, by `identity`.
-  absl::flat_hash_map<uint64_t, uint64_t> cached;
   uint64_t sum = 0;
 
-  static uint64_t identity(const store::Key& key) { return hash64(key.name, key.space + 1); }
+  // What the cache says that the store holds, and does not hold. Equal hashes can hide a fault here, but never feign
+  // one.
+  absl::flat_hash_set<uint64_t> present;                                 // the records' sums
+  absl::flat_hash_map<std::pair<store::Space, uint64_t>, Bytes> absent;  // names, by their spaces and hashes
+  size_t absent_bytes = 0;
+
+  void expect(const cache::Item& item) {
+    if (item.present != 0) {
+      present.insert(sum_of(item.key(), item.value()));
+    } else if (absent_bytes + item.name().size() <= kAbsentNameBytesMax) {
+      absent_bytes += item.name().size();
+      absent[{item.key().space, item.key().hash}] = item.name();
+    }
+  }
 
   Status examine(const store::Snapshot& snapshot) {
     sum = hash64(snapshot.checkpoint());
@@ -40,12 +54,13 @@ struct Auditor::Examination {
         if (key.space != space || key.hash > last) return false;
         const uint64_t record = sum_of(key, value);
         sum += record;
-        if (const auto found = cached.extract(identity(key))) alike = alike && found.mapped() == record;
+        present.erase(record);
+        const auto denied = absent.find({space, key.hash});
+        alike = alike && (denied == absent.end() || denied->second != key.name);
         return true;
       }));
     }
-    alike = alike && std::ranges::all_of(cached, [](const auto& left) { return left.second == 0; });
-    return alike ? Status() : failure("a record in memory differs from its copy on disk");
+    return alike && present.empty() ? Status() : failure("a record in memory differs from its copy on disk");
   }
 };
 
@@ -55,7 +70,7 @@ uint64_t Auditor::range_bytes(uint64_t stored_bytes, uint32_t behaviour) {
 }
 
 Auditor::Auditor(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(View)> report,
-                 Callback<void(const Status&)> on_drift)
+                 OnDrift on_drift)
     : machine_(machine), report_(std::move(report)), on_drift_(std::move(on_drift)), worker_(std::move(worker)) {}
 
 void Auditor::audit(bool examine) {
@@ -79,9 +94,8 @@ void Auditor::audit(bool examine) {
   const uint64_t cached_last = cached_from + std::min(part, examination->last - cached_from);
   for (const auto& [space, size] : machine_.cache().sizes()) {
     examination->spaces.push_back(space);
-    machine_.cache().visit_unchanged(space, cached_from, cached_last, [&](const cache::Item& item) {
-      examination->cached[Examination::identity(item.key())] = item.present != 0 ? sum_of(item.key(), item.value()) : 0;
-    });
+    machine_.cache().visit_unchanged(space, cached_from, cached_last,
+                                     [&](const cache::Item& item) { examination->expect(item); });
   }
   machine_.checkpoint([this, examination](machine::Machine::SnapshotPtr snapshot) {
     auto status = std::make_shared<Status>();
@@ -92,7 +106,7 @@ void Auditor::audit(bool examine) {
 
 void Auditor::examined(const Examination& examination, const Status& status) {
   examining_ = false;
-  if (!status.ok()) return on_drift_(status);
+  if (!status.ok()) return on_drift_(Identity::health_after(status), status);
   own_ = examination.sum;
   report_(serialize(Finding{examination.position, examination.sum}));
 }
@@ -107,20 +121,21 @@ void Auditor::on_finding(feed::Incarnation origin, View finding) {
 void Auditor::judge() {
   const size_t members = machine_.state().roster.seats().size();
   if (!own_ || findings_.size() <= members / 2) return;
-  // The commonest finding, and of equals the first in the log. Without a majority it decides only once every member
-  // has spoken, as in a cluster of two: nothing says who is right there, but the copies must not stay apart.
+  // Without a majority, the commonest finding decides only once every member has spoken.
   std::map<uint64_t, size_t> votes;
   for (const auto& [origin, sum] : findings_) ++votes[sum];
-  const auto best = std::ranges::max_element(findings_, {}, [&](const auto& found) { return votes[found.second]; });
-  const size_t support = votes[best->second];
-  if (support <= members / 2 && findings_.size() < members) return;
+  const size_t most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->second;
+  if (most <= members / 2 && findings_.size() < members) return;
 
-  if (*std::exchange(own_, std::nullopt) == best->second) {
+  const uint64_t own = *std::exchange(own_, std::nullopt);
+  const auto leaders = std::ranges::count_if(votes, [&](const auto& vote) { return vote.second == most; });
+  if (leaders == 1 && votes[own] == most) {
     ++agreed_;
     return;
   }
-  on_drift_(failure("at position {} this node's data differs from that of {} of the {} members", position_, support,
-                    members));
+  on_drift_(leaders == 1 ? Identity::Health::kOutvoted : Identity::Health::kDisputed,
+            failure("at position {} this node's data differs from that of {} of the {} members", position_,
+                    findings_.size() - votes[own], members));
 }
 
 }  // namespace lockstep::node

@@ -2,10 +2,11 @@
 //
 // At an audit entry every node makes a checkpoint and examines it in the background. Its finding covers every write
 // ever applied (by the runner's fingerprint), the state outside records, and the records in one range of hashes, which
-// moves on each time until it has been through all. Findings go through the log, and the majority is right.
+// moves on each time until it has been through all. Findings go through the log, and the commonest is right.
 #pragma once
 
 #include "node/machine/machine.h"
+#include "node/member/identity.h"
 
 namespace lockstep::node {
 
@@ -17,9 +18,10 @@ class Auditor {
     FIELDS(position, sum)
   };
 
-  // `report` takes a finding to the log.
-  Auditor(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(View)> report,
-          Callback<void(const Status&)> on_drift);
+  using OnDrift = Callback<void(Identity::Health, const Status&)>;
+
+  // `report` takes a finding to the log. `on_drift` is told what has become of the copy's health, and why.
+  Auditor(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(View)> report, OnDrift on_drift);
 
   // How much one audit examines: enough to go through all the data in a day.
   static uint64_t range_bytes(uint64_t stored_bytes, uint32_t behaviour);
@@ -37,7 +39,7 @@ class Auditor {
 
   machine::Machine& machine_;
   Callback<void(View)> report_;
-  Callback<void(const Status&)> on_drift_;
+  OnDrift on_drift_;
 
   bool examining_ = false;
   Position position_ = 0;  // of the audit that is being judged

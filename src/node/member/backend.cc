@@ -26,7 +26,7 @@ void Node::detach() {
 
 feed::NodeState Node::state() {
   now_ = env_.loop.now();
-  return damaged_ ? feed::NodeState::kDiverged : lease_.state(now_);
+  return damaged_ || disputed() ? feed::NodeState::kDiverged : lease_.state(now_);
 }
 
 machine::Outbox* Node::outbox() { return state() == feed::NodeState::kServing ? &*outbox_ : nullptr; }

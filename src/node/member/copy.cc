@@ -34,7 +34,10 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
   self->machine_->applier().skip(options.skipped);
   self->auditor_ = std::make_unique<Auditor>(
       *self->machine_, env.loop.worker("audit", io::Urgency::kBackground),
-      [self](View finding) { self->propose(machine::Kind::kFinding, finding); }, damaged);
+      [&owner](View finding) {
+        if (machine::Outbox* outbox = owner.outbox_if_current()) outbox->add_signal(machine::Kind::kFinding, finding);
+      },
+      [&owner](Identity::Health health, const Status& cause) { owner.on_drift(health, cause); });
   self->digests_ =
       std::make_unique<Digests>(*self->machine_, env.loop.worker("digest", io::Urgency::kBackground), damaged);
   self->donor_ = std::make_unique<catchup::Donor>(
@@ -92,7 +95,7 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
 
 void Copy::on_entry_applied() {
   // First, since it changes replicated state, which any checkpoint of this position must hold.
-  if (std::exchange(audit_due_, false)) auditor_->audit(owner_.outbox() != nullptr);
+  if (std::exchange(audit_due_, false)) auditor_->audit(owner_.outbox_if_current() != nullptr);
   digests_->on_entry_applied();
   donor_->on_entry_applied();
   owner_.on_entry_applied();

@@ -24,6 +24,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_rest() = 0;
     virtual void on_room() = 0;  // writes that were held back may be taken again
     virtual void on_damage(const Status& cause) = 0;
+    virtual void on_drift(Identity::Health health, const Status& cause) = 0;
     virtual void on_growth(size_t bytes) = 0;
     // Null unless the node is serving, and so may propose.
     virtual machine::Outbox* outbox() = 0;

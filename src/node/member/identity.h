@@ -11,17 +11,27 @@ struct Identity {
   static constexpr View kFileName = "node";
 
   // Kept on disk so that a restart does not serve what was found to be wrong.
-  enum class Health : uint8_t { kSound, kDrifted, kUnreadable };
+  enum class Health : uint8_t {
+    kSound,
+    kDoubted,     // by the node's own check. Releases up to 0.3.0 also write this for kOutvoted
+    kUnreadable,  // a checksum failed, or the disk gave an error
+    kOutvoted,    // in an audit
+    kDisputed,    // an audit ended in a tie, so this may be the only right copy. It is neither served nor replaced
+  };
 
   uint32_t format = kFormat;
   ClusterId cluster = 0;
   Health health = Health::kSound;
   FIELDS(format, cluster, health)
 
+  static Health health_after(const Status& damage) {
+    return absl::IsDataLoss(damage) ? Health::kUnreadable : Health::kDoubted;
+  }
+
   static Result<Identity> read(io::Disk& disk, View directory) {
     const Result<Bytes> bytes = io::read_sealed(disk, directory, kFileName);
     if (absl::IsNotFound(bytes.status())) return Identity{};
-    if (absl::IsDataLoss(bytes.status())) return Identity{.health = Health::kDrifted};  // it may have said so
+    if (absl::IsDataLoss(bytes.status())) return Identity{.health = Health::kDoubted};  // it may have said so
     RETURN_IF_ERROR(bytes.status());
     const std::optional<Identity> identity = deserialize<Identity>(*bytes);
     if (identity && identity->format == kFormat) return *identity;

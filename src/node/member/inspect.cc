@@ -53,7 +53,9 @@ Result<Description> inspect(io::Disk& disk, View directory, bool each_file) {
   const Result<Identity> identity = Identity::read(disk, directory);
   RETURN_IF_ERROR(identity.status());
   Description out{fmt::format("data node of cluster {:016x}\n", identity->cluster)};
-  if (identity->health != Identity::Health::kSound) {
+  if (identity->health == Identity::Health::kDisputed) {
+    note_damage(failure("the node's copy differs from another's, and no majority says which is right"), out);
+  } else if (identity->health != Identity::Health::kSound) {
     note_damage(failure("the node has marked its copy as wrong, and has not yet repaired it"), out);
   }
 

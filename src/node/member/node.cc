@@ -47,7 +47,9 @@ Status Node::start() {
   Result<Identity> identity = Identity::read(env_.disk, options_.directory);
   RETURN_IF_ERROR(identity.status());
   identity_ = *identity;
-  damaged_ = identity_.health != Identity::Health::kSound;
+  damaged_ = identity_.health != Identity::Health::kSound && !disputed();
+  must_salvage_ = identity_.health == Identity::Health::kUnreadable;
+  if (disputed()) explain_dispute();
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
   if (!damaged_) RETURN_IF_ERROR(open_copy());
   if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
@@ -192,7 +194,7 @@ machine::Observer* Node::observer() {
 
 void Node::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   if (submitter_ == nullptr) return;
-  if (!damaged_) return submitter_->on_applied(ticket, reply, outcome);
+  if (!damaged_ && !disputed()) return submitter_->on_applied(ticket, reply, outcome);
   for (size_t index = 0; index < outcome.requests; ++index) submitter_->on_lost(ticket + index);
 }
 
@@ -228,7 +230,8 @@ void Node::on_room() {
 
 void Node::announce() {
   const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
-  lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced());
+  lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced() ||
+                      disputed());
   const feed::NodeState current = state();
   if (log_) {
     log_->report({.state = current,

@@ -3,6 +3,7 @@
 
 #include "node/member/copy.h"
 #include "node/member/identity.h"
+#include "node/member/last_resort.h"
 #include "node/member/seeker.h"
 #include "node/storage/catchup/tail.h"
 
@@ -70,13 +71,15 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_rest() override;
   void on_room() override;
   void on_growth(size_t bytes) override { fit_memory(bytes); }
-  void on_damage(const Status& cause) override;
+  void on_damage(const Status& cause) override { on_drift(Identity::health_after(cause), cause); }
+  void on_drift(Identity::Health health, const Status& cause) override;
   machine::Outbox* outbox() override;
   machine::Outbox* outbox_if_current() override;
   UnixMs log_time() override { return lease_.log_time(env_.loop.now()); }
   bool awaits_entries() const override { return lease_.awaits_entries(); }
 
   bool usable() const { return copy_ && !damaged_; }
+  bool disputed() const { return identity_.health == Identity::Health::kDisputed; }
   size_t outgoing_bytes() { return outbox_->bytes() + copy_->machine().admission().waiting_bytes(); }
   store::Options store_options() const;
   Status open_copy();
@@ -96,6 +99,9 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void finish_replacement();
   void rebuild_from_log();
   void try_log();
+  void consider_own_copy();
+  void take_back_own_copy();
+  void explain_dispute() const;
   void drain_tail();
   void drop_tail();
   Result<std::unique_ptr<store::Store>> open_store_to_fill();
@@ -137,9 +143,11 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   enum class Replacing : uint8_t { kNo, kAwaitingBarrier, kSeeking, kTryingLog };
   Replacing replacing_ = Replacing::kNo;
   bool log_is_trimmed_ = false;
+  bool must_salvage_ = false;
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;
   std::unique_ptr<io::Worker> salvager_;
+  std::optional<LastResort> last_resort_;
 
   feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
   Position announced_position_ = 0;

@@ -6,21 +6,23 @@
 #include "common/base/logging.h"
 #include "node/machine/behaviour.h"
 #include "sim/cluster/connection.h"
+#include "testing/colliding.h"
 #include "testing/recorder.h"
 
 namespace lockstep::node {
 namespace {
 
-uint64_t seed_with_three_nodes_and_a_long_log() {
+uint64_t seed_with_a_long_log(size_t nodes) {
   for (uint64_t seed = 1;; ++seed) {
     sim::World world(seed);
     sim::Cluster cluster(world);
-    if (cluster.nodes().size() == 3 && cluster.replicas()[0].replica()->standing(false).retain_bytes >= 4 * kMiB)
+    if (cluster.nodes().size() == nodes && cluster.replicas()[0].replica()->standing(false).retain_bytes >= 4 * kMiB)
       return seed;
   }
 }
 
-class ThreeNodes : public ::testing::Test {
+template <size_t kNodes>
+class Nodes : public ::testing::Test {
  protected:
   static void SetUpTestSuite() { set_least_severity(Severity::kFatal); }
   void SetUp() override { ASSERT_TRUE(heals()); }
@@ -58,6 +60,42 @@ class ThreeNodes : public ::testing::Test {
     for (size_t node = 0; node < 3; ++node) EXPECT_EQ(cluster.node(node).figure("repairs"), node == wrong ? 1 : 0);
   }
 
+  void make_miss_a_write(size_t wrong) {
+    world.run_for(100ms);
+    ask(1 - wrong, {"SET", "gold", "old"});
+    get(wrong, "gold");
+    Node& node = *cluster.node(wrong).node();
+    node.machine()->applier().skip({{node.applied() + 1, 0}});
+    ask(1 - wrong, {"SET", "gold", "new"});
+    ASSERT_EQ(get(wrong, "gold"), "old");
+  }
+
+  void restart_as(sim::Member& member, Identity::Health health) {
+    member.crash(false);
+    ASSERT_TRUE(Identity{.health = health}.write(member.machine.disk(), "data").ok());
+    member.start();
+  }
+
+  void expect_that_an_operator_settles_the_tie(size_t wrong) {
+    const size_t right = 1 - wrong;
+    make_miss_a_write(wrong);
+    world.run_for(10s);
+    for (sim::Member& member : cluster.nodes()) {
+      EXPECT_EQ(member.node()->state(), feed::NodeState::kDiverged);
+      EXPECT_EQ(member.figure("repairs"), 0);
+      member.crash(false);
+      member.start();
+    }
+    ASSERT_FALSE(heals());
+    EXPECT_THAT(ask(wrong, {"GET", "gold"}), ::testing::StartsWith("LOADING"));
+    cluster.node(wrong).lose_disk(false);
+    cluster.node(right).crash(false);
+    ASSERT_TRUE(cluster.node(right).machine.disk().remove("data/node").ok());
+    for (sim::Member& member : cluster.nodes()) member.start();
+    ASSERT_TRUE(heals());
+    EXPECT_EQ(get(wrong, "gold"), "new");
+  }
+
   // Flips a bit of the key's cached value on a node that has it in memory, and returns which.
   size_t flip_in_memory(const Bytes& key) {
     for (size_t node = 0;; ++node) {
@@ -70,10 +108,12 @@ class ThreeNodes : public ::testing::Test {
     }
   }
 
-  sim::World world{seed_with_three_nodes_and_a_long_log()};
+  sim::World world{seed_with_a_long_log(kNodes)};
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
 };
+using TwoNodes = Nodes<2>;
+using ThreeNodes = Nodes<3>;
 
 TEST(NewCluster, HasTheNewestBehaviourAndItsNodesLimitsBeforeItServes) {
   set_least_severity(Severity::kFatal);
@@ -162,13 +202,7 @@ TEST_F(ThreeNodes, AnAdminLearnsHowMuchIsStoredFromTheFirstThatAnswers) {
 }
 
 TEST_F(ThreeNodes, OneThatMissedAWriteIsFoundAndRepaired) {
-  world.run_for(100ms);  // so that no node's proposal to upgrade takes the place that is skipped
-  ask(1, {"SET", "gold", "old"});
-  get(0, "gold");
-  Node& node = *cluster.node(0).node();
-  node.machine()->applier().skip({{node.applied() + 1, 0}});
-  ask(1, {"SET", "gold", "new"});
-  ASSERT_EQ(get(0, "gold"), "old");
+  make_miss_a_write(0);
   expect_repair_of(0);
   EXPECT_EQ(get(0, "gold"), "new");
 }
@@ -247,20 +281,51 @@ TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
   EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);
 }
 
-TEST_F(ThreeNodes, WhenAllAreMarkedWrongAnOperatorCanChooseOne) {
+TEST_F(ThreeNodes, WhenAllAreOutvotedAnOperatorCanChooseOne) {
   ask(1, {"SET", "gold", "value"});
   write_past_the_logs_start();
-  for (sim::Member& member : cluster.nodes()) {
-    member.crash(false);
-    ASSERT_TRUE(Identity{.health = Identity::Health::kDrifted}.write(member.machine.disk(), "data").ok());
-    member.start();
-  }
+  for (sim::Member& member : cluster.nodes()) restart_as(member, Identity::Health::kOutvoted);
   ASSERT_FALSE(heals());
   cluster.node(0).crash(false);
   ASSERT_TRUE(cluster.node(0).machine.disk().remove("data/node").ok());
   cluster.node(0).start();
   ASSERT_TRUE(heals());
   EXPECT_EQ(get(2, "gold"), "value");
+}
+
+TEST_F(ThreeNodes, WhenAllDoubtTheirIntactCopiesTheyGoOnWithThem) {
+  ask(1, {"SET", "gold", "value"});
+  write_past_the_logs_start();
+  for (const auto health : {Identity::Health::kDoubted, Identity::Health::kUnreadable}) {
+    for (sim::Member& member : cluster.nodes()) restart_as(member, health);
+    ASSERT_TRUE(heals());
+    EXPECT_EQ(get(2, "gold"), "value");
+  }
+}
+
+TEST_F(ThreeNodes, OneThatDoubtsItsCopyWaitsForPeersThatAreAway) {
+  write_past_the_logs_start();
+  for (const size_t peer : {1, 2}) cluster.node(peer).crash(false);
+  restart_as(cluster.node(0), Identity::Health::kDoubted);
+  EXPECT_FALSE(world.run_until([&] { return cluster.node(0).node()->state() != feed::NodeState::kDiverged; }, 20s));
+}
+
+TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheFirstHasMissedAWrite) { expect_that_an_operator_settles_the_tie(0); }
+TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheSecondHasMissedAWrite) { expect_that_an_operator_settles_the_tie(1); }
+
+TEST_F(ThreeNodes, NamesThatShareAHashRaiseNoAlarm) {
+  sim::Connection connection(cluster, verdict, 0);
+  for (const char* database : {"0", "1"}) {
+    connection.send({"SELECT", database});
+    for (uint64_t number = 10; number < 20; ++number) {
+      connection.send({"SET", fmt::format("k{}", number), database});
+      for (uint64_t seed = 0; seed < 8; ++seed) {
+        connection.send({number % 2 == 0 ? "APPEND" : "HGET", testing::name_with_common_hash(number, seed), database});
+      }
+    }
+  }
+  world.run_for(10s);
+  for (const sim::Member& member : cluster.nodes()) EXPECT_FALSE(member.found_wrong());
 }
 
 TEST_F(ThreeNodes, AStrictReadStillWaitsForTheLogAfterItsNodeHasJoinedAgain) {

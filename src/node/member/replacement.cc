@@ -2,7 +2,7 @@
 //
 // The node first starts to keep the log's newest entries, then fetches a checkpoint that is no older than those, then
 // applies them. With no peer to ask, a log that was never trimmed serves in its place. Damaged files are dropped only
-// once something is known to be there to replace them.
+// once something is known to be there to replace them, and with nothing at all a doubted copy is taken back.
 #include "common/base/logging.h"
 #include "node/member/node.h"
 #include "node/storage/store/inspect.h"
@@ -26,6 +26,7 @@ void Node::remember(Identity::Health health) {
 
 void Node::distrust(Identity::Health health) {
   damaged_ = true;
+  must_salvage_ = must_salvage_ || health == Identity::Health::kUnreadable;
   remember(std::max(identity_.health, health));
 }
 
@@ -34,13 +35,29 @@ void Node::on_trimmed(Position first) {
   if (usable() && received_ + 1 >= first) return soon(&Node::follow);
   log_info("the log starts at position {}, so this node needs a peer's data", first);
   log_is_trimmed_ = true;
+  consider_own_copy();
   soon(&Node::replace_copy);
 }
 
-void Node::on_damage(const Status& cause) {
-  log_error("this node's copy of the data is wrong, so it stops serving and repairs it: {}", message_of(cause));
-  distrust(absl::IsDataLoss(cause) ? Identity::Health::kUnreadable : Identity::Health::kDrifted);
-  soon(&Node::replace_copy);
+void Node::on_drift(Identity::Health health, const Status& cause) {
+  if (health < Identity::Health::kOutvoted || (health == Identity::Health::kOutvoted && !disputed())) {
+    log_error("this node's copy of the data is wrong, so it stops serving and repairs it: {}", message_of(cause));
+    distrust(health);
+    return soon(&Node::replace_copy);
+  }
+  if (disputed()) return;
+  log_error("{}", message_of(cause));
+  remember(Identity::Health::kDisputed);
+  explain_dispute();
+  announce();
+}
+
+// It goes on applying the log and taking part in audits, so that a member which missed the tie meets it again.
+void Node::explain_dispute() const {
+  log_error(
+      "the nodes' copies differ and no majority says which is right, so this node keeps its own and does not serve. To "
+      "choose one: stop all nodes, delete the file `node` in its directory, give the others empty directories, and "
+      "start them");
 }
 
 void Node::replace_copy() {
@@ -49,6 +66,7 @@ void Node::replace_copy() {
   seeker_.reset();
   tail_.reset();
   if (incarnation_ == 0 || salvager_) return;
+  if (disputed()) return log_->pause_entries(paused_ = true);
   replacing_ = Replacing::kAwaitingBarrier;
   log_->pause_entries(paused_ = true);
   log_->request_barrier();
@@ -67,7 +85,7 @@ void Node::begin_replacement(Position commit) {
 }
 
 Result<std::unique_ptr<store::Store>> Node::open_store_to_fill() {
-  if (identity_.health != Identity::Health::kUnreadable) return store::open(env_, store_options());
+  if (!must_salvage_) return store::open(env_, store_options());
   soon(&Node::salvage);
   return failure("the damaged files must go first");
 }
@@ -84,7 +102,8 @@ void Node::salvage() {
       [this, status] {
         salvager_.reset();
         if (!status->ok()) return on_fatal_(*status);
-        remember(Identity::Health::kDrifted);
+        must_salvage_ = false;
+        remember(Identity::Health::kDoubted);
         soon(&Node::replace_copy);
       });
 }
@@ -93,7 +112,25 @@ void Node::on_sought(Seeker::Result result) {
   if (stepper_->pending()) return;
   if (result == Seeker::Result::kInstalled) return soon(&Node::finish_replacement);
   if (result == Seeker::Result::kStoreDamaged) return distrust(Identity::Health::kUnreadable);
-  if (!log_is_trimmed_) soon(&Node::try_log);
+  log_is_trimmed_ ? consider_own_copy() : soon(&Node::try_log);
+}
+
+void Node::consider_own_copy() {
+  if (!damaged_ || identity_.health >= Identity::Health::kOutvoted) return;
+  if (!last_resort_) {
+    last_resort_.emplace(env_, endpoint_, options_, store_options().directory, [this] {
+      if (damaged_ && replacing_ == Replacing::kSeeking && !salvager_ && !stepper_->pending()) take_back_own_copy();
+    });
+  }
+  last_resort_->consider();
+}
+
+void Node::take_back_own_copy() {
+  log_warning("no member has a sound copy, and this node's files are intact, so it goes on with its own");
+  seeker_.reset();
+  tail_.reset();
+  finish_replacement();
+  if (copy_) follow();
 }
 
 void Node::try_log() {
@@ -117,6 +154,7 @@ void Node::finish_replacement() {
   }
   seeker_.reset();
   replacing_ = Replacing::kNo;
+  must_salvage_ = false;
   const bool repaired = std::exchange(damaged_, false);
   if (repaired) remember(Identity::Health::kSound);
   if (const Status opened = open_copy(); !opened.ok()) return on_fatal_(opened);

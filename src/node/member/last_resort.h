@@ -1,0 +1,28 @@
+// Finds out whether a node that doubts its own copy had better go on with it: its files are intact, and no other member
+// has a copy to give, now or once it is back.
+#pragma once
+
+#include "log/replica/admin.h"
+#include "node/member/options.h"
+
+namespace lockstep::node {
+
+class LastResort {
+ public:
+  LastResort(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory, Task on_yes);
+
+  void consider();  // does nothing while it is still at it
+
+ private:
+  void check_files();
+
+  io::Disk& disk_;
+  Bytes own_address_;
+  Bytes store_directory_;
+  Task on_yes_;
+  log::Admin admin_;
+  bool busy_ = false;
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace lockstep::node
