@@ -65,7 +65,9 @@ def test_a_comment_is_not_a_secret(make_cluster, secret_file, tmp_path):
     assert "holds no secret" in lockstep("status", "--log", cluster.log_list, "--secret-file", tmp_path / "note").stderr
 
 
-@pytest.mark.parametrize("stray", ["-" * 20, "[the-cluster-secret]", "Secret of the cluster", "\u00a0" * 16])
+@pytest.mark.parametrize(
+    "stray", ["-" * 20, "[the-cluster-secret]", "Secret of the cluster", "\u00a0" * 16, "production-secrets-2024"]
+)
 def test_a_stray_line_is_not_a_secret(secret_file, stray):
     secret = secret_file.read_text()
     secret_file.write_text(f"{secret}{stray}\n", encoding="utf-8")

@@ -32,8 +32,6 @@ bool has_unseen(View text) {
   return false;
 }
 
-bool is_letter(char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); }
-
 }  // namespace
 
 View trimmed(View text) { return from_absl(absl::StripAsciiWhitespace(to_absl(text))); }
@@ -58,15 +56,10 @@ Result<std::vector<Line>> lines_of(View text) {
 }
 
 bool may_be_stray(View line, bool alone) {
-  constexpr size_t kWordBytesLeast = 8;
-  constexpr size_t kPlainWordBytesMax = 15;
-  constexpr std::array<View, 8> kMarkup = {"[", "<", ";", "//", "/*", "--", "==", "```"};
+  constexpr size_t kDigitsLeast = 32;
+  if (!alone) return line.size() < kDigitsLeast || !std::ranges::all_of(line, absl::ascii_isxdigit);
   const bool rule = std::ranges::all_of(line, [](char c) { return c == ' ' || c == '\xa0' || absl::ascii_ispunct(c); });
-  const bool heading = (line.starts_with('[') && line.ends_with(']')) || line.ends_with(':');
-  if (rule || heading || alone) return rule || heading;
-  return line.size() < kWordBytesLeast || (line.size() <= kPlainWordBytesMax && std::ranges::all_of(line, is_letter)) ||
-         line.find_first_of(" \t") != View::npos ||
-         std::ranges::any_of(kMarkup, [&](View start) { return line.starts_with(start); });
+  return rule || (line.starts_with('[') && line.ends_with(']')) || line.ends_with(':');
 }
 
 }  // namespace lockstep

@@ -18,8 +18,8 @@ struct Line {
 // on a line with a character that cannot be seen. An error names the line and never quotes it.
 Result<std::vector<Line>> lines_of(View text);
 
-// Whether a line that should be a bare password or secret could be something that a stranger can guess: a rule or a
-// heading, and if it is not alone in its file, also a short or plain word, a phrase or another language's comment.
+// Whether a line must be marked as a password or secret to be taken for one. Alone in its file, that is a rule or a
+// heading. Beside other lines no shape tells a word from a note, so it is anything but 32 or more hexadecimal digits.
 bool may_be_stray(View line, bool alone);
 
 }  // namespace lockstep

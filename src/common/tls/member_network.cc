@@ -52,8 +52,8 @@ Result<std::vector<Secret>> parse_secrets(View text, View path) {
     if (secret.starts_with(kLiteral)) {
       secret = trimmed(secret.substr(kLiteral.size()));
     } else if (secret.size() >= kSecretBytesLeast && may_be_stray(secret, lines->size() == 1)) {
-      return failure("{}, line {} does not look like a secret. Put `# ` before a comment, and `{}` before a secret",
-                     path, line_number, kLiteral);
+      return failure("{}, line {} could be a note. Put `# ` before a comment, and `{}` before a secret", path,
+                     line_number, kLiteral);
     }
     if (secret.size() < kSecretBytesLeast) {
       return failure("{}, line {}: a secret needs {} characters or more; {}", path, line_number, kSecretBytesLeast,

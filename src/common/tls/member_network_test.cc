@@ -13,7 +13,7 @@ using ::testing::HasSubstr;
 using testing::LinkRecorder;
 using testing::SocketRecorder;
 
-const Bytes kOld = "the-old-secret-is-long-enough";
+const Bytes kOld = "9f2c61d071be03aac04d55e79f2c61d0";
 const Bytes kNew = "literal the new secret, long enough";
 
 void write_secrets(sim::Machine& machine, View text) {

@@ -9,6 +9,7 @@
 
 #include "common/base/lines.h"
 #include "common/base/logging.h"
+#include "node/commands/arguments.h"
 
 namespace lockstep::server {
 namespace {
@@ -34,15 +35,6 @@ std::optional<Privilege> privilege_named(View name) {
     if (name == name_of(privilege)) return privilege;
   }
   return std::nullopt;
-}
-
-// A lone pass phrase may begin with "user" too.
-bool is_acl(View rules) {
-  while (!rules.empty()) {
-    const View word = take_word(rules);
-    if (word == "on" || word == "off" || word.find_first_of("+~>#") == 0) return true;
-  }
-  return false;
 }
 
 View password_in(View rules) {
@@ -78,6 +70,7 @@ Status add_word(View word, Users::User& user, bool& enabled) {
 // Nothing for a user that is switched off.
 Result<std::optional<Users::User>> user_in(View acl, size_t line_number) {
   Users::User user{.privilege = Privilege::kAdmin, .rules = commands::Rules()};
+  if (acl.empty()) return failure("line {} starts with `user`, and so needs a name and rules", line_number);
   if (acl.starts_with("off ") && (Bytes(acl) + ' ').find(" on ") == Bytes::npos) return std::nullopt;
   bool enabled = false;
   for (size_t number = 3; !acl.empty(); ++number) {
@@ -92,9 +85,8 @@ Credential credential_in(const Line& line) {
   View rest = line.text;
   const View name = take_word(rest);
   const View second = take_word(rest);
+  if (commands::is_word(name, "user")) return {line.number, second, Privilege::kAdmin, password_in(rest), rest};
   const std::optional<Privilege> privilege = privilege_named(second);
-  if (name == "user" && !privilege && is_acl(rest))
-    return {line.number, second, Privilege::kAdmin, password_in(rest), rest};
   return privilege ? Credential{line.number, name, *privilege, rest}
                    : Credential{.line_number = line.number, .password = line.text};
 }

@@ -1,5 +1,5 @@
-// Who may log in. Every line of the password file is `NAME KIND PASSWORD`, where KIND is read-only, read-write or
-// admin, or `user NAME RULE...` as in Redis's ACL file; or else every line is just a password, of the administrator
+// Who may log in. Every line of the password file is `user NAME RULE...` as in Redis's ACL file, or else `NAME KIND
+// PASSWORD`, where KIND is read-only, read-write or admin. Or the file holds just the password of the administrator
 // "default". A user may have several passwords, so that a new one can be added before the old one is withdrawn. Lines
 // that start with `#` are comments.
 #pragma once

@@ -28,12 +28,14 @@ TEST(Users, ABadFileIsRefusedWithoutQuotingIt) {
 }
 
 TEST(Users, AStrayLineIsNamedAndIsNoPassword) {
-  for (const View stray : {"[users]", "---", "\u00a0", "\xa0", "users", "Passwords:", "password", "; our users",
-                           "//retired-2024", "name kind password", "\u200b", "<passwords>"}) {
-    for (const View sound : {"default admin hunter2-9f2c", "game read-only hunter2-9f2c", "hunter2-9f2c"}) {
+  for (const View stray :
+       {"[users]", "---", "\u00a0", "\xa0", "users", "Passwords:", "password", "; our users", "//retired-2024",
+        "name kind password", "\u200b", "<passwords>", "users2024", "production-passwords"}) {
+    for (const View sound :
+         {"default admin hunter2-9f2c", "game read-only hunter2-9f2c", "9f2c61d071be03aac04d55e79f2c61d0"}) {
       const auto table = Users::parse(fmt::format("{}\r\n\r\n{}\r\n", sound, stray));
       ASSERT_FALSE(table.ok()) << stray;
-      EXPECT_THAT(Bytes(message_of(table.status())), AllOf(StartsWith("line 3 "), Not(HasSubstr("hunter2"))));
+      EXPECT_THAT(Bytes(message_of(table.status())), AllOf(StartsWith("line 3 "), Not(HasSubstr("9f2c"))));
     }
   }
   for (const View alone : {"[users]\n# bob admin x\n", "---", "#####", "\u00a0\n", "bob Read_Only x", "bob,admin,x"}) {
@@ -44,11 +46,26 @@ TEST(Users, AStrayLineIsNamedAndIsNoPassword) {
   EXPECT_FALSE(Users::parse("# users\rbob admin x\r").ok());
 }
 
+TEST(Users, ALineThatStartsWithUserIsARuleOrRefused) {
+  for (const View line : {"user admin off", "user read-write off >pw", "USER admin off", "user admin >pw"}) {
+    EXPECT_EQ(Users::parse(fmt::format("game read-only r\n{}", line))->size(), 1) << line;
+  }
+  for (const View line : {"user admin hunter2", "user admin", "user", "user friendly pass phrase"}) {
+    EXPECT_FALSE(Users::parse(line).ok()) << line;
+  }
+  testing::Front front(1, {}, "user admin on >pw +get ~*\n");
+  EXPECT_THAT(front.connect()("AUTH admin pw; GET k; SET k v"), StartsWith("OK; nil; -NOPERM"));
+}
+
 TEST(Users, BarePasswordsRotate) {
-  testing::Front front(1, {},
-                       "\xef\xbb\xbf"
-                       "9f2c61d0\r\n# since May\r\nnew-secret");
+  const Bytes old = "9f2c61d071be03aac04d55e79f2c61d0";
+  const Bytes next = "C04D55E79F2C61D09F2C61D071BE03AA55";
+  testing::Front front(1, {}, "\xef\xbb\xbf" + old + "\r\n# since May\r\n" + next);
+  EXPECT_EQ(front.connect()("AUTH " + old + "; AUTH " + next), "OK; OK");
+  front.write_passwords("default admin 9f2c61d0\ndefault admin new-secret\n");
+  front.world.run_for(2s);
   EXPECT_EQ(front.connect()("AUTH 9f2c61d0; AUTH new-secret"), "OK; OK");
+  EXPECT_FALSE(Users::parse("users2024\n9f2c61d071be03aa\n").ok());
 }
 
 TEST(Users, ACommentIsNeitherAPasswordNorAUser) {
