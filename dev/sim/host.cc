@@ -73,6 +73,13 @@ class Host::Socket final : public io::Socket {
     if (sent_ > output_.size() / 2) output_.erase(0, std::exchange(sent_, 0));
   }
 
+  void finish_sending() override {
+    flush();
+    sent_ = output_.size();
+    if (open_ && !std::exchange(finished_, true)) out_->send([&pipe = *out_] { pipe.finished = true; });
+  }
+  size_t undelivered() const override { return out_->unread_bytes; }
+
   void begin_connecting(uint16_t port) {
     connected_ = false;
     out_->send([&pipe = *out_, port, self = local_address()] { pipe.to.accept(pipe, port, self); });
@@ -96,7 +103,7 @@ class Host::Socket final : public io::Socket {
     in_->abandoned = true;
     if (!host_.powered_) return;
     const bool rude = in_->broken || !in_->received.empty();
-    out_->send([&pipe = *out_, rude] { (rude ? pipe.broken : pipe.finished) = true; });
+    if (rude || !finished_) out_->send([&pipe = *out_, rude] { (rude ? pipe.broken : pipe.finished) = true; });
   }
 
  private:
@@ -193,6 +200,7 @@ class Host::Socket final : public io::Socket {
   bool open_ = false;
   bool connected_ = true;
   bool paused_ = false;
+  bool finished_ = false;  // sending
   bool drain_watched_ = false;
   bool send_planned_ = false;
   bool read_planned_ = false;

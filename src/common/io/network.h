@@ -37,6 +37,10 @@ class Socket {
   virtual uint64_t sent() const = 0;  // in all
   virtual void watch_drain() = 0;
   virtual void flush() = 0;  // sends now, for what must leave before this turn's other work
+  // Drops what is `unsent`, and ends the stream behind the rest. Input still arrives.
+  virtual void finish_sending() = 0;
+  // Has been sent, and would be lost if the socket were closed and its peer then sent more. It costs a system call.
+  virtual size_t undelivered() const = 0;
 
   virtual void pause_reading(bool paused) = 0;
   virtual size_t unread() const = 0;  // has reached this machine, and not yet `on_data`. It costs a system call

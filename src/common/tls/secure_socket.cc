@@ -73,8 +73,15 @@ SecureSocket::SecureSocket(Shared& shared, std::unique_ptr<io::Socket> inner, Do
   if (Status begun = shake_hands(); !begun.ok()) end(std::move(begun));
 }
 
-SecureSocket::~SecureSocket() {
-  if (!established_ || failed_) return;
+SecureSocket::~SecureSocket() { end_session(); }
+
+void SecureSocket::finish_sending() {
+  end_session();
+  inner_->finish_sending();
+}
+
+void SecureSocket::end_session() {
+  if (!established_ || failed_ || (SSL_get_shutdown(ssl_.get()) & SSL_SENT_SHUTDOWN) != 0) return;
   encrypt();
   SSL_shutdown(ssl_.get());
   ERR_clear_error();

@@ -55,6 +55,8 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   uint64_t sent() const override { return inner_->sent(); }
   void watch_drain() override;
   void flush() override;
+  void finish_sending() override;
+  size_t undelivered() const override { return inner_->undelivered(); }
   void pause_reading(bool paused) override;
   size_t unread() const override { return inner_->unread(); }
   bool peer_has_finished() const override { return inner_->peer_has_finished(); }
@@ -70,6 +72,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   void on_closed(const Status& cause) override;
 
   void open_session();
+  void end_session();
   Status shake_hands();
   // Each returns how the connection has ended, if it has.
   std::optional<Status> read_records(Bytes& into);

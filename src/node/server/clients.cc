@@ -13,6 +13,7 @@ constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with 
 // While draining, connections that never fall idle are refused from the first time on, and closed at the second.
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
+constexpr Duration kDeliveryMax = 10s;  // and the node ends at this one, whoever has yet to read
 
 // What it is sent without asking was allowed by the rights that it had then.
 bool may_keep_receiving(const Session& session, const PubSub& pubsub) {
@@ -79,7 +80,8 @@ Status Clients::start() {
 }
 
 void Clients::accept(std::unique_ptr<io::Socket> socket, bool strict) {
-  if (connections_.size() >= options.connections_max && !drop_anonymous()) {
+  if (connections_.size() + farewells_.size() >= options.connections_max && !farewells_.drop_one() &&
+      !drop_anonymous()) {
     ++counters.rejected_connections;
     resp::Reply(socket->output(), resp::Protocol::kResp2).error("ERR max number of clients reached");
     return socket->flush();
@@ -154,7 +156,9 @@ void Clients::remove(Connection& connection) {
   memory.end_upload(connection);
   end_pushes(connection);
   closed_output_bytes_ += connection.socket().sent();
+  std::unique_ptr<io::Socket> socket = connection.release_socket();
   connections_.erase(connection.session().id);
+  if (socket) farewells_.add(std::move(socket));
 }
 
 std::optional<Refusal> Clients::read_refusal() {
@@ -321,7 +325,9 @@ void Clients::sweep() {
   memory.sweep();
   sweeping_often_ = !followed_.empty() || draining();
   sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
-  if (draining() && connections_.empty() && drained_) std::exchange(drained_, nullptr)();
+  if (!drained_ || !connections_.empty()) return;
+  farewells_.drop_all();
+  if (farewells_.size() == 0 || coarse_now_ - *draining_since_ >= kDeliveryMax) std::exchange(drained_, nullptr)();
 }
 
 void Clients::drain(Task done) {

@@ -11,6 +11,7 @@
 #include "node/server/commands/hot_keys.h"
 #include "node/server/connection.h"
 #include "node/server/delivery.h"
+#include "node/server/farewells.h"
 #include "node/server/hot_reads.h"
 #include "node/server/in_flight.h"
 #include "node/server/named_clients.h"
@@ -155,6 +156,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
 
   uint64_t closed_output_bytes_ = 0;
   uint64_t last_id_;
+  Farewells farewells_{loop};
   std::map<uint64_t, Connection> connections_;
 };
 

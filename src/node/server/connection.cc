@@ -80,6 +80,7 @@ void Connection::advance() {
   wait_ = Wait::kInput;
   serving_ = false;
   run_requests();
+  was_let_in_ = was_let_in_ || session_.logged_in;
   keep_input();
   if (clients_.arguments.views.capacity() > kArgumentsKept) clients_.arguments.views = std::vector<View>();
   if (!clients_.discarded.empty()) Bytes().swap(clients_.discarded);
@@ -279,6 +280,10 @@ void Connection::wake() { clients_.wake(*this); }
 void Connection::close() {
   if (phase_ == Phase::kOpen) phase_ = Phase::kClosing;
   wake();
+}
+
+std::unique_ptr<io::Socket> Connection::release_socket() {
+  return was_let_in_ && !hung_up_ ? std::move(socket_) : nullptr;
 }
 
 bool Connection::finished() const {

@@ -142,6 +142,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool stalled(Instant now, Duration length = kStall) const {
     return charged_bytes_ > kUncountedBytes && now - moved_at_ >= length;
   }
+  // Just before it is destroyed. Null if no reply can be on its way to a client that might still send.
+  std::unique_ptr<io::Socket> release_socket();
   void shed();  // gives up its memory; may destroy it
   uint64_t barrier() const { return barrier_; }
   size_t needed_bytes() const { return needed_bytes_; }
@@ -199,6 +201,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Bytes refusal_reply(machine::Refusal cause, View text);
   Bytes late_refusal(const InFlight& request, View text);
   void end_overdue(Instant now, Duration period);
+  void fail(InFlight& request, View error);
   void fail_read(InFlight& read, bool shares_doubt);
   void refuse_from(InFlight& first);
   void complete(InFlight& request, View reply, const machine::Outcome& outcome);
@@ -219,6 +222,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool asking_ = false;   // the request is for `ask`
   bool asked_write_ = false;
   bool doubted_ = false;
+  bool was_let_in_ = false;     // it has been logged in, at some time
   bool mid_reply_ = false;      // a part of the first request's reply has been written
   bool deaf_ = false;           // its client took none of its replies between the last two sweeps
   uint32_t request_bytes_ = 0;  // the first one's length, once it is whole

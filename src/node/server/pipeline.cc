@@ -247,6 +247,7 @@ Flow Connection::refuse(Refusal cause, View text) {
   } else {
     out().append(refusal);
   }
+  if (session_.reply_mode != ReplyMode::kOn) close();  // nothing else would tell its client
   return Flow::kDone;
 }
 
@@ -281,7 +282,7 @@ void Connection::refuse_from(InFlight& first) {
   }
   for (InFlight* next = &first; next != nullptr;) {
     InFlight& request = *std::exchange(next, unanswered_.after(*next));
-    complete(request, refusal_reply(Refusal::kTryAgain, kNoTurn), {});
+    fail(request, refusal_reply(Refusal::kTryAgain, kNoTurn));
   }
 }
 
@@ -337,7 +338,7 @@ void Connection::end_overdue(Instant now, Duration period) {
 // A refusal would speak for the writes behind it too.
 void Connection::fail_read(InFlight& read, bool shares_doubt) {
   if (!unanswered_.is_followed_by_write(read))
-    return complete(read, refusal_reply(clients_.write_refusal().value_or(Refusal::kTryAgain), {}), {});
+    return fail(read, refusal_reply(clients_.write_refusal().value_or(Refusal::kTryAgain), {}));
   View text = machine::kOvertakenError;
   if (clients_.backend.state() == feed::NodeState::kDiverged)
     text = "ERR this node's copy is damaged, and the writes behind this read ran; send it to another node";
@@ -356,10 +357,14 @@ void Connection::on_lost(InFlight& request) {
   refusals_.on_write_in_doubt(cause, inbox_.received());
   doubted_ = true;
   ++clients_.counters.in_doubt;
-  complete(
+  fail(
       request,
-      error_reply("INDOUBT the write was sent to the log and its fate is unknown: it takes effect once or not at all"),
-      {});
+      error_reply("INDOUBT the write was sent to the log and its fate is unknown: it takes effect once or not at all"));
+}
+
+void Connection::fail(InFlight& request, View error) {
+  if (request.muted) close();  // nothing else would tell its client
+  complete(request, error, {});
 }
 
 void Connection::complete(InFlight& request, View reply, const machine::Outcome& outcome) {

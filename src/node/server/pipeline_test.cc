@@ -338,6 +338,38 @@ TEST_F(Pipeline, RepliesCanBeTurnedOff) {
   EXPECT_EQ(codes(4, 1s), R"(2 OK "3")");
 }
 
+TEST_F(Pipeline, ARefusalOrDoubtThatCannotBeToldEndsTheConnection) {
+  for (const View mode : {"OFF", "SKIP"}) {
+    for (const bool doubt : {false, true}) {
+      auto& client = front_.connect();
+      node_.overloaded = !doubt;
+      front_.stall_log(doubt);
+      client.send(fmt::format("CLIENT REPLY {}; INCR n; CLIENT REPLY ON", mode));
+      EXPECT_EQ(client.receive(), "") << mode << doubt;
+      EXPECT_TRUE(client.closed);
+    }
+  }
+}
+
+TEST_F(Pipeline, ACloseKeepsTheRepliesOnTheirWayThoughTheClientSendsMore) {
+  for (const bool stops : {false, true}) {
+    auto& client = front_.connect();
+    front_.data("RPUSH jobs a");
+    client.stop_reading();
+    client.send(stops ? "LPOP jobs" : "LPOP jobs; QUIT");
+    front_.world.run_for(10ms);
+    bool stopped = false;
+    if (stops) node_.drain([&] { stopped = true; });
+    front_.world.run_for(5s);
+    client.send("PING");
+    front_.world.run_for(10ms);
+    EXPECT_FALSE(stopped);
+    client.stop_reading(false);
+    EXPECT_EQ(client.receive(), R"("a")");
+    EXPECT_TRUE(front_.world.run_until([&] { return client.closed && stopped == stops; }, 1s));
+  }
+}
+
 TEST_F(Pipeline, WritesAreAnsweredBeforeTheConnectionCloses) {
   client_.send("INCR n");
   client_.send_raw("*1\r\nGET\r\n");

@@ -1,5 +1,6 @@
 #include "common/io/linux/polled_socket.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -112,6 +113,18 @@ bool PolledSocket::ready_to_send() {
 
 void PolledSocket::flush() {
   if (ready_to_send()) note_sent(send_some(descriptor(), output_.unsent()), output_.unsent().size());
+}
+
+void PolledSocket::finish_sending() {
+  flush();
+  output_.consume(output_.unsent().size());
+  if (descriptor_) shutdown(**descriptor_, SHUT_WR);
+}
+
+size_t PolledSocket::undelivered() const {
+  int bytes = 0;
+  ioctl(descriptor(), SIOCOUTQ, &bytes);  // NOLINT(cppcoreguidelines-pro-type-vararg)
+  return bytes;
 }
 
 void PolledSocket::note_sent(ssize_t result, size_t tried) {

@@ -33,6 +33,8 @@ class PolledSocket final : public Socket, EventLoop::Sender, CallQueue::Caller, 
   uint64_t sent() const override { return sent_; }
   void watch_drain() override;
   void flush() override;
+  void finish_sending() override;
+  size_t undelivered() const override;
   void pause_reading(bool paused) override;
   size_t unread() const override;
   bool peer_has_finished() const override;

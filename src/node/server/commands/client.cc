@@ -210,6 +210,8 @@ void set_info(Call& call) {
 Flow set_reply_mode(Call& call) {
   ReplyMode& mode = call.session.reply_mode;
   if (is_word(call.args[2], "on")) {
+    // Its OK says that nothing before it was refused in silence.
+    if (call.connection.in_flight() > 0) return call.connection.wait(Wait::kReplies);
     mode = ReplyMode::kOn;
     call.reply().ok();
   } else if (is_word(call.args[2], "off")) {

@@ -1,0 +1,45 @@
+// Keeps the sockets of connections that have ended, until their last replies have arrived.
+//
+// A closed socket answers any further input with a reset, and the kernel then throws away what it has not delivered.
+// So the sending side is shut down, and input is read and ignored for as long as that could happen.
+#pragma once
+
+#include <list>
+
+#include "common/io/loop.h"
+#include "common/io/network.h"
+
+namespace lockstep::server {
+
+class Farewells {
+ public:
+  explicit Farewells(io::Loop& loop) : loop_(loop), alarm_(loop.alarm([this] { sweep(); })) {}
+
+  void add(std::unique_ptr<io::Socket> socket);
+  size_t size() const { return all_.size(); }
+  bool drop_one();  // that has delivered everything
+  void drop_all();  // such
+
+ private:
+  struct Farewell final : io::Socket::Handler {
+    Farewell(Farewells& all, std::unique_ptr<io::Socket> ended, Instant now)
+        : owner(all), socket(std::move(ended)), since(now) {}
+
+    void on_data(View /*bytes*/) override {}
+    void on_closed(const Status& /*cause*/) override { owner.all_.erase(place); }
+
+    Farewells& owner;
+    std::unique_ptr<io::Socket> socket;
+    Instant since;
+    std::list<Farewell>::iterator place;
+  };
+
+  void drop_older_than(Duration age);
+  void sweep();
+
+  io::Loop& loop_;
+  std::list<Farewell> all_;
+  std::unique_ptr<io::Alarm> alarm_;
+};
+
+}  // namespace lockstep::server
