@@ -15,7 +15,7 @@ each = printf '%s\n' $(1) | xargs -r
 configure = cmake --preset $(1) --log-level=WARNING >/dev/null
 compile = $(call configure,$(1)) && cmake --build build/$(1) -j $(JOBS) --target $(2)
 
-.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test thread-test fuzz system-test clean packages test-packages
+.PHONY: run build profile quick-build install uninstall deb test lint format unit-test simulate sanitized-test thread-test fuzz system-test valkey-test releases clean packages test-packages
 .NOTPARALLEL:
 
 run: quick-build
@@ -43,7 +43,7 @@ uninstall:
 deb: build
 	packaging/make-deb build/lockstep build
 
-test: unit-test simulate system-test sanitized-test thread-test fuzz lint
+test: unit-test simulate system-test valkey-test sanitized-test thread-test fuzz lint
 	@echo "All tests passed."
 
 unit-test: test-packages
@@ -77,8 +77,24 @@ fuzz: test-packages
 	$(call each,$(call found,*_fuzz.cc)) -n 1 -P $(JOBS) scripts/fuzz build/$(FUZZ_PRESET) $(FUZZ_SECONDS)
 
 # A test runs a cluster of about six processes.
-system-test: build test-packages
-	$(PYTHON) -m pytest -n $$((($(JOBS) + 3) / 4)) $(TESTS)
+pytest = $(PYTHON) -m pytest -n $$((($(JOBS) + 3) / 4))
+system-test: build releases test-packages
+	$(pytest) $(TESTS)
+
+# Debian 12 has no Valkey, whose newer commands Redis 7.0 lacks.
+VALKEY := $(CURDIR)/build/valkey/bin/valkey-server
+valkey-test: build test-packages
+ifeq ($(shell command -v micromamba),)
+	@echo "Left out: the comparisons with Valkey need micromamba."
+else
+	[ -x $(VALKEY) ] || micromamba create -y -q -p $(CURDIR)/build/valkey -c conda-forge 'valkey-server=9.1'
+	REDIS_SERVER=$(VALKEY) $(pytest) tests/test_differential.py tests/test_migration.py -k deadlines_on_fields
+endif
+
+# The programs from which a cluster can be upgraded, as far as this checkout has their history.
+RELEASES := 0.2.0=bd7a81f 0.3.0=a25b17b
+releases: packages
+	$(call each,$(RELEASES)) -n 1 scripts/build-release $(JOBS)
 
 lint: test-packages
 	@$(call each,$(CXX_FILES)) clang-format-19 --dry-run --Werror

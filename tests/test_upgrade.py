@@ -1,4 +1,4 @@
-"""A cluster of the release that LOCKSTEP_OLD names becomes one of this build, member by member and under load."""
+"""A cluster of an earlier release becomes one of this build, member by member and under load."""
 
 import itertools
 import os
@@ -10,10 +10,14 @@ import pytest
 from datasets import contents, fill
 from differential import TEMPLATES, Generator, has_one_reply
 from harness import PROGRAM, Process, lockstep, wait_until
-from harness.counting import Counting
+from harness.counting import FORMS, Counting
+from harness.releases import VERSIONS, release
+from samples.make import await_newest_behaviour
 
-OLD = os.environ.get("LOCKSTEP_OLD")
-pytestmark = pytest.mark.skipif(not OLD, reason="needs the program of an earlier release, in LOCKSTEP_OLD")
+
+@pytest.fixture(params=VERSIONS)
+def old(request):
+    return release(request.param)
 
 
 def figures(node):
@@ -49,32 +53,34 @@ def write_until_all_agree(cluster, generator):
 
 
 @pytest.mark.parametrize("first", ["logs", "nodes"])
-def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, first):
+def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, old, first):
     (tmp_path / "secret").write_text(secrets.token_hex(32))
     cluster = make_cluster(form=False, nodes=4, flags=["--secret-file", tmp_path / "secret"])
     for member in cluster.members:
-        member.command[0] = OLD
+        member.command[0] = old
     cluster.form()
     with cluster.client() as client:
         fill(client)
         client("SWAPDB", 0, 7)
         filled = contents(client)
     generator = Generator(seed=1, large=True)
-    backup = [OLD, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup", "--follow"]
+    backup = [old, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup", "--follow"]
 
     with Process(backup, tmp_path / "backup.log") as follower:
-        with Counting(lambda thread: cluster.client(thread % 4), threads=8) as counting:
+        with Counting(lambda thread: cluster.client(thread % 4), threads=16, forms=FORMS) as counting:
             for member in cluster.members if first == "logs" else reversed(cluster.members):
                 restart_as(PROGRAM, member, cluster)
                 if member is cluster.nodes[1]:  # going back, which is open until the last node is upgraded
-                    restart_as(OLD, member, cluster)
+                    restart_as(old, member, cluster)
                     write_until_all_agree(cluster, generator)
                     restart_as(PROGRAM, member, cluster)
                 write_until_all_agree(cluster, generator)
                 counting.wait_for_progress()
+            await_newest_behaviour(cluster.client())
+            write_until_all_agree(cluster, generator)
         assert follower.stop() == 0, follower.output()
     assert "INDOUBT" not in counting.errors
-    counting.check(cluster.client())
+    counting.check(cluster.client(), exactly=True)
     cluster.agreed_digest()
     assert filled.items() <= contents(cluster.client(strict=True)).items()
 
@@ -87,8 +93,9 @@ def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, first):
     assert restored.agreed_digest() == cluster.agreed_digest()
 
 
-@pytest.mark.parametrize("donor, receiver", [(OLD, PROGRAM), (PROGRAM, OLD)], ids=["from old", "from new"])
-def test_either_release_copies_the_others_data(make_cluster, tmp_path, donor, receiver):
+@pytest.mark.parametrize("from_old", [True, False], ids=["from old", "from new"])
+def test_either_release_copies_the_others_data(make_cluster, tmp_path, old, from_old):
+    donor, receiver = (old, PROGRAM) if from_old else (PROGRAM, old)
     cluster = make_cluster(form=False, log_flags=["--retain", "4mb"])
     for member in cluster.members:
         member.command[0] = donor
@@ -96,7 +103,7 @@ def test_either_release_copies_the_others_data(make_cluster, tmp_path, donor, re
     late = nodes[-1]
     late.command[0] = receiver
     # An old node joins first and stays a member, or the new ones would switch to a behaviour that it does not know.
-    first = next(node for node in nodes if node.command[0] == OLD)
+    first = next(node for node in nodes if node.command[0] == old)
     cluster.nodes[:] = [first]
     cluster.form()
     cluster.nodes[:] = nodes
