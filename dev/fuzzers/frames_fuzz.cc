@@ -23,7 +23,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const View input(reinterpret_cast<const char*>(data + 1), size - 1);
   const bool polite = data[0] % 2 == 0;
   if (polite) {
-    link.greet(wire::Service::kRaft);
+    link.greet(wire::Service::kRaft, "m:1");
     link.send({input});
   }
   raw.output() += input;

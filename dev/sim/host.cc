@@ -258,7 +258,9 @@ Result<std::unique_ptr<io::Listener>> Host::listen(View address, io::Traffic tra
 std::unique_ptr<io::Socket> Host::connect(View address) {
   // An address that names no machine is refused like port 0 of this one.
   const io::Address parsed = io::Address::parse(address).value_or(io::Address{});
-  const auto named = network_.hosts_.find(parsed.is_loopback() ? name_ : parsed.host);
+  const auto diverted = network_.diversions_.find(parsed.host);
+  const Bytes& target = diverted == network_.diversions_.end() ? parsed.host : diverted->second;
+  const auto named = network_.hosts_.find(parsed.is_loopback() ? name_ : target);
   const bool known = named != network_.hosts_.end();
   Host& peer = known ? *named->second : *this;
 

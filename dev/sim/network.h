@@ -35,6 +35,8 @@ class Network {
   void isolate(View name);                          // from all others, both ways, until `rejoin` or `heal`
   void rejoin(View name);
   void partition(const std::vector<Bytes>& side, const std::vector<Bytes>& other_side);
+  // New connections to `name` reach the machine `to`, as after a change of DNS. Giving one name twice ends that.
+  void divert(View name, View to) { diversions_[Bytes(name)] = to; }
   void heal();                       // ends every cut
   void reset(View one, View other);  // breaks their connections; what is on its way is lost
   void reset_all(View name);
@@ -56,6 +58,7 @@ class Network {
   std::map<Bytes, Host*, std::less<>> hosts_;
   std::map<Route, Delay> delays_;
   std::set<Route> cuts_;
+  std::map<Bytes, Bytes> diversions_;
   std::vector<std::shared_ptr<Pipe>> held_;  // behind a cut, or bound for a machine that is off
 };
 

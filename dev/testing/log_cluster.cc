@@ -14,7 +14,7 @@ ReplicaProgram::ReplicaProgram(io::Env& env, const log::Options& options)
   auto opened = log::open_replica(env, *endpoint, options);
   if (!opened.ok()) DIE(message_of(opened.status()));
   replica = std::move(*opened);
-  CHECK(endpoint->listen(options.address).ok());
+  CHECK(endpoint->listen(on_any_host(options.address)).ok());
 }
 
 LogCluster::LogCluster(uint64_t seed, Shape shape)
@@ -33,23 +33,60 @@ sim::Machine& LogCluster::add_replica() {
   const size_t i = replicas();
   sim::Machine& machine = *replicas_.emplace_back(&world_.add_machine(fmt::format("log{}", i)));
   if (i == addresses_.size()) addresses_.push_back(machine.address(kPort));
-  machine.boot([this, i](io::Env& env) {
+  boot_replica(i);
+  return machine;
+}
+
+void LogCluster::boot_replica(size_t i) {
+  replicas_[i]->boot([this, i](io::Env& env) {
     const std::vector<Bytes>& list = frozen_lists_.contains(i) ? frozen_lists_[i] : addresses_;
     const log::Options options{Bytes(kDirectory), addresses_[i],       list,
                                zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
     return std::make_unique<ReplicaProgram>(env, options);
   });
-  return machine;
 }
 
 sim::Machine& LogCluster::add_node() {
   const size_t i = nodes();
   sim::Machine& machine = *nodes_.emplace_back(&world_.add_machine(fmt::format("node{}", i)));
-  const feed::Member self{.peer_address = machine.address(kPort), .zone = zone(i)};
-  machine.boot([this, self](io::Env& env) {
+  boot_node(i);
+  return machine;
+}
+
+void LogCluster::boot_node(size_t i) {
+  const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort), .zone = zone(i)};
+  nodes_[i]->boot([this, self](io::Env& env) {
     return std::make_unique<ToyNode>(env, ledger_, feed::ClientOptions{addresses_, self});
   });
+}
+
+sim::Machine& LogCluster::add_twin(sim::DiskImage disk) {
+  sim::Machine& machine = world_.add_machine(fmt::format("twin{}", world_.machines().size()));
+  machine.kill();
+  machine.disk().restore(std::move(disk));
   return machine;
+}
+
+sim::Machine& LogCluster::replace_replica(size_t i, sim::DiskImage disk) {
+  reinstate_replica(i, add_twin(std::move(disk)));
+  boot_replica(i);
+  return *replicas_[i];
+}
+
+sim::Machine& LogCluster::replace_node(size_t i, sim::DiskImage disk) {
+  reinstate_node(i, add_twin(std::move(disk)));
+  boot_node(i);
+  return *nodes_[i];
+}
+
+void LogCluster::reinstate_replica(size_t i, sim::Machine& machine) {
+  replicas_[i] = &machine;
+  world_.network().divert(fmt::format("log{}", i), machine.name());
+}
+
+void LogCluster::reinstate_node(size_t i, sim::Machine& machine) {
+  nodes_[i] = &machine;
+  world_.network().divert(fmt::format("node{}", i), machine.name());
 }
 
 std::optional<log::Standing> LogCluster::standing(size_t i, bool with_nodes) {

@@ -48,6 +48,13 @@ class LogCluster {
   void freeze_list(size_t replica) { frozen_lists_.try_emplace(replica, addresses_); }
   sim::Machine& add_replica();
   sim::Machine& add_node();
+  // Starts a second process with that member's address, on a new machine with this disk. The address leads there from
+  // now on, and so do the accessors. The first process is left as it is.
+  sim::Machine& replace_replica(size_t i, sim::DiskImage disk = {});
+  sim::Machine& replace_node(size_t i, sim::DiskImage disk = {});
+  // Gives the address back to a machine that had it.
+  void reinstate_replica(size_t i, sim::Machine& machine);
+  void reinstate_node(size_t i, sim::Machine& machine);
 
   // Each runs the world until it is done.
   Status init();
@@ -69,6 +76,9 @@ class LogCluster {
   void load(Duration gap, size_t bytes);
 
  private:
+  sim::Machine& add_twin(sim::DiskImage disk);
+  void boot_replica(size_t i);
+  void boot_node(size_t i);
   void keep_loading(size_t node, uint64_t generation);
 
   Shape shape_;

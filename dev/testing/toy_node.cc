@@ -20,7 +20,7 @@ ToyNode::ToyNode(io::Env& env, Ledger& ledger, feed::ClientOptions options)
       reconnect_(env.loop.alarm([this] { connect(); })),
       retry_snapshot_(env.loop.alarm([this] { client_->read_from(state_.applied + 1); })),
       finish_checkpoint_(env.loop.alarm([this] { save(saving_); })) {
-  CHECK(env.disk.make_directory(kDirectory).ok() && endpoint_->listen(options_.self.peer_address).ok());
+  CHECK(env.disk.make_directory(kDirectory).ok() && endpoint_->listen(on_any_host(options_.self.peer_address)).ok());
   if (const auto saved = io::read_sealed(env.disk, kDirectory, kCheckpointName); saved.ok()) {
     install(deserialize<State>(*saved).value());
     checkpointed_ = state_.applied;
@@ -29,7 +29,9 @@ ToyNode::ToyNode(io::Env& env, Ledger& ledger, feed::ClientOptions options)
   connect();
 }
 
-ToyNode::~ToyNode() { ledger_.nodes.erase(options_.self.peer_address); }
+ToyNode::~ToyNode() {
+  std::erase_if(ledger_.nodes, [this](const auto& node) { return node.second == this; });
+}
 
 void ToyNode::install(State state) {
   state_ = std::move(state);

@@ -10,6 +10,8 @@ namespace lockstep::testing {
 
 class ToyNode;
 
+inline Bytes on_any_host(View address) { return fmt::format("0.0.0.0{}", address.substr(address.rfind(':'))); }
+
 struct Ledger {
   struct Shown {
     uint64_t hash = 0;  // of the state after it

@@ -13,6 +13,7 @@ class SocketEndpoint final : public Endpoint {
   SocketEndpoint(io::Loop& loop, io::Network& network) : loop_(loop), network_(network) {}
 
   void set_cluster(ClusterId cluster) override { cluster_ = cluster; }
+  void set_name(View name) override { name_ = name; }
   void serve(Service service, Accept accept) override { services_[service] = std::move(accept); }
 
   Status listen(View address) override {
@@ -27,7 +28,7 @@ class SocketEndpoint final : public Endpoint {
 
   std::unique_ptr<Link> connect(View address, Service service) override {
     auto link = std::make_unique<FramedLink>(loop_, network_.connect(address), cluster_);
-    link->greet(service);
+    link->greet(service, address);
     return link;
   }
 
@@ -52,8 +53,8 @@ class SocketEndpoint final : public Endpoint {
         return leave();
       }
       std::unique_ptr<FramedLink> link = std::move(link_);
+      link->greet(service, endpoint_.name_);
       leave();
-      link->greet(service);
       served->second(std::move(link));
     }
 
@@ -75,6 +76,7 @@ class SocketEndpoint final : public Endpoint {
   io::Loop& loop_;
   io::Network& network_;
   ClusterId cluster_ = 0;
+  Bytes name_;
   std::map<Service, Accept> services_;
   std::map<uint64_t, Arrival> arrivals_;  // bounded by the listener's share of descriptors; each holds a few bytes
   uint64_t arrivals_seen_ = 0;

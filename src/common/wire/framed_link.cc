@@ -10,6 +10,7 @@ namespace {
 
 constexpr View kMagic = "LOCKSTEP";
 constexpr size_t kControlBytesMax = 512;
+constexpr size_t kNameBytesMax = 300;  // more than any host's name and a port
 constexpr int kKindShift = 28;
 constexpr uint32_t kLengthMask = (1U << kKindShift) - 1;
 static_assert(kMessageBytesMax <= kLengthMask);
@@ -34,10 +35,16 @@ FramedLink::~FramedLink() {
   if (destroyed_ != nullptr) *destroyed_ = true;
 }
 
-void FramedLink::greet(Service service) {
+void FramedLink::greet(Service service, View callee_name) {
   service_ = service;
+  announce(callee_name.size() <= kNameBytesMax ? callee_name : View());
+}
+
+void FramedLink::announce(View callee_name) {
   announced_ = cluster_;
-  write_frame(Kind::kGreeting, {kMagic, bytes_of(kWireVersion), bytes_of(service_), bytes_of(announced_)});
+  Bytes added;
+  Encoder(added).fixed(kDialect).string(callee_name);
+  write_frame(Kind::kGreeting, {kMagic, bytes_of(kWireVersion), bytes_of(service_), bytes_of(announced_), added});
 }
 
 void FramedLink::await_greeting(Link::Handler& handler, Callback<void(Service)> greeted) {
@@ -63,7 +70,7 @@ void FramedLink::pause_reading(bool paused) {
 
 void FramedLink::send(std::initializer_list<View> parts) {
   if (closed_) return;
-  if (announced_ != cluster_) greet(service_);
+  if (announced_ != cluster_) announce({});
   write_frame(Kind::kMessage, parts);
 }
 
@@ -166,6 +173,10 @@ void FramedLink::handle_greeting(View payload) {
   }
   const auto service = fields.fixed<Service>();
   peer_cluster_ = fields.fixed<ClusterId>();
+  if (!heard_greeting_ && !fields.empty()) {
+    peer_dialect_ = fields.fixed<uint8_t>();
+    callee_name_heard_ = fields.string();
+  }
   if (!fields.ok()) return reject_header({});
   heard_greeting_ = true;
   if (!check_cluster() || !greeted_) return;

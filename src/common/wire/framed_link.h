@@ -15,7 +15,7 @@ class FramedLink final : public Link, io::Socket::Handler {
   FramedLink(io::Loop& loop, std::unique_ptr<io::Socket> socket, const ClusterId& cluster);
   ~FramedLink() override;
 
-  void greet(Service service);
+  void greet(Service service, View callee_name);
   // For an accepted link. `handler` hears only of its closing; after `greeted`, the link waits for `start`.
   void await_greeting(Link::Handler& handler, Callback<void(Service)> greeted);
   void refuse(const Status& cause);  // tells the peer; destroy the link next
@@ -28,6 +28,8 @@ class FramedLink final : public Link, io::Socket::Handler {
   void pause_reading(bool paused) override;
   Bytes peer_address() const override { return socket_->peer_address(); }
   ClusterId peer_cluster() const override { return peer_cluster_; }
+  uint8_t peer_dialect() const override { return peer_dialect_; }
+  View callee_name() const override { return callee_name_heard_; }
 
  private:
   enum class Kind : uint8_t { kMessage, kGreeting, kRefusal };
@@ -37,6 +39,7 @@ class FramedLink final : public Link, io::Socket::Handler {
   void on_drained() override;
   void on_closed(const Status& cause) override;
 
+  void announce(View callee_name);
   void write_frame(Kind kind, std::initializer_list<View> parts);
   bool delivering() const { return handler_ != nullptr && !paused_ && !closed_; }
   size_t frame_bytes(View header) const;  // 0 if no such frame is allowed now
@@ -55,6 +58,8 @@ class FramedLink final : public Link, io::Socket::Handler {
   Service service_{};
   ClusterId announced_ = 0;
   ClusterId peer_cluster_ = 0;
+  uint8_t peer_dialect_ = 0;
+  Bytes callee_name_heard_;
   Bytes held_;  // a frame's beginning, or whole frames that arrived during a pause
   std::optional<Status> socket_closed_;
   bool* destroyed_ = nullptr;  // set while a handler may be running

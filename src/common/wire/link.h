@@ -9,6 +9,8 @@
 namespace lockstep::wire {
 
 constexpr size_t kMessageBytesMax = 24 * kMiB;
+// Which additions to messages a program understands. Releases up to 0.3.0 have dialect 0.
+constexpr uint8_t kDialect = 1;
 
 // What a connection is for. One listening port serves several.
 enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom };
@@ -36,7 +38,12 @@ class Link {
   virtual void pause_reading(bool paused) = 0;
   virtual Bytes peer_address() const = 0;
 
-  virtual ClusterId peer_cluster() const = 0;  // known from the first message on; 0 if the peer has none yet
+  // These are known from the peer's first message on.
+  virtual ClusterId peer_cluster() const = 0;  // 0 if the peer has none yet
+  virtual uint8_t peer_dialect() const { return 0; }
+  // What the peer calls the end that was dialled: its own name, or the address that it dialled. Empty if it has not
+  // said.
+  virtual View callee_name() const { return {}; }
 };
 
 // A process's end of all its links, which it outlives. Cluster id 0 is accepted by, and accepts, any cluster.
@@ -46,6 +53,7 @@ class Endpoint {
 
   virtual ~Endpoint() = default;
   virtual void set_cluster(ClusterId cluster) = 0;
+  virtual void set_name(View name) = 0;  // which callers are told
   virtual Status listen(View address) = 0;
   virtual void serve(Service service, Accept accept) = 0;
   virtual std::unique_ptr<Link> connect(View address, Service service) = 0;

@@ -212,10 +212,10 @@ bool Candidate::won() const {
          std::ranges::all_of(voters_, [](const auto& voter) { return voter.second.confirmed; });
 }
 
-std::vector<Incarnation> Candidate::recovered_voters() const {
-  std::vector<Incarnation> incarnations;
+std::map<Address, Incarnation> Candidate::recovered_voters() const {
+  std::map<Address, Incarnation> incarnations;
   if (!recovering()) return incarnations;
-  for (const auto& [address, voter] : voters_) incarnations.push_back(voter.incarnation);
+  for (const auto& [address, voter] : voters_) incarnations[address] = voter.incarnation;
   return incarnations;
 }
 

@@ -59,7 +59,7 @@ class Candidate {
 
   bool won() const;
   bool gave_up() const { return state_.now.steady >= give_up_at_; }
-  std::vector<Incarnation> recovered_voters() const;
+  std::map<Address, Incarnation> recovered_voters() const;
 
  private:
   enum class Phase : uint8_t { kVotes, kWitnesses, kConfirmations };

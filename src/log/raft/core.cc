@@ -23,6 +23,7 @@ Core::Core(Address self, HardState hard_state, Log log, Now now, uint64_t seed, 
     : state_(std::move(self), hard_state, std::move(log), now, seed) {
   state_.acks_unsynced = planted.ack_before_fsync;
   state_.trusted = strikes(planted.vote_from_old_disk);
+  if (state_.trusted) state_.admitted = kAnyStamp;
   step_down(0us);
 }
 
@@ -146,15 +147,22 @@ void Core::receive(const Address& from, Message message, Records records) {
       return;
     }
   }
+  const bool replaced = message.extra && state_.roll.supersedes(from, message.extra->admitted);
+  const auto follow_sender = [&] {
+    Follower* follower = follow(from, message.wall);
+    if (follower != nullptr && message.extra) follower->on_roll(message.extra->roll);
+    return follower;
+  };
   std::visit(Cases{
                  [](const PreVote&) {},
-                 [&](const Opinion& opinion) {
+                 [&](Opinion& opinion) {
+                   opinion.trusted &= !replaced;
                    if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
                  [&](const Vote& vote) {
                    if (leader_) state_.clock.hear_voter(from, vote.time_reckoned);
-                   if (candidate_) candidate_->on_vote(from, incarnation, vote);
+                   if (candidate_ && !replaced) candidate_->on_vote(from, incarnation, vote);
                  },
                  [&](const Beat& beat) {
                    if (Follower* follower = follow(from, message.wall)) follower->on_beat(from, incarnation, beat);
@@ -162,15 +170,16 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [&](const Append& append) {
                    check_base(append.previous);
                    for (const LogRecord& record : records) check_base(record.stamp);
-                   if (Follower* follower = follow(from, message.wall))
+                   if (Follower* follower = follow_sender())
                      follower->on_append(from, incarnation, append, std::move(records));
                  },
                  [&](Rebase& rebase) {
                    check_base(rebase.base.stamp);
-                   if (Follower* follower = follow(from, message.wall))
+                   if (Follower* follower = follow_sender())
                      follower->on_rebase(from, incarnation, std::move(rebase.base));
                  },
-                 [&](const Ack& ack) {
+                 [&](Ack& ack) {
+                   ack.trusted &= !replaced;
                    if (leader_) leader_->on_ack(from, incarnation, ack);
                  },
                  [&](const Handover&) {

@@ -44,15 +44,21 @@ void Follower::on_append(const Address& from, Incarnation incarnation, const App
   ack_due_ |= records.empty();
 }
 
+void Follower::on_roll(const Roll& roll) {
+  state_.roll.merge(roll);
+  if (state_.roll.supersedes(state_.self, state_.admitted)) state_.trusted = false;
+  if (admission_ && state_.roll.supersedes(state_.self, *admission_)) admission_.reset();
+}
+
 void Follower::store(LogRecord record) {
-  const Position position = record.position();
+  const Stamp stamp = record.stamp;
   const Control* control = state_.append(std::move(record));
-  if (control == nullptr || state_.trusted || trusted_at_ != 0) return;
+  if (control == nullptr || state_.trusted || admission_ || state_.roll.supersedes(state_.self, stamp)) return;
   if (const auto* lead = std::get_if<Lead>(control)) {
-    if (std::ranges::count(lead->voters, state_.incarnation) > 0) trusted_at_ = position;
+    if (std::ranges::count(lead->voters, state_.incarnation) > 0) admission_ = stamp;
   } else if (const auto* rejoin = std::get_if<Rejoin>(control);
              rejoin != nullptr && rejoin->incarnation == state_.incarnation) {
-    trusted_at_ = position;
+    admission_ = stamp;
     trust_needs_commit_ = true;
   }
 }
@@ -83,9 +89,9 @@ void Follower::flush() {
   state_.trimmable = std::max(state_.trimmable, std::min(heard_.trimmable, log.commit()));
   state_.shown = std::max(state_.shown, std::min(heard_.shown, log.commit()));
 
-  if (trusted_at_ != 0 && trusted_at_ <= stored && (!trust_needs_commit_ || trusted_at_ <= log.commit())) {
-    trusted_at_ = 0;
-    state_.trust();
+  if (admission_ && admission_->position <= stored && (!trust_needs_commit_ || admission_->position <= log.commit())) {
+    state_.trust(*admission_);
+    admission_.reset();
   }
   if (state_.now.steady >= complain_at_ && state_.trusted && current() && state_.vigil.would_lead_better()) {
     complain_at_ = state_.now.steady + kComplaintInterval;

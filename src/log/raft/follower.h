@@ -17,6 +17,7 @@ class Follower {
   void on_beat(const Address& from, Incarnation incarnation, const Beat& beat);
   void on_append(const Address& from, Incarnation incarnation, const Append& append, Records records);
   void on_rebase(const Address& from, Incarnation incarnation, Base base);
+  void on_roll(const Roll& roll);
   void flush();
   Instant deadline() const { return remind_at_; }
 
@@ -34,8 +35,8 @@ class Follower {
   Instant complain_at_;
   Position chased_ = 0;  // a commit position, and when it was heard
   std::optional<Instant> chased_since_;
-  bool late_ = true;         // for the one before
-  Position trusted_at_ = 0;  // the entry that names this incarnation, or 0
+  bool late_ = true;                // for the one before
+  std::optional<Stamp> admission_;  // the entry that names this incarnation
   bool trust_needs_commit_ = false;
 };
 

@@ -17,14 +17,18 @@ constexpr Duration kPresumedLeadMax = 2s;  // more comes from a jump of this clo
 
 }  // namespace
 
-Leader::Leader(State& state, std::vector<Incarnation> voters)
-    : state_(state), voters_(std::move(voters)), backlog_after_(state.log.last().position) {
-  state_.trust();
+Leader::Leader(State& state, const std::map<Address, Incarnation>& voters)
+    : state_(state), backlog_after_(state.log.last().position) {
+  for (const auto& [address, incarnation] : voters) voters_.push_back(incarnation);
   state_.clock.begin_leading();
   state_.clock.advance(state_.replicas());
   match_peers_to_replicas();
   for (Peer& peer : peers_) peer.streaming = true;  // most likely their logs match, and then the first entry fits
   first_ = append(Lead{voters_});
+  if (!voters.empty()) state_.trust(state_.log.last());
+  for (const auto& [address, incarnation] : voters) {
+    if (Peer* peer = find(address)) admit(*peer, incarnation, first_);
+  }
   start_round();
 }
 
@@ -126,10 +130,10 @@ void Leader::on_disconnected(const Address& from) {
   if (Peer* peer = find(from)) peer->streaming = false;
 }
 
-// The entry that makes this peer trusted, or 0. Once that is trimmed the peer may never see it, and needs another.
-Position Leader::admission_of(const Peer& peer) const {
-  if (peer.rejoin_logged == peer.incarnation) return peer.rejoin_position;
-  return std::ranges::count(voters_, peer.incarnation) > 0 ? first_ : 0;
+void Leader::admit(Peer& peer, Incarnation incarnation, Position position) {
+  peer.named = incarnation;
+  peer.named_at = position;
+  state_.roll.admit(peer.address, incarnation, {state_.term(), position});
 }
 
 void Leader::time_answer(const Peer& peer, uint64_t round) {
@@ -155,9 +159,8 @@ void Leader::on_ack(const Address& from, Incarnation incarnation, const Ack& ack
   if (ack.trusted) {
     peer->counted = std::max(peer->counted, ack.stored);
     peer->round = std::max(peer->round, ack.round);
-  } else if (admission_of(*peer) <= state_.log.base().stamp.position && !handing_over()) {
-    peer->rejoin_logged = incarnation;
-    peer->rejoin_position = append(Rejoin{incarnation});
+  } else if ((peer->named != incarnation || peer->named_at <= state_.log.base().stamp.position) && !handing_over()) {
+    admit(*peer, incarnation, append(Rejoin{incarnation}));  // again if it was trimmed, for the peer may never see it
   }
   for (; !peer->in_flight.empty() && peer->in_flight.front().first <= peer->stored; peer->in_flight.pop_front()) {
     peer->in_flight_bytes -= peer->in_flight.front().second;

@@ -22,8 +22,8 @@ class Leader {
     bool trusted = false;
     bool streaming = false;  // it has answered since the last disconnection
     bool loading = false;
-    Incarnation rejoin_logged = 0;
-    Position rejoin_position = 0;
+    Incarnation named = 0;  // the last that an entry of this term has admitted
+    Position named_at = 0;
     Instant heard;
     Ack last_ack;
     Stalls stalls;
@@ -41,7 +41,7 @@ class Leader {
   };
 
   // `voters` is empty after an ordinary election.
-  Leader(State& state, std::vector<Incarnation> voters);
+  Leader(State& state, const std::map<Address, Incarnation>& voters);
 
   // Its first entry is committed, so its commit position is the log's.
   bool established() const { return state_.log.commit() >= first_; }
@@ -84,7 +84,7 @@ class Leader {
   void time_answer(const Peer& peer, uint64_t round);
   Position synced_for(const Peer& peer) const;
   Beat beat_for(Peer& peer);
-  Position admission_of(const Peer& peer) const;
+  void admit(Peer& peer, Incarnation incarnation, Position position);
   void probe(Peer& peer, Position next);
   void stream(Peer& peer);
   void send_records(Peer& peer, Records records);

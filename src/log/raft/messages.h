@@ -1,7 +1,9 @@
 // What replicas say to each other. Any of it may be lost, repeated or late, but a loss is reported as a disconnection.
 #pragma once
 
+#include "common/base/added.h"
 #include "log/raft/membership.h"
+#include "log/raft/roll.h"
 
 namespace lockstep::raft {
 
@@ -65,6 +67,13 @@ struct Ack {
 // From the leader: "stand now", for the receiver has its whole log. To the leader: "you limp, and I do not".
 struct Handover {};
 
+// What releases up to 0.3.0 neither send nor get.
+struct Extra {
+  Stamp admitted;  // the entry by which the sender is trusted, if it is
+  Roll roll;       // the leader's, with a base or with any control entry
+  FIELDS(admitted, roll)
+};
+
 struct Message {
   using Body = std::variant<PreVote, Opinion, VoteRequest, Vote, Beat, Append, Rebase, Ack, Handover>;
 
@@ -73,7 +82,8 @@ struct Message {
   Incarnation asker = 0;  // in a reply, the incarnation that it answers; 0 in a request
   UnixMs wall = 0;
   Body body;
-  FIELDS(term, sender, asker, wall, body)
+  Added<Extra> extra;
+  FIELDS(term, sender, asker, wall, body, extra)
 };
 
 }  // namespace lockstep::raft

@@ -23,6 +23,7 @@ void State::enter(Term later) {
   if (later.epoch > hard_state.term.epoch) {
     incarnation = rng() | 1;
     trusted = false;
+    roll = {};
     log.forget_commit();
   }
   hard_state.term = later;
@@ -31,8 +32,9 @@ void State::enter(Term later) {
   save_hard_state();
 }
 
-void State::trust() {
+void State::trust(Stamp admission) {
   trusted = true;
+  admitted = admission;
   if (std::exchange(hard_state.lost, std::nullopt)) queue(hard_state);
 }
 
@@ -93,7 +95,11 @@ void State::on_synced(size_t writes) {
 }
 
 void State::send(const Address& to, Message::Body body, Incarnation asker, Records records) {
-  effects.sends.push_back({to, {term(), incarnation, asker, now.wall, std::move(body)}, std::move(records)});
+  Extra extra{.admitted = admitted};
+  const auto is_control = [](const LogRecord& record) { return !record.control.empty(); };
+  if (std::holds_alternative<Rebase>(body) || std::ranges::any_of(records, is_control)) extra.roll = roll;
+  effects.sends.push_back(
+      {to, {term(), incarnation, asker, now.wall, std::move(body), std::move(extra)}, std::move(records)});
 }
 
 void State::promise(const Address& to, Message::Body body, Incarnation asker) {

@@ -58,6 +58,8 @@ struct State {
   Vigil vigil;
   Incarnation incarnation;
   bool trusted = false;
+  Stamp admitted;  // the entry that made it trusted
+  Roll roll;
   Position synced;              // the log is on this disk up to here
   Position trimmable = 0;       // a majority of data nodes has checkpointed this far
   Position shown = 0;           // a serving data node has seen this far, so no recovery will drop it
@@ -74,7 +76,7 @@ struct State {
 
   // Takes a later term. A new epoch also means a new incarnation, untrusted and with no commit position.
   void enter(Term later);
-  void trust();
+  void trust(Stamp admission);
   void save_hard_state();
   bool hard_state_synced() const { return hard_state_ticket_ <= writes_synced_; }
   const Control* append(LogRecord record);

@@ -261,6 +261,14 @@ Status Driver::change_replica(const ChangeReplica& request) {
   if (log.latest().has_replica(request.address) == request.add) return {};
   std::vector<raft::Address> replicas = log.latest().replicas;
   if (request.add) {
+    const Bytes name = peers_.take_stranger(request.address);
+    const bool being_dialled = std::ranges::count(leader.peers(), request.address, &raft::Leader::Peer::address) > 0;
+    if (!name.empty() && being_dialled) {
+      leader.set_learner({});
+      return absl::FailedPreconditionError(
+          fmt::format("{} leads to the replica that calls itself {}, and a replica is added under its own name only",
+                      request.address, quoted(name)));
+    }
     replicas.push_back(request.address);
     leader.set_learner(request.address);
     learner_until_ = env_.loop.now() + kLearnerKeptFor;

@@ -14,7 +14,7 @@ constexpr Duration kComplaintGap = 30s;
 Peers::Peers(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, Task wake)
     : loop_(loop), endpoint_(endpoint), core_(core), wake_(std::move(wake)) {
   endpoint_.serve(wire::Service::kRaft, [this](std::unique_ptr<wire::Link> link) {
-    lines_.emplace_back(*this, std::move(link), raft::Address(), false);
+    if (!is_misdialled(*link, core_.state().self)) lines_.emplace_back(*this, std::move(link), raft::Address(), false);
   });
 }
 
@@ -46,17 +46,35 @@ Peers::Line* Peers::dial(const raft::Address& address) {
 void Peers::send(raft::Envelope envelope) {
   Line* line = envelope.message.asker == 0 ? dial(envelope.to) : find(envelope.to, false);
   if (line == nullptr) return;
+  Added<raft::Extra>& extra = envelope.message.extra;
+  // An entry must not arrive without the roll that goes with it, and it is not yet known whether the peer can read one.
+  if (!line->heard && extra && !extra->roll.empty()) return core_.on_requests_lost(envelope.to);
+  if (line->channel.link().peer_dialect() == 0) extra.reset();
   for (const raft::LogRecord& record : envelope.records) bytes_sent_ += record.size();
   line->channel.send(Packet(std::move(envelope.message)), raft::slices_of(envelope.records));
 }
 
+raft::Address Peers::take_stranger(const raft::Address& address) {
+  const auto found = strangers_.extract(address);
+  return found ? found.mapped() : raft::Address();
+}
+
+void Peers::complain(View what) {
+  if (loop_.now() < complain_at_) return;
+  complain_at_ = loop_.now() + kComplaintGap;
+  log_warning("{}", what);
+}
+
 void Peers::close(Line& line, const Status& cause) {
-  if (absl::IsPermissionDenied(cause) && loop_.now() >= complain_at_) {
-    complain_at_ = loop_.now() + kComplaintGap;
-    log_warning("{}", message_of(cause));
-  }
+  if (absl::IsPermissionDenied(cause)) complain(message_of(cause));
   wake_();
   if (line.dialled) {
+    strangers_.erase(line.address);
+    if (const wire::Link& link = line.channel.link(); is_misdialled(link, line.address)) {
+      strangers_[line.address] = link.callee_name();
+      complain(fmt::format("{} leads to the replica that calls itself {}, so it counts as unreachable", line.address,
+                           quoted(link.callee_name())));
+    }
     redial_at_[line.address] = loop_.now() + kRedialAfter;
     core_.on_requests_lost(line.address);
   } else if (!line.address.empty()) {
@@ -77,6 +95,7 @@ void Peers::Line::on_message(View head, raft::Slice bulk) {
   if (!packet || !records || std::holds_alternative<Greeting>(*packet) != address.empty())
     return on_closed(feed::garbled());
   unanswered_since.reset();
+  if (!std::exchange(heard, true) && dialled) peers.strangers_.erase(address);
   if (auto* greeting = std::get_if<Greeting>(&*packet)) {
     if (greeting->address.empty()) return on_closed(feed::garbled());
     peers.lines_.remove_if([&](const Line& other) { return !other.dialled && other.address == greeting->address; });

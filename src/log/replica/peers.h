@@ -19,6 +19,11 @@ struct Greeting {
 struct Progress {};
 using Packet = std::variant<Greeting, raft::Message, Progress>;
 
+// Whether the peer has another name than this for the end that was dialled. One process could then count as two.
+inline bool is_misdialled(const wire::Link& link, View callee) {
+  return !link.callee_name().empty() && link.callee_name() != callee;
+}
+
 class Peers {
  public:
   // `wake` is called before each event is passed to the core.
@@ -26,6 +31,8 @@ class Peers {
   ~Peers();
 
   void send(raft::Envelope envelope);
+  // The name of the other replica that answered when this address was last dialled, if one did.
+  raft::Address take_stranger(const raft::Address& address);
   uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
@@ -41,11 +48,13 @@ class Peers {
     bool dialled;
     feed::Channel channel;
     std::optional<Instant> unanswered_since;
+    bool heard = false;
   };
 
   Line* find(View address, bool dialled);
   Line* dial(const raft::Address& address);
   void close(Line& line, const Status& cause);
+  void complain(View what);
 
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
@@ -53,6 +62,7 @@ class Peers {
   Task wake_;
   std::list<Line> lines_;
   std::map<raft::Address, Instant> redial_at_;
+  std::map<raft::Address, raft::Address> strangers_;
   Instant complain_at_;
   uint64_t bytes_sent_ = 0;
 };

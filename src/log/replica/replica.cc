@@ -21,6 +21,7 @@ class LogReplica final : public Replica {
         resize_(env.loop.alarm([this] { fit_retention(); })),
         reopen_(env.loop.alarm([this] { stop_unless(open()); })),
         stop_(env.loop.alarm([this] { stop_when_done(); })) {
+    endpoint_.set_name(options_.address);
     endpoint_.serve(wire::Service::kAdmin, [this](auto link) { take_call(std::move(link), &LogReplica::on_admin); });
   }
   ~LogReplica() override {
@@ -132,8 +133,9 @@ class LogReplica final : public Replica {
   bool on_greeting(Caller& caller, View head) {
     const auto packet = deserialize<Packet>(head);
     const auto* greeting = packet ? std::get_if<Greeting>(&*packet) : nullptr;
-    const ClusterId cluster = caller.channel.link().peer_cluster();
-    if (greeting != nullptr && cluster != 0 && !driver_)
+    const wire::Link& link = caller.channel.link();
+    const ClusterId cluster = link.peer_cluster();
+    if (greeting != nullptr && cluster != 0 && !driver_ && !is_misdialled(link, options_.address))
       stop_unless(form({cluster, {.membership = {greeting->replicas}}}));
     return false;
   }
