@@ -88,6 +88,17 @@ def test_a_bad_file_changes_nothing(redis_server, target, client, tmp_path):
         assert client("KEYS", "*") == [b"mine"]
 
 
+def test_an_append_only_file_is_not_taken_without_its_commands(target, client, tmp_path):
+    with RedisServer(tmp_path / "source", ["--appendonly", "yes"]) as server:
+        server.client()("SET", "gold", 500)
+        (base,), (later,) = (list(server.directory.glob(f"*/*.{kind}.*")) for kind in ("base", "incr"))
+        (tmp_path / "whole.aof").write_bytes(saved(server).read_bytes() + later.read_bytes())
+    for file in (base, tmp_path / "whole.aof"):
+        result = lockstep("import", "--from", file, "--to", addresses(target))
+        assert result.returncode == 1 and "append-only file" in result.stderr
+    assert client("DBSIZE") == 0
+
+
 def test_what_cannot_be_taken_is_named_first(target, client, tmp_path):
     with RedisServer(tmp_path / "many", ["--databases", 20]) as server:
         server.client().pipeline(

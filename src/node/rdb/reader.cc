@@ -252,6 +252,15 @@ bool skip_hint(Input& in, Code code, Bytes& scratch) {
   }
 }
 
+// `redis-cli --rdb -` leaves the mark by which the server ended the transfer.
+void expect_end(Input& in) {
+  constexpr size_t kMarkBytes = 40;
+  if (in.left() == 0) return;
+  if (in.left() == kMarkBytes && in.raw(kMarkBytes).find_first_not_of("0123456789abcdef") == View::npos) return;
+  throw Malformed{
+      "it goes on after its end, as an append-only file does. Start a server on that, and import from the server"};
+}
+
 }  // namespace
 
 void read_file(Input& in, FileSink& sink) {
@@ -282,10 +291,12 @@ void read_file(Input& in, FileSink& sink) {
       key.deadline.reset();
     }
   }
-  if (version < kFirstVersionWithChecksum) return;
-  const uint64_t computed = in.checksum();
-  const auto stored = in.fixed<uint64_t>();
-  if (stored != 0 && stored != computed) throw Malformed{"its checksum does not match"};  // 0: none was made
+  if (version >= kFirstVersionWithChecksum) {
+    const uint64_t computed = in.checksum();
+    const auto stored = in.fixed<uint64_t>();
+    if (stored != 0 && stored != computed) throw Malformed{"its checksum does not match"};  // 0: none was made
+  }
+  expect_end(in);
 }
 
 std::optional<View> payload_contents(View payload) {

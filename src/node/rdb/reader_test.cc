@@ -97,5 +97,14 @@ TEST(Reader, AFileMustBeWholeAndKnown) {
   EXPECT_EQ(file("*1\r\n$4\r\nPING\r\n"), "it is not an RDB file");
 }
 
+TEST(Reader, NothingButATransfersMarkMayFollowAFile) {
+  for (const Bytes& whole : {"REDIS0011" + from_hex("ff 0000000000000000"), "REDIS0004" + from_hex("ff")}) {
+    EXPECT_EQ(file(whole + Bytes(40, 'a')), "");
+    for (const Bytes& tail : {Bytes("*1\r\n$4\r\nPING\r\n"), Bytes(40, '*'), Bytes(41, 'a')}) {
+      EXPECT_TRUE(file(whole + tail).starts_with("it goes on after its end"));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::rdb

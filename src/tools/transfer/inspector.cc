@@ -53,6 +53,11 @@ void Inspector::library(View source) {
   }
 }
 
+void Inspector::property(View name, View value) {
+  if (name == "aof-base" && value == "1")
+    note("the later writes of an append-only file, of which this is only the base");
+}
+
 void Inspector::element(View element, View detail) {
   count_step();
   if (type_ == rdb::Type::kString) {

@@ -15,6 +15,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   rdb::ValueSink& key(const rdb::Key& key) override;
   void unsupported(View what, bool of_key) override;
   void library(View source) override;
+  void property(View name, View value) override;
 
   uint64_t keys() const { return keys_; }
   uint64_t problems() const { return problems_; }
