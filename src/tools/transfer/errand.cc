@@ -38,7 +38,7 @@ Status Errand::run(io::System& system, Visitor<void(Errand&)> steps) {
 void Errand::wait(Visitor<bool()> done) {
   while (!done()) {
     if (!tick_->pending()) tick_->after(kTick);
-    system_.run();
+    if (system_.run() != 0) fail("the data could not be written, for the reason above");
     if (signals_ > signals_allowed_) throw Failed{absl::CancelledError("interrupted")};
   }
 }

@@ -76,7 +76,7 @@ std::unique_ptr<Worker> EventLoop::worker(View name, Urgency urgency) {
 }
 
 void EventLoop::stop(int status) {
-  if (!exit_status_) exit_status_ = status;
+  if (exit_status_.value_or(0) == 0) exit_status_ = status;  // a success in the same turn hides no failure
 }
 
 int EventLoop::run() {
