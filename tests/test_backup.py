@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import time
 from datetime import datetime, timezone
 
@@ -197,3 +198,136 @@ def test_root_restores_for_the_user_whose_directory_it_is(shared_cluster, tmp_pa
     os.chown(tmp_path / "node", 12345, 12345)
     lockstep("restore", "--from", tmp_path / "backup", "--dir", tmp_path / "node", check=True)
     assert {path.stat().st_uid for path in (tmp_path / "node").rglob("*")} == {12345}
+
+
+COUNT = "return #redis.call('ZRANGE', KEYS[1], 0, -1)"
+
+
+def back_up(cluster, backup):
+    return lockstep("backup", *cluster.admin_flags, "--dir", backup)
+
+
+def skips_of(backup, command):
+    found = lockstep("restore", "--from", backup, "--find", command, check=True).stdout
+    return [word for spot in re.findall(r"^\d+\.\d+", found, re.M) for word in ("--skip", spot)]
+
+
+@pytest.fixture
+def backed_up_board(make_cluster, tmp_path):
+    """A cluster with a sorted set that is too large to read within a small allowance, and its backup."""
+    cluster = make_cluster(logs=1, nodes=2)
+    client = cluster.client()
+    wait_until(lambda: int(client.info("lockstep")["behaviour_version"]) >= 3)
+    for start in range(0, 5000, 1000):
+        client("ZADD", "board", *(word for i in range(start, start + 1000) for word in (i, f"player:{i}")))
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    return cluster, tmp_path / "backup"
+
+
+@pytest.mark.parametrize(
+    "mistake, counted",
+    [(("DEL", "board"), "board"), (("RENAME", "board", "archive"), "archive")],
+    ids=["lost", "doubled"],
+)
+def test_skipping_a_mistake_leaves_each_later_write_once(backed_up_board, restore, mistake, counted):
+    cluster, backup = backed_up_board
+    cluster.client(0)(*mistake)
+    cluster.client(1).pipeline([("EVAL", COUNT, 1, counted), *[("INCR", "gold")] * 200])
+    gold = cluster.client()("STRICT", "GET", "gold")
+    assert back_up(cluster, backup).returncode == 0
+    restored = restore(backup, *skips_of(backup, mistake[0])).client()
+    assert (restored("GET", "gold"), restored("ZCARD", "board")) == (gold, 5000)
+
+
+def test_skipping_a_write_that_bounced_leaves_those_behind_it_once(backed_up_board, restore):
+    cluster, backup = backed_up_board
+    mistake = ("EVAL", "redis.call('ZUNIONSTORE', 'oops', 1, 'board')", 0)
+    cluster.client(1).pipeline([mistake, *[("INCR", "gold")] * 200])
+    gold = cluster.client(1)("GET", "gold")
+    assert back_up(cluster, backup).returncode == 0
+    attempts = skips_of(backup, "eval")[1::2]
+    assert len(attempts) > 1, "it did not bounce"
+    restored = restore(backup, "--skip", ",".join(attempts)).client()
+    assert (restored("GET", "gold"), restored("EXISTS", "oops")) == (gold, 0)
+
+
+def test_every_skip_counts_and_must_name_an_operation(backed_up_board, restore, tmp_path):
+    cluster, backup = backed_up_board
+    for command in (("SET", "gold", 1), ("DEL", "board"), ("DEL", "gold")):
+        cluster.client()(*command)
+    assert back_up(cluster, backup).returncode == 0
+    assert restore(backup, *skips_of(backup, "del")).client()("EXISTS", "gold", "board") == 2
+    refused = lockstep("restore", "--from", backup, "--dir", tmp_path / "node", "--skip", "1.0")
+    assert refused.returncode == 1 and "no operation 1.0" in refused.stderr
+
+
+def test_following_goes_on_while_every_replica_is_replaced(make_cluster, tmp_path):
+    cluster, backup = make_cluster(nodes=1), tmp_path / "backup"
+
+    def reaches_a_new_write():
+        position = wait_until(lambda: cluster.client().pipeline([("SET", "a", 1), ("LOCKSTEP", "POSITION")])[1])
+        wait_until(lambda: int(re.search(r" to (\d+) ", lockstep("restore", "--from", backup).stdout)[1]) >= position)
+
+    with following(cluster, backup) as follower:
+        wait_until(lambda: "following" in follower.output())
+        for old in cluster.logs[:3]:
+            cluster.add_replica()
+            lockstep("replica", "remove", old.address, *cluster.admin_flags, check=True)
+            time.sleep(1)
+            reaches_a_new_write()
+            old.kill()
+        reaches_a_new_write()
+        assert follower.stop() == 0, follower.output()
+
+
+def test_following_ends_with_an_error_when_the_log_is_gone(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    with following(cluster, tmp_path / "backup") as follower:
+        wait_until(lambda: "following" in follower.output())
+        cluster.logs[0].kill()
+        assert follower.wait(120) == 1 and "no more entries" in follower.output()
+
+
+@pytest.mark.parametrize("lost", ["snapshot/*", "*.log"])
+def test_a_backup_that_has_lost_files_is_no_success(backed_up_board, lost):
+    cluster, backup = backed_up_board
+    for _ in range(2):  # so that the log's first file is not its last
+        cluster.client()("INCR", "gold")
+        assert back_up(cluster, backup).returncode == 0
+    with following(cluster, backup) as follower:
+        wait_until(lambda: "following" in follower.output())
+        for path in sorted(backup.glob(lost))[: -1 if lost == "*.log" else None]:
+            path.unlink()
+        assert follower.wait() == 1 and "has been removed" in follower.output()
+    refused = back_up(cluster, backup)
+    assert refused.returncode == 1 and "can restore" not in refused.stdout
+
+
+def test_an_export_is_not_harmed_by_another_to_the_same_file(make_cluster, tmp_path):
+    cluster, folder = make_cluster(logs=1, nodes=2), tmp_path / "out"
+    for key in range(60):
+        cluster.client()("SET", key, os.urandom(1 << 20))
+    command = ["export", *cluster.admin_flags, "--to", folder / "dump.rdb"]
+    with Process([PROGRAM, *command], tmp_path / "first.log") as first:
+        while first.running and not list(folder.glob("*.partial*")):
+            pass
+        first.signal(signal.SIGSTOP)
+        lockstep(*command, check=True)
+        first.resume()
+        assert first.wait() == 0, first.output()
+    assert "has 60 keys" in lockstep("import", "--check", "--from", folder / "dump.rdb").stdout
+
+
+def test_a_full_disk_ends_each_tool(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1)
+    assert back_up(cluster, tmp_path / "whole").returncode == 0
+    for key in range(8):
+        cluster.client()("SET", key, os.urandom(1 << 20))
+    assert back_up(cluster, tmp_path / "whole").returncode == 0
+    for command in (
+        ["backup", *cluster.admin_flags, "--dir", tmp_path / "backup"],
+        ["export", *cluster.admin_flags, "--to", tmp_path / "dump.rdb"],
+        ["restore", "--from", tmp_path / "whole", "--dir", tmp_path / "node"],
+    ):
+        with Process(["prlimit", "--fsize=524288", PROGRAM, *command], tmp_path / f"{command[0]}.log") as tool:
+            assert tool.wait() == 1 and "too large" in tool.output()

@@ -2,20 +2,12 @@
 
 import pytest
 
-from harness import Member, free_port, lockstep, wait_until
+from harness import lockstep, wait_until
 from harness.counting import Counting
 
 
 def states(cluster, kind):
     return sorted(member["state"] for member in cluster.status()[kind])
-
-
-def add_replica(cluster):
-    port = free_port()
-    cluster.admin_flags[1] += f",127.0.0.1:{port}"
-    cluster.logs.append(Member(cluster, "log", f"log{port}", port, []))
-    cluster.logs[-1].start()
-    lockstep("replica", "add", cluster.logs[-1].address, *cluster.admin_flags, check=True)
 
 
 def test_init_needs_every_replica_and_works_once(make_cluster):
@@ -37,9 +29,9 @@ def test_init_needs_every_replica_and_works_once(make_cluster):
 def test_three_replicas_become_five_and_the_first_three_leave(cluster):
     with Counting(lambda thread: cluster.client(thread % 3)) as load:
         for _ in range(2):
-            add_replica(cluster)
+            cluster.add_replica()
         assert states(cluster, "logs") == ["follower"] * 4 + ["leader"]
-        add_replica(cluster)
+        cluster.add_replica()
         for replica in cluster.logs[:3]:
             lockstep("replica", "remove", replica.address, *cluster.admin_flags, check=True)
             replica.stop()

@@ -102,6 +102,14 @@ class Cluster:
         self.nodes.append(Node(self, f"node{len(self.nodes)}", [*self._node_flags, *flags]))
         return self.nodes[-1]
 
+    def add_replica(self) -> None:
+        """Starts it, and makes it a member."""
+        port = free_port()
+        self.admin_flags[1] = f"{self.admin_flags[1]},127.0.0.1:{port}"
+        self.logs.append(Member(self, "log", f"log{port}", port, []))
+        self.logs[-1].start()
+        lockstep("replica", "add", self.logs[-1].address, *self.admin_flags, check=True)
+
     def form(self) -> None:
         for member in self.members:
             member.start()

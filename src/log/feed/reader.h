@@ -21,6 +21,7 @@ class Reader final : private Backfill::Listener {
   Reader(io::Loop& loop, wire::Endpoint& endpoint, std::vector<Bytes> replicas, Listener& listener);
 
   void read_from(Position next);
+  void learn(const std::vector<Bytes>& replicas) { self_.learn(replicas); }  // as they are replaced
   void find_donors(Callback<void(std::vector<Bytes>)> done) { donors_.find(std::move(done)); }
 
   // Both are 0 until a replica has answered a read.

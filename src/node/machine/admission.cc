@@ -219,7 +219,7 @@ void Admission::fence_bounces() {
 void Admission::refuse_if_late(uint32_t connection, Queue& queue, Instant now) {
   if (queue.waiting.empty() || queue.fence) return;
   if (now + (may_send(queue, true) ? kHeavyRun : 0us) < queue.waiting.front().submission.expires) return;
-  if (!queue.quiet) return void(say(Fence{connection, queue.fence.emplace(state_.version)}));
+  if (!queue.quiet) return void(say(Fence{connection, queue.fence.emplace(state_.version | Fence::kNoBounce)}));
   while (!queue.waiting.empty()) listener_.on_refused(*take_first(queue).submission.ticket);
 }
 

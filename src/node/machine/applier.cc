@@ -247,9 +247,11 @@ bool Applier::step(Queued& queued) {
 
   if (!skipped_.empty() && skipped_.contains(queued.operation_id)) {
     log_warning("skipping operation {}.{}, as told", queued.operation_id.position, queued.operation_id.index);
+    if (precedent_ != nullptr && decode(queued)) bounce_as_before(queued);
   } else {
     running_id = queued.operation_id;
     if (!suspended() && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
+    bounce_as_before(queued);
     const bool voided = is_void(queued);
     const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
     const bool done = !runs || run_in_turn(queued);
@@ -308,6 +310,18 @@ bool Applier::is_like_last_long(const Queued& queued) const {
          Depths::kind_of(operation_.request) == last_long_kind_;
 }
 
+Precedent::Fate Applier::fate_of(const Queued& queued) const {
+  if (precedent_ == nullptr || operation_.kind != Kind::kRequest) return Precedent::Fate::kOpen;
+  const std::optional<Terms>& terms = operation_.request.terms;
+  return precedent_->fate_of(queued.operation_id, {state_.version + 1, queued.origin, terms ? terms->connection : 0},
+                             state_.catalog.behaviour);
+}
+
+void Applier::bounce_as_before(const Queued& queued) {
+  if (fate_of(queued) != Precedent::Fate::kBounced || is_void(queued)) return;
+  state_.allowances.bounce(queued.origin, operation_.request.terms->connection, state_.version + 1);
+}
+
 bool Applier::is_void(const Queued& queued) const {
   if (const auto& terms = operation_.request.terms) return state_.allowances.voids(queued.origin, terms->connection);
   return queued.own != nullptr && !queued.own->read.empty() &&
@@ -353,6 +367,9 @@ bool Applier::run_in_turn(Queued& queued) {
 // Accounts for the request that has just run, and returns whether it took effect.
 bool Applier::settle(Queued& queued) {
   const bool owed = queued.own != nullptr && queued.own->ticket;
+  if (precedent_ != nullptr && operation_.kind == Kind::kRequest) {
+    precedent_->on_outcome(queued.operation_id, fate_of(queued), outcome_);
+  }
   uint64_t units = ran_in_->units();
   if (const auto& terms = operation_.request.terms) {
     const uint64_t granted =
@@ -425,7 +442,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   const Observer* observer = real ? listener_.observer() : nullptr;
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
-  if (const auto& terms = operation_.request.terms; terms && real) {
+  if (const auto& terms = operation_.request.terms; terms && real && fate_of(queued) != Precedent::Fate::kRan) {
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size());
     if (needs_checkpoint()) how.allowance.units = 0;
   }

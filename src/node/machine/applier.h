@@ -16,16 +16,10 @@
 #include "node/machine/depths.h"
 #include "node/machine/lookahead.h"
 #include "node/machine/outbox.h"
+#include "node/machine/precedent.h"
 #include "node/machine/sliced.h"
 
 namespace lockstep::machine {
-
-// One operation's place: the entry, and its number among the operations that count there.
-struct OperationId {
-  Position position = 0;
-  uint32_t index = 0;
-  auto operator<=>(const OperationId&) const = default;
-};
 
 class Applier {
  public:
@@ -65,6 +59,7 @@ class Applier {
   void receive(feed::Entry entry, Outbox* outbox);
   void resume() { pump_->this_turn(); }  // after the cache has become less congested
   void skip(std::set<OperationId> operation_ids) { skipped_ = std::move(operation_ids); }
+  void follow(Precedent* precedent) { precedent_ = precedent; }  // null: bounces are decided here
 
   Position shown() const { return begun_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !begun_; }
@@ -123,6 +118,8 @@ class Applier {
   bool must_pause();
   void poll_later();
   bool is_like_last_long(const Queued& queued) const;
+  Precedent::Fate fate_of(const Queued& queued) const;
+  void bounce_as_before(const Queued& queued);
   bool is_void(const Queued& queued) const;
   bool run_rider(Outbox::Submission& read, Queued& carrier, uint64_t seed);
   bool run_in_turn(Queued& queued);
@@ -155,6 +152,7 @@ class Applier {
   Lookahead lookahead_{cache_, state_.catalog};
   size_t entry_bytes_ = 0;
   std::set<OperationId> skipped_;
+  Precedent* precedent_ = nullptr;
 
   bool begun_ = false;             // the first entry
   bool full_ = false;              // as it began, which is what counts under behaviour 1

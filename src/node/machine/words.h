@@ -8,6 +8,8 @@ namespace lockstep::machine {
 
 // No request of this connection that is still to come was sent before its node saw this bounce.
 struct Fence {
+  static constexpr keyspace::Version kNoBounce = keyspace::Version{1} << 63;  // set in one that only keeps order
+
   uint32_t connection = 0;
   keyspace::Version bounced = 0;
   FIELDS(connection, bounced)

@@ -27,6 +27,8 @@ Result<Bytes> parse_address(View text) {
 
 Flag Flag::required() { return Flag(option_->required()->default_str("")); }
 
+Flag Flag::repeatable() { return Flag(option_->trigger_on_parse()); }
+
 Flag Flag::shown_as(View placeholder) { return Flag(option_->type_name(Bytes(placeholder))); }
 
 bool Flag::given() const { return option_ != nullptr && option_->count() > 0; }

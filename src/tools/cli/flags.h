@@ -27,6 +27,7 @@ class Flag {
  public:
   explicit Flag(CLI::Option* option = nullptr) : option_(option) {}
   Flag required();
+  Flag repeatable();                // each use of it is parsed, not only the last
   Flag shown_as(View placeholder);  // "DIR", in the help
   bool given() const;
 

@@ -66,10 +66,13 @@ class Restore final : public Verb {
       return failure("--dir is needed, to restore into");
     }
     explain_crashes();
+    Status verdict;
     RETURN_IF_ERROR(transfer::Errand::run(*io::make_system(), [&](transfer::Errand& errand) {
-      restoring ? run_restore(errand, options_) : search_backup(errand, options_.backup, command_);
+      if (!restoring) return search_backup(errand, options_.backup, command_);
+      verdict = run_restore(errand, options_);
     }));
     if (restoring) RETURN_IF_ERROR(hand_to_owner(options_.directory));
+    RETURN_IF_ERROR(verdict);
     return 0;
   }
 

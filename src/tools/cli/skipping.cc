@@ -18,14 +18,15 @@ Result<machine::OperationId> parse_operation_id(View text) {
 }
 
 void declare_skip(Flags& flags, std::set<machine::OperationId>& operation_ids, View help) {
-  flags.custom("--skip", "POSITION.INDEX,...", "", help, [&operation_ids](View text) {
+  const auto add = [&operation_ids](View text) {
     for (const absl::string_view part : absl::StrSplit(to_absl(text), ',')) {
       const Result<machine::OperationId> operation_id = parse_operation_id(from_absl(part));
       RETURN_IF_ERROR(operation_id.status());
       operation_ids.insert(*operation_id);
     }
     return Status();
-  });
+  };
+  flags.custom("--skip", "POSITION.INDEX,...", "", help, add).repeatable();
 }
 
 void explain_crashes() {

@@ -19,12 +19,12 @@ struct BlockHeader {
 }  // namespace
 
 void each_operation(const feed::Entry& entry, feed::Roster& roster,
-                    Visitor<void(machine::OperationId, View bytes)> visit) {
+                    Visitor<void(machine::OperationId, feed::Incarnation origin, View bytes)> visit) {
   roster.observe(entry);
   uint32_t index = 0;
   for (const feed::Proposal& proposal : entry.proposals) {
     if (!roster.accept(proposal)) continue;
-    for (Decoder in(proposal.payload); !in.empty();) visit({entry.position, index++}, in.string());
+    for (Decoder in(proposal.payload); !in.empty();) visit({entry.position, index++}, proposal.origin, in.string());
   }
 }
 
@@ -46,12 +46,24 @@ Archive Archive::open_whole(io::Disk& disk, const Bytes& directory) {
 }
 
 void Archive::check_snapshot(View directory) const {
-  const store::Inspection found = must(store::inspect(disk_, directory));
-  Status damage = found.checkpoint == contents_.checkpoint ? Status() : failure("it is not the one that was made");
-  for (const auto& run : found.runs) {
-    for (const store::Inspection::TableFacts& table : run) damage.Update(table.damage);
+  const Result<store::Inspection> found = store::inspect(disk_, directory);
+  Status damage = found.status();
+  if (found.ok()) {
+    if (found->checkpoint != contents_.checkpoint) damage = failure("it is not the one that was made");
+    for (const auto& run : found->runs) {
+      for (const store::Inspection::TableFacts& table : run) damage.Update(table.damage);
+    }
   }
   if (!damage.ok()) fail("the snapshot in {} is damaged: {}", snapshot_directory(), message_of(damage));
+}
+
+void Archive::check_presence(std::span<const Bytes> snapshot_files) const {
+  const auto check = [&](const Bytes& path) {
+    if (!absl::IsNotFound(disk_.open(path, io::Access::kBuffered).status())) return;
+    fail("{} has been removed, so the backup cannot be restored. Start a new one in another directory", path);
+  };
+  for (const Bytes& name : snapshot_files) check(fmt::format("{}/{}", snapshot_directory(), name));
+  for (const Contents::LogFile& file : contents_.log) check(path_of(file));
 }
 
 bool Archive::whole() const { return !contents_.checkpoint.empty(); }

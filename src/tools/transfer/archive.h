@@ -34,7 +34,8 @@ class Archive {
   const Contents& contents() const { return contents_; }
   machine::Checkpoint snapshot() const { return must(machine::Checkpoint::decode(contents_.checkpoint)); }
   Bytes snapshot_directory() const { return directory_ + "/snapshot"; }
-  void check_snapshot(View directory) const;  // the backup's own, or a copy of it
+  void check_snapshot(View directory) const;                         // the backup's own, or a copy of it
+  void check_presence(std::span<const Bytes> snapshot_files) const;  // of those and the log's; reads none of them
   struct End {
     Position position = 0;
     UnixMs time = 0;
@@ -66,6 +67,6 @@ class Archive {
 
 // The operations that count, numbered as the applier numbers them. It must be given every entry in order.
 void each_operation(const feed::Entry& entry, feed::Roster& roster,
-                    Visitor<void(machine::OperationId, View bytes)> visit);
+                    Visitor<void(machine::OperationId, feed::Incarnation origin, View bytes)> visit);
 
 }  // namespace lockstep::transfer

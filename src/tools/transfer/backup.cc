@@ -1,5 +1,9 @@
 #include "tools/transfer/backup.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
+
 #include "common/base/logging.h"
 #include "log/feed/reader.h"
 #include "tools/transfer/archive.h"
@@ -8,7 +12,9 @@ namespace lockstep::transfer {
 namespace {
 
 constexpr Duration kBetweenCommits = 500ms;
-constexpr Duration kPatience = 30s;
+constexpr Duration kBetweenSurveys = 500ms;
+constexpr Duration kSilenceTold = 5s;
+constexpr Duration kPatience = 30s;  // twice what the cluster may take to recover
 
 Status forked() {
   return failure(
@@ -19,10 +25,13 @@ Status forked() {
 // Appends the log to the archive whenever the loop runs, and so also while the snapshot is copied.
 class Recorder final : private feed::Reader::Listener {
  public:
-  Recorder(const Origin& origin, Archive& archive)
-      : errand_(origin.errand),
+  Recorder(Origin& origin, Archive& archive)
+      : origin_(origin),
+        errand_(origin.errand),
         archive_(archive),
-        reader_(errand_.env().loop, origin.endpoint, origin.replicas, *this) {
+        reader_(errand_.env().loop, origin.endpoint, origin.replicas, *this),
+        survey_(errand_.env().loop.alarm([this] { survey(); })),
+        heard_at_(errand_.now()) {
     // A rebuilt log uses positions again, so the last entry that the backup has is read once more, and compared.
     read_ = archive.contents().last;
     if (archive.whole()) {
@@ -30,6 +39,7 @@ class Recorder final : private feed::Reader::Listener {
       read_ = std::min(read_, end_.position - 1);
     }
     reader_.read_from(read_ + 1);
+    survey_->after(kBetweenSurveys);
   }
 
   void record_for(Duration time) {
@@ -51,7 +61,37 @@ class Recorder final : private feed::Reader::Listener {
   }
 
  private:
+  // Replicas may be replaced, until none of those that were given is left.
+  void survey() {
+    admin_.emplace(errand_.env().loop, origin_.endpoint, origin_.replicas);
+    admin_->survey([this](const log::Survey& survey) {
+      if (const log::Standing* leader = origin_.learn_from(survey); leader != nullptr && read_ >= leader->commit)
+        hear();
+      reader_.learn(origin_.replicas);
+      note_silence();
+      survey_->after(kBetweenSurveys);
+    });
+  }
+
+  void hear() {
+    heard_at_ = errand_.now();
+    silence_ = 0s;
+  }
+
+  // Time in which this process did not run is not the log's silence.
+  void note_silence() {
+    const Duration before = silence_;
+    silence_ += std::min<Duration>(errand_.now() - std::exchange(heard_at_, errand_.now()), 4 * kBetweenSurveys);
+    if (before < kSilenceTold && silence_ >= kSilenceTold) log_warning("the log gives no entries past {}", read_);
+    if (silence_ < kPatience) return;
+    status_.Update(failure(
+        "the log gives no more entries, so this backup ends at position {}. See `lockstep status`, and run this again "
+        "with the replicas' present addresses",
+        read_));
+  }
+
   void on_entry(feed::Entry entry) override {
+    hear();
     read_ = entry.position;
     if (entry.position == end_.position && entry.term != end_.term) status_ = forked();
     try {
@@ -68,17 +108,52 @@ class Recorder final : private feed::Reader::Listener {
   }
   void on_refused(const Status& cause) override { status_ = cause; }
 
+  Origin& origin_;
   Errand& errand_;
   Archive& archive_;
   feed::Reader reader_;
+  std::optional<log::Admin> admin_;
+  std::unique_ptr<io::Alarm> survey_;
+  Instant heard_at_;  // or counted in `silence_`
+  Duration silence_{0};
   raft::Stamp end_;  // as it was found
   Position read_ = 0;
   Status status_;
 };
 
+// Reads all of the backup on a thread of its own, since that may take longer than the log keeps its entries.
+void check_while_recording(Errand& errand, const Bytes& directory, Recorder& recorder) {
+  const Archive archive = Archive::open_whole(errand.env().disk, directory);
+  std::atomic<bool> wanted = true;
+  Status damage;
+  bool done = false;
+  const std::unique_ptr<io::Worker> worker = errand.env().loop.worker("check", io::Urgency::kPrompt);
+  const absl::Cleanup give_up = [&] { wanted = false; };
+  worker->run(
+      [&] {
+        try {
+          archive.check_snapshot(archive.snapshot_directory());
+          archive.replay([&](const feed::Entry& /*entry*/) { return wanted.load(); });
+        } catch (const Failed& failed) {
+          damage = failed.cause;
+        }
+      },
+      [&] {
+        done = true;
+        errand.wake();
+      });
+  while (!done) {
+    const Instant commit_due = errand.now() + kBetweenCommits;
+    errand.wait([&] { return done || errand.now() >= commit_due; });
+    recorder.record_for(0s);
+    errand.progress([] { return "checking the backup"; });
+  }
+  if (!damage.ok()) fail("{}. Start a new backup in another directory", message_of(damage));
+}
+
 }  // namespace
 
-void run_backup(const Origin& origin, const Bytes& directory, bool follow) {
+void run_backup(Origin origin, const Bytes& directory, bool follow) {
   Errand& errand = origin.errand;
   io::Disk& disk = errand.env().disk;
   const Origin::Head head = origin.head();
@@ -98,10 +173,15 @@ void run_backup(const Origin& origin, const Bytes& directory, bool follow) {
     archive.commit();
   }
   recorder.reach(head.commit);
+  check_while_recording(errand, directory, recorder);
   if (follow) {
+    const std::vector<Bytes> snapshot_files = must(disk.list(archive.snapshot_directory()));
     log_info("following the log; the backup has {}", archive.describe());
     errand.stop_gently();
-    while (!errand.asked_to_stop()) recorder.record_for(kBetweenCommits);
+    while (!errand.asked_to_stop()) {
+      recorder.record_for(kBetweenCommits);
+      archive.check_presence(snapshot_files);
+    }
     recorder.reach(origin.head().commit);
   }
   fmt::print("{} can restore {}\n", directory, archive.describe());

@@ -25,7 +25,7 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
   feed::Roster roster = archive.snapshot().roster;
   machine::Operation operation;
   archive.replay([&](const feed::Entry& entry) {
-    each_operation(entry, roster, [&](machine::OperationId operation_id, View bytes) {
+    each_operation(entry, roster, [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View bytes) {
       if (!operation.decode(bytes) || operation.kind != machine::Kind::kRequest) return;
       for (const machine::Step& step : operation.request.steps) {
         if (step.command != wanted) continue;

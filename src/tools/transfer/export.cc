@@ -8,6 +8,14 @@
 #include "node/rdb/snapshot_file.h"
 
 namespace lockstep::transfer {
+namespace {
+
+// One that no other export to that path uses.
+Bytes name_beside(Errand& errand, View path, View use) {
+  return fmt::format("{}.{}-{:016x}", path, use, errand.env().loop.entropy());
+}
+
+}  // namespace
 
 void write_rdb(Errand& errand, View store_directory, View path) {
   io::Disk& disk = errand.env().disk;
@@ -15,7 +23,7 @@ void write_rdb(Errand& errand, View store_directory, View path) {
   const std::shared_ptr<const store::Snapshot> snapshot = store->snapshot();
   const auto state = must(machine::Checkpoint::decode(snapshot->checkpoint()));
 
-  const Bytes partial = fmt::format("{}.partial", path);
+  const Bytes partial = name_beside(errand, path, "partial");
   const std::unique_ptr<io::File> file = must(disk.create(partial, io::Access::kBuffered));
   absl::Cleanup remove = [&] { disk.remove(partial).IgnoreError(); };
   const auto go_on = [&](uint64_t keys) {
@@ -29,11 +37,12 @@ void write_rdb(Errand& errand, View store_directory, View path) {
   fmt::print("wrote {} keys as of position {} to {} ({})\n", keys, state.position, path, rough_size(file->size()));
 }
 
-void run_export(const Origin& origin, View path) {
+void run_export(Origin origin, View path) {
   io::Disk& disk = origin.errand.env().disk;
   if (disk.list(path).ok()) fail("{} is a directory; name a file", path);
   const Origin::Head head = origin.head();
-  const Bytes scratch = fmt::format("{}.copy-{:08x}", path, origin.errand.env().loop.entropy() >> 32);
+  origin.endpoint.set_cluster(head.cluster);
+  const Bytes scratch = name_beside(origin.errand, path, "copy");
   must(disk.make_directory(scratch));
   const absl::Cleanup remove = [&] {
     for (const Bytes& name : disk.list(scratch).value_or(std::vector<Bytes>())) {

@@ -6,7 +6,7 @@
 namespace lockstep::transfer {
 
 // Needs room beside the file for a node's copy of the data.
-void run_export(const Origin& origin, View path);
+void run_export(Origin origin, View path);
 
 // The file appears whole or not at all.
 void write_rdb(Errand& errand, View store_directory, View path);

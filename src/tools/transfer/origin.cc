@@ -3,7 +3,6 @@
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "log/feed/backfill.h"
-#include "log/replica/admin.h"
 #include "node/storage/catchup/fetch.h"
 
 namespace lockstep::transfer {
@@ -18,7 +17,16 @@ store::Options store_in(View directory, uint64_t memory_bytes) {
   return {.directory = Bytes(directory), .memory_bytes = memory_bytes, .disk_bytes = kMiB * kGiB};
 }
 
-Origin::Head Origin::head() const {
+const log::Standing* Origin::learn_from(const log::Survey& survey) {
+  const log::Standing* leader = log::leader_in(survey);
+  if (leader == nullptr) return nullptr;
+  for (const Bytes& replica : leader->replicas) {
+    if (std::ranges::count(replicas, replica) == 0) replicas.push_back(replica);
+  }
+  return leader;
+}
+
+Origin::Head Origin::head() {
   for (const Instant deadline = errand.now() + kLeaderPatience;; errand.sleep(100ms)) {
     log::Admin admin(errand.env().loop, endpoint, replicas);
     std::optional<log::Survey> survey;
@@ -28,7 +36,7 @@ Origin::Head Origin::head() const {
     });
     errand.wait([&] { return survey.has_value(); });
     // A new leader may not know yet how much is committed, but all of that is in its log.
-    if (const log::Standing* leader = log::leader_in(*survey)) return {leader->cluster, leader->last.position};
+    if (const log::Standing* leader = learn_from(*survey)) return {leader->cluster, leader->last.position};
     for (const auto& [address, standing] : *survey) {
       if (absl::IsPermissionDenied(standing.status())) must(standing.status());
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/wire/link.h"
+#include "log/replica/admin.h"
 #include "node/machine/checkpoint.h"
 #include "tools/transfer/errand.h"
 
@@ -16,7 +17,8 @@ struct Origin {
     ClusterId cluster = 0;
     Position commit = 0;  // no write acknowledged before the call is past it
   };
-  Head head() const;
+  Head head();
+  const log::Standing* learn_from(const log::Survey& survey);  // adds the leader's replicas; null if there is none
 
   // Makes the store in `directory` equal to a serving node's, as of `at_least` or later. What it has already is not
   // moved again. It tries one node after another.

@@ -5,6 +5,7 @@
 #include "node/member/identity.h"
 #include "tools/transfer/archive.h"
 #include "tools/transfer/export.h"
+#include "tools/transfer/hindsight.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -49,20 +50,23 @@ void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& director
 
 class Replay final : private machine::Machine::Listener {
  public:
-  Replay(Errand& errand, const store::Options& store)
+  Replay(Errand& errand, const store::Options& store, machine::Precedent* precedent)
       : errand_(errand),
         memory_bytes_(store.memory_bytes),
         machine_(must(machine::Machine::open(errand.env(), must(store::open(errand.env(), store)), *this))),
         roster_(machine_->state().roster),
-        received_(machine_->state().position) {}
+        received_(machine_->state().position) {
+    machine_->applier().follow(precedent);
+  }
 
   // Returns whether to go on.
   bool take(feed::Entry entry, const RestoreOptions& options) {
     if (entry.time > options.time.value_or(INT64_MAX)) return false;
     std::set<machine::OperationId> left_out = options.skipped;
-    each_operation(entry, roster_, [&](machine::OperationId operation_id, View /*bytes*/) {
-      if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
-    });
+    each_operation(entry, roster_,
+                   [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View /*bytes*/) {
+                     if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
+                   });
     machine_->applier().skip(std::move(left_out));
     received_ = entry.position;
     machine_->receive(std::move(entry), nullptr);
@@ -135,10 +139,12 @@ Result<Restored> Restored::read(io::Disk& disk, View directory) {
   return *restored;
 }
 
-void run_restore(Errand& errand, const RestoreOptions& options) {
+Status run_restore(Errand& errand, const RestoreOptions& options) {
   io::Disk& disk = errand.env().disk;
   const Archive archive = Archive::open_whole(errand.env().disk, options.backup);
   check_range(archive, options);
+  std::optional<Hindsight> hindsight;
+  if (!options.skipped.empty()) hindsight.emplace(errand, archive, options.skipped);
   must(disk.make_directory(options.directory));
   if (!must(disk.list(options.directory)).empty()) fail("{} is not empty", options.directory);
   must(disk.lock_directory(options.directory));
@@ -146,7 +152,7 @@ void run_restore(Errand& errand, const RestoreOptions& options) {
   const store::Options store = store_in(options.directory + "/store", options.memory_bytes);
   copy_snapshot(errand, archive, store.directory);
   {
-    Replay replay(errand, store);
+    Replay replay(errand, store, hindsight ? &*hindsight : nullptr);
     if (!replay.done(options))
       archive.replay([&](feed::Entry entry) { return replay.take(std::move(entry), options); });
     replay.finish();
@@ -155,9 +161,13 @@ void run_restore(Errand& errand, const RestoreOptions& options) {
   must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));
   must(io::write_sealed(disk, options.directory, Restored::kFileName, serialize(restored)));
   fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
-  if (!options.rdb_path.empty()) return write_rdb(errand, store.directory, options.rdb_path);
-  fmt::print("Next, start empty log replicas, run `lockstep init --from {0}`, and start a node with --dir {0}.\n",
-             options.directory);
+  if (options.rdb_path.empty()) {
+    fmt::print("Next, start empty log replicas, run `lockstep init --from {0}`, and start a node with --dir {0}.\n",
+               options.directory);
+  } else {
+    write_rdb(errand, store.directory, options.rdb_path);
+  }
+  return hindsight ? hindsight->verdict() : Status();
 }
 
 }  // namespace lockstep::transfer

@@ -18,7 +18,8 @@ struct RestoreOptions {
   std::optional<machine::OperationId> before;
 };
 
-void run_restore(Errand& errand, const RestoreOptions& options);
+// Returns a failure if the directory is finished, but what was skipped may have changed the fate of other writes.
+Status run_restore(Errand& errand, const RestoreOptions& options);
 
 // What a restored directory says of the log that has to be formed above it.
 struct Restored {

@@ -1,0 +1,34 @@
+// What is known of a log's first run, for a replay that leaves out an operation and so meets other data.
+#pragma once
+
+#include "log/feed/roster.h"
+#include "node/data/keyspace/header.h"
+#include "node/machine/request.h"
+
+namespace lockstep::machine {
+
+// One operation's place: the entry, and its number among the operations that count there.
+struct OperationId {
+  Position position = 0;
+  uint32_t index = 0;
+  auto operator<=>(const OperationId&) const = default;
+};
+
+// A request that bounced is in the log again, and one that did not is there once. So a replay that decided bounces
+// anew would double some writes and lose others.
+class Precedent {
+ public:
+  enum class Fate : uint8_t { kOpen, kRan, kBounced };
+  struct Attempt {
+    keyspace::Version version = 0;
+    feed::Incarnation origin = 0;
+    uint32_t connection = 0;
+    auto operator<=>(const Attempt&) const = default;
+  };
+
+  virtual ~Precedent() = default;
+  virtual Fate fate_of(OperationId operation_id, const Attempt& attempt, uint32_t behaviour) const = 0;
+  virtual void on_outcome(OperationId operation_id, Fate fate, const Outcome& outcome) = 0;  // of each that is run
+};
+
+}  // namespace lockstep::machine
