@@ -1,6 +1,10 @@
 #include "node/machine/fiber.h"
 
+#include <cxxabi.h>
+
 #include <boost/context/protected_fixedsize_stack.hpp>
+
+#include "node/script/vm/meter.h"
 
 #if __has_feature(address_sanitizer)
 #include <sanitizer/common_interface_defs.h>
@@ -39,15 +43,22 @@ Fiber::Fiber(Task body) : body_(std::move(body)) {
              }};
 }
 
+void Fiber::Locals::swap_with_thread() {
+  std::swap(exceptions, *reinterpret_cast<Exceptions*>(abi::__cxa_get_globals()));
+  meter = script::Meter::exchange_current(meter);
+}
+
 bool Fiber::resume() {
   void* saved = nullptr;
   Stack left;
 #ifdef LOCKSTEP_TELL_TSAN
   outside_stack_.tsan_fiber = {__tsan_get_current_fiber(), [](void* /*borrowed*/) {}};
 #endif
+  locals_.swap_with_thread();
   LEAVE_STACK(&saved, inside_stack_);
   inside_ = std::move(inside_).resume();
   ENTER_STACK(saved, left);
+  locals_.swap_with_thread();
   return !inside_;
 }
 

@@ -21,6 +21,7 @@ class Meter {
   Meter& operator=(const Meter&) = delete;
 
   static Meter* current() { return current_; }
+  static Meter* exchange_current(Meter* meter) { return std::exchange(current_, meter); }  // for a switch of fibers
 
   void charge(uint64_t ticks) {
     owed_ticks_ += ticks;
@@ -34,7 +35,7 @@ class Meter {
   uint64_t units() const { return units_; }
   uint64_t bytes_left() const { return limit_.bytes - bytes_; }  // at most: records take their share too
 
-  // Runs code outside Lua, which may switch fibers. Whatever it throws stops the script.
+  // Runs code outside Lua. Whatever it throws stops the script.
   template <typename Body>
   void outside(Body body) {
     current_ = nullptr;
