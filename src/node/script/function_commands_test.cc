@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "node/resp/reply_parser.h"
+#include "testing/machine_rig.h"
 #include "testing/session.h"
 
 namespace lockstep::script {
@@ -63,6 +65,35 @@ TEST_P(Functions, LoadingCanOnlyRegister) {
   EXPECT_EQ(redis({"FUNCTION", "LOAD", "return 1"}), "-ERR Missing library metadata");
   load("local api = redis redis.register_function('late', function() api.register_function('x', function() end) end)");
   EXPECT_THAT(redis("FCALL late 0"), HasSubstr("can only be called on FUNCTION LOAD"));
+}
+
+Bytes library(View name, View function, size_t comment_bytes) {
+  return fmt::format("#!lua name={}\nredis.register_function('{}', function() return '{}' end) --{}", name, function,
+                     function, Bytes(comment_bytes, 'x'));
+}
+
+// The cold run does not see the old library, so it leaves the old function's record pointing into the new source.
+TEST(ColdLibrary, IsReplacedAndItsDroppedFunctionCalled) {
+  for (const size_t comment_bytes : {0, 100}) {
+    testing::Session before;
+    before({"FUNCTION", "LOAD", library("app", "old", 100)});
+    testing::Session redis;  // has the same records, and has compiled nothing
+    redis.transact([&](keyspace::Context& context) {
+      before.transact([&](keyspace::Context& source) {
+        for (const View name : {"lapp", "fold"}) {
+          context.txn.find(context.catalog.functions, name)
+              .assign(source.txn.find(source.catalog.functions, name).value());
+        }
+      });
+    });
+    redis.go_cold();
+    EXPECT_EQ(redis({"FUNCTION", "LOAD", library("other", "old", 0)}), "-ERR Function old already exists");
+    const testing::Parsed both(
+        {{"FUNCTION", "LOAD", "REPLACE", library("app", "new", comment_bytes)}, {"FCALL", "old", "0"}}, true);
+    EXPECT_EQ(resp::describe(redis.run(both.request)), R"(["app", -ERR Function not found])");
+    redis({"FUNCTION", "LOAD", "REPLACE", library("app", "old", 100)});
+    EXPECT_EQ(redis("FCALL old 0"), R"("old")");
+  }
 }
 
 }  // namespace

@@ -83,8 +83,10 @@ std::optional<Libraries::Callee> Libraries::find(View function) {
   const auto pointer = in.fixed<Pointer>();
   if (!in.ok()) return std::nullopt;
   const cache::Record library = record(kLibrary, in.rest());
-  if (!library.exists()) return std::nullopt;
+  if (library.value().size() < pointer.source_bytes) return std::nullopt;
   const View source = library.value().substr(library.value().size() - pointer.source_bytes);
+  // A cold run may have replaced the library without seeing its old functions, and the engine keeps what it compiles.
+  if (txn_.cold() && Digest::of(source) != pointer.digest) return std::nullopt;
   return Callee{scope_.scripts.compile(Kind::kLibrary, pointer.digest, source, txn_), pointer.index};
 }
 
