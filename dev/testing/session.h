@@ -40,6 +40,7 @@ class Session {
   cache::Cache& cache() { return cache_; }
   MemoryStore& store() { return store_; }
   uint64_t fingerprint() const { return runner_.fingerprint(); }
+  uint64_t units() { return runner_.txn().units(); }  // that the last command was charged
 
   Options options;
   keyspace::Catalog catalog;

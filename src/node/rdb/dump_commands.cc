@@ -20,6 +20,19 @@ View contents_of(Call& call, View payload) {
   return *contents;
 }
 
+// A payload is charged for when it is whole, so one that cannot fit any more is only measured. Few bytes of records may
+// make a huge one, since a page keeps what its members begin with only once.
+rdb::Writer::Growing while_it_fits(Call& call) {
+  constexpr size_t kShrinkingBytesMax = 16;  // when its counts are filled in
+  return [&txn = call.txn(), stops = call.context().catalog.behaviour >= 3](size_t bytes) {
+    const bool fits = txn.bytes() + bytes <= txn.limit().bytes + kShrinkingBytesMax;
+    if (!fits && stops) txn.charge_bytes(bytes);
+    if (fits) txn.expect_growth(bytes);  // its buffer may be copied
+    txn.pause();
+    return fits;
+  };
+}
+
 void reply_payload(Call& call, rdb::Writer& writer) {
   call.txn().charge(writer.bytes() / kSummedBytesPerUnit);
   call.txn().charge_bytes(writer.bytes());
@@ -30,7 +43,8 @@ void dump(Call& call) {
   const keyspace::Object object = call.db.find(call.args[1]);
   if (!object) return call.reply.null();
   // The oldest version that holds the value whole, so that the most servers take it.
-  rdb::Writer writer(object.type() == keyspace::Type::kStream ? rdb::kRedis72Version : rdb::kRedis70Version);
+  rdb::Writer writer(object.type() == keyspace::Type::kStream ? rdb::kRedis72Version : rdb::kRedis70Version,
+                     while_it_fits(call));
   rdb::send_value(call.db, call.args[1], writer);
   reply_payload(call, writer);
 }
@@ -101,7 +115,7 @@ void extend(Call& call) {
 }
 
 void function_dump(Call& call) {
-  rdb::Writer writer(rdb::kRedis70Version);
+  rdb::Writer writer(rdb::kRedis70Version, while_it_fits(call));
   for (const script::Library& library : script::Libraries(call.scope).all()) writer.library(library.source);
   reply_payload(call, writer);
 }
@@ -113,7 +127,7 @@ void function_restore(Call& call) {
   if (!replace && !is_word(policy, "append") && !is_word(policy, "flush")) {
     refuse("ERR Wrong restore policy given, value should be either FLUSH, APPEND or REPLACE.");
   }
-  rdb::Input in(contents_of(call, call.args[2]), call.txn().limit().bytes / 2);
+  rdb::Input in(contents_of(call, call.args[2]), call.context());
   std::vector<Bytes> sources;
   try {
     while (in.left() > 0) {

@@ -5,6 +5,7 @@
 #include "node/rdb/reader.h"
 #include "node/rdb/writer.h"
 #include "node/resp/reply_parser.h"
+#include "testing/peak_memory.h"
 #include "testing/session.h"
 
 namespace lockstep::rdb {
@@ -35,14 +36,17 @@ class Dump : public ::testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(HotAndCold, Dump, ::testing::Bool());
 
-Bytes sealed(View hex) {
-  Bytes payload = absl::HexStringToBytes(absl::StrReplaceAll(to_absl(hex), {{" ", ""}}));
+Bytes from_hex(View hex) { return absl::HexStringToBytes(absl::StrReplaceAll(to_absl(hex), {{" ", ""}})); }
+
+Bytes with_footer(Bytes payload) {
   Encoder(payload).fixed<uint16_t>(kNewestRedisVersion);
   Checksum checksum;
   checksum.process_bytes(payload.data(), payload.size());
   Encoder(payload).fixed<uint64_t>(checksum.checksum());
   return payload;
 }
+
+Bytes sealed(View hex) { return with_footer(from_hex(hex)); }
 
 TEST_P(Dump, AStreamThatMiscountsItsEntriesComesWithTheRightLength) {
   const Bytes payload = sealed(
@@ -128,6 +132,70 @@ TEST_P(Dump, LibrariesComeBackByEachPolicy) {
   EXPECT_EQ(redis({"FUNCTION", "RESTORE", dumped, "FLUSH"}), "OK");
   EXPECT_EQ(redis("FCALL g 0"), "-ERR Function not found");
   EXPECT_EQ(redis("FCALL f 0"), "1");
+}
+
+constexpr int64_t kRuns = 30'000;
+constexpr int64_t kOnes = 132 * kRuns + 1;
+
+// A stream of 90 KB. Its listpack has the given items before and behind four million times the number 1.
+Bytes stream_of_ones(std::initializer_list<int64_t> before, std::initializer_list<int64_t> behind) {
+  const auto items = [](std::initializer_list<int64_t> numbers) {
+    Bytes bytes;
+    for (const int64_t number : numbers) Encoder(bytes).fixed<uint8_t>(0xf4).fixed(number).fixed<uint8_t>(9);
+    return bytes;
+  };
+  const Bytes tail = items(behind) + '\xff';
+  const auto size = static_cast<uint32_t>(6 + items(before).size() + 2 * kOnes + tail.size());
+  Bytes head;
+  Encoder(head).fixed(size).fixed<uint16_t>(UINT16_MAX).raw(items(before)).raw("\x01\x01");
+  Bytes compressed;
+  for (const char byte : head) compressed += {'\0', byte};
+  for (int64_t run = 0; run < kRuns; ++run) compressed += "\xe0\xff\x01";
+  for (const char byte : tail) compressed += {'\0', byte};
+  Bytes contents = from_hex("15 01  10 0000000000000001 0000000000000000  c3");
+  for (const size_t length : {compressed.size(), size_t{size}}) {
+    Encoder(contents).fixed(kLength32Bits).fixed(__builtin_bswap32(length));
+  }
+  return with_footer(contents + compressed);
+}
+
+// The charges under behaviour 2 are those of release 0.3.0.
+TEST(HugeWhenUnpacked, AStreamIsRefusedInLittleMemory) {
+  struct Case {
+    Bytes payload;
+    View reply;
+    uint64_t old_units;
+  };
+  for (const auto& [payload, reply, old_units] :
+       {Case{stream_of_ones({1, 0, kOnes}, {}), "-ERR Bad data format", 804},
+        Case{stream_of_ones({1, 0, 0, 0, kEntryDeleted, 0, 0, kOnes / 2}, {}), "-ERR Bad data format", 804},
+        Case{stream_of_ones({1, 0, 0, 0, 0, 0, 0, kOnes / 2}, {}), "-ERR too much work", 3'960'796}}) {
+    for (const uint32_t behaviour : {2, 3}) {
+      testing::Session redis;
+      redis.catalog.behaviour = behaviour;
+      EXPECT_LT(testing::peak_bytes([&] { EXPECT_THAT(redis({"RESTORE", "k", "0", payload}), StartsWith(reply)); }),
+                12 * kMiB);
+      if (behaviour == 2) EXPECT_EQ(redis.units(), old_units);
+      if (behaviour == 3) EXPECT_GT(redis.units(), kOnes / 40);
+    }
+  }
+}
+
+TEST(HugeWhenUnpacked, ADumpOfMembersThatBeginAlikeStopsGrowingAtTheLimit) {
+  for (const uint32_t behaviour : {2, 3}) {
+    testing::Session redis;
+    redis.catalog.behaviour = behaviour;
+    for (int from = 100'000; from < 200'000; from += 5000) {
+      redis({"EVAL", "for i = ARGV[1], ARGV[1] + 4999 do redis.call('ZADD', 'k', 0, ARGV[2] .. i) end", "0",
+             std::to_string(from), Bytes(240, 'p')});
+    }
+    ASSERT_EQ(redis("ZCARD k"), "100000");
+    redis.catalog.settings.work.bytes = 4 * kMiB;
+    EXPECT_LT(testing::peak_bytes([&] { EXPECT_THAT(redis("DUMP k"), StartsWith("-ERR too much work")); }), 14 * kMiB);
+    if (behaviour == 2) EXPECT_EQ(redis.units(), 251'112);  // as in release 0.3.0
+    redis.catalog.settings.work.bytes = 64 * kMiB;
+    EXPECT_GT(redis.raw({{"DUMP", "k"}}).size(), 100'000 * 240);
+  }
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "node/rdb/input.h"
 
 #include "common/base/numbers.h"
-#include "node/storage/cache/txn.h"
+#include "node/data/keyspace/database.h"
 
 namespace lockstep::rdb {
 namespace {
@@ -10,6 +10,7 @@ namespace {
 enum Special : uint8_t { kInteger8 = 0xc0, kInteger16, kInteger32, kCompressed };
 
 constexpr uint64_t kExpansionMax = 88;  // three bytes of LZF repeat 264
+constexpr uint64_t kExpandedBytesPerUnit = 128;
 
 [[noreturn]] void ends_early() { throw Malformed{"it ends early"}; }
 
@@ -38,7 +39,27 @@ bool expand_lzf(View compressed, std::span<char> out) {
 Input::Input(View bytes, uint64_t expanded_bytes_max)
     : part_(bytes), size_(bytes.size()), left_(size_), expanded_bytes_left_(expanded_bytes_max) {}
 
+Input::Input(View bytes, const keyspace::Context& context) : Input(bytes, context.txn.limit().bytes / 2) {
+  context_ = &context;
+}
+
 Input::Input(uint64_t size, Callback<View()> next) : next_(std::move(next)), size_(size), left_(size) {}
+
+Input::~Input() {
+  if (charges()) context_->txn.refund_bytes(held_bytes_);
+}
+
+bool Input::charges() const { return context_ != nullptr && context_->catalog.behaviour >= 3; }
+
+void Input::charge(uint64_t units) {
+  if (charges()) context_->txn.charge(units);
+}
+
+void Input::will_hold(uint64_t bytes) {
+  if (context_ == nullptr || bytes <= held_bytes_) return;
+  const uint64_t more = bytes - std::exchange(held_bytes_, bytes);
+  charges() ? context_->txn.charge_bytes(more) : context_->txn.expect_growth(more);
+}
 
 View Input::raw(size_t size) {
   if (size > left_) ends_early();
@@ -98,6 +119,8 @@ void Input::expand(Bytes& out) {
   const View compressed = raw(compressed_bytes);
   if (bytes > compressed.size() * kExpansionMax) throw Malformed{"a compressed string is damaged"};
   count_expansion(bytes);
+  charge(bytes / kExpandedBytesPerUnit);
+  will_hold(bytes);
   out.resize(bytes);
   if (!expand_lzf(compressed, out)) throw Malformed{"a compressed string is damaged"};
 }

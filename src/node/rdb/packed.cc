@@ -107,6 +107,16 @@ void unpack(Packing packing, View packed, Visit visit) {
   expect(in.finished() && (declared == kUncounted || declared == count));
 }
 
+ListpackReader::ListpackReader(View listpack) : in_(listpack) {
+  unpack(Packing::kListpack, listpack, [](View /*item*/) {});
+  in_.raw(sizeof(uint32_t) + sizeof(uint16_t));
+}
+
+void ListpackReader::next(Visit visit) {
+  expect(more());
+  listpack_item(in_.fixed<uint8_t>(), in_, visit);
+}
+
 void ListpackBuilder::add(View text) {
   const size_t start = items_.size();
   if (text.size() < 0x40) {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "common/base/bytes.h"
+#include "common/base/codec.h"
 
 namespace lockstep::rdb {
 
@@ -11,6 +11,18 @@ enum class Packing : uint8_t { kListpack, kZiplist, kIntset, kZipmap };
 
 // Visits each item as text. Safe on any input: throws Malformed, possibly after some visits.
 void unpack(Packing packing, View packed, Visitor<void(View item)> visit);
+
+// Takes a listpack's items one at a time. A copy goes on from the same place.
+class ListpackReader {
+ public:
+  explicit ListpackReader(View listpack);  // checks all of it, and may throw Malformed
+
+  bool more() const { return in_.rest().size() > 1; }
+  void next(Visitor<void(View item)> visit);  // throws Malformed at the end
+
+ private:
+  Decoder in_;
+};
 
 class ListpackBuilder {
  public:

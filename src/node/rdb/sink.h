@@ -40,6 +40,9 @@ class ValueSink {
   // Behind `begin`, if the string's elements are its parts. Only a snapshot's strings come so.
   virtual void long_string(uint64_t /*bytes*/) {}
 
+  // Before a reader gathers the strings for `entry`, so that too many can be refused in time.
+  virtual void expect_entry(uint64_t /*strings*/, uint64_t /*bytes*/) {}
+
   virtual void stale_length() {}           // a stream's own count of its entries is wrong; `totals` has the right one
   virtual void left_out(View /*what*/) {}  // a part of the value that has no place here
 };

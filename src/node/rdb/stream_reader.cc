@@ -9,6 +9,12 @@ namespace {
 
 using streams::Id;
 
+constexpr size_t kListpackBytesPerUnit = 128;
+constexpr size_t kBytesPerGroupItem = 64;  // in memory, about
+// The least that each takes of the input.
+constexpr size_t kPendingBytesMin = sizeof(Id) + sizeof(UnixMs) + 1;
+constexpr size_t kConsumerBytesMin = 1 + sizeof(UnixMs) + 1;
+
 void expect(bool condition) {
   if (!condition) throw Malformed{"a stream is damaged"};
 }
@@ -19,28 +25,26 @@ Id id_from(View bytes) {
   return streams::read_id(in);
 }
 
-// The items of one listpack, which are kept so that an entry's can be passed on together.
-class Items {
- public:
-  explicit Items(View listpack) {
-    unpack(Packing::kListpack, listpack, [&](View item) { Encoder(encoded_).string(item); });
-    rest_ = Decoder(encoded_);
+int64_t read_number(ListpackReader& items) {
+  std::optional<int64_t> value;
+  items.next([&](View item) { value = parse_integer(item); });
+  expect(value.has_value());
+  return *value;
+}
+
+// Some items in a row. They are measured first and copied only if wanted, since two bytes can make an item.
+struct Strings {
+  static Strings pass(ListpackReader& items, int64_t count, int width = 1) {
+    Strings strings{items};
+    for (; count > 0; --count, strings.count += width) {
+      for (int left = width; left > 0; --left) items.next([&](View item) { strings.bytes += item.size(); });
+    }
+    return strings;
   }
 
-  bool more() const { return !rest_.empty(); }
-  View text() {
-    expect(more());
-    return rest_.string();
-  }
-  int64_t number() {
-    const std::optional<int64_t> value = parse_integer(text());
-    expect(value.has_value());
-    return *value;
-  }
-
- private:
-  Bytes encoded_;
-  Decoder rest_{View()};
+  ListpackReader start;
+  uint64_t count = 0;
+  uint64_t bytes = 0;
 };
 
 class StreamReader {
@@ -50,7 +54,7 @@ class StreamReader {
   void read() {
     for (uint64_t left = in_.length(); left > 0; --left) {
       const Id base = id_from(in_.string(text_));
-      read_entries(base, Items(in_.string(text_)));
+      read_entries(base, in_.string(text_));
     }
     read_totals();
     for (uint64_t left = in_.length(); left > 0; --left) read_group();
@@ -60,30 +64,45 @@ class StreamReader {
  private:
   Id read_numbers() { return {in_.length(), in_.length()}; }
 
-  void read_entries(Id base, Items items) {
-    items.number();  // how many entries are alive, and how many deleted
-    items.number();
-    std::vector<View> first_fields;
-    for (int64_t left = items.number(); left > 0; --left) first_fields.push_back(items.text());
-    expect(items.number() == 0);
-    std::vector<View> strings;
+  void read_entries(Id base, View listpack) {
+    in_.charge(listpack.size() / kListpackBytesPerUnit);
+    ListpackReader items(listpack);
+    read_number(items);  // how many entries are alive, and how many deleted
+    read_number(items);
+    const Strings first_fields = Strings::pass(items, read_number(items));
+    const Strings no_fields{items};
+    expect(read_number(items) == 0);
     while (items.more()) {
-      const int64_t flags = items.number();
-      const Id id{base.ms + items.number(), base.sequence + items.number()};
-      strings.clear();
-      if ((flags & kEntryHasFirstFields) != 0) {
-        for (const View field : first_fields) strings.insert(strings.end(), {field, items.text()});
-      } else {
-        for (int64_t left = items.number(); left > 0; --left)
-          strings.insert(strings.end(), {items.text(), items.text()});
-      }
-      items.number();  // of its items, for walking backward
+      const int64_t flags = read_number(items);
+      const Id id{base.ms + read_number(items), base.sequence + read_number(items)};
+      const bool shares = (flags & kEntryHasFirstFields) != 0;
+      const Strings own = shares ? Strings::pass(items, static_cast<int64_t>(first_fields.count))
+                                 : Strings::pass(items, read_number(items), 2);
+      read_number(items);  // of its items, for walking backward
       if ((flags & kEntryDeleted) != 0) continue;
-      expect(id > seen_.last && !strings.empty());
+      expect(id > seen_.last && own.count > 0);
       if (seen_.length++ == 0) seen_.first = id;
       seen_.last = id;
-      sink_.entry(id, strings);
+      send_entry(id, shares ? first_fields : no_fields, own);
     }
+  }
+
+  // Each of the shared fields, if there are any, goes before one of the entry's own strings.
+  void send_entry(Id id, Strings shared, Strings own) {
+    const uint64_t count = shared.count + own.count;
+    const uint64_t bytes = shared.bytes + own.bytes;
+    sink_.expect_entry(count, bytes);
+    in_.will_hold(bytes + count * sizeof(View));
+    Bytes copies(bytes, '\0');
+    std::vector<View> strings;
+    strings.reserve(count);
+    char* end = copies.data();
+    const auto keep = [&](View item) { end += strings.emplace_back(end, item.copy(end, item.size())).size(); };
+    while (strings.size() < count) {
+      if (shared.count > 0) shared.start.next(keep);
+      own.start.next(keep);
+    }
+    sink_.entry(id, strings);
   }
 
   void read_totals() {
@@ -108,7 +127,8 @@ class StreamReader {
             ? in_.length()
             : seen_.added_up_to(group.progress.last_delivered).value_or(streams::Progress::kUnknown));
     expect(group.progress.entries_read >= streams::Progress::kUnknown);
-    for (uint64_t left = in_.length(); left > 0; --left) {
+    group_bytes_ = 0;
+    for (uint64_t left = read_count(group.pending, kPendingBytesMin); left > 0; --left) {
       streams::Pending pending{.id = id_from(in_.raw(sizeof(Id)))};
       pending.delivered = read_time();
       pending.deliveries = static_cast<int64_t>(std::min<uint64_t>(in_.length(), INT64_MAX));
@@ -116,10 +136,20 @@ class StreamReader {
       group.pending.push_back(std::move(pending));
     }
     std::vector<bool> owned(group.pending.size());
-    for (uint64_t left = in_.length(); left > 0; --left) read_consumer(group, owned);
+    for (uint64_t left = read_count(group.consumers, kConsumerBytesMin); left > 0; --left) read_consumer(group, owned);
     if (code_ >= Code::kStream5) read_unowned(group, owned);
     expect(std::ranges::find(owned, false) == owned.end());
     sink_.group(group);
+  }
+
+  // And makes room for so many, or for as many as the input can hold.
+  template <typename Item>
+  uint64_t read_count(std::vector<Item>& items, size_t input_bytes_each) {
+    const uint64_t count = in_.length();
+    const uint64_t room = std::min(count, in_.left() / input_bytes_each) + 1;
+    in_.will_hold(group_bytes_ += room * kBytesPerGroupItem);
+    items.reserve(room);
+    return count;
   }
 
   void read_consumer(Group& group, std::vector<bool>& owned) {
@@ -139,6 +169,7 @@ class StreamReader {
       expect(pending != group.pending.end() && pending->id == id && !owned[pending - group.pending.begin()]);
       owned[pending - group.pending.begin()] = true;
       in_.count_expansion(consumer.size());
+      in_.will_hold(group_bytes_ += consumer.size());
       pending->consumer = consumer;
     }
     return count;
@@ -173,6 +204,7 @@ class StreamReader {
   ValueSink& sink_;
   streams::Totals seen_;
   Bytes text_;
+  uint64_t group_bytes_ = 0;  // in memory, of the one being read
 };
 
 }  // namespace

@@ -90,11 +90,12 @@ class Adder final : public ValueSink {
     expect(is_new);
   }
 
-  void entry(streams::Id id, std::span<const View> strings) override {
-    txn().charge(strings.size());
-    size_t bytes = 0;
-    for (const View string : strings) bytes += string.size();
+  void expect_entry(uint64_t strings, uint64_t bytes) override {
+    txn().charge(strings);
     commands::check_value_size(bytes);
+  }
+
+  void entry(streams::Id id, std::span<const View> strings) override {
     expect(id > stream().totals().last);
     stream().append(id, strings);
   }
@@ -240,7 +241,7 @@ void send_value(Database db, View key, ValueSink& sink) {
 }
 
 void add_value(Database db, View key, View contents) {
-  Input in(contents, db.context().txn.limit().bytes / 2);
+  Input in(contents, db.context());
   Adder adder(db, key);
   try {
     if (const std::optional<Bytes> what = read_value(in, adder)) refuse(fmt::format("ERR {} is not supported", *what));

@@ -69,10 +69,19 @@ void Writer::put_raw(streams::Id id) {
 }
 
 void Writer::drain(size_t above_bytes) {
-  if (!output_ || out_.size() <= above_bytes) return;
+  if (out_.size() <= above_bytes) return;
+  if (!output_) return report_growth();
   if (status_.ok()) status_ = output_(written_, out_);
   written_ += out_.size();
   out_.clear();
+}
+
+void Writer::report_growth() {
+  if (!growing_ || bytes() < reported_bytes_ + kBufferBytes) return;
+  reported_bytes_ = bytes();
+  if (growing_(reported_bytes_) && written_ == 0) return;
+  written_ += out_.size();
+  Bytes().swap(out_);
 }
 
 void Writer::overwrite(uint64_t offset, View bytes) {
@@ -90,9 +99,10 @@ void Writer::open_count() {
 }
 
 void Writer::close_count() {
-  if (count_offset_ < written_) return overwrite(count_offset_, longest_length(count_));
+  if (count_offset_ < written_ && output_) return overwrite(count_offset_, longest_length(count_));
   Bytes count;
   add_length(count_, count);
+  if (count_offset_ < written_) return void(written_ -= kCountBytes - count.size());
   out_.replace(count_offset_ - written_, kCountBytes, count);
 }
 

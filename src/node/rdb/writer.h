@@ -10,8 +10,11 @@ namespace lockstep::rdb {
 
 class Writer final : public ValueSink {
  public:
+  // Is told the payload's size each time that has grown by a good step. Once it returns false, nothing more is kept:
+  // the payload is lost, and only `bytes` goes on.
+  using Growing = Callback<bool(size_t bytes)>;
   // Of a payload. `version` decides only how much of a stream's consumers is kept.
-  explicit Writer(int version) : version_(version) {}
+  explicit Writer(int version, Growing growing = nullptr) : version_(version), growing_(std::move(growing)) {}
   // Of a file, but for its checksum. A value of any size takes little memory: its length is filled in afterwards.
   using Output = Callback<Status(uint64_t offset, View bytes)>;
   explicit Writer(Output output);
@@ -47,8 +50,11 @@ class Writer final : public ValueSink {
   void close_count();
   void end_node();
   void drain(size_t above_bytes);
+  void report_growth();
 
   int version_;
+  Growing growing_;
+  size_t reported_bytes_ = 0;
   bool needs_valkey_ = false;
   Output output_;
   uint64_t written_ = 0;
