@@ -52,6 +52,9 @@ void random_operation(Choose choose, const machine::Checkpoint& state, Visitor<v
   if (transaction && choose(2) == 1) request.watches = {&watch, 1};
   const Bytes client = fmt::format("client{}", choose(3));
   if (choose(8) == 7) request.once = {client, 1 + state.version / 2 + choose(20) * (choose(30) == 29 ? 100 : 1)};
+  if (request.once && state.catalog.behaviour >= 3 && request.once->sequence % 4 == 0) {
+    request.once->user = {request.once->sequence % 3, request.once->sequence % 8 == 0};
+  }
   use(&request);
 }
 

@@ -61,13 +61,22 @@ std::optional<Categories> category_named(View name) {
 
 Categories categories_of(const Command& command) {
   static const auto kByCommand = [] {
-    absl::flat_hash_map<const Command*, Categories> all;
+    absl::flat_hash_map<View, Categories> all;
     for (const Family& family : families()) {
-      for (const Command& each : family.commands) all[&each] = derive(each, family.group);
+      for (const Command& each : family.commands) all[each.name] = derive(each, family.group);
     }
     return all;
   }();
-  return kByCommand.at(&command);
+  return kByCommand.at(command.name);
+}
+
+const Command& redis_form_of(const Command& command) {
+  constexpr std::pair<View, View> kForms[] = {{"lockstep|set", "config|set"},
+                                              {"lockstep|extend", "restore"},
+                                              {"lockstep|watch", "watch"},
+                                              {"lockstep|rewatch", "watch"}};
+  const auto* form = std::ranges::find(kForms, command.name, &std::pair<View, View>::first);
+  return form == std::end(kForms) ? command : *find_command(form->second);
 }
 
 std::vector<View> names_of(Categories categories) {

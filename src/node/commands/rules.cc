@@ -24,6 +24,18 @@ bool is_always_allowed(const Command& command) {
   return command.has(kLocal) && std::ranges::count(kNames, command.name) > 0;
 }
 
+bool is_in(const Command& command, View category) {
+  return (categories_of(command) & category_named(category).value_or(0)) != 0;
+}
+
+View container_of(const Command& command) { return command.name.substr(0, command.name.find('|')); }
+bool is_publish(const Command& command) { return command.name == "publish" || command.name == "spublish"; }
+
+// Their channels are declared as keys, for clients that route by slot.
+bool names_shard_channels(const Command& command) {
+  return command.name == "ssubscribe" || command.name == "sunsubscribe";
+}
+
 }  // namespace
 
 Result<Rules> Rules::parse(View text) {
@@ -56,6 +68,7 @@ Status Rules::add(View word) {
   } else {
     return failure("that is no rule");
   }
+  allows_once_.reset();
   text_.append(text_.empty() ? "" : " ").append(word);
   return {};
 }
@@ -78,13 +91,29 @@ void Rules::add_keys(View pattern, bool writes) {
   reads_every_key_ = reads_every_key_ || pattern == "*";
 }
 
-bool Rules::allows(const Command& command) const {
-  const Categories categories = categories_of(command);
-  const View container = command.name.substr(0, command.name.find('|'));
+// `+lockstep` is given for its harmless subcommands, so it does not grant a dangerous command in another form.
+bool Rules::allows(const Command& command, const Command& form) const {
+  const Categories categories = categories_of(form);
+  const bool guarded = &form != &command && is_in(form, "dangerous");
   const auto last = std::find_if(commands_.rbegin(), commands_.rend(), [&](const CommandRule& rule) {
-    return (rule.categories & categories) != 0 || rule.name == command.name || rule.name == container;
+    return (rule.categories & categories) != 0 || rule.name == form.name || rule.name == container_of(form) ||
+           rule.name == command.name || (rule.name == container_of(command) && !(guarded && rule.allows));
   });
   return last != commands_.rend() && last->allows;
+}
+
+// ONCE writes to the cluster, whatever it wraps. Unless a rule names it, it goes with a right to change something.
+bool Rules::allows_once() const {
+  const auto named = std::ranges::find(commands_.rbegin(), commands_.rend(), "once", &CommandRule::name);
+  if (named != commands_.rend()) return named->allows;
+  const auto changes_something = [&](const Command& command) {
+    if (!command.has(kWrite) || command.has(kLocal) || is_in(command, "scripting")) return false;
+    if (!allows(command, redis_form_of(command))) return false;
+    if (is_publish(command)) return !channels_.empty();
+    return (command.keys.first == 0 && command.keys.find == nullptr) || std::ranges::any_of(keys_, &KeyRule::writes);
+  };
+  return std::ranges::any_of(
+      families(), [&](const Family& family) { return std::ranges::any_of(family.commands, changes_something); });
 }
 
 bool Rules::allows_key(View key, bool writes) const {
@@ -93,7 +122,7 @@ bool Rules::allows_key(View key, bool writes) const {
 }
 
 bool Rules::allows_channels(const Command& command, Args args) const {
-  const bool publishes = command.name == "publish" || command.name == "spublish";
+  const bool publishes = is_publish(command);
   const bool patterns = command.name == "psubscribe";
   if (!publishes && !patterns && command.name != "subscribe" && command.name != "ssubscribe") return true;
   const Args names = args.subspan(1, publishes ? std::min<size_t>(args.size() - 1, 1) : args.size() - 1);
@@ -104,12 +133,20 @@ bool Rules::allows_channels(const Command& command, Args args) const {
   });
 }
 
-std::optional<Bytes> Rules::forbidden(const Command& command, Args args) const {
-  if (is_always_allowed(command)) return std::nullopt;
-  if (!allows(command)) return fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name);
+std::optional<Bytes> Rules::forbidden(const Command& command, Args args, uint32_t behaviour) const {
+  bool allowed = true;
+  if (command.name == "once" && behaviour >= 3) {
+    if (!allows_once_) allows_once_ = allows_once();
+    allowed = *allows_once_;
+  } else if (!is_always_allowed(command)) {
+    allowed = allows(command, behaviour >= 3 ? redis_form_of(command) : command);
+  }
+  if (!allowed) return fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name);
   bool keys_allowed = true;
-  for_each_key(command, args,
-               [&](size_t index) { keys_allowed = keys_allowed && allows_key(args[index], command.has(kWrite)); });
+  if (behaviour < 3 || !names_shard_channels(command)) {
+    for_each_key(command, args,
+                 [&](size_t index) { keys_allowed = keys_allowed && allows_key(args[index], command.has(kWrite)); });
+  }
   if (!keys_allowed) return "NOPERM No permissions to access a key";
   if (!allows_channels(command, args)) return "NOPERM No permissions to access a channel";
   return std::nullopt;

@@ -15,8 +15,8 @@ class Rules {
   Status add(View word);
 
   const Bytes& text() const { return text_; }
-  // The NOPERM error, unless they allow the command with these keys and channels.
-  std::optional<Bytes> forbidden(const Command& command, Args args) const;
+  // The NOPERM error, unless they allow the command with these keys and channels. A script gives the version in force.
+  std::optional<Bytes> forbidden(const Command& command, Args args, uint32_t behaviour = UINT32_MAX) const;
   bool allows_every_key() const { return reads_every_key_; }  // to be read
 
   bool operator==(const Rules& other) const { return text_ == other.text_; }
@@ -34,7 +34,8 @@ class Rules {
 
   Status add_commands(bool allows, View name);
   void add_keys(View pattern, bool writes);
-  bool allows(const Command& command) const;
+  bool allows(const Command& command, const Command& form) const;
+  bool allows_once() const;
   bool allows_key(View key, bool writes) const;
   bool allows_channels(const Command& command, Args args) const;
 
@@ -43,6 +44,7 @@ class Rules {
   std::vector<KeyRule> keys_;
   std::vector<Bytes> channels_;
   bool reads_every_key_ = false;
+  mutable std::optional<bool> allows_once_;  // found when it is first asked for
 };
 
 }  // namespace lockstep::commands

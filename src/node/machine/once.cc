@@ -126,6 +126,7 @@ void convert(Context& context, View record_name, const OnceName& name) {
 OnceLedger::OnceLedger(Context& context, const Request& request, const Once& once)
     : context_(context),
       sequence_(once.sequence),
+      user_(once.user),
       fingerprint_(fingerprint_of(request)),
       name_(once_name(once.client)) {
   const bool current = context.catalog.behaviour >= 2;
@@ -149,6 +150,10 @@ std::optional<View> OnceLedger::find() {
 }
 
 bool OnceLedger::replay(resp::Reply& reply) {
+  if (user_ && user_->has_rules && id_.owner.value_or(user_->name) != user_->name) {
+    reply.error("NOPERM this ONCE id belongs to another user");
+    return true;
+  }
   const std::optional<View> found = find();
   if (!found) return false;
   Decoder in(*found);
@@ -177,6 +182,7 @@ void OnceLedger::remember(View resp2, View resp3) {
     return;
   }
   note_run(context_, name_, id_, sequence_, reply);
+  if (user_ && !id_.owner) id_.owner = user_->name;
   const Bytes changed = id_.encode();
   if (changed.size() > record_->value().size() &&
       context_.catalog.exceeds(context_.txn, context_.catalog.since2.once.ids, Share::kOnceIds)) {

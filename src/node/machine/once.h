@@ -19,7 +19,7 @@ class OnceLedger {
 
   OnceLedger(keyspace::Context& context, const Request& request, const Once& once);
 
-  // If the number has been used, writes the first reply or the error that stands for it, and returns true.
+  // If the number has been used, or the id is another user's, writes the first reply or an error, and returns true.
   bool replay(resp::Reply& reply);
   // Both throw CommandError if the ids' share has no room. The caller then undoes the operation.
   void admit() const;
@@ -30,6 +30,7 @@ class OnceLedger {
 
   keyspace::Context& context_;
   uint64_t sequence_;
+  std::optional<Once::User> user_;
   uint64_t fingerprint_;
   OnceName name_;
   std::optional<OldOnceLedger> old_;

@@ -1,6 +1,11 @@
 #include "node/machine/once_id.h"
 
 namespace lockstep::machine {
+namespace {
+
+constexpr char kOwnerMark = 0;  // no highest number begins so
+
+}  // namespace
 
 OnceName once_name(View client) {
   const XXH128_hash_t hash = XXH3_128bits(client.data(), client.size());
@@ -21,6 +26,10 @@ KeptReply KeptReply::decode(Decoder& in) {
 
 OnceId::OnceId(View record) {
   Decoder in(record);
+  if (record.starts_with(kOwnerMark)) {
+    in.fixed<char>();
+    owner = in.fixed<uint64_t>();
+  }
   highest_ = in.varint();
   std::array<char, kOnceWindow / 8> gaps{};
   in.string().copy(gaps.data(), gaps.size());
@@ -31,6 +40,7 @@ OnceId::OnceId(View record) {
 Bytes OnceId::encode() const {
   const View gaps = gaps_.any() ? bytes_of(gaps_) : View();
   Bytes bytes;
+  if (owner) Encoder(bytes).fixed(kOwnerMark).fixed(*owner);
   Encoder(bytes).varint(highest_).string(gaps.substr(0, gaps.find_last_not_of('\0') + 1)).raw(latest_reply);
   return bytes;
 }

@@ -33,7 +33,8 @@ class OnceId {
   bool may_run(uint64_t number) const;
   void mark_run(uint64_t number);
 
-  Bytes latest_reply;  // of `highest()`, encoded; empty if it lies elsewhere
+  std::optional<uint64_t> owner;  // the first user that ran a number: see Once
+  Bytes latest_reply;             // of `highest()`, encoded; empty if it lies elsewhere
 
  private:
   uint64_t highest_ = 0;

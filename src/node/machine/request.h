@@ -19,6 +19,12 @@ struct Step {
 struct Once {
   View client;
   uint64_t sequence = 0;
+  // From behaviour 3, where there are users. An id belongs to the first, and one with rules may use only its own.
+  struct User {
+    uint64_t name = 0;  // its hash
+    bool has_rules = false;
+  };
+  std::optional<User> user;
 };
 
 // Holds only views: the callee copies what it keeps.

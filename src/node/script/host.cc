@@ -67,7 +67,7 @@ std::optional<Bytes> forbidden(const commands::Command& command, Host& host) {
     return error;
   if (host.rules.text() != host.scope->rules) host.rules = commands::Rules::of(*host.scope);
   if (commands::lookup(host.args) == nullptr) return commands::unknown(host.args);  // its keys cannot be found
-  return host.rules.forbidden(command, host.args);
+  return host.rules.forbidden(command, host.args, host.scope->context.catalog.behaviour);
 }
 
 // Then a script must see what it would on an older node.

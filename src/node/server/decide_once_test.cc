@@ -108,6 +108,26 @@ TEST(DecideOnce, OnlyASubscriberThatLosesAChannelIsClosed) {
   EXPECT_THAT(kept("PING"), HasSubstr("pong"));
 }
 
+TEST(DecideOnce, ARepeatUnderOnceSelectsItsDatabase) {
+  testing::Front front;
+  for (int time = 0; time < 2; ++time) {
+    EXPECT_THAT(front.connect()("MULTI; SELECT 3; SELECT 16; INCR n; ONCE id 1 EXEC; GET n"),
+                MatchesRegex(R"(.*QUEUED; \[OK, -ERR [^;]*, 1\]; "1")"));
+  }
+}
+
+TEST(DecideOnce, ARepeatUnderOnceGivesTheFirstCountOfReceivers) {
+  testing::Front front;
+  front.data.catalog.behaviour = machine::kBehaviourVersion;
+  auto& subscriber = front.connect();
+  auto& publisher = front.connect();
+  subscriber("SUBSCRIBE news");
+  EXPECT_EQ(publisher("ONCE id 1 PUBLISH news hello"), "1");
+  subscriber.close();
+  front.world.run_for(1s);
+  EXPECT_EQ(publisher("ONCE id 1 PUBLISH news hello; ONCE id 2 PUBLISH news hello"), "1; 0");
+}
+
 TEST(DecideOnce, ARefusedExecEndsTheTransaction) {
   testing::Front front(1, {}, "user app on >pw ~* +@read +multi\ndefault admin pw\n");
   EXPECT_THAT(front.connect()("AUTH app pw; MULTI; GET k; EXEC; GET k"),

@@ -1,5 +1,6 @@
 #include "node/server/dispatch.h"
 
+#include "common/base/hash.h"
 #include "common/io/address.h"
 #include "node/commands/arguments.h"
 #include "node/server/clients.h"
@@ -47,15 +48,9 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
     return session.in_multi() ? "ERR inside MULTI, ONCE goes before EXEC and nothing else"
                               : fmt::format("ERR ONCE cannot wrap '{}'", call.command->name);
   }
-  if (call.command->has(commands::kSince2) && call.clients.backend.behaviour() < 2 &&
-      (session.in_multi() || !call.clients.read_refusal())) {
-    return fmt::format("ERR '{}' can be used once every node has been upgraded", call.command->name);
-  }
-  if (session.rules != nullptr && reaches_beyond_arguments(*call.command) && call.clients.backend.behaviour() < 2 &&
-      !call.clients.read_refusal()) {
-    return "NOPERM a user with ACL rules can run scripts and SORT once every node has been upgraded";
-  }
-  return session.denial(*call.command, call.args);
+  // What follows MULTI must never run singly, so its EXEC is refused in its place.
+  if (call.command->name == "multi" || (call.command->name == "discard" && session.in_multi())) return std::nullopt;
+  return denial(call, {call.command, call.args});
 }
 
 // In Redis a push serves the waiters before anything else runs. Here their claims take a round of the log, so what
@@ -144,6 +139,9 @@ Flow once(Call& call) {
     return reject(call, fmt::format("ERR a ONCE client id is at most {} bytes", kOnceClientBytesMax));
   }
   call.once = machine::Once{call.args[1], static_cast<uint64_t>(sequence)};
+  if (call.clients.users.required() && call.clients.backend.behaviour() >= 3) {
+    call.once->user = {hash64(call.session.user), call.session.rules != nullptr};
+  }
   call.args = call.args.subspan(3);
   return route(call);
 }
@@ -168,6 +166,17 @@ Flow dispatch(Connection& connection, resp::Args args) {
     connection.reply().error(error.text);
     return Flow::kDone;
   }
+}
+
+std::optional<Bytes> denial(const Call& call, const machine::Step& step) {
+  // A node that does not serve may not know the version in force, and refuses the request anyway.
+  if (call.clients.backend.behaviour() < 2 && !call.clients.read_refusal()) {
+    if (step.command->has(commands::kSince2))
+      return fmt::format("ERR '{}' can be used once every node has been upgraded", step.command->name);
+    if (call.session.rules != nullptr && reaches_beyond_arguments(*step.command))
+      return "NOPERM a user with ACL rules can run scripts and SORT once every node has been upgraded";
+  }
+  return call.session.denial(*step.command, step.args);
 }
 
 Flow reject(Connection& connection, View error) {

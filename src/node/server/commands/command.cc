@@ -77,7 +77,7 @@ std::vector<Bytes> categories_of(const Listing& listing) {
   const Command* command = commands::find_command(listing.command.name);
   if (command == nullptr) return {"@slow"};  // a mere container
   std::vector<Bytes> categories;
-  for (const View name : commands::names_of(commands::categories_of(*command)))
+  for (const View name : commands::names_of(commands::categories_of(commands::redis_form_of(*command))))
     categories.push_back(fmt::format("@{}", name));
   return categories;
 }

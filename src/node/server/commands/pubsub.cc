@@ -93,6 +93,7 @@ void unsubscribe(Call& call) {
 }
 
 Flow publish(Call& call) {
+  if (call.once && call.clients.backend.behaviour() >= 3) return call.pass_on();  // the log counts, and keeps the count
   uint64_t steps = 0;
   return call.pass_on(call.clients.census.receivers({call.command, call.args}, steps));
 }

@@ -95,6 +95,14 @@ bool selects(const Step& step) { return step.command->name == "select"; }
 
 bool publishes(const Step& step) { return step.command->name.ends_with("publish"); }
 
+// By the commands and not by the outcome, since a reply that ONCE has kept comes with none.
+void follow_selects(Session& session, std::span<const Step> steps) {
+  for (const Step& step : steps) {
+    const int64_t index = selects(step) ? parse_integer(step.args[1]).value_or(-1) : -1;
+    if (index >= 0 && index < keyspace::kDatabases) session.database = static_cast<int>(index);
+  }
+}
+
 // Of a transaction that the connection has to look at afterwards.
 struct MergeJob final : Job {
   explicit MergeJob(bool counts) : counts_receivers(counts) {}
@@ -144,7 +152,7 @@ Flow run_and_merge(Call& call, machine::Request request, const Intent& intent, c
   if (!answer) return Flow::kLater;
   const std::unique_ptr<Transaction> kept = std::move(call.session.transaction);  // `steps` point into it
   const bool ran = answer->reply.starts_with('*') && !answer->reply.starts_with("*-");
-  if (ran && std::ranges::any_of(steps, selects)) call.session.database = answer->database;
+  if (ran) follow_selects(call.session, steps);
   if (ran && answer->step_ends.size() == logged.size()) {
     merge_replies(call, steps, *answer, job);
   } else {
@@ -156,9 +164,12 @@ Flow run_and_merge(Call& call, machine::Request request, const Intent& intent, c
 // Answers instead, if it cannot run. Its user's rights may have changed since it was queued.
 bool turn_down(Call& call, const Transaction& transaction, std::span<const Step> steps) {
   if (transaction.rejected) refuse("EXECABORT Transaction discarded because of previous errors.");
-  for (const Step& step : steps) {
-    if (const auto error = call.session.denial(*step.command, step.args)) refuse(discarded_for(*error));
-  }
+  const auto check = [&](const Step& step) {
+    if (const auto error = denial(call, step)) refuse(discarded_for(*error));
+  };
+  static constexpr std::array<View, 1> kMulti{"multi"};
+  check({commands::lookup(kMulti), kMulti});
+  std::ranges::for_each(steps, check);
   if (transaction.was_shed()) {
     call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
   } else if (transaction.unguarded) {

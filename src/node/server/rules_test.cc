@@ -1,0 +1,99 @@
+// Ways round a user's rules that Lockstep's own commands could open.
+#include <gmock/gmock.h>
+
+#include "testing/front.h"
+
+namespace lockstep::server {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::MatchesRegex;
+using ::testing::StartsWith;
+
+// A node with the administrator `default`, the user `app` that has these rules, and a connection of each.
+struct Guarded : testing::Front {
+  explicit Guarded(View rules) : Front(1, {}, fmt::format("default admin pw\nuser app on >pw {}\n", rules)) {
+    data.catalog.behaviour = machine::kBehaviourVersion;
+    admin("AUTH pw");
+    app("AUTH app pw");
+  }
+
+  Client& admin = connect();
+  Client& app = connect();
+};
+
+bool allows(View rules, View command) { return !Guarded(rules).app(command).starts_with("-NOPERM"); }
+
+TEST(Rules, AnotherFormOfACommandGoesByThatCommand) {
+  constexpr View kSet = "LOCKSTEP SET work-limit-units 100000";
+  for (const View rules : {"+@read +@write", "+@all -config", "+@all -config|set", "+@all -lockstep", "+lockstep"}) {
+    EXPECT_FALSE(allows(rules, kSet)) << rules;
+  }
+  for (const View rules : {"+@all", "+@admin", "+config|set", "+lockstep|set"})
+    EXPECT_TRUE(allows(rules, kSet)) << rules;
+  for (const View rules : {"~* +@all -@dangerous", "~* +@all -restore", "~* +lockstep", "~a +restore"}) {
+    EXPECT_FALSE(allows(rules, "LOCKSTEP EXTEND k x")) << rules;
+  }
+  EXPECT_TRUE(allows("~* +restore", "LOCKSTEP EXTEND k x"));
+  EXPECT_TRUE(allows("~* +@transaction", "LOCKSTEP WATCH k"));
+  EXPECT_TRUE(allows("~* +lockstep", "LOCKSTEP WATCH k"));
+  EXPECT_FALSE(allows("~* +@all -watch", "LOCKSTEP REWATCH 1-1 k"));
+}
+
+TEST(Rules, AScriptIsJudgedAsTheVersionInForceHasIt) {
+  Guarded node("~* +@all -@dangerous");
+  constexpr View kScript = "EVAL return(redis.call('LOCKSTEP','EXTEND','k','x')) 0";
+  EXPECT_THAT(node.app(kScript), HasSubstr("ACL failure"));
+  node.data.catalog.behaviour = 2;
+  EXPECT_THAT(node.app(kScript), HasSubstr("no such key"));
+}
+
+TEST(Rules, AScriptMayCallTheNodesOwnCommands) {
+  constexpr View kScript = "EVAL return(redis.call('INFO','server')) 0";
+  EXPECT_THAT(Guarded("+@all").app(kScript), HasSubstr("redis_version"));
+  EXPECT_THAT(Guarded("+@all -@dangerous").app(kScript), HasSubstr("ACL failure"));
+}
+
+TEST(Rules, AShardChannelIsNoKey) {
+  Guarded node("~game:* &news:* +@all");
+  EXPECT_THAT(node.app("SSUBSCRIBE game:1"), StartsWith("-NOPERM No permissions to access a channel"));
+  EXPECT_EQ(node.app("SSUBSCRIBE news:1; SUNSUBSCRIBE news:1"),
+            R"(["ssubscribe", "news:1", 1]; ["sunsubscribe", "news:1", 0])");
+}
+
+TEST(Rules, WhatFollowsADeniedMultiNeverRunsSingly) {
+  Guarded node("~* +@read +@write +exec");
+  EXPECT_THAT(node.app("MULTI; SET k v; EXEC; MULTI; SET k v; DISCARD; GET k"),
+              MatchesRegex("OK; QUEUED; -EXECABORT [^;]* 'multi' command; OK; QUEUED; OK; nil"));
+}
+
+TEST(Rules, OnceIsForUsersThatMayChangeSomething) {
+  for (const View rules : {"~* +@read", "~* +@read +@scripting", "%R~* +get +set +publish", "~* +@all -once"}) {
+    EXPECT_FALSE(allows(rules, "ONCE id 1 GET k")) << rules;
+  }
+  for (const View rules : {"~* +@all", "~k -@all +get +incr", "~* +get +once", "%R~* &* +get +publish"}) {
+    EXPECT_TRUE(allows(rules, "ONCE id 1 GET k")) << rules;
+  }
+}
+
+TEST(Rules, AOnceIdIsClosedToOtherUsersWithRules) {
+  Guarded node("~game:* +@all");
+  const Bytes read_card = "ONCE billing 1 EVAL return(redis.call('GET','card')) 0";
+  EXPECT_EQ(node.admin("SET card 4111; " + read_card), R"(OK; "4111")");
+  EXPECT_THAT(node.app(read_card + "; ONCE billing 1000000 INCR game:n"), MatchesRegex("-NOPERM [^;]*; -NOPERM .*"));
+  EXPECT_EQ(node.admin("ONCE billing 2 INCR game:n"), "1");
+  EXPECT_EQ(node.app("ONCE own 1 INCR game:n; ONCE own 1 INCR game:n"), "2; 2");
+  EXPECT_EQ(node.admin("ONCE own 1 INCR game:n; ONCE own 2 INCR game:n"), "2; 3");
+  EXPECT_EQ(node.app("ONCE own 3 INCR game:n"), "4");
+}
+
+TEST(Rules, AOnceIdFromBeforeTheUpgradeGoesOn) {
+  Guarded node("~* +@all");
+  node.data.catalog.behaviour = node.node().behaviour_in_force = 2;
+  EXPECT_EQ(node.admin("ONCE id 1 INCR n"), "1");
+  node.data.catalog.behaviour = node.node().behaviour_in_force = 3;
+  EXPECT_EQ(node.app("ONCE id 1 INCR n; ONCE id 2 INCR n"), "1; 2");
+}
+
+}  // namespace
+}  // namespace lockstep::server
