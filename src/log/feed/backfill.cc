@@ -84,16 +84,19 @@ void DonorSearch::find(Callback<void(std::vector<Bytes>)> done) {
 }
 
 void DonorSearch::round() {
-  calls_.clear();
   const Donors donors = std::exchange(best_, {});
   if (!donors.addresses.empty()) {
+    calls_.clear();
     for (auto& done : std::exchange(waiting_, {})) done(donors.addresses);
     return;
   }
+  std::erase_if(calls_, [](const auto& call) { return call.second->silent_for(kDialPatienceMax); });
   for (const Address& replica : self_.replicas) {
-    calls_.push_back(
-        std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica, static_cast<ServiceCall::Listener&>(*this)));
-    calls_.back()->send(FindDonors{self_.caller});
+    std::unique_ptr<ServiceCall>& call = calls_[replica];
+    if (!call)
+      call = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica,
+                                           static_cast<ServiceCall::Listener&>(*this));
+    call->send(FindDonors{self_.caller});
   }
   round_->after(kDonorRound);
 }
@@ -105,8 +108,6 @@ void DonorSearch::on_reply(ServiceCall& /*call*/, FromService reply, Slice /*bul
   if (best_.from_leader && !best_.addresses.empty()) round_->this_turn();
 }
 
-void DonorSearch::on_hung_up(ServiceCall& call, const Status& /*cause*/) {
-  std::erase_if(calls_, [&](const auto& other) { return other.get() == &call; });
-}
+void DonorSearch::on_hung_up(ServiceCall& call, const Status& /*cause*/) { calls_.erase(Address(call.replica())); }
 
 }  // namespace lockstep::feed

@@ -57,7 +57,7 @@ class DonorSearch final : private ServiceCall::Listener {
 
   Identity& self_;
   std::unique_ptr<io::Alarm> round_;
-  std::vector<std::unique_ptr<ServiceCall>> calls_;
+  std::map<Address, std::unique_ptr<ServiceCall>> calls_;
   std::vector<Callback<void(std::vector<Bytes>)>> waiting_;
   Donors best_;
 };

@@ -7,6 +7,10 @@
 
 namespace lockstep::feed {
 
+// The first answer on a connection takes up to four round trips. This is enough for a node that can still keep its
+// lease.
+constexpr Duration kDialPatienceMax = 2400ms;
+
 using raft::Slice;
 
 class Channel final : private wire::Link::Handler {

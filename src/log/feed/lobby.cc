@@ -34,7 +34,7 @@ bool Lobby::all_heard() const {
 void Lobby::greet() {
   for (const Address& replica : self_.replicas) {
     Line& line = lines_[replica];
-    if (!line.call || line.call->quiet() > kRedialAfter) {
+    if (!line.call || line.call->silent_for(kRedialAfter)) {
       offers_.erase(replica);
       line.call = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica,
                                                 static_cast<ServiceCall::Listener&>(*this));

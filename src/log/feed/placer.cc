@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kStepInterval = 20ms;
 constexpr Duration kWaitForOffers = 20ms;
 constexpr Duration kWaitForOwnZone = 150ms;
+constexpr Duration kDialPatienceMin = 400ms;
 constexpr Duration kImproveFor = 1s;
 constexpr int kFailuresBeforeInsisting = 3;
 
@@ -19,7 +20,8 @@ Placer::Placer(Identity& self, Lobby& lobby, Callback<Attach()> describe,
       lobby_(lobby),
       describe_(std::move(describe)),
       placed_(std::move(placed)),
-      step_(self.loop.alarm([this] { step(); })) {}
+      step_(self.loop.alarm([this] { step(); })),
+      dial_patience_(kDialPatienceMin) {}
 
 void Placer::seek(Address avoid) {
   if (seeking()) return;
@@ -52,7 +54,10 @@ void Placer::step() {
   if (!active_) return;
   const Instant now = self_.loop.now();
   if (!seeking() && (failures_ > 0 || now > began_ + kImproveFor)) return stop();
-  if (attempt_ && attempt_->failing()) fail();
+  if (attempt_ && attempt_->failing()) {
+    dial_patience_ = std::min(2 * dial_patience_, kDialPatienceMax);  // it may only be far away
+    fail();
+  }
   if (!attempt_ && now >= retry_at_) {
     if (Address replica = choose(); !replica.empty()) {
       hops_ = 0;
@@ -95,7 +100,7 @@ void Placer::dial(Address parent) {
   attach.avoid = avoid_;
   attach.insist = failures_ >= kFailuresBeforeInsisting;
   attempt_ = std::make_unique<Uplink>(self_.loop, self_.endpoint, std::move(parent), attach,
-                                      static_cast<Uplink::Listener&>(*this));
+                                      static_cast<Uplink::Listener&>(*this), dial_patience_);
 }
 
 void Placer::fail() {
@@ -115,11 +120,12 @@ void Placer::on_lost(Uplink& uplink, const Address& redirect) {
   dial(redirect);
 }
 
-void Placer::on_route(Uplink& /*uplink*/) {
+void Placer::on_route(Uplink& uplink) {
+  dial_patience_ = std::clamp(2 * uplink.dial_time(), kDialPatienceMin, kDialPatienceMax);
   insisting_ = failures_ >= kFailuresBeforeInsisting;
-  auto uplink = std::move(attempt_);
+  auto attached = std::move(attempt_);
   stop();
-  placed_(std::move(uplink));
+  placed_(std::move(attached));
 }
 
 }  // namespace lockstep::feed

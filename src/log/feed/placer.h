@@ -37,6 +37,7 @@ class Placer final : private Uplink::Listener {
   Callback<Attach()> describe_;
   Callback<void(std::unique_ptr<Uplink>)> placed_;
   std::unique_ptr<io::Alarm> step_;
+  Duration dial_patience_;
   std::unique_ptr<Uplink> attempt_;
   bool active_ = false;
   bool insisting_ = false;

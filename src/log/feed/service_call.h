@@ -27,11 +27,13 @@ class ServiceCall final : private Channel::Handler {
   const Address& replica() const { return replica_; }
   ClusterId cluster() { return channel_.link().peer_cluster(); }
   Duration quiet() const { return loop_.now() - heard_; }
+  bool silent_for(Duration patience) const { return quiet() > (answered_ ? patience : kDialPatienceMax); }
   void send(const ToService& request) { channel_.send(request); }
 
  private:
   void on_message(View head, Slice bulk) override {
     heard_ = loop_.now();
+    answered_ = true;
     auto reply = deserialize<FromService>(head);
     if (!reply) return on_closed(garbled());
     listener_.on_reply(*this, std::move(*reply), std::move(bulk));
@@ -44,6 +46,7 @@ class ServiceCall final : private Channel::Handler {
   Listener& listener_;
   Channel channel_;
   Instant heard_;
+  bool answered_ = false;
 };
 
 }  // namespace lockstep::feed

@@ -15,14 +15,15 @@ constexpr int kSlowHopsOfEight = 3;
 // With one ask in flight at a time, all strict readers come to wait together, and the node stands idle meanwhile.
 constexpr int kAsksPerRoundTrip = 3;
 constexpr Duration kAskSpacingMin = 100us;
-constexpr Duration kAttachPatience = 400ms;
+constexpr int kTripsToAttach = 4;
 constexpr Duration kRelaySpacing = 2ms;  // bounds the messages that the leader gets, however many nodes write
 constexpr size_t kRunBytesEnough = 256 * kKiB;
 constexpr size_t kBacklogBytesMax = 2 * kMiB;  // past it, the children are not read
 
 }  // namespace
 
-Uplink::Uplink(io::Loop& loop, wire::Endpoint& endpoint, Address parent, const Attach& attach, Listener& listener)
+Uplink::Uplink(io::Loop& loop, wire::Endpoint& endpoint, Address parent, const Attach& attach, Listener& listener,
+               Duration dial_patience)
     : loop_(loop),
       parent_(std::move(parent)),
       listener_(&listener),
@@ -30,16 +31,18 @@ Uplink::Uplink(io::Loop& loop, wire::Endpoint& endpoint, Address parent, const A
       flush_(loop.alarm([this] { flush(); })),
       runs_due_(loop.alarm([this] { flush(); })),
       weight_(attach.weight),
+      dial_patience_(dial_patience),
       quiet_since_(loop.now()) {
   channel_.send(ToParent(attach));
 }
 
 bool Uplink::failing() const {
   const Instant now = loop_.now();
-  if (!attached_) return now - quiet_since_ > kAttachPatience;
+  if (!attached_) return now - quiet_since_ > dial_patience_;
+  const Instant then = now - (dial_time_ / kTripsToAttach);
   // Entries show that the parent lives, but not that it hears.
   return stranded_ ||
-         (answered_ < asked_ && (now - quiet_since_ > kSilenceMax || now - unheeded_since_ > kUnheededMax));
+         (answered_ < asked_ && (then - quiet_since_ > kSilenceMax || then - unheeded_since_ > kUnheededMax));
 }
 
 void Uplink::gather(Slice runs) {
@@ -129,6 +132,7 @@ void Uplink::on_message(View head, Slice bulk) {
   const bool opening =
       message && (std::holds_alternative<Route>(*message) || std::holds_alternative<Redirect>(*message));
   if (!message || !(attached_ || opening)) return on_closed(garbled());
+  if (!attached_) dial_time_ = loop_.now() - quiet_since_;
   quiet_since_ = loop_.now();
   if (!std::holds_alternative<Entries>(*message)) unheeded_since_ = quiet_since_;
   std::visit(Cases{

@@ -33,11 +33,13 @@ class Uplink final : public Upward, private Channel::Handler {
     virtual void on_uncongested() = 0;
   };
 
-  Uplink(io::Loop& loop, wire::Endpoint& endpoint, Address parent, const Attach& attach, Listener& listener);
+  Uplink(io::Loop& loop, wire::Endpoint& endpoint, Address parent, const Attach& attach, Listener& listener,
+         Duration dial_patience = kDialPatienceMax);
   void set_listener(Listener& listener) { listener_ = &listener; }
 
   const Address& parent() const { return parent_; }
   bool attached() const { return attached_; }
+  Duration dial_time() const { return dial_time_; }  // until the first reply
   uint32_t depth() const { return route_.depth; }
   bool to_follower() const { return route_.depth == 1 && !route_.from_leader; }
   // The parent has gone quiet while it owes a reply, or has no way up itself.
@@ -79,6 +81,8 @@ class Uplink final : public Upward, private Channel::Handler {
   bool congested_ = false;
   Route route_;
   uint32_t weight_;
+  Duration dial_patience_;
+  Duration dial_time_{};
   Instant quiet_since_;
   Instant unheeded_since_;
   Instant suspect_until_;

@@ -26,7 +26,7 @@ void Forwarder::watch() {
   watch_->after(kWatchInterval);
   if (!uplink_) {
     uplink_ = std::make_unique<feed::Uplink>(loop_, endpoint_, leader_, feed::Attach{.address = self_, .up_only = true},
-                                             static_cast<feed::Uplink::Listener&>(*this));
+                                             static_cast<feed::Uplink::Listener&>(*this), kWatchInterval);
     watches_failing_ = 0;
     return;
   }

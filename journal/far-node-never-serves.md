@@ -1,0 +1,31 @@
+# A node 150 ms away never served
+
+**How it showed.** The case `consensus/far-node`: with TLS and a round trip of 150 ms to the replicas, a node registers and then stays `LOADING`.
+
+**Cause.** A parent had 400 ms to accept a child. The first answer on a connection takes up to four round trips: TCP, TLS, the greeting and
+the request. The node hung up just before each answer, for ever.
+
+The same mistake, a limit for an open connection applied to a new one, was in four more places:
+
+| where | limit | what happened to a far node |
+| --- | --- | --- |
+| the search for donors | new connections every 300 ms | it never found one, so it could not join a log that had been trimmed |
+| the lobby | 1.2 s | from 300 ms away it never registered |
+| shortcuts | 400 ms | its writes always took the long way |
+| a parent's silence | 300 ms | from 300 ms away, every barrier made it look for another parent |
+
+**Fix.** A new connection gets 2.4 s wherever nothing else waits for it. Where a failover does wait, in the search for a parent, the patience
+starts at 400 ms, doubles each time it runs out, and is then twice what the last parent took. A parent's silence is allowed a quarter of that
+time on top, which is about one round trip.
+
+| option | verdict |
+| --- | --- |
+| 2 s for every parent | Cures the case, but an orphan that is sent to a paused relay then loses its lease. |
+| Measure the distance in the lobby | Says nothing of relays, and a replica that was paused looks far. |
+
+**Cost.** The second silent parent in a row takes 800 ms to give up, not 400. A replica whose machine was off is called afresh after 2.4 s, not 1.2;
+the kernel repeats its own attempt after 1 s.
+
+**Left as it is.** Replicas give each other 1 s, and admin commands give a replica 0.7 s, so with TLS they must be within 250 and 175 ms.
+
+**Test.** `Reach.AFarNodeJoinsPastTheLogsStartAndStaysInPlace`, at 440 ms, since simulated connections have no TLS.
