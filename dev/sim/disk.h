@@ -50,6 +50,7 @@ class Disk final : public io::Disk {
   void set_capacity(uint64_t bytes) { capacity_bytes_ = bytes; }  // past it, files cannot grow: ResourceExhausted
   void fail_reads(bool failing) { reads_fail_ = failing; }
   void fail_syncs(bool failing) { syncs_fail_ = failing; }
+  void hang(bool hung) { loop_.set_disk_hung(hung); }  // for calls on workers
   void flip_bit(View path, uint64_t offset, int bit = 0);
   std::vector<Bytes> paths() const;  // of all files, sorted
   uint64_t used_bytes() const;

@@ -268,6 +268,7 @@ std::unique_ptr<io::Socket> Host::connect(View address) {
   const auto out = std::make_shared<Pipe>(*this, peer);
   in->back = out;
   out->back = in;
+  out->from_caller = true;
   auto socket = std::make_unique<Socket>(*this, in, out, free_port(), Bytes(address));
   if (loop_.running()) socket->begin_connecting(known ? parsed.port : 0);
   return socket;

@@ -28,7 +28,10 @@ void Loop::Worker::work() {
   if (jobs_.empty() || std::exchange(worked_, true)) return;
   loop_.spent_ = {};
   if (Task& job = jobs_.front().first) job();
-  loop_.post_after(loop_.spent_, if_alive(&Worker::finish));
+  if (loop_.spent_ == 0us) return loop_.post_after(0us, if_alive(&Worker::finish));
+  loop_.post_after(loop_.spent_, [&loop = loop_, finish = if_alive(&Worker::finish)]() mutable {
+    loop.when_disk_answers(std::move(finish));
+  });
 }
 
 void Loop::Worker::finish() {
@@ -97,6 +100,7 @@ void Loop::end_life() {
   events_.clear();
   asides_.clear();
   sends_.clear();
+  behind_disk_.clear();
 }
 
 void Loop::set_paused(bool paused) {
@@ -140,6 +144,14 @@ void Loop::send_later(Task send) {
   sends_.push_back(std::move(send));
   wake();
 }
+
+void Loop::set_disk_hung(bool hung) {
+  disk_hung_ = hung;
+  if (hung) return;
+  for (Task& task : std::exchange(behind_disk_, {})) post(std::move(task));
+}
+
+void Loop::when_disk_answers(Task task) { disk_hung_ ? behind_disk_.push_back(std::move(task)) : task(); }
 
 void Loop::run_jobs_early() {
   for (Worker& worker : workers_) {

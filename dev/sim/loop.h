@@ -47,7 +47,10 @@ class Loop final : public io::Loop {
   void post_aside(Task step);  // of a client thread: runs in this turn or the next, at any `let_threads_read`
   void send_later(Task send);  // runs at the end of the turn
   void spend(Duration time) { spent_ += time; }  // a blocking call took this long, which delays its job's `done`
-  void run_jobs_early();                         // gives some workers' next jobs the chance to be caught by a crash
+  // While the disk hangs, a job that has used it does not end.
+  void set_disk_hung(bool hung);
+  void when_disk_answers(Task task);
+  void run_jobs_early();  // gives some workers' next jobs the chance to be caught by a crash
 
  private:
   class Worker final : public io::Worker, public io::ChainLink {
@@ -90,6 +93,8 @@ class Loop final : public io::Loop {
   uint64_t life_ = 0;  // counts processes
   Duration timer_planned_ = Duration::max();
   Duration spent_{0};
+  bool disk_hung_ = false;
+  std::vector<Task> behind_disk_;
   std::optional<int> exit_status_;
   io::Schedule schedule_;
   std::vector<Task> events_;

@@ -20,7 +20,7 @@ void Pipe::advance_at(Duration time) {
 
 void Pipe::advance() {
   Network& network = from.network_;
-  if (!network.passable(from, to)) return network.held_.push_back(shared_from_this());
+  if (!network.passable(*this)) return network.held_.push_back(shared_from_this());
   for (; !on_the_way_.empty() && on_the_way_.front().first <= network.timeline_.now(); on_the_way_.pop_front()) {
     on_the_way_.front().second();
   }
@@ -36,8 +36,10 @@ Host& Network::host(View name) const {
 
 Network::Route Network::route(View from, View to) const { return {host(from).number_, host(to).number_}; }
 
-bool Network::passable(const Host& from, const Host& to) const {
-  return to.powered_ &&
+bool Network::passable(const Pipe& pipe) const {
+  const Host& from = pipe.from;
+  const Host& to = pipe.to;
+  return to.powered_ && !(pipe.from_caller && to.ports_blocked_) &&
          (&from == &to || !(from.isolated_ || to.isolated_ || cuts_.contains({from.number_, to.number_})));
 }
 
@@ -48,7 +50,7 @@ Duration Network::draw_delay(const Host& from, const Host& to) {
 
 void Network::retry_held() {
   for (std::shared_ptr<Pipe>& pipe : std::exchange(held_, {})) {
-    if (passable(pipe->from, pipe->to)) {
+    if (passable(*pipe)) {
       timeline_.after(timeline_.draw(timing_.resend), [pipe] { pipe->advance(); });
     } else {
       held_.push_back(std::move(pipe));
@@ -68,6 +70,8 @@ void Network::stall(View from, View to, Duration length) {
 
 void Network::isolate(View name) { host(name).isolated_ = true; }
 
+void Network::block_ports(View name) { host(name).ports_blocked_ = true; }
+
 void Network::rejoin(View name) {
   host(name).isolated_ = false;
   retry_held();
@@ -84,7 +88,7 @@ void Network::partition(const std::vector<Bytes>& side, const std::vector<Bytes>
 
 void Network::heal() {
   cuts_.clear();
-  for (const auto& [name, host] : hosts_) host->isolated_ = false;
+  for (const auto& [name, host] : hosts_) host->isolated_ = host->ports_blocked_ = false;
   retry_held();
 }
 

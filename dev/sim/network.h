@@ -37,6 +37,8 @@ class Network {
   void partition(const std::vector<Bytes>& side, const std::vector<Bytes>& other_side);
   // New connections to `name` reach the machine `to`, as after a change of DNS. Giving one name twice ends that.
   void divert(View name, View to) { diversions_[Bytes(name)] = to; }
+  // Nothing passes to that machine on connections that others have made, until `heal`. It can still call out.
+  void block_ports(View name);
   void heal();                       // ends every cut
   void reset(View one, View other);  // breaks their connections; what is on its way is lost
   void reset_all(View name);
@@ -49,7 +51,7 @@ class Network {
 
   Host& host(View name) const;
   Route route(View from, View to) const;
-  bool passable(const Host& from, const Host& to) const;
+  bool passable(const Pipe& pipe) const;
   Duration draw_delay(const Host& from, const Host& to);
   void retry_held();
 
@@ -89,6 +91,7 @@ class Host final : public io::Network {
   const size_t number_;
   bool powered_ = true;
   bool isolated_ = false;
+  bool ports_blocked_ = false;
   uint16_t last_port_ = 0;
   uint64_t bytes_sent_ = 0;
   uint64_t sockets_made_ = 0;

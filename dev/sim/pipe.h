@@ -16,6 +16,7 @@ struct Pipe : std::enable_shared_from_this<Pipe> {
 
   Host& from;
   Host& to;
+  bool from_caller = false;
   size_t unread_bytes = 0;  // on the way, or in `received`
   Bytes received;
   bool established = false;  // the listener's answer has arrived

@@ -195,12 +195,16 @@ Member* Cluster::leader() {
   return found == replicas_.end() ? nullptr : &*found;
 }
 
+bool Cluster::serves() {
+  return std::ranges::all_of(nodes_, [&](const Member& node) {
+    return node.spare || (!node.disturbed_since(world_.now()) && !node.node()->refusal());
+  });
+}
+
 bool Cluster::healthy() {
-  return leader() != nullptr && std::ranges::all_of(members_, [&](const Member* member) {
-           if (member->spare) return true;
-           if (member->disturbed_since(world_.now())) return false;
-           if (!member->is_replica) return !member->node()->refusal();
-           return member->replica() != nullptr && member->replica()->standing(false).trusted;
+  return leader() != nullptr && serves() && std::ranges::all_of(replicas_, [&](const Member& member) {
+           return member.spare || (!member.disturbed_since(world_.now()) && member.replica() != nullptr &&
+                                   member.replica()->standing(false).trusted);
          });
 }
 

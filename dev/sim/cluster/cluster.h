@@ -71,7 +71,8 @@ class Cluster {
   const Disk::Timing& disk_timing() const { return disk_timing_; }
 
   Member* leader();
-  bool healthy();  // every replica may vote, and every node takes reads and writes
+  bool serves();   // every node takes reads and writes
+  bool healthy();  // and every replica may vote
   Bytes describe();
 
  private:

@@ -6,6 +6,7 @@ namespace {
 void mend(Disk& disk) {
   disk.fail_reads(false);
   disk.fail_syncs(false);
+  disk.hang(false);
   disk.set_capacity(UINT64_MAX);
 }
 
@@ -19,11 +20,27 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
       reshuffle_(cluster),
       clocks_(cluster) {
   // Each seed leaves some kinds out and leans on others, which finds more than an even mix does.
-  for (const auto kind :
-       {&Faults::crash, &Faults::stop_cleanly, &Faults::power_off_all, &Faults::pause, &Faults::pause_and_isolate,
-        &Faults::isolate_any, &Faults::cut_one_way, &Faults::partition, &Faults::reset_connections,
-        &Faults::wrong_clock, &Faults::slow_paths, &Faults::slow_disk, &Faults::limp, &Faults::lose_disk,
-        &Faults::flip_bit, &Faults::change_replicas, &Faults::remove_node, &Faults::fail_writes, &Faults::fail_reads}) {
+  for (const auto kind : {&Faults::crash,
+                          &Faults::stop_cleanly,
+                          &Faults::power_off_all,
+                          &Faults::pause,
+                          &Faults::pause_and_isolate,
+                          &Faults::isolate_any,
+                          &Faults::cut_one_way,
+                          &Faults::partition,
+                          &Faults::reset_connections,
+                          &Faults::wrong_clock,
+                          &Faults::slow_paths,
+                          &Faults::slow_disk,
+                          &Faults::limp,
+                          &Faults::lose_disk,
+                          &Faults::flip_bit,
+                          &Faults::change_replicas,
+                          &Faults::remove_node,
+                          &Faults::fail_writes,
+                          &Faults::fail_reads,
+                          &Faults::hang_disk,
+                          &Faults::block_ports}) {
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
   // Time is hardest to keep when a wrong clock meets a delay, and that must not be left to chance.
@@ -64,6 +81,24 @@ void Faults::strike_for(Duration length) {
     if (rng_.chance(0.5)) world_.run_until([&] { return workload_.acknowledged() > acknowledged; }, 200ms);
     (this->*kinds_[rng_.below(kinds_.size())])();
     if (rng_.chance(0.3)) (this->*kinds_[rng_.below(kinds_.size())])();
+  }
+}
+
+void Faults::disable_replica() {
+  Member* member = &any();
+  while (!member->is_replica) member = &any();
+  const Bytes& name = member->machine.name();
+  const uint64_t kind = rng_.below(4);
+  if (kind == 0) member->machine.disk().hang(true);
+  if (kind == 1) world_.network().block_ports(name);
+  for (const Member* other : cluster_.members()) {
+    if (kind == 2 && other != member) world_.network().cut(name, other->machine.name());
+    if (kind == 3 && other != member) world_.network().cut(other->machine.name(), name);
+  }
+  world_.run_for(a_while());
+  if (Member& other = any(); other.is_replica && &other != member) {
+    other.crash(rng_.chance(0.5));
+    other.start();
   }
 }
 
@@ -185,6 +220,20 @@ void Faults::slow_disk() {
   Disk& disk = any().machine.disk();
   disk.timing() = {.read = {1ms, 8ms}, .write = {1ms, 5ms}, .sync = {5ms, 80ms}};
   later(a_while(), [this, &disk] { disk.timing() = cluster_.disk_timing(); });
+}
+
+void Faults::hang_disk() {
+  Member& member = any();
+  if (!member.is_replica) return;
+  member.machine.disk().hang(true);
+  later(2 * a_while(), [&member] { member.machine.disk().hang(false); });
+}
+
+void Faults::block_ports() {
+  Member& member = any();
+  if (!member.is_replica) return;
+  world_.network().block_ports(member.machine.name());
+  later(2 * a_while(), [this] { world_.network().heal(); });
 }
 
 void Faults::fail_writes() {

@@ -14,6 +14,8 @@ class Faults {
 
   // Every member must be healthy at each start, since it picks anew which of them may lose data.
   void strike_for(Duration length);
+  // For a cluster that has had no fault yet: puts one replica out of use until `heal`, which the others must outlast.
+  void disable_replica();
   void heal();
   bool over() const { return reshuffle_.subject() == nullptr; }
   bool is_being_removed(const Member& member) const { return !member.is_replica && reshuffle_.subject() == &member; }
@@ -35,6 +37,8 @@ class Faults {
   void slow_paths() { clocks_.slow_paths(); }
   void limp();
   void slow_disk();
+  void hang_disk();
+  void block_ports();
   void keep_disk_copy();
   void lose_disk();
   void flip_bit();

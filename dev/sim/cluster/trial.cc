@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kRounds = 2;
 constexpr Duration kRecoveryMax = 15s;
+constexpr uint64_t kWritesOfService = 30;  // more than can have been in flight
 constexpr Duration kPoll = 20ms;
 
 class Run {
@@ -34,6 +35,7 @@ class Run {
       workload_.set_running(true);
       queue_.set_running(true);
       timekeeper_.set_running(true);
+      if (round == 0 && world_.rng().chance(0.15)) outlast_a_fault();
       faults_.strike_for(world_.between(1s, 6s));
       faults_.heal();
       recover();
@@ -75,6 +77,15 @@ class Run {
 
   void recover() {
     wait("recovery", [&] { return faults_.over() && cluster_.healthy(); });
+  }
+
+  void outlast_a_fault() {
+    faults_.disable_replica();
+    const uint64_t before = workload_.acknowledged();
+    wait("service beside a fault that lasts",
+         [&] { return workload_.acknowledged() > before + kWritesOfService && cluster_.serves(); });
+    faults_.heal();
+    recover();
   }
 
   // Asks every node, again if one of them is not ready.

@@ -72,6 +72,13 @@ uint32_t Branches::room_for(View zone) const {
   return limit - std::min(limit, kin);
 }
 
+bool Branches::hears_any_of(const std::vector<Address>& addresses) const {
+  return std::ranges::any_of(children_, [&](const Child& child) {
+    return child.place && (child.paused || loop_.now() - child.heard < 2 * kLivelyFor) &&
+           std::ranges::count(addresses, child.place->address) > 0;
+  });
+}
+
 uint32_t Branches::weight() const {
   uint32_t weight = 1;
   for (const Child& child : children_) weight += child.takes_entries() ? child.place->weight : 0;

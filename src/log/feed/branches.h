@@ -30,7 +30,8 @@ class Branches {
   void dismiss_up_only();
 
   uint32_t room_for(View zone) const;
-  uint32_t weight() const;  // with this process
+  bool hears_any_of(const std::vector<Address>& addresses) const;  // as a child, of late
+  uint32_t weight() const;                                         // with this process
   size_t size() const { return children_.size(); }
   Position next_wanted() const;  // the least of any child's
 

@@ -65,6 +65,12 @@ Status find_subject(const AdminRequest& request, const Standing& leader) {
   return {};
 }
 
+Status lack_of_standing(const Result<AdminReply>& reply) {
+  if (!reply.ok()) return reply.status();
+  const auto* outcome = std::get_if<Outcome>(&*reply);
+  return outcome != nullptr ? absl::UnavailableError(outcome->message) : feed::garbled();
+}
+
 // Or it may have been deposed without knowing, and know nothing of the members that were added since.
 bool is_followed(const Standing& leader, const Survey& survey) {
   const size_t in_its_term = std::ranges::count_if(survey, [&](const auto& answer) {
@@ -149,9 +155,7 @@ void Admin::inquire(const raft::Address& replica) {
   survey_.emplace_back(replica, absl::UnavailableError("not asked yet"));
   ask(replica, Inquire{true}, kInquiryPatience, [this, index = survey_.size() - 1](Result<AdminReply> reply) {
     auto* standing = reply.ok() ? std::get_if<Standing>(&*reply) : nullptr;
-    survey_[index].second = standing != nullptr ? Result<Standing>(std::move(*standing))
-                            : reply.ok()        ? feed::garbled()
-                                                : reply.status();
+    survey_[index].second = standing != nullptr ? Result<Standing>(std::move(*standing)) : lack_of_standing(reply);
     if (--awaited_ > 0) return;
     for (const raft::Address& other : named_in(survey_)) {
       const auto is_it = [&](const auto& asked) {

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kStrandedAfter = 200ms;
 constexpr Duration kLearnerKeptFor = 10s;  // after the last request to add it
 constexpr Duration kSparingFor = 5min;     // finding out whether it is still needed costs half a second of stalls
+constexpr Duration kDiskHangsAfter = 3s;
+constexpr Duration kPauseMin = 1s;
 constexpr Position kCaughtUpWithin = 1000;
 
 raft::Planted planted(io::Chaos& chaos) {
@@ -65,6 +67,7 @@ void Driver::read(Position from, Callback<void(raft::Records)> done) {
 
 void Driver::work() {
   core_.set_time(now());
+  watch_disk();
   core_.advance();
   follow_role();
   if (sequencer_) set_pace();
@@ -81,6 +84,19 @@ void Driver::work() {
   if (timer_->pending() && timer_at_ <= due) return;
   timer_at_ = due;
   timer_->after(std::max(due - core_.state().now.steady, 0us));
+}
+
+// A replica that answers and stores nothing would keep a leader in office that cannot commit, or stand itself for ever.
+// The others know how to go on without a dead one.
+void Driver::watch_disk() {
+  const Instant now = core_.state().now.steady;
+  if (now - std::exchange(worked_at_, now) > kPauseMin) running_since_ = now;
+  const bool hangs =
+      std::max(storage_.awaited_since(), disk_hangs_ ? Instant() : running_since_) < now - kDiskHangsAfter;
+  if (std::exchange(disk_hangs_, hangs) == hangs) return;
+  peers_.set_silent(hangs);
+  if (!hangs) return log_info("the disk answers again");
+  log_warning("the disk has not answered for {} s, so this replica takes no part until it does", kDiskHangsAfter / 1s);
 }
 
 void Driver::follow_role() {
@@ -156,7 +172,8 @@ void Driver::feed_nodes() {
   if (!sequencer_) return;
   if (const auto answer = sequencer_->take_answer()) branches_.answer(*answer);
   if (sequencer_->take_reopened()) branches_.reroute(&*sequencer_, 0, feed::kLeaderFanout);
-  branches_.set_fanout(sequencer_->member_manager().leader_fanout());
+  sequencer_->set_called(branches_.hears_any_of(core_.state().replicas()));
+  branches_.set_fanout(sequencer_->fanout());
   if (!sequencer_->congested()) branches_.on_uncongested();
 }
 

@@ -26,6 +26,7 @@ class Driver final : private NodeService::Host {
   Status restart(const Restart& request);
   void retire();
   bool still_needed() const;  // by a handover
+  bool disk_hangs() const { return disk_hangs_; }
   const raft::Core& core() const { return core_; }
 
  private:
@@ -35,6 +36,7 @@ class Driver final : private NodeService::Host {
 
   raft::Now now() { return {env_.loop.now(), env_.loop.wall_ms()}; }
   void work();
+  void watch_disk();
   void follow_role();
   void carry_out(raft::Effects effects);
   void set_pace();
@@ -60,6 +62,9 @@ class Driver final : private NodeService::Host {
   std::unique_ptr<io::Alarm> work_;
   std::unique_ptr<io::Alarm> timer_;
   Instant timer_at_;
+  Instant worked_at_;
+  Instant running_since_;  // without a pause
+  bool disk_hangs_ = false;
   uint64_t controls_committed_ = 0;
   uint32_t epoch_;
   bool trusted_ = false;

@@ -44,7 +44,7 @@ void MemberManager::enroll(const feed::Register& registration) {
 
 void MemberManager::on_report(const feed::Vitals& vitals) {
   const bool newcomer = vitals.report.checkpointed > 0 && !holders_.contains(vitals.incarnation);
-  if (newcomer || outlook_.full) review_at_ = {};
+  if (newcomer || outlook_.full) review_at_ = std::min(review_at_, now());
   if (!newcomer) return;
   newcomers_.insert(vitals.incarnation);
   if (!newcomers_round_) newcomers_round_ = leader().request_round(false);
@@ -200,6 +200,13 @@ size_t MemberManager::leader_fanout() const {
   const size_t followers = core_.leader()->sound_followers();
   const bool enough = followers > 1 || core_.log().latest().seats.size() <= followers * feed::kFollowerFanout;
   return enough && options_.zone.empty() ? 0 : feed::kLeaderFanout;
+}
+
+bool MemberManager::hears_most_nodes() const {
+  const auto& seats = core_.log().latest().seats;
+  const size_t heard =
+      std::ranges::count_if(seats, [&](const auto& seat) { return census_.recent(seat.second, now()) != nullptr; });
+  return heard >= raft::majority_of(seats.size());
 }
 
 uint32_t MemberManager::depth_enough() const {

@@ -23,6 +23,7 @@ class MemberManager {
   void work();
   const feed::Outlook& outlook() const { return outlook_; }
   size_t leader_fanout() const;
+  bool hears_most_nodes() const;
 
   // Why that member cannot go without leaving trimmed entries on too few disks; OK if it can.
   // Unavailable: it can once the others have checkpointed, which they are now asked to.

@@ -14,7 +14,8 @@ constexpr Duration kComplaintGap = 30s;
 Peers::Peers(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, Task wake)
     : loop_(loop), endpoint_(endpoint), core_(core), wake_(std::move(wake)) {
   endpoint_.serve(wire::Service::kRaft, [this](std::unique_ptr<wire::Link> link) {
-    if (!is_misdialled(*link, core_.state().self)) lines_.emplace_back(*this, std::move(link), raft::Address(), false);
+    if (silent_ || is_misdialled(*link, core_.state().self)) return;
+    lines_.emplace_back(*this, std::move(link), raft::Address(), false);
   });
 }
 
@@ -43,7 +44,13 @@ Peers::Line* Peers::dial(const raft::Address& address) {
   return line;
 }
 
+void Peers::set_silent(bool silent) {
+  silent_ = silent;
+  while (silent && !lines_.empty()) close(lines_.front(), {});
+}
+
 void Peers::send(raft::Envelope envelope) {
+  if (silent_) return core_.on_requests_lost(envelope.to);
   Line* line = envelope.message.asker == 0 ? dial(envelope.to) : find(envelope.to, false);
   if (line == nullptr) return;
   Added<raft::Extra>& extra = envelope.message.extra;

@@ -33,6 +33,7 @@ class Peers {
   void send(raft::Envelope envelope);
   // The name of the other replica that answered when this address was last dialled, if one did.
   raft::Address take_stranger(const raft::Address& address);
+  void set_silent(bool silent);  // to the others, it is then as if this replica were dead
   uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
@@ -65,6 +66,7 @@ class Peers {
   std::map<raft::Address, raft::Address> strangers_;
   Instant complain_at_;
   uint64_t bytes_sent_ = 0;
+  bool silent_ = false;
 };
 
 }  // namespace lockstep::log

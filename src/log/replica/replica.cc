@@ -165,7 +165,10 @@ class LogReplica final : public Replica {
     const Status empty = absl::UnavailableError("this replica is empty");
     caller.channel.send(std::visit(
         Cases{
-            [&](const Inquire& inquire) { return AdminReply(standing(inquire.with_nodes)); },
+            [&](const Inquire& inquire) {
+              if (driver_ && driver_->disk_hangs()) return outcome(absl::UnavailableError("its disk hangs"));
+              return AdminReply(standing(inquire.with_nodes));
+            },
             [&](const Form& order) { return outcome(form(order)); },
             [&](const Restart& order) { return outcome(restart(order)); },
             [&](const RemoveNode& order) { return outcome(driver_ ? driver_->remove_node(order) : empty); },

@@ -6,36 +6,16 @@
 #include "log/replica/layout.h"
 #include "log/replica/overview.h"
 #include "log/replica/rebuild.h"
-#include "testing/log_cluster.h"
-#include "testing/quiet.h"
+#include "testing/log_story.h"
 
 namespace lockstep::log {
 namespace {
 
 using lockstep::testing::LogCluster;
 using ::testing::HasSubstr;
-using ::testing::IsEmpty;
 
-class Story : public ::testing::TestWithParam<uint64_t> {
+class Story : public lockstep::testing::LogStory {
  protected:
-  void SetUp() override { lockstep::testing::quiet_logs(); }
-  void begin(LogCluster::Shape shape = {}) {
-    cluster_.emplace(GetParam(), std::move(shape));
-    ASSERT_EQ(cluster().init(), Status());
-    ASSERT_TRUE(cluster().settles_within(2s));
-  }
-  void TearDown() override {
-    if (cluster_) EXPECT_THAT(cluster().ledger().violations, IsEmpty());
-  }
-
-  LogCluster& cluster() { return *cluster_; }
-  sim::World& world() { return cluster().world(); }
-  size_t leader() { return cluster().leader().value(); }
-  sim::Machine& replica(size_t i) { return cluster().replica_machine(i % cluster().replicas()); }
-  Bytes report() { return Overview(cluster().survey()).text(20); }
-  bool trusted_within(size_t i, Duration limit) {
-    return cluster().poll_until([&] { return cluster().standing(i % cluster().replicas())->trusted; }, limit);
-  }
   void replace_disks(std::initializer_list<size_t> replicas) {
     for (const size_t i : replicas) replica(i).kill();
     for (const size_t i : replicas) {
@@ -52,11 +32,6 @@ class Story : public ::testing::TestWithParam<uint64_t> {
               Status());
     return plan->account;
   }
-  void write_megabytes(size_t count) {
-    cluster().load(5ms, 20 * kKiB);
-    world().run_for(count * 90ms);
-    cluster().load(0ms, 0);
-  }
   Duration slowest_write_across(Visitor<void()> fault) {
     cluster().load(2ms, 100);
     world().run_for(world().between(300ms, 500ms));
@@ -67,8 +42,6 @@ class Story : public ::testing::TestWithParam<uint64_t> {
     for (size_t i = 0; i < cluster().nodes(); ++i) slowest = std::max(slowest, cluster().node(i)->take_slowest_write());
     return slowest;
   }
-
-  std::optional<LogCluster> cluster_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Story, ::testing::Range<uint64_t>(1, 4));
 

@@ -13,6 +13,7 @@ constexpr size_t kBacklogBytesMax = 8 * kMiB;   // past it, proposals gather
 // replicas need several in flight, so never for longer than `kEntrySpacingMax`.
 constexpr Duration kOverlapAfterMin = 1ms;
 constexpr Duration kSlowDiskAfter = 300ms;
+constexpr Duration kUncalledAfter = 2s;
 
 }  // namespace
 
@@ -102,6 +103,7 @@ void Sequencer::work() {
   wait_for_clock();
   while (deadline() <= core_.state().now.steady) append_entry();
   yield_if_disk_is_slow();
+  yield_if_out_of_reach();
   if (!std::exchange(yielding_, leader()->yields_for_limping()) && yielding_)
     log_warning("this replica stalls much more often than another, so that one should lead");
 }
@@ -114,6 +116,24 @@ void Sequencer::yield_if_disk_is_slow() {
   if (!holding_up) held_up_at_ = now;
   if (now - held_up_at_ < kSlowDiskAfter || leader()->handing_over()) return;
   log_warning("this disk is much slower than the other replicas', so another should lead");
+  leader()->hand_over();
+}
+
+void Sequencer::set_called(bool called) {
+  if (called || core_.state().replicas().size() == 1) return uncalled_since_.reset();
+  if (!uncalled_since_) uncalled_since_ = core_.state().now.steady;
+}
+
+bool Sequencer::uncalled() const {
+  return uncalled_since_ && core_.state().now.steady - *uncalled_since_ > kUncalledAfter;
+}
+
+// A leader keeps its quorum over connections that it has made itself, but writes come over those that others make.
+void Sequencer::yield_if_out_of_reach() {
+  const Instant now = core_.state().now.steady;
+  if (!uncalled() || now < yield_again_at_ || member_manager_.hears_most_nodes()) return;
+  log_warning("neither the other replicas nor the data nodes get through to this one's port, so another should lead");
+  yield_again_at_ = now + kUncalledAfter;
   leader()->hand_over();
 }
 

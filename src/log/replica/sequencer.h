@@ -20,6 +20,8 @@ class Sequencer final : public feed::Upward {
   bool congested() const override;
 
   void set_sparing(bool sparing) { sparing_ = sparing; }
+  void set_called(bool called);  // by some follower, which thus has a way up for its nodes
+  size_t fanout() const { return uncalled() ? feed::kLeaderFanout : member_manager_.leader_fanout(); }
   void work();
   Instant deadline() const;
   std::optional<feed::Answer> take_answer();
@@ -40,6 +42,8 @@ class Sequencer final : public feed::Upward {
   void wait_for_clock();
   void append_entry();
   void yield_if_disk_is_slow();
+  bool uncalled() const;
+  void yield_if_out_of_reach();
 
   raft::Core& core_;
   Census& census_;
@@ -56,6 +60,8 @@ class Sequencer final : public feed::Upward {
   std::optional<std::pair<Position, Instant>> timed_;  // an uncommitted entry
   Duration commit_time_{};                             // a running mean
   Instant held_up_at_;
+  std::optional<Instant> uncalled_since_;
+  Instant yield_again_at_;
   uint64_t answered_ = 0;
   bool sparing_ = false;
   bool yielding_ = false;

@@ -140,6 +140,7 @@ void Storage::write(std::vector<raft::Write> writes) {
 void Storage::write_next() {
   if (writing_ || queue_.empty()) return;
   writing_ = true;
+  writing_since_ = env_.loop.now();
   if (std::holds_alternative<raft::LogRecord>(queue_.front())) return write_records();
   const raft::Write write = std::move(queue_.front());
   queue_.pop_front();
@@ -184,6 +185,7 @@ void Storage::write_records() {
 
 void Storage::finish_write(size_t count) {
   writing_ = false;
+  writing_since_ = Instant::max();
   write_next();
   on_synced_(count);
 }
@@ -222,9 +224,11 @@ void Storage::read(Position from, Callback<void(Result<raft::Records>)> done) {
   if (extent == nullptr) return reader_->run([] {}, [done = std::move(done)]() mutable { done(raft::Records()); });
   const uint64_t number = extent->place.segment;
   auto records = std::make_shared<Result<raft::Records>>();
+  if (reads_++ == 0) reading_since_ = env_.loop.now();
   reader_->run([records, file = std::ranges::find(segments_, number, &Segment::number)->file, cluster = cluster_,
                 extent = *extent, from] { *records = read_extent(*file, cluster, extent, from); },
                [this, records, number, done = std::move(done)]() mutable {
+                 reading_since_ = --reads_ == 0 ? Instant::max() : env_.loop.now();
                  const bool recycled_meanwhile = number < segments_.front().number;
                  done(recycled_meanwhile && !records->ok() ? raft::Records() : std::move(*records));
                });

@@ -29,6 +29,9 @@ class Storage {
   // Some records, from that position on; none if it is not on disk. An error means that the disk is damaged.
   void read(Position from, Callback<void(Result<raft::Records>)> done);
 
+  // Since when the disk has owed a write or a read, and finished none of that kind.
+  Instant awaited_since() const { return std::min(writing_since_, reading_since_); }
+
   uint64_t bytes_from(Position position) const;  // in the segments that it and later entries need
   uint64_t bytes() const { return bytes_from(0); }
   // The position through which to trim to free the oldest segment, unless that is the one being written.
@@ -73,6 +76,9 @@ class Storage {
 
   std::deque<raft::Write> queue_;
   bool writing_ = false;
+  Instant writing_since_ = Instant::max();
+  size_t reads_ = 0;
+  Instant reading_since_ = Instant::max();
   Blocks buffer_;
   // Last, so that their jobs end before what those use.
   std::unique_ptr<io::Worker> writer_;
