@@ -73,6 +73,22 @@ def test_functions_are_loaded_and_deleted_through_every_node_at_once(cluster):
     ] * 3
 
 
+def test_a_copy_of_a_function_change_succeeds_only_if_its_code_is_stored(cluster):
+    source = "#!lua name=shop\nredis.register_function('price', function() return {} end)".format
+    first, second = cluster.client(0), cluster.client(1)
+    redis.RedisCluster("127.0.0.1", cluster.nodes[0].port).close()
+    first("FUNCTION", "LOAD", source(5))
+    payload = first("FUNCTION", "DUMP")
+    for change, success in (("LOAD", source(5)), b"shop"), (("RESTORE", payload), "OK"):
+        first("FUNCTION", "FLUSH")
+        assert [client("FUNCTION", *change) for client in (first, second)] == [success] * 2
+        first("FUNCTION", "FLUSH")
+        first("FUNCTION", *change)
+        first("FUNCTION", "LOAD", "REPLACE", source(6))
+        assert "already exists" in str(second.ask("FUNCTION", *change))
+        assert second("FCALL", "price", 0) == 6
+
+
 def test_subscribers_are_counted_as_nodes_join_restart_and_die(make_cluster):
     cluster = make_cluster(nodes=2)
     subscribers = [cluster.client(node) for node in (0, 0, 1)]

@@ -41,31 +41,33 @@ bool element_matches(View pattern, size_t& at, char character) {
 }  // namespace
 
 // Only the latest star is ever retried: whatever an earlier one could absorb, the latest can too.
-std::optional<bool> glob_match_within(View pattern, View text, uint64_t& steps_left) {
+std::optional<bool> GlobMatch::run(View pattern, View text, uint64_t& steps_left) {
   if (text.empty()) return pattern.empty() || pattern == "*";
-  size_t at = 0;
-  size_t matched = 0;
-  size_t after_star = View::npos;
-  size_t matched_at_star = 0;
-  while (matched < text.size() || (at < pattern.size() && pattern[at] == '*')) {
-    const size_t before = at;
-    bool agrees = false;
-    if (at < pattern.size() && pattern[at] == '*') {
-      after_star = ++at;
-      matched_at_star = matched;
-      if (at == pattern.size()) return true;
-      agrees = true;
-    } else if (at < pattern.size()) {
-      agrees = element_matches(pattern, at, text[matched++]);
+  while (matched_ < text.size() || (at_ < pattern.size() && pattern[at_] == '*')) {
+    size_t at = at_;
+    const bool star = at < pattern.size() && pattern[at] == '*';
+    if (star && ++at == pattern.size()) return true;
+    const bool agrees = star || (at < pattern.size() && element_matches(pattern, at, text[matched_]));
+    if (at - at_ >= steps_left) return std::nullopt;
+    steps_left -= std::max<size_t>(at - at_, 1);
+    if (star) {
+      after_star_ = at_ = at;
+      matched_at_star_ = matched_;
+    } else if (agrees) {
+      at_ = at;
+      ++matched_;
+    } else if (after_star_ == View::npos) {
+      return false;
+    } else {
+      at_ = after_star_;
+      matched_ = ++matched_at_star_;
     }
-    if (at - before >= steps_left) return std::nullopt;
-    steps_left -= std::max<size_t>(at - before, 1);
-    if (agrees) continue;
-    if (after_star == View::npos) return false;
-    at = after_star;
-    matched = ++matched_at_star;
   }
-  return at == pattern.size();
+  return at_ == pattern.size();
+}
+
+std::optional<bool> glob_match_within(View pattern, View text, uint64_t& steps_left) {
+  return GlobMatch().run(pattern, text, steps_left);
 }
 
 bool glob_match(View pattern, View text) {

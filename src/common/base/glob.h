@@ -12,6 +12,19 @@ bool glob_match(View pattern, View text);
 // The same, deducting its steps from `steps_left`. Gives up, with no answer, when they run out.
 std::optional<bool> glob_match_within(View pattern, View text, uint64_t& steps_left);
 
+// A match that can be taken up again where its steps ran out. Each call is given the same pattern and text.
+class GlobMatch {
+ public:
+  // As glob_match_within. With more steps than the pattern has bytes, it always gets further.
+  std::optional<bool> run(View pattern, View text, uint64_t& steps_left);
+
+ private:
+  size_t at_ = 0;
+  size_t matched_ = 0;
+  size_t after_star_ = View::npos;
+  size_t matched_at_star_ = 0;
+};
+
 // What every text that matches begins and ends with. They do not overlap.
 struct LiteralEnds {
   View prefix;

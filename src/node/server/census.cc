@@ -36,20 +36,23 @@ void Census::each_topic(TopicKind kind, Visitor<void(View)> visit) const {
   }
 }
 
-uint32_t Census::receivers(const machine::Step& publish, uint64_t& steps) const {
+bool Census::Count::run(const Census& census, const machine::Step& publish, uint64_t& steps) {
   const View channel = publish.args[1];
-  if (publish.command->name == "spublish") return subscribers(TopicKind::kShardChannel, channel);
-  uint64_t count = subscribers(TopicKind::kChannel, channel);
-  const auto add_matches = [&](const PatternIndex& patterns, Visitor<uint64_t(View)> subscribers_of) {
-    if (steps >= kMatchStepsMax) return;
-    patterns.each_candidate(channel, std::nullopt, steps, [&](View pattern) {
-      if (PatternIndex::matches(pattern, channel, steps)) count += subscribers_of(pattern);
-      return steps < kMatchStepsMax;
-    });
-  };
-  add_matches(local_.patterns(), [&](View pattern) { return local_.subscribers(TopicKind::kPattern, pattern).size(); });
-  add_matches(remote_.patterns(), [&](View pattern) { return remote_.subscribers(TopicKind::kPattern, pattern); });
-  return count;
+  if (next_ == Next::kChannel) {
+    const bool sharded = publish.command->name == "spublish";
+    receivers_ = census.subscribers(sharded ? TopicKind::kShardChannel : TopicKind::kChannel, channel);
+    next_ = sharded ? Next::kNothing : Next::kLocalPatterns;
+  }
+  while (next_ != Next::kNothing && steps < kMatchStepsMax) {
+    const bool local = next_ == Next::kLocalPatterns;
+    const auto add = [&](View pattern) {
+      receivers_ += local ? census.local_.subscribers(TopicKind::kPattern, pattern).size()
+                          : census.remote_.subscribers(TopicKind::kPattern, pattern);
+    };
+    if (search_.run(local ? census.local_.patterns() : census.remote_.patterns(), channel, steps, kMatchStepsMax, add))
+      next_ = local ? Next::kRemotePatterns : Next::kNothing;
+  }
+  return next_ == Next::kNothing;
 }
 
 void Census::check_room(resp::Args topics) const {

@@ -14,8 +14,21 @@ class Census {
 
   uint64_t subscribers(TopicKind kind, View topic) const;
   void each_topic(TopicKind kind, Visitor<void(View)> visit) const;  // that has subscribers, once each
-  // Of this PUBLISH or SPUBLISH. It adds its work to `steps`, and tries no more patterns past kMatchStepsMax.
-  uint32_t receivers(const machine::Step& publish, uint64_t& steps) const;
+
+  // The receivers of a PUBLISH or SPUBLISH, which are counted a slice at a time.
+  class Count {
+   public:
+    // Adds its work to `steps`, and returns false if that came to kMatchStepsMax before the end.
+    bool run(const Census& census, const machine::Step& publish, uint64_t& steps);
+    uint32_t receivers() const { return receivers_; }  // so far
+
+   private:
+    enum class Next : uint8_t { kChannel, kLocalPatterns, kRemotePatterns, kNothing };
+
+    Next next_ = Next::kChannel;
+    PatternSearch search_;
+    uint32_t receivers_ = 0;
+  };
 
   void check_room(resp::Args topics) const;  // throws CommandError
 

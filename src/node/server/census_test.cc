@@ -136,6 +136,23 @@ TEST_F(Subscribers, WhosePatternsFillTheQueueAreClosedAndOthersLoseNothing) {
   EXPECT_TRUE(costly.closed);
 }
 
+TEST_F(Subscribers, GetAndAreCountedForAMatchThatTakesManyTurns) {
+  const Bytes pattern = "*" + Bytes(2000, 'a') + "?b*";
+  Client& here = subscribe(2, "PSUBSCRIBE " + pattern + " end*");
+  Client& there = subscribe(0, "PSUBSCRIBE " + pattern + " end*");
+  EXPECT_EQ(asker_("PUBLISH " + Bytes(9000, 'a') + "b news; PUBLISH " + Bytes(9000, 'a') + " no; PUBLISH end later"),
+            "2; 0; 2");
+  for (Client* client : {&here, &there}) {
+    EXPECT_THAT(client->receive(), ::testing::EndsWith(R"("news"])"));
+    EXPECT_THAT(client->receive(), ::testing::EndsWith(R"("later"])"));
+  }
+}
+
+TEST_F(Subscribers, AreAllCountedAmongVeryManyPatterns) {
+  subscribe(0, "PSUBSCRIBE" + numbered("*:", 0, 20'000, ":*"));
+  EXPECT_EQ(asker_("PUBLISH " + Bytes(1000, 'x') + ":0:9999: news"), "2");
+}
+
 TEST_F(Subscribers, NamedConnectionsOfAllNodesAreListed) {
   Client& worker = front_.connect(0);
   const Bytes id = worker("CLIENT ID");
@@ -206,14 +223,9 @@ TEST(PatternIndex, FindsWhatTryingEveryPatternFindsAlsoWhenInterrupted) {
       if (glob_match(pattern, channel)) expected.insert(pattern);
     }
     std::multiset<View> found;
-    uint64_t steps = 0;
-    std::optional<View> after;
-    const auto visit = [&](View pattern) {
-      if (PatternIndex::matches(pattern, channel, steps)) found.insert(pattern);
-      after = pattern;
-      return rng.below(8) != 0;
-    };
-    while (!index.each_candidate(channel, after, steps, visit)) {
+    PatternSearch search;
+    const auto add = [&](View pattern) { found.insert(*patterns.find(Bytes(pattern))); };
+    for (uint64_t steps = 0; !search.run(index, channel, steps, steps + rng.below(100), add);) {
     }
     ASSERT_EQ(found, expected) << channel;
   }

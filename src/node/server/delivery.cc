@@ -53,14 +53,10 @@ void Delivery::publish(TopicKind kind, View channel, View text) {
 
 bool Delivery::deliver(const Message& message) {
   if (steps_ >= steps_max_) return false;
-  if (!resume_after_) push(message, message.kind, message.channel);
+  if (!search_.begun()) push(message, message.kind, message.channel);
   if (message.kind != TopicKind::kChannel) return true;
-  const std::optional<Bytes> after = std::exchange(resume_after_, std::nullopt);
-  return pubsub_.patterns().each_candidate(message.channel, after, steps_, [&](View pattern) {
-    if (PatternIndex::matches(pattern, message.channel, steps_)) push(message, TopicKind::kPattern, pattern);
-    if (steps_ >= steps_max_) resume_after_ = pattern;
-    return !resume_after_;
-  });
+  return search_.run(pubsub_.patterns(), message.channel, steps_, steps_max_,
+                     [&](View pattern) { push(message, TopicKind::kPattern, pattern); });
 }
 
 void Delivery::push(const Message& message, TopicKind kind, View topic) {
@@ -115,6 +111,10 @@ void Delivery::close_costliest() {
     }
     return true;
   });
+  if (const std::optional<View> pattern = search_.stuck_on(); pattern && costliest == nullptr) {
+    const PubSub::Subscribers& subscribers = pubsub_.subscribers(TopicKind::kPattern, *pattern);
+    if (!subscribers.empty()) costliest = subscribers.begin()->second.connection;
+  }
   if (costliest != nullptr) close(*costliest);
 }
 
@@ -127,7 +127,7 @@ void Delivery::close_all_concerned() {
     }
   }
   queue_bytes_ = 0;
-  resume_after_.reset();
+  search_ = {};
 }
 
 void Delivery::close(Connection& connection) {

@@ -51,7 +51,7 @@ class Delivery {
   std::unique_ptr<io::Alarm> alarm_;
   std::deque<Queued> queue_;
   size_t queue_bytes_ = 0;
-  std::optional<Bytes> resume_after_;  // the last pattern that the first queued message was tried on
+  PatternSearch search_;  // for the first queued message
   uint64_t next_number_ = 0;
   uint64_t steps_ = 0;  // in this slice
   uint64_t steps_max_;

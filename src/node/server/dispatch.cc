@@ -91,6 +91,11 @@ bool send_for_new_map(Call& call) {
   return true;
 }
 
+// INFO answers in every state, unless it is itself asked to be strict.
+bool is_strict_look(const Call& call, const Handler& handler) {
+  return handler.has(kShowsCluster) && (call.strict || (call.session.strict && call.command->name != "info"));
+}
+
 Flow route(Call& call) {
   call.command = commands::lookup(call.args);
   if (call.command == nullptr) return reject_unknown(call);
@@ -101,6 +106,7 @@ Flow route(Call& call) {
     ++route.tally.rejected;
     return reject(call, *error);
   }
+  const bool awaits_barrier = is_strict_look(call, handler) && !call.connection.has_job();
   call.monitored = call.clients.diagnostics.monitored();
   call.strict = call.clients.slot_map.note_keys(call.session, *call.command, call.args) || call.strict;
   if (call.connection.first_try()) {
@@ -117,6 +123,11 @@ Flow route(Call& call) {
   if (!call.command->has(commands::kLocal) && would_overtake_waiter(call)) return call.connection.wait(Wait::kProgress);
   if (!handler.exists()) return call.pass_on();
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);
+  if (awaits_barrier) {
+    const std::optional<Answer> passed = call.connection.ask(call.request(), {.strict = true});
+    if (!passed) return Flow::kLater;
+    if (passed->failed()) return call.forward(*passed);
+  }
   if (!handler.has(kControl)) call.clients.hot_reads.collect();  // it may show figures, or reset them
   if (handler.stepwise != nullptr) return handler.stepwise(call);
   Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, route.tally, call.command->has(commands::kFast));

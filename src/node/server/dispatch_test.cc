@@ -39,6 +39,22 @@ TEST(Dispatch, ATransactionChangesOnlyTheNodesOwnSettings) {
   EXPECT_EQ(client("CONFIG GET notify* slowlog-max-len"), R"(["notify-keyspace-events", "", "slowlog-max-len", "5"])");
 }
 
+TEST(Dispatch, WhatShowsTheClustersStateCanBeStrict) {
+  testing::Front front;
+  for (const Bytes command : {"LOCKSTEP POSITION", "CONFIG GET work*", "LOCKSTEP DIGEST", "INFO keyspace"}) {
+    auto& prefixed = front.connect();
+    auto& on_strict_port = front.connect(0, true);
+    front.stall_log();
+    prefixed.send("STRICT " + command);
+    on_strict_port.send(command);
+    EXPECT_THAT(front.connect()(command), ::testing::Not(StartsWith("-")));
+    EXPECT_EQ(prefixed.receive(1, 100ms), "") << command;
+    EXPECT_EQ(on_strict_port.replies.size(), command.starts_with("INFO") ? 1 : 0) << command;
+    front.stall_log(false);
+    for (auto* client : {&prefixed, &on_strict_port}) EXPECT_THAT(client->receive(), ::testing::ContainsRegex("^[^-]"));
+  }
+}
+
 TEST(Dispatch, InfoCountsErrorsByCodeAndCommand) {
   testing::Front front;
   auto& client = front.connect();

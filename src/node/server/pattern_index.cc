@@ -1,7 +1,6 @@
 #include "node/server/pattern_index.h"
 
-#include "common/base/glob.h"
-#include "node/server/limits.h"
+#include <utility>
 
 namespace lockstep::server {
 namespace {
@@ -37,11 +36,28 @@ bool PatternIndex::each_candidate(View channel, std::optional<View> after, uint6
   return true;
 }
 
-bool PatternIndex::matches(View pattern, View channel, uint64_t& steps) {
-  uint64_t left = kMatchStepsMax;
-  const bool match = glob_match_within(pattern, channel, left).value_or(false);
-  steps += kMatchStepsMax - left;
-  return match;
+bool PatternSearch::run(const PatternIndex& patterns, View channel, uint64_t& steps, uint64_t steps_max,
+                        Visitor<void(View)> found) {
+  const auto go_on = [&](View pattern) {
+    const uint64_t given = steps_max - std::min(steps, steps_max) + pattern.size() + 1;
+    uint64_t left = given;
+    const std::optional<bool> matches = match_->run(pattern, channel, left);
+    steps += matches ? given - left : given;
+    if (matches) match_.reset();
+    if (matches.value_or(false)) found(pattern);
+    return matches && steps < steps_max;
+  };
+  stuck_ = false;
+  if (last_ && match_ && patterns.contains(*last_) && !go_on(*last_)) {
+    stuck_ = match_.has_value();
+    return false;
+  }
+  const std::optional<Bytes> after = std::exchange(last_, std::nullopt);
+  return patterns.each_candidate(channel, after, steps, [&](View pattern) {
+    match_.emplace();
+    if (!go_on(pattern)) last_ = pattern;
+    return !last_;
+  });
 }
 
 }  // namespace lockstep::server

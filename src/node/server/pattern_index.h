@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "common/base/bytes.h"
+#include "common/base/glob.h"
 
 namespace lockstep::server {
 
@@ -19,8 +19,7 @@ class PatternIndex {
   // own work to `steps`. Returns false if `visit` stopped it by doing so.
   bool each_candidate(View channel, std::optional<View> after, uint64_t& steps, Visitor<bool(View)> visit) const;
 
-  // A pattern that takes more than kMatchStepsMax steps does not match.
-  static bool matches(View pattern, View channel, uint64_t& steps);
+  bool contains(View pattern) const { return entries_.contains(Entry::of(pattern)); }
 
  private:
   struct Entry {
@@ -35,6 +34,23 @@ class PatternIndex {
   };
 
   std::set<Entry> entries_;
+};
+
+// Finds the patterns that match one channel, a slice at a time. The index may change in between.
+class PatternSearch {
+ public:
+  // Adds its work to `steps`, and returns false if that came to `steps_max` before the end. Once it has returned true,
+  // it is ready for another channel.
+  bool run(const PatternIndex& patterns, View channel, uint64_t& steps, uint64_t steps_max, Visitor<void(View)> found);
+
+  bool begun() const { return last_.has_value(); }
+  // The pattern that has taken the last slice whole, if one has.
+  std::optional<View> stuck_on() const { return stuck_ ? std::optional<View>(last_) : std::nullopt; }
+
+ private:
+  std::optional<Bytes> last_;       // that it has tried
+  std::optional<GlobMatch> match_;  // of that one, unless it is done
+  bool stuck_ = false;
 };
 
 }  // namespace lockstep::server

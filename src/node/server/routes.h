@@ -59,7 +59,8 @@ enum Trait : uint8_t {
   kAnonymous = 1 << 2,   // allowed before login
   kSubscribed = 1 << 3,  // allowed to a RESP2 subscriber
   kTakesOnce = 1 << 4,
-  kSecret = 1 << 5,  // its arguments are never shown
+  kSecret = 1 << 5,        // its arguments are never shown
+  kShowsCluster = 1 << 6,  // its reply depends on how far the log has been applied, so it can be strict
 };
 
 struct Handler {

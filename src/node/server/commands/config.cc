@@ -187,7 +187,7 @@ void reset_statistics(Call& call) {
 std::vector<Handler> config_handlers() {
   Handler setter("config|set", set);
   setter.at_once = set_in_transaction;
-  return {{"config|get", get}, setter, {"config|resetstat", reset_statistics}};
+  return {{"config|get", get, kShowsCluster}, setter, {"config|resetstat", reset_statistics}};
 }
 
 }  // namespace lockstep::server

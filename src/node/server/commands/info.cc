@@ -222,8 +222,8 @@ Bytes hex_id(uint64_t seed) {
 }
 
 std::vector<Handler> info_handlers() {
-  return {{"info", info}, {"role", role},         {"memory|stats", memory_stats}, {"module|list", list_modules},
-          {"save", save}, {"lastsave", last_save}};
+  return {{"info", info, kShowsCluster}, {"role", role}, {"memory|stats", memory_stats},
+          {"module|list", list_modules}, {"save", save}, {"lastsave", last_save}};
 }
 
 }  // namespace lockstep::server

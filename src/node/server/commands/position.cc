@@ -85,9 +85,12 @@ Flow wait_for_disks(Call& call) {
 }  // namespace
 
 std::vector<Handler> position_handlers() {
-  Handler tell_position("lockstep|position", position);
+  Handler tell_position("lockstep|position", position, kShowsCluster);
   tell_position.stepwise = position_if_current;
-  return {tell_position, {"lockstep|await", await}, {"lockstep|digest", digest}, {"waitaof", wait_for_disks}};
+  return {tell_position,
+          {"lockstep|await", await},
+          {"lockstep|digest", digest, kShowsCluster},
+          {"waitaof", wait_for_disks}};
 }
 
 }  // namespace lockstep::server

@@ -92,10 +92,29 @@ void unsubscribe(Call& call) {
   std::ranges::for_each(std::vector<Bytes>(all.begin(), all.end()), leave);
 }
 
+// Of a PUBLISH whose count takes more than one turn.
+struct CountJob final : Job {
+  // About half a second. Refusing past that would let one subscriber stop a channel for good.
+  static constexpr int kTurnsMax = 64;
+
+  explicit CountJob(Census::Count begun) : count(std::move(begun)) {}
+
+  Census::Count count;
+  int turns = 0;
+};
+
 Flow publish(Call& call) {
   if (call.once && call.clients.backend.behaviour() >= 3) return call.pass_on();  // the log counts, and keeps the count
+  const Census& census = call.clients.census;
+  const machine::Step step{call.command, call.args};
   uint64_t steps = 0;
-  return call.pass_on(call.clients.census.receivers({call.command, call.args}, steps));
+  Census::Count first;
+  if (!call.connection.has_job() && first.run(census, step, steps)) return call.pass_on(first.receivers());
+  auto& job = call.connection.job<CountJob>(std::move(first));
+  if (!job.count.run(census, step, steps) && ++job.turns < CountJob::kTurnsMax &&
+      call.connection.waited() < kWriteWaitMax)
+    return call.connection.wait(Wait::kTurn);
+  return call.pass_on(job.count.receivers());
 }
 
 template <Kind Which>

@@ -132,7 +132,9 @@ void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer
     const View reply = View(answer.reply).substr(start, *end - start);
     start = *end++;
     if (job.counts_receivers && publishes(step) && reply.starts_with(':')) {
-      inner.reply().integer(call.clients.census.receivers(step, match_steps));
+      Census::Count count;
+      count.run(call.clients.census, step, match_steps);
+      inner.reply().integer(count.receivers());
     } else {
       merged.append(reply);
     }

@@ -1,0 +1,20 @@
+# A subscriber missed a message whose match was long
+
+**How it showed.** A subscriber of a 2 KB pattern got nothing for a channel of 5 KB that it matches, stayed connected, and `PUBLISH` counted 0: the case
+`admitted/long-match-is-delivered`. With very many patterns, `PUBLISH` also left out those that it had not tried within 4 million steps.
+
+**Cause.** A match could not pause, so one that passed 4 million steps was taken to fail, to keep the loop turning.
+
+**Fix.** A match can now be taken up where it stopped (`GlobMatch`), and `PatternSearch` goes through a channel's patterns a slice at a time. Delivery
+uses it with no bound, and still closes subscribers that put it 2 s behind; that now includes the one whose single pattern it is stuck on. The count uses it
+too, over as many turns as it needs, up to 64. Closing a subscriber at 4 million steps would have been simpler, but then any publisher could close ordinary
+subscribers with one long name.
+
+Past 250 million steps the count is still short. Refusing the message instead was rejected: one subscriber could stop a channel for good, and would never be closed,
+since nothing would be delivered.
+
+The matcher's steps are charged as work, so they must not change. The old and the new agreed in answer and steps on 5 million random cases.
+
+**Tests.** `Subscribers.GetAndAreCountedForAMatchThatTakesManyTurns` and `Subscribers.AreAllCountedAmongVeryManyPatterns`.
+
+**Cost.** A `PUBLISH` whose patterns are that costly waits for its count, up to about half a second, as in Redis.
