@@ -4,7 +4,6 @@ import filecmp
 import os
 import re
 import shutil
-import signal
 import socket
 import subprocess
 import time
@@ -13,14 +12,7 @@ import pytest
 
 from datasets import FAR, contents, fill
 from harness import PROGRAM, Process, RedisServer, free_port, lockstep, wait_until
-
-
-def addresses(cluster):
-    return ",".join(node.address for node in cluster.nodes)
-
-
-def held(cluster):
-    return contents(next(node for node in cluster.nodes if node.running).client(strict=True))
+from importing import addresses, cut_over, field_deadlines, held, start_following
 
 
 def saved(redis_server):
@@ -32,17 +24,6 @@ def saved(redis_server):
 def target(shared_cluster, client):
     client("FUNCTION", "FLUSH")
     return shared_cluster
-
-
-def start_following(redis_server, cluster, tmp_path, *flags):
-    command = [PROGRAM, "import", "--from", redis_server.address, "--to", addresses(cluster), "--follow", *flags]
-    redis_server.client()("CONFIG", "SET", "repl-diskless-sync-delay", 0)
-    return Process([*command, "--scratch-dir", tmp_path], tmp_path / "import.log")
-
-
-def cut_over(importer):
-    importer.signal(signal.SIGINT)
-    assert importer.wait() == 0, importer.output()
 
 
 def test_a_file_goes_in_and_comes_out_the_same(redis_server, target, tmp_path):
@@ -325,12 +306,6 @@ def test_following_stops_when_a_slot_moves(redis_server, target, tmp_path):
         wait_until(lambda: "following" in importer.output())
         source("RESTORE-ASKING", "arrives", 0, source("DUMP", "here"))
         wait_until(lambda: "moving slots" in importer.output())
-
-
-def field_deadlines(client, key):
-    fields = sorted(client("HKEYS", key))
-    asked = ("HPEXPIRETIME", key, "FIELDS", len(fields), *fields)
-    return fields, client("HMGET", key, *fields), client(*asked)
 
 
 def fill_timed_hashes(client):

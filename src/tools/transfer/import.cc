@@ -52,10 +52,12 @@ class Pass {
 
 class Loader final : public rdb::FileSink {
  public:
-  Loader(Errand& errand, const ImportOptions& options, Pass& pass, const Inspector& inspector)
-      : options_(options), inspector_(inspector) {
-    while (lanes_.size() < kLanes)
-      lanes_.emplace_back(errand, options.destination, [this, &pass] { pass.show("loading", keys); });
+  Loader(Errand& errand, const ImportOptions& options, Pass& pass, const Inspector& inspector, bool shared)
+      : handover{SourceKeys(shared)}, options_(options), inspector_(inspector) {
+    while (lanes_.size() < kLanes) {
+      lanes_.emplace_back(errand, options.destination, options.follow ? &handover.keys : nullptr,
+                          [this, &pass] { pass.show("loading", keys); });
+    }
   }
 
   void finish() {
@@ -88,8 +90,8 @@ class Loader final : public rdb::FileSink {
   // Keys do not depend on each other, so several transactions can wait for the log at once.
   static constexpr size_t kLanes = 4;
   struct Lane {
-    Lane(Errand& errand, const Destination& destination, Task after_each)
-        : uploader(errand, destination), pieces(uploader, std::move(after_each)) {}
+    Lane(Errand& errand, const Destination& destination, SourceKeys* noted, Task after_each)
+        : uploader(errand, destination), pieces(uploader, noted, std::move(after_each)) {}
     Uploader uploader;
     Pieces pieces;
   };
@@ -120,7 +122,39 @@ void judge(const Inspector& inspector, const ImportOptions& options) {
   fail("nothing was imported, because a cluster cannot take these; --skip-unsupported leaves them out:{}", list);
 }
 
-Handover copy(Errand& errand, io::File& file, View name, Uploader* uploader, const ImportOptions& options) {
+// What is a source's to fill: the whole cluster, or for a shard only its slots, since other shards fill the others.
+using Share = std::optional<Source::Slots>;
+
+void flush(Uploader& uploader, const Share& share) {
+  if (share) {
+    for (int database = 0; database < keyspace::kDatabases; ++database) {
+      uploader.delete_keys(database, [&](View key) { return share->test(server::slot_of(key)); });
+    }
+  } else {
+    uploader.add(0, {"FLUSHALL"});
+    uploader.add(0, {"FUNCTION", "FLUSH"});
+  }
+  uploader.finish();
+}
+
+void expect_no_keys(Uploader& uploader, Source* source) {
+  uint64_t keys = uploader.count_keys();
+  const bool of_shard = keys > 0 && source != nullptr && source->ask_slots();
+  if (of_shard) {
+    keys = 0;
+    for (int database = 0; database < keyspace::kDatabases; ++database) {
+      uploader.scan(database, [&](View key) { keys += source->slots()->test(server::slot_of(key)) ? 1 : 0; });
+    }
+  }
+  if (keys == 0) return;
+  fail(
+      "the cluster has {} keys{} already. --flush deletes them first, as when starting an interrupted import again; "
+      "--replace overwrites those that the source has too, and keeps the others",
+      keys, of_shard ? " of this shard's slots" : "");
+}
+
+std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader* uploader, const Share& share,
+                             const ImportOptions& options) {
   Pass check(errand, file, name);
   Inspector inspector([&] { check.show("checking", inspector.keys()); });
   check.run(inspector);
@@ -131,13 +165,9 @@ Handover copy(Errand& errand, io::File& file, View name, Uploader* uploader, con
   }
 
   const Instant start = errand.now();
-  if (options.flush) {
-    uploader->add(0, {"FLUSHALL"});
-    uploader->add(0, {"FUNCTION", "FLUSH"});
-    uploader->finish();
-  }
+  if (options.flush) flush(*uploader, share);
   Pass load(errand, file, name);
-  Loader loader(errand, options, load, inspector);
+  Loader loader(errand, options, load, inspector, options.replace || share);
   load.run(loader);
   loader.finish();
   fmt::print("imported {} keys and {} libraries in {:.1f} s\n", loader.keys, loader.libraries,
@@ -158,23 +188,21 @@ void run_import(Errand& errand, const ImportOptions& options) {
 
   std::optional<Uploader> uploader;
   if (!options.check_only) uploader.emplace(errand, options.destination);
-  if (const uint64_t keys = !uploader || options.flush || options.replace ? 0 : uploader->count_keys()) {
-    fail(
-        "the cluster has {} keys already. --flush deletes them first, as when starting an interrupted import again; "
-        "--replace overwrites those that the source has too, and keeps the others",
-        keys);
-  }
+  Source source(errand, options.source, options.source_login);
+  if (uploader && !options.flush && !options.replace) expect_no_keys(*uploader, live ? &source : nullptr);
   if (!live) {
-    copy(errand, **file, options.source, uploader ? &*uploader : nullptr, options);
+    copy(errand, **file, options.source, uploader ? &*uploader : nullptr, std::nullopt, options);
     return;
   }
 
+  if (options.flush || options.follow) source.ask_slots();
   ReplicaLink link(errand, options.source, options.source_login, options.scratch_directory);
+  if (source.slots()) source.ask_slots();
   if (!options.follow) link.hang_up();
-  Handover handover =
-      copy(errand, link.snapshot(), "the snapshot of " + options.source, uploader ? &*uploader : nullptr, options);
+  std::optional<Handover> handover = copy(errand, link.snapshot(), "the snapshot of " + options.source,
+                                          uploader ? &*uploader : nullptr, source.slots(), options);
   link.drop_snapshot();
-  if (options.follow) mirror(errand, link, *uploader, options, std::move(handover));
+  if (options.follow) mirror(errand, link, source, *uploader, options, *std::move(handover));
 }
 
 }  // namespace lockstep::transfer

@@ -1,19 +1,19 @@
-// A Redis replica never expires a key by itself, but the cluster does, and it runs behind the source. So a key can
-// expire here before a write to it arrives. Such a key is in *doubt*, as are the keys of a command that failed, cannot
-// be run here or names a key that was left out. A key in doubt is fetched whole, together with the source's offset at
-// that moment, and replaced when the stream of writes has reached exactly that offset.
+// A Redis replica never expires a key by itself, but the cluster does, and it runs behind the source. So a key or a
+// field can expire here before a write to it arrives. Each write to one that has a deadline therefore goes with a
+// *probe*, which asks at the same instant whether it is still there. If not, the key is in *doubt*; so are the keys of
+// a command that failed, cannot be run here, or names a key that was left out or is in doubt. A key in doubt is fetched
+// whole, together with the source's offset at that moment, and replaced when the stream of writes has reached exactly
+// that offset.
 #include "tools/transfer/mirror.h"
-
-#include <map>
 
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "node/commands/arguments.h"
 #include "node/machine/request.h"
 #include "node/rdb/reader.h"
+#include "tools/transfer/effect.h"
 #include "tools/transfer/inspector.h"
 #include "tools/transfer/pieces.h"
-#include "tools/transfer/source.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -23,44 +23,41 @@ using commands::is_word;
 
 constexpr size_t kKeysPerFetch = 128;
 constexpr size_t kFetchedBytesMax = 64 * kMiB;  // past it, the other doubts wait for the next round
-constexpr size_t kWrittenMax = 10'000;
-constexpr int64_t kClockSlackMs = 1000;  // by which the cluster may expire a key before the source does
+constexpr size_t kWholeFetchBytesMax = kMiB;    // more than this is replaced in pieces
 constexpr size_t kCommandBytesMax = machine::kRequestBytesMax - kMiB;
-
-// Whether what it writes to one key comes from another.
-bool moves_values(const Command& command) {
-  constexpr std::array<View, 4> kUnconnected = {"del", "unlink", "mset", "msetnx"};
-  const bool several_keys = command.keys.find != nullptr || command.keys.last != command.keys.first;
-  return several_keys && std::ranges::count(kUnconnected, command.name) == 0;
-}
-
-// Whether it fills its first key from any number of others, of which one may be absent with no sign in the reply.
-bool combines_values(View name) { return name.ends_with("store") || name == "bitop" || name == "pfmerge"; }
-
-bool ignores_old_value(View name, resp::Args args) {
-  return name == "del" || name == "unlink" || name == "mset" || (name == "set" && args.size() == 3);
-}
-
-// Of an option behind the key, or the number of arguments.
-size_t position_of(resp::Args args, View word) {
-  return std::ranges::find_if(args.subspan(2), [&](View each) { return is_word(each, word); }) - args.begin();
-}
 
 bool is_here(int database) { return database >= 0 && database < keyspace::kDatabases; }
 
-int to_database(View text) { return static_cast<int>(parse_integer(text).value_or(0)); }
+const Command* runnable(resp::Args args) {
+  const Command* command = commands::lookup(args);
+  return command != nullptr && command->run != nullptr ? command : nullptr;
+}
+
+size_t bytes_in(const Source::Values& fetched) {
+  size_t bytes = 0;
+  for (const Source::Value& value : fetched.values) bytes += value.key.size() + value.payload.size();
+  return bytes;
+}
+
+bool moves_slots(View name) {
+  constexpr std::array<View, 3> kSigns = {"restore-asking", "cluster", "trimslots"};
+  return std::ranges::any_of(kSigns, [&](View sign) { return is_word(name, sign); });
+}
 
 class Mirror {
  public:
-  Mirror(Errand& errand, ReplicaLink& link, Uploader& uploader, const ImportOptions& options, Handover handover)
+  Mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, const ImportOptions& options,
+         Handover handover)
       : errand_(errand),
         link_(link),
         uploader_(uploader),
         options_(options),
-        source_(errand, options.source, options.source_login),
+        source_(source),
+        keys_(std::move(handover.keys)),
         database_(handover.database),
         left_out_(std::move(handover.left_out)),
         offset_(link.snapshot_offset()) {
+    source_.expect_stream(link.stream_id());
     judge_replies();
   }
 
@@ -69,6 +66,7 @@ class Mirror {
     errand_.stop_gently();
     while (!errand_.asked_to_stop() || !whole_) step();
     for (const uint64_t end = source_.offset(); *whole_ < end;) step();
+    source_.ask_slots();
     fmt::print("the cluster has every write of the source's: {} since the snapshot, up to offset {}\n", writes_,
                *whole_);
     for (int database = 0; database < keyspace::kDatabases; ++database) {
@@ -92,8 +90,9 @@ class Mirror {
     if (!level) return;
     if (!in_transaction_) uploader_.finish();
     if (link_.backlog_bytes() == 0 && !link_.status().ok()) {
-      fail("{}. The cluster has {}; to go on following, start again with --flush", message_of(link_.status()),
-           whole_ ? fmt::format("its writes up to offset {}", *whole_) : "not caught up");
+      fail("{}. The cluster has {}; to go on following, start again with {}", message_of(link_.status()),
+           whole_ ? fmt::format("its writes up to offset {}", *whole_) : "not caught up",
+           options_.replace ? "--replace" : "--flush");
     }
     bool waited = !in_transaction_ && fetched_.empty() && begin_round();
     errand_.wait([&] { return link_.backlog_bytes() > 0 || std::exchange(waited, true); });
@@ -101,7 +100,6 @@ class Mirror {
 
   // Fetches the keys that are in doubt now. Returns whether there is more to do at once.
   bool begin_round() {
-    doubt_lapsed();
     for (size_t bytes = 0; !doubted_.empty() && bytes < kFetchedBytesMax;) {
       const int database = doubted_.begin()->first;
       std::vector<Bytes> keys;
@@ -110,7 +108,7 @@ class Mirror {
         awaited_.insert(doubted_.extract(doubted_.begin()));
       }
       for (Source::Values& some : source_.fetch(database, keys)) {
-        for (const Source::Value& value : some.values) bytes += value.key.size() + value.payload.size();
+        bytes += bytes_in(some);
         fetched_.push_back(std::move(some));
       }
     }
@@ -119,31 +117,15 @@ class Mirror {
     return fetched_.empty() && !doubted_.empty();
   }
 
-  // A key that expired here and was then written has been made anew, without a deadline. On the source it has expired
-  // since, or is about to, or else a change of its deadline is on its way and will be noticed.
-  void doubt_lapsed() {
-    uploader_.finish();
-    for (auto next = written_.begin(); next != written_.end();) {
-      const int database = next->first.first;
-      std::vector<View> keys;
-      for (auto at = next; at != written_.end() && at->first.first == database; ++at) keys.push_back(at->first.second);
-      for (const int64_t left_ms : source_.times_to_live(database, keys)) {
-        const auto& [name, fed] = *next++;
-        if (left_ms == -1) continue;
-        if (left_ms < kClockSlackMs) doubted_.insert(name);
-        for (const Bytes& key : fed) doubt(database, key);
-      }
-    }
-    written_.clear();
-  }
-
   void replace_due() {
     const auto is_due = [&] { return !fetched_.empty() && fetched_.front().offset <= offset_; };
     if (is_due()) {
       uploader_.finish();            // so that the commands before are judged while these keys are still suspect
       uploader_.report_to(nullptr);  // if a replacement fails, another would too
       for (; is_due(); fetched_.pop_front()) {
+        if (bytes_in(fetched_.front()) <= kWholeFetchBytesMax) uploader_.begin_whole();
         for (const Source::Value& value : fetched_.front().values) replace(fetched_.front().database, value);
+        uploader_.end_whole();
       }
       uploader_.finish();
       judge_replies();
@@ -169,8 +151,11 @@ class Mirror {
       leave_out(inspector.named().front());
     }
     if (value.key.size() > keyspace::kKeyBytesMax) return;
-    if (value.payload.empty() || inspector.rejects(0)) return uploader_.add(database, {"DEL", value.key});
-    Pieces pieces(uploader_, [] {});
+    if (value.payload.empty() || inspector.rejects(0)) {
+      if (!value.payload.empty() || keys_.holds(database, value.key)) uploader_.add(database, {"DEL", value.key});
+      return keys_.set(database, value.key, 0);
+    }
+    Pieces pieces(uploader_, &keys_, [] {});
     pieces.key(key);
     read_payload(value, pieces);
   }
@@ -194,6 +179,7 @@ class Mirror {
       database_ = to_database(args[1]);
     } else if (is_word(name, "multi") || is_word(name, "exec")) {
       in_transaction_ = is_word(name, "multi");
+      in_transaction_ ? uploader_.begin_whole() : uploader_.end_whole();
     } else if (!is_word(name, "ping") && !is_word(name, "replconf")) {
       repeat(args, encoded.size() + 8 * args.size());
     }
@@ -203,81 +189,125 @@ class Mirror {
 
   void repeat(resp::Args args, size_t bytes) {
     ++writes_;
-    // The shard that a key leaves deletes it, and the import of that shard may do so after this one has restored it.
-    if (is_word(args[0], "restore-asking")) {
-      fail("the source is moving slots, which could lose keys here; when it has finished, import every shard again");
-    }
+    if (moves_slots(args[0])) Source::fail_for_moving_slots();
     const Command* command = runnable(args);
-    const View name = command == nullptr ? View() : command->name;
+    if (command == nullptr) return doubt_unknown(args);
     // These reach beyond the selected database, which may be one that is not here.
+    const View name = command->name;
     if (name == "swapdb") return swap_databases(args);
-    if (name == "flushall" || name.starts_with("function")) {
-      if (name == "flushall") left_out_ = {};
-      return uploader_.add(0, args);
-    }
-    // Rare enough to be doubted outright.
-    if (name == "move") doubt(to_database(args[2]), args[1]);
-    if (name == "copy") {
-      const auto option = std::ranges::find_if(args.subspan(3), [](View word) { return is_word(word, "db"); });
-      if (option < args.end() - 1) doubt(to_database(option[1]), args[2]);
-    }
+    if (name == "flushall") return flush(0, keyspace::kDatabases, args);
+    // Every shard of a source is told to load the same library.
+    if (name == "function|load") return uploader_.add(0, {"FUNCTION", "LOAD", "REPLACE", args.back()});
+    if (name.starts_with("function")) return uploader_.add(0, args);
 
-    if (!exists(database_)) return;
-    if (command == nullptr || bytes > kCommandBytesMax) return doubt_keys(database_, args, "it cannot be run here");
-    if (name == "flushdb") left_out_[database_].clear();
-    if (name.starts_with("eval") && !std::ranges::all_of(left_out_, [](const auto& keys) { return keys.empty(); })) {
-      fail("the source sends whole scripts, which may use the keys left out; set lua-replicate-commands to yes there");
+    const Effect effect(*command, database_, args);
+    bool runs = exists(database_) && bytes <= kCommandBytesMax;
+    for (const Effect::Key& key : effect.keys) {
+      if (source_.slots() && !source_.slots()->test(server::slot_of(key.name))) Source::fail_for_moving_slots();
+      runs = runs && exists(key.database) && !left_out_[key.database].contains(key.name);
     }
-    std::vector<View> keys;
-    commands::for_each_key(*command, args, [&](size_t index) { keys.push_back(args[index]); });
-    if (std::ranges::any_of(keys, [&](View key) { return left_out_[database_].contains(key); })) {
-      return doubt_keys(database_, args, {});
+    if (!runs) {
+      if (effect.keys.empty() && is_here(database_)) leave_out_command(args, "it cannot be run here");
+      for (const Effect::Key& key : effect.keys) doubt(key);
+      return;
     }
+    if (name == "flushdb") return flush(database_, database_ + 1, args);
+    if (name.starts_with("eval")) admit_script();
+    if (effect.deletes) return delete_held(effect);
 
-    const bool moves_deadline = name.ends_with("persist") || name.find("expire") != View::npos;
-    if (moves_deadline) check_deadlines(name, args);
-    if (name == "hsetex" && position_of(args, "keepttl") < position_of(args, "fields")) doubt(database_, args[1]);
-    uploader_.add(database_, args, args.size() / 2, moves_values(*command) || name == "hsetex");
-    if (!ignores_old_value(name, args)) note_written(name, keys);
+    if (!effect.blind) prepare(effect);
+    uploader_.add(database_, args, args.size() / 2, !effect.blind && effect.keys.size() > 1);
+    note(effect);
+    if (name == "sort") doubt_written(effect);  // its patterns name keys that no probe covers
   }
 
-  void check_deadlines(View name, resp::Args args) {
-    if (!name.starts_with('h')) return uploader_.add(database_, {"PTTL", args[1]}, 1, true);
-    std::vector<View> question{"HPTTL", args[1]};
-    std::ranges::copy(args.subspan(position_of(args, "fields")), std::back_inserter(question));
-    uploader_.add(database_, question, question.size(), true);
+  // Sees to it that the command meets what it met on the source, or else that this is noticed.
+  void prepare(const Effect& effect) {
+    for (const auto& [database, key, written] : effect.keys) {
+      const SourceKeys::Traits traits = keys_.of(database, key);
+      const auto precede = [&, database = database](resp::Args args, bool watched) {
+        uploader_.add(database, args, 1 + args.size() / 2, watched);
+        uploader_.tie_next();
+      };
+      if ((traits & SourceKeys::kHeld) == 0) {
+        written ? precede(std::array{View("DEL"), key}, false) : doubt_written(effect);
+        continue;
+      }
+      if (traits != SourceKeys::kHeld) precede(std::array{View("EXISTS"), key}, true);
+      if ((traits & SourceKeys::kTimedFields) == 0 || effect.fields.empty()) continue;
+      const IntegerText count(std::ssize(effect.fields));
+      std::vector<View> probe{"HPTTL", key, "FIELDS", count.view()};
+      probe.insert(probe.end(), effect.fields.begin(), effect.fields.end());
+      precede(probe, true);
+    }
   }
 
-  static const Command* runnable(resp::Args args) {
-    const Command* command = commands::lookup(args);
-    return command != nullptr && command->run != nullptr ? command : nullptr;
+  void note(const Effect& effect) {
+    SourceKeys::Traits gives = effect.gives;
+    std::span keys(effect.keys);
+    if (effect.carries) {
+      gives |= keys_.of(keys[0].database, keys[0].name);
+      if (keys[0].written) keys_.set(keys[0].database, keys[0].name, 0);
+      keys = keys.subspan(1);
+    }
+    for (const auto& [database, key, written] : keys) {
+      if (written) effect.blind ? keys_.set(database, key, gives) : keys_.add(database, key, gives);
+    }
   }
 
-  void note_written(View name, const std::vector<View>& keys) {
-    if (keys.empty()) return;
-    if (combines_values(name)) return doubt(database_, keys.front());
-    if (name == "sort" || name.starts_with("georadius")) return doubt(database_, keys.back());
-    for (const View key : keys) written_[{database_, Bytes(key)}];
-    if (name == "lmove" || name == "rpoplpush" || name == "copy")
-      written_[{database_, Bytes(keys[0])}].emplace(keys[1]);
-    if (written_.size() >= kWrittenMax) doubt_lapsed();
+  // Redis before 5 sends a script instead of its writes, and it may use keys that it does not name.
+  void admit_script() {
+    if (keys_.shared() || !std::ranges::all_of(left_out_, [](const auto& keys) { return keys.empty(); })) {
+      fail(
+          "the source sends whole scripts, which may use keys that were left out or are not its own; set "
+          "lua-replicate-commands to yes there");
+    }
+    keys_.add_to_all(SourceKeys::kTimed);
+  }
+
+  void delete_held(const Effect& effect) {
+    std::vector<View> args{"DEL"};
+    for (const Effect::Key& key : effect.keys) {
+      if (keys_.holds(database_, key.name)) args.push_back(key.name);
+      keys_.set(database_, key.name, 0);
+    }
+    if (args.size() > 1) uploader_.add(database_, args, args.size());
+  }
+
+  void flush(int first, int end, resp::Args args) {
+    if (!keys_.shared()) uploader_.add(first, args);
+    for (int database = first; database < end; ++database) {
+      if (keys_.shared()) uploader_.delete_keys(database, [&](View key) { return keys_.holds(database, key); });
+      keys_.clear(database);
+      left_out_[database].clear();
+    }
   }
 
   void swap_databases(resp::Args args) {
     const int one = to_database(args[1]);
     const int other = to_database(args[2]);
     if (is_here(one) != is_here(other)) {
-      fail("the source swapped databases {} and {}, and those here are 0 to 15; start again with --flush", one, other);
+      fail("the source swapped databases {} and {}, and those here are 0 to 15; start the import again", one, other);
     }
-    if (!exists(one)) return;
-    uploader_.add(0, args);
-    uploader_.finish();
+    if (!exists(one) || one == other) return;
+    for (const int database : {one, other}) {
+      if (!keys_.shared()) break;
+      uploader_.scan(database, [&](View key) {
+        if (keys_.holds(database, key)) return;
+        fail("the source swapped databases {} and {}, which would move {}, a key that is not from it; start again", one,
+             other, quoted(key));
+      });
+    }
+    uploader_.add(0, args, 1, true);
     std::swap(left_out_[one], left_out_[other]);
+    keys_.swap(one, other);
+  }
+
+  void swap_doubts(int one, int other) {
     std::set<Name> unsure = doubted_;
     unsure.insert(awaited_.begin(), awaited_.end());
-    for (const auto& [name, fed] : written_) unsure.insert(name);
     for (const auto& [database, key] : unsure) {
-      if (database == one || database == other) doubt(one, key), doubt(other, key);
+      if (database == one || database == other) doubted_.insert({{one, key}, {other, key}});
     }
   }
 
@@ -286,38 +316,58 @@ class Mirror {
         [this](int database, resp::Args args, const resp::Value& reply) { judge(database, args, reply); });
   }
 
-  // The source sends only commands that had an effect there.
+  // Replies come in the order of their commands, so a probe's doubt is known when its command is judged.
   void judge(int database, resp::Args args, const resp::Value& reply) {
-    if (reply.type == resp::Type::kError) return doubt_keys(database, args, reply.text);
-    const auto suspect = [&](View key) {
-      const Name name{database, key};
-      return doubted_.contains(name) || awaited_.contains(name);
-    };
-    // A key or field without a deadline may be new, or it may have expired here.
-    if (args[0] == "HPTTL") {
-      if (std::ranges::any_of(reply.items, [](const auto& left) { return left.number < 0; })) doubt(database, args[1]);
+    constexpr int64_t kNoSuchField = -2;
+    const Command& command = *runnable(args);
+    const bool failed = reply.type == resp::Type::kError;
+    if (command.name == "exists" || command.name == "hpttl") {
+      const bool gone = command.name == "exists"
+                            ? reply.number == 0
+                            : std::ranges::count(reply.items, kNoSuchField, &resp::Value::number) > 0;
+      if (failed || gone) doubt({database, args[1]});
       return;
     }
-    const bool sound = args[0] == "PTTL" ? reply.number >= 0
-                                         : reply.type != resp::Type::kNull &&
-                                               (reply.type != resp::Type::kInteger || reply.number != 0) &&
-                                               std::ranges::none_of(args.subspan(1), suspect);
-    if (!sound) doubt_keys(database, args, {});
+    if (command.name == "swapdb" && !failed) return swap_doubts(to_database(args[1]), to_database(args[2]));
+    const Effect effect(command, database, args);
+    if (failed && effect.keys.empty()) return judge_keyless(command, args, reply.text);
+    const auto suspect = [&](const Effect::Key& key) {
+      const Name name{key.database, key.name};
+      return doubted_.contains(name) || awaited_.contains(name);
+    };
+    if (failed || std::ranges::any_of(effect.keys, suspect)) doubt_written(effect);
   }
 
-  void doubt_keys(int database, resp::Args args, View cause) {
-    std::vector<Bytes> keys;
-    if (const Command* command = runnable(args)) {
-      commands::for_each_key(*command, args, [&](size_t index) { keys.emplace_back(args[index]); });
-    } else {
-      keys = source_.keys_of(args);
+  void judge_keyless(const Command& command, resp::Args args, View error) {
+    // No fetch makes up for one of these, so they cannot be left out.
+    if (command.name.starts_with("flush") || command.name == "swapdb" || error.starts_with("OOM")) {
+      fail("the cluster refused {}: {}", quoted(args[0]), error);
     }
-    for (const Bytes& key : keys) doubt(database, key);
-    if (keys.empty()) leave_out(fmt::format("the command {}: {}", quoted(args[0]), quoted(cause)));
+    const bool done_by_another_shard = command.name == "function|delete" && error.starts_with("ERR Library not found");
+    if (!done_by_another_shard) leave_out_command(args, error);
   }
 
-  void doubt(int database, View key) {
-    if (exists(database)) doubted_.emplace(database, key);
+  void doubt_unknown(resp::Args args) {
+    if (!exists(database_)) return;
+    const std::vector<Bytes> keys = source_.keys_of(args);
+    for (const Bytes& key : keys) doubt({database_, key, false});
+    if (keys.empty()) leave_out_command(args, "it cannot be run here");
+  }
+
+  void doubt_written(const Effect& effect) {
+    for (const Effect::Key& key : effect.keys) {
+      if (key.written) doubt(key);
+    }
+  }
+
+  void doubt(const Effect::Key& key) {
+    if (!exists(key.database)) return;
+    doubted_.emplace(key.database, key.name);
+    if (key.written) keys_.add(key.database, key.name, SourceKeys::kHeld);
+  }
+
+  void leave_out_command(resp::Args args, View cause) {
+    leave_out(fmt::format("the command {}: {}", quoted(args[0]), quoted(cause)));
   }
 
   bool exists(int database) {
@@ -335,7 +385,8 @@ class Mirror {
   ReplicaLink& link_;
   Uploader& uploader_;
   const ImportOptions& options_;
-  Source source_;
+  Source& source_;
+  SourceKeys keys_;
   resp::ReplyParser parser_;
   int database_;
   decltype(Handover::left_out) left_out_;
@@ -348,7 +399,6 @@ class Mirror {
   std::optional<uint64_t> whole_;          // all before it is in the cluster, with no doubt left
   std::optional<uint64_t> round_settles_;  // what that will be when this round is over
 
-  std::map<Name, std::set<Bytes>> written_;  // since `doubt_lapsed`; each with the keys that took something from it
   std::set<Name> doubted_;
   std::set<Name> awaited_;  // fetched, and not yet replaced
   std::deque<Source::Values> fetched_;
@@ -356,8 +406,9 @@ class Mirror {
 
 }  // namespace
 
-void mirror(Errand& errand, ReplicaLink& link, Uploader& uploader, const ImportOptions& options, Handover handover) {
-  Mirror(errand, link, uploader, options, std::move(handover)).run();
+void mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, const ImportOptions& options,
+            Handover handover) {
+  Mirror(errand, link, source, uploader, options, std::move(handover)).run();
 }
 
 }  // namespace lockstep::transfer

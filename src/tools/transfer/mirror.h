@@ -6,16 +6,20 @@
 #include "node/data/keyspace/catalog.h"
 #include "tools/transfer/import.h"
 #include "tools/transfer/replica_link.h"
+#include "tools/transfer/source.h"
+#include "tools/transfer/source_keys.h"
 
 namespace lockstep::transfer {
 
 // What the snapshot leaves for the writes after it.
 struct Handover {
+  SourceKeys keys;
   int database = 0;  // in which they begin. A replica passes on its primary's stream, with no SELECT at its start
   std::array<std::set<Bytes, std::less<>>, keyspace::kDatabases> left_out;  // keys that the cluster cannot take
 };
 
 // Until a signal, after which it goes on until the cluster has all that the source had by then.
-void mirror(Errand& errand, ReplicaLink& link, Uploader& uploader, const ImportOptions& options, Handover handover);
+void mirror(Errand& errand, ReplicaLink& link, Source& source, Uploader& uploader, const ImportOptions& options,
+            Handover handover);
 
 }  // namespace lockstep::transfer

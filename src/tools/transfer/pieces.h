@@ -3,13 +3,16 @@
 #pragma once
 
 #include "node/rdb/writer.h"
+#include "tools/transfer/source_keys.h"
 #include "tools/transfer/uploader.h"
 
 namespace lockstep::transfer {
 
 class Pieces final : public rdb::ValueSink {
  public:
-  Pieces(Uploader& uploader, Task after_each) : uploader_(uploader), after_each_(std::move(after_each)) {}
+  // `noted`, unless it is null, is told of each key.
+  Pieces(Uploader& uploader, SourceKeys* noted, Task after_each)
+      : uploader_(uploader), noted_(noted), after_each_(std::move(after_each)) {}
 
   void key(const rdb::Key& key);  // before each value. The name must last until its end
 
@@ -31,6 +34,7 @@ class Pieces final : public rdb::ValueSink {
   void close_entries();
 
   Uploader& uploader_;
+  SourceKeys* noted_;
   Task after_each_;
   rdb::Writer writer_{rdb::kRedis72Version};
   rdb::Key key_;

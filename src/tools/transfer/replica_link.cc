@@ -64,6 +64,8 @@ void ReplicaLink::on_bytes(View bytes) {
 // Empty lines keep the link alive while the source prepares.
 void ReplicaLink::on_line(View line) {
   if (line.starts_with("+FULLRESYNC ")) {
+    const View words = line.substr(line.find(' ') + 1);
+    stream_id_ = words.substr(0, words.find(' '));
     snapshot_offset_ = parse_integer(line.substr(line.rfind(' ') + 1)).value_or(0);
   } else if (line.starts_with("$EOF:")) {
     end_mark_ = line.substr(5);

@@ -14,6 +14,7 @@ class ReplicaLink {
   io::File& snapshot() { return *snapshot_; }
   void drop_snapshot() { snapshot_.reset(); }
   uint64_t snapshot_offset() const { return snapshot_offset_; }  // in the source's stream of writes
+  const Bytes& stream_id() const { return stream_id_; }
   void hang_up();
 
   Bytes take();  // the next bytes of that stream; none if all that has arrived has been taken
@@ -35,6 +36,7 @@ class ReplicaLink {
   Bytes line_;
 
   std::unique_ptr<io::File> snapshot_;
+  Bytes stream_id_;
   uint64_t snapshot_offset_ = 0;
   uint64_t received_ = 0;
   // The snapshot has a known size, or else ends with a mark.

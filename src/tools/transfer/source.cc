@@ -1,14 +1,63 @@
 #include "tools/transfer/source.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 
 namespace lockstep::transfer {
 namespace {
 
-uint64_t offset_in(View info) { return parse_integer(info_field(info, "master_repl_offset")).value_or(0); }
+// A line of CLUSTER NODES has a node's id, address, flags, primary, four words more, and then its slots.
+Source::Slots slots_in(View nodes) {
+  constexpr size_t kFirstSlot = 8;
+  std::map<absl::string_view, std::vector<absl::string_view>> lines;
+  absl::string_view owner;
+  for (const absl::string_view line : absl::StrSplit(to_absl(nodes), absl::ByAnyChar("\r\n"))) {
+    std::vector<absl::string_view> words = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    if (words.size() < kFirstSlot) continue;
+    if (absl::StrContains(words[2], "myself")) owner = words[3] == "-" ? words[0] : words[3];
+    lines[words[0]].assign(words.begin() + kFirstSlot, words.end());
+  }
+  if (!lines.contains(owner)) fail("the source's CLUSTER NODES does not say which slots are its own");
+  Source::Slots slots;
+  for (const absl::string_view word : lines[owner]) {
+    const View range = from_absl(word);
+    if (range.starts_with('[')) Source::fail_for_moving_slots();
+    const int64_t first = parse_integer(range.substr(0, range.find('-'))).value_or(-1);
+    const int64_t last = parse_integer(range.substr(range.find('-') + 1)).value_or(-1);
+    if (first < 0 || last < first || last >= int64_t{server::kSlots}) {
+      fail("the source's CLUSTER NODES has {} for a range of slots", quoted(range));
+    }
+    for (int64_t slot = first; slot <= last; ++slot) slots.set(slot);
+  }
+  return slots;
+}
 
 }  // namespace
+
+// The shard that a key leaves deletes it, and the import of that shard may do so after another has brought it.
+void Source::fail_for_moving_slots() {
+  fail("the source is moving slots, which could lose keys here; when it has finished, import every shard again");
+}
+
+const std::optional<Source::Slots>& Source::ask_slots() {
+  Client& client = in_database(selected_);
+  if (!is_shard_) return slots_;
+  const Slots now = slots_in(parse(client.ask({"CLUSTER", "NODES"})).text);
+  if (slots_.value_or(now) != now) fail_for_moving_slots();
+  return slots_ = now;
+}
+
+uint64_t Source::offset_in(View info) const {
+  const std::optional<int64_t> offset = parse_integer(info_field(info, "master_repl_offset"));
+  if (!offset) fail("{} does not tell its offset in INFO replication", address_);
+  if (const View id = info_field(info, "master_replid"); !id.empty() && id != stream_id_) {
+    fail("{} has restarted or changed its primary since the snapshot; start the import again", address_);
+  }
+  return *offset;
+}
 
 Client& Source::in_database(int database) {
   if (!client_ || !client_->status().ok()) {
@@ -57,25 +106,14 @@ Source::Values Source::receive_values(Client& client, int database, std::span<co
   if (reply.items.size() != 1 + 2 * keys.size()) fail("{} gave too few replies", address_);
   Values fetched{database, offset_in(reply.items[0].text)};
   for (size_t i = 0; i < keys.size(); ++i) {
+    for (const resp::Value& answer : std::span(reply.items).subspan(1 + 2 * i, 2)) {
+      if (answer.type == resp::Type::kError) fail("{} refused to give {}: {}", address_, quoted(keys[i]), answer.text);
+    }
     Value& value = fetched.values.emplace_back(keys[i], Bytes(reply.items[1 + 2 * i].text));
     const int64_t time = reply.items[2 + 2 * i].number;
     if (time >= 0) value.deadline = time + (has_expiretime_ ? 0 : errand_.env().loop.wall_ms());
   }
   return fetched;
-}
-
-std::vector<int64_t> Source::times_to_live(int database, const std::vector<View>& keys) {
-  Client& client = in_database(database);
-  Bytes out;
-  for (const View key : keys) resp::encode_request({"PTTL", key}, out);
-  client.send(out);
-  std::vector<int64_t> times;
-  while (times.size() < keys.size()) {
-    const Bytes bytes = must(client.receive());
-    if (bytes.starts_with('-')) fail("{} refused PTTL: {}", address_, parse(bytes).text);
-    times.push_back(parse(bytes).number);
-  }
-  return times;
 }
 
 std::vector<Bytes> Source::keys_of(resp::Args args) {

@@ -1,8 +1,10 @@
-// Questions to the server that is being followed, on a connection beside the replica's link.
+// Questions to the server that is being imported, on a connection beside the replica's link.
 #pragma once
 
+#include <bitset>
 #include <map>
 
+#include "node/server/deal.h"
 #include "tools/transfer/client.h"
 
 namespace lockstep::transfer {
@@ -12,6 +14,15 @@ class Source {
   Source(Errand& errand, Bytes address, Login login)
       : errand_(errand), address_(std::move(address)), login_(std::move(login)) {}
 
+  // Those that it serves, if it is a shard of a Redis Cluster. Throws unless they are as at the first call, and at
+  // rest.
+  using Slots = std::bitset<server::kSlots>;
+  const std::optional<Slots>& ask_slots();
+  const std::optional<Slots>& slots() const { return slots_; }
+  [[noreturn]] static void fail_for_moving_slots();
+
+  // Offsets and values count only while it has this stream of writes. A restart or a new primary begins another.
+  void expect_stream(Bytes id) { stream_id_ = std::move(id); }
   uint64_t offset();  // where its stream of writes ends now
 
   struct Value {
@@ -27,13 +38,11 @@ class Source {
   // A shard of a Redis Cluster gives each key apart, since a transaction there cannot span slots.
   std::vector<Values> fetch(int database, const std::vector<Bytes>& keys);
 
-  // PTTL of each. Redis deletes an expired key when it is asked.
-  std::vector<int64_t> times_to_live(int database, const std::vector<View>& keys);
-
   std::vector<Bytes> keys_of(resp::Args args);  // for a command that only the source knows
 
  private:
   Client& in_database(int database);
+  uint64_t offset_in(View info) const;
   Values receive_values(Client& client, int database, std::span<const Bytes> keys);
 
   Errand& errand_;
@@ -43,6 +52,8 @@ class Source {
   int selected_ = 0;
   bool has_expiretime_ = true;
   bool is_shard_ = false;
+  std::optional<Slots> slots_;
+  Bytes stream_id_;
   struct KeyPlaces {
     bool movable = false;
     int64_t first = 0;

@@ -3,6 +3,7 @@
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "node/data/keyspace/catalog.h"
+#include "node/machine/request.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 // A transaction of this size holds up the cluster's other writes for a few milliseconds.
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kBatchElements = 4000;
+constexpr size_t kWholeBytesMax = machine::kRequestBytesMax - kMiB;
+constexpr int64_t kKeysPerScan = 1000;
 constexpr Duration kPatience = 60s;
 constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
 constexpr Duration kRetryAfter = 200ms;
@@ -59,13 +62,77 @@ uint64_t Uploader::count_keys() {
   return keys;
 }
 
+void Uploader::scan(int database, Visitor<void(View key)> visit) {
+  finish();
+  // A cursor is not taken to another node.
+  for (Instant progressed = errand_.now();;) {
+    const Status status = scan_once(database, visit, progressed);
+    if (status.ok()) return;
+    finish();
+    retry_or_fail(status, progressed);
+  }
+}
+
+Status Uploader::scan_once(int database, Visitor<void(View key)> visit, Instant& progressed) {
+  Client scanner(errand_, client().address(), destination_.login, kSilenceMax);
+  scanner.send({"SELECT", IntegerText(database).view()});
+  const Result<Bytes> selected = scanner.receive();
+  RETURN_IF_ERROR(selected.status());
+  if (selected->starts_with('-')) return failure("{}", parse(*selected).text);
+  Bytes cursor = "0";
+  for (int64_t count = kKeysPerScan;;) {
+    scanner.send({"STRICT", "SCAN", cursor, "COUNT", IntegerText(count).view()});
+    const Result<Bytes> bytes = scanner.receive();
+    RETURN_IF_ERROR(bytes.status());
+    const resp::Value reply = parse(*bytes);
+    if (is_passing(*bytes)) return failure("{}", reply.text);
+    if (reply.items.size() != 2) {
+      count /= 10;
+      if (count == 0) fail("the cluster refused SCAN: {}", reply.text);
+      continue;  // its keys may be too long for so many
+    }
+    for (const resp::Value& key : reply.items[1].items) visit(key.text);
+    progressed = errand_.now();
+    errand_.progress([&] { return fmt::format("going through the cluster's keys in database {}", database); });
+    cursor = reply.items[0].text;
+    if (cursor == "0") return {};
+  }
+}
+
+void Uploader::delete_keys(int database, Visitor<bool(View key)> chosen) {
+  scan(database, [&](View key) {
+    if (chosen(key)) add(database, {"DEL", key});
+  });
+}
+
 void Uploader::add(int database, resp::Args args, size_t elements, bool watched) {
   Bytes encoded;
   resp::encode_request(args, encoded);
-  if (gathered_bytes_ + encoded.size() > kBatchBytes || gathered_elements_ + elements > kBatchElements) send_gathered();
+  const Bond bond = std::exchange(next_bond_, whole_ ? Bond::kWhole : Bond::kNone);
+  const size_t bytes = gathered_bytes_ + encoded.size();
+  if (bond == Bond::kNone ? bytes > kBatchBytes || gathered_elements_ + elements > kBatchElements
+                          : bond == Bond::kWhole && bytes > kWholeBytesMax) {
+    note_parted(bond);
+    send_gathered();
+  }
   gathered_bytes_ += encoded.size();
   gathered_elements_ += elements + 1;
-  gathered_.push_back({database, watched, std::move(encoded)});
+  gathered_.push_back({bond, database, watched, std::move(encoded)});
+}
+
+void Uploader::note_parted(Bond bond) {
+  if (bond != Bond::kWhole || std::exchange(has_parted_, true)) return;
+  log_warning("a transaction is past the cluster's limits, so it is applied in parts, which readers may see");
+}
+
+// The place to part them: of several that are equally weak, the nearest to the middle. 0 if all are tied.
+size_t Uploader::weakest_bond(Commands commands) {
+  const auto strength = [&](size_t at) { return std::pair(commands[at].bond, std::max(at, commands.size() - at)); };
+  size_t best = 0;
+  for (size_t at = 1; at < commands.size(); ++at) {
+    if (commands[at].bond != Bond::kTied && (best == 0 || strength(at) < strength(best))) best = at;
+  }
+  return best;
 }
 
 void Uploader::finish() {
@@ -128,11 +195,13 @@ void Uploader::settle(Commands commands, Attempt attempt) {
   const Bytes bytes = outcome(commands, attempt);
   const resp::Value reply = parse(bytes);
   if (reply.text.starts_with("NOPERM")) fail("the cluster refused: {}", reply.text);
+  const size_t middle = reply.type == resp::Type::kError ? weakest_bond(commands) : 0;
   // With STALESEQ it ran, but its replies were too large to be kept.
-  if (reply.type == resp::Type::kError && (commands.size() == 1 || reply.text.starts_with("STALESEQ"))) {
+  if (reply.type == resp::Type::kError && (middle == 0 || reply.text.starts_with("STALESEQ"))) {
     for (const Command& command : commands) report(command, reply);
   } else if (reply.type == resp::Type::kError) {  // refused whole, for one command or for its work
-    for (const Commands half : {commands.first(commands.size() / 2), commands.subspan(commands.size() / 2)}) {
+    note_parted(commands[middle].bond);
+    for (const Commands half : {commands.first(middle), commands.subspan(middle)}) {
       settle(half, send(half, ++last_number_));
     }
   } else {

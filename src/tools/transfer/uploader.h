@@ -25,10 +25,23 @@ class Uploader {
   }
   void finish();  // waits until all has been applied
 
+  // The commands between these are applied at once, unless the cluster cannot take them so.
+  void begin_whole() { whole_ = true; }
+  void end_whole() {
+    whole_ = false;
+    next_bond_ = Bond::kNone;
+  }
+  void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
+
   uint64_t count_keys();
+  // After all that was added. A key may come more than once, and `visit` may add commands.
+  void scan(int database, Visitor<void(View key)> visit);
+  void delete_keys(int database, Visitor<bool(View key)> chosen);
 
  private:
+  enum class Bond : uint8_t { kNone, kWhole, kTied };  // to the command before
   struct Command {
+    Bond bond;
     int database;
     bool watched;
     Bytes encoded;
@@ -39,6 +52,9 @@ class Uploader {
     size_t replies = 0;
   };
 
+  Status scan_once(int database, Visitor<void(View key)> visit, Instant& progressed);
+  static size_t weakest_bond(Commands commands);
+  void note_parted(Bond bond);
   void send_gathered();
   Attempt send(Commands commands, uint64_t number);
   void settle(Commands commands, Attempt attempt);
@@ -55,6 +71,9 @@ class Uploader {
   size_t node_ = 0;
   std::optional<Client> client_;
 
+  bool whole_ = false;
+  Bond next_bond_ = Bond::kNone;
+  bool has_parted_ = false;
   std::vector<Command> gathered_;
   size_t gathered_bytes_ = 0;
   size_t gathered_elements_ = 0;

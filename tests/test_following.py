@@ -1,0 +1,229 @@
+"""An import that follows its source while it lags, shares the cluster with other keys, or is read from."""
+
+import os
+import random
+import re
+import time
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from datasets import FAR, contents
+from harness import RedisServer, free_port, lockstep, wait_until
+from importing import addresses, cut_over, field_deadlines, held, start_following
+
+FIRST, LAST = map(int, os.environ.get("FOLLOWING_SEEDS", "0-3").split("-"))
+SOON_MS = 1000
+
+
+@pytest.fixture
+def following(shared_cluster, client, tmp_path):
+    """The block runs once the snapshot is in."""
+
+    @contextmanager
+    def follow(server, *flags):
+        scratch = tmp_path / f"import-{len(list(tmp_path.iterdir()))}"
+        scratch.mkdir()
+        with start_following(server, shared_cluster, scratch, *flags) as importer:
+            wait_until(lambda: "following" in importer.output() or not importer.running)
+            assert importer.running, importer.output()
+            yield importer
+
+    client("FUNCTION", "FLUSH")
+    return follow
+
+
+def run(source, commands):
+    source.pipeline([command.split() for command in commands.split(";")])
+
+
+def arrive_late(importer, source, early, late):
+    """`early` sets deadlines soon. The source runs `late` at once, and the cluster after those have passed."""
+    run(source, early)
+    source("WAIT", 1, SOON_MS // 2)
+    importer.pause()
+    run(source, late)
+    time.sleep(SOON_MS / 1000 + 0.5)
+    importer.resume()
+
+
+def needs_deadlines_on_fields(source):
+    if source("COMMAND", "INFO", "HSETEX") == [None]:
+        pytest.skip("REDIS_SERVER must name Valkey 9 or Redis 8")
+
+
+@pytest.mark.parametrize(
+    "late",
+    [
+        f"SET a paid XX; SET b paid XX PXAT {FAR}",
+        "RPUSH todo b; LMOVE todo done LEFT RIGHT; PERSIST todo;"
+        "ZINCRBY z 5 m; ZREMRANGEBYSCORE z 100 +inf; ZADD z 1 n",
+        "MOVE a 1; SWAPDB 0 1; RENAME a renamed; APPEND renamed !; PERSIST renamed; SWAPDB 0 1",
+    ],
+    ids=["conditional", "derived", "moved"],
+)
+def test_late_writes_that_depend_on_a_key_with_a_deadline(redis_server, shared_cluster, following, late):
+    source = redis_server.client()
+    early = "SET a trial; SET b trial; RPUSH todo a; ZADD z 100 m;"
+    early += ";".join(f"PEXPIRE {key} {SOON_MS}" for key in ("a", "b", "todo", "z"))
+    with following(redis_server) as importer:
+        arrive_late(importer, source, early, late)
+        cut_over(importer)
+    assert held(shared_cluster) == contents(source)
+
+
+def test_a_hash_keeps_its_own_deadline_past_deadlines_on_fields(redis_server, shared_cluster, following):
+    source = redis_server.client()
+    needs_deadlines_on_fields(source)
+    with following(redis_server) as importer:
+        early = f"HSETEX session PX {SOON_MS} FIELDS 1 code 1234; PEXPIREAT session {FAR}"
+        arrive_late(importer, source, early, "HSET session user ann")
+        wait_until(lambda: source("HLEN", "session") == 1)
+        cut_over(importer)
+    assert held(shared_cluster) == contents(source)
+
+
+# A letter in angle brackets stands for one of a few keys of a type, and <n> for a small number.
+WRITES = (
+    f"SET <s> <n>; SET <s> <n> XX; SET <s> <n> NX; SET <s> <n> KEEPTTL; SET <s> <n> PX {SOON_MS}; INCR <s>;"
+    "APPEND <s> <n>; MSETNX <s> 1 <s> 2; MSET <s> 1 <s> 2; GETEX <s> PERSIST; BITOP OR <s> <s> <s>; RENAME <s> <s>;"
+    "RPUSH <l> <n> <n>; LPUSHX <l> <n>; LPOP <l>; LMOVE <l> <l> LEFT RIGHT; SORT <l> STORE <l>; RENAMENX <l> <l>;"
+    "SADD <u> <n> <n>; SMOVE <u> <u> <n>; SPOP <u>; SUNIONSTORE <u> <u> <u>; SDIFFSTORE <u> <u> <u>; COPY <u> <u>;"
+    "ZINCRBY <z> <n> <n>; ZREMRANGEBYSCORE <z> 9 +inf; ZUNIONSTORE <z> 2 <z> <u>; COPY <z> <z> DB 1 REPLACE;"
+    f"HINCRBY <h> <n> 1; HDEL <h> <n>; HSET <h> <n> 1; RENAME <h> <h>; PEXPIRE <*> {SOON_MS}; PEXPIRE <*> {SOON_MS};"
+    f"PEXPIRE <*> {SOON_MS}; PERSIST <*>; PERSIST <*>; PEXPIREAT <*> {FAR} XX; DEL <*> <*>; MOVE <*> 1; SELECT 0"
+).split(";")
+WRITES_TO_FIELDS = (
+    f"HSETEX <h> PX {SOON_MS} FIELDS 1 <n> 1; HPEXPIRE <h> {SOON_MS} FIELDS 2 <n> <n>; HPERSIST <h> FIELDS 2 <n> <n>;"
+    f"HSETEX <h> FXX FIELDS 1 <n> 7; HSETEX <h> KEEPTTL FIELDS 1 <n> 2; HPEXPIREAT <h> {FAR} FIELDS 1 <n>"
+).split(";")
+
+
+def random_writes(chance, templates, count):
+    def fill(match):
+        kind = chance.choice("sluzh") if match[1] == "*" else match[1]
+        return str(chance.randrange(4)) if kind == "n" else f"{kind}{chance.randrange(12)}"
+
+    return ";".join(re.sub("<(.)>", fill, chance.choice(templates)) for _ in range(count))
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+@pytest.mark.parametrize("mix", ["keys", "deadlines_on_fields"])
+def test_random_writes_arrive_late_beside_stale_keys(redis_server, shared_cluster, client, following, mix, seed):
+    source, chance = redis_server.client(), random.Random(seed)
+    templates = [*WRITES, "SELECT 1"]
+    if mix != "keys":
+        needs_deadlines_on_fields(source)
+        templates += 3 * WRITES_TO_FIELDS
+    replacing = seed % 2 == 1
+    if replacing:
+        run(client, random_writes(chance, [write for write in WRITES if "PX" not in write and "EXP" not in write], 500))
+    else:
+        templates.append("SWAPDB 0 1")
+    stale = held(shared_cluster)
+    run(source, random_writes(chance, templates, 100))
+    with following(redis_server, *(["--replace"] if replacing else [])) as importer:
+        arrive_late(importer, source, random_writes(chance, templates, 300), random_writes(chance, templates, 500))
+        cut_over(importer)
+
+    def agree():
+        """A hash whose last field has expired may take a while to go."""
+        wanted, got = contents(source), held(shared_cluster)
+        return {key: value for key, value in got.items() if key in wanted or stale.get(key) != value} == wanted
+
+    wait_until(agree, "the cluster to have the source's keys", 30)
+    for key in source("KEYS", "h*") if mix != "keys" else []:
+        assert field_deadlines(shared_cluster.client(strict=True), key) == field_deadlines(source, key)
+
+
+def test_with_replace_the_source_neither_builds_on_other_keys_nor_removes_them(redis_server, client, following):
+    source = redis_server.client()
+    run(client, "CONSISTENCY STRICT; RPUSH jobs pay-ann; SET gold 100; SADD mine a; SET kept 1")
+    source("SET", "flushed", 1)
+    with following(redis_server, "--replace") as importer:
+        run(source, "FLUSHALL; RPUSH jobs pay-bob; INCR gold; SADD theirs b; SUNIONSTORE both mine theirs")
+        run(source, "SET brief 1; DEL brief kept")
+        assert source("WAIT", 1, 60_000) == 1
+        assert sorted(client("KEYS", "*")) == b"both gold jobs kept mine theirs".split()
+        asked = [("LRANGE", "jobs", 0, -1), ("GET", "gold"), ("SMEMBERS", "both")]
+        assert client.pipeline(asked) == source.pipeline(asked)
+        source("SWAPDB", 0, 1)
+        assert importer.wait() == 1 and "not from it" in importer.output()
+    assert client("EXISTS", "mine") == 1
+
+
+def test_readers_see_the_sources_transactions_whole(redis_server, client, following):
+    source = redis_server.client()
+    source("MSET", "ann", 0, "bob", 0)
+    transfer = "for i = 1, ARGV[1] do redis.call('DECR', 'ann') end redis.call('INCRBY', 'bob', ARGV[1])"
+    sizes = [37] * 2000 + [10_000] * 3
+    with following(redis_server) as importer:
+        importer.pause()
+        source.pipeline([("EVAL", transfer, 0, size) for size in sizes])
+        importer.resume()
+        deadline, bob = time.monotonic() + 120, 0
+        while bob < sum(sizes):
+            assert time.monotonic() < deadline, importer.output()
+            if isinstance(reply := client.ask("MGET", "ann", "bob"), list):
+                ann, bob = map(int, reply)
+                assert ann + bob == 0
+        cut_over(importer)
+
+
+def test_a_transaction_past_the_limits_arrives_in_parts(redis_server, shared_cluster, following):
+    source = redis_server.client()
+    with following(redis_server) as importer:
+        source.pipeline([("MULTI",), *(("SET", key, os.urandom(1 << 20)) for key in range(14)), ("EXEC",)])
+        cut_over(importer)
+        assert "applied in parts" in importer.output()
+    assert held(shared_cluster) == contents(source)
+
+
+def test_a_source_that_has_restarted_is_not_asked_where_its_writes_end(redis_server, following):
+    with following(redis_server) as importer:
+        assert redis_server.client().pipeline([("INCR", "gold"), ("WAIT", 1, 60_000)]) == [1, 1]
+        importer.pause()
+        redis_server.client()("INCR", "gold")
+        redis_server.restart()
+        assert importer.stop() == 1, importer.output()
+
+
+@pytest.fixture
+def shards(tmp_path):
+    """Two halves of the slots, with 200 keys between them. They need not know of each other."""
+    with ExitStack() as stack:
+        servers = []
+        for half in range(2):
+            flags = ["--cluster-enabled", "yes", "--cluster-port", free_port(), "--cluster-require-full-coverage", "no"]
+            servers.append(stack.enter_context(RedisServer(tmp_path / f"shard{half}", flags)))
+            servers[half].client()("CLUSTER", "ADDSLOTSRANGE", 8192 * half, 8192 * half + 8191)
+        for server in servers:
+            wait_until(lambda: b"cluster_state:ok" in server.client()("CLUSTER", "INFO"))
+            server.client().pipeline([("SET", key, 1) for key in range(200)])
+        yield servers
+
+
+def keys_of(*servers):
+    return {key for server in servers for key in server.client()("KEYS", "*")}
+
+
+def test_a_shard_flushes_only_its_own_keys(shards, shared_cluster, client, following):
+    for shard in shards:
+        shard.client()("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+        lockstep("import", "--from", shard.address, "--to", addresses(shared_cluster), check=True)
+    assert (
+        "of this shard's slots" in lockstep("import", "--from", shard.address, "--to", addresses(shared_cluster)).stderr
+    )
+    source = shards[1].client()
+    source("DEL", min(keys_of(shards[1])))
+    with following(shards[1], "--flush") as importer:
+        assert set(client("STRICT", "KEYS", "*")) == keys_of(*shards)
+        source("FLUSHALL")
+        cut_over(importer)
+    assert set(client("STRICT", "KEYS", "*")) == keys_of(shards[0])
+
+
+def test_a_shard_whose_slots_have_changed_is_no_success(shards, following):
+    with following(shards[0], "--replace", "--skip-unsupported") as importer:
+        shards[0].client()("CLUSTER", "ADDSLOTS", 16000)
+        assert importer.stop() == 1 and "moving slots" in importer.output()
