@@ -46,6 +46,20 @@ def test_through_a_failover_and_the_death_of_nodes(cluster, run_script, script):
     cluster.agreed_digest()
 
 
+def test_the_wrapper_takes_rules_prefixes_and_callbacks(make_cluster, run_script, tmp_path):
+    (tmp_path / "users").write_text("default admin root\nuser game on >pw ~game:* +@all\n")
+    flags = ["--password-file", tmp_path / "users"]
+    run_script("once_options.js", make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "root"}))
+
+
+def test_the_wrapper_waits_on_a_live_node_and_leaves_a_silent_one(cluster, run_script):
+    def silence_its_node(cluster):
+        port = int(cluster.client()("STRICT", "GET", "port"))
+        next(node for node in cluster.nodes if node.port == port).pause()
+
+    run_script("once_silence.js", cluster, silence_its_node)
+
+
 def test_cluster_mode_leaves_a_node_that_is_away_and_returns_to_it(cluster, run_script):
     def connections_by_library(node):
         lines = node.client()("CLIENT", "LIST").decode().splitlines()

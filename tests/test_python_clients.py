@@ -1,6 +1,7 @@
 """redis-py and redis-cli, unmodified; the ONCE wrapper for redis-py; and the example game."""
 
 import json
+import os
 import random
 import subprocess
 import sys
@@ -131,6 +132,59 @@ def test_the_wrapper_acts_as_redis_py(shared_cluster):
         client.incr("h")
     with pytest.raises(GaveUp):
         Lockstep([f"127.0.0.1:{free_port()}"], patience=0.1).incr("n")
+
+
+def test_the_wrapper_runs_a_script_with_the_rest_of_its_pipeline(shared_cluster):
+    client = Lockstep(addresses(shared_cluster))
+    client.script_flush()
+    pay = client.register_script("return redis.call('DECRBY', KEYS[1], 3)")
+    purchase = client.pipeline()
+    pay(keys=["gold"], client=purchase)
+    assert purchase.rpush("bag", "potion").execute() == [-3, 1]
+    with pytest.raises(redis.DataError):
+        client.pipeline().execute_command("SELECT", 1)
+
+
+def test_wrappers_of_two_users_share_no_id(make_cluster, tmp_path):
+    (tmp_path / "users").write_text("default admin root\nuser game on >pw ~game:* +@all\n")
+    flags = ["--password-file", tmp_path / "users"]
+    nodes = addresses(make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "root"}))
+    assert Lockstep(nodes, password="root").incr("game:gold") == 1
+    assert Lockstep(nodes, username="game", password="pw").incr("game:gold") == 2
+
+
+def test_a_child_with_its_ancestors_pid_draws_new_ids(shared_cluster):
+    program = """if True:
+        import os, sys
+        from lockstep_once import Lockstep
+        os.getpid = lambda: 1
+        Lockstep(sys.argv[1:]).incr("gold")
+        for _ in range(2):
+            if os.fork() == 0:
+                Lockstep(sys.argv[1:]).incr("gold")
+                os._exit(0)
+            os.wait()
+    """
+    environment = {**os.environ, "PYTHONPATH": str(ROOT / "clients/python")}
+    subprocess.run([sys.executable, "-c", program, *addresses(shared_cluster)], env=environment, check=True)
+    assert shared_cluster.client()("STRICT", "GET", "gold") == b"3"
+
+
+def test_the_wrapper_waits_on_a_live_node_and_leaves_a_silent_one(cluster):
+    client = Lockstep(addresses(cluster))
+    port = client.info("server")["tcp_port"]
+    silent, other = sorted(cluster.nodes, key=lambda node: node.port != port)[:2]
+    pool = ThreadPoolExecutor(2)
+    try:
+        popped = pool.submit(client.blpop, "jobs", 0)
+        assert client.blpop("nothing", 7) is None
+        silent.pause()
+        read = pool.submit(client.xread, {"events": 0})
+        wait_until(lambda: other.client()("ONCE", "test", 1, "RPUSH", "jobs", "one"))
+        assert (popped.result(90), read.result(90)) == ((b"jobs", b"one"), [])
+    finally:
+        silent.kill()
+        pool.shutdown(wait=False)
 
 
 def test_the_wrapper_counts_exactly_and_keeps_its_guard_while_nodes_die(cluster):

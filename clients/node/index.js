@@ -13,30 +13,41 @@ const CONNECTION_STATE = /^(auth|consistency|discard|exec|hello|monitor|multi|qu
 const WINDOW = 512; // half of the server's
 const REPLY_MS = 6000; // a node that is alive answers sooner
 
-// A cluster remembers each id for good, so all clients of this process that name the same nodes share theirs.
+// A cluster remembers each id for good, so all clients of this process with the same nodes and user share theirs.
 const idsByCluster = new Map();
 
 /** No node answered in time. A write has taken effect once or not at all. */
 class GaveUp extends Error {}
 
+function hangUp(redis) {
+  redis.disconnect();
+  redis.stream?.destroy();
+}
+
 /** One connection. ioredis never reconnects or resends on it: half of a resent transaction would run singly. */
 class Link {
   #blocking = 0;
+  #probing = null;
+  level = false; // whether its node is known to have all that the client has seen elsewhere
 
   constructor(address, options) {
     const [, host, port] = address.match(/^\[?(.*?)\]?:(\d+)$/);
     const fixed = { host, port: Number(port), protocol: 2, retryStrategy: null, enableReadyCheck: false };
-    this.redis = new Redis({ connectTimeout: 2000, ...options, ...fixed });
+    this.redis = new Redis({ connectTimeout: 2000, keepAlive: 5000, ...options, ...fixed });
     this.redis.on("error", (error) => (this.cause = error));
-    // The strict read brings this node level with all that the client has seen elsewhere.
-    this.flags = this.send([["COMMAND"], ["STRICT", "EXISTS", ""]]).then(([table]) => {
+    this.flags = this.send([["COMMAND"]]).then(([table]) => {
+      if (this.cause?.name === "ReplyError") throw this.cause; // ioredis goes on after a refused SELECT
       const rows = table.flatMap((row) => [row, ...row[9]]);
       return new Map(rows.map((row) => [String(row[0]), row[2].map(String)]));
     });
   }
 
   async send(commands, blocks = false) {
-    const timer = setTimeout(() => (this.#blocking > 0 ? timer.refresh() : this.close()), REPLY_MS);
+    let waiting = true;
+    const timer = setTimeout(async () => {
+      const alive = this.#blocking > 0 && (await (this.#probing ??= this.#probe()));
+      if (waiting) alive ? timer.refresh() : this.close();
+    }, REPLY_MS);
     this.#blocking += blocks;
     try {
       return await Promise.all(commands.map((words) => this.redis.callBuffer(...words)));
@@ -44,25 +55,62 @@ class Link {
       throw this.cause?.name === "ReplyError" ? this.cause : error; // such as a wrong password
     } finally {
       this.#blocking -= blocks;
+      waiting = false;
       clearTimeout(timer);
     }
   }
 
+  /** Whether the node answers on another connection, while this one is blocked. A refusal is a sign of life too. */
+  async #probe() {
+    const redis = this.redis.duplicate().on("error", () => {});
+    const timer = setTimeout(() => hangUp(redis), REPLY_MS);
+    try {
+      return Boolean(await redis.ping());
+    } catch (error) {
+      return error.name === "ReplyError";
+    } finally {
+      this.#probing = null;
+      clearTimeout(timer);
+      hangUp(redis);
+    }
+  }
+
   close() {
-    this.redis.disconnect();
-    this.redis.stream?.destroy();
+    hangUp(this.redis);
   }
 }
 
 /** Gets a method for each of ioredis's commands, and a twin of it that returns Buffers. */
 class Commands {
+  constructor(keyPrefix) {
+    this.keyPrefix = keyPrefix;
+  }
+
   call(name, ...args) {
-    return this.take(new Command(name.toLowerCase(), args, { replyEncoding: "utf8" }));
+    return this.take(commandOf(name, args, { keyPrefix: this.keyPrefix, replyEncoding: "utf8" }));
   }
 
   callBuffer(name, ...args) {
-    return this.take(new Command(name.toLowerCase(), args));
+    return this.take(commandOf(name, args, { keyPrefix: this.keyPrefix }));
   }
+}
+
+function takeCallback(args) {
+  return typeof args.at(-1) === "function" ? args.pop() : undefined;
+}
+
+function withCallback(promise, callback) {
+  if (callback) promise.then((value) => callback(null, value), callback);
+  return promise;
+}
+
+function commandOf(name, args, options) {
+  const callback = takeCallback(args);
+  name = name.toLowerCase();
+  args = args.flat();
+  // ioredis does not know where the keys of STRICT are.
+  if (name === "strict" && args.length > 0) args = wordsOf(commandOf(String(args[0]), args.slice(1), options));
+  return new Command(name, args, options, callback);
 }
 
 for (const name of Redis.prototype.getBuiltinCommands()) {
@@ -82,7 +130,11 @@ function wordsOf(command) {
 function flagsOf(table, words) {
   const [name, second] = words.slice(0, 2).map((word) => String(word).toLowerCase());
   if (name === "strict" && second) return flagsOf(table, words.slice(1));
-  return table.get(`${name}|${second}`) ?? table.get(name) ?? [];
+  return table.get(`${name}|${second}`) ?? table.get(name) ?? ["write"]; // it may be newer than the table
+}
+
+function refuseConnectionState({ name }) {
+  if (CONNECTION_STATE.test(name)) throw new Error(`${name} would not follow the client to another node`);
 }
 
 function convert(command, reply) {
@@ -94,20 +146,33 @@ function convert(command, reply) {
 class Transaction extends Commands {
   #commands = [];
   #run;
+  #outcome;
 
-  constructor(run) {
-    super();
+  constructor(keyPrefix, run, commands = []) {
+    super(keyPrefix);
     this.#run = run;
+    for (const [name, ...args] of commands) this[name](...args);
   }
 
   take(command) {
+    refuseConnectionState(command);
+    if (this.#outcome) throw new Error("this transaction has been sent");
     this.#commands.push(command);
     return this;
   }
 
-  async exec() {
+  exec(callback) {
+    return withCallback((this.#outcome ??= this.#send()), callback);
+  }
+
+  async #send() {
     const replies = await this.#run(this.#commands.map(wordsOf));
-    const pair = async (reply, i) => (reply instanceof Error ? [reply, null] : [null, await convert(this.#commands[i], reply)]);
+    const pair = async (reply, i) => {
+      const command = this.#commands[i];
+      if (!(reply instanceof Error)) return [null, await convert(command, reply)];
+      command.callback?.(reply);
+      return [reply, null];
+    };
     return replies && Promise.all(replies.map(pair));
   }
 }
@@ -126,10 +191,10 @@ class Lockstep extends Commands {
   #ids;
   #closed = false;
 
-  constructor(nodes, { patience = 30000, ...options } = {}) {
-    super();
+  constructor(nodes, { patience = 30000, keyPrefix, ...options } = {}) {
+    super(keyPrefix);
     this.#nodes = nodes;
-    const cluster = [...nodes].sort().join();
+    const cluster = JSON.stringify([options.username, ...[...nodes].sort()]);
     if (!idsByCluster.has(cluster)) idsByCluster.set(cluster, []);
     this.#ids = idsByCluster.get(cluster);
     this.#next = randomInt(nodes.length);
@@ -137,26 +202,21 @@ class Lockstep extends Commands {
     this.#options = options;
   }
 
-  async take(command) {
-    const { name, args } = command;
-    if (CONNECTION_STATE.test(name)) throw new Error(`${name} would not follow the client to another node`);
-    const reply = await this.#retry(async (link, table, number) => {
-      const flags = flagsOf(table, [name, ...args]);
-      const words = [...(flags.includes("write") ? number() : []), ...wordsOf(command)];
-      return (await link.send([words], flags.includes("blocking")))[0];
-    });
-    return convert(command, reply);
+  take(command) {
+    this.#run(command).then(command.resolve, command.reject);
+    return command.promise;
   }
 
-  multi() {
-    return this.#transaction([]);
+  multi(commands) {
+    return this.#transaction([], commands);
   }
 
   /** Gives an object whose `multi` starts a transaction guarded by these keys, on whichever node it ends up. */
-  async watch(...keys) {
-    keys = keys.flat();
-    const [point] = await this.#retry((link) => link.send([["LOCKSTEP", "WATCH", ...keys], ["UNWATCH"]]));
-    return { multi: () => this.#transaction([["LOCKSTEP", "REWATCH", point, ...keys]]) };
+  watch(...args) {
+    const callback = takeCallback(args);
+    const keys = commandOf("watch", args, { keyPrefix: this.keyPrefix }).args;
+    const guard = ([point]) => ({ multi: (commands) => this.#transaction([["LOCKSTEP", "REWATCH", point, ...keys]], commands) });
+    return withCallback(this.#retry((link) => link.send([["LOCKSTEP", "WATCH", ...keys], ["UNWATCH"]])).then(guard), callback);
   }
 
   disconnect() {
@@ -164,9 +224,21 @@ class Lockstep extends Commands {
     this.#link?.close();
   }
 
-  #transaction(watches) {
+  async #run(command) {
+    refuseConnectionState(command);
+    const words = wordsOf(command);
+    return this.#retry(async (link, table, number) => {
+      const flags = flagsOf(table, words);
+      const prefix = flags.includes("write") ? number() : link.level || command.name === "strict" ? [] : ["STRICT"];
+      const [reply] = await link.send([[...prefix, ...words]], flags.includes("blocking"));
+      link.level ||= flags.includes("readonly") && !flags.includes("write");
+      return reply;
+    });
+  }
+
+  #transaction(watches, given) {
     const attempt = (commands) => (link, _, number) => link.send([...watches, ["MULTI"], ...commands, [...number(), "EXEC"]]);
-    return new Transaction(async (commands) => (await this.#retry(attempt(commands))).at(-1));
+    return new Transaction(this.keyPrefix, async (commands) => (await this.#retry(attempt(commands))).at(-1), given);
   }
 
   /** An id takes no new write while its oldest one is near falling out of the server's window. */

@@ -8,18 +8,23 @@ from __future__ import annotations
 
 import os
 import random
+import socket
 import threading
 import time
 import uuid
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, Callable, Iterator, Sequence
 
 import redis
 import redis.backoff
+import redis.client
 import redis.retry
 
 __all__ = ["GaveUp", "Lockstep", "Transaction"]
 
+_REPLY_SECONDS = 6  # a node that is alive answers sooner
+_PROBE_SECONDS = 2
+_KEEPALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _PASSING = ("CLUSTERDOWN", "TRYAGAIN", "NOTRUN", "INDOUBT")
 _CONNECTION_STATE = {
     "auth",
@@ -35,8 +40,20 @@ _CONNECTION_STATE = {
 }
 
 # Ids with no write under way, each with its last number. A cluster remembers an id for good, so all clients of this
-# process that name the same nodes share theirs. A forked child must not use its parent's numbers.
-_idle_ids: dict[tuple[int, frozenset[str]], list[tuple[str, int]]] = {}
+# process with the same nodes and user share theirs. They are kept by pid too, for a fork that passes Python by.
+_idle_ids: dict[tuple[int, object], list[tuple[str, int]]] = {}
+_lock = threading.Lock()
+
+
+def _start_child() -> None:
+    """It must use no ancestor's numbers, though it may have a dead one's pid."""
+    global _lock
+    _idle_ids.clear()
+    _lock = threading.Lock()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_start_child)
 
 
 class GaveUp(redis.RedisError):  # type: ignore[misc]
@@ -65,6 +82,35 @@ def _words(args: Sequence[Any]) -> list[Any]:
     return [*_text(args[0]).split(), *args[1:]]
 
 
+def _refuse_connection_state(words: list[Any]) -> None:
+    if words[0].lower() in _CONNECTION_STATE:
+        raise redis.DataError(f"{words[0]} would not follow the client to another node; use options or pipeline()")
+
+
+class _Node(redis.Redis):  # type: ignore[misc]
+    """One node's replies as they come, with no retries. With the option `blocks`, it waits while the node lives."""
+
+    def __init__(self, **options: Any):
+        options["retry"] = redis.retry.Retry(redis.backoff.NoBackoff(), 0)
+        super().__init__(**options)
+        self.response_callbacks: dict[str, Any] = {}
+        self._prober = redis.Redis(**{**options, "socket_timeout": _REPLY_SECONDS, "max_connections": None})
+
+    def parse_response(self, connection: Any, command_name: Any, blocks: bool = False, **options: Any) -> Any:
+        try:
+            while blocks and not connection.can_read(timeout=_PROBE_SECONDS):
+                with suppress(redis.ResponseError):  # a refusal is a sign of life too
+                    self._prober.ping()
+        except BaseException:
+            connection.disconnect()
+            raise
+        return super().parse_response(connection, command_name, **options)
+
+    def disconnect(self) -> None:
+        self.connection_pool.disconnect()
+        self._prober.connection_pool.disconnect()
+
+
 class Lockstep(redis.Redis):  # type: ignore[misc]
     """Has redis-py's commands, and is safe to share between threads. Further options go to `redis.Redis`.
 
@@ -73,19 +119,23 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
     """
 
     def __init__(self, nodes: Sequence[str], patience: float = 30, **options: Any):
-        options = {"socket_timeout": 6, "socket_connect_timeout": 2, **options}
+        options = {
+            "socket_timeout": _REPLY_SECONDS,
+            "socket_connect_timeout": 2,
+            "socket_keepalive": True,
+            "socket_keepalive_options": {getattr(socket, n): v for n, v in _KEEPALIVE.items() if hasattr(socket, n)},
+            **options,
+        }
         places = [{"host": host.strip("[]"), "port": int(port)} for host, port in (n.rsplit(":", 1) for n in nodes)]
         random.shuffle(places)
         super().__init__(**places[0], **options)
-        self._nodes = [self._raw_client(**place, **options) for place in places]
-        self._blocking_nodes = [self._raw_client(**place, **{**options, "socket_timeout": None}) for place in places]
+        self._nodes = [_Node(**place, **options) for place in places]
         self._patience = patience
-        self._lock = threading.Lock()
         self._current = 0
         self._moves = 0  # counts the times that this client may have seen more than the current node has applied
         self._moves_caught_up = 0
         self._flags: dict[str, set[str]] = {}
-        self._cluster = frozenset(nodes)
+        self._cluster = (frozenset(nodes), options.get("username"))
 
     def execute_command(self, *args: Any, **options: Any) -> Any:
         return self._run(args, options, strict=False)
@@ -96,32 +146,19 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
 
     def close(self) -> None:
         super().close()
-        for node in [
-            *getattr(self, "_nodes", []),
-            *getattr(self, "_blocking_nodes", []),
-        ]:
-            node.connection_pool.disconnect()
-
-    @staticmethod
-    def _raw_client(**options: Any) -> Any:
-        client = redis.Redis(**{**options, "retry": redis.retry.Retry(redis.backoff.NoBackoff(), 0)})
-        client.response_callbacks = {}
-        return client
+        for node in getattr(self, "_nodes", []):
+            node.disconnect()
 
     def _run(self, args: Sequence[Any], options: dict[str, Any], strict: bool) -> Any:
         words = _words(args)
-        if words[0].lower() in _CONNECTION_STATE:
-            raise redis.DataError(f"{words[0]} would not follow the client to another node; use options or pipeline()")
+        _refuse_connection_state(words)
         flags = self._flags_of(words)
-        nodes = self._blocking_nodes if "blocking" in flags else self._nodes
+        sent = {**options, "blocks": "blocking" in flags}
         if "write" in flags:
             with self._number() as once:
-                reply = self._retry(nodes, lambda node: node.execute_command(*once, *words, **options))
+                reply = self._retry(lambda node: node.execute_command(*once, *words, **sent))
         else:
-            reply = self._retry(
-                nodes,
-                lambda node: self._read(node, words, options, strict, "readonly" in flags),
-            )
+            reply = self._retry(lambda node: self._read(node, words, sent, strict, "readonly" in flags))
         return self._convert(args[0], reply, options)
 
     def _read(
@@ -135,7 +172,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         moves = self._moves
         if not strict and moves == self._moves_caught_up:
             return node.execute_command(*words, **options)
-        reply = node.execute_command("STRICT", *words, **options)
+        reply = node.execute_command("STRICT", *(words[1:] if words[0].lower() == "strict" else words), **options)
         if reads_data and node is self._nodes[self._current]:
             self._moves_caught_up = moves
         return reply
@@ -151,14 +188,14 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
 
     def _flags_of(self, words: list[Any]) -> set[str]:
         if not self._flags:
-            table = self._retry(self._nodes, lambda node: node.execute_command("COMMAND"))
+            table = self._retry(lambda node: node.execute_command("COMMAND"))
             rows = [row for command in table for row in [command, *command[9]]]
             self._flags = {_text(row[0]): set(map(_text, row[2])) for row in rows}
         name = _text(words[0]).lower()
         if name == "strict" and len(words) > 1:
             return self._flags_of(words[1:])
         subcommand = f"{name}|{_text(words[1])[:32].lower()}" if len(words) > 1 else name
-        return self._flags.get(subcommand, self._flags.get(name, set()))
+        return self._flags.get(subcommand, self._flags.get(name, {"write"}))  # it may be newer than the table
 
     @contextmanager
     def _number(self) -> Iterator[tuple[str, str, int]]:
@@ -173,41 +210,49 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         finally:
             idle.append((name, last + 1))
 
-    def _retry(self, nodes: list[Any], attempt: Callable[[Any], Any]) -> Any:
+    def _retry(self, attempt: Callable[[Any], Any]) -> Any:
         deadline = None
         pause = 0.005
         while True:
             index = self._current
             try:
-                return attempt(nodes[index])
+                return attempt(self._nodes[index])
             except redis.RedisError as error:
                 if not _may_pass(error):
                     raise
                 deadline = deadline or time.monotonic() + self._patience
                 if time.monotonic() >= deadline:
                     raise GaveUp(f"no node answered within {self._patience} s") from error
-                with self._lock:
+                with _lock:
                     if index == self._current:
                         self._moves += 1
-                        self._current = (index + 1) % len(nodes)
+                        self._current = (index + 1) % len(self._nodes)
             finally:
-                with self._lock:
+                with _lock:
                     self._moves += index != self._current
             time.sleep(random.uniform(0, pause))
             pause = min(2 * pause, 0.25)
 
 
-class Transaction(redis.commands.CoreCommands):  # type: ignore[misc]
+class Transaction(redis.client.Pipeline):  # type: ignore[misc]
     """Used as redis-py's Pipeline is. It holds no connection: its watches go with it to whichever node runs it."""
 
     def __init__(self, client: Lockstep):
         self._client = client
+        self.connection_pool = client.connection_pool  # for its encoder
         self.reset()
+
+    def __len__(self) -> int:
+        return len(self._queued)
 
     def reset(self) -> None:
         self._watches: list[list[Any]] = []
         self._queued: list[tuple[Sequence[Any], dict[str, Any]]] = []
         self._in_multi = False
+        self.scripts: set[Any] = set()  # a registered script adds itself
+
+    def discard(self) -> None:
+        self.reset()
 
     def watch(self, *names: Any) -> None:
         point = self._send([["LOCKSTEP", "WATCH", *names], ["UNWATCH"]])[0]
@@ -223,27 +268,29 @@ class Transaction(redis.commands.CoreCommands):  # type: ignore[misc]
         if self._watches and not self._in_multi:
             # Strict, since a change from before the watch would go unnoticed if a lagging node hid it.
             return self._client._run(args, options, strict=True)
+        _refuse_connection_state(_words(args))
         self._queued.append((args, options))
         return self
 
     def execute(self, raise_on_error: bool = True) -> list[Any]:
         watches, queued = self._watches, self._queued
+        commands = [self._with_source(_words(args)) for args, _ in queued]
         self.reset()
         with self._client._number() as once:
-            replies = self._send(
-                [
-                    *watches,
-                    ["MULTI"],
-                    *(_words(args) for args, _ in queued),
-                    [*once, "EXEC"],
-                ]
-            )[-1]
+            replies = self._send([*watches, ["MULTI"], *commands, [*once, "EXEC"]])[-1]
         if replies is None:
             raise redis.WatchError("Watched variable changed.")
         errors = [reply for reply in replies if isinstance(reply, Exception)]
         if errors and raise_on_error:
             raise errors[0]
         return [self._client._convert(args[0], reply, options) for (args, options), reply in zip(queued, replies)]
+
+    def _with_source(self, words: list[Any]) -> list[Any]:
+        """A script that is not loaded would fail alone, and the rest of its transaction would run."""
+        for script in self.scripts:
+            if words[:2] == ["EVALSHA", script.sha]:
+                return ["EVAL", script.script, *words[2:]]
+        return words
 
     def _send(self, commands: list[list[Any]]) -> Any:
         def attempt(node: Any) -> list[Any]:
@@ -256,10 +303,4 @@ class Transaction(redis.commands.CoreCommands):  # type: ignore[misc]
                     raise reply
             return replies
 
-        return self._client._retry(self._client._nodes, attempt)
-
-    def __enter__(self) -> Transaction:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.reset()
+        return self._client._retry(attempt)
