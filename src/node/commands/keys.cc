@@ -14,6 +14,7 @@ using keyspace::Type;
 constexpr View kSameObject = "ERR source and destination objects are the same";
 constexpr size_t kKeysPerStep = 2048;
 constexpr size_t kKeptKeyBytesMax = 512 * kKiB;
+constexpr size_t kExpiredKeysPassedMax = 8192;
 constexpr size_t kKeysDrawnFrom = 16;
 constexpr size_t kKeysPerStretch = 256;
 constexpr uint64_t kKeysForStretchesMin = kKeysPerStretch * kKeysPerStretch;  // then so few draws rarely repeat anyway
@@ -170,10 +171,15 @@ void randomkey(Call& call) {
     do {
       cursor = call.db.scan(cursor, count, [&](View key, Type) { candidates.emplace_back(key); });
       count *= 2;
+      // Nearly all keys have expired, and looking through them would be too much work.
+      if (candidates.empty() && cursor != 0 && count > kExpiredKeysPassedMax && call.context().stretch != nullptr) {
+        call.context().needs_sweep = !call.txn().cold();
+        return;
+      }
     } while (candidates.empty() && cursor != 0);
   };
   gather(rng.below(Database::kCursors));
-  if (candidates.size() < kKeysDrawnFrom && !call.txn().cold()) gather(0);
+  if (candidates.size() < kKeysDrawnFrom && !call.txn().cold() && !call.context().needs_sweep) gather(0);
   std::ranges::sort(candidates);
   candidates.erase(std::unique(candidates.begin(), candidates.end()), candidates.end());
   if (candidates.empty()) return call.reply.null();

@@ -42,7 +42,8 @@ struct Context {
   // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
   // the log.
   bool needs_time = false;
-  // Set by a local DBSIZE that has too many overdue keys to discount one by one. It is run again after a later sweep.
+  // Set by a local DBSIZE or RANDOMKEY that has too many overdue keys to pass over. It is run again after a later
+  // sweep.
   bool needs_sweep = false;
   Events* events = nullptr;    // null when nobody here listens
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes

@@ -157,7 +157,7 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
   if (cursor >= kCursors) return 0;
   // The last record listed only marks where to go on, so that a cursor never falls between two of the same top bits.
   for (size_t listed = count + 1;; listed *= 2) {
-    std::vector<std::pair<Bytes, Type>> found;
+    std::deque<std::pair<Bytes, Type>> found;
     const uint64_t end = txn().scan(contents().keys, cursor << kCursorShift, listed, [&](View key, View head) {
       const Header header = Header::read(head);
       if (!header.expired(context_->now)) found.emplace_back(key, header.type);

@@ -5,9 +5,7 @@
 namespace lockstep::cache {
 namespace {
 
-constexpr int kFetchedAtOnce = 4096;      // about a millisecond of lookups
-constexpr size_t kListedMax = 16 * kKiB;  // at once by the store
-constexpr size_t kBytesPerListed = 160;
+constexpr int kFetchedAtOnce = 4096;  // about a millisecond of lookups
 
 }  // namespace
 
@@ -33,7 +31,7 @@ View Hold::fetch(View footprint) {
   };
   const auto on_range = [&](const Footprint::Range& range) {
     const SpaceState* space = cache_.find_space(range.space);
-    if (space == nullptr || space->cached_records == space->size.records) return;
+    if (space == nullptr || space->cached_records == space->size.records || windows_are_crowded()) return;
     await_listing(range.space, range.from, range.records + range.records / 8 + 32);  // the store may have more
   };
   for (int left = kFetchedAtOnce; left > 0 && !footprint.empty(); --left) {
@@ -84,13 +82,32 @@ void Hold::await(Load& load) {
   ++missing_;
 }
 
+bool Hold::windows_are_crowded() const { return cache_.windows_.claimed_bytes() > cache_.held_bytes_max(); }
+
+// A transaction that suspends at its misses needs only one window at a time, and no more is granted when they crowd.
 void Hold::await_listing(Space space, uint64_t from, size_t count) {
+  if (windows_are_crowded() && !windows_.empty()) {
+    lost_windows_ = true;
+    if (listings_missing_ > 0) return;
+    windows_.clear();
+    cache_.held_bytes_ -= std::exchange(listed_bytes_, 0);
+  }
   // Counted before it is read, or scouts would ask for thousands while the operation ahead of them waits.
-  const size_t bytes = urgent_ ? 0 : std::min(count, kListedMax) * kBytesPerListed;
+  const size_t bytes = urgent_ ? 0 : std::min(count, Windows::kListedMax) * Windows::kBytesPerListed;
   listed_bytes_ += bytes;
   cache_.held_bytes_ += bytes;
   ++missing_;
-  windows_.push_back(cache_.windows_.open(space, from, count, [this] { one_less(); }));
+  ++listings_missing_;
+  windows_.push_back(cache_.windows_.open(space, from, count, [this] { listed(); }));
+}
+
+void Hold::listed() {
+  if (--listings_missing_ > 0 && windows_are_crowded()) {
+    lost_windows_ = true;
+    std::erase_if(windows_, [](const auto& claim) { return !claim->window->ready; });
+    missing_ -= std::exchange(listings_missing_, 0);
+  }
+  one_less();
 }
 
 // The first miss is the only one that the transaction is sure to need, so keeping it guarantees progress.

@@ -30,7 +30,10 @@ class Hold {
   bool waiting() const { return missing_ > 0 || queued_; }
   int waits() const { return waits_; }
   // Whether its transaction finds so few misses in each run that running it again for them is quadratic.
-  bool is_stubborn() const { return waits_ >= kStubbornWaits && units_per_miss_ > kUnitsPerDiskRead; }
+  // Or its scans need more windows than can be kept from one run to the next.
+  bool is_stubborn() const {
+    return lost_windows_ || (waits_ >= kStubbornWaits && units_per_miss_ > kUnitsPerDiskRead);
+  }
 
   // Other holds stop keeping things once too much is held. The entry being applied must always get on.
   void make_urgent() { urgent_ = true; }
@@ -49,6 +52,8 @@ class Hold {
   size_t& total_bytes() const;  // of the holds of its kind
   void await(Load& load);
   void await_listing(Space space, uint64_t from, size_t count);
+  bool windows_are_crowded() const;
+  void listed();
   void arrived(const Load& load, size_t bytes);
   void one_less();
   void wake_unless_waiting();
@@ -57,14 +62,16 @@ class Hold {
   Task wake_;
   absl::InlinedVector<uint64_t, 4> pins_;
   absl::InlinedVector<Load*, 2> loads_;  // null once they have arrived
-  std::vector<std::shared_ptr<Window>> windows_;
+  std::vector<std::unique_ptr<Windows::Claim>> windows_;
   size_t listed_bytes_ = 0;  // what they count for among the held bytes
   size_t bytes_ = 0;
   size_t arrived_bytes_ = 0;  // whether it could keep them or not
   size_t bytes_max_ = 0;
   uint64_t units_per_miss_ = 0;  // what the last cold run spent to find each miss
   int missing_ = 0;
+  int listings_missing_ = 0;  // among those
   int waits_ = 0;
+  bool lost_windows_ = false;
   bool urgent_ = false;
   bool apart_ = false;
   bool queued_ = false;  // to be woken

@@ -1,4 +1,5 @@
 // Txn::scan: the cache laid over windows of the store, one part of the table at a time.
+#include "common/base/codec.h"
 #include "node/storage/cache/txn.h"
 
 namespace lockstep::cache {
@@ -15,6 +16,36 @@ struct Found {
   uint64_t hash;
   View name;
   View head;
+};
+
+// Copies of names and heads, in less memory than they are charged as.
+class Chosen {
+ public:
+  size_t size() const { return size_; }
+
+  void add(View name, View head) {
+    ++size_;
+    const bool full = !blocks_.empty() && blocks_.back().size() >= kBlockBytes;
+    if (full) blocks_.back().shrink_to_fit();
+    if (full || blocks_.empty()) blocks_.emplace_back();
+    Encoder(blocks_.back()).string(name).string(head);
+  }
+
+  void visit(Visitor<void(View name, View head)> visit) {
+    for (Bytes& kept : blocks_) {
+      const Bytes block = std::move(kept);
+      for (Decoder in(block); !in.empty();) {
+        const View name = in.string();
+        visit(name, in.string());
+      }
+    }
+  }
+
+ private:
+  static constexpr size_t kBlockBytes = 64 * kKiB;
+
+  std::vector<Bytes> blocks_;
+  size_t size_ = 0;
 };
 
 }  // namespace
@@ -35,7 +66,9 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
   const uint64_t stride = kLastHash / std::max<uint64_t>(size(space).records / (2 * count + 2), 1);
 
   std::vector<Found> found;
-  std::vector<std::pair<Bytes, Bytes>> chosen;  // copies, since the visitor may write
+  Chosen chosen;  // since the visitor may write
+  size_t listed = std::max(count + 1, kListedMin);
+  uint64_t window_end = kLastHash;
   uint64_t next = 0;
   const uint64_t start = from;
   for (uint64_t end = 0; chosen.size() < count; from = end + 1) {
@@ -43,10 +76,9 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
     const bool whole = state->cached_records == state->size.records && !cold_;
     if (!whole && kind_ == Kind::kShared) give_up();
     const Window* window = whole ? &kNothingMore : cache_.windows_.showing(space, from);
-    if (window == nullptr) {
-      // Asking for more each time gets quickly past a stretch of the store whose records have since been erased.
-      const size_t windows = hold_ != nullptr ? hold_->windows_.size() : 0;
-      const size_t listed = std::max(count + 1, kListedMin << std::min<size_t>(windows, 10));
+    // Asking for more each time gets quickly past a stretch of the store whose records have since been erased.
+    if (from > window_end) listed = std::min(2 * listed, Windows::kListedMax);
+    while (window == nullptr) {
       if (!may_suspend()) {
         wanted_.push_back({space, from, listed});
         cold_ = true;
@@ -57,6 +89,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
       state = &cached_space(space);
       window = cache_.windows_.showing(space, from);
     }
+    window_end = window->last;
     end = std::min({state->table.part_end(from), window->last, from + std::min(stride, kLastHash - from)});
 
     found.clear();
@@ -83,7 +116,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
       if (chosen.size() >= count && record.hash != next - 1) break;
       ++units_;
       count_bytes((passes_cost_ ? kBytesPerRecordListed : kOldBytesPerRecordListed) + record.name.size());
-      chosen.emplace_back(record.name, record.head);
+      chosen.add(record.name, record.head);
       next = record.hash + 1;
     }
     charge(0);  // not before, since it may evict what `found` points to
@@ -94,7 +127,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
   if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
   records_met_ += 1 + chosen.size() / kListedPerRecordMet;
   if (records_met_ > limit_.records) throw OverWorkLimit{};
-  for (const auto& [name, head] : chosen) visit(name, head);
+  chosen.visit(visit);
   return chosen.size() < count ? 0 : next;
 }
 

@@ -9,10 +9,22 @@ constexpr size_t kRecentNamesMax = 4096;
 constexpr size_t kRecentNameBytesMax = 256;
 constexpr uint64_t kEvictionsWhileRecent = 50'000;  // each has to look at every window
 constexpr size_t kNamesAhead = 1024;                // for a scan that goes on where a window ended
+constexpr size_t kSpareNames = 64;
+
+// What a window keeps of an evicted item takes more memory than the item gave back, so evicting would never end. It
+// shows a shorter range instead.
+void narrow_if_overfull(Window& window) {
+  const size_t names_max = 2 * std::min(window.count, Windows::kListedMax) + kSpareNames;
+  if (window.heads.size() <= names_max) return;
+  const uint64_t highest = window.heads.rbegin()->first.first;
+  if (highest == window.from) return;
+  window.heads.erase(window.heads.lower_bound({highest, {}}), window.heads.end());
+  window.last = highest - 1;
+}
 
 }  // namespace
 
-std::shared_ptr<Window> Windows::open(Space space, uint64_t from, size_t count, Task on_ready) {
+std::unique_ptr<Windows::Claim> Windows::open(Space space, uint64_t from, size_t count, Task on_ready) {
   const Window* before = from > 0 ? showing(space, from - 1) : nullptr;
   auto window = std::make_shared<Window>(Window{.space = space,
                                                 .from = from,
@@ -20,7 +32,7 @@ std::shared_ptr<Window> Windows::open(Space space, uint64_t from, size_t count, 
                                                 .on_ready = std::move(on_ready)});
   queued_.push_back(window);
   list_more();
-  return window;
+  return std::make_unique<Claim>(*this, std::move(window));
 }
 
 const Window* Windows::showing(Space space, uint64_t hash) const {
@@ -46,15 +58,18 @@ void Windows::list_more() {
 }
 
 void Windows::fill(const std::shared_ptr<Window>& window, store::Listing listing) {
-  window->last = listing.last;
+  window->last = std::min(window->last, listing.last);
   window->ready = true;
   evictions_since_listing_ = 0;
   absl::erase_if(window->heads, [&](const auto& kept) { return kept.first.first > listing.last; });
   size_t name_bytes = 0;
   for (auto& item : listing.items) {
+    if (item.hash > window->last) break;
     name_bytes += item.name.size();
     window->heads.try_emplace({item.hash, std::move(item.name)}, std::move(item.head));
   }
+  window->bytes = sizeof(Window) + name_bytes + window->heads.size() * kBytesPerListed;
+  claimed_bytes_ += window->bytes;
   if (window->heads.size() <= kRecentNamesMax && name_bytes <= window->heads.size() * kRecentNameBytesMax) {
     recent_.push_front(window);
     if (recent_.size() > kRecentMax) recent_.pop_back();
@@ -69,6 +84,7 @@ void Windows::keep_in_windows(const Item& item) {
     if (!window || !window->covers(item.space, item.hash)) return !window;
     window->heads[{item.hash, Bytes(item.name())}] =
         item.present != 0 ? std::optional(Bytes(Window::head_of(item))) : std::nullopt;
+    narrow_if_overfull(*window);
     if (window->heads.size() > kRecentNamesMax || item.name_bytes > kRecentNameBytesMax) std::erase(recent_, window);
     return false;
   });

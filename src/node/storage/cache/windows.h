@@ -19,6 +19,7 @@ struct Window {
   absl::btree_map<Name, std::optional<Bytes>> heads;  // none: known to be absent
 
   size_t count = 0;  // to list
+  size_t bytes = 0;  // of what was listed
   Task on_ready;
 
   bool covers(Space in, uint64_t hash) const { return in == space && hash >= from && hash <= last; }
@@ -29,10 +30,24 @@ struct Window {
 // Lists a few windows at a time, keeps them current, and keeps the latest for the next step of the same scan.
 class Windows {
  public:
+  static constexpr size_t kListedMax = 16 * kKiB;  // at once by the store
+  static constexpr size_t kBytesPerListed = 160;
+
+  struct Claim {
+    Claim(Windows& owner, std::shared_ptr<Window> claimed) : windows(owner), window(std::move(claimed)) {}
+    Claim(const Claim&) = delete;
+    Claim& operator=(const Claim&) = delete;
+    ~Claim() { windows.claimed_bytes_ -= window->bytes; }
+
+    Windows& windows;
+    std::shared_ptr<Window> window;
+  };
+
   explicit Windows(store::Store& store) : store_(store) {}
 
-  // `on_ready` is called only while the caller still has the window.
-  std::shared_ptr<Window> open(Space space, uint64_t from, size_t count, Task on_ready);
+  // `on_ready` is called only while the caller still has the claim.
+  std::unique_ptr<Claim> open(Space space, uint64_t from, size_t count, Task on_ready);
+  size_t claimed_bytes() const { return claimed_bytes_; }
   const Window* showing(Space space, uint64_t hash) const;  // whoever opened it
 
   // An item that leaves the cache may be newer than a listing, so its windows keep it, and the listing gives way.
@@ -48,6 +63,7 @@ class Windows {
   store::Store& store_;
   std::deque<std::weak_ptr<Window>> queued_;
   int listing_ = 0;
+  size_t claimed_bytes_ = 0;
   std::vector<std::weak_ptr<Window>> current_;  // being listed, or ready
   std::deque<std::shared_ptr<Window>> recent_;
   uint64_t evictions_since_listing_ = 0;
