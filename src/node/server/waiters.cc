@@ -170,14 +170,15 @@ void Waiters::drop_departed_nodes() {
 }
 
 void Waiters::on_events(std::span<const keyspace::Event> events) {
-  for (const keyspace::Event& event : events) {
-    if (event.kind == keyspace::kMessage || event.kind == keyspace::kShardMessage) continue;
-    if (event.kind == keyspace::kDatabase) {
-      for (auto& [name, waiter] : waiters_) {
-        for (const auto& [place, queue] : waiter.queues) mark_ready(*queue);
-      }
-      continue;
+  // After a flush or swap any waiter may be ready, whatever came before it.
+  const auto upheaval = std::ranges::find(events.rbegin(), events.rend(), keyspace::kDatabase, &keyspace::Event::kind);
+  if (upheaval != events.rend()) {
+    for (auto& [name, waiter] : waiters_) {
+      for (const auto& [place, queue] : waiter.queues) mark_ready(*queue);
     }
+  }
+  for (const keyspace::Event& event : events.last(upheaval - events.rbegin())) {
+    if (event.kind == keyspace::kMessage || event.kind == keyspace::kShardMessage) continue;
     const auto key = keys_.at(event.database).find(event.subject);
     if (key == keys_[event.database].end()) continue;
     for (Queue& queue : key->second) {

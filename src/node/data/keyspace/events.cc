@@ -11,6 +11,7 @@ constexpr size_t kPartBytes = 256 * kKiB;
 }  // namespace
 
 void Events::add(const Event& event) {
+  if (event.kind == kDatabase && !events_.empty() && events_.back().kind == kDatabase) return;
   events_.push_back({number_of(event.subject), number_of(event.text), static_cast<uint16_t>(event.kind),
                      static_cast<uint16_t>(event.database)});
 }

@@ -23,6 +23,7 @@ class Events {
  public:
   static constexpr size_t kBytesPerMessage = 128;  // that one takes here besides its strings
 
+  // A kDatabase event stands for a change of any or all databases, so of several in a row only the first is kept.
   void add(const Event& event);
   size_t size() const { return events_.size(); }
   bool empty() const { return events_.empty(); }
