@@ -157,7 +157,9 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     for (const View arg : args) bytes += kBytesPerArgument + arg.size();
     context.txn.charge_pass(bytes);
     Call call{args, scope, keyspace::Database(context, scope.database), reply};
+    const uint64_t holes = context.txn.holes();
     command.run(call);
+    if (context.txn.cold() && context.txn.holes() != holes) context.txn.rollback(savepoint);
     context.txn.charge_pass(room - std::min(room, reply.room()));
     context.txn.release(savepoint);
     return true;

@@ -86,7 +86,7 @@ class Database {
  private:
   cache::Txn& txn() const { return context_->txn; }
   Contents& contents() const { return context_->catalog.databases[index_]; }
-  Object open(View key) const { return {*context_, index_, txn().find(contents().keys, key)}; }
+  Object open(View key) const { return {*context_, index_, txn().find_optional(contents().keys, key)}; }
 
   void move_deadline(View key, Header& header, UnixMs deadline);
   void index_by(View key, Header& header, UnixMs time);

@@ -118,6 +118,7 @@ Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) 
   Load& load = loads_[item->key()];
   load.item = item;
   load_bytes_ += bytes_of(load);
+  trickle_.add(load);
   pin(key.hash);  // so that whatever takes its place outlasts the read, and no second read of the record begins
   return item;
 }

@@ -114,7 +114,8 @@ class Cache final : private store::Store::Reader {
   void drop(Space id);
   Item* find(const store::Key& key) const;
 
-  // For a record that is not in memory: a known absence, or a placeholder for a load, which the caller issues.
+  // For a record that is not in memory: a known absence, or a placeholder for a load. That joins the trickle,
+  // so it is read even if the caller does not issue it.
   Item* admit(SpaceState& space, const store::Key& key, bool known_absent);
   bool may_be_stored(const store::Key& key);
   void note_found(bool found);

@@ -10,7 +10,7 @@ constexpr int kFetchedAtOnce = 4096;  // about a millisecond of lookups
 }  // namespace
 
 Hold::~Hold() {
-  let_go();
+  let_go({});
   cache_.held_bytes_ -= listed_bytes_;
   if (queued_) std::ranges::replace(cache_.woken_, this, nullptr);
   if (cache_.favoured_ == this) cache_.favoured_ = nullptr;
@@ -26,7 +26,7 @@ View Hold::fetch(View footprint) {
     if (item->loading == 0) return keep(item->hash, item->allocation());
     Load& load = cache_.loads_.find(key)->second;
     if (std::ranges::count(load.waiters, this, &Load::Waiter::hold) > 0) return;
-    missing_ < int{Trickle::kMissesAtOnce} ? cache_.trickle_.issue(load) : cache_.trickle_.add(load);
+    if (missing_ < int{Trickle::kMissesAtOnce}) cache_.trickle_.issue(load);
     await(load);
   };
   const auto on_range = [&](const Footprint::Range& range) {
@@ -41,15 +41,15 @@ View Hold::fetch(View footprint) {
   return footprint;
 }
 
-void Hold::let_go() {
+void Hold::let_go(Kept except) {
   for (Load*& load : loads_) {
     if (load != nullptr) forsake(load);
   }
   loads_.clear();
-  for (const uint64_t hash : pins_) cache_.unpin(hash);
-  pins_.clear();
-  total_bytes() -= bytes_;
-  bytes_ = arrived_bytes_ = 0;
+  for (; pins_.size() > except.pins; pins_.pop_back()) cache_.unpin(pins_.back());
+  total_bytes() -= bytes_ - except.bytes;
+  bytes_ = except.bytes;
+  arrived_bytes_ = 0;
 }
 
 void Hold::forsake(Load*& load) {

@@ -29,10 +29,10 @@ class Hold {
 
   bool waiting() const { return missing_ > 0 || queued_; }
   int waits() const { return waits_; }
-  // Whether its transaction finds so few misses in each run that running it again for them is quadratic.
-  // Or its scans need more windows than can be kept from one run to the next.
+  // Whether its transaction finds so few misses in each run that running it again for them is quadratic. Or its scans
+  // need more windows than can be kept from one run to the next, or it has run so often that it may never get through.
   bool is_stubborn() const {
-    return lost_windows_ || (waits_ >= kStubbornWaits && units_per_miss_ > kUnitsPerDiskRead);
+    return lost_windows_ || waits_ >= kWaitsMax || (waits_ >= kStubbornWaits && units_per_miss_ > kUnitsPerDiskRead);
   }
 
   // Other holds stop keeping things once too much is held. The entry being applied must always get on.
@@ -45,8 +45,14 @@ class Hold {
   friend class Txn;
 
   static constexpr uint64_t kUnitsPerDiskRead = 200;
+  static constexpr int kWaitsMax = 64;
 
-  void let_go();
+  struct Kept {
+    size_t pins = 0;
+    size_t bytes = 0;
+  };
+  Kept kept() const { return {pins_.size(), bytes_}; }
+  void let_go(Kept except);  // which it kept first
   void forsake(Load*& load);
   void keep(uint64_t hash, size_t bytes);
   size_t& total_bytes() const;  // of the holds of its kind

@@ -16,7 +16,6 @@ void Trickle::issue(Load& load) {
 }
 
 void Trickle::add(Load& load) {
-  if (load.issued || load.is_linked()) return;
   waiting_.push_back(load);
   alarm_->this_turn();
 }

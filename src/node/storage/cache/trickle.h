@@ -33,9 +33,8 @@ class Trickle {
   Trickle(io::Loop& loop, store::Store& store, Callback<bool(Load&)> forget)
       : loop_(loop), store_(store), forget_(std::move(forget)), alarm_(loop.alarm([this] { let_out(); })) {}
 
-  // Both do nothing to a load that has been issued.
-  void issue(Load& load);
-  void add(Load& load);
+  void add(Load& load);    // a new one
+  void issue(Load& load);  // ahead of its turn, unless it has been issued
   void on_read(const Load& load);
 
  private:

@@ -52,10 +52,18 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   footprint_ = nullptr;
   unforeseen_ = 0;
   cold_ = gave_up_ = streams_ = reads_ahead_ = false;
-  if (kind_ == Kind::kAside) own_total_ = version_->total_;
+  if (kind_ != Kind::kAside) return;
+  own_total_ = version_->total_;
+  kept_at_start_ = hold != nullptr ? hold->kept() : Hold::Kept();
 }
 
-Record Txn::find(Space space, View name, size_t expected_bytes) { return open(space, name, false, expected_bytes); }
+Record Txn::find(Space space, View name, size_t expected_bytes) {
+  const Record record = open(space, name, false, expected_bytes);
+  holes_ += record.slot_->item->loading;
+  return record;
+}
+
+Record Txn::find_optional(Space space, View name) { return open(space, name, false, HashIndex::kUsualBytes); }
 
 Record Txn::fresh(Space space, View name) { return open(space, name, true, 0); }
 
@@ -99,9 +107,11 @@ bool Txn::await_load(const store::Key& key, bool known_absent) {
   // was only glanced at, so only waiting is sure to end.
   if (const int runs = hold_ != nullptr ? hold_->waits() : 0; reads_ahead_ && !load.issued && runs < kRunsOnMax)
     reads_ahead_ = runs == 0 && ++unforeseen_ <= kUnforeseenMax;
-  known_absent || missed_.size() < Trickle::kMissesAtOnce ? cache_.trickle_.issue(load) : cache_.trickle_.add(load);
+  if (known_absent || missed_.size() < Trickle::kMissesAtOnce) cache_.trickle_.issue(load);
   if (known_absent || !may_suspend()) return false;
-  if (kind_ == Kind::kAside && !hold_->waiting()) hold_->let_go();  // the transaction pins what it has opened
+  // The transaction pins what it has opened. What earlier runs have found is still ahead of it, and if it cannot wait
+  // at every miss, losing that would make it cold again.
+  if (kind_ == Kind::kAside && !hold_->waiting()) hold_->let_go(suspends_always_ ? Hold::Kept() : kept_at_start_);
   hold_->await(load);
   return true;
 }
@@ -382,7 +392,7 @@ void Txn::abort() {
 void Txn::abort_and_wait(Hold& hold) {
   CHECK(cold_ && kind_ != Kind::kShared);
   undo_all();
-  hold.let_go();
+  hold.let_go({});
   hold.bytes_max_ = std::min(limit_.bytes, WorkLimit{}.bytes);  // a sweep has no limit of its own
   ++hold.waits_;
   hold.units_per_miss_ = units_ / (1 + missed_.size() + wanted_.size());

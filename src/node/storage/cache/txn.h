@@ -3,7 +3,8 @@
 // A record that is not in memory looks absent, and makes the transaction *cold*: its read is issued, the command runs
 // on so that it meets its other cold records too, and then everything is undone and run again. So code on top must
 // not crash or loop for ever when a record that "must" exist does not: it stops that step and goes on. Every loop
-// charges work, and results from a cold transaction are never seen by anyone.
+// charges work, and results from a cold transaction are never seen by anyone. What a command has written around such a
+// *hole* is undone at its end (commands::run), so the next one meets only records that are sound or missing.
 //
 // Transactions come in three kinds, which charge and behave alike:
 // - The *main* one edits records in place, and runs to its end with nothing in between.
@@ -124,7 +125,8 @@ class Txn {
 
   Record find(Space space, View name,
               size_t expected_bytes = HashIndex::kUsualBytes);  // a hint at how much will be read
-  Record fresh(Space space, View name);  // for a name that the caller knows to be absent: never cold
+  Record find_optional(Space space, View name);  // for one that nothing else depends on, so it is never a hole
+  Record fresh(Space space, View name);          // for a name that the caller knows to be absent: never cold
   // For records that a search only passes through, by the hundred. It is as cold as `find`, but the record is not kept
   // or counted, and the caller charges for the work. The view ends with the next charge or lookup, and `name` must
   // outlast those.
@@ -133,7 +135,8 @@ class Txn {
   // For a later transaction: it is not charged, and leaves this one warm. Returns whether a read began.
   bool read_ahead(Space space, View name);
   bool cold() const { return cold_; }
-  size_t misses() const { return missed_.size(); }  // distinct cold records met so far
+  uint64_t holes() const { return holes_ + wanted_.size(); }  // grows whenever it is given one, or a scan is cold
+  size_t misses() const { return missed_.size(); }            // distinct cold records met so far
   // That were there before it, or are cold; one that a scan only lists counts for a fraction. Lasts until `begin`.
   uint64_t records_met() const { return records_met_; }
   void note_into(Footprint& footprint) { footprint_ = &footprint; }  // what it meets from here to its end
@@ -297,6 +300,7 @@ class Txn {
   uint64_t bytes_ = 0;
   uint64_t bytes_max_ = 0;
   uint64_t records_met_ = 0;
+  uint64_t holes_ = 0;
   bool cold_ = false;
   bool gave_up_ = false;
   bool streams_ = false;
@@ -318,6 +322,7 @@ class Txn {
   std::vector<UnreadErasure> unread_;  // counted as erased, and carried out by the commit
 
   Version* version_ = nullptr;
+  Hold::Kept kept_at_start_;
   absl::flat_hash_map<store::Key, Slot*, Cache::KeyHash> own_slots_;
   absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> own_spaces_;  // for their sizes
   SpaceSize own_total_;

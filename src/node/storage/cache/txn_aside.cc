@@ -1,4 +1,6 @@
 // Transactions that leave the cache's items alone: those on a version, and those that share the cache among threads.
+#include <absl/cleanup/cleanup.h>
+
 #include "common/base/check.h"
 #include "node/storage/cache/txn.h"
 
@@ -70,11 +72,13 @@ View Txn::glance(Space space, View name) {
   for (;; suspend()) {
     if (const std::optional<View> value = peek(key)) return *value;
     SpaceState* state = cache_.find_space(space);
-    if (kind_ == Kind::kShared || footprint_ != nullptr || state == nullptr) break;
+    if (kind_ == Kind::kShared || footprint_ != nullptr || state == nullptr) return find(space, name).value();
     const Item* item = cache_.find(key);
     if (item == nullptr) item = cache_.admit(*state, key, false);
     if (item->loading == 0 || !may_suspend() || !await_load(key, false)) break;
   }
+  // The charge may pause, and the record arrive meanwhile. This run has still paid what a hot one does not.
+  const absl::Cleanup is_cold = [this] { cold_ = true; };
   return find(space, name).value();
 }
 

@@ -1,0 +1,162 @@
+// A run that has met a cold record goes on over data that is not there. That must harm nothing, and must end.
+#include <gtest/gtest.h>
+
+#include "node/resp/reply_parser.h"
+#include "testing/large_commands.h"
+#include "testing/machine_rig.h"
+#include "testing/seeds.h"
+
+namespace lockstep::machine {
+namespace {
+
+using testing::LargeCommands;
+using testing::MachineRig;
+using testing::Parsed;
+using testing::Words;
+
+constexpr uint64_t kTinyMemory = 128 * kKiB;  // so that a sorted set of 1,024 members is buffered
+
+// Leaves each record in memory with that chance.
+void make_patchy(MachineRig& rig, double share) {
+  rig.checkpoint();
+  auto& cache = const_cast<cache::Cache&>(rig.machine->cache());  // NOLINT(cppcoreguidelines-pro-type-const-cast)
+  cache.evict_all();
+  cache::Txn txn(cache);
+  for (const auto& [key, value] : *rig.image->records) {
+    if (rig.world.rng().chance(share)) txn.read_ahead(std::get<0>(key), std::get<2>(key));
+  }
+  rig.world.run_for(2 * rig.options.read_delay);
+}
+
+// A machine that has all in memory, and others that must do and say the same.
+class Copies {
+ public:
+  Copies(uint64_t seed, uint64_t memory_bytes) : world(seed) {
+    hot.on_proposal = [this](Bytes payload) { log.propose(std::move(payload)); };
+    for (MachineRig* rig : all()) {
+      rig->on_reply = [this](uint64_t ticket, View reply) {
+        EXPECT_TRUE(replies.try_emplace(ticket, reply).first->second == reply) << "operation " << ticket;
+      };
+      rig->outbox.add_signal(Kind::kUpgrade, serialize(memory_bytes));
+    }
+    play();
+  }
+
+  void add(std::vector<Words> commands) {
+    const bool transaction = commands.size() > 1;
+    const Parsed parsed(std::move(commands), transaction);
+    for (MachineRig* rig : all()) rig->outbox.add(parsed.request, tickets_);
+    ++tickets_;
+  }
+  void sweep() {
+    for (MachineRig* rig : all()) rig->outbox.add_signal(Kind::kSweep);
+  }
+  void play() {
+    world.run_for(3ms);
+    for (MachineRig* rig : all()) rig->play(log);
+    for (MachineRig* rig : all()) ASSERT_EQ(rig->machine->fingerprint(), hot.machine->fingerprint());
+  }
+  Bytes last_reply() const { return resp::describe(replies.at(tickets_ - 1)); }
+
+  sim::World world;
+  testing::WrittenLog log;
+  MachineRig hot{world, {}};
+  MachineRig patchy{world, {.read_delay = 100us}};
+  MachineRig cramped{world, {.memory_bytes = 0, .read_delay = 300us}};
+  std::map<uint64_t, Bytes> replies;
+
+ private:
+  std::array<MachineRig*, 3> all() { return {&hot, &patchy, &cramped}; }
+  uint64_t tickets_ = 0;
+};
+
+class RandomColdRuns : public ::testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomColdRuns, DoWhatHotOnesDo) {
+  constexpr auto kTypes = std::to_array<View>({"z", "h", "z", "x", "l", "e", "s", "ze", "shelzx"});
+  Copies copies(GetParam(), GetParam() % 4 == 3 ? kGiB : kTinyMemory);
+  Rng& rng = copies.world.rng();
+  copies.world.chaos().force("an operation is suspended", rng.chance(0.3) ? 0.2 : 0);
+  copies.world.chaos().force("an operation seems long", rng.chance(0.5) ? 0.3 : 0);
+  copies.world.chaos().force("a long operation pauses", rng.chance(0.5) ? 0.5 : 0);
+  LargeCommands source(rng(), Bytes(kTypes.at(GetParam() % kTypes.size())), copies.log.now);
+  for (int entry = 0; entry < 40; ++entry) {
+    make_patchy(copies.patchy, static_cast<double>(rng.below(10)) / 10);
+    for (uint64_t left = 1 + rng.below(4); left > 0; --left) {
+      const std::vector<Words> commands = source.batch();
+      if (const uint64_t form = rng.below(3); form == 0) {
+        for (const Words& command : commands) copies.add({command});
+      } else {
+        copies.add(form == 1 ? commands : std::vector<Words>{LargeCommands::as_script(commands)});
+      }
+    }
+    if (rng.chance(0.3)) copies.sweep();
+    copies.log.now += static_cast<UnixMs>(rng.below(400));
+    ASSERT_NO_FATAL_FAILURE(copies.play());
+  }
+  EXPECT_EQ(copies.patchy.digest(), copies.hot.digest());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomColdRuns,
+                         ::testing::Range(testing::seeds(18).first,
+                                          testing::seeds(18).first + testing::seeds(18).second));
+
+Words scores(Rng& rng, uint64_t members, int count) {
+  Words words{"ZADD", "z"};
+  for (; count > 0; --count)
+    words.insert(words.end(), {std::to_string(rng.below(members)), fmt::format("{:.<40}", rng.below(members))});
+  return words;
+}
+
+TEST(ColdRun, UsesItsOwnCopyOfACollection) {
+  Copies copies(1, kGiB);
+  Words add{"ZADD", "z"};
+  for (int index = 0; index < 3000; ++index) add.insert(add.end(), 2, std::to_string(index));
+  copies.add({add});
+  copies.play();
+  make_patchy(copies.patchy, 0);
+  copies.add({testing::split("COPY z best"), testing::split("ZREMRANGEBYRANK best 0 -101"),
+              testing::split("ZPOPMIN best"), testing::split("ZREVRANGE best 0 0")});
+  copies.play();
+  EXPECT_EQ(copies.last_reply(), R"([1, 2900, ["2900", "2900"], ["2999"]])");
+}
+
+TEST(ColdRun, ScoutsMovesOfLongMembersInABufferedSet) {
+  Copies copies(1, kTinyMemory);
+  Rng& rng = copies.world.rng();
+  const auto long_member = [](int index) { return fmt::format("{:x<3500}", index); };
+  for (int index = 0; index < 100; ++index) copies.add({{"ZADD", "z", std::to_string(index * 50), long_member(index)}});
+  for (int round = 0; round < 20; ++round) copies.add({scores(rng, 5000, 200)});
+  copies.play();
+  for (int round = 0; round < 4; ++round) {
+    copies.add({scores(rng, 5000, 200)});
+    copies.play();
+    make_patchy(copies.patchy, 0.5);
+    for (int index = 0; index < 100; ++index) copies.add({{"ZINCRBY", "z", "7", long_member(index)}});
+    copies.play();
+  }
+  EXPECT_EQ(copies.last_reply(), R"("4978")");
+}
+
+// Reads arrive, and their records leave again, while the transaction pauses.
+TEST(ColdRun, OfManyBatchesOnABufferedSetEnds) {
+  constexpr uint64_t kMembers = 60'000;
+  Copies copies(1, kTinyMemory);
+  Rng& rng = copies.world.rng();
+  for (int round = 0; round < 40; ++round) copies.add({scores(rng, kMembers, 2000)});
+  copies.play();
+  copies.world.chaos().force("a long operation pauses", 1);
+  for (MachineRig* rig : {&copies.patchy, &copies.cramped}) {
+    rig->options.read_delay = 1us;
+    rig->go_cold();
+  }
+  for (int round = 0; round < 5; ++round) {
+    std::vector<Words> commands(20);
+    for (Words& command : commands) command = scores(rng, kMembers, 100);
+    copies.add(commands);
+    ASSERT_NO_FATAL_FAILURE(copies.play());
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::machine
