@@ -34,6 +34,7 @@ class Session {
   // Runs `body` as a write until it is not cold, so it must bear being run several times.
   void transact(Visitor<void(keyspace::Context&)> body);
   void sweep();  // until nothing is due
+  void sweep_once() { run(nullptr); }
   void go_cold();
   std::shared_ptr<const store::Snapshot> checkpoint();
 

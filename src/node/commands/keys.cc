@@ -41,7 +41,7 @@ bool rename_key(Call& call, bool replace) {
   const bool taken = static_cast<bool>(call.db.find(to));
   if (!object) refuse(kNoSuchKey);
   if (from == to || (taken && !replace)) return false;
-  call.db.rename(object, to);
+  values::rename(call.db, object, to);
   call.db.notify(kGeneric, "rename_from", from);
   call.db.notify(kGeneric, "rename_to", to);
   return true;

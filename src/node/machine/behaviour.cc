@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/logging.h"
+#include "node/data/types/sorted_set_repair.h"
 
 namespace lockstep::machine {
 namespace {
@@ -32,6 +33,7 @@ void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes) {
                     kBehaviourVersion));
   }
   if (state.catalog.behaviour < 2) enter_version_2(state.catalog, sizes);
+  if (state.catalog.behaviour == 2) types::begin_repair(state.catalog, sizes);
   state.catalog.behaviour = version;
   log_info("every node knows behaviour version {}, so it applies from position {}", version, state.position + 1);
 }

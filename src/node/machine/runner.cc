@@ -2,6 +2,7 @@
 
 #include "node/data/keyspace/cluster_mode.h"
 #include "node/data/keyspace/subscribers.h"
+#include "node/data/types/sorted_set_repair.h"
 #include "node/machine/named_keys.h"
 #include "node/machine/once.h"
 
@@ -115,6 +116,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     try {
       keyspace::sweep(context);
       convert_old_once_ids(context);
+      types::repair_sorted_sets(context);
     } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run
     }
   } else {

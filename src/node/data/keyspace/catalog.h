@@ -50,6 +50,19 @@ struct OnceSpaces {
   FIELDS(ids, small_replies, large_replies, converted_to)
 };
 
+// How far sweeps are with the sorted sets that behaviour 2 may have damaged (types/sorted_set_repair.h).
+struct SortedSetRepair {
+  enum class Stage : uint32_t { kOver, kListing, kChecking };
+  Stage stage = Stage::kOver;
+  uint32_t repaired_members = 0;
+  Space space = 0;  // of keys, and the hash in it, from which the listing goes on
+  Space last_space = 0;
+  uint64_t cursor = 0;
+  FIELDS(stage, repaired_members, space, last_space, cursor)
+
+  bool under_way() const { return stage != Stage::kOver; }
+};
+
 // Whoever changes it inside a transaction does so with `assign`.
 struct Catalog {
   Catalog();
@@ -75,6 +88,8 @@ struct Catalog {
 
   // Likewise until behaviour 3.
   struct Since3 {
+    SortedSetRepair repair;
+    FIELDS(repair)
   } since3;
 
   Capacity capacity;  // not encoded: the applier derives it

@@ -24,7 +24,7 @@ void erase_item(tree::Tree& tree, View key) {
 }  // namespace
 
 FieldDeadlines::FieldDeadlines(const Database& db, Object& hash)
-    : db_(db), hash_(hash), home_(db, index_name(hash.body())), tree_(home_, {}) {}
+    : db_(db), hash_(hash), home_(db, hash), tree_(home_, {}) {}
 
 void FieldDeadlines::prepare(Database db, Object& hash) {
   const tree::PageId id = db.new_id();

@@ -37,7 +37,7 @@ class FieldDeadlines {
  private:
   Database db_;
   Object& hash_;
-  RecordHome home_;
+  IndexHome home_;
   tree::Tree tree_;
 };
 

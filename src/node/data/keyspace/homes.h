@@ -1,13 +1,18 @@
-// The two places where a key's trees keep their roots.
+// The places where a key's trees keep their roots.
 #pragma once
 
+#include "node/data/keyspace/body.h"
 #include "node/data/keyspace/garbage.h"
 #include "node/storage/tree/home.h"
 
 namespace lockstep::keyspace {
 
-// The end of a key's body, from `offset` on. It marks the key as paged when the tree first takes a page. An edit that
-// changes no count may leave the root alone, so the owner calls `Object::touch` after `Tree::replace`.
+// Before behaviour 3, a change that left the root alone moved the key's version only if its command saw to that.
+inline void note_change_in_pages(Object& object) {
+  if (object && object.context().catalog.behaviour >= 3) object.touch();
+}
+
+// The end of a key's body, from `offset` on. It marks the key as paged when the tree first takes a page.
 class BodyHome final : public tree::Home {
  public:
   BodyHome(const Database& db, Object& object, size_t offset)
@@ -25,6 +30,7 @@ class BodyHome final : public tree::Home {
     return db_.new_id();
   }
   void discard(View garbage) override { leave_pages(db_, garbage); }
+  void note_change() override { note_change_in_pages(object_); }
 
  private:
   Database db_;
@@ -34,7 +40,7 @@ class BodyHome final : public tree::Home {
 
 // A record among the database's pages, which exists only while the tree has items. Its name is either the 8 bytes of
 // an id from `Database::new_id`, or of another length.
-class RecordHome final : public tree::Home {
+class RecordHome : public tree::Home {
  public:
   RecordHome(const Database& db, View name)
       : Home(db.context().txn, db.context().catalog.databases[db.index()].pages),
@@ -57,6 +63,17 @@ class RecordHome final : public tree::Home {
  private:
   Database db_;
   cache::Record record_;
+};
+
+// The record that a key's body names as the root of its second tree.
+class IndexHome final : public RecordHome {
+ public:
+  IndexHome(const Database& db, Object& object) : RecordHome(db, index_name(object.body())), object_(object) {}
+
+  void note_change() override { note_change_in_pages(object_); }
+
+ private:
+  Object& object_;
 };
 
 }  // namespace lockstep::keyspace

@@ -24,7 +24,7 @@ void sweep(Context& context) {
 }
 
 std::optional<UnixMs> next_sweep(const Catalog& catalog) {
-  UnixMs first = catalog.since2.once.converted_to ? 0 : kNever;
+  UnixMs first = catalog.since2.once.converted_to || catalog.since3.repair.under_way() ? 0 : kNever;
   for (const Contents& contents : catalog.databases) {
     first = std::min(first, contents.garbage > 0 ? 0 : contents.first_indexed);
   }

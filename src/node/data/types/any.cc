@@ -21,8 +21,8 @@ keyspace::Object copy(const keyspace::Database& from_db, keyspace::Object from, 
     to_db.context().txn.fresh(to.page_space(), bytes_of(id));
     to.splice(1, sizeof id, bytes_of(id));
     to.set_paged(true);
-    keyspace::RecordHome index(to_db, bytes_of(id));
-    tree::copy(keyspace::RecordHome(from_db, index_name(body)), index);
+    keyspace::IndexHome index(to_db, to);
+    tree::copy(keyspace::IndexHome(from_db, from), index);
   }
   keyspace::BodyHome home(to_db, to, offset);
   tree::copy(keyspace::BodyHome(from_db, from, offset), home);

@@ -8,6 +8,8 @@
 #include "node/data/types/layout.h"
 #include "node/data/types/name_tree.h"
 #include "node/data/types/score.h"
+#include "node/data/types/sorted_set_repair.h"
+#include "node/data/types/sorted_set_shape.h"
 #include "node/data/types/strings.h"
 
 namespace lockstep::types {
@@ -18,32 +20,9 @@ constexpr size_t kGatheredTwiceBytesMax = 4 * kMiB;
 constexpr uint64_t kMembersPerStep = 1024;
 constexpr uint64_t kUnitsPerMember = 2;
 constexpr uint64_t kUnitsPerBufferedMember = 16;  // the pages on its way are seldom in the processor's caches
-constexpr size_t kBufferedMemberBytesMax = tree::kShortKeyBytesMax - NameTree::kKeyOverheadBytes;
-static_assert(tree::kShortKeyBytesMax + ScoreBytes::kBytesMax <= tree::kChangeBytesMax);
 
 // A set is buffered once its members, at about 32 bytes each, would take a quarter of the smallest node's memory.
 constexpr uint64_t kMemoryBytesPerMemberLeast = 128;
-
-bool is_buffered(const keyspace::Object& object) { return layout_of(object.body()) == Layout::kBuffered; }
-
-uint64_t memory_per_member(const keyspace::Object& object) {
-  const uint64_t members = tree::Tree::size_of(object.body().substr(kIndexedOffset));
-  return object.context().catalog.capacity.memory_bytes / std::max<uint64_t>(members, 1);
-}
-
-// Large leaves keep the pages above them few. The changes that wait for leaves get about a sixth of memory.
-tree::Shape shape_for(const keyspace::Object& object, bool of_index) {
-  if (!object || !is_buffered(object)) return {};
-  constexpr uint32_t kPendingBytesMax = 400;
-  constexpr uint32_t kUpperPendingBytes = 128;
-  const auto for_leaf =
-      static_cast<uint32_t>(15 * std::clamp<uint64_t>(memory_per_member(object), 6, kPendingBytesMax / 15));
-  return {.leaf_bytes = 4 * kKiB,
-          .pending_bytes = {for_leaf, kPendingBytesMax, kUpperPendingBytes},
-          .filter_by = of_index ? NameTree::key_of : nullptr};
-}
-
-bool is_short(View member) { return member.size() <= kBufferedMemberBytesMax; }
 
 tree::Scratch joined(View head, View tail) {
   tree::Scratch item;
@@ -101,12 +80,13 @@ class Order {
     settle(key.view());
     to_edit().insert(tree().seek(key.view()));
   }
-  // Meets the pages that `move` needs.
+  // Meets the pages that `move` needs, but for those that a buffered set may have to settle.
   void scout_move(View member, std::optional<double> from, double to) {
     tree().seek(item(to, member).view());
     if (!from) return;
     const tree::Scratch key = item(*from, member);
-    if (const tree::Location location = tree().seek(key.view()); tree().erasing_may_join(location))
+    const tree::Location location = tree().seek(key.view());
+    if (!is_buffered(object_) && location.rest() == View() && tree().erasing_may_join(location))
       to_edit().erase(location);
   }
 
@@ -170,7 +150,7 @@ uint64_t SortedSet::size() const { return Order(db_, object_).tree().size(); }
 std::optional<double> SortedSet::score(View member) const {
   txn().charge(1);
   if (!indexed()) return Order(db_, object_).search(member);
-  keyspace::RecordHome home(db_, index_name(body()));
+  keyspace::IndexHome home(db_, object_);
   return score_of(NameTree(home).get(member));
 }
 
@@ -194,13 +174,13 @@ uint64_t SortedSet::scan(uint64_t cursor, uint64_t count, Visit visit) const {
     each({}, Direction::kForward, visit);
     return 0;
   }
-  keyspace::RecordHome home(db_, index_name(body()));
+  keyspace::IndexHome home(db_, object_);
   return NameTree(home).scan(cursor, count,
                              [&](View member, View score) { visit(member, Scored::unpack(score).score); });
 }
 
 void SortedSet::each_by_key(Visitor<void(View key, double score)> visit) const {
-  keyspace::RecordHome home(db_, index_name(body()));
+  keyspace::IndexHome home(db_, object_);
   NameTree(home).tree().each({}, Direction::kForward, [&](View item) {
     const View key = NameTree::key_of(item);
     visit(key, Scored::unpack(item.substr(key.size())).score);
@@ -222,7 +202,7 @@ void SortedSet::update(View member, Rescore rescore) {
     index_if_large();
     return;
   }
-  keyspace::RecordHome home(db_, index_name(body()));
+  keyspace::IndexHome home(db_, object_);
   if (buffers(member)) {
     tree::Scratch key;
     const tree::Found found = NameTree(home).tree().get(NameTree::write_key(key, member));
@@ -265,7 +245,7 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
 
   // Paid first, so that a run which is to be stopped and tried again stops before its work.
   txn().charge(places.size() * (is_buffered(object_) ? kUnitsPerBufferedMember : kUnitsPerMember));
-  keyspace::RecordHome home(db_, index_name(body()));
+  keyspace::IndexHome home(db_, object_);
   txn().set_reads_ahead(is_buffered(object_));
   const absl::Cleanup ends_reading_ahead = [&] { txn().set_reads_ahead(false); };
   const tree::Tree index(home, shape_for(object_, true));
@@ -311,7 +291,7 @@ bool SortedSet::erase(View member) {
     return true;
   }
   if (indexed()) {
-    keyspace::RecordHome home(db_, index_name(body()));
+    keyspace::IndexHome home(db_, object_);
     if (buffers(member)) {
       tree::Scratch key;
       move_buffered(home, NameTree::write_key(key, member), member, before, std::nullopt);
@@ -336,7 +316,7 @@ void SortedSet::erase(Range range) {
   if (many && 8 * range.count >= kept) {
     sift_index(range);
   } else if (indexed()) {
-    keyspace::RecordHome home(db_, index_name(body()));
+    keyspace::IndexHome home(db_, object_);
     NameTree index(home, shape_for(object_, true));
     Gathered erased(txn());
     each(range, Direction::kForward, [&](View member, double score) {
@@ -369,7 +349,7 @@ void SortedSet::sift_index(Range range) {
     each({rank, 1}, Direction::kForward, [&](View member, double score) { ends.emplace_back(score, member); });
   }
   if (txn().cold()) return;
-  keyspace::RecordHome home(db_, index_name(body()));
+  keyspace::IndexHome home(db_, object_);
   NameTree index(home, shape_for(object_, true));
   std::vector<Bytes> items;
   std::vector<tree::Change> changes;
@@ -400,6 +380,7 @@ void SortedSet::fill(Visitor<void(Visit add)> source) {
   Strings strings(txn());
   source([&](View member, double score) { strings.add(ScoreBytes(score).view(), member); });
   if (strings.size() == 0) return;
+  if (db_.context().catalog.since3.repair.under_way()) drop_repeated_members(strings);
   create_if_absent(kEmptyTree);
   Order(db_, object_).to_edit().fill(strings.sorted());
   if (db_.context().catalog.behaviour < 2) return index_if_large();
@@ -426,7 +407,7 @@ void SortedSet::index_if_large(Source members) {
   txn().fresh(object_.page_space(), bytes_of(id));
   object_.splice(0, kTreeOffset, tree::Scratch().raw(bytes_of(Layout::kIndexed)).raw(bytes_of(id)).view());
   object_.set_paged(true);
-  keyspace::RecordHome home(db_, bytes_of(id));
+  keyspace::IndexHome home(db_, object_);
   NameTree(home, shape_for(object_, true)).fill([&](NameTree::Visit add) {
     members([&](View member, double score) { add(member, ScoreBytes(score).view()); });
   });

@@ -22,6 +22,7 @@ class Strings {
     Bytes().swap(bytes_);
     ends_ = std::vector<size_t>();
   }
+  cache::Txn& txn() const { return txn_; }
   // Views end with the next `add`.
   View operator[](size_t index) const {
     const size_t start = index == 0 ? 0 : ends_[index - 1];

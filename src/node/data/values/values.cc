@@ -9,6 +9,7 @@
 #include "node/data/types/list.h"
 #include "node/data/types/set.h"
 #include "node/data/types/sorted_set.h"
+#include "node/data/types/sorted_set_repair.h"
 #include "node/storage/tree/whole.h"
 
 namespace lockstep::values {
@@ -24,9 +25,7 @@ Object copy_stream(const Database& source_db, Object source, Database destinatio
   return copy;
 }
 
-}  // namespace
-
-void copy(const Database& source_db, Object source, Database destination, View key) {
+void copy_contents(const Database& source_db, Object source, Database destination, View key) {
   if (!source.paged()) {
     destination.create(key, source.type(), source.body(), source.deadline());
     return;
@@ -37,6 +36,20 @@ void copy(const Database& source_db, Object source, Database destination, View k
   }
   Object copy = (source.type() == Type::kStream ? copy_stream : types::copy)(source_db, source, destination, key);
   destination.set_deadline(copy, source.deadline());
+}
+
+}  // namespace
+
+void rename(Database db, Object& object, View key) {
+  const bool suspect = types::awaits_repair(db, object);
+  db.rename(object, key);
+  if (suspect) types::repair_too(db, key);
+}
+
+void copy(const Database& source_db, Object source, Database destination, View key) {
+  const bool suspect = types::awaits_repair(source_db, source);
+  copy_contents(source_db, source, destination, key);
+  if (suspect) types::repair_too(destination, key);
 }
 
 Status walk(const store::Snapshot& snapshot, store::Space pages, View record,

@@ -9,6 +9,7 @@ using keyspace::Database;
 using keyspace::Object;
 using keyspace::Type;
 
+void rename(Database db, Object& object, View key);  // see Database::rename
 // Replaces `key`, which is another key or in another database, with a deep copy that has the same deadline.
 void copy(const Database& source_db, Object source, Database destination, View key);
 

@@ -257,13 +257,19 @@ void Tree::apply(Changes changes, Writing writing) {
   }
   const bool scattered = are_scattered(changes.size());
   for (Batch batch(*this, writing); !changes.empty();) {
-    const Changes pass = changes.first(std::min(changes.size(), scattered ? kPrefetchedMax : kChangesPerPass));
+    size_t count = std::min(changes.size(), scattered ? kPrefetchedMax : kChangesPerPass);
+    // Those two may be a key's new item and its old one. A leaf that held both could be split between them, and a
+    // search for the key would from then on look on one side only.
+    if (count < changes.size() && changes[count - 1].adds && !changes[count].adds && !shape_.cuts_passes_anywhere)
+      --count;
+    const Changes pass = changes.first(count);
     if (scattered) {
       std::array<View, kPrefetchedMax> items;
       std::ranges::transform(pass, items.begin(), &Change::item);
       prefetch(std::span(items).first(pass.size()), Purpose::kApply);
     }
     batch.apply_to_root(pass);
+    if (writing != Writing::kNever) home_.note_change();
     changes = changes.subspan(pass.size());
   }
 }

@@ -36,7 +36,7 @@ void Tree::replace(const Location& location, View rest) {
   const size_t rest_offset = location.rest_->data() - leaf.data();
   if (rest.size() == location.rest_->size()) {
     splice(location, depth, rest_offset, rest.size(), rest);
-    return;
+    return home_.note_change();
   }
   const Entry entry = Entry::at(leaf.data() + location.offset_);
   const View key_end = entry.suffix.substr(0, entry.suffix.size() - location.rest_->size());
@@ -46,7 +46,7 @@ void Tree::replace(const Location& location, View rest) {
   if (depth > 0 && entries(leaf) == 1) {  // the key may be huge, and the leaf needs no splitting
     splice(location, depth, rest_offset, location.rest_->size(), rest);
     splice(location, depth, location.offset_, rest_offset - key_end.size() - location.offset_, edit.inserted.view());
-    return;
+    return home_.note_change();
   }
   edit.removed = entry.end() - leaf.data() - location.offset_;
   edit.inserted.raw(key_end).raw(rest);
@@ -77,11 +77,13 @@ void Tree::erase(Range range) {
     return;
   }
   Pages(home_, shape_).erase(range.first, range.first + count);
+  home_.note_change();
 }
 
 void Tree::fill(std::span<const View> items) {
   home_.txn().charge(items.size() / 2);
   Pages(home_, shape_).fill(items);
+  home_.note_change();
 }
 
 void Tree::splice(const Location& location, size_t depth, size_t offset, size_t removed, View inserted) {
@@ -111,10 +113,11 @@ void Tree::edit_leaf(const Location& location, const LeafEdit& edit) {
   const bool too_small = depth > 0 && edit.items_added < 0 && bytes < shape_.leaf_bytes / 4;
   if (leaf.empty() || count == 0 || too_large || too_small) {
     restructure(location, edit.applied_to(leaf), edit.items_added < 0);
-    return;
+  } else {
+    splice(location, depth, edit.offset, edit.removed, edit.inserted.view());
+    if (edit.items_added != 0) splice(location, depth, kEntriesOffset, sizeof count, bytes_of(count));
   }
-  splice(location, depth, edit.offset, edit.removed, edit.inserted.view());
-  if (edit.items_added != 0) splice(location, depth, kEntriesOffset, sizeof count, bytes_of(count));
+  home_.note_change();
 }
 
 // Puts `page` in place of the location's leaf, and goes up as far as pages are out of bounds.

@@ -19,6 +19,8 @@ class Home {
   virtual void splice_root(size_t offset, size_t removed, View inserted) = 0;
   virtual PageId new_id() = 0;
   virtual void discard(View garbage) = 0;  // branches that were cut off, for `reclaim` to free later
+  // The tree calls this after every change to its items, which may have left the root as it was.
+  virtual void note_change() {}
 
   cache::Txn& txn() const { return *txn_; }
   store::Space space() const { return space_; }

@@ -35,6 +35,7 @@ struct Shape {
   uint32_t root_bytes = 4096;               // the same, while the root is the only leaf
   std::array<uint32_t, 3> pending_bytes{};  // that `apply` lets wait for a leaf and for each page above, on average
   KeyOf filter_by = nullptr;                // with it, `get` rules out most absent keys without their leaves
+  bool cuts_passes_anywhere = false;        // a fault of `apply` in behaviour 2, which old entries must repeat
 
   uint32_t pending_bytes_at(int height) const {
     return height <= std::ssize(pending_bytes) ? pending_bytes[height - 1] : 0;
@@ -126,6 +127,11 @@ class Tree {
   void each(Range range, Direction direction, Visitor<void(View item)> visit) const;
   void search(Range range, Direction direction, Visitor<bool(View item)> visit) const;
 
+  // For mending a tree in which a key has had two items at once.
+  bool holds(View item) const;  // whatever the counts say
+  void each_separator(View after, View last, Visitor<void(View separator)> visit) const;
+  void cut_separators(View key, View last);  // down to `key`. No item or pending change may lie between the two
+
  private:
   class Batch;
   enum class Purpose : uint8_t { kGet, kApply };
@@ -138,6 +144,8 @@ class Tree {
   void prefetch(std::span<const View> keys, Purpose purpose) const;
   void get_each_filtered(std::span<const View> keys, Visitor<void(size_t index, std::optional<View> rest)> visit) const;
   bool sift(std::span<const View> keys, std::span<const uint32_t> some, std::vector<uint32_t>& open) const;
+  void each_inner(View page, std::optional<cache::Record> record, View first, View last,
+                  Visitor<void(View page, std::optional<cache::Record> record)> visit) const;
   bool descend(Location& location, uint32_t child) const;
   uint32_t route(View page, View key) const;
   bool reaches(View name, View key) const;
