@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import time
 from datetime import datetime, timezone
@@ -28,6 +29,37 @@ def restore(make_cluster):
         return cluster
 
     return run
+
+
+def refusal(*command):
+    result = lockstep(*command)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def test_clusters_on_copies_of_one_restored_directory_do_not_mix(cluster, make_cluster, tmp_path):
+    cluster.client()("SET", "gold", 0)
+    lockstep("backup", *cluster.admin_flags, "--dir", tmp_path / "backup", check=True)
+    real, trial = (make_cluster(form=False, logs=1, nodes=1) for _ in range(2))
+    lockstep("restore", "--from", tmp_path / "backup", "--dir", tmp_path / "restored", check=True)
+    for each in (real, trial):
+        shutil.copytree(tmp_path / "restored", each.nodes[0].directory, dirs_exist_ok=True)
+        for member in each.members:
+            member.start()
+        lockstep("init", *each.admin_flags, "--from", each.nodes[0].directory, check=True)
+        each.wait_until_serving()
+    lockstep("backup", *trial.admin_flags, "--dir", tmp_path / "later", check=True)
+    assert "another cluster" in refusal("backup", *real.admin_flags, "--dir", tmp_path / "later")
+
+    def joining(log, directory):
+        node = trial.nodes[0]
+        listen = ["--listen", node.address, "--peer-listen", node.peer_address]
+        return refusal("node", "--dir", directory, *listen, *log.admin_flags)
+
+    trial.nodes[0].stop()
+    assert "belongs to cluster" in joining(real, trial.nodes[0].directory)
+    assert "did not form on this restored data" in joining(cluster, tmp_path / "restored")
+    assert "has used it since" in refusal("init", *trial.admin_flags, "--from", trial.nodes[0].directory)
 
 
 def following(cluster, backup):
@@ -125,11 +157,6 @@ def test_following_outlasts_what_the_log_retains(make_cluster, tmp_path):
 
 
 def test_refusals_name_their_cause(shared_cluster, client, tmp_path):
-    def refusal(*command):
-        result = lockstep(*command)
-        assert result.returncode == 1
-        return result.stderr
-
     def flip(path):
         data = bytearray(path.read_bytes())
         data[len(data) // 2] ^= 1

@@ -1,5 +1,6 @@
 #include "testing/log_cluster.h"
 
+#include "common/base/hash.h"
 #include "common/base/logging.h"
 
 namespace lockstep::testing {
@@ -55,8 +56,9 @@ sim::Machine& LogCluster::add_node() {
 
 void LogCluster::boot_node(size_t i) {
   const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort), .zone = zone(i)};
-  nodes_[i]->boot([this, self](io::Env& env) {
-    return std::make_unique<ToyNode>(env, ledger_, feed::ClientOptions{addresses_, self});
+  nodes_[i]->boot([this, self, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
+    return std::make_unique<ToyNode>(
+        env, ledger_, feed::ClientOptions{.replicas = addresses_, .self = self, .directory_id = directory_id});
   });
 }
 

@@ -42,6 +42,7 @@ void ToyNode::connect() {
   options_.cluster = state_.cluster;
   options_.bookmark = roster_.bookmark();
   checkpoint_wanted_ = 0;
+  if (client_) options_.replicas = client_->replicas();
   client_.reset();
   client_ = feed::make_log_client(env_, *endpoint_, options_, *this);
   client_->report({.applied = state_.applied, .checkpointed = checkpointed_});

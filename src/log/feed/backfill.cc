@@ -54,7 +54,11 @@ void Backfill::on_hung_up(ServiceCall& /*call*/, const Status& cause) {
 }
 
 void Backfill::on_reply(ServiceCall& /*call*/, FromService reply, Slice bulk) {
-  if (const auto* dismissed = std::get_if<Dismissed>(&reply)) return listener_.on_dismissed(*dismissed);
+  if (const auto* dismissed = std::get_if<Dismissed>(&reply)) {
+    // One replica may itself be of another history. A member hears them all, in the lobby.
+    if (dismissed->cause == Dismissed::Cause::kForked && self_.joined()) return try_another();
+    return listener_.on_dismissed(*dismissed);
+  }
   const auto* history = std::get_if<History>(&reply);
   auto records = raft::parse_records(bulk);
   if (history == nullptr || !records || !fetching()) return try_another();

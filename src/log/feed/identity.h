@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "common/base/random.h"
 #include "log/feed/protocol.h"
@@ -18,10 +19,22 @@ struct Identity {
   Vitals vitals;
   raft::Reckoning reckoning;
 
+  std::set<Address> named;  // as replicas, by the log. The others in `replicas` may be aliases
+
   void learn(const std::vector<Address>& more) {
+    named.insert(more.begin(), more.end());
     for (const Address& replica : more) {
       if (std::ranges::count(replicas, replica) == 0) replicas.push_back(replica);
     }
+  }
+  // Removed replicas may run again on old disks, so they are called no more.
+  void learn_all(const std::vector<Address>& present) {
+    const auto removed = [&](const Address& replica) {
+      return named.contains(replica) && std::ranges::count(present, replica) == 0;
+    };
+    std::erase_if(replicas, removed);
+    std::erase_if(nearby, removed);
+    learn(present);
   }
   // A node on a replica's machine would give that machine's clocks a second vote. Where replicas share a host, names
   // say nothing of clocks.

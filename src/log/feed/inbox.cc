@@ -54,7 +54,7 @@ void Inbox::check_membership(const raft::LogRecord& record) {
     if (join != nullptr && join->address == caller.address) {
       return on_dismissed({join->nonce != caller.nonce ? Dismissed::Cause::kReplaced : Dismissed::Cause::kDropped});
     }
-    if (const auto* change = std::get_if<raft::SetReplicas>(&*control)) self_.learn(change->replicas);
+    if (const auto* change = std::get_if<raft::SetReplicas>(&*control)) self_.learn_all(change->replicas);
     if (std::holds_alternative<raft::Rebuild>(*control)) return on_dismissed({});
   }
   if (record.position() == member_through_ + 1) ++member_through_;

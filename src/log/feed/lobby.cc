@@ -2,25 +2,31 @@
 
 #include <algorithm>
 
+#include "log/feed/lineage.h"
+
 namespace lockstep::feed {
 namespace {
 
 constexpr Duration kGreetSoonest = 50ms;
 constexpr Duration kGreetLatest = 300ms;
 constexpr Duration kRedialAfter = 1200ms;
+constexpr Duration kSilentAfter = 1s;
 constexpr Duration kRegisterInterval = 100ms;
 
 }  // namespace
 
-Lobby::Lobby(Identity& self, Bytes description, Listener& listener)
+Lobby::Lobby(Identity& self, const ClientOptions& options, Listener& listener)
     : self_(self),
-      description_(std::move(description)),
+      cluster_(options.cluster),
+      restored_as_(options.restored_as),
+      description_(serialize(options.self)),
       listener_(listener),
       greet_(self.loop.alarm([this] { greet(); })) {}
 
 void Lobby::set_open(bool open) {
   if (std::exchange(open_, open) == open) return;
   interval_ = kGreetSoonest;
+  opened_at_ = self_.loop.now();
   if (open) return greet();
   greet_->cancel();
   lines_.clear();
@@ -31,7 +37,12 @@ bool Lobby::all_heard() const {
   return std::ranges::all_of(lines_, [](const auto& line) { return line.second.heard; });
 }
 
+bool Lobby::has_heard_enough() const { return all_heard() || self_.loop.now() - opened_at_ > kSilentAfter; }
+
 void Lobby::greet() {
+  const auto forgotten = [&](const auto& each) { return std::ranges::count(self_.replicas, each.first) == 0; };
+  std::erase_if(lines_, forgotten);
+  std::erase_if(offers_, forgotten);
   for (const Address& replica : self_.replicas) {
     Line& line = lines_[replica];
     if (!line.call || line.call->silent_for(kRedialAfter)) {
@@ -57,19 +68,47 @@ void Lobby::on_hung_up(ServiceCall& call, const Status& cause) {
   listener_.on_offers();
 }
 
+// A list may name a stranger. So a node without a cluster joins the one that half of its list belongs to.
+bool Lobby::is_own_cluster(ClusterId cluster, const std::vector<Address>& its_replicas) {
+  if (cluster_ != 0) return cluster == cluster_;
+  size_t own = 0;
+  size_t foreign = 0;
+  for (const auto& [replica, line] : lines_) {
+    own += line.cluster == cluster || (line.cluster == 0 && std::ranges::count(its_replicas, replica) > 0) ? 1 : 0;
+    foreign += line.cluster != cluster && line.cluster != 0 ? 1 : 0;
+  }
+  const bool meant = 2 * own > lines_.size() || (2 * own == lines_.size() && foreign == 0 && has_heard_enough());
+  if (meant && restored_as_ != 0 && !descends_from(cluster, restored_as_)) {
+    listener_.on_denied(absl::PermissionDeniedError(fmt::format(
+        "the log belongs to cluster {:016x}, which `lockstep init --from` did not form on this restored data",
+        cluster)));
+  } else if (meant) {
+    self_.endpoint.set_cluster(cluster_ = cluster);
+  } else if (has_heard_enough()) {
+    warning_.warn(self_.loop.now(),
+                  "not joining cluster {:016x}: only {} of the {} addresses in --log are its replicas", cluster, own,
+                  lines_.size());
+  }
+  return cluster_ != 0;
+}
+
 void Lobby::on_offer(ServiceCall& call, Offer offer) {
   const Address& replica = call.replica();
-  lines_[replica].heard = true;
-  lines_[replica].denied = false;
+  Line& line = lines_[replica];
+  line.heard = true;
+  line.denied = line.forked = false;
+  line.cluster = call.cluster();
   std::erase(self_.nearby, replica);
-  if (!offer.routed) {
+  // An offer from a log that does not know of this start may have been meant for it as it was joining.
+  const bool known = !self_.joined() || offer.seat == self_.caller.incarnation;
+  if (!offer.routed || !known || !is_own_cluster(line.cluster, offer.replicas)) {
     offers_.erase(replica);
     return listener_.on_offers();
   }
   if (!offer.leader && offer.zone == self_.caller.zone) self_.nearby.push_back(replica);
   // A node that knows the replicas by other names than their own need not call each twice.
   if (offer.replicas.size() > self_.replicas.size() || std::ranges::count(offer.replicas, replica) > 0)
-    self_.learn(offer.replicas);
+    offer.leader&& self_.joined() ? self_.learn_all(offer.replicas) : self_.learn(offer.replicas);
   if (!self_.joined() && (offer.leader || self_.loop.now() >= register_at_)) {
     register_at_ = self_.loop.now() + kRegisterInterval;
     call.send(Register{{self_.caller.address, self_.caller.nonce, description_}, offer.seat});
@@ -78,25 +117,50 @@ void Lobby::on_offer(ServiceCall& call, Offer offer) {
   listener_.on_offers();
 }
 
+void Lobby::on_registered(ServiceCall& call, const Registered& registered) {
+  if (self_.joined() || !self_.witness(registered.witness.epoch, registered.witness.seen)) return;
+  self_.caller.incarnation = self_.vitals.incarnation = registered.incarnation;
+  std::erase_if(offers_, [&](const auto& offer) { return offer.second.seat != registered.incarnation; });
+  for (auto& [replica, line] : lines_) line.heard &= !line.call || offers_.contains(replica);
+  greet_->this_turn();
+  listener_.on_registered(call.cluster());
+}
+
+// Removed replicas that run again would say so of a healthy node.
+void Lobby::on_forked(const Address& replica) {
+  offers_.erase(replica);
+  lines_[replica].heard = lines_[replica].forked = true;
+  const size_t forked = std::ranges::count_if(lines_, [](const auto& line) { return line.second.forked; });
+  if (forked >= raft::majority_of(self_.replicas.size()) && offers_.empty() && has_heard_enough())
+    return listener_.on_dismissed({Dismissed::Cause::kForked});
+  warning_.warn(self_.loop.now(),
+                "ignoring {}, whose log lacks entries that this node has applied: it is a removed replica, or most "
+                "replicas went back in time",
+                replica);
+}
+
+// An older replica would take the word of a node that is joining for that of its predecessor.
 void Lobby::testify(ServiceCall& call, const Summon& summon) {
   const bool again = summon.epoch == self_.caller.epoch && summon.epoch == testified_.epoch &&
                      summon.candidate == testified_.candidate;
-  if (!self_.joined() || (summon.epoch <= self_.caller.epoch && !again)) return;
+  const bool may_testify = self_.joined() || (call.dialect() > 0 && call.cluster() == cluster_);
+  if (!may_testify || (summon.epoch <= self_.caller.epoch && !again)) return;
   testified_ = summon;
   self_.caller.epoch = summon.epoch;
   call.send(Testimony{summon.candidate, {summon.epoch, self_.vitals.seen}});
+  if (again) return;
+  offers_.clear();
+  listener_.on_testified();
 }
 
 void Lobby::on_reply(ServiceCall& call, FromService reply, Slice /*bulk*/) {
   std::visit(Cases{
                  [&](Offer& offer) { on_offer(call, std::move(offer)); },
-                 [&](const Registered& registered) {
-                   if (self_.joined()) return;
-                   self_.caller.incarnation = self_.vitals.incarnation = registered.incarnation;
-                   self_.witness(registered.witness.epoch, registered.witness.seen);
-                   listener_.on_registered(call.cluster());
+                 [&](const Registered& registered) { on_registered(call, registered); },
+                 [&](const Dismissed& dismissed) {
+                   if (dismissed.cause == Dismissed::Cause::kForked) return on_forked(call.replica());
+                   listener_.on_dismissed(dismissed);
                  },
-                 [&](const Dismissed& dismissed) { listener_.on_dismissed(dismissed); },
                  [&](const Summon& summon) { testify(call, summon); },
                  [](const auto&) {},
              },

@@ -2,6 +2,7 @@
 // at once, can register, and can be called as a witness.
 #pragma once
 
+#include "common/base/throttled_warning.h"
 #include "log/feed/identity.h"
 #include "log/feed/service_call.h"
 
@@ -17,9 +18,10 @@ class Lobby final : private ServiceCall::Listener {
     virtual void on_registered(ClusterId cluster) = 0;
     virtual void on_dismissed(const Dismissed& dismissed) = 0;
     virtual void on_denied(const Status& cause) = 0;
+    virtual void on_testified() = 0;  // so earlier epochs are over
   };
 
-  Lobby(Identity& self, Bytes description, Listener& listener);
+  Lobby(Identity& self, const ClientOptions& options, Listener& listener);
 
   void set_open(bool open);
   // From the replicas that have a way to the leader.
@@ -31,24 +33,34 @@ class Lobby final : private ServiceCall::Listener {
     std::unique_ptr<ServiceCall> call;
     bool heard = false;  // an offer or a failure
     bool denied = false;
+    bool forked = false;  // its last word was that its log lacks entries which this node has
+    ClusterId cluster = 0;
   };
 
   void on_reply(ServiceCall& call, FromService reply, Slice bulk) override;
   void on_hung_up(ServiceCall& call, const Status& cause) override;
   void on_offer(ServiceCall& call, Offer offer);
+  void on_registered(ServiceCall& call, const Registered& registered);
+  void on_forked(const Address& replica);
+  bool is_own_cluster(ClusterId cluster, const std::vector<Address>& its_replicas);
+  bool has_heard_enough() const;
   void testify(ServiceCall& call, const Summon& summon);
   void greet();
 
   Identity& self_;
+  ClusterId cluster_;  // 0 until a node on an empty or restored directory has chosen one
+  ClusterId restored_as_;
   Bytes description_;
   Listener& listener_;
   std::unique_ptr<io::Alarm> greet_;
   bool open_ = false;
+  Instant opened_at_;
   Duration interval_{};
   std::map<Address, Line> lines_;
   std::map<Address, Offer> offers_;
   Instant register_at_;
   Summon testified_;
+  ThrottledWarning warning_;
 };
 
 }  // namespace lockstep::feed

@@ -47,7 +47,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
               .replicas = std::move(options.replicas),
               .caller = {.address = options.self.peer_address,
                          .zone = options.self.zone,
-                         .nonce = env.loop.entropy(),
+                         .nonce = raft::make_nonce(options.directory_id, env.loop.entropy()),
                          .bookmark = options.bookmark}},
         donors_(self_),
         inbox_(self_, listener, [this](Status cause) { end(std::move(cause)); }),
@@ -60,7 +60,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
         outbox_(env.loop, [this](uint64_t last, std::vector<Slice> run) { bypass_.on_sent(last, std::move(run)); }),
         branches_(env.loop, endpoint, options.self.zone, inbox_.ring(), kStrandedAfter),
         ring_service_(env.loop, endpoint, inbox_, branches_),
-        lobby_(self_, serialize(options.self), *this),
+        lobby_(self_, options, *this),
         placer_(
             self_, lobby_, [this] { return describe(); }, [this](auto uplink) { adopt(std::move(uplink)); }),
         shortcut_(
@@ -97,6 +97,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
   bool may_serve_with(Position checkpoint) const override { return gate_.admits(checkpoint); }
   void find_donors(Callback<void(std::vector<Bytes>)> done) override { donors_.find(std::move(done)); }
+  std::vector<Bytes> replicas() const override { return self_.replicas; }
 
  private:
   struct Ask {
@@ -104,11 +105,15 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     uint64_t ticket;
     bool by_shortcut;
     Instant at;
+    Position seen;  // an answer that is short of this comes from another history
   };
 
   void on_offers() override { placer_.on_offers(); }
   void on_dismissed(const Dismissed& dismissed) override { end(dismissal(dismissed, self_.caller.address)); }
   void on_denied(const Status& cause) override { end(cause); }
+  void on_testified() override {
+    if (uplink_) on_lost(*uplink_, {});  // its answers bear no epoch
+  }
 
   void on_registered(ClusterId cluster) override {
     if (ended_) return;
@@ -234,7 +239,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (!asks_.empty() && asks_.back().ticket == ticket && asks_.back().by_shortcut == by_shortcut) return asked_;
     if (asks_.size() == kAsksMax) asks_.pop_back();
     const Instant now = self_.loop.now();
-    asks_.push_back({++asked_, ticket, by_shortcut, now});
+    asks_.push_back({++asked_, ticket, by_shortcut, now, self_.vitals.seen.position});
     if (!waiting_since_) waiting_since_ = now;
     return asked_;
   }
@@ -272,7 +277,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     const auto answered = std::find_if(asks_.rbegin(), asks_.rend(), [&](const Ask& ask) {
       return ask.by_shortcut == by_shortcut && ask.ticket <= answer.ask;
     });
-    if (ended_ || answered == asks_.rend()) return;
+    if (ended_ || answered == asks_.rend() || answer.commit < answered->seen) return;
     const Ask latest = *answered;
     asks_.erase(asks_.begin(), answered.base());
     waiting_since_ = asks_.empty() ? std::nullopt : std::optional(asks_.front().at);

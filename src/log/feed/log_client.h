@@ -79,6 +79,9 @@ class LogClient {
   virtual bool may_serve_with(Position checkpoint) const = 0;
   // The peer addresses of serving members, the best donors of a snapshot first. Keeps asking until it has some.
   virtual void find_donors(Callback<void(std::vector<Bytes>)> done) = 0;
+  virtual std::vector<Bytes> replicas() const {
+    return {};
+  }  // where the log is now, for a client that takes this one's place
 };
 
 struct ClientOptions {
@@ -87,6 +90,8 @@ struct ClientOptions {
   ClusterId cluster = 0;               // from the node's directory, if it has one
   Bookmark bookmark;                   // from the roster in its checkpoint
   uint64_t memory_bytes = UINT64_MAX;  // the node's, of which recent entries take a part
+  uint64_t directory_id = 0;           // equal only for processes that cannot run at the same time
+  ClusterId restored_as = 0;           // in place of `cluster`, for a restored copy that no node has used (lineage.h)
 };
 
 std::unique_ptr<LogClient> make_log_client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options,

@@ -116,6 +116,9 @@ struct Caller {
   Bookmark bookmark;  // of the last entry delivered
   UnixMs time = 0;    // of its last barrier, which replicas forget when they restart
   FIELDS(address, zone, nonce, incarnation, epoch, seen, bookmark, time)
+
+  raft::NodeStart start() const { return {address, nonce}; }
+  raft::Stamp claim() const { return std::max(seen, bookmark.stamp); }  // a log without this entry is not its log
 };
 // Repeated while the node is without a place. Answered by an Offer, and by another whenever that changes.
 struct Hello {

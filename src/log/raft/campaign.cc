@@ -1,6 +1,7 @@
 #include "log/raft/campaign.h"
 
 #include <algorithm>
+#include <set>
 
 #include "log/raft/succession.h"
 
@@ -12,7 +13,7 @@ constexpr Duration kAskAgainSoonest = 10ms;
 constexpr Duration kAskAgainLatest = 100ms;
 constexpr Duration kDeferToBetterFor = 200ms;  // a better-placed replica gets this long to stand first
 // A recovery without some replica waits this long, since that replica may be trusted and only slow to answer. So does
-// one without the nodes, since a later set of replicas may be about to call.
+// one of a log without members, since a later set of replicas may be about to call.
 constexpr Duration kWitnessesAfter = 700ms;
 // Replicas that lack the latest change of the list may not see themselves as a majority, and so hold no election.
 constexpr Duration kStalemateAfter = 2s;
@@ -21,20 +22,20 @@ constexpr Duration kCloseVotersAfter = 300ms;
 // The members that have not testified. A witness whose entry this log lacks does not count.
 std::vector<Address> missing_witnesses(const Log& log, const Witnesses& witnesses) {
   Position shown = 0;
-  for (const auto& [address, witness] : witnesses) {
+  for (const auto& [node, witness] : witnesses) {
     if (log.holds(witness.seen)) shown = std::max(shown, witness.seen.position);
   }
-  std::vector<Address> missing = log.witnesses_needed(shown);
-  std::erase_if(missing, [&](const Address& address) {
-    const auto found = witnesses.find(address);
-    return found != witnesses.end() && log.holds(found->second.seen);
-  });
-  return missing;
+  std::set<Address> missing;
+  for (const NodeStart& node : log.witnesses_needed(shown)) {
+    const auto found = witnesses.find(node);
+    if (found == witnesses.end() || !log.holds(found->second.seen)) missing.insert(node.address);
+  }
+  return {missing.begin(), missing.end()};
 }
 
 bool witnessed(const Log& log, const Witnesses& witnesses) {
-  return std::ranges::any_of(witnesses, [&](const auto& witness) { return log.holds(witness.second.seen); }) &&
-         missing_witnesses(log, witnesses).empty();
+  const auto vouches = [&](const auto& node) { return node.second.seen.position > 0 && log.holds(node.second.seen); };
+  return std::ranges::any_of(witnesses, vouches) && missing_witnesses(log, witnesses).empty();
 }
 
 // With every replica's vote no witness is needed, unless so many are known to have lost entries that all copies of one
@@ -73,9 +74,10 @@ void PreVoter::flush() {
   }
 }
 
-// With no sign of an old or empty disk, a log that lost power comes back though most nodes do not. Before the first
-// member there may be no node to wait for, so one empty disk is not sign enough.
-bool PreVoter::suspects_former_set() const {
+// A whole former set on its old disks shows no sign of it. But before the first member there may be no node to wait
+// for.
+bool PreVoter::may_be_former_set() const {
+  if (!state_.log.latest().seats.empty()) return true;
   size_t damaged = 0;
   for (const Address& replica : state_.replicas()) {
     const Opinion* opinion = opinion_of(replica);
@@ -83,10 +85,11 @@ bool PreVoter::suspects_former_set() const {
     if (lost == kPerhapsOld) return true;
     damaged += lost > state_.log.last() ? 1 : 0;
   }
-  return damaged >= (state_.log.latest().seats.empty() ? state_.majority() : 1);
+  return damaged >= state_.majority();
 }
 
-std::optional<PreVoter::Plan> PreVoter::plan() const {
+std::optional<PreVoter::Plan> PreVoter::plan() {
+  const Instant could_since = std::exchange(could_recover_since_, std::nullopt).value_or(state_.now.steady);
   if (!state_.log.latest().has_replica(state_.self)) return std::nullopt;
   const Stamp last = state_.log.last();
   const auto agrees = [&](const Address& replica) {
@@ -124,17 +127,18 @@ std::optional<PreVoter::Plan> PreVoter::plan() const {
   const bool election_likely = trusted >= state_.majority() && (outranked || waited < kStalemateAfter);
   if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
   if (a_node_is_ahead(state_)) return std::nullopt;
-  const Duration deference = outranked ? kWitnessesAfter : 0us;
   if (unanimous(state_, willing, damaged)) {
     const bool is_new = last == state_.log.base().stamp && state_.log.latest().seats.empty();
     const bool certain = is_new || !nodes_to_hear(state_);
-    if (waited < deference || (!certain && (suspects_former_set() || waited < kWitnessesAfter + deference)))
-      return std::nullopt;
-  } else if (waited < kWitnessesAfter + deference || !witnessed(state_.log, state_.in_touch)) {
+    if (!certain && (may_be_former_set() || waited < kWitnessesAfter)) return std::nullopt;
+  } else if (waited < kWitnessesAfter || !witnessed(state_.log, state_.in_touch)) {
     return std::nullopt;
   }
+  // The node that was awaited calls all replicas at once, and they would split the vote.
+  could_recover_since_ = could_since;
+  if (outranked && state_.now.steady - could_since < kWitnessesAfter) return std::nullopt;
   uint32_t epoch = term.epoch;
-  for (const auto& [address, witness] : state_.in_touch) epoch = std::max(epoch, witness.epoch);
+  for (const auto& [node, witness] : state_.in_touch) epoch = std::max(epoch, witness.epoch);
   return Plan{{epoch + 1, 0}, willing};
 }
 
@@ -178,7 +182,7 @@ void Candidate::on_vote(const Address& from, Incarnation incarnation, const Vote
   }
 }
 
-void Candidate::on_testimony(const Address& node, Stamp seen) {
+void Candidate::on_testimony(const NodeStart& node, Stamp seen) {
   if (phase_ == Phase::kWitnesses) new_testimony_ |= testimony_.try_emplace(node, Witness{.seen = seen}).second;
 }
 

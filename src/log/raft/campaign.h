@@ -19,7 +19,7 @@ class PreVoter {
     Term term;
     size_t voters = 0;  // how many are expected
   };
-  std::optional<Plan> plan() const;
+  std::optional<Plan> plan();
 
   // Whom a recovery would have to wait for, for an operator. Either list, once emptied, is enough. When every
   // replica answers, some of the nodes are.
@@ -39,11 +39,12 @@ class PreVoter {
   };
 
   const Opinion* opinion_of(const Address& replica) const;
-  bool suspects_former_set() const;  // once every replica has answered
+  bool may_be_former_set() const;  // once every replica has answered
 
   State& state_;
   Instant began_;
   Instant ask_at_;
+  std::optional<Instant> could_recover_since_;
   std::map<Address, Heard> opinions_;
 };
 
@@ -53,7 +54,7 @@ class Candidate {
   Candidate(State& state, PreVoter::Plan plan, Duration patience);
 
   void on_vote(const Address& from, Incarnation incarnation, const Vote& vote);
-  void on_testimony(const Address& node, Stamp seen);
+  void on_testimony(const NodeStart& node, Stamp seen);
   void flush();
   Instant deadline() const { return std::min(ask_at_, give_up_at_); }
 

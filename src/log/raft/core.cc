@@ -104,7 +104,7 @@ void Core::on_loaded(const Address& to, Records records) {
   if (leader_) leader_->on_loaded(to, std::move(records));
 }
 
-void Core::on_testimony(const Address& node, Incarnation candidate, const Witness& witness) {
+void Core::on_testimony(const NodeStart& node, Incarnation candidate, const Witness& witness) {
   if (candidate_ && candidate == state_.incarnation && witness.epoch == state_.term().epoch) {
     candidate_->on_testimony(node, witness.seen);
   }

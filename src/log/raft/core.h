@@ -30,7 +30,7 @@ class Core {
   void on_hung_up(const Address& from);                        // if it leads, it has most likely died
   void on_synced(size_t writes) { state_.on_synced(writes); }  // that many more are durable
   void on_loaded(const Address& to, Records records);          // empty if they are gone
-  void on_testimony(const Address& node, Incarnation candidate, const Witness& witness);
+  void on_testimony(const NodeStart& node, Incarnation candidate, const Witness& witness);
   void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
   LogClock& clock() { return state_.clock; }
   Witnesses& witnesses_in_touch() { return state_.in_touch; }

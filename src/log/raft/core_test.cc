@@ -48,7 +48,7 @@ class Script : public ::testing::Test {
     Log log({.membership = {{name(kA), name(kB), name(kC)}}});
     for (const LogRecord& record : disk.records) log.append(record);
     cores_[i].emplace(name(i), disk.hard_state, std::move(log), Now{now_}, ++seeds_);
-    core(i).copies_in_touch()["node"] = {};  // it has an empty disk
+    core(i).copies_in_touch()[{"node"}] = {};  // it has an empty disk
     disks_[i] = std::move(disk);
     unsynced_[i].clear();
   }
@@ -113,9 +113,9 @@ class Script : public ::testing::Test {
   void restart_all() {
     for (const size_t i : {kA, kB, kC}) start(i, disks_[i]);
   }
-  void put_node_in_touch(size_t i) { core(i).witnesses_in_touch()["node"] = {1, seen_}; }
+  void put_node_in_touch(size_t i) { core(i).witnesses_in_touch()[{"node"}] = {1, seen_}; }
   void testify(size_t i) {
-    core(i).on_testimony("node", core(i).state().incarnation, {core(i).state().term().epoch, seen_});
+    core(i).on_testimony({"node"}, core(i).state().incarnation, {core(i).state().term().epoch, seen_});
   }
 
   Instant now_{1h};

@@ -5,6 +5,11 @@
 #include "common/base/check.h"
 
 namespace lockstep::raft {
+namespace {
+
+constexpr Position kTimeKeptEvery = 1024;
+
+}  // namespace
 
 Log::Log(Base base)
     : base_(std::move(base)),
@@ -28,6 +33,14 @@ bool Log::holds(Stamp stamp) const {
     });
   }
   return stamp.position < tail_.end() && stamp_at(stamp.position) == stamp;
+}
+
+bool Log::contradicts(Stamp stamp, UnixMs time) const {
+  if (stamp.position <= base_.stamp.position || !holds(stamp)) return false;
+  if (tail_.has(stamp.position)) return tail_.at(stamp.position).time != time;
+  const auto later = times_.upper_bound(stamp.position);
+  return (later != times_.end() && time > later->second) ||
+         (later != times_.begin() && time < std::prev(later)->second);
 }
 
 Stamp Log::last_within(Stamp bound) const {
@@ -68,21 +81,27 @@ Position Log::replicas_changed_at() const {
   return last == controls_.rend() ? 0 : last->first;
 }
 
-std::vector<Address> Log::witnesses_needed(Position shown) const {
-  Membership membership = membership_at(shown);
+std::vector<NodeStart> Log::witnesses_needed(Position shown) const {
+  std::vector<NodeStart> starts;
+  const Membership membership = membership_at(shown);
+  starts.reserve(membership.seats.size());
+  for (const auto& [address, seat] : membership.seats) starts.push_back({address, seat.nonce});
   for (auto next = controls_.upper_bound(shown); next != controls_.end(); ++next) {
-    if (std::holds_alternative<Join>(next->second)) membership.apply(stamp_at(next->first), next->second);
+    if (const auto* join = std::get_if<Join>(&next->second)) starts.push_back({join->address, join->nonce});
   }
-  std::vector<Address> addresses;
-  addresses.reserve(membership.seats.size());
-  for (const auto& [address, seat] : membership.seats) addresses.push_back(address);
-  return addresses;
+  return starts;
+}
+
+bool Log::has_admitted() const {
+  const auto admits = [](const auto& control) { return std::holds_alternative<Admit>(control.second); };
+  return base_.stamp.term != Term{} || !latest_.rebuilds.empty() || std::ranges::any_of(controls_, admits);
 }
 
 const Control* Log::append(LogRecord record) {
   const Stamp stamp = record.stamp;
   const View encoded = record.control;
   CHECK(stamp.term >= runs_.back().term);
+  if (stamp.term != runs_.back().term || stamp.position % kTimeKeptEvery == 0) times_[stamp.position] = record.time;
   if (stamp.term != runs_.back().term) runs_.push_back(stamp);
   latest_time_ = std::max(latest_time_, record.time);
   tail_.push(std::move(record));
@@ -98,6 +117,7 @@ void Log::drop_from(Position position) {
   tail_.drop_from(position);
   while (runs_.back().position >= position) runs_.pop_back();
   controls_.erase(controls_.lower_bound(position), controls_.end());
+  times_.erase(times_.lower_bound(position), times_.end());
   latest_ = membership_at(position);
 }
 
@@ -119,6 +139,7 @@ void Log::trim_through(Position position) {
   std::erase_if(runs_, [&](const Stamp& run) { return run.position <= position; });
   runs_.insert(runs_.begin(), base_.stamp);
   controls_.erase(controls_.begin(), controls_.upper_bound(position));
+  times_.erase(times_.begin(), times_.upper_bound(position));
   tail_.shrink(0, position);
 }
 

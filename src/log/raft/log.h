@@ -24,6 +24,8 @@ class Log {
   // Only entries that a data node has seen are trimmed, and those are in every history: so all below the base are held,
   // unless a rebuild gave them up.
   bool holds(Stamp stamp) const;
+  // Whether it has an entry with that stamp, but not with that time. Replicas that all went back use terms again.
+  bool contradicts(Stamp stamp, UnixMs time) const;
   // The last entry that is after neither `bound`'s position nor its term; the base if there is none.
   Stamp last_within(Stamp bound) const;
 
@@ -35,7 +37,8 @@ class Log {
   bool has_named(View replica) const;    // it was one at some time since the base
   Position replicas_changed_at() const;  // or 0, if not since the base
   // The members as of `shown`, and all that join later: those who must testify before a recovery.
-  std::vector<Address> witnesses_needed(Position shown) const;
+  std::vector<NodeStart> witnesses_needed(Position shown) const;
+  bool has_admitted() const;  // any node, ever
 
   // Returns the entry's control, if it has one.
   const Control* append(LogRecord record);
@@ -51,6 +54,7 @@ class Log {
   Base base_;
   std::vector<Stamp> runs_;  // the first entry of each term, beginning with the base
   std::map<Position, Control> controls_;
+  std::map<Position, UnixMs> times_;  // of each term's first entry, and of some others
   Tail tail_;
   UnixMs latest_time_;
   Position commit_;

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace lockstep::raft {
+namespace {
+
+constexpr size_t kRemovedMax = 1024;
+
+}  // namespace
 
 void Membership::apply(Stamp stamp, const Control& control) {
   std::visit(Cases{
@@ -11,19 +16,27 @@ void Membership::apply(Stamp stamp, const Control& control) {
                  [&](const SetReplicas& change) { replicas = change.replicas; },
                  [&](const Join& join) {
                    Seat& seat = seats[join.address];
+                   seat.usurper |= seat.admitted && (seat.nonce ^ join.nonce) >> kRandomNonceBits != 0;
                    seat.incarnation = stamp.position;
                    seat.nonce = join.nonce;
                    seat.description = join.description;
                  },
                  [&](const Admit& admit) {
-                   for (auto& [address, seat] : seats) seat.admitted |= seat.incarnation <= admit.through;
+                   for (auto& [address, seat] : seats) {
+                     seat.admitted |= seat.incarnation <= admit.through;
+                     seat.usurper &= seat.incarnation > admit.through;
+                   }
                  },
                  [&](const CountCopies& counted) {
                    for (const Address& address : counted.addresses) {
                      if (const auto found = seats.find(address); found != seats.end()) found->second.holder = true;
                    }
                  },
-                 [&](const Remove& remove) { seats.erase(remove.address); },
+                 [&](const Remove& remove) {
+                   const auto gone = seats.extract(remove.address);
+                   if (gone && remove.by_operator) removed.push_back(gone.mapped().nonce);
+                   if (removed.size() > kRemovedMax) removed.erase(removed.begin());
+                 },
                  [&](const Rebuild& rebuild) {
                    replicas = rebuild.replicas;
                    seats.clear();

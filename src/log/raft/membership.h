@@ -20,6 +20,12 @@ struct SetReplicas {
   std::vector<Address> replicas;
   FIELDS(replicas)
 };
+// A start's nonce is random, but for its top bits. Those are equal for starts that lock the same directory, of which
+// the earlier has therefore ended.
+constexpr int kRandomNonceBits = 40;
+constexpr uint64_t make_nonce(uint64_t directory_id, uint64_t random) {
+  return (directory_id << kRandomNonceBits) | (random >> (64 - kRandomNonceBits));
+}
 // One start of a data node. It replaces the member at that address, and the entry's position is its incarnation.
 struct Join {
   Address address;
@@ -55,13 +61,19 @@ struct Seat {
   Bytes description;
   bool admitted = false;  // this and `holder` outlast the node's restarts
   bool holder = false;
+  // It took the address from a process that may still run, and testify for a log that lacks this start. So it waits to
+  // be admitted like a new member. A base has no need of this: what is trimmed has been seen by other nodes.
+  bool usurper = false;
   FIELDS(incarnation, nonce, description, admitted, holder)
+
+  bool may_serve() const { return admitted && !usurper; }
 };
 
 struct Membership {
   std::vector<Address> replicas;
   std::map<Address, Seat, std::less<>> seats;
   std::vector<Stamp> rebuilds;
+  std::vector<uint64_t> removed;  // the nonces of the last nodes that an operator removed. A stored base forgets them
   FIELDS(replicas, seats, rebuilds)
 
   void apply(Stamp stamp, const Control& control);

@@ -36,15 +36,15 @@ struct Effects {
   bool summon = false;  // ask every data node to testify, for this term's epoch and this incarnation
 };
 
-// What a serving data node knows.
+// What a data node knows. One that is still joining has seen nothing.
 struct Witness {
   uint32_t epoch = 0;  // it ignores those before
   Stamp seen;
   FIELDS(epoch, seen)
 };
-using Witnesses = std::map<Address, Witness, std::less<>>;
+using Witnesses = std::map<NodeStart, Witness>;
 // The last entry that each data node has, be it only in a checkpoint from before a restart.
-using Copies = std::map<Address, Stamp, std::less<>>;
+using Copies = std::map<NodeStart, Stamp>;
 
 struct State {
   State(Address address, HardState stored_hard_state, Log stored_log, Now start, uint64_t seed);
@@ -63,7 +63,7 @@ struct State {
   Position synced;              // the log is on this disk up to here
   Position trimmable = 0;       // a majority of data nodes has checkpointed this far
   Position shown = 0;           // a serving data node has seen this far, so no recovery will drop it
-  Witnesses in_touch;           // the serving data nodes that could be asked now
+  Witnesses in_touch;           // the data nodes that could be asked now
   Copies copies;                // of all data nodes in touch
   std::vector<Address> listed;  // the replicas as its command line has them
   bool acks_unsynced = false;   // a planted bug

@@ -20,15 +20,18 @@ bool a_node_is_ahead(const State& state) {
 
 // Any half of the members includes one of the majority that checkpointed. An empty node tells nothing.
 std::optional<std::vector<Address>> nodes_to_hear(const State& state) {
+  std::map<View, Position> furthest;
+  for (const auto& [node, stamp] : state.copies)
+    furthest[node.address] = std::max(furthest[node.address], stamp.position);
   std::vector<Address> absent;
   size_t members = 0;
   size_t copies = 0;
   for (const auto& [address, seat] : state.log.latest().seats) {
     if (!state.log.trims_by(seat)) continue;
     ++members;
-    const auto found = state.copies.find(address);
-    if (found == state.copies.end()) absent.push_back(address);
-    copies += found != state.copies.end() && found->second.position > 0 ? 1 : 0;
+    const auto found = furthest.find(address);
+    if (found == furthest.end()) absent.push_back(address);
+    copies += found != furthest.end() && found->second > 0 ? 1 : 0;
   }
   if (!state.copies.empty() && (absent.empty() || 2 * copies >= members)) return std::nullopt;
   return absent;

@@ -31,6 +31,13 @@ constexpr Stamp kAnyStamp{{UINT32_MAX, UINT32_MAX}, UINT64_MAX};
 // binds no other, because the disk may have gone back in time between them. Never 0.
 using Incarnation = uint64_t;
 
+// One start of a data node. Two may run at one address, if the first hung and was replaced.
+struct NodeStart {
+  Address address;
+  uint64_t nonce = 0;
+  auto operator<=>(const NodeStart&) const = default;
+};
+
 // What a replica must remember besides its log.
 struct HardState {
   Term term;

@@ -41,12 +41,27 @@ Status check_all_empty(const Survey& survey) {
   return {};
 }
 
+// The one that most answers are from, since a list may name a stranger. 0 after a tie.
+ClusterId cluster_in(const Survey& survey) {
+  std::map<ClusterId, size_t> answers;
+  for (const auto& [address, standing] : survey) {
+    if (standing.ok() && standing->cluster != 0) ++answers[standing->cluster];
+  }
+  std::pair<ClusterId, size_t> most;
+  for (const auto& [cluster, count] : answers) {
+    if (count >= most.second) most = {count > most.second ? cluster : 0, count};
+  }
+  return most.first;
+}
+
 // The leader's replicas. Failing that, whom the others follow: it may have been added since the list was written.
 std::vector<raft::Address> named_in(const Survey& survey) {
   if (const Standing* leader = leader_in(survey)) return leader->replicas;
+  const ClusterId cluster = cluster_in(survey);
   std::vector<raft::Address> followed;
   for (const auto& [address, standing] : survey) {
-    if (standing.ok() && !standing->leader.empty()) followed.push_back(standing->leader);
+    if (standing.ok() && standing->cluster == cluster && !standing->leader.empty())
+      followed.push_back(standing->leader);
   }
   return followed;
 }
@@ -83,9 +98,11 @@ bool is_followed(const Standing& leader, const Survey& survey) {
 }  // namespace
 
 const Standing* leader_in(const Survey& survey) {
+  const ClusterId cluster = cluster_in(survey);
   const Standing* leader = nullptr;
   for (const auto& [address, standing] : survey) {
-    if (standing.ok() && standing->leads() && (leader == nullptr || standing->term > leader->term)) leader = &*standing;
+    if (!standing.ok() || standing->cluster != cluster || !standing->leads()) continue;
+    if (leader == nullptr || standing->term > leader->term) leader = &*standing;
   }
   if (leader == nullptr) return nullptr;
   const size_t past = std::ranges::count_if(survey, [&](const auto& other) {

@@ -12,7 +12,7 @@ namespace lockstep::log {
 // What each replica said, under the address by which it was asked.
 using Survey = std::vector<std::pair<raft::Address, Result<Standing>>>;
 
-// The leader of the latest term, unless a majority has moved past it.
+// The leader of the latest term, unless a majority has moved past it; in the cluster that most answers are from.
 const Standing* leader_in(const Survey& survey);
 
 // A data node's side of `Admin::ask_room`.

@@ -237,8 +237,9 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   standing.waiters = node_service_.waiters(standing.cluster);
   standing.rebuilds = state.log.latest().rebuilds;
   for (const auto& [address, seat] : state.log.latest().seats) {
-    NodeStanding& node = standing.nodes.emplace_back(
-        deserialize<feed::Member>(seat.description).value_or(feed::Member{}), seat.admitted, state.log.trims_by(seat));
+    NodeStanding& node =
+        standing.nodes.emplace_back(deserialize<feed::Member>(seat.description).value_or(feed::Member{}),
+                                    seat.may_serve(), state.log.trims_by(seat));
     node.member.peer_address = address;
     node.member.incarnation = seat.incarnation;
     if (const Census::Word* word = census_.find(seat)) {

@@ -1,36 +1,37 @@
 // Stories in which an address is not what it seems: it leads to another member, or two processes have it.
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
-#include "testing/log_cluster.h"
-#include "testing/quiet.h"
+#include "testing/log_story.h"
 
 namespace lockstep::log {
 namespace {
 
 using lockstep::testing::LogCluster;
 using ::testing::HasSubstr;
-using ::testing::IsEmpty;
 
-class Addresses : public ::testing::TestWithParam<uint64_t> {
+class Addresses : public lockstep::testing::LogStory {
  protected:
   // Replicas are then counted from the first leader.
   void begin(LogCluster::Shape shape = {}) {
-    lockstep::testing::quiet_logs();
-    cluster_.emplace(GetParam(), std::move(shape));
-    ASSERT_EQ(cluster_->init(), Status());
-    ASSERT_TRUE(cluster_->settles_within(2s));
-    first_ = cluster_->leader().value();
+    LogStory::begin(std::move(shape));
+    first_ = leader();
   }
-  void TearDown() override { EXPECT_THAT(cluster_->ledger().violations, IsEmpty()); }
+  size_t index(size_t i) { return (first_ + i) % cluster().replicas(); }
+  sim::Machine& replica(size_t i) { return LogStory::replica(index(i)); }
+  sim::Machine& node(size_t i) { return cluster().node_machine(i); }
+  sim::Network& network() { return world().network(); }
+  void run_for(Duration length) { world().run_for(length); }
 
-  size_t index(size_t i) const { return (first_ + i) % cluster_->replicas(); }
-  sim::Machine& replica(size_t i) { return cluster_->replica_machine(index(i)); }
-  sim::Machine& node(size_t i) { return cluster_->node_machine(i); }
-  sim::Network& network() { return cluster_->world().network(); }
-  void run_for(Duration length) { cluster_->world().run_for(length); }
+  // It runs on, but has missed all that was sent to it.
+  void lose_touch(sim::Machine& machine) {
+    network().isolate(machine.name());
+    network().reset_all(machine.name());
+  }
+  // The leader is lost. Of the others, one goes back to that disk and one was down.
+  void leave_only_old_logs(const sim::DiskImage& old) {
+    for (const size_t i : {0, 1}) replica(i).kill();
+    replica(1).disk().restore(old);
+    for (const size_t i : {1, 2}) replica(i).start();
+  }
 
-  std::optional<LogCluster> cluster_;
   size_t first_ = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Addresses, ::testing::Range<uint64_t>(1, 6));
@@ -40,61 +41,123 @@ TEST_P(Addresses, AReplicaThatTwoAddressesLeadToCountsOnce) {
   network().divert(replica(2).name(), replica(1).name());
   replica(2).kill();
   run_for(2s);
-  ASSERT_TRUE(cluster_->settles_within(2s));
+  ASSERT_TRUE(cluster().settles_within(2s));
   for (const size_t i : {3, 4}) replica(i).pause();
-  EXPECT_FALSE(cluster_->settles_within(5s));
+  EXPECT_FALSE(cluster().settles_within(5s));
 }
 
 TEST_P(Addresses, AReplicaIsNotAddedUnderASecondName) {
   begin();
   for (const size_t i : {0, 1}) {
     network().divert("alias", replica(i).name());
-    EXPECT_THAT(cluster_->command(ChangeReplica{"alias:7000", true}).message(), HasSubstr(replica(i).name()));
+    EXPECT_THAT(cluster().command(ChangeReplica{"alias:7000", true}).message(), HasSubstr(replica(i).name()));
   }
-  EXPECT_EQ(cluster_->standing(index(0))->replicas.size(), 3);
+  EXPECT_EQ(cluster().standing(index(0))->replicas.size(), 3);
 }
 
 TEST_P(Addresses, AnEmptyReplicaIsNotFormedByACallThatWasMeantForAnother) {
   begin();
-  network().divert(replica(1).name(), cluster_->add_replica().name());
-  cluster_->replica_machine((first_ + 1) % 3).kill();
+  network().divert(replica(1).name(), cluster().add_replica().name());
+  cluster().replica_machine((first_ + 1) % 3).kill();
   run_for(2s);
-  EXPECT_EQ(cluster_->standing(3)->cluster, 0);
+  EXPECT_EQ(cluster().standing(3)->cluster, 0);
 }
 
 TEST_P(Addresses, AReplicaThatWasReplacedWhileItHungHasNoVote) {
   begin();
   sim::Machine& hung = replica(1);
   hung.pause();
-  cluster_->replace_replica(index(1));
-  ASSERT_TRUE(cluster_->poll_until([&] { return cluster_->standing(index(1))->trusted; }, 5s));
+  cluster().replace_replica(index(1));
+  ASSERT_TRUE(trusted_within(index(1), 5s));
   network().isolate(replica(2).name());
-  ASSERT_TRUE(cluster_->settles_within(3s));
+  ASSERT_TRUE(cluster().settles_within(3s));
   for (const size_t i : {0, 1}) replica(i).power_off();
-  cluster_->reinstate_replica(index(1), hung);
+  cluster().reinstate_replica(index(1), hung);
   network().reset_all(replica(2).name());
   network().heal();
   hung.resume();
   run_for(10s);
-  EXPECT_EQ(cluster_->leader(), std::nullopt);
+  EXPECT_EQ(cluster().leader(), std::nullopt);
   replica(0).start();
-  EXPECT_TRUE(cluster_->settles_within(5s));
+  EXPECT_TRUE(cluster().settles_within(5s));
 }
 
 TEST_P(Addresses, AReplacedReplicaThatGetsItsAddressBackEarnsItsVoteAgain) {
   begin();
   sim::Machine& hung = replica(1);
   hung.pause();
-  sim::Machine& successor = cluster_->replace_replica(index(1));
-  ASSERT_TRUE(cluster_->poll_until([&] { return cluster_->standing(index(1))->trusted; }, 5s));
+  sim::Machine& successor = cluster().replace_replica(index(1));
+  ASSERT_TRUE(trusted_within(index(1), 5s));
   successor.kill();
-  cluster_->reinstate_replica(index(1), hung);
+  cluster().reinstate_replica(index(1), hung);
   hung.resume();
   run_for(2s);
   for (size_t i = 0; i < 3; ++i) node(i).kill();  // so there is no witness for a recovery
   replica(0).kill();
   run_for(2s);
-  EXPECT_NE(cluster_->leader(), std::nullopt);
+  EXPECT_NE(cluster().leader(), std::nullopt);
+}
+
+TEST_P(Addresses, AReplacedNodeIsNoWitnessForItsSuccessor) {
+  begin({.nodes = 1});
+  sim::Machine& replaced = node(0);
+  lose_touch(replaced);
+  cluster().replace_node(0);
+  ASSERT_TRUE(cluster().settles_within(2s));
+  const sim::DiskImage old = replica(1).disk().copy();
+  replica(2).kill();
+  ASSERT_TRUE(cluster().settles_within(2s));
+  node(0).kill();
+  leave_only_old_logs(old);
+  network().heal();
+  run_for(10s);
+  EXPECT_EQ(cluster().leader(), std::nullopt);
+  replica(0).start();
+  run_for(5s);
+  EXPECT_THAT(message_of(replaced.program<lockstep::testing::ToyNode>()->refusal()), HasSubstr("replaced"));
+}
+
+// Or the first could testify, with an old disk, for a log that knows nothing of the second.
+TEST_P(Addresses, ANodeOnAnEmptyOrClonedDirectoryWaitsForAWitnessOrEveryReplica) {
+  begin({.nodes = 1});
+  lose_touch(node(0));
+  replica(2).kill();
+  cluster().replace_node(0, GetParam() % 2 == 0 ? node(0).disk().copy() : sim::DiskImage{});
+  EXPECT_FALSE(cluster().settles_within(5s));
+  EXPECT_THAT(report(), HasSubstr("waiting to be admitted"));
+  replica(2).start();
+  EXPECT_TRUE(cluster().settles_within(2s));
+}
+
+TEST_P(Addresses, WithAReplicaDownNodesRestartAndOneIsReplaced) {
+  begin();
+  replica(2).kill();
+  for (size_t i = 0; i < 3; ++i) node(i).kill();
+  cluster().replace_node(0);
+  for (const size_t i : {1, 2}) node(i).start();
+  EXPECT_TRUE(cluster().settles_within(2s));
+}
+
+TEST_P(Addresses, ANewNodeAndAnAdminIgnoreAStrangerInTheirList) {
+  begin();
+  io::Env& env = world().add_machine("stranger").env();
+  const lockstep::testing::ReplicaProgram stranger(env, {"/log", "stranger:7000", {"stranger:7000"}});
+  const Form formation{7, {.stamp = {.term = {100, 0}}, .membership = {{"stranger:7000"}}}};
+  cluster()
+      .administer<Status>([&](Admin& admin, auto done) { admin.found("stranger:7000", formation, std::move(done)); })
+      .IgnoreError();
+  run_for(2s);
+  sim::Machine& stray = cluster().add_replica();
+  stray.kill();
+  network().divert(stray.name(), "stranger");
+  const Survey survey = cluster().survey();
+  ASSERT_TRUE(survey[3].second->leads());
+  EXPECT_EQ(leader_in(survey), &*survey[first_].second);
+
+  const Bytes newcomer = cluster().add_node().name();
+  for (size_t i = 0; i < 3; ++i) network().stall(cluster().replica_machine(i).name(), newcomer, 3s);
+  EXPECT_TRUE(cluster().settles_within(10s));
+  EXPECT_EQ(stranger.replica->standing(true).nodes.size(), 0);
 }
 
 }  // namespace

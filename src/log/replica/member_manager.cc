@@ -18,7 +18,7 @@ MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Cen
   outlook_.shortcut = options_.address;
   outlook_.checkpoint_wanted = core_.log().base().stamp.position;  // or a restart would need a snapshot
   for (const auto& [address, seat] : core_.log().latest().seats) {
-    if (!seat.admitted) unadmitted_ = std::min(unadmitted_, seat.incarnation);
+    if (!seat.may_serve()) unadmitted_ = std::min(unadmitted_, seat.incarnation);
   }
 }
 
@@ -37,9 +37,10 @@ bool MemberManager::has_held_copy(const raft::Seat& seat) const {
 void MemberManager::enroll(const feed::Register& registration) {
   const raft::Seat* seat = core_.log().latest().find_seat(registration.join.address);
   if (seat != nullptr && (seat->nonce == registration.join.nonce || seat->incarnation != registration.replaces)) return;
-  const bool admitted = seat != nullptr && seat->admitted;
+  if (std::ranges::count(core_.log().latest().removed, registration.join.nonce) > 0) return;
   const Position position = leader().append(registration.join);
-  if (!admitted) unadmitted_ = std::min(unadmitted_, position);
+  if (!core_.log().latest().find_seat(registration.join.address)->may_serve())
+    unadmitted_ = std::min(unadmitted_, position);
 }
 
 void MemberManager::on_report(const feed::Vitals& vitals) {
@@ -81,13 +82,16 @@ void MemberManager::work() {
   watch_space();
 }
 
+// A recovery needs at least one witness that has joined, and so it cannot overlook the very first members.
 void MemberManager::admit() {
-  const Position through = std::max(core_.state().shown, leader().stored_everywhere());
+  if (unadmitted_ == UINT64_MAX) return;
+  const Position through =
+      core_.log().has_admitted() ? std::max(core_.state().shown, leader().stored_everywhere()) : core_.log().commit();
   if (through < unadmitted_) return;
   leader().append(raft::Admit{through});
   unadmitted_ = UINT64_MAX;
   for (const auto& [address, seat] : core_.log().latest().seats) {
-    if (!seat.admitted) unadmitted_ = std::min(unadmitted_, seat.incarnation);
+    if (!seat.may_serve()) unadmitted_ = std::min(unadmitted_, seat.incarnation);
   }
 }
 

@@ -47,7 +47,7 @@ void NodeService::Guest::on_message(View head, raft::Slice /*bulk*/) {
                  },
                  [&](const feed::Testimony& testimony) {
                    service.host_.wake();
-                   if (in_lobby) service.core_.on_testimony(caller.address, testimony.candidate, testimony.witness);
+                   if (in_lobby) service.core_.on_testimony(caller.start(), testimony.candidate, testimony.witness);
                  },
                  [&](feed::Read& read) {
                    caller = std::move(read.caller);
@@ -65,12 +65,13 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   guest.in_lobby = true;
   guest.checkpointed = hello.vitals.report.checkpointed;
   host_.wake();
-  core_.copies_in_touch()[guest.caller.address] = std::max(hello.vitals.seen, guest.caller.bookmark.stamp);
+  core_.copies_in_touch()[guest.caller.start()] = guest.caller.claim();
+  if (guest.caller.incarnation != 0 || guest.channel.link().peer_dialect() > 0)  // older ones testify only once joined
+    core_.witnesses_in_touch()[guest.caller.start()] = {guest.caller.epoch, hello.vitals.seen};
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
     core_.clock().raise_floor(guest.caller.time);
     core_.clock().hear_node(guest.caller.incarnation, hello.time_reckoned);
-    core_.witnesses_in_touch()[guest.caller.address] = {guest.caller.epoch, hello.vitals.seen};
   }
   offer(guest);
   settle_membership(guest);
@@ -85,9 +86,12 @@ bool NodeService::dismiss_stranger(Guest& guest) {
     guest.send(feed::Dismissed{});
     return true;
   }
-  // The log holds every entry that was ever shown in a term before that of its last committed entry.
-  const raft::Stamp claimed = std::max(caller.seen, caller.bookmark.stamp);
-  if (claimed.term >= log.stamp_at(log.commit()).term || log.holds(claimed)) return false;
+  // The log holds every entry that was ever shown in a term before that of its last committed entry, and a leader's all
+  // of its own term.
+  const raft::Stamp claim = caller.claim();
+  const bool must_hold =
+      claim.term < log.stamp_at(log.commit()).term || (core_.leader() != nullptr && claim.term == core_.state().term());
+  if ((!must_hold || log.holds(claim)) && !log.contradicts(caller.bookmark.stamp, caller.bookmark.time)) return false;
   guest.send(feed::Dismissed{feed::Dismissed::Cause::kForked});
   return true;
 }
@@ -106,7 +110,12 @@ std::vector<Waiter> NodeService::waiters(ClusterId cluster) const {
 void NodeService::offer(Guest& guest) {
   const raft::Membership& membership = core_.log().latest();
   const raft::Seat* seat = membership.find_seat(guest.caller.address);
-  const bool believed = core_.state().term().epoch >= guest.caller.epoch;
+  const feed::Caller& caller = guest.caller;
+  const raft::Term term = core_.state().term();
+  // A log that lacks the entry may only be late, or be another history. One that is joining learns which by
+  // registering.
+  const bool believed = term.epoch >= caller.epoch &&
+                        (caller.incarnation == 0 || caller.claim().term < term || core_.log().holds(caller.claim()));
   guest.send(feed::Offer{.routed = believed && host_.upward() != nullptr && !core_.lagging(),
                          .leader = core_.leader() != nullptr,
                          .zone = options_.zone,
@@ -142,8 +151,12 @@ bool NodeService::settle_membership(Guest& guest) {
   if (epoch < caller.epoch || dismiss_stranger(guest) || log.commit() < caller.incarnation) return false;
   if (log.last().term.epoch < caller.seen.term.epoch) return false;  // a rebuild may have given up this log
   const raft::Seat* seat = log.committed().find_seat(caller.address);
+  if (std::ranges::count(log.committed().removed, caller.nonce) > 0) {
+    guest.send(feed::Dismissed{feed::Dismissed::Cause::kRemoved});
+    return false;
+  }
   if (caller.incarnation == 0) {
-    if (seat == nullptr || seat->nonce != caller.nonce || !seat->admitted) return false;
+    if (seat == nullptr || seat->nonce != caller.nonce || !seat->may_serve()) return false;
     if (!log.holds(caller.bookmark.stamp)) {
       guest.send(feed::Dismissed{feed::Dismissed::Cause::kForked});
       return false;
@@ -152,6 +165,7 @@ bool NodeService::settle_membership(Guest& guest) {
     guest.send(feed::Registered{seat->incarnation, {epoch, log.stamp_at(log.commit())}});
     return true;
   }
+  if (!log.holds(caller.claim())) return false;
   if (seat != nullptr && seat->incarnation == caller.incarnation) return true;
   const bool replaced = seat != nullptr && seat->nonce != caller.nonce;
   guest.send(feed::Dismissed{replaced ? feed::Dismissed::Cause::kReplaced : feed::Dismissed::Cause::kDropped});
@@ -231,8 +245,8 @@ feed::Donors NodeService::donors_for(const feed::Caller& caller) {
 
 void NodeService::drop(Guest& guest) {
   if (guest.in_lobby) {
-    core_.witnesses_in_touch().erase(guest.caller.address);
-    core_.copies_in_touch().erase(guest.caller.address);
+    core_.witnesses_in_touch().erase(guest.caller.start());
+    core_.copies_in_touch().erase(guest.caller.start());
   }
   reads_ -= guest.reading ? 1 : 0;
   guests_.erase(uint64_t{guest.number});

@@ -148,9 +148,8 @@ void Overview::explain_no_leader(std::vector<Bytes>& problems) const {
         "`lockstep rebuild --help`.");
   } else if (awaited && !awaited->nodes.empty()) {
     problems.push_back(fmt::format(
-        "There is no leader: a replica's disk is empty or older than its --log, so half of the data nodes must show "
-        "that "
-        "the replicas have not changed. It is waiting for some of {}. If they are gone, see `lockstep rebuild --help`.",
+        "There is no leader: the replicas have restarted, so half of the data nodes must show that their disks are "
+        "current. It is waiting for some of {}. If they are gone, see `lockstep rebuild --help`.",
         some_of(awaited->nodes)));
   } else {
     problems.emplace_back(

@@ -20,6 +20,12 @@ struct Evidence {
   const Waiter* furthest = nullptr;
 };
 
+// A member without a checkpoint has acknowledged nothing, and may be keeping entries for a copy that it has yet to
+// fetch. A node that has only just started knows no epoch, and may not have reported its checkpoint.
+std::pair<bool, raft::Stamp> rank_of(const Waiter& node) {
+  return {node.checkpointed > 0 || (node.epoch == 0 && node.bookmark.stamp.position > 0), node.bookmark.stamp};
+}
+
 Result<Evidence> gather(const Survey& survey) {
   Evidence found;
   for (const auto& asked : survey) {
@@ -38,7 +44,7 @@ Result<Evidence> gather(const Survey& survey) {
       found.clusters.insert(node.cluster);
       found.epoch = std::max({found.epoch, node.epoch, node.bookmark.stamp.term.epoch});
       found.nodes[node.address] = &node;
-      if (found.furthest == nullptr || node.bookmark.stamp > found.furthest->bookmark.stamp) found.furthest = &node;
+      if (found.furthest == nullptr || rank_of(node) > rank_of(*found.furthest)) found.furthest = &node;
     }
   }
   found.clusters.erase(0);
@@ -55,7 +61,8 @@ Result<Evidence> gather(const Survey& survey) {
 Bytes describe_risk(const Evidence& found) {
   std::vector<raft::Address> absent;
   for (const NodeStanding& node : found.best_log->second->nodes) {
-    if (node.admitted && !found.nodes.contains(node.member.peer_address)) absent.push_back(node.member.peer_address);
+    if ((node.admitted || node.holder) && !found.nodes.contains(node.member.peer_address))
+      absent.push_back(node.member.peer_address);
   }
   return fmt::format(
       "{} data node(s) are in touch.{}\nAny later write is lost, even if it was acknowledged. There can be one only if "

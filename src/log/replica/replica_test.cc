@@ -318,7 +318,7 @@ TEST_P(Story, OneSoundLogRepairsTwoDamagedOnes) {
   replica(0).disk().flip_bit(segment_path(LogCluster::kDirectory, 2), 60);
   replica(1).disk().flip_bit(fmt::format("{}/base", LogCluster::kDirectory), 20);
   for (size_t i = 0; i < 3; ++i) replica(i).start();
-  cluster().node_machine(0).start();
+  for (const size_t i : {0, 1}) cluster().node_machine(i).start();
   EXPECT_TRUE(cluster().settles_within(3s));
 }
 
@@ -509,6 +509,32 @@ TEST_P(Story, ARebuildWithNoLogLeftRefusesANodeThatWasAheadOfIt) {
   EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("entries that the log does not have"));
 }
 
+TEST_P(Story, ARebuildPassesOverANodeThatHasNoCopyYet) {
+  begin({.nodes = 2});
+  cluster().add_node();
+  cluster().node(2)->refuse_checkpoints(true);
+  ASSERT_TRUE(cluster().settles_within(2s));
+  replace_disks({0, 1, 2});
+  world().run_for(5s);
+  for (const size_t i : {0, 1}) cluster().node_machine(i).restart();  // so the other is first in every list
+  EXPECT_THAT(rebuild(), HasSubstr("The data of the node"));
+  EXPECT_TRUE(cluster().settles_within(3s));
+}
+
+TEST_P(Story, ARebuildAfterAnIdleTimeStampsNothingEarlierThanTheLastBarrier) {
+  begin();
+  world().run_for(10s);
+  const UnixMs promised = cluster().node(0)->barrier_time();
+  const Position last = cluster().node(0)->applied();
+  const size_t survivor = leader();
+  for (const size_t i : {1, 2}) cluster().node_machine(i).kill();
+  replace_disks({survivor + 1, survivor + 2});
+  world().run_for(5s);
+  ASSERT_THAT(rebuild(), HasSubstr("is kept"));
+  ASSERT_TRUE(cluster().settles_within(3s));
+  EXPECT_GE(cluster().ledger().history[last + 1].time, promised);
+}
+
 TEST_P(Story, ALostReplicaThatTurnsUpAfterARebuildGivesUpWhatItHadTrimmed) {
   begin();
   for (size_t i = 0; i < 3; ++i) cluster().node(i)->checkpoint();
@@ -612,11 +638,15 @@ TEST_P(Story, AfterAPowerLossWithAnEmptyDiskTheLogWaitsForHalfOfTheNodes) {
   EXPECT_TRUE(cluster().settles_within(2s));
 }
 
-TEST_P(Story, AfterAPowerLossSoundReplicasNeedNoNode) {
+TEST_P(Story, AfterAPowerLossEvenSoundReplicasWaitForHalfOfTheNodes) {
   begin();
   for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).power_off();
   for (size_t i = 0; i < 3; ++i) replica(i).power_off();
   for (size_t i = 0; i < 3; ++i) replica(i).start();
+  cluster().node_machine(0).start();
+  world().run_for(5s);
+  EXPECT_EQ(cluster().leader(), std::nullopt);
+  cluster().node_machine(2).start();
   EXPECT_TRUE(cluster().poll_until([&] { return cluster().leader().has_value(); }, 2s));
 }
 

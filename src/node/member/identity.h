@@ -9,6 +9,8 @@ namespace lockstep::node {
 struct Identity {
   static constexpr uint32_t kFormat = 1;
   static constexpr View kFileName = "node";
+  // What `init --from` needs. It is there only until a node joins, for no log may begin there again.
+  static constexpr View kRestoredFileName = "restored";
 
   // Kept on disk so that a restart does not serve what was found to be wrong.
   enum class Health : uint8_t {

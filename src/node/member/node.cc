@@ -100,15 +100,23 @@ void Node::close_copy() {
 }
 
 void Node::join() {
-  endpoint_.set_cluster(identity_.cluster);
-  const feed::Bookmark bookmark = usable() ? copy_->machine().state().roster.bookmark() : feed::Bookmark{};
-  log_ = feed::make_log_client(
-      env_, endpoint_, {options_.replicas, options_.self, identity_.cluster, bookmark, options_.memory_bytes}, *this);
+  feed::ClientOptions options{.replicas = options_.replicas,
+                              .self = options_.self,
+                              .cluster = identity_.cluster,
+                              .memory_bytes = options_.memory_bytes,
+                              .directory_id = options_.directory_id};
+  if (usable()) options.bookmark = copy_->machine().state().roster.bookmark();
+  const bool as_restored = usable() && applied() > 0 && options.bookmark.stamp.position == 0;
+  if (as_restored) options.restored_as = std::exchange(options.cluster, 0);
+  endpoint_.set_cluster(options.cluster);
+  log_ = feed::make_log_client(env_, endpoint_, std::move(options), *this);
 }
 
 void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   log_info("joined cluster {:016x} at position {}, with a copy as of position {}", cluster, incarnation, applied());
   if (std::exchange(identity_.cluster, cluster) != cluster) remember(identity_.health);
+  env_.disk.remove(fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName))
+      .IgnoreError();  // most have none
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;
   outbox_.emplace(env_.loop, *log_, incarnation);
@@ -147,6 +155,7 @@ void Node::rejoin() {
   incarnation_ = 0;
   if (outbox_) outbox_->abandon([this](uint64_t ticket) { lose(ticket); });
   outbox_.reset();
+  options_.replicas = log_->replicas();
   log_.reset();
   barriers_before_ = last_barrier_;
   if (const Status opened = damaged_ ? Status() : open_copy(); !opened.ok()) return on_fatal_(opened);

@@ -10,6 +10,7 @@ namespace lockstep::node {
 
 struct Options {
   Bytes directory;
+  uint64_t directory_id = 0;  // no copy of the directory has the same
   std::vector<Bytes> replicas;
   feed::Member self;  // with the size of its disk
   uint64_t memory_bytes = 256 * kMiB;

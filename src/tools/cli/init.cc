@@ -1,4 +1,5 @@
 // `lockstep init`: forms a cluster.
+#include "log/feed/lineage.h"
 #include "log/replica/admin.h"
 #include "tools/cli/process.h"
 #include "tools/cli/verb.h"
@@ -32,9 +33,10 @@ class Init final : public Verb {
   Result<ClusterId> form_restored(log::Admin& admin) {
     const Result<transfer::Restored> data = transfer::Restored::read(process_.env().disk, restored_);
     RETURN_IF_ERROR(data.status());
-    const log::Form form{.cluster = data->cluster, .base = {.stamp = {.position = data->position}, .time = data->time}};
+    const log::Form form{.cluster = feed::descendant_of(data->cluster, process_.env().loop.entropy()),
+                         .base = {.stamp = {.position = data->position}, .time = data->time}};
     RETURN_IF_ERROR(process_.await<Status>([&](auto done) { admin.form(form, std::move(done)); }));
-    return data->cluster;
+    return form.cluster;
   }
 
   Process process_;

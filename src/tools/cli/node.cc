@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "common/base/logging.h"
+#include "common/io/directory_id.h"
 #include "common/io/memory.h"
 #include "node/monitor/pages.h"
 #include "node/server/server.h"
@@ -43,6 +44,10 @@ class Node final : public Verb {
     RETURN_IF_ERROR(process_.open());
     RETURN_IF_ERROR(complete_options());
     RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kNode));
+    RETURN_IF_ERROR(process_.env().disk.make_directory(options_.directory));
+    const Result<uint64_t> directory_id = io::directory_id(options_.directory);
+    RETURN_IF_ERROR(directory_id.status());
+    options_.directory_id = *directory_id;
     log_info("data node {} starts, release {}, for clients at {}; it serves once the log at {} has a leader",
              options_.self.peer_address, LOCKSTEP_VERSION, options_.self.client_address,
              fmt::join(options_.replicas, ","));

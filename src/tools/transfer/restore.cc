@@ -132,11 +132,14 @@ Restored make_new_cluster(Errand& errand, const store::Options& options) {
 }  // namespace
 
 Result<Restored> Restored::read(io::Disk& disk, View directory) {
-  const Result<Bytes> bytes = io::read_sealed(disk, directory, kFileName);
+  const Result<Bytes> bytes = io::read_sealed(disk, directory, node::Identity::kRestoredFileName);
   if (!bytes.ok() && !absl::IsNotFound(bytes.status())) return bytes.status();
   const std::optional<Restored> restored = deserialize<Restored>(bytes.value_or(""));
-  if (!restored) return failure("{} is not a directory that `lockstep restore` has finished", directory);
-  return *restored;
+  if (restored) return *restored;
+  return failure(
+      "{} is not a directory that `lockstep restore` has finished, or a node has used it since. If a cluster's log is "
+      "lost, see `lockstep rebuild --help`",
+      directory);
 }
 
 Status run_restore(Errand& errand, const RestoreOptions& options) {
@@ -159,7 +162,7 @@ Status run_restore(Errand& errand, const RestoreOptions& options) {
   }
   const Restored restored = make_new_cluster(errand, store);
   must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));
-  must(io::write_sealed(disk, options.directory, Restored::kFileName, serialize(restored)));
+  must(io::write_sealed(disk, options.directory, node::Identity::kRestoredFileName, serialize(restored)));
   fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
   if (options.rdb_path.empty()) {
     fmt::print("Next, start empty log replicas, run `lockstep init --from {0}`, and start a node with --dir {0}.\n",

@@ -23,10 +23,9 @@ Status run_restore(Errand& errand, const RestoreOptions& options);
 
 // What a restored directory says of the log that has to be formed above it.
 struct Restored {
-  static constexpr View kFileName = "restored";
   static Result<Restored> read(io::Disk& disk, View directory);
 
-  ClusterId cluster = 0;
+  ClusterId cluster = 0;  // from which that log's id is made (log/feed/lineage.h)
   Position position = 0;
   UnixMs time = 0;
   FIELDS(cluster, position, time)

@@ -1,0 +1,39 @@
+# Removed replicas took up the log again
+
+## How it showed
+
+A cluster had moved to three new replicas, and the first three ran again on early disks.
+
+- The cases `rare/running-nodes-ignore-former-set` and `former-set-takes-no-write`: after a stall of one second, running nodes went over to
+  them, gave stale strict reads and acknowledged writes there.
+- The case `rare/former-set-stops-no-node`: healthy nodes were told that they were forked, and exited.
+- The case `admitted/former-set-on-old-disks`: a node that had missed the move served the old data.
+
+## Cause
+
+Four things had to go wrong, and did. Sound-looking replicas waited only 700 ms for nodes. A node never forgot a replica. A replica offered a place to
+a node whose last entry it lacked, if the terms allowed; and the former set's recovery drew the same epoch as the real log's had. And a node believed any
+one replica.
+
+## Fix
+
+- A recovery without witnesses always hears half of the member nodes: the complete rule that [recovery.md](recovery.md) had set aside.
+- A node forgets a replica once the log has removed it. An address that the log never named stays, as it may be an alias.
+- A replica gives a member neither a place nor entries nor a verdict unless it holds the member's last entry, or is in a later term.
+- A node takes an offer only from a log that has its registration, and no barrier that is short of what it had seen when it asked.
+- "Forked" ends a node only when a majority of the replicas that it knows say so, and none offers a way to a leader.
+
+The complete rule uncovered a split vote. A replica that is outranked deferred for 700 ms from the start of its pre-vote. By the time that the
+awaited node called, that was long over for all, so all stood at once and lost 1 to 2 s. The deference now runs from when a recovery becomes possible.
+
+## Tests
+
+`FormerLog.AWholeFormerSetDoesNotLeadANodeThatMissedTheMove` and `AFormerSetStopsNeitherARunningNodeNorOneThatListsIt`, in
+`src/log/replica/former_logs_test.cc`.
+
+Two old tests asserted the rule that was given up. `AfterAPowerLossSoundReplicasNeedNoNode` now asserts that one node of three is not enough and two
+are, in the same 2 s. `OneSoundLogRepairsTwoDamagedOnes` starts two nodes where it started one.
+
+## Cost
+
+After all replicas restart there is no leader until half of the nodes run. If more than half are gone for good, it takes `lockstep rebuild`.

@@ -1,0 +1,111 @@
+// Stories in which a log runs again as it once was: on the replicas that were removed since, or on all of the present
+// ones.
+#include "testing/log_story.h"
+
+namespace lockstep::log {
+namespace {
+
+using ::testing::HasSubstr;
+
+class FormerLog : public lockstep::testing::LogStory {
+ protected:
+  sim::Machine& node(size_t i) { return cluster().node_machine(i); }
+
+  void keep_disks() {
+    for (size_t i = 0; i < 3; ++i) {
+      disks_[&replica(i)] = replica(i).disk().copy();
+      cluster().freeze_list(i);
+    }
+  }
+  void put_disks_back() {
+    for (const auto& [machine, disk] : disks_) machine->kill();
+    for (size_t i = 0; i < 3 + cluster().nodes(); ++i) {
+      sim::Machine& machine = i < 3 ? replica(i) : node(i - 3);
+      if (!disks_.contains(&machine)) continue;
+      machine.disk().restore(disks_[&machine]);
+      machine.start();
+    }
+  }
+  void move_replicas() {
+    for (size_t i = 0; i < 3; ++i) {
+      cluster().add_replica();
+      ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[3 + i], true}), Status());
+      ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[i], false}), Status());
+      replica(i).kill();
+    }
+    ASSERT_TRUE(cluster().settles_within(2s));
+  }
+
+  // All but node 2 go back to before a restart of the log, and so use its last epoch again. Node 2 is away meanwhile.
+  void fork_without_one_node() {
+    begin();
+    world().run_for(1s);
+    keep_disks();
+    for (const size_t i : {0, 1}) disks_[&node(i)] = node(i).disk().copy();
+    const size_t kept = cluster().ledger().history.size();
+    for (size_t i = 0; i < 3; ++i) replica(i).restart();
+    for (int writes = 0; writes < 30; ++writes) ASSERT_TRUE(cluster().settles_within(3s));
+    node(2).pause();
+    world().network().reset_all(node(2).name());
+    cluster().ledger().history.resize(kept);
+    cluster().ledger().promised.clear();
+    put_disks_back();
+    ASSERT_TRUE(cluster().settles_within(3s));
+  }
+  void expect_that_node_kept_out() {
+    node(2).resume();
+    const Position applied = cluster().node(2)->applied();
+    world().run_for(3s);
+    EXPECT_FALSE(cluster().node(2)->serving());
+    EXPECT_EQ(cluster().node(2)->applied(), applied);
+  }
+
+  std::map<sim::Machine*, sim::DiskImage> disks_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FormerLog, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(FormerLog, AWholeFormerSetDoesNotLeadANodeThatMissedTheMove) {
+  begin();
+  world().run_for(1s);
+  keep_disks();
+  node(2).kill();
+  move_replicas();
+  for (const size_t i : {0, 1}) node(i).pause();
+  put_disks_back();
+  node(2).start();
+  world().run_for(10s);
+  for (size_t i = 0; i < 3; ++i) EXPECT_EQ(cluster().standing(i)->leader, "");
+  for (const size_t i : {0, 1}) node(i).resume();
+  EXPECT_TRUE(cluster().settles_within(3s));
+}
+
+// From before the first member it has no node to wait for, and so it does get a leader.
+TEST_P(FormerLog, AFormerSetStopsNeitherARunningNodeNorOneThatListsIt) {
+  begin({.nodes = 0});
+  keep_disks();
+  for (size_t i = 0; i < 3; ++i) cluster().add_node();
+  ASSERT_TRUE(cluster().settles_within(2s));
+  move_replicas();
+  put_disks_back();
+  ASSERT_TRUE(cluster().poll_until([&] { return !cluster().standing(0)->leader.empty(); }, 3s));
+  for (size_t i = 3; i < 6; ++i) replica(i).pause();
+  node(0).restart();
+  world().run_for(3s);
+  for (size_t i = 3; i < 6; ++i) replica(i).resume();
+  EXPECT_TRUE(cluster().settles_within(3s));
+}
+
+TEST_P(FormerLog, ANodeDoesNotServeUnderAShorterLogOfTheSameTerm) {
+  fork_without_one_node();
+  expect_that_node_kept_out();
+}
+
+TEST_P(FormerLog, ANodeIsRefusedByALogThatHasOtherEntriesUnderTheSameStamps) {
+  fork_without_one_node();
+  for (int writes = 0; writes < 100; ++writes) ASSERT_TRUE(cluster().settles_within(3s));
+  expect_that_node_kept_out();
+  EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("entries that the log does not have"));
+}
+
+}  // namespace
+}  // namespace lockstep::log

@@ -1,0 +1,72 @@
+// Stories of data nodes that join or leave at a bad moment.
+#include "testing/log_story.h"
+
+namespace lockstep::log {
+namespace {
+
+using ::testing::HasSubstr;
+
+class Joining : public lockstep::testing::LogStory {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Joining, ::testing::Range<uint64_t>(1, 6));
+
+TEST_P(Joining, ANodeThatRegistersAsTheMajorityDiesDoesNotHoldUpTheRecovery) {
+  begin();
+  const size_t left = leader();
+  for (const size_t i : {1, 2}) replica(left + i).kill();
+  cluster().add_node();
+  world().run_for(2s);
+  ASSERT_EQ(cluster().standing(left, true)->nodes.size(), 4);
+  replica(left + 1).start();
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
+TEST_P(Joining, ANodeThatIsJoiningIsNoWitnessForItsPredecessor) {
+  begin({.nodes = 2});
+  const size_t left = leader();
+  for (const size_t i : {1, 2}) replica(left + i).kill();
+  cluster().node_machine(1).restart();
+  world().run_for(2s);
+  replica(left + 1).start();
+  world().run_for(10s);
+  EXPECT_EQ(cluster().leader(), std::nullopt);
+  replica(left + 2).start();
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
+TEST_P(Joining, TheFirstNodesJoinWithAReplicaDown) {
+  begin({.nodes = 0});
+  replica(leader() + 1).kill();
+  for (int i = 0; i < 3; ++i) cluster().add_node();
+  EXPECT_TRUE(cluster().settles_within(2s));
+}
+
+TEST_P(Joining, ADroppedNodeFindsTheReplicasWhereTheyHaveMoved) {
+  begin({.drop_absent_after = 5s});
+  for (size_t i = 0; i < 3; ++i) {
+    cluster().add_replica();
+    ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[3 + i], true}), Status());
+    ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[i], false}), Status());
+    replica(i).kill();
+  }
+  ASSERT_TRUE(cluster().settles_within(2s));
+  cluster().node_machine(2).pause();
+  world().run_for(7s);
+  cluster().node_machine(2).resume();
+  EXPECT_TRUE(cluster().settles_within(3s));
+  EXPECT_EQ(cluster().ledger().expulsions, 1);
+}
+
+TEST_P(Joining, ANodeThatMissedItsRemovalStops) {
+  begin();
+  cluster().node_machine(2).pause();
+  world().run_for(4s);
+  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  write_megabytes(GetParam() % 2 == 0 ? 20 : 0);  // which trims the entry
+  cluster().node_machine(2).resume();
+  world().run_for(3s);
+  EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("removed"));
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 2);
+}
+
+}  // namespace
+}  // namespace lockstep::log

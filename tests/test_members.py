@@ -1,0 +1,42 @@
+"""Data nodes as processes: which directory they run on, and which replicas they call."""
+
+from harness import lockstep, wait_until
+from harness.cluster import Member
+from harness.ports import free_port
+
+
+def test_a_dropped_node_finds_the_log_where_it_has_moved(make_cluster):
+    cluster = make_cluster(logs=1, nodes=3)
+    old, port = cluster.logs[0], free_port()
+    cluster.admin_flags[1] += f",127.0.0.1:{port}"
+    new = Member(cluster, "log", "moved", port, ["--drop-absent-after-s", 5])
+    cluster.logs.append(new)
+    new.start()
+    lockstep("replica", "add", new.address, *cluster.admin_flags, check=True)
+    lockstep("replica", "remove", old.address, *cluster.admin_flags, check=True)
+    old.kill()
+    away = cluster.nodes[2]
+    away.wait_for("serving")
+    away.pause()
+    wait_until(lambda: len(cluster.status()["nodes"]) == 2, "the node to be dropped")
+    away.resume()
+    wait_until(lambda: len(cluster.status()["nodes"]) == 3, "the node to join again")
+    away.wait_for("serving")
+
+
+def test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits(make_cluster):
+    cluster = make_cluster(nodes=1)
+    node, down = cluster.nodes[0], next(log for log in cluster.logs if log is not cluster.leader())
+    wait_until(lambda: all(log["state"] != "recovering" for log in cluster.status()["logs"]), "all replicas to vote")
+    down.kill()
+    node.kill()
+    node.start()
+    node.wait_for("serving")
+    node.kill()
+    copy = node.copy_disk()
+    node.directory.rename(node.directory.with_name("original"))
+    copy.rename(node.directory)
+    node.start()
+    wait_until(lambda: "waiting to be admitted" in " ".join(cluster.status()["problems"]), "the copy to register")
+    down.start()
+    node.wait_for("serving")
