@@ -1,5 +1,7 @@
 # Reads that ride on writes
 
+They are gone: see [reads-between-writes.md](reads-between-writes.md).
+
 ## The problem
 
 A multiplexing client has hundreds of requests in flight on one connection, and one in twelve is a write. So nearly every read lies

@@ -55,18 +55,7 @@ def test_a_game_gets_right_answers(node, tmp_path, flags):
     assert report["result"]["failed"] == 0 and report["verification"]["passed"]
 
 
-def test_reads_between_writes_take_no_place_in_the_log(node):
-    with node.client() as client:
-        before = client.info("lockstep")
-        replies = client.pipeline([("INCR", "n"), *[("GET", "n")] * 10] * 200)
-        after = client.info("lockstep")
-    assert replies == [reply for n in range(1, 201) for reply in (n, *[b"%d" % n] * 10)]
-    rose = {name: int(after[name]) - int(before[name]) for name in ("applied_operations", "riding_reads")}
-    assert rose["applied_operations"] - 200 < rose["riding_reads"] / 4
-
-
 def test_each_read_between_writes_has_its_own_outcome(node):
-    """They travel in bundles, which an error, a large reply or a long read must take apart."""
     large, members = b"x" * 300_000, 30_000
     odd_ones = [
         (("GET", "large"), large),

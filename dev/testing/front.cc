@@ -51,7 +51,10 @@ void Front::Node::attach(machine::Submitter& submitter, machine::Observer& obser
 Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
                                     machine::Outcome& outcome) {
   for (const machine::Step& step : request.steps) {
-    if (step.args.size() < 2 || !cold.contains(step.args[1])) continue;
+    if (step.args.size() < 2) continue;
+    if (due.contains(step.args[1]) && !request.timely) return Read::kNeedsLog;
+    if (!cold.contains(step.args[1])) continue;
+    if (request.trial && reads_are_long) return Read::kLong;
     waiter.hold = std::make_unique<Hold>(*this, step.args[1], waiter);
     return Read::kCold;
   }
@@ -73,12 +76,9 @@ std::optional<machine::Refusal> Front::Node::refusal() {
 }
 
 void Front::Node::submit(const machine::Request& request, uint64_t ticket) {
-  submitted += request.requests();
-  for (size_t index = 0; index < request.requests(); ++index) {
-    front_.log_.push_back({this, ticket + index, {}, request.protocol});
-    machine::encode_request(request.is_bundle() ? request.part(index) : request, front_.log_.back().request);
-    if (index == 0 && request.is_bundle()) machine::encode_request(request, front_.log_.back().bundle);
-  }
+  ++submitted;
+  front_.log_.push_back({this, ticket, {}, request.protocol});
+  machine::encode_request(request, front_.log_.back().request);
   front_.stir();
 }
 
@@ -191,13 +191,10 @@ void Front::apply_all() {
     const Submitted submitted = std::move(log_.front());
     log_.pop_front();
     machine::Operation operation;
-    const bool whole = !submitted.bundle.empty() && answers_bundles_whole;
-    CHECK(operation.decode(Decoder(whole ? submitted.bundle : submitted.request).string()));
-    const size_t requests = operation.request.requests();
-    log_.erase(log_.begin(), log_.begin() + static_cast<ptrdiff_t>(requests - 1));
-    left -= std::min(left, requests) - 1;
-    position_ += requests;
+    CHECK(operation.decode(Decoder(submitted.request).string()));
+    ++position_;
     const Bytes reply = run(operation.request, submitted.protocol);
+    data.outcome.reply_weight = reply.size();
     for (Node& node : nodes_) {
       if (!node.server_) continue;
       if (!operation.request.note.empty())

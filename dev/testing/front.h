@@ -53,6 +53,7 @@ class Front {
     bool overloaded = false;
     bool reads_are_long = false;  // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;
+    std::set<Bytes, std::less<>> due;  // keys whose deadline only the log can tell
     std::vector<Bytes> prefetched;
     uint64_t submitted = 0;
     uint64_t barriers = 0;
@@ -105,7 +106,6 @@ class Front {
   sim::World world{1};
   Session data;
   Task after_each_request;                // in the log
-  bool answers_bundles_whole = false;     // or else read by read. None of them may fail
   size_t requests_per_commit = SIZE_MAX;  // a commit takes 1 ms
 
  private:
@@ -114,7 +114,6 @@ class Front {
     uint64_t ticket;
     Bytes request;
     resp::Protocol protocol;
-    Bytes bundle;  // that it is the first read of
   };
 
   Bytes run(const machine::Request& request, resp::Protocol protocol);

@@ -22,7 +22,7 @@ TICK_S = 0.01
 WITNESS_EVERY_S = 0.05
 DIGEST_EVERY_S = 15
 # They show whether the stories reach the rarer paths.
-COUNTS = ("riding_reads", "pinned_reads", "sliced_writes", "bounced_writes", "heavy_writes", "snapshots_installed")
+COUNTS = ("logged_reads", "pinned_reads", "sliced_writes", "bounced_writes", "heavy_writes", "snapshots_installed")
 
 
 class Recorder:

@@ -61,13 +61,6 @@ void Connection::on_reply(View reply) {
   }
   told_to_resend_ = told_to_resend_ || (answer.kind == Answer::Kind::kRefused && !reply.starts_with("-NOTRUN"));
   if (reply.starts_with("-INDOUBT")) answer.kind = Answer::Kind::kUnknown;
-  // A read whose data proves unreadable after the writes behind it have run can be neither answered nor refused.
-  if (reply.starts_with("-ERR this node's copy is damaged")) {
-    const bool write_follows = std::ranges::any_of(waiting_, &Waiting::write);
-    verdict_.require(!waiting.write && write_follows, "node {} answered {} with {}", node_, waiting.name,
-                     quoted(reply));
-    answer.kind = Answer::Kind::kUnknown;
-  }
   was_refused_ = was_refused_ || answer.kind != Answer::Kind::kReply;
   resp::parse_value(reply, answer.value);
   if (waiting.then) waiting.then(answer);

@@ -51,30 +51,26 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
 
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   if (state_.catalog.behaviour < 2 || request.connection == 0) return outbox.add(request, ticket);
-  if (request.is_bundle() && queues_.contains(request.connection)) {
-    for (size_t index = 0; index < request.steps.size(); ++index) submit(request.part(index), ticket + index, outbox);
-    return;
-  }
   const bool surveyed = needs_survey(request);
   if (surveyed || queues_.contains(request.connection)) {
-    Waiting waiting{Outbox::submission_of(request, ticket)};
-    if (waiting.submission.read.empty()) waiting.operation = operation_of(request);
+    Waiting waiting{Outbox::submission_of(request, ticket), operation_of(request)};
     if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
     waiting.submission.surveyed = surveyed;
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
-  if (!writes(request)) return outbox.add(request, ticket);
   request.terms = {.connection = request.connection,
                    .scale = waiting_operations_ > 0 ? kModestScale : Terms::kOrdinaryScale,
-                   .until = state_.allowances.mark(kWindowUnits)};
+                   .until = state_.allowances.mark(kWindowUnits),
+                   .reply_room = room_in_terms(request.reply_room)};
   if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
+  if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = room_in_terms(1);
   outbox.add(request, ticket);
 }
 
 bool Admission::needs_survey(const Request& request) {
   const bool foreseen = names_many_keys(request) || (hides_keys(request) && strays_.spend(Depths::kind_of(request)));
-  return (foreseen || chaos_.sometimes("a write is surveyed")) && writes(request);
+  return foreseen || chaos_.sometimes("a write is surveyed");
 }
 
 void Admission::abandon() {
@@ -102,10 +98,14 @@ Admission::Queue& Admission::queue_of(uint32_t connection) {
   return queue->second;
 }
 
-void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, bool strayed) {
+void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, const Outcome& outcome) {
   ++counters_.bounces;
-  own.surveyed = own.surveyed || strayed;
-  if (!strayed) {
+  own.surveyed = own.surveyed || outcome.strayed;
+  if (outcome.too_long_to_log) {
+    own.expires = Instant::min();
+  } else if (outcome.outgrew_room) {
+    own.needed_room = outcome.reply_weight;
+  } else if (!outcome.strayed) {
     if (granted_units < uint64_t{1} << own.scale && own.times_late < UINT8_MAX) ++own.times_late;
     const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
     own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));
@@ -115,6 +115,8 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
   queue.cost = std::max(granted_units, Allowances::kSmallUnits) + 1;
   queue.bounced = true;
   queue.returned = 0;
+  if (!queue.waiting.empty() && std::exchange(queue.waiting.front().reply_room, std::nullopt))
+    listener_.release_room(*queue.waiting.front().submission.ticket);
   on_voided(own, operation);
 }
 
@@ -155,6 +157,7 @@ bool Admission::say(const Word& word) {
 }
 
 void Admission::wait(Queue& queue, size_t place, Waiting waiting) {
+  listener_.release_room(*waiting.submission.ticket);
   waiting_bytes_ += waiting.bytes();
   ++waiting_operations_;
   queue.waiting.insert(queue.waiting.begin() + static_cast<ptrdiff_t>(place), std::move(waiting));
@@ -175,6 +178,7 @@ void Admission::advance() {
     fence_bounces();
     for (auto& [connection, queue] : queues_) {
       plan_first(queue);
+      find_room(queue);
       refuse_if_late(connection, queue, now);
     }
     if (longest_waiting(true) != nullptr) turns_.call();
@@ -209,6 +213,13 @@ void Admission::plan_first(Queue& queue) {
     strays_.went_deep(Depths::kind_of(operation_.request));
 }
 
+void Admission::find_room(Queue& queue) {
+  if (queue.waiting.empty() || queue.fence || queue.bounced) return;
+  Waiting& first = queue.waiting.front();
+  if (!first.reply_room)
+    first.reply_room = listener_.promise_room(*first.submission.ticket, first.submission.needed_room);
+}
+
 void Admission::fence_bounces() {
   for (const auto& [connection, version] : state_.allowances.bounces_of(incarnation())) {
     if (std::exchange(queue_of(connection).fence, version) != version) say(Fence{connection, version});
@@ -226,7 +237,8 @@ void Admission::refuse_if_late(uint32_t connection, Queue& queue, Instant now) {
 bool Admission::may_send(const Queue& queue, bool heavy) {
   if (queue.waiting.empty() || queue.fence || queue.bounced) return false;
   const Waiting& first = queue.waiting.front();
-  return (!first.survey || first.planned) && (first.submission.scale > Terms::kOrdinaryScale) == heavy;
+  return first.reply_room && (!first.survey || first.planned) &&
+         (first.submission.scale > Terms::kOrdinaryScale) == heavy;
 }
 
 uint64_t Admission::expected_units(const Queue& queue) {
@@ -300,25 +312,24 @@ bool Admission::take_turn() {
 
 void Admission::send_first(Queue& queue, uint8_t scale) {
   const uint64_t expected = expected_units(queue);
-  auto [submission, operation, survey, planned] = take_first(queue);
+  auto [submission, operation, survey, planned, reply_room] = take_first(queue);
   if (submission.scale == 0) queue.moved_at = loop_.now();
   queue.quiet = false;
   ++queue.sent;
   units_on_their_way_ += submission.expected_units = expected;
-  if (submission.read.empty()) {
-    CHECK(operation_.decode(operation));
-    const uint64_t windows_max = scale <= kModestScale + kScaleStep ? kWindowsMaxIfModest : kWindowsMax;
-    const uint64_t windows =
-        submission.probe ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
-    operation_.request.terms = {submission.connection, scale, state_.allowances.mark(windows * kWindowUnits)};
-    if (survey) {
-      const DryRun::Findings& found = *survey->findings;
-      const bool fetched = operation_.request.terms->heavy();
-      operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
-      surveyor_.use_up(survey);
-    }
+  CHECK(operation_.decode(operation));
+  const uint64_t windows_max = scale <= kModestScale + kScaleStep ? kWindowsMaxIfModest : kWindowsMax;
+  const uint64_t windows = submission.probe ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
+  operation_.request.terms = {submission.connection, scale, state_.allowances.mark(windows * kWindowUnits),
+                              room_in_terms(*reply_room)};
+  if (survey) {
+    const DryRun::Findings& found = *survey->findings;
+    const bool fetched = operation_.request.terms->heavy();
+    operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
+    surveyor_.use_up(survey);
   }
-  listener_.outbox()->add(operation_.request, std::move(submission));
+  listener_.outbox()->add(operation_.request, submission);
+  find_room(queue);
 }
 
 }  // namespace lockstep::machine

@@ -2,8 +2,8 @@
 //
 // Nearly all go at once. When one bounces, its connection gets a *queue*, where it waits with those behind it. It is
 // sent again with a larger allowance, with the names of its records if it met too many (surveyor.h), or in a turn of
-// its own (turns.h) once it has proved heavy. Queues are served cheapest first, by what their requests were measured to
-// cost, with a bounded amount of work on its way at a time.
+// its own (turns.h) once it has proved heavy; or when its node has room for its reply. Queues are served cheapest
+// first, by what their requests were measured to cost, with a bounded amount of work on its way at a time.
 #pragma once
 
 #include "node/machine/depths.h"
@@ -22,6 +22,8 @@ class Admission final : private Turns::Owner {
     virtual feed::Incarnation incarnation() const { return 0; }
     virtual void on_refused(uint64_t /*ticket*/) {}  // see Submitter::on_applied
     virtual void on_lost(uint64_t /*ticket*/) {}
+    virtual void release_room(uint64_t /*ticket*/) {}
+    virtual std::optional<uint64_t> promise_room(uint64_t /*ticket*/, uint64_t /*needed*/) { return 0; }
   };
   struct Counters {
     uint64_t bounces = 0;
@@ -37,7 +39,7 @@ class Admission final : private Turns::Owner {
   void on_ran(Outbox::Submission& own, uint64_t units) {
     if (own.expected_units > 0) on_return(own, units);
   }
-  void on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, bool strayed);
+  void on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, const Outcome& outcome);
   void on_voided(Outbox::Submission& own, View operation);
   void on_heavy(feed::Incarnation origin, Duration took) { turns_.on_turn_over(origin, took); }
   void on_word(feed::Incarnation origin, Word word);
@@ -52,9 +54,10 @@ class Admission final : private Turns::Owner {
     Outbox::Submission submission;
     Bytes operation;
     Surveyor::SurveyPtr survey;
-    bool planned = false;  // its survey's findings have been taken into account
+    bool planned = false;                // its survey's findings have been taken into account
+    std::optional<uint64_t> reply_room;  // promised, once it is first
 
-    size_t bytes() const { return sizeof *this + operation.size() + submission.read.size(); }
+    size_t bytes() const { return sizeof *this + operation.size(); }
   };
   struct Queue {
     std::deque<Waiting> waiting;
@@ -80,6 +83,8 @@ class Admission final : private Turns::Owner {
   bool needs_survey(const Request& request);
   void advance();
   void plan_first(Queue& queue);
+  void find_room(Queue& queue);
+  uint64_t room_in_terms(uint64_t promised) const { return state_.catalog.behaviour >= 3 ? promised : 0; }
   void fence_bounces();
   void refuse_if_late(uint32_t connection, Queue& queue, Instant now);
   Queue* longest_waiting(bool heavy);

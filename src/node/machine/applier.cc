@@ -17,11 +17,8 @@ constexpr Duration kSliceMin = 200us;
 constexpr Duration kSliceMax = 4ms;
 constexpr Duration kSliceOfLongOperation = 1ms;
 constexpr Duration kMemoryPollPeriod = 2ms;
-constexpr Duration kRiderPollPeriod = 200us;
-constexpr Duration kRiderWaitMax = 1s;         // of any one entry, so waits cannot add up and cost the lease
-constexpr Duration kRiderPollMax = 10ms;       // in a longer one the node did not run, and so nor did the riders
-constexpr Duration kRiderLastStretch = 400ms;  // from its expiry until the server has given it up
-constexpr size_t kBehindOperations = 4096;     // then always the longest, or the node would lose its lease
+constexpr Duration kSpoolPollPeriod = 200us;
+constexpr size_t kBehindOperations = 4096;  // then always the longest, or the node would lose its lease
 // Writes pile up behind a slow disk read, and if all were answered at once, reads would queue behind those replies.
 constexpr Duration kLongWait = 500us;
 constexpr Duration kSlicePerLateReply = 20us;
@@ -65,33 +62,26 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
   for (const feed::Proposal& proposal : entry.proposals) {
     const bool accepted = received_roster_.accept(proposal);
     if (!accepted && !strikes(repeats_count_)) continue;
-    const Outbox::Own all = outbox != nullptr && accepted ? outbox->of(proposal) : Outbox::Own();
+    const auto own = outbox != nullptr && accepted ? outbox->of(proposal) : std::span<Outbox::Submission>();
     size_t number = 0;
-    for (Decoder in(proposal.payload); !in.empty();) {
-      const std::span<Outbox::Submission> own = all.up_to(number++);
-      const std::span<Outbox::Submission> riders = own.first(own.empty() ? 0 : own.size() - 1);
-      for (Outbox::Submission& rider : riders) {
-        rider.keys = lookahead_.add_read(rider.database, rider.hashes);
-      }
+    for (Decoder in(proposal.payload); !in.empty(); ++number) {
       const View bytes = in.string();
       operations_.push_back({.bytes = bytes,
                              .origin = proposal.origin,
-                             .own = own.empty() ? nullptr : &own.back(),
-                             .riders = riders,
+                             .own = number < own.size() ? &own[number] : nullptr,
                              .operation_id = {entry.position, index++},
                              .time = entry.time,
                              .seed = seeds(),
-                             .keys = lookahead_.add_write(bytes)});
+                             .keys = lookahead_.add(bytes)});
     }
   }
   entry_bytes_ += entry.bytes + sizeof(QueuedEntry);
-  entries_.push_back({std::move(entry), state_.version + operations_.size(), yielded_});
+  entries_.push_back({std::move(entry), state_.version + operations_.size()});
   if (!pump_->pending()) pump_->this_turn();
 }
 
 void Applier::pump() {
   const Instant start = env_.loop.now();
-  if (std::exchange(yielding_, false)) yielded_ += std::min(start - rested_at_, kRiderPollMax);
   const bool behind = operations_.size() > kBehindOperations;
   const Instant deadline = start + (behind ? kSliceMax : std::clamp(2 * (start - rested_at_), kSliceMin, kSliceMax));
   deadline_ = std::min(deadline, start + kSliceOfLongOperation);
@@ -100,7 +90,7 @@ void Applier::pump() {
   for (int steps = 1; !entries_.empty(); ++steps) {
     if (cache_.congested() && !suspended()) break;
     if (must_pause()) {
-      poll_later();
+      pump_->after(kSpoolPollPeriod);
       break;
     }
     if (!begun_) begin_entry();
@@ -158,12 +148,6 @@ bool Applier::decode(const Queued& queued) { return operation_.decode(queued.byt
 
 bool Applier::apply(Queued& queued) {
   fetch_queue();
-  ride(queued);
-  if (queued.awaits_riders && yields_to_riders()) {
-    poll_later();
-    return false;
-  }
-  queued.awaits_riders = false;
   lookahead_.prepare_to_run(queued.keys);
   if (!step(queued)) return false;
   ++state_.version;
@@ -180,56 +164,7 @@ void Applier::fetch_queue() const {
   prefetch_bytes(&operations_[3], sizeof(Queued));
   const Queued& later = operations_[2];
   prefetch_bytes(later.bytes.data(), std::min(later.bytes.size(), kFetchedBytesMax));
-  if (later.own != nullptr)
-    prefetch_bytes(later.riders.data(), std::min<size_t>(later.riders.size() + 1, 2) * sizeof *later.own);
-  if (const Queued& next = operations_[1]; !next.riders.empty()) {
-    const Bytes& read = next.riders.front().read;
-    prefetch_bytes(read.data(), std::min(read.size(), kFetchedBytesMax));
-  }
-}
-
-void Applier::ride(Queued& carrier) {
-  for (; !carrier.riders.empty(); carrier.riders = carrier.riders.subspan(1)) {
-    Outbox::Submission& read = carrier.riders.front();
-    if (!read.ticket) continue;  // an earlier copy has answered it
-    lookahead_.prepare_to_run(read.keys);
-    counters_.riders += read.requests;
-    uint64_t seed = carrier.seed + kBundleMax * carrier.riders.size();
-    if (run_rider(read, carrier, seed)) continue;
-    for (Outbox::Submission& one : Outbox::unbundle(read)) run_rider(one, carrier, seed++);
-  }
-}
-
-// Returns false, having done nothing, for a bundle that cannot be answered whole and at once.
-bool Applier::run_rider(Outbox::Submission& read, Queued& carrier, uint64_t seed) {
-  Queued rider{
-      .bytes = Decoder(read.read).string(), .origin = carrier.origin, .own = &read, .time = carrier.time, .seed = seed};
-  CHECK(decode(rider));
-  const bool bundled = read.requests > 1;
-  if (is_void(rider)) {
-    if (!bundled) admission_.on_voided(read, {});
-    return !bundled;
-  }
-  const Runner::Purpose purpose = Runner::Purpose::kPlace;
-  const Runner::End end = env_.chaos.sometimes("a rider seems long")
-                              ? Runner::End::kGaveUp
-                              : execute(runner_, rider, state_.version + 1, purpose);
-  if (bundled && end != Runner::End::kDone) return false;
-  admission_.on_ran(read, runner_.txn().units());
-  if (end == Runner::End::kDone) {
-    deliver(rider);
-    return true;
-  }
-  // Once a write has passed it, a read can be neither refused nor put in doubt with that write. So one that has little
-  // time left is not passed.
-  const Instant now = env_.loop.now();
-  if (now >= read.expires && now < read.expires + kRiderLastStretch) carrier.awaits_riders = true;
-  Runner::Run how = how_to_run(rider, state_.version + 1, purpose);
-  how.traced = rider.own->traced;
-  operation_.request.protocol = rider.own->protocol;
-  listener_.on_late_rider(operation_.request, how, end == Runner::End::kGaveUp,
-                          *std::exchange(rider.own->ticket, std::nullopt));
-  return true;
+  if (later.own != nullptr) prefetch_bytes(later.own, sizeof *later.own);
 }
 
 // Returns whether it is done, or else waits for the disk.
@@ -279,29 +214,14 @@ bool Applier::is_current_sweep() const {
          (operation_.detail.empty() || operation_.detail == serialize(state_.last_sweep));
 }
 
-// A read that is still finishing cannot be run again, so apply waits rather than take its state from it: by discarding
-// records, or by changing more of them than the history keeps.
-bool Applier::yields_to_riders() const {
-  return listener_.has_late_riders() && yielded_ - entries_.front().yielded_before < kRiderWaitMax;
-}
-
-void Applier::poll_later() {
-  yielding_ = true;
-  pump_->after(kRiderPollPeriod);
-}
-
 Observer::Backlog Applier::reply_backlog() const {
   const Observer* observer = listener_.observer();
   return observer != nullptr ? observer->reply_backlog() : Observer::Backlog::kNone;
 }
 
-// Replies that are held back behind a late rider can be neither sent nor spooled.
 bool Applier::must_pause() {
-  const Observer::Backlog backlog = replies_pile_up_ ? reply_backlog() : Observer::Backlog::kNone;
-  if (backlog == Observer::Backlog::kSpooling) return true;
-  if ((backlog == Observer::Backlog::kLarge || cache_.history_is_crowded()) && yields_to_riders()) return true;
-  replies_pile_up_ = false;
-  return false;
+  replies_pile_up_ = replies_pile_up_ && reply_backlog() == Observer::Backlog::kSpooling;
+  return replies_pile_up_;
 }
 
 // Long operations come in runs, as in a bulk load, and beginning each of them twice would double its cost.
@@ -323,9 +243,8 @@ void Applier::bounce_as_before(const Queued& queued) {
 }
 
 bool Applier::is_void(const Queued& queued) const {
-  if (const auto& terms = operation_.request.terms) return state_.allowances.voids(queued.origin, terms->connection);
-  return queued.own != nullptr && !queued.own->read.empty() &&
-         state_.allowances.voids(queued.origin, queued.own->connection);
+  const std::optional<Terms>& terms = operation_.request.terms;
+  return terms && state_.allowances.voids(queued.origin, terms->connection);
 }
 
 // Returns whether it is done, or else waits for the disk.
@@ -334,10 +253,6 @@ bool Applier::run_in_turn(Queued& queued) {
       queued.hold && (queued.hold->is_stubborn() || env_.chaos.sometimes("an operation is suspended"));
   const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
   const Instant start = heavy ? env_.loop.now() : Instant();
-  if (queued.discards && yields_to_riders()) {
-    poll_later();
-    return false;
-  }
   const auto make_hold = [&]() -> cache::Hold& { return hold_of(queued, state_.version + 1); };
   const bool planned = operation_.request.terms && operation_.request.terms->plan;
   if (planned && !heavy && !queued.hold && !runner_.load_keys(operation_.request, make_hold)) return false;
@@ -348,11 +263,6 @@ bool Applier::run_in_turn(Queued& queued) {
   queued.is_long = queued.is_long || end == Runner::End::kGaveUp;
   if (queued.is_long) end = execute_a_slice(queued, stubborn);
   if (heavy) heavy_time_ += env_.loop.now() - start;
-  if (end == Runner::End::kWouldDiscard) {
-    queued.discards = true;
-    poll_later();
-    return false;
-  }
   if (end == Runner::End::kDone) {
     ran_long_ = ran_in_->units() > kUnitsOfLongOperation;
     return true;
@@ -375,12 +285,12 @@ bool Applier::settle(Queued& queued) {
     const uint64_t granted =
         outcome_.bounced && needs_checkpoint() ? 0 : state_.allowances.grant(*terms, queued.bytes.size());
     changed_in_entry_ += outcome_.changed_bytes;
-    units = outcome_.bounced && !outcome_.strayed ? granted : std::min(units, granted);
+    units = outcome_.bounced && !outcome_.strayed && !outcome_.outgrew_room ? granted : std::min(units, granted);
     state_.allowances.spend(*terms, queued.bytes.size(), units);
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
   }
   if (owed)
-    outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, outcome_.strayed)
+    outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, outcome_)
                      : admission_.on_ran(*queued.own, units);
   return !outcome_.bounced;
 }
@@ -430,7 +340,7 @@ Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version,
   return {.purpose = purpose,
           .now = now,
           .clock = now,
-          .version = purpose == Runner::Purpose::kPlace ? version - 1 : version,
+          .version = version,
           .seed = terms && terms->plan ? terms->plan->seed : queued.seed,
           .full = state_.catalog.behaviour < 2 ? full_ : full(),
           .hold = queued.hold.get()};
@@ -445,9 +355,9 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   if (const auto& terms = operation_.request.terms; terms && real && fate_of(queued) != Precedent::Fate::kRan) {
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size());
     if (needs_checkpoint()) how.allowance.units = 0;
+    how.reply_room = terms->reply_room;
   }
   if (real && !suspended()) how.patience = kUnslicedWork;
-  how.may_discard = purpose != Runner::Purpose::kApply || !yields_to_riders();
   if (real) ran_in_ = &runner.txn();
   const bool owed = real && queued.own != nullptr && queued.own->ticket;
   how.traced = owed && queued.own->traced;
@@ -535,16 +445,9 @@ bool Applier::scout_ahead(Instant deadline) {
   return false;
 }
 
-// Spares the scouting of an operation whose keys are all in memory. Its riders' keys were asked for when they were
-// submitted, but behind a backlog they may have been evicted again, and each late rider would add to that backlog.
+// Spares the scouting of an operation whose keys are all in memory.
 void Applier::look_over(Queued& queued) {
-  using State = cache::Expected::State;
-  for (const Outbox::Submission& rider : queued.riders) {
-    if (!rider.ticket || lookahead_.coldest_of(rider.keys) != State::kCold) continue;
-    CHECK(operation_.decode(Decoder(rider.read).string()));
-    listener_.on_cold_rider(operation_.request);
-  }
-  if (lookahead_.coldest_of(queued.keys) == State::kCached) queued.kind = queued.keys.kind;
+  if (lookahead_.coldest_of(queued.keys) == cache::Expected::State::kCached) queued.kind = queued.keys.kind;
 }
 
 void Applier::scout(keyspace::Version version) {

@@ -29,19 +29,13 @@ class Applier {
     virtual ~Listener() = default;
     virtual Observer* observer() { return nullptr; }
     virtual void on_own(uint64_t /*ticket*/, View /*reply*/, const Outcome& /*outcome*/) {}
-    // A riding read has proved cold or long. The listener pins the state, and answers it later.
-    virtual void on_late_rider(const Request& /*request*/, const Runner::Run& /*how*/, bool /*is_long*/,
-                               uint64_t /*ticket*/) {}
-    virtual void on_cold_rider(const Request& /*request*/) {}  // ahead of its turn; the listener starts its disk reads
     virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
-    virtual bool has_late_riders() const { return false; }
     virtual void on_entry_applied() {}
     // After a run of work, outside all of it: the one call that may read.
     virtual void on_rest() {}
   };
   struct Counters {
     uint64_t operations = 0;
-    uint64_t riders = 0;
     uint64_t scouted = 0;
     uint64_t dry_runs = 0;
     uint64_t rehearsals = 0;
@@ -87,7 +81,6 @@ class Applier {
     View bytes;
     feed::Incarnation origin = 0;
     Outbox::Submission* own = nullptr;
-    std::span<Outbox::Submission> riders;  // this node's reads that have yet to run before it
     OperationId operation_id;
     UnixMs time = 0;
     uint64_t seed = 0;
@@ -95,14 +88,11 @@ class Applier {
     std::unique_ptr<cache::Hold> hold;
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
     bool is_long = false;
-    bool awaits_riders = false;
-    bool discards = false;  // records, so it yields to late riders
-    uint16_t lookups = 0;   // of records; known once it has been run dry, or has stalled
+    uint16_t lookups = 0;  // of records; known once it has been run dry, or has stalled
   };
   struct QueuedEntry {
     feed::Entry entry;
     keyspace::Version last_version = 0;
-    Duration yielded_before{0};
   };
 
   void pump();
@@ -110,18 +100,14 @@ class Applier {
   void end_entry();
   bool apply(Queued& queued);
   void fetch_queue() const;
-  void ride(Queued& carrier);
   bool step(Queued& queued);
   bool is_current_sweep() const;
-  bool yields_to_riders() const;
   Observer::Backlog reply_backlog() const;
   bool must_pause();
-  void poll_later();
   bool is_like_last_long(const Queued& queued) const;
   Precedent::Fate fate_of(const Queued& queued) const;
   void bounce_as_before(const Queued& queued);
   bool is_void(const Queued& queued) const;
-  bool run_rider(Outbox::Submission& read, Queued& carrier, uint64_t seed);
   bool run_in_turn(Queued& queued);
   bool settle(Queued& queued);
   void hear(feed::Incarnation origin, View detail);
@@ -162,9 +148,6 @@ class Applier {
 
   keyspace::Version delayed_ = 0;  // the last operation that was queued at the latest stall
   bool rehearsal_due_ = false;
-
-  Duration yielded_{0};  // to late riders, in all
-  bool yielding_ = false;
 
   Instant rested_at_;
   Duration heavy_time_{0};                // that the next operation has taken so far, if it is heavy

@@ -10,9 +10,6 @@ class Dump;
 
 enum class Refusal : uint8_t { kLoading, kClusterDown, kTryAgain };  // no effect, now or ever
 
-// Apply waits for a rider rather than take its state, but not for so long that the node would lose its lease.
-inline constexpr View kOvertakenError = "ERR this read was too slow for the writes behind it, which ran; send it again";
-
 // Keeps what cold reads need in memory until they have run. Destroying it ends the wait.
 class ReadHold {
  public:
@@ -30,10 +27,13 @@ class Submitter {
   // In the order submitted, for each `Request::connection`. `reply` is in the request's protocol. May call `submit`,
   // but not `read` or `prefetch`. If it has `bounced`, it never takes effect, nor does anything that its connection has
   // submitted since.
-  // A read may come later than what was submitted after it.
   virtual void on_applied(uint64_t ticket, View reply, const Outcome& outcome) = 0;
   // Its fate will never be known here: INDOUBT, if it was a write. Timeouts are the server's own business.
   virtual void on_lost(uint64_t ticket) = 0;
+  // While a request waits to be sent to the log, no room is kept for its reply. Before it goes, it is promised at least
+  // what it has proved to need, unless that cannot be had yet. 0: nobody waits for its reply.
+  virtual void release_room(uint64_t ticket) = 0;
+  virtual std::optional<uint64_t> promise_room(uint64_t ticket, uint64_t needed) = 0;
   // Call the waiters of `request_barrier` up to this number.
   virtual void on_barrier(uint64_t number) = 0;
   virtual void on_gap() = 0;       // the node has skipped operations, so their events will never come
@@ -64,7 +64,8 @@ class Backend {
   enum class Read : uint8_t {
     kDone,
     kCold,      // nothing was written to `reply`; run it again when `hold` is ready
-    kNeedsLog,  // nothing was written to `reply`; `submit` it instead
+    kNeedsLog,  // nothing was written to `reply`; `submit` an empty request, and then run it as `timely`
+    kLong,      // the end of a trial that is not kDone or kCold
     kPart,    // the next part of a long reply was written; go on as if it were cold. The request is no longer looked at
     kBroken,  // such a reply cannot be finished
     kOvertaken,  // nothing was written to `reply`; writes kept taking the state that it needs, so refuse it
@@ -95,10 +96,8 @@ class Backend {
   virtual std::optional<Refusal> refusal() = 0;
   // Whether so much is on its way to the log that each connection should send only a little more.
   virtual bool crowded() { return false; }
-  // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. A request
-  // without writes runs only here, strictly, just before the next one: that is how it sits between a pipeline's writes.
-  // A bundle's reads have the tickets from this one on. Each comes back by itself, unless the first brings all replies,
-  // none of them an error.
+  // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. Every
+  // node runs it, even if it only reads.
   virtual void submit(const Request& request, uint64_t ticket) = 0;
 
   // Once `on_barrier` reaches this number, reads reflect every write acknowledged before this call.

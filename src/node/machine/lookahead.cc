@@ -15,23 +15,7 @@ constexpr size_t kPassedKeysKept = 1024;
 
 }  // namespace
 
-Lookahead::Hashes Lookahead::hashes_of(const Request& read) {
-  Hashes hashes;
-  for (const Step& step : read.steps) {
-    commands::for_each_key(*step.command, step.args, [&](size_t index) {
-      if (hashes.size() < kKeysListedMax) hashes.push_back(hash64(step.args[index]));
-    });
-  }
-  return hashes;
-}
-
-Lookahead::Keys Lookahead::add_read(int database, const Hashes& hashes) {
-  const Keys keys{.first = end(), .count = static_cast<uint8_t>(hashes.size())};
-  for (const uint64_t hash : hashes) keys_.push_back({hash, catalog_.databases[database].keys, Use::kRead});
-  return keys;
-}
-
-Lookahead::Keys Lookahead::add_write(View operation) {
+Lookahead::Keys Lookahead::add(View operation) {
   Keys keys{.first = end()};
   if (operation.size() > kOperationBytesMax || !operation_.decode(operation) || operation_.kind != Kind::kRequest)
     return keys;

@@ -1,9 +1,7 @@
-// The keys of the queued operations and their riders, in the order in which they will run. It brings their records into
+// The keys of the queued operations, in the order in which they will run. It brings their records into
 // the processor's cache a few dozen at a time, just ahead of scouting and again just ahead of apply, however long the
 // queue between those two is. Nothing but speed depends on it.
 #pragma once
-
-#include <absl/container/inlined_vector.h>
 
 #include "node/machine/operation.h"
 
@@ -15,16 +13,12 @@ class Lookahead {
   struct Keys {
     uint64_t first = 0;
     uint8_t count = 0;
-    std::optional<uint16_t> kind;  // as Depths has it; none unless it is a write, and these are all its keys
+    std::optional<uint16_t> kind;  // as Depths has it; none unless it is a request, and these are all its keys
   };
 
   Lookahead(const cache::Cache& cache, const keyspace::Catalog& catalog) : cache_(cache), catalog_(catalog) {}
 
-  using Hashes = absl::InlinedVector<uint64_t, 12>;
-  static Hashes hashes_of(const Request& read);  // of its first keys
-
-  Keys add_write(View operation);
-  Keys add_read(int database, const Hashes& hashes);
+  Keys add(View operation);
   void prepare_to_run(const Keys& keys) {  // and forget those before
     if (keys.first + keys.count + kLead > prepared_) prepare(keys);
   }

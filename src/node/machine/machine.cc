@@ -9,6 +9,7 @@ constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;  // bounds 
 constexpr int kReadWaitsMax = 16;
 constexpr int kPinsLostMax = 3;
 constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
+constexpr cache::WorkLimit kPatienceOnTrial{.units = 2048, .bytes = kMiB};    // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 
 }  // namespace
@@ -57,13 +58,13 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   auto* cold = static_cast<ColdRead*>(waiter.hold.get());
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
   const Runner::Run how{.now = state_.time,
-                        .clock = std::max(clock, state_.time),
-                        .clock_doubt_ms = clock_doubt_ms_,
+                        .clock = request.timely ? state_.time : std::max(clock, state_.time),
+                        .clock_doubt_ms = request.timely ? 0 : clock_doubt_ms_,
                         .version = state_.version,
                         .seed = hold != nullptr ? cold->seed : rng_(),
                         .hold = hold,
                         .traced = request.traced,
-                        .patience = kUnslicedWork};
+                        .patience = request.trial ? kPatienceOnTrial : kUnslicedWork};
   const bool is_long = (hold != nullptr && hold->waits() > kReadWaitsMax) || env_.chaos.sometimes("a read seems long");
   const Runner::End end = is_long ? Runner::End::kGaveUp
                                   : runner_.run(&request, how, reply, outcome,
@@ -76,7 +77,8 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   waiter.hold.reset();
   if (end == Runner::End::kNeedsSweep) return await_sweep(waiter);
   if (end != Runner::End::kGaveUp) return end == Runner::End::kDone ? Backend::Read::kDone : Backend::Read::kNeedsLog;
-  pinned_reads_->begin(request, how, true, waiter);
+  if (request.trial) return Backend::Read::kLong;
+  pinned_reads_->begin(request, how, waiter);
   return Backend::Read::kCold;
 }
 

@@ -5,7 +5,7 @@
 
 #include "node/machine/applier.h"
 #include "node/machine/backend.h"
-#include "node/machine/late_riders.h"
+#include "node/machine/pinned_reads.h"
 #include "node/machine/prefetcher.h"
 
 namespace lockstep::machine {
@@ -86,14 +86,9 @@ class Machine final : private Applier::Listener {
   void on_own(uint64_t ticket, View reply, const Outcome& outcome) override {
     listener_.on_own(ticket, reply, outcome);
   }
-  void on_late_rider(const Request& request, const Runner::Run& how, bool is_long, uint64_t ticket) override {
-    late_riders_.add(*pinned_reads_, request, how, is_long, ticket);
-  }
-  void on_cold_rider(const Request& request) override { prefetcher_.add(request); }
   void on_signal(Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
   void on_rest() override;
-  bool has_late_riders() const override { return late_riders_.any(); }
 
   Backend::Read collect(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                         Outcome& outcome);
@@ -110,7 +105,6 @@ class Machine final : private Applier::Listener {
   Runner runner_;
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
   std::optional<Admission> admission_;
-  LateRiders late_riders_{[this](auto&&... answer) { listener_.on_own(answer...); }};
   std::optional<PinnedReads> pinned_reads_;
   std::optional<Applier> applier_;
   Prefetcher prefetcher_{ground()};

@@ -12,6 +12,7 @@ constexpr uint8_t kHasWatches = 0x20;
 constexpr uint8_t kHasNote = 0x40;
 constexpr uint8_t kHasTerms = 0x80;
 constexpr uint8_t kHasPlan = 0x40;   // beside the scale
+constexpr uint8_t kHasRoom = 0x80;   // likewise
 constexpr uint8_t kHasRules = 0x80;  // in the second byte
 constexpr uint8_t kHasUser = 0x40;   // likewise
 constexpr size_t kArgsKept = 4096;
@@ -19,14 +20,17 @@ constexpr size_t kLargeBytes = 4 * kKiB;
 
 Terms decode_terms(Decoder& in) {
   Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
+  if ((terms.scale & kHasRoom) != 0) terms.reply_room = in.varint();
   if ((terms.scale & kHasPlan) != 0) terms.plan = {in.varint(), in.fixed<uint32_t>(), in.string()};
-  terms.scale &= ~kHasPlan;
+  terms.scale &= ~(kHasPlan | kHasRoom);
   if (terms.scale > Terms::kUnlimitedScale) in.fail();
   return terms;
 }
 
 void encode_terms(const Terms& terms, Encoder& out) {
-  out.varint(terms.connection).fixed<uint8_t>(terms.scale | (terms.plan ? kHasPlan : 0)).fixed(terms.until);
+  const uint8_t parts = (terms.plan ? kHasPlan : 0) | (terms.reply_room > 0 ? kHasRoom : 0);
+  out.varint(terms.connection).fixed<uint8_t>(terms.scale | parts).fixed(terms.until);
+  if (terms.reply_room > 0) out.varint(terms.reply_room);
   if (terms.plan) out.varint(terms.plan->records).fixed(terms.plan->seed).string(terms.plan->footprint);
 }
 
@@ -129,7 +133,7 @@ bool Operation::decode(View bytes) {
   }
   request.steps = steps_;
   request.watches = watches_;
-  return !request.is_bundle() || (steps_.size() <= kBundleMax && !writes(request));
+  return request.transaction || steps_.size() <= 1;
 }
 
 }  // namespace lockstep::machine

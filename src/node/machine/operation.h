@@ -9,7 +9,7 @@ namespace lockstep::machine {
 
 enum class Kind : uint8_t {
   kRequest,
-  kPlace,      // changes nothing; for reads that have no write to ride on
+  kPlace,      // changes nothing; releases up to 0.3.0 log it for reads
   kSweep,      // keyspace::sweep
   kAudit,      // every node examines its copy as of the end of this entry
   kFinding,    // and says what it found
@@ -21,7 +21,7 @@ enum class Kind : uint8_t {
 void encode_request(const Request& request, Bytes& out);
 Bytes operation_of(const Request& request);  // the same without its length
 void encode_signal(Kind kind, View detail, Bytes& out);
-bool writes(const Request& request);  // whether other nodes have to run it
+bool writes(const Request& request);
 
 // Reused from one operation to the next, so that decoding allocates nothing.
 class Operation {

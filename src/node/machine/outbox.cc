@@ -1,13 +1,9 @@
 #include "node/machine/outbox.h"
 
-#include "common/base/check.h"
-#include "common/base/codec.h"
-
 namespace lockstep::machine {
 namespace {
 
 constexpr size_t kBatchBytes = 256 * kKiB;
-constexpr size_t kUsualReadBytes = 47;
 static_assert(kBatchBytes + kRequestBytesMax + kMiB <= feed::kProposalBytesMax);
 
 }  // namespace
@@ -16,39 +12,17 @@ Outbox::Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnati
     : log_(log), incarnation_(incarnation), sealer_(loop.alarm([this] { seal(); })) {}
 
 Outbox::Submission Outbox::submission_of(const Request& request, uint64_t ticket) {
-  Submission submission{.ticket = ticket,
-                        .protocol = request.protocol,
-                        .traced = request.traced,
-                        .connection = request.connection,
-                        .expires = request.expires};
-  if (writes(request)) return submission;
-  submission.requests = request.requests();
-  submission.database = request.database;
-  submission.hashes = Lookahead::hashes_of(request);
-  submission.read.reserve(kUsualReadBytes * submission.requests);
-  encode_request(request, submission.read);
-  return submission;
-}
-
-std::vector<Outbox::Submission> Outbox::unbundle(Submission& bundle) {
-  Operation operation;
-  CHECK(operation.decode(Decoder(bundle.read).string()));
-  Request& request = operation.request;
-  request.protocol = bundle.protocol;
-  request.connection = bundle.connection;
-  request.expires = bundle.expires;
-  const uint64_t first = *std::exchange(bundle.ticket, std::nullopt);
-  std::vector<Submission> reads;
-  reads.reserve(bundle.requests);
-  for (size_t index = 0; index < bundle.requests; ++index)
-    reads.push_back(submission_of(request.part(index), first + index));
-  return reads;
+  return {.ticket = ticket,
+          .protocol = request.protocol,
+          .traced = request.traced,
+          .connection = request.connection,
+          .expires = request.expires};
 }
 
 void Outbox::add(const Request& request, Submission submission) {
   const size_t before = payload_.size();
-  if (submission.read.empty()) encode_request(request, payload_);
-  added(std::move(submission), before);
+  encode_request(request, payload_);
+  added(submission, before);
 }
 
 void Outbox::add_signal(Kind kind, View detail) {
@@ -57,17 +31,12 @@ void Outbox::add_signal(Kind kind, View detail) {
   added({}, before);
 }
 
-void Outbox::keep(Submission submission, size_t payload_before) {
-  const size_t bytes = payload_.size() - payload_before + sizeof submission + submission.read.size();
+void Outbox::added(Submission submission, size_t payload_before) {
+  const size_t bytes = payload_.size() - payload_before + sizeof submission;
   open_.bytes += bytes;
   bytes_ += bytes;
   ++operations_;
-  if (submission.read.empty()) open_.places.push_back(open_.submissions.size());
-  open_.submissions.push_back(std::move(submission));
-}
-
-void Outbox::added(Submission submission, size_t payload_before) {
-  keep(std::move(submission), payload_before);
+  open_.submissions.push_back(submission);
   if (open_.bytes >= kBatchBytes) {
     seal();
   } else {
@@ -77,26 +46,21 @@ void Outbox::added(Submission submission, size_t payload_before) {
 
 void Outbox::seal() {
   if (open_.submissions.empty()) return;
-  if (!open_.submissions.back().read.empty()) {
-    const size_t before = payload_.size();
-    encode_signal(Kind::kPlace, {}, payload_);
-    keep({}, before);
-  }
   open_.sequence = log_.propose(std::exchange(payload_, {}));
   sent_.push_back(std::exchange(open_, {}));
 }
 
-Outbox::Own Outbox::of(const feed::Proposal& proposal) {
+std::span<Outbox::Submission> Outbox::of(const feed::Proposal& proposal) {
   if (proposal.origin != incarnation_ || sent_.empty()) return {};
   const uint64_t index = proposal.sequence - sent_.front().sequence;
-  return index < sent_.size() ? Own{sent_[index].submissions, sent_[index].places} : Own();
+  return index < sent_.size() ? sent_[index].submissions : std::span<Submission>();
 }
 
 void Outbox::forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost) {
   bytes_ -= batch.bytes;
   operations_ -= batch.submissions.size();
   for (const Submission& submission : batch.submissions) {
-    for (size_t index = 0; submission.ticket && index < submission.requests; ++index) lost(*submission.ticket + index);
+    if (submission.ticket) lost(*submission.ticket);
   }
 }
 

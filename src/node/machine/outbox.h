@@ -1,13 +1,10 @@
 // This node's own operations, from their submission until they come back from the log.
-//
-// A read is not sent. It *rides* on the next operation of its proposal, and runs on this node just before that one. So
-// it follows all that was submitted before it, and all that had been acknowledged anywhere when it arrived.
 #pragma once
 
 #include <deque>
 
 #include "log/feed/log_client.h"
-#include "node/machine/lookahead.h"
+#include "node/machine/operation.h"
 
 namespace lockstep::machine {
 
@@ -25,36 +22,19 @@ class Outbox {
     uint32_t connection = 0;
     uint32_t expected_units = 0;  // if it was sent from a lane
     Instant expires;
-
-    Bytes read;            // the operation itself, if it is a read; the rest is about that
-    uint8_t requests = 1;  // with the tickets that follow, if it is a bundle
-    uint8_t database = 0;
-    Lookahead::Hashes hashes;
-    Lookahead::Keys keys;  // once it has come back
+    uint64_t needed_room = 0;  // for its reply, as far as that has proved large
   };
   static Submission submission_of(const Request& request, uint64_t ticket);
-
-  static std::vector<Submission> unbundle(Submission& bundle);  // which is left answered
 
   // What is added in one turn of the loop becomes one proposal.
   Outbox(io::Loop& loop, feed::LogClient& log, feed::Incarnation incarnation);
 
   void add(const Request& request, uint64_t ticket) { add(request, submission_of(request, ticket)); }
-  void add(const Request& request, Submission submission);  // a read needs only the submission
+  void add(const Request& request, Submission submission);
   void add_signal(Kind kind, View detail = {});
 
-  // A proposal's submissions, which stay where they are until it is settled.
-  struct Own {
-    std::span<Submission> submissions;
-    std::span<const uint32_t> places;  // of its operations among them
-
-    // The last of these is the operation's own, and the others ride on it. None, if the proposal is another node's.
-    std::span<Submission> up_to(size_t operation) const {
-      if (operation >= places.size()) return {};
-      return submissions.first(places[operation] + 1).subspan(operation == 0 ? 0 : places[operation - 1] + 1);
-    }
-  };
-  Own of(const feed::Proposal& proposal);
+  // One for each of a proposal's operations, where they stay until it is settled. None, if it is another node's.
+  std::span<Submission> of(const feed::Proposal& proposal);
   // Forgets the proposals below `next_sequence`, and passes on the tickets of any that were never answered.
   void settle(uint64_t next_sequence, Visitor<void(uint64_t ticket)> lost);
   void abandon(Visitor<void(uint64_t ticket)> lost);  // all of them, sent or not
@@ -67,11 +47,9 @@ class Outbox {
     uint64_t sequence = 0;
     size_t bytes = 0;
     std::vector<Submission> submissions;
-    std::vector<uint32_t> places;
   };
 
   void added(Submission submission, size_t payload_before);
-  void keep(Submission submission, size_t payload_before);
   void seal();
   void forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost);
 

@@ -37,11 +37,10 @@ void rest_on_keys(cache::Version& version, const Request& request, const keyspac
 // The server owns these, and may keep one for longer than the machine lasts.
 class PinnedReads::Read final : public ReadHold {
  public:
-  Read(PinnedReads& reads, const Request& request, const Runner::Run& how, bool is_long, Backend::Waiter& waiter)
+  Read(PinnedReads& reads, const Request& request, const Runner::Run& how, Backend::Waiter& waiter)
       : reads_(&reads),
         bytes_(operation_of(request)),
         how_(how),
-        long_(is_long),
         takes_parts_(waiter.takes_parts),
         wake_(waiter.wake),
         owner_(waiter.owner) {
@@ -62,9 +61,8 @@ class PinnedReads::Read final : public ReadHold {
   void step(Instant deadline) {
     if (pin_->records.lost()) return finish(Runner::End::kGaveUp);
     if (hold_->waiting() || progress_ == Progress::kPart) return;
-    if (long_ && !reads_->take_turn(*this)) return;
+    if (!reads_->take_turn(*this)) return;
     if (!lane_) start();
-    if (!long_) return on_end(run());
     switch (lane_->advance(deadline)) {
       case Lane::Stop::kOver:
         return on_end(end_);
@@ -120,12 +118,12 @@ class PinnedReads::Read final : public ReadHold {
   void start() {
     lane_ = reads_->take_lane();
     lane_->enter(*pin_);
-    if (long_ && !std::exchange(set_apart_, true)) {
+    if (!std::exchange(set_apart_, true)) {
       // Unless it streams, it keeps its turn while it waits for the disk, so few such holds compete for room.
       make_hold();
       hold_->set_apart();
     }
-    if (long_) lane_->start(suspends(), [this] { end_ = run(); });
+    lane_->start(suspends(), [this] { end_ = run(); });
   }
 
   // Any other read needs all that it has touched until it ends, and several such would evict each other's records.
@@ -144,8 +142,8 @@ class PinnedReads::Read final : public ReadHold {
     };
     Runner::Run how = how_;
     how.hold = &*hold_;
-    how.spill = long_ && takes_parts_ ? &spill : nullptr;
-    how.patience = long_ ? Runner::Run().patience : kUnslicedWork;
+    how.spill = takes_parts_ ? &spill : nullptr;
+    how.patience = Runner::Run().patience;
     resp::Reply reply(reply_, operation_.request.protocol);
     const Runner::End end =
         lane_->runner().run(&operation_.request, how, reply, outcome_, [&]() -> cache::Hold& { return *hold_; });
@@ -155,11 +153,9 @@ class PinnedReads::Read final : public ReadHold {
 
   void on_end(Runner::End end) {
     if (end == Runner::End::kDone) keep_outcome();
-    const bool again = end == Runner::End::kCold || (end == Runner::End::kGaveUp && !long_);
-    if (!again || has_sent_) return finish(end);
+    if (end != Runner::End::kCold || has_sent_) return finish(end);
     reads_->give_back(std::move(lane_));
     Bytes().swap(reply_);
-    long_ = long_ || end == Runner::End::kGaveUp || suspends();
     reads_->schedule(*this);
   }
 
@@ -190,7 +186,6 @@ class PinnedReads::Read final : public ReadHold {
   Bytes bytes_;
   Operation operation_;
   Runner::Run how_;
-  bool long_;
   bool takes_parts_;
   Backend::Wake wake_;
   void* owner_;
@@ -223,9 +218,9 @@ PinnedReads::~PinnedReads() {
   while (!all_.empty()) all_.front().read->finish(Runner::End::kGaveUp);
 }
 
-void PinnedReads::begin(const Request& request, const Runner::Run& how, bool is_long, Backend::Waiter& waiter) {
+void PinnedReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {
   ++begun_;
-  auto read = std::make_unique<Read>(*this, request, how, is_long, waiter);
+  auto read = std::make_unique<Read>(*this, request, how, waiter);
   schedule(*read);
   waiter.hold = std::move(read);
 }

@@ -1,6 +1,6 @@
-// Reads that cannot be answered at once: each pins the state, and runs on it beside apply and the other reads.
+// Reads that are too long to be answered at once: each pins the state, and runs on it beside apply and the other reads.
 //
-// One that is merely cold runs at one go when its records have come. A long one runs in slices, and since each may take
+// They run in slices, and since each may take
 // as much memory as the work limit allows, only a few have a *turn* at once. A long reply of a lone command is handed
 // over in parts as it is made; such a read has no limit on its size. It holds little, so it gives up its turn after
 // each slice and whenever it waits for the disk or its client.
@@ -19,7 +19,7 @@ class PinnedReads {
   ~PinnedReads();
 
   // Pins the state as it is, and puts a hold into the waiter. `how` has the clocks and the seed.
-  void begin(const Request& request, const Runner::Run& how, bool is_long, Backend::Waiter& waiter);
+  void begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter);
 
   enum class Progress : uint8_t {
     kWaiting,

@@ -19,10 +19,6 @@ Prefetcher::Prefetcher(const DryRun::Ground& ground)
       alarm_(ground.env.loop.alarm([this] { look_up(); })) {}
 
 void Prefetcher::add(const Request& request) {
-  if (request.is_bundle()) {
-    for (size_t index = 0; index < request.steps.size(); ++index) add(request.part(index));
-    return;
-  }
   // Only a command on a key can find a tree's pages. A scan's listing would end with the hold.
   const bool on_a_key = request.steps.size() == 1 && request.steps[0].command->keys.first != 0;
   if (on_a_key && depths_.is_deep(Depths::kind_of(request))) return run_dry(request);

@@ -9,8 +9,6 @@ namespace lockstep::machine {
 
 constexpr size_t kRequestBytesMax = 12 * kMiB;  // of all its arguments, counting 8 more for each
 
-constexpr size_t kBundleMax = 32;
-
 struct Step {
   const commands::Command* command = nullptr;  // never a kLocal one
   resp::Args args;
@@ -45,15 +43,9 @@ struct Request {
   bool traced = false;      // asks for `Outcome::trace`
   uint32_t connection = 0;  // requests with the same number, other than 0, keep their order
   Instant expires;          // it may be refused from then on, if it has had no effect
-
-  // Several steps outside a transaction are a *bundle*: reads that have nothing in common but their place.
-  bool is_bundle() const { return steps.size() > 1 && !transaction; }
-  size_t requests() const { return is_bundle() ? steps.size() : 1; }
-  Request part(size_t index) const {  // of a bundle
-    Request one = *this;
-    one.steps = steps.subspan(index, 1);
-    return one;
-  }
+  uint64_t reply_room = 0;  // for its terms
+  bool trial = false;       // a read that is run only to learn whether it is hot and short
+  bool timely = false;      // a read that was sent before the last entry applied, whose time is therefore late enough
 };
 
 // What became of a request, besides its reply. The views end with the call that passes it.
@@ -66,7 +58,9 @@ struct Outcome {
   bool bounced = false;           // no effect, and no reply: see Allowances
   bool strayed = false;           // it bounced for meeting too many records
   bool failed = false;            // one of its commands replied with an error
-  uint8_t requests = 1;           // that the reply answers: one, or a whole bundle
+  bool outgrew_room = false;      // it bounced for its reply
+  bool too_long_to_log = false;   // it is a read, and bounced at the work limit, which it is free of when it runs alone
+  uint64_t reply_weight = 0;      // see resp::Reply; also of one that outgrew its room
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
   std::optional<Once> once;  // the request's

@@ -45,6 +45,13 @@ bool is_lone(const Request* request, commands::Flag unless) {
   return request != nullptr && request->steps.size() == 1 && !request->steps[0].command->has(unless);
 }
 
+// Nothing takes effect whose reply has no room, nor behind a read that has no answer.
+void hold_to_room(uint64_t room, Outcome& outcome) {
+  outcome.outgrew_room = !outcome.bounced && outcome.reply_weight > room;
+  outcome.bounced = outcome.bounced || outcome.outgrew_room || outcome.too_long_to_log;
+  if (outcome.bounced) outcome.changed_bytes = 0;
+}
+
 }  // namespace
 
 bool Runner::has_keys(const Request& request) const {
@@ -53,11 +60,6 @@ bool Runner::has_keys(const Request& request) const {
     all = all && cache_.peek(store::Key::of(space, key)) != nullptr;
   });
   return all;
-}
-
-bool Runner::discards() {
-  const cache::Txn::Savepoint now = txn_.mark();
-  return now.drops + now.erasures > 0;
 }
 
 void Runner::open_keys(const Request& request) {
@@ -125,16 +127,15 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
       txn_.note_into(*how.footprint);
     }
     run_request(*request, context, reply, outcome);
+    if (how.reply_room > 0) hold_to_room(how.reply_room, outcome);
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
-    outcome.requests = request->requests();
     outcome.failed = !ran_through_;
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
   const bool gave_up = txn_.gave_up() || (txn_.cold() && txn_.kind() == cache::Txn::Kind::kShared);
-  const bool must_wait = !how.may_discard && discards();
-  if (!txn_.cold() && !gave_up && !must_wait && !too_early && !context.dry && !outcome.bounced) {
+  if (!txn_.cold() && !gave_up && !too_early && !context.dry && !outcome.bounced) {
     txn_.commit();
     fingerprint_ = fingerprint;
     counts_.add(context.counts);
@@ -148,7 +149,6 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   }
   txn_.abort();
   if (gave_up) return End::kGaveUp;
-  if (must_wait) return End::kWouldDiscard;
   if (!too_early) return End::kDone;
   return context.needs_sweep ? End::kNeedsSweep : End::kNeedsTime;
 }
@@ -187,7 +187,8 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
   try {
     txn_.lift_limit();
     OnceLedger ledger(context, request, once);
-    if (ledger.replay(reply)) return;
+    reply.limit_weight(UINT64_MAX);
+    if (ledger.replay(reply)) return void(outcome.reply_weight = UINT64_MAX - reply.room());
     ledger.admit();
     txn_.restart_limit(limit);
 
@@ -227,9 +228,9 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   const resp::Reply::Mark start = reply.mark();
   const cache::SpaceSize before = txn_.total();
   bool over_limit = false;
-  const bool brief = txn_.kind() == cache::Txn::Kind::kShared || request.is_bundle();
-  reply.limit_weight(std::min<uint64_t>(brief ? kBriefReplyBytesMax : UINT64_MAX, txn_.limit().bytes / 2),
-                     &reply_grows_);
+  const bool brief = txn_.kind() == cache::Txn::Kind::kShared;
+  const uint64_t weight_max = std::min<uint64_t>(brief ? kBriefReplyBytesMax : UINT64_MAX, txn_.limit().bytes / 2);
+  reply.limit_weight(weight_max, &reply_grows_);
   try {
     run_steps(request, context, reply, outcome);
   } catch (const cache::OverWorkLimit&) {
@@ -237,11 +238,12 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   } catch (const resp::Reply::TooHeavy&) {
     over_limit = true;
   }
+  outcome.reply_weight = weight_max - std::min(weight_max, reply.room());
   reply.limit_weight(UINT64_MAX);
   std::optional<Bytes> error = lack_of_room(before, context);
   if (over_limit && !context.met_full) error = over_limit_error(work_limit_of(catalog_));
-  // What has been sent cannot be taken back, and each read of a bundle has a limit and an outcome of its own.
-  if ((txn_.streams() || request.is_bundle()) && (error || !ran_through_)) txn_.abandon();
+  // What has been sent cannot be taken back.
+  if (txn_.streams() && (error || !ran_through_)) txn_.abandon();
   if (!error) {
     if (context.writable) outcome.changed_bytes = txn_.changed_bytes();
     return;
@@ -254,6 +256,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   outcome.strayed = over_limit && txn_.records_met() > limit.records;
   outcome.bounced = outcome.strayed ||
                     (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));
+  outcome.too_long_to_log = over_limit && !outcome.bounced && !writes(request);
   reply.error(*error);
 }
 

@@ -10,7 +10,6 @@ class Runner {
  public:
   enum class Purpose : uint8_t {
     kRead,     // changes nothing
-    kPlace,    // a read just before an operation of the log, whose time is exact
     kApply,    // the operation's turn in the log
     kScout,    // a short dry run ahead of that, only to find what is cold
     kPrepare,  // a whole dry run, before the operation is in the log
@@ -28,20 +27,19 @@ class Runner {
     cache::Hold* hold = nullptr;  // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;
-    bool may_discard = true;  // records without reading them, which takes them from pinned reads
-    Spill* spill = nullptr;   // lets a lone read command with a long reply stream it, free of the work limit
+    Spill* spill = nullptr;  // lets a lone read command with a long reply stream it, free of the work limit
     cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
+    uint64_t reply_room = 0;                             // see Terms
     cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};   // see cache::Txn::give_up_past
     cache::Footprint* footprint = nullptr;               // is told what it meets
     bool lists_named_keys = false;                       // there
   };
   enum class End : uint8_t {
     kDone,
-    kCold,          // undone; the hold that `make_hold` gave is now waiting
-    kGaveUp,        // undone; it ran out of patience, or was cold on a client thread
-    kWouldDiscard,  // undone
-    kNeedsTime,     // undone; a read met a deadline that log time may have passed
-    kNeedsSweep,    // undone; a read can be answered only once more overdue keys are gone
+    kCold,        // undone; the hold that `make_hold` gave is now waiting
+    kGaveUp,      // undone; it ran out of patience, or was cold on a client thread
+    kNeedsTime,   // undone; a read met a deadline that log time may have passed
+    kNeedsSweep,  // undone; a read can be answered only once more overdue keys are gone
   };
 
   Runner(cache::Cache& cache, keyspace::Catalog& catalog, cache::Txn::Kind kind = cache::Txn::Kind::kMain)
@@ -69,7 +67,6 @@ class Runner {
 
  private:
   keyspace::Context context_for(const Run& how);
-  bool discards();
   void open_keys(const Request& request);
   void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,

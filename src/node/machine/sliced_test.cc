@@ -99,34 +99,5 @@ TEST(Sliced, KeysLetsAnotherLongReadPassWhileItWaitsForTheDisk) {
   EXPECT_EQ(resp::describe(out), R"(["12345"])");
 }
 
-// Returns the reply to a read of two cold keys in a row, which rides on the first of these writes.
-Bytes late_rider(const std::vector<testing::Words>& writes) {
-  WrittenLog log;
-  sim::World world(1);
-  MachineRig rig(world, {.memory_bytes = 64 * kMiB, .read_delay = 300ms});
-  Bytes answer;
-  rig.on_proposal = [&](Bytes payload) { log.propose(std::move(payload)); };
-  rig.on_reply = [&](uint64_t ticket, View reply) { answer = ticket == 1 ? resp::describe(reply) : answer; };
-  const auto run = [&](const std::vector<testing::Words>& commands) {
-    for (const testing::Words& words : commands) rig.outbox.add(testing::Parsed({words}).request, 2);
-    world.run_for(1ms);
-    rig.play(log);
-  };
-  run({split("MSET a b b found")});
-  rig.go_cold();
-  run({{"EVAL", "for i = 1, 2000 do redis.call('SET', i, string.rep('a', 10000)) end", "0"}});
-  rig.outbox.add(testing::Parsed({split("EVAL_RO return(redis.call('GET',redis.call('GET','a'))) 0")}).request, 1);
-  run(writes);
-  world.run_until([&] { return !answer.empty(); }, 2s);
-  return answer;
-}
-
-TEST(Sliced, ALateRiderIsOvertakenNeitherByAFlushNorByManyChanges) {
-  EXPECT_EQ(late_rider({split("FLUSHALL")}), R"("found")");
-  std::vector<testing::Words> changes;
-  for (int key = 1; key <= 2000; ++key) changes.push_back({"APPEND", std::to_string(key), "b"});
-  EXPECT_EQ(late_rider(changes), R"("found")");
-}
-
 }  // namespace
 }  // namespace lockstep::machine

@@ -14,6 +14,8 @@ struct Terms {
   uint32_t connection = 0;  // never 0. When a request bounces, so do the later ones of its node with this number
   uint8_t scale = 0;        // it asks for 2 to this power of units (0: for none, to try bouncing),
   uint16_t until = 0;       // unless `Allowances::mark` has passed this by then
+  // From behaviour 3: the room that its node keeps for its reply. It bounces if that would weigh more. 0: no limit.
+  uint64_t reply_room = 0;
 
   // What its node found by running it dry.
   struct Plan {

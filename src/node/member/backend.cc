@@ -80,10 +80,9 @@ bool Node::crowded() {
 
 void Node::submit(const machine::Request& request, uint64_t ticket) {
   if (!outbox_) {
-    for (size_t index = 0; index < request.requests(); ++index) lost_.push_back(ticket + index);
+    lost_.push_back(ticket);
     return ticker_->this_turn();
   }
-  if (!machine::writes(request)) prefetch(request);  // while the write that it rides on travels
   const size_t before = outbox_->bytes();
   copy_ ? copy_->machine().admission().submit(request, ticket, *outbox_) : outbox_->add(request, ticket);
   if (outbox_->bytes() - before > kMiB) ticker_->this_turn();
@@ -160,7 +159,6 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "snapshot_bytes_sent", copy_->donor().bytes_sent(), true},
                      {"lockstep", "audits_agreed", copy_->audits_agreed(), true},
                      {"lockstep", "applied_operations", applier.counters().operations, true},
-                     {"lockstep", "riding_reads", applier.counters().riders, true},
                      {"lockstep", "scouted_operations", applier.counters().scouted, true},
                      {"lockstep", "dry_runs", applier.counters().dry_runs, true},
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},

@@ -28,6 +28,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_growth(size_t bytes) = 0;
     // Null unless the node is serving, and so may propose.
     virtual machine::Outbox* outbox() = 0;
+    virtual machine::Submitter* submitter() = 0;       // may be null
     virtual machine::Outbox* outbox_if_current() = 0;  // also while it does not serve for a cause other than its age
     virtual feed::Incarnation incarnation() const = 0;
     virtual UnixMs log_time() = 0;
@@ -66,6 +67,12 @@ class Copy final : private machine::Machine::Listener {
   feed::Incarnation incarnation() const override { return owner_.incarnation(); }
   void on_refused(uint64_t ticket) override { owner_.on_own(ticket, {}, {.bounced = true}); }
   void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
+  void release_room(uint64_t ticket) override {
+    if (owner_.submitter() != nullptr) owner_.submitter()->release_room(ticket);
+  }
+  std::optional<uint64_t> promise_room(uint64_t ticket, uint64_t needed) override {
+    return owner_.submitter() != nullptr ? owner_.submitter()->promise_room(ticket, needed) : 0;
+  }
 
   void pace();
   void introduce();

@@ -204,7 +204,7 @@ machine::Observer* Node::observer() {
 void Node::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   if (submitter_ == nullptr) return;
   if (!damaged_ && !disputed()) return submitter_->on_applied(ticket, reply, outcome);
-  for (size_t index = 0; index < outcome.requests; ++index) submitter_->on_lost(ticket + index);
+  submitter_->on_lost(ticket);
 }
 
 void Node::lose(uint64_t ticket) {

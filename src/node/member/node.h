@@ -74,6 +74,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_damage(const Status& cause) override { on_drift(Identity::health_after(cause), cause); }
   void on_drift(Identity::Health health, const Status& cause) override;
   machine::Outbox* outbox() override;
+  machine::Submitter* submitter() override { return submitter_; }
   machine::Outbox* outbox_if_current() override;
   UnixMs log_time() override { return lease_.log_time(env_.loop.now()); }
   bool awaits_entries() const override { return lease_.awaits_entries(); }

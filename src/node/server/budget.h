@@ -29,10 +29,10 @@ class Budget {
     if (bytes <= kSmallBytes) return bytes <= kLeastBytes || !exhausted();
     return calm() || !crowded(bytes);
   }
-  // For what cannot: the reply to a request that has been applied, or a published message.
+  // For what cannot: a published message.
   bool fits(size_t bytes) const { return bytes <= kLeastBytes || calm() || used_ + bytes <= total_; }
-  // For a write's reply, which cannot be asked for again.
-  bool may_overdraw(size_t bytes) const { return used_ + bytes <= total_ + (total_ / 4); }
+  // What is left before even the quarter over is gone, which only replies from the log may take.
+  size_t overdraft() const { return total_ + (total_ / 4) - std::min(used_, total_ + (total_ / 4)); }
 
   bool idle() const { return used_ <= total_ / 8; }
   bool calm() const { return used_ <= total_ / 4; }

@@ -138,6 +138,58 @@ TEST_F(Memory, AClientThatSendsForEverAndNeverReadsIsClosedOnceTheSpoolIsShort) 
   EXPECT_TRUE(run_until([&] { return front_.node().figure("connected_clients") == 0; }, 5s));
 }
 
+TEST_F(Memory, OneThatHasWrittenIsNotClosedButRefusedSoThatItComesToRead) {
+  constexpr size_t kRounds = 9000;
+  front_.data({"SET", "k", large_.substr(0, 10 * kKiB)});
+  Client& client = front_.connect();
+  client.stop_reading();
+  client.send(repeated("GET k; RPUSH list " + Bytes(1000, 'x'), kRounds));
+  EXPECT_TRUE(run_until([&] { return client.unsent() == 0; }, 10s));
+  front_.world.run_for(30s);
+  client.stop_reading(false);
+  ASSERT_TRUE(run_until([&] { return client.replies.size() == 2 * kRounds; }, 10s));
+  const auto answered = std::ranges::count_if(client.replies, [](View reply) { return reply.starts_with(':'); });
+  EXPECT_EQ(front_.data("LLEN list"), std::to_string(answered));
+  EXPECT_THAT(client.replies.back(), StartsWith("-NOTRUN"));
+}
+
+TEST_F(Memory, AWorkerThatReadsLateKeepsItsRepliesWhileOthersNeedTheMemory) {
+  front_.data({"SET", "big", large_});
+  for (int job = 0; job < 20; ++job) front_.data({"RPUSH", "jobs", large_.substr(0, 12'000)});
+  Client& worker = front_.connect();
+  worker.stop_reading();
+  worker.send(repeated("LPOP jobs", 20));
+  for (Client* hog : crowd(8, "GET big")) hog->stop_reading();
+  front_.world.run_for(30s);
+  worker.stop_reading(false);
+  EXPECT_EQ(worker.receive(20).size(), (20 * 12'004) - 2);
+}
+
+TEST_F(Memory, APushMayFollowAReplyOfAnySize) {
+  for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});
+  Client& worker = front_.connect();
+  worker("HELLO 3; CLIENT TRACKING ON; GET status");
+  worker.send("LPOP jobs 2; SET status busy");
+  ASSERT_TRUE(run_until([&] { return worker.replies.size() == 3; }, 5s));
+  EXPECT_GT(worker.replies.front().size(), 2 * kLargeBytes);
+}
+
+TEST_F(Memory, ASubscriberThatIsTooFarBehindStillGetsAnAnswerToItsWrite) {
+  front_.data("RPUSH jobs job");
+  Client& worker = front_.connect();
+  worker("HELLO 3; SUBSCRIBE news");
+  worker.stop_reading();
+  Client& publisher = front_.connect();
+  for (int i = 0; i < 200; ++i) {
+    if (i == 20) worker.send("LPOP jobs");
+    publisher("PUBLISH news " + large_.substr(0, 20 * kKiB));
+  }
+  worker.stop_reading(false);
+  ASSERT_TRUE(run_until([&] { return worker.closed; }, 5s));
+  std::erase_if(worker.replies, [](View reply) { return reply.starts_with('>'); });
+  EXPECT_THAT(worker.receive(), StartsWith(front_.data("LLEN jobs") == "0" ? R"("job")" : "-TRYAGAIN"));
+}
+
 TEST_F(Memory, NoPoppedElementIsLostHoweverManyAreAnsweredAtOnce) {
   constexpr size_t kWorkers = 12;
   for (const View pop : {"LPOP jobs", "BLPOP jobs 0", "MULTI; LPOP jobs; LPOP jobs; EXEC"}) {

@@ -26,6 +26,12 @@ void ClientMemory::await(Connection& connection) {
   waiting_.push_back(connection);
 }
 
+size_t ClientMemory::reply_room() const {
+  if (budget_.overdraft() == 0) return 0;  // the spool cannot take each connection's last few kilobytes
+  const size_t room = std::min(budget_.overdraft(), budget_.total() / 4) + spool_.sure_room();
+  return room - std::min(room, clients_.in_flight.promised_bytes);
+}
+
 void ClientMemory::sweep() {
   share();
   if (clients_.coarse_now() - largest_at_ > kLargeValueSpan) largest_bytes_ = 0;

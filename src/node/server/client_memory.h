@@ -19,6 +19,7 @@ class ClientMemory {
   void note_growth();                  // the node is told once it adds up
   void await(Connection& connection);  // room for its reply
   void sweep();
+  size_t reply_room() const;  // in memory and in the spool, that has not been promised to a request in the log
 
   // Requests that outgrow their allowance take turns: one is favoured until it has run, so that they cannot deadlock.
   bool may_upload(Connection& connection);

@@ -214,22 +214,24 @@ void Clients::run_yielded() {
   if (!yielded_.empty()) yielded_alarm_->next_turn();
 }
 
-void Clients::unbundle(uint64_t ticket) {
-  const InFlight* last = in_flight.unbundle(ticket);
-  if (last != nullptr && last->connection != nullptr) last->connection->on_unbundled(*last);
-}
-
 void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   tracker.set_author(0);
-  if (outcome.requests == 1) unbundle(ticket);
   if (InFlight* request = in_flight.find(ticket)) request->connection->on_applied(*request, reply, outcome);
   in_flight.release(ticket);
 }
 
 void Clients::on_lost(uint64_t ticket) {
-  unbundle(ticket);
   if (InFlight* request = in_flight.find(ticket)) request->connection->on_lost(*request);
   in_flight.release(ticket);
+}
+
+void Clients::release_room(uint64_t ticket) {
+  if (InFlight* request = in_flight.find(ticket)) request->connection->release_room(*request);
+}
+
+std::optional<uint64_t> Clients::promise_room(uint64_t ticket, uint64_t needed) {
+  InFlight* request = in_flight.find(ticket);
+  return request != nullptr ? request->connection->promise_room(*request, needed) : 0;
 }
 
 void Clients::on_barrier(uint64_t number) {
@@ -243,7 +245,7 @@ void Clients::on_barrier(uint64_t number) {
 // As with Redis, a subscriber then knows that it misses messages only while it is not connected.
 void Clients::on_gap() {
   for (auto& [id, connection] : connections_) {
-    if (connection.session().subscribed) connection.close();
+    if (connection.session().subscribed) connection.leave();
   }
 }
 

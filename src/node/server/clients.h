@@ -4,7 +4,6 @@
 #include <map>
 
 #include "common/io/env.h"
-#include "node/server/bundler.h"
 #include "node/server/census.h"
 #include "node/server/client_memory.h"
 #include "node/server/commands/functions.h"
@@ -35,6 +34,7 @@ struct Counters {
   uint64_t writes = 0;  // applied and answered
   uint64_t write_wait_us = 0;
   uint64_t slow_writes = 0;
+  uint64_t logged_reads = 0;
   uint64_t in_doubt = 0;
   uint64_t evicted = 0;  // connections closed for not reading
   uint64_t failed_logins = 0;
@@ -75,7 +75,6 @@ class Clients final : private machine::Submitter, private machine::Observer {
   HotKeys hot_keys;
   FunctionChanges function_changes;
   HotReads hot_reads{*this};
-  Bundler bundler{*this};
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
 
   // Scratch space, which only the connection that is running uses.
@@ -111,6 +110,8 @@ class Clients final : private machine::Submitter, private machine::Observer {
 
   void on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
   void on_lost(uint64_t ticket) override;
+  void release_room(uint64_t ticket) override;
+  std::optional<uint64_t> promise_room(uint64_t ticket, uint64_t needed) override;
   void on_barrier(uint64_t number) override;
   void on_gap() override;
   void on_progress() override;
@@ -119,7 +120,6 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_events(std::span<const keyspace::Event> events) override;
   void on_note(uint64_t origin, View note, const machine::Outcome& outcome) override;
 
-  void unbundle(uint64_t ticket);
   void accept(std::unique_ptr<io::Socket> socket, bool strict);
   bool drop_anonymous();
   void review_logins();

@@ -36,6 +36,7 @@ Connection::~Connection() { clients_.memory.charge(charged_bytes_, 0); }
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
   now_.reset();
+  note_if_settled();
   clients_.counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
   const bool filled = bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite();
@@ -107,7 +108,7 @@ Instant Connection::sent_at() {
 void Connection::run_requests() {
   Instant started;
   for (unsigned count = 0; !inbox_.rest().empty(); ++count) {
-    if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !answer_)) return;
+    if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !answer_ && !leaving_)) return;
     if (count == 1) started = clients_.loop.now();
     if (count > 0 && count % kRequestsPerClockRead == 0) {
       if (count == kSliceRequests || clients_.loop.now() - started > kSlice) return void(wait(Wait::kTurn));
@@ -126,6 +127,11 @@ bool Connection::may_produce() {
       session_.logged_in ? std::min(unsent_bytes_max(), clients_.memory.budget().allowance()) : Budget::kLeastBytes;
   if (output_bytes() > usual) flush();
   if (output_bytes() <= usual) return true;
+  if (cornered_ && clients_.memory.reply_room() > unsent_bytes_max()) {
+    refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());  // a refusal needs little room
+    start_queue();
+    return true;
+  }
   if (output_bytes() - spooled_bytes() <= inbox_.rest().size()) {
     if (unsent() > usual) start_queue();
     return true;
@@ -180,6 +186,7 @@ void Connection::finish_request() {
   ++clients_.counters.commands;
   clients_.memory.end_upload(*this);
   needed_bytes_ = 0;
+  runs_alone_ = false;
   waiter_.pins_lost = 0;
   preview_.on_request_done();
   waiter_.hold.reset();
@@ -228,10 +235,35 @@ bool Connection::jammed() const {
          socket_->unread() > 0;
 }
 
+// The rest of the spool is for the replies to writes.
+bool Connection::may_spool() const {
+  const Spool& spool = clients_.memory.spool();
+  return !spool.is_short() && spool.has_room(unsent() - spooled_bytes());
+}
+
 bool Connection::spool_output() {
   return queue_ && queue_->move_to(clients_.memory.spool(), [&clients = clients_, id = session_.id] {
     if (Connection* connection = clients.find(id)) connection->wake();
   });
+}
+
+void Connection::note_if_settled() {
+  if (!unanswered_.empty() || unsent() > 0) return;
+  pushed_bytes_ = 0;
+  wrote_ = wrote_ && !inbox_.rest().empty();
+}
+
+// A write's reply may be all that is left of what it popped, and libraries resend a whole pipeline after a close.
+bool Connection::owes_write() {
+  const bool first_writes =
+      request_bytes_ > 0 && session_.last_command != nullptr && session_.last_command->has(commands::kWrite);
+  return wrote_ || (session_.logged_in && (first_writes || preview_.write_may_follow()));
+}
+
+void Connection::evict() {
+  ++clients_.counters.evicted;
+  phase_ = Phase::kDead;
+  wake();
 }
 
 // Closes it if not. `charged`: the message's memory has been counted already.
@@ -239,11 +271,11 @@ bool Connection::takes_push(size_t bytes, bool charged) {
   if (phase_ != Phase::kOpen) return false;
   const Budget& budget = clients_.memory.budget();
   if (output_bytes() > kUnsentBytes) flush();
-  const size_t behind = output_bytes();
+  note_if_settled();
+  const size_t behind = std::min(output_bytes(), std::exchange(pushed_bytes_, pushed_bytes_ + bytes));
   if (behind + bytes <= budget.total() / 2 && (charged || budget.fits(std::max(behind, bytes)))) return true;
-  ++clients_.counters.evicted;
-  phase_ = Phase::kDead;
-  wake();
+  if (queue_) queue_->drop_messages();
+  owes_write() ? leave() : evict();
   return false;
 }
 
@@ -260,7 +292,9 @@ void Connection::push(View message) {
 void Connection::push(Broadcast& message) {
   const size_t bytes = 1 + message.text().size();
   const char first = session_.protocol == resp::Protocol::kResp2 ? '*' : '>';
-  const bool shares = unanswered_.empty() && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
+  note_if_settled();
+  const bool shares =
+      !wrote_ && unanswered_.empty() && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
   if (!takes_push(bytes, shares && message.kept())) return;
   if (!shares) return append_push(first, message.text());
   outgoing() += first;
@@ -279,7 +313,15 @@ void Connection::wake() { clients_.wake(*this); }
 
 void Connection::close() {
   if (phase_ == Phase::kOpen) phase_ = Phase::kClosing;
+  leaving_ = false;
   wake();
+}
+
+void Connection::leave() {
+  if (phase_ != Phase::kOpen) return;
+  close();
+  leaving_ = true;
+  refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());
 }
 
 std::unique_ptr<io::Socket> Connection::release_socket() {
@@ -290,12 +332,12 @@ bool Connection::finished() const {
   if (phase_ == Phase::kDead) return true;
   if (phase_ == Phase::kOpen && !hung_up_ && !clients_.draining()) return false;
   if (!unanswered_.empty() || unsent() > 0) return false;
-  if (phase_ == Phase::kClosing) return true;
+  if (phase_ == Phase::kClosing) return !leaving_ || inbox_.rest().empty() || wait_ == Wait::kInput;
   return hung_up_ ? wait_ == Wait::kInput : inbox_.rest().empty() && !session_.in_multi();
 }
 
 void Connection::account() {
-  if (queue_ && jammed()) spool_output();
+  if (queue_ && (cornered_ || jammed())) spool_output();
   size_t output = output_bytes();
   // With memory to spare, a reply leaves at the end of the turn, perhaps on another core. Its charge may outlast it by
   // a sweep.
@@ -359,7 +401,7 @@ void Connection::follow_sending(Instant now, Duration period) {
 void Connection::sweep(Instant now, Duration period, bool serving) {
   now_ = now;
   follow_sending(now, std::min(period, 2 * kSweepPeriod));
-  end_overdue(now, period);
+  end_overdue(now);
   const size_t unsent = this->unsent();
   const bool held_up = unsent == 0 && (paused_ || wait_ != Wait::kInput);  // by the node, so it is not to blame
   if (held_up || inbox_.received() >= moved_received_ + Inbox::kChunkBytes ||
@@ -374,11 +416,13 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   const bool deadlocked =
       (unsent > 0 && (paused_ || phase_ == Phase::kClosing || (spools && !serving)) && stalled(now, kDeadlock)) ||
       (spools && clients_.memory.spool().is_short() && stalled(now));
-  if (deadlocked || (!session_.logged_in && now - session_.last_active > kLoginMax)) {
-    clients_.counters.evicted += deadlocked ? 1 : 0;
+  if (deadlocked && !owes_write()) return evict();
+  if (!session_.logged_in && (!wrote_ || unsent == 0) && now - session_.last_active > kLoginMax) {
     phase_ = Phase::kDead;
     return wake();
   }
+  const bool cornered = (cornered_ || (paused_ && stalled(now) && !may_spool())) && deaf() && owes_write();
+  if (std::exchange(cornered_, cornered) != cornered) return wake();
   if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - sent_at() >= kWriteWaitMax) abandon_upload();
   const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;
   if ((timed && now - sent_at() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
@@ -401,10 +445,12 @@ void Connection::abandon_upload() {
 }
 
 void Connection::shed() {
-  if (spool_output()) return account();
+  const bool owes = owes_write();
+  if ((owes || may_spool()) && spool_output()) return account();
   if (unsent() > kUncountedBytes || queue_) {
-    ++clients_.counters.evicted;
-    phase_ = Phase::kDead;
+    if (!owes) evict();
+    if (queue_ && queue_->drop_messages()) leave();
+    cornered_ = !may_spool();
   } else if (wait_ == Wait::kInput) {
     if (session_.transaction) session_.transaction->shed();
     if (inbox_.held_bytes() > kUncountedBytes) abandon_upload();

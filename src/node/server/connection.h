@@ -1,6 +1,6 @@
 // One client. Its requests are started strictly in order: the first one in the inbox either gets going or stays there,
 // and is dispatched again when what it waits for has changed. connection.cc moves the bytes; pipeline.cc holds the
-// rules on what may run when.
+// rules on what may run when; answers.cc takes what comes back from the log.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -12,6 +12,7 @@
 #include "node/server/preview.h"
 #include "node/server/push_queue.h"
 #include "node/server/refusals.h"
+#include "node/server/reply_room.h"
 #include "node/server/send_times.h"
 #include "node/server/session.h"
 #include "node/server/unanswered.h"
@@ -54,6 +55,7 @@ struct Intent {
   bool logged = false;  // needs a place in the log even if it does not write
   Duration patience = kWriteReplyMax;
   std::optional<uint32_t> receivers;  // replaces the integer that PUBLISH replies with
+  bool tells_time = false;            // see InFlight
 };
 
 // What a command that goes on after a request learns of it.
@@ -125,6 +127,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void push(View message);  // closes the connection instead, if it is too far behind
   void push(Broadcast& message);
   void close();  // once what is in flight has been answered
+  void leave();  // the same, but what it has received beyond that is refused first
   bool blocked() const { return wait_ == Wait::kPause || (job_ && job_->blocks()); }
   bool unblock(bool with_error) { return job_ && job_->unblock(with_error); }
   uint64_t received_bytes() const { return inbox_.received(); }
@@ -137,7 +140,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void advance();  // may destroy it
   void on_applied(InFlight& request, View reply, const machine::Outcome& outcome);
   void on_lost(InFlight& request);
-  void on_unbundled(const InFlight& last) { unanswered_.on_unbundled(last); }
+  void release_room(InFlight& request) { unanswered_.promise(request, 0); }
+  std::optional<uint64_t> promise_room(InFlight& request, size_t needed);
   void sweep(Instant now, Duration period, bool serving);
   bool stalled(Instant now, Duration length = kStall) const {
     return charged_bytes_ > kUncountedBytes && now - moved_at_ >= length;
@@ -167,7 +171,11 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void flush();
   bool deaf() const { return deaf_ && socket_->sent() == sent_at_sweep_; }
   bool jammed() const;
+  bool may_spool() const;
   bool spool_output();
+  void note_if_settled();
+  bool owes_write();
+  void evict();
   Instant now();
   Instant sent_at();
   void follow_sending(Instant now, Duration period);
@@ -192,19 +200,22 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
   Flow continue_reply();
   bool admit_reply(Bytes& out, size_t start);
-  std::optional<Flow> ride(const machine::Request& request, const Intent& intent);
-  Flow submit(const machine::Request& request, const Intent& intent, bool bundles = false);
+  bool holds_up_writes();
+  Flow log_read(const machine::Request& request, const Intent& intent);
+  Flow learn_time(const machine::Request& request);
+  std::optional<Flow> hold_back(const Intent& intent);
+  std::optional<size_t> room_for_reply(size_t needed);
+  Flow submit(const machine::Request& request, const Intent& intent);
   Flow turn_away();
-  bool keeps_reply(const InFlight& request, size_t bytes);
   void submit_tracked(machine::Request request, uint64_t ticket);
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);
-  Bytes late_refusal(const InFlight& request, View text);
-  void end_overdue(Instant now, Duration period);
-  void fail(InFlight& request, View error);
-  void fail_read(InFlight& read, bool shares_doubt);
-  void refuse_from(InFlight& first);
-  void complete(InFlight& request, View reply, const machine::Outcome& outcome);
+  static Bytes error_reply(View text);
+
+  // answers.cc
+  void end_overdue(Instant now);
+  void fail_first(View error);
+  void complete_first(View reply, const machine::Outcome& outcome);
   void follow_scripts(const machine::Outcome& outcome, bool cached);
   void keep_answer(Bytes reply, const machine::Outcome& outcome);
 
@@ -222,6 +233,10 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool asking_ = false;   // the request is for `ask`
   bool asked_write_ = false;
   bool doubted_ = false;
+  bool runs_alone_ = false;  // the first request is a read that has proved too long for the log
+  bool wrote_ = false;       // since it last had nothing to answer and nothing unsent
+  bool leaving_ = false;
+  bool cornered_ = false;       // its client does not read, no more replies may wait for it, and it cannot be closed
   bool was_let_in_ = false;     // it has been logged in, at some time
   bool mid_reply_ = false;      // a part of the first request's reply has been written
   bool deaf_ = false;           // its client took none of its replies between the last two sweeps
@@ -238,8 +253,11 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   std::unique_ptr<PushQueue> queue_;  // it goes out behind the socket's output
   Bytes late_pushes_;                 // to follow the first request's reply
   uint64_t barrier_ = 0;
-  uint64_t barrier_until_ = 0;           // an offset in the inbox
-  uint64_t refused_through_ticket_ = 0;  // reads up to here were in the log behind a refusal
+  uint64_t barrier_until_ = 0;     // an offset in the inbox
+  uint64_t time_asked_until_ = 0;  // likewise
+  uint64_t timely_until_ = 0;
+  ReplyRoom reply_room_;
+  size_t pushed_bytes_ = 0;  // since nothing was unsent
   Preview preview_{clients_, inbox_, request_bytes_};
   Instant pinned_at_;                 // the first request, if it is a pinned read
   std::optional<Instant> now_;        // the clock is read once in an advance, if at all

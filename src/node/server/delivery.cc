@@ -133,7 +133,7 @@ void Delivery::close_all_concerned() {
 void Delivery::close(Connection& connection) {
   ++connection.clients().counters.evicted;
   pubsub_.forget(connection);
-  connection.close();
+  connection.leave();
 }
 
 }  // namespace lockstep::server

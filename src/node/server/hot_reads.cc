@@ -7,7 +7,7 @@
 namespace lockstep::server {
 
 size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thread) {
-  if (session.strict || !has_plain_reads(clients_, session)) return 0;
+  if (!has_plain_reads(clients_, session)) return 0;
   if (!threads_[thread]) threads_[thread] = std::make_unique<Thread>();
   Thread& own = *threads_[thread];
 
@@ -25,7 +25,7 @@ size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thr
   const Instant now = clients_.loop.now();  // after the requests arrived, as the lease requires
   size_t taken = 0;
   for (const Parsed& parsed : std::span(own.parsed).first(count)) {
-    if (leave_to_read(clients_, session, *parsed.command, parsed.arguments.views) != Leave::kPlain ||
+    if (!has_leave_to_read(clients_, session, *parsed.command, parsed.arguments.views) ||
         !run(session, parsed, now, replies, thread)) {
       break;
     }

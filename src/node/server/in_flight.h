@@ -20,14 +20,12 @@ struct InFlight {
   bool writes = false;
   bool asked = false;
   bool muted = false;
-  bool passed_by_write = false;  // a later one has been answered first, and its reply is in `held_back`
-  uint32_t counted_bytes = 0;    // of `held_back`
-  Bytes held_back;               // replies that are ready, and have to follow this one
+  bool tells_time = false;     // it only finds the log's time, for the read that is first in the inbox
+  uint32_t counted_bytes = 0;  // of `held_back`
+  size_t promised_bytes = 0;   // of room for its reply
+  Bytes held_back;             // replies that are ready, and have to follow this one
   Brief brief;
   std::unique_ptr<std::vector<Bytes>> tracked_keys;
-  std::vector<Tally*> bundled;  // one for each further read that it stands for; they have the tickets that follow
-
-  size_t requests() const { return 1 + bundled.size(); }
 };
 
 class InFlightTable {
@@ -40,17 +38,15 @@ class InFlightTable {
   InFlight* find(uint64_t ticket) {
     return ticket != kNoTicket && at(ticket).connection != nullptr ? &at(ticket) : nullptr;
   }
-  // If the ticket is one of a bundle's, gives each of those a request of its own, and returns the last.
-  InFlight* unbundle(uint64_t ticket);
-  // The backend is done with this ticket, and any that are bundled with it. They come back in any order.
-  void release(uint64_t ticket);
+  void release(uint64_t ticket);  // the backend is done with it. They come back in any order
   size_t size() const { return size_; }
 
   Instant last_applied = Instant::min();
+  size_t promised_bytes = 0;  // to all of them
 
  private:
-  std::deque<std::unique_ptr<InFlight>> requests_;  // null: released, or bundled with one before
-  size_t size_ = 0;                                 // at most kInFlightMax, and a bundle
+  std::deque<std::unique_ptr<InFlight>> requests_;  // null: released
+  size_t size_ = 0;                                 // at most kInFlightMax
   uint64_t first_ticket_ = kNoTicket + 1;
 };
 

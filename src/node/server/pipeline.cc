@@ -1,8 +1,9 @@
 // What a connection may run when, and what it says when it cannot.
 //
 // Writes go to the log without waiting for each other. A read behind them waits for their replies and then runs here,
-// unless a write follows it: then it rides on that write (machine/outbox.h), so that the write need not wait. Nothing
-// passes a read that waits for the disk or a barrier.
+// and nothing passes it. That costs a round of the log for each change from writes to reads. So where more writes are
+// waiting, a read that proves hot and short is logged like a write: every node runs it, and if it has become too
+// costly by then, every node holds back what is behind it. No write ever takes effect behind a read that has no answer.
 //
 // What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
 // behind a read while the log is silent, since that read would have to be refused.
@@ -17,40 +18,64 @@ using machine::Refusal;
 using Read = machine::Backend::Read;
 
 constexpr size_t kQueuedReplyBytes = kMiB;
-constexpr Duration kWritePromise = 2s;
-constexpr Duration kSlowWrite = 20ms;  // as the metrics count it
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
+constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
-constexpr View kNoTurn = "this costly write is waiting for its turn, or its data is still being read; send it again";
+constexpr View kSlowDisk = "the node's disk is slow to answer";
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 
-Bytes error_reply(View text) {
+}  // namespace
+
+Bytes Connection::error_reply(View text) {
   Bytes out;
   resp::Reply(out, resp::Protocol::kResp2).error(text);
   return out;
 }
 
-}  // namespace
-
 Flow Connection::execute(const machine::Request& request, const Intent& intent) {
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
-  if (intent.writes || intent.logged) return submit(request, intent);
+  if (intent.writes || intent.logged) {
+    const std::optional<Flow> flow = hold_back(intent);
+    return flow ? *flow : submit(request, intent);
+  }
   if (unanswered_.empty()) return read(request, intent);
-  if (const std::optional<Flow> flow = ride(request, intent)) return *flow;
+  if (!runs_alone_ && holds_up_writes()) return log_read(request, intent);
   if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
 }
 
-// Submits a read that has writes in flight before it, if another write follows.
-std::optional<Flow> Connection::ride(const machine::Request& request, const Intent& intent) {
-  if (now() >= clients_.in_flight.last_applied + kLogSilence) return std::nullopt;
-  if (preview_.has_searched() && !preview_.write_follows()) return std::nullopt;  // so a pipeline's end is parsed once
-  const size_t plain_bytes = clients_.bundler.parse(session_, request, inbox_.rest().substr(request_bytes_));
-  preview_.skip_reads(plain_bytes);
-  if (!preview_.write_follows()) return std::nullopt;
-  return submit(request, intent, plain_bytes > 0);
+bool Connection::holds_up_writes() {
+  if (now() >= clients_.in_flight.last_applied + kLogSilence || read_refusal()) return false;
+  const size_t writes = preview_.writes_behind();
+  return writes == Preview::kWritesCounted || (writes > 0 && now() - sent_at() >= kHoldUpMax);
+}
+
+// The trial spares the other nodes most reads that are cold or long. Nothing else rests on it.
+Flow Connection::log_read(const machine::Request& request, const Intent& intent) {
+  if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
+  machine::Request trial = request;
+  trial.trial = trial.timely = true;
+  resp::Reply unwritten(nullptr, nullptr);
+  machine::Outcome outcome;
+  const bool waits = waiter_.hold && waiter_.hold->waiting();
+  const Read result = waits ? Read::kCold : clients_.backend.read(trial, unwritten, waiter_, outcome);
+  if (result == Read::kDone) return submit(request, intent);
+  runs_alone_ = result != Read::kCold;
+  if (runs_alone_) return wait(Wait::kReplies);
+  preview_.prefetch(session_);
+  return wait_in_time(Wait::kDisk, kSlowDisk);
+}
+
+// Only the log can say whether a deadline has passed. One answer serves all that had arrived when it was asked for.
+Flow Connection::learn_time(const machine::Request& request) {
+  const Intent intent{.logged = true, .tells_time = true};
+  if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
+  submit({.database = request.database, .privilege = request.privilege}, intent);
+  time_asked_until_ = inbox_.received();
+  runs_alone_ = true;
+  return wait(Wait::kReplies);
 }
 
 std::optional<Answer> Connection::ask(const machine::Request& request, const Intent& intent) {
@@ -93,9 +118,11 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
                                      request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
     const bool was_pinned = waiter_.is_pinned();
     waiter_.takes_parts = !asking_;
-    const Read result = clients_.backend.read(request, writer, waiter_, outcome);
+    machine::Request own = request;
+    own.timely = inbox_.offset() + request_bytes_ <= timely_until_;
+    const Read result = clients_.backend.read(own, writer, waiter_, outcome);
     if (!was_pinned && waiter_.is_pinned()) pinned_at_ = clients_.loop.now();
-    if (result == Read::kNeedsLog) return submit(request, intent);
+    if (result == Read::kNeedsLog) return learn_time(request);
     if (result == Read::kOvertaken) return refuse(Refusal::kTryAgain, "too much was changed while this read ran");
     if (result == Read::kDone) {
       if (bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start)) {
@@ -106,8 +133,8 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
       if (bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
       if (asking_) {
         keep_answer(std::move(answer), outcome);
-      } else if (bytes.size() - start > kQueuedReplyBytes && inbox_.rest().size() > request_bytes_ && !queue_ &&
-                 &bytes == &outgoing()) {
+      } else if (bytes.size() - start > (clients_.memory.budget().calm() ? kQueuedReplyBytes : Budget::kSmallBytes) &&
+                 (wrote_ || inbox_.rest().size() > request_bytes_) && !queue_ && &bytes == &outgoing()) {
         // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it
         // reads.
         start_queue();
@@ -123,8 +150,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
     if (waiter_.is_pinned()) note_read(request, {}, false);  // so that changes from now on invalidate its reply
   }
   preview_.prefetch(session_);
-  return wait_in_time(Wait::kDisk, waiter_.is_pinned() ? "the node is busy with other long reads"
-                                                       : "the node's disk is slow to answer");
+  return wait_in_time(Wait::kDisk, waiter_.is_pinned() ? "the node is busy with other long reads" : kSlowDisk);
 }
 
 void Connection::note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned) {
@@ -152,7 +178,7 @@ Flow Connection::continue_reply() {
   const Read result = clients_.backend.read({}, writer, waiter_, outcome);
   if (result == Read::kBroken) {
     ++clients_.counters.evicted;
-    phase_ = Phase::kDead;
+    close();  // the replies before it still leave
   }
   mid_reply_ = result != Read::kDone;
   return mid_reply_ ? wait(Wait::kDisk) : Flow::kDone;
@@ -177,34 +203,56 @@ bool Connection::strict_barrier_passed() {
   return barrier_ <= clients_.barrier_passed();
 }
 
-Flow Connection::submit(const machine::Request& request, const Intent& intent, bool bundles) {
+// Waits or refuses, unless the first request may go to the log now.
+std::optional<Flow> Connection::hold_back(const Intent& intent) {
   if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
-  const Instant arrival = sent_at();
-  if (now() - arrival >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
+  if (now() - sent_at() >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
   if (cause) return wait(Wait::kRoom);
   if ((unanswered_.size() >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
       clients_.backend.crowded()) {
     return wait(!unanswered_.empty() ? Wait::kReplies : Wait::kProgress);
   }
+  if (!room_for_reply(0)) return wait(Wait::kReplies);
+  return std::nullopt;
+}
 
-  Bundler::Bundle bundle = bundles ? clients_.bundler.take(session_) : Bundler::Bundle{.steps = request.steps};
-  request_bytes_ += bundle.bytes;
+std::optional<size_t> Connection::room_for_reply(size_t needed) {
+  const ClientMemory& memory = clients_.memory;
+  return reply_room_.choose({.needed = needed,
+                             .promised = unanswered_.promised_bytes(),
+                             .unsent = output_bytes(),
+                             .free = memory.reply_room(),
+                             .in_flight = clients_.in_flight.size(),
+                             .calm = memory.budget().calm()},
+                            clients_.coarse_now());
+}
+
+std::optional<uint64_t> Connection::promise_room(InFlight& request, size_t needed) {
+  reply_room_.on_reply(needed, clients_.coarse_now());
+  const std::optional<size_t> bytes = room_for_reply(needed);
+  unanswered_.promise(request, bytes.value_or(0));
+  return bytes;
+}
+
+Flow Connection::submit(const machine::Request& request, const Intent& intent) {
+  const Instant arrival = sent_at();
   const uint64_t ticket = unanswered_.add({.connection = this,
                                            .tally = session_.tally,
                                            .arrival = arrival,
                                            .deadline = arrival + intent.patience,
                                            .receivers = intent.receivers,
                                            .writes = intent.writes,
-                                           .asked = asking_,
+                                           .asked = asking_ && !intent.tells_time,
                                            .muted = session_.reply_mode != ReplyMode::kOn,
-                                           .brief = Brief(request, clients_.diagnostics.notes_fast_commands()),
-                                           .bundled = std::move(bundle.tallies)});
+                                           .tells_time = intent.tells_time,
+                                           .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   if (intent.writes) refusals_.on_write_logged(now());
+  wrote_ = wrote_ || intent.writes;
   machine::Request own = request;
-  own.steps = bundle.steps;
+  own.reply_room = promise_room(unanswered_.last(), 0).value_or(Budget::kLeastBytes);
   own.connection = 1 + session_.id % kConnectionNumbers;
   own.expires = arrival + kWriteWaitMax;
   session_.tracking ? submit_tracked(own, ticket) : clients_.backend.submit(own, ticket);
@@ -254,160 +302,6 @@ Flow Connection::refuse(Refusal cause, View text) {
 Bytes Connection::refusal_reply(Refusal cause, View text) {
   ++clients_.counters.refused;
   return error_reply(refusals_.refuse(cause, text, inbox_.offset(), inbox_.received(), clients_.loop.now()));
-}
-
-// A refusal says that nothing behind it runs either. Where something may, this is an ordinary error, as in Redis.
-Bytes Connection::late_refusal(const InFlight& request, View text) {
-  if (unanswered_.is_followed_by_write(request)) return error_reply(fmt::format("OOM {}", text));
-  refused_through_ticket_ = unanswered_.last().ticket;
-  return refusal_reply(Refusal::kTryAgain, text);
-}
-
-// A write's reply may be all that is left of what it popped, so a client that reads must not lose it to those that
-// don't. If it can be spooled, it holds memory only until then, and apply waits for that.
-bool Connection::keeps_reply(const InFlight& request, size_t bytes) {
-  const Budget& budget = clients_.memory.budget();
-  if (budget.fits(bytes / request.requests())) return true;
-  if (!request.writes) return false;
-  if (budget.may_overdraw(0) && clients_.memory.spool().has_room(bytes)) return true;
-  flush();
-  return (bytes <= Budget::kSmallBytes && unsent() == 0) ||
-         (unsent() <= budget.total() / 8 && budget.may_overdraw(bytes));
-}
-
-// It and all behind it. What is still before it are late reads, which have had their place and may finish.
-void Connection::refuse_from(InFlight& first) {
-  for (InFlight* request = &first; request != nullptr; request = unanswered_.after(*request)) {
-    if (request->writes) refusals_.on_write_without_effect();
-  }
-  for (InFlight* next = &first; next != nullptr;) {
-    InFlight& request = *std::exchange(next, unanswered_.after(*next));
-    fail(request, refusal_reply(Refusal::kTryAgain, kNoTurn));
-  }
-}
-
-void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
-  if (outcome.bounced) return refuse_from(request);
-  const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
-  clients_.in_flight.last_applied = request.arrival + waited;
-  for (Tally* tally : request.bundled) tally->add_time(waited, 1);
-  if (request.writes) {
-    Counters& counters = clients_.counters;
-    ++counters.writes;
-    counters.write_wait_us += waited.count();
-    counters.slow_writes += waited > kSlowWrite ? 1 : 0;
-  }
-  if (request.writes && request.asked && outcome.blocked) refusals_.on_write_without_effect();
-  // An earlier read may finish later, but an earlier write has been skipped.
-  for (InFlight* next = &unanswered_.first(); next != &request;) {
-    InFlight& earlier = *std::exchange(next, unanswered_.after(*next));
-    if (earlier.writes) on_lost(earlier);
-  }
-  if (!request.writes && request.ticket <= refused_through_ticket_ && !unanswered_.is_followed_by_write(request)) {
-    complete(request, refusal_reply(Refusal::kTryAgain, {}), {});
-  } else if (!keeps_reply(request, reply.size())) {
-    complete(request,
-             request.writes ? error_reply(fmt::format("ERR the command ran, but its reply was dropped: {}", kNoMemory))
-                            : late_refusal(request, kNoMemory),
-             {});
-  } else if (request.receivers && reply.starts_with(':')) {
-    complete(request, fmt::format(":{}\r\n", *request.receivers), outcome);
-  } else {
-    complete(request, reply, outcome);
-  }
-}
-
-// A read is given up only when a write behind it has to be answered.
-void Connection::end_overdue(Instant now, Duration period) {
-  while (!unanswered_.empty()) {
-    InFlight& first = unanswered_.first();
-    if (first.deadline > now) return;
-    // The writes behind have run, and a pause of the node has made them late anyway. The read gets that time back.
-    if (!first.writes && now - first.deadline > kWritePromise - kWriteReplyMax &&
-        unanswered_.next_write(first) == nullptr && unanswered_.is_followed_by_write(first)) {
-      first.deadline += period - kSweepPeriod;
-      if (first.deadline > now) return;
-    }
-    if (const InFlight* write = first.writes ? nullptr : unanswered_.next_write(first);
-        write != nullptr && write->deadline > now)
-      return;
-    on_lost(first);
-  }
-}
-
-// A refusal would speak for the writes behind it too.
-void Connection::fail_read(InFlight& read, bool shares_doubt) {
-  if (!unanswered_.is_followed_by_write(read))
-    return fail(read, refusal_reply(clients_.write_refusal().value_or(Refusal::kTryAgain), {}));
-  View text = machine::kOvertakenError;
-  if (clients_.backend.state() == feed::NodeState::kDiverged)
-    text = "ERR this node's copy is damaged, and the writes behind this read ran; send it to another node";
-  if (shares_doubt) text = "INDOUBT this read waited for a write whose fate is unknown; it had no effect";
-  complete(read, error_reply(text), {});
-}
-
-// Ends the request, and those before it, without the command's own reply. A read takes the write behind it along.
-void Connection::on_lost(InFlight& request) {
-  if (InFlight* write = request.writes ? nullptr : unanswered_.next_write(request)) return on_lost(*write);
-  for (InFlight* first = nullptr; (first = &unanswered_.first()) != &request;) {
-    first->writes ? on_lost(*first) : fail_read(*first, unanswered_.next_write(*first) != nullptr);
-  }
-  if (!request.writes) return fail_read(request, false);
-  const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
-  refusals_.on_write_in_doubt(cause, inbox_.received());
-  doubted_ = true;
-  ++clients_.counters.in_doubt;
-  fail(
-      request,
-      error_reply("INDOUBT the write was sent to the log and its fate is unknown: it takes effect once or not at all"));
-}
-
-void Connection::fail(InFlight& request, View error) {
-  if (request.muted) close();  // nothing else would tell its client
-  complete(request, error, {});
-}
-
-void Connection::complete(InFlight& request, View reply, const machine::Outcome& outcome) {
-  InFlight* previous = unanswered_.remove(request);
-  const bool large =
-      previous == nullptr && !request.asked && unsent() + reply.size() + request.held_back.size() > unsent_bytes_max();
-  if (large) start_queue();
-  Bytes& bytes = previous != nullptr ? previous->held_back : outgoing();
-  if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
-  // Unless the reply is all of a bundle's, it is an error, which each of its reads gets.
-  for (Tally* tally : std::span(request.bundled).subspan(outcome.requests - 1)) {
-    clients_.count_error(reply.substr(1), tally);
-    bytes.append(reply);
-  }
-  if (request.asked) {
-    keep_answer(Bytes(reply), outcome);
-  } else if (!request.muted) {
-    bytes.append(reply);
-  }
-  if (!request.held_back.empty()) {
-    (request.asked ? late_pushes_ : bytes).append(request.held_back);
-    Bytes().swap(request.held_back);
-  }
-  if (previous != nullptr) unanswered_.recount(*previous);
-  if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
-  if (request.tracked_keys) clients_.tracker.remember(session_.id, *std::exchange(request.tracked_keys, nullptr));
-  if (large && clients_.memory.budget().crowded(reply.size())) spool_output();
-  if (reply.size() > Budget::kLeastBytes) account();
-  if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
-}
-
-void Connection::follow_scripts(const machine::Outcome& outcome, bool cached) {
-  if (clients_.diagnostics.monitored()) clients_.diagnostics.show(*this, *outcome.trace);
-  if (cached) clients_.tracker.remember(session_.id, *outcome.trace);
-}
-
-void Connection::keep_answer(Bytes reply, const machine::Outcome& outcome) {
-  answer_ = std::make_unique<Answer>(Answer{.reply = std::move(reply),
-                                            .step_ends = {outcome.step_ends.begin(), outcome.step_ends.end()},
-                                            .database = outcome.database,
-                                            .blocked = outcome.blocked,
-                                            .version = outcome.version,
-                                            .time = outcome.time});
 }
 
 }  // namespace lockstep::server

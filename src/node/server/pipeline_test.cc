@@ -34,7 +34,7 @@ TEST_F(Pipeline, EachReadSeesEarlierWritesAndNoLaterOnes) {
   client_("DEL n");
   EXPECT_EQ(client_("GET n; INCR n; GET n; PING; NOSUCH; INCR n; ECHO hi; GET n"),
             R"(nil; 1; "1"; PONG; -ERR unknown command 'NOSUCH', with args beginning with: ; 2; "hi"; "2")");
-  EXPECT_EQ(node_.submitted, 4) << "only the read between the writes needs the log";
+  EXPECT_EQ(node_.submitted, 3) << "no read needs the log";
 }
 
 TEST_F(Pipeline, WritesDoNotWaitForEachOther) {
@@ -42,47 +42,64 @@ TEST_F(Pipeline, WritesDoNotWaitForEachOther) {
   front_.stall_log();
   client_.send("INCR n; GET n");
   front_.world.run_for(10ms);
-  client_.send("MULTI; INCR n; EXEC; INCR n");
+  client_.send("MULTI; INCR n; EXEC; INCR n; DEL x; DEL x");
   front_.world.run_for(10ms);
-  EXPECT_EQ(node_.submitted, 5);
+  EXPECT_EQ(node_.submitted, 7);
   front_.stall_log(false);
-  EXPECT_EQ(client_.receive(6), R"(1; "1"; OK; QUEUED; [2]; 3)");
+  EXPECT_EQ(client_.receive(8), R"(1; "1"; OK; QUEUED; [2]; 3; 0; 0)");
 }
 
-TEST_F(Pipeline, BundledReadsKeepTheirPlacesAndTheirCounts) {
-  for (const bool whole : {false, true}) {
-    front_.answers_bundles_whole = whole;
-    client_("DEL n; CONFIG RESETSTAT");
-    EXPECT_EQ(client_("INCR n; GET n; STRLEN n; GET x; PING; GET n; EXISTS n; INCR n; GET n; GET n; DEL x"),
-              R"(1; "1"; 1; nil; PONG; "1"; 1; 2; "2"; "2"; 0)");
-    EXPECT_THAT(client_("INFO commandstats"), ::testing::HasSubstr("cmdstat_get:calls=5,"));
-    EXPECT_EQ(node_.figure("requests_in_flight"), 0);
-  }
+// With so many behind it, a read is logged.
+const Bytes kMoreWrites = "; DEL x; DEL x; DEL x; DEL x";
+
+TEST_F(Pipeline, LoggedReadsKeepTheirPlacesAndTheirCounts) {
+  client_("DEL n; CONFIG RESETSTAT");
+  EXPECT_EQ(client_("INCR n; GET n; STRLEN n; GET x; PING; GET n; EXISTS n; INCR n; GET n; GET n" + kMoreWrites),
+            R"(1; "1"; 1; nil; PONG; "1"; 1; 2; "2"; "2"; 0; 0; 0; 0)");
+  EXPECT_THAT(client_("INFO commandstats"), ::testing::HasSubstr("cmdstat_get:calls=5,"));
+  EXPECT_EQ(node_.figure("logged_reads"), 7);
+  EXPECT_EQ(node_.figure("requests_in_flight"), 0);
 }
 
-TEST_F(Pipeline, EachReadOfAnOverdueBundleGetsItsOwnError) {
-  for (const bool whole : {false, true}) {
-    front_.answers_bundles_whole = whole;
-    client_("SET n 0");
-    front_.stall_log();
-    EXPECT_EQ(codes("INCR n; GET n; GET a; GET b; INCR n"), "INDOUBT INDOUBT INDOUBT INDOUBT INDOUBT");
-    front_.stall_log(false);
-    front_.world.run_for(1s);
-    EXPECT_EQ(client_("GET n"), R"("2")");
-    EXPECT_EQ(node_.figure("requests_in_flight"), 0);
-  }
+TEST_F(Pipeline, ALoggedReadSharesTheDoubtOfTheWriteBehindIt) {
+  client_("SET n 0");
+  front_.stall_log();
+  EXPECT_EQ(codes("INCR n; GET n; GET a" + kMoreWrites + "; GET n", 1990ms),
+            "INDOUBT INDOUBT INDOUBT INDOUBT INDOUBT INDOUBT INDOUBT NOTRUN");
+  front_.stall_log(false);
+  front_.world.run_for(1s);
+  EXPECT_EQ(client_("GET n"), R"("1")");
+  EXPECT_EQ(node_.figure("requests_in_flight"), 0);
 }
 
-TEST_F(Pipeline, ALateReadIsNotRefusedWithAWriteBehindIt) {
+TEST_F(Pipeline, ALoggedReadThatBouncesForGoodIsRefusedWithAllBehindIt) {
   client_("DEL n");
   front_.stall_log();
-  client_.send("INCR n; GET late; GET n; INCR n; GET n; INCR n");
+  client_.send("INCR n; GET n" + kMoreWrites);
   front_.world.run_for(10ms);
   node_.answer(0, ":1\r\n");
-  node_.answer(2, "+second\r\n");
-  node_.answer(3, {}, {.bounced = true});
-  node_.answer(1, "+first\r\n");
-  EXPECT_EQ(codes(6, 100ms), "1 first second NOTRUN NOTRUN NOTRUN");
+  node_.answer(1, {}, {.bounced = true});
+  EXPECT_EQ(codes(6, 100ms), "1 NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN");
+}
+
+TEST_F(Pipeline, NoWritePassesAReadThatIsColdOrLong) {
+  for (const bool is_long : {false, true}) {
+    node_.reads_are_long = is_long;
+    client_("SET a 1; DEL n");
+    node_.cold = {"a"};
+    EXPECT_EQ(codes("INCR n; GET a; DEL a" + kMoreWrites, 200ms), "1");
+    EXPECT_EQ(front_.data("EXISTS a"), "1");
+    node_.warm("a");
+    EXPECT_EQ(codes(6), R"("1" 1 0 0 0 0)");
+  }
+}
+
+TEST_F(Pipeline, ReadsThatMeetADeadlineAskTheLogForTheTimeOnceAndThenRunHere) {
+  node_.due = {"a", "b"};
+  EXPECT_EQ(codes("GET a; GET b; SET a 1"), "nil nil OK");
+  EXPECT_EQ(node_.submitted, 2);
+  front_.stall_log();
+  EXPECT_EQ(codes("GET a; SET a 2", 1990ms), "TRYAGAIN TRYAGAIN");
 }
 
 TEST_F(Pipeline, AReadThatHasWaitedDoesNotTakeAWriteIntoASilentLog) {
@@ -140,10 +157,10 @@ TEST_F(Pipeline, AfterASilenceOnlyTheFirstReadHoldsUpTheWritesBehindIt) {
   EXPECT_LT(front_.world.now() - start, 10ms) << "a round of the log takes 1 ms";
 }
 
-TEST_F(Pipeline, AReadIsNotRefusedOnceAWriteBehindItIsInTheLog) {
+TEST_F(Pipeline, AShortPipelineHasOnlyWritesInDoubt) {
   client_("DEL n");
   front_.stall_log();
-  EXPECT_EQ(codes("INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT INDOUBT INDOUBT NOTRUN");
+  EXPECT_EQ(codes("INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT NOTRUN NOTRUN NOTRUN");
 }
 
 TEST_F(Pipeline, AReadWaitsForAsLongAsTheWriteBehindItMay) {
@@ -153,7 +170,7 @@ TEST_F(Pipeline, AReadWaitsForAsLongAsTheWriteBehindItMay) {
   front_.world.run_for(990ms);
   front_.connect().send("DEL other");
   front_.world.run_for(10ms);
-  node_.answer(1, ":0\r\n");  // so the log is not silent, and the read may ride
+  node_.answer(1, ":0\r\n");  // so the log is not silent, and the read may be logged
   EXPECT_EQ(codes("INCR n", 1200ms), "INDOUBT");
   front_.stall_log(false);
   EXPECT_EQ(codes(2), R"("1" 2)");
@@ -427,7 +444,6 @@ TEST_F(Pipeline, AnyMixKeepsItsOrder) {
     if (kind == 4) script.client.send("PING"), script.expected.emplace_back("PONG");
     if (kind == 5) rng.chance(0.2) ? void(node_.cold.insert(key)) : node_.warm(key);
     if (rng.chance(0.05)) front_.world.run_for(front_.world.between(0us, 2ms));
-    front_.answers_bundles_whole = step % 2 == 0;
   }
   while (!node_.cold.empty()) node_.warm(*node_.cold.begin());
   for (Script& script : scripts) {

@@ -5,8 +5,8 @@
 namespace lockstep::server {
 
 bool has_plain_reads(const Clients& clients, const Session& session) {
-  const bool plain = session.logged_in && !session.in_multi() && !session.subscribed && !session.tracking &&
-                     session.reply_mode == ReplyMode::kOn;
+  const bool plain = session.logged_in && !session.strict && !session.in_multi() && !session.subscribed &&
+                     !session.tracking && session.reply_mode == ReplyMode::kOn;
   const bool watched = clients.diagnostics.monitored() || clients.diagnostics.notes_fast_commands();
   const bool held = clients.pause.active() || clients.waiters.handing_over(clients.coarse_now());
   return plain && !watched && !held && !clients.draining() && !clients.memory.budget().crowded();
@@ -19,11 +19,10 @@ bool is_plain_read(const Clients& clients, const commands::Command* command) {
          (!command->has(commands::kSince2) || clients.backend.behaviour() >= 2);
 }
 
-Leave leave_to_read(const Clients& clients, Session& session, const commands::Command& command, resp::Args args) {
-  if (session.rules != nullptr && session.rules->forbidden(command, args)) return Leave::kNone;
-  const bool strict = clients.slot_map.note_keys(session, command, args) || session.strict;
-  if (clients.slot_map.has_old_map(session, clients.coarse_now())) return Leave::kNone;
-  return strict ? Leave::kStrict : Leave::kPlain;
+bool has_leave_to_read(const Clients& clients, Session& session, const commands::Command& command, resp::Args args) {
+  if (session.rules != nullptr && session.rules->forbidden(command, args)) return false;
+  const bool strict = clients.slot_map.note_keys(session, command, args);
+  return !strict && !clients.slot_map.has_old_map(session, clients.coarse_now());
 }
 
 }  // namespace lockstep::server

@@ -6,7 +6,7 @@ namespace lockstep::server {
 namespace {
 
 constexpr size_t kWarmedTogether = 16;
-constexpr uint16_t kPrefetchedMax = 64;
+constexpr uint16_t kPrefetchedMax = 256;
 
 }  // namespace
 
@@ -23,19 +23,22 @@ void Preview::visit_from(uint64_t& offset, Visitor<bool(const commands::Command*
   }
 }
 
-bool Preview::write_follows() {
-  const auto found = [&] { return write_until_ > start(); };
-  if (found()) return true;
+size_t Preview::writes_behind() {
+  const auto has_enough = [&] { return write_ends_.back() > start(); };
+  if (has_enough()) return kWritesCounted;
   visit_from(searched_until_, [&](const commands::Command* command, resp::Args args) {
     while (command != nullptr && command->name == "strict") command = commands::lookup(args = args.subspan(1));
-    if (command != nullptr && command->has(commands::kWrite)) write_until_ = searched_until_;
-    return !found();
+    if (command != nullptr && command->has(commands::kWrite)) {
+      std::shift_right(write_ends_.begin(), write_ends_.end(), 1);
+      write_ends_.front() = searched_until_;
+    }
+    return !has_enough();
   });
-  return found();
+  return std::ranges::count_if(write_ends_, [&](uint64_t end) { return end > start(); });
 }
 
 bool Preview::write_may_follow() {
-  return write_follows() || searched_until_ + Budget::kLeastBytes <= inbox_.received();
+  return writes_behind() > 0 || searched_until_ + Budget::kLeastBytes <= inbox_.received();
 }
 
 void Preview::warm(const Session& session) {

@@ -2,6 +2,8 @@
 // a long pipeline is parsed once for each.
 #pragma once
 
+#include <array>
+
 #include "node/server/inbox.h"
 #include "node/server/session.h"
 
@@ -15,10 +17,9 @@ class Preview {
   Preview(Clients& clients, const Inbox& inbox, const uint32_t& first_bytes)
       : clients_(clients), inbox_(inbox), first_bytes_(first_bytes) {}
 
-  bool write_follows();
+  static constexpr size_t kWritesCounted = 4;
+  size_t writes_behind();   // up to that many
   bool write_may_follow();  // also in a request that is too long to be seen whole
-  bool has_searched() const { return searched_until_ > start(); }
-  void skip_reads(size_t bytes) { searched_until_ = std::max(searched_until_, start() + bytes); }  // just behind it
 
   void warm(const Session& session);      // has the processor fetch the keys of the next reads
   void prefetch(const Session& session);  // starts their disk reads
@@ -34,9 +35,9 @@ class Preview {
   // Offsets in the inbox.
   uint64_t warmed_until_ = 0;
   uint64_t prefetched_until_ = 0;
-  uint64_t searched_until_ = 0;  // for a write
-  uint64_t write_until_ = 0;     // the end of the last one found
-  uint16_t prefetched_ = 0;      // requests
+  uint64_t searched_until_ = 0;                        // for writes
+  std::array<uint64_t, kWritesCounted> write_ends_{};  // of the last ones found, the latest first
+  uint16_t prefetched_ = 0;                            // requests
 };
 
 }  // namespace lockstep::server

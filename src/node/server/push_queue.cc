@@ -1,5 +1,7 @@
 #include "node/server/push_queue.h"
 
+#include <ranges>
+
 #include "node/server/client_memory.h"
 
 namespace lockstep::server {
@@ -39,6 +41,18 @@ bool PushQueue::move_to(Spool& spool, const std::function<void()>& wake) {
     move(pieces_.back(), from);
   }
   return spooled_bytes_ > before;
+}
+
+bool PushQueue::drop_messages() {
+  const size_t before = shared_bytes_;
+  for (Piece& piece : pieces_ | std::views::drop(1)) {
+    if (!piece.message) continue;
+    shared_bytes_ -= std::exchange(piece.message, nullptr)->size();
+    piece.own.pop_back();  // its first byte
+    --own_bytes_;
+  }
+  std::erase_if(pieces_, [](const Piece& piece) { return piece.own.empty() && !piece.message && !piece.spooled; });
+  return shared_bytes_ < before;
 }
 
 void PushQueue::send(io::Socket& socket, size_t piece_bytes) {

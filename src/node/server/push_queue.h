@@ -45,6 +45,7 @@ class PushQueue {
   void add(std::shared_ptr<const Bytes> message);
   // Moves its own bytes there, where many lie together. Returns whether it moved any.
   bool move_to(Spool& spool, const std::function<void()>& wake);
+  bool drop_messages();  // all that have not begun to leave. Returns whether there were any
 
   // Sends until the socket takes no more, and leaves about `piece_bytes` in its buffer at most.
   void send(io::Socket& socket, size_t piece_bytes);

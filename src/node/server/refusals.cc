@@ -45,7 +45,7 @@ void Refusals::on_write_logged(Instant now) {
   last_write_ = now;
 }
 
-void Refusals::on_write_in_doubt(Refusal cause, uint64_t received) {
+void Refusals::cover(Refusal cause, uint64_t received) {
   cause_ = cause;
   refused_until_ = received;
 }

@@ -14,8 +14,7 @@ class Refusals {
   void on_input(uint64_t from, size_t bytes, bool idle, bool filled_buffer, Visitor<Instant()> now);
   void on_write_logged(Instant now);
   void on_write_without_effect() { --burst_writes_; }
-  // What was received behind a write in doubt cannot be placed before or after it any more.
-  void on_write_in_doubt(machine::Refusal cause, uint64_t received);
+  void cover(machine::Refusal cause, uint64_t received);  // all up to there is to be refused
 
   // The error's text. All that was received up to now is refused with it.
   Bytes refuse(machine::Refusal cause, View reason, uint64_t offset, uint64_t received, Instant now);

@@ -8,12 +8,20 @@
 namespace lockstep::server {
 namespace {
 
-constexpr size_t kSlotBytes = 256 * kKiB;
+constexpr size_t kSlotBytes = Budget::kSmallBytes;  // no run is shorter, so at most half of its slots is waste
+constexpr size_t kTransferBytesMax = 256 * kKiB;
 constexpr Duration kRestAfterFailure = 10s;
 
 size_t slots_for(size_t bytes) { return (bytes + kSlotBytes - 1) / kSlotBytes; }
 size_t in_whole_blocks(size_t bytes) { return store::align_up(bytes, io::kBlockBytes); }
 uint32_t checksum_at(View bytes, size_t at) { return static_cast<uint32_t>(hash64(bytes.substr(at, io::kBlockBytes))); }
+
+// Of the slots that lie one after another in the file, from the first on.
+size_t adjacent_bytes(std::span<const uint32_t> slots) {
+  size_t count = 1;
+  while (count < std::min(slots.size(), kTransferBytesMax / kSlotBytes) && slots[count] == slots[0] + count) ++count;
+  return count * kSlotBytes;
+}
 
 }  // namespace
 
@@ -22,9 +30,13 @@ Spool::Spool(io::Env& env, ClientMemory& memory, Bytes path, uint64_t bytes_max)
 
 Spool::~Spool() { worker_.reset(); }
 
-bool Spool::has_room(size_t bytes) const {
-  return used_slots() + slots_for(bytes) <= slots_max_ && failed_at_ < env_.loop.now() - kRestAfterFailure;
+size_t Spool::spare_slots() const {
+  return failed_at_ < env_.loop.now() - kRestAfterFailure ? slots_max_ - used_slots() : 0;
 }
+
+bool Spool::has_room(size_t bytes) const { return slots_for(bytes) <= spare_slots(); }
+
+size_t Spool::sure_room() const { return spare_slots() * kSlotBytes / 2; }
 
 uint64_t Spool::used_bytes() const { return used_slots() * kSlotBytes; }
 
@@ -48,20 +60,21 @@ Status Spool::write(Run& run) {
     RETURN_IF_ERROR(env_.disk.remove(path_));
     file_ = *std::move(made);
   }
-  const store::AlignedBuffer buffer(kSlotBytes);
+  const store::AlignedBuffer buffer(kTransferBytesMax);
   View rest = View(run.bytes_).substr(run.bytes_.size() - run.size_);
-  for (const uint32_t slot : run.slots_) {
-    const View part = rest.substr(0, kSlotBytes);
+  while (!rest.empty()) {
+    const auto slots = std::span(run.slots_).subspan((run.size_ - rest.size()) / kSlotBytes);
+    const View part = rest.substr(0, adjacent_bytes(slots));
     rest.remove_prefix(part.size());
     for (size_t at = 0; at < part.size(); at += io::kBlockBytes) run.checksums_.push_back(checksum_at(part, at));
     const size_t padded = in_whole_blocks(part.size());
     std::fill(std::ranges::copy(part, buffer.data()).out, buffer.data() + padded, '\0');
-    RETURN_IF_ERROR(file_->write(uint64_t{slot} * kSlotBytes, {buffer.data(), padded}));
+    RETURN_IF_ERROR(file_->write(uint64_t{slots[0]} * kSlotBytes, {buffer.data(), padded}));
   }
   return {};
 }
 
-// Within one slot, from the start of a block.
+// Within adjacent slots, from the start of a block.
 Status Spool::read(Run& run, size_t bytes) {
   const store::AlignedBuffer buffer(in_whole_blocks(bytes));
   const uint64_t offset = (uint64_t{run.slots_[run.taken_ / kSlotBytes]} * kSlotBytes) + (run.taken_ % kSlotBytes);
@@ -75,7 +88,7 @@ Status Spool::read(Run& run, size_t bytes) {
 }
 
 void Spool::release(const Run& run) {
-  free_slots_.insert(free_slots_.end(), run.slots_.begin(), run.slots_.end());
+  free_slots_.insert(free_slots_.end(), run.slots_.rbegin(), run.slots_.rend());
   if (used_slots() > 0) return;
   slots_ = 0;
   free_slots_.clear();
@@ -120,7 +133,8 @@ void Spool::Run::take(size_t bytes, io::Socket& socket) {
     return charge(0);
   }
   if (socket.unsent() > 0) return;  // so a client that does not read holds one piece at most
-  bytes = std::min({in_whole_blocks(bytes), kSlotBytes - (taken_ % kSlotBytes), left()});
+  const size_t adjacent = adjacent_bytes(std::span(slots_).subspan(taken_ / kSlotBytes)) - (taken_ % kSlotBytes);
+  bytes = std::min({in_whole_blocks(bytes), adjacent, left()});
   charge(bytes);
   busy_ = true;
   spool_.worker_->run([run = shared_from_this(), bytes] { run->status_ = run->spool_.read(*run, bytes); },

@@ -20,6 +20,7 @@ class Spool {
   ~Spool();
 
   bool has_room(size_t bytes) const;
+  size_t sure_room() const;  // however the bytes come in pieces
   // What is left is for the replies to writes.
   bool is_short() const { return used_slots() >= slots_max_ / 4 * 3; }
   size_t unwritten_bytes() const { return unwritten_bytes_; }
@@ -30,6 +31,7 @@ class Spool {
 
  private:
   size_t used_slots() const { return slots_ - free_slots_.size(); }
+  size_t spare_slots() const;
   Status write(Run& run);
   Status read(Run& run, size_t bytes);
   void release(const Run& run);

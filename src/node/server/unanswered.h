@@ -12,21 +12,20 @@ class Unanswered {
   Unanswered& operator=(const Unanswered&) = delete;
   ~Unanswered();  // nobody waits for them any more
 
-  size_t size() const { return size_; }  // each read of a bundle counts
+  size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   InFlight& first() const { return table_.at(first_ticket_); }
   InFlight& last() const { return table_.at(last_ticket_); }
   InFlight* after(const InFlight& request) const {
     return request.next_ticket == InFlightTable::kNoTicket ? nullptr : &table_.at(request.next_ticket);
   }
-  // The first write behind this read. Null if there is none, or if one has been answered already.
-  InFlight* next_write(const InFlight& read) const;
-  bool is_followed_by_write(const InFlight& request) const;  // that has run, or may yet
+  InFlight* next_write(InFlight& request) const;  // itself or the first behind it, if there is any
 
   uint64_t add(InFlight request);  // returns its ticket
-  void on_unbundled(const InFlight& last_part);
-  // Returns the request before it, if there is one, whose `held_back` must take its reply.
-  InFlight* remove(InFlight& request);
+  void remove_first();
+
+  size_t promised_bytes() const { return promised_bytes_; }
+  void promise(InFlight& request, size_t bytes);  // in place of what it had
 
   size_t held_back_bytes() const { return held_back_bytes_; }
   void recount(InFlight& request) {  // after its `held_back` has changed
@@ -39,6 +38,7 @@ class Unanswered {
   uint64_t last_ticket_ = InFlightTable::kNoTicket;
   size_t size_ = 0;
   size_t held_back_bytes_ = 0;
+  size_t promised_bytes_ = 0;
 };
 
 }  // namespace lockstep::server

@@ -20,9 +20,7 @@ bool says_refused(View error) {
   return invites_resend(error) || error.starts_with("NOTRUN") || error.starts_with("OOM");
 }
 
-bool says_transient(View error) {
-  return says_refused(error) || error.starts_with("INDOUBT") || error.starts_with("ERR this read was too slow");
-}
+bool says_transient(View error) { return says_refused(error) || error.starts_with("INDOUBT"); }
 
 Connection::Connection(io::Env& env, const Target& target, uint32_t node, uint32_t depth, Owner& owner)
     : env_(env), target_(target), node_(node), owner_(owner), flights_(depth), reconnect_(env.loop.alarm([this] {

@@ -70,8 +70,6 @@ class Cache final : private store::Store::Reader {
   // Change no more until a write is done. Each write costs a sync, so however small the budget it waits for a fair
   // amount.
   bool congested() const { return is_crowded(8); }
-  // Pinned versions keep so much that a few more writes could lose the oldest.
-  bool history_is_crowded() const { return history_.memory_bytes() > history_bytes_max() / 2; }
   bool nearly_congested() const { return is_crowded(6); }
   // Whether the write under way keeps so much memory waiting that it had better end soon.
   bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write(); }

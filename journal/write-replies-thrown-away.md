@@ -1,0 +1,45 @@
+# Writes ran, and their replies were thrown away
+
+## How it showed
+
+A worker that read 2.5 s late, beside others' large downloads, lost 18 of 20 popped jobs (the case `ordering/short-pause-beside-large-reads`). So did one whose reply of 20 MB was followed by an
+invalidation (`push-behind-large-reply`), one behind a cold read (`pops-behind-cold-read`), and any whose replies outgrew the spool (`unread-replies-fill-the-spool`, `promises/late-reader-*`).
+
+## Causes
+
+1. Three rules closed a connection for not reading, and none asked what it was owed. The one for pushes even counted replies as being behind.
+2. A write was logged with no thought for its reply, whose size is known only once it has run. With no room, the reply became "the command ran, but its reply was dropped".
+
+## Fix
+
+**No close.** A connection is owed a write's reply from the write until it has nothing unanswered or unsent, and while a write waits in its input. Such a one is never closed for not reading.
+One that is too far behind with pushes loses those, has the rest of its input refused, and closes when its replies have left.
+
+Just to stop reading would hang a client that sends everything before it reads: our first version left `late-reader-past-the-spool` waiting for its timeout. So once nothing more
+can be spooled for it, the rest of its pipeline is refused, which takes little room. It then finishes sending, and reads. A second slip kept that from happening: the spool was not yet
+short, but had no room for the piece in hand.
+
+**Room first.** Each request's terms name the room that its node has set aside for the reply, in memory or in the spool. A reply's *weight* was already counted alike on every node,
+written or not, so a request that outgrows its room bounces everywhere. It is sent again when that much can be had, or refused at its deadline.
+
+| option | why not |
+| --- | --- |
+| apply waits for room | one client stops a node |
+| set aside the most that the terms allow | that is 256 KB at the least, so a small disk would allow some 30 writes in flight |
+| the server guesses, and nothing enforces it | the first large replies of a pipeline are all in the log before one has been seen |
+| **a limit in the terms** | chosen. [The earlier objection](client-memory.md#the-spool), that every node would have to build the reply, was wrong |
+
+A bounce costs two rounds and voids what is behind it, so it has to be rare. A promise is an eighth of the free room, shared among the requests in flight, or twice the connection's recent
+largest reply. In 6 s of multiplexed `game`, with 900,000 logged reads, 35 requests bounced for any cause.
+
+The spool's slots went from 256 KB to 16 KB. A reply of 20 KB took a whole one, so its free room could not have been promised.
+
+## Tests
+
+`test_no_write_runs_whose_reply_has_no_room` in `tests/test_pipelines.py`, and in `Memory`: `OneThatHasWrittenIsNotClosedButRefusedSoThatItComesToRead`, `AWorkerThatReadsLateKeepsItsRepliesWhileOthersNeedTheMemory`,
+`APushMayFollowAReplyOfAnySize` and `ASubscriberThatIsTooFarBehindStillGetsAnAnswerToItsWrite`. The simulator now bounces requests for room at random.
+
+## Cost
+
+Up to four bytes for each operation, from behaviour 3. Before that nothing bounces for room, and a reply that has none is kept in memory all the same.
+A client that writes and never reads keeps its share of the spool for as long as it stays connected. A reply's weight now decides outcomes at any size, so a change to any reply of over 1 KB needs a new behaviour version.

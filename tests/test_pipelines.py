@@ -1,0 +1,84 @@
+"""Pipelines that mix reads and writes, and writes whose replies outgrow the room for them."""
+
+import time
+
+import pytest
+
+from harness import Error, encode
+from harness.resp import Push
+
+MIB = 1024 * 1024
+MORE_WRITES = [("SET", "w", 1)] * 8  # with these behind it, a short read goes through the log
+
+
+@pytest.fixture
+def pair(make_cluster):
+    """Two nodes, which must end alike."""
+    cluster = make_cluster(logs=1, nodes=2)
+    yield cluster
+    cluster.agreed_digest()
+
+
+def answered(replies):
+    """Those before the first refusal, behind which there may be nothing else."""
+    count = next((index for index, reply in enumerate(replies) if isinstance(reply, Error)), len(replies))
+    assert {getattr(reply, "prefix", "ran") for reply in replies[count:]} <= {"NOTRUN"}
+    return replies[:count]
+
+
+def test_reads_and_writes_by_turns_do_not_take_a_round_of_the_log_each(pair):
+    with pair.client() as client:
+        before = client("LOCKSTEP", "POSITION")
+        replies = client.pipeline([("INCR", "n"), ("GET", "n")] * 1000)
+        assert replies == [reply for n in range(1, 1001) for reply in (n, b"%d" % n)]
+        assert client("LOCKSTEP", "POSITION") - before < 500
+
+
+def test_large_replies_between_writes_are_answered(pair):
+    """The reads are short until the write ahead of them has run."""
+    value = b"v" * MIB
+    with pair.client() as client:
+        client("SET", "w", 0)
+        replies = answered(client.pipeline([("SET", "save", value), *[("GET", "save")] * 60, *MORE_WRITES]))
+    assert len(replies) > 1 and all(reply in ("OK", value) for reply in replies)
+
+
+def test_no_write_runs_behind_a_read_that_has_outgrown_the_work_limit(pair):
+    with pair.client() as client:
+        for _ in range(30):
+            client("RPUSH", "big", *[b"v" * 10_000] * 100)
+        client("SET", "w", 0)
+        replies = answered(client.pipeline([("RENAME", "big", "list"), ("LRANGE", "list", 0, -1), *MORE_WRITES]))
+    if len(replies) > 1:
+        assert len(replies[1]) == 3000
+    with pair.client() as client:
+        assert client("GET", "w") == (b"1" if len(replies) > 2 else b"0")
+
+
+def test_a_long_read_between_writes_is_invalidated(pair):
+    script = "local x = 0 for i = 1, 3000000 do x = x + i % 7 end return redis.call('GET', KEYS[1])"
+    commands = [("SET", "price", 10), ("EVAL_RO", script, 1, "price"), ("SET", "price", 20), *MORE_WRITES]
+    with pair.client(protocol=3) as client:
+        client.pipeline([("CLIENT", "TRACKING", "ON"), ("SET", "w", 0)])
+        replies = client.pipeline(commands)
+        client.send("PING")
+        while replies[-1] != "PONG":
+            replies.append(client.read())
+    assert Push([b"invalidate", [b"price"]]) in replies[replies.index(b"10") :]
+
+
+@pytest.mark.parametrize("once", [False, True])
+def test_no_write_runs_whose_reply_has_no_room(make_cluster, once):
+    """The replies are 100 MB, and the spool holds 4."""
+    cluster = make_cluster(logs=1, nodes=2, node_flags=["--disk", "64mb"])
+    value = b"v" * (MIB + 1)
+    script = ("EVAL", "redis.call('INCR', KEYS[1]) return redis.call('GET', KEYS[2])", 2, "runs", "value")
+    with cluster.client() as client:
+        client("SET", "value", value)
+        client.socket.sendall(b"".join(encode(*(("ONCE", "me", n) if once else ()), *script) for n in range(1, 101)))
+        time.sleep(3)
+        replies = answered([client.read() for _ in range(100)])
+    assert 0 < len(replies) < 100 and all(reply == value for reply in replies)
+    with cluster.client(1) as client:
+        assert int(client("STRICT", "GET", "runs")) == len(replies)
+    cluster.agreed_digest()
