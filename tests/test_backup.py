@@ -1,5 +1,6 @@
 """Backups of a running cluster, and new clusters made from them."""
 
+import ctypes
 import os
 import re
 import shutil
@@ -190,15 +191,14 @@ def test_a_restore_can_leave_out_what_the_nodes_skipped(cluster, restore, tmp_pa
     assert restore(backup, "--skip", spot).client()("GET", "n") == b"1101"
 
 
-@pytest.mark.parametrize("writes_since", [0, 50])
-def test_a_backup_is_not_extended_with_another_history(make_cluster, restore, tmp_path, writes_since):
-    cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
+def back_up_and_lose_entries(cluster, backup, writes=10):
+    """The log is rebuilt without the backup's last entries."""
     (log,), (node,) = cluster.logs, cluster.nodes
     node.stop()
     earlier = node.copy_disk()
     node.start()
     for _ in range(2):
-        for _ in range(10):
+        for _ in range(writes):
             wait_until(lambda: node.client()("INCR", "before"))
         lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True)
 
@@ -210,8 +210,41 @@ def test_a_backup_is_not_extended_with_another_history(make_cluster, restore, tm
         member.start()
     lockstep("rebuild", "--yes", *cluster.admin_flags, check=True)
     cluster.wait_until_serving()
+
+
+def set_last_time(backup, unix_ms):
+    """It is the last field of `contents`, a varint of six bytes, before the checksum."""
+    contents = (backup / "contents").read_bytes()[:-14]
+    contents += bytes(unix_ms >> 7 * i & 127 | (128 if i < 5 else 0) for i in range(6))
+    checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    checksum.restype = ctypes.c_uint64
+    (backup / "contents").write_bytes(contents + checksum(contents, ctypes.c_size_t(len(contents))).to_bytes(8, "little"))
+
+
+def end_of(backup):
+    return int(re.search(r" to (\d+) ", lockstep("restore", "--from", backup, check=True).stdout)[1])
+
+
+def test_another_history_is_noticed_though_its_entry_has_the_same_time(make_cluster, tmp_path):
+    cluster, old, new = make_cluster(logs=1, nodes=1), tmp_path / "old", tmp_path / "new"
+    back_up_and_lose_entries(cluster, old, writes=200)
+    lockstep("backup", *cluster.admin_flags, "--dir", new, check=True)
+    client, end = cluster.client(), end_of(old)
+    wait_until(lambda: client.pipeline([("INCR", "after"), ("LOCKSTEP", "POSITION")])[1] > end)
+    lockstep("backup", *cluster.admin_flags, "--dir", new, check=True)
+    restored = lockstep("restore", "--from", new, "--position", end, "--dir", tmp_path / "node", check=True)
+    moment = re.search(r"\((\S+)Z\)", restored.stdout)[1]
+    set_last_time(old, round(1000 * datetime.fromisoformat(moment + "+00:00").timestamp()))
+    assert moment in lockstep("restore", "--from", old).stdout
+    assert "was rebuilt" in lockstep("backup", *cluster.admin_flags, "--dir", old).stderr
+
+
+@pytest.mark.parametrize("writes_since", [0, 50])
+def test_a_backup_is_not_extended_with_another_history(make_cluster, restore, tmp_path, writes_since):
+    cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
+    back_up_and_lose_entries(cluster, backup)
     for _ in range(writes_since):
-        node.client()("INCR", "after")
+        cluster.client()("INCR", "after")
 
     refused = lockstep("backup", *cluster.admin_flags, "--dir", backup)
     assert refused.returncode == 1 and "start a new one" in refused.stderr, refused.stdout
@@ -293,7 +326,7 @@ def test_following_goes_on_while_every_replica_is_replaced(make_cluster, tmp_pat
 
     def reaches_a_new_write():
         position = wait_until(lambda: cluster.client().pipeline([("SET", "a", 1), ("LOCKSTEP", "POSITION")])[1])
-        wait_until(lambda: int(re.search(r" to (\d+) ", lockstep("restore", "--from", backup).stdout)[1]) >= position)
+        wait_until(lambda: end_of(backup) >= position)
 
     with following(cluster, backup) as follower:
         wait_until(lambda: "following" in follower.output())

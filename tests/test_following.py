@@ -188,6 +188,21 @@ def test_a_source_that_has_restarted_is_not_asked_where_its_writes_end(redis_ser
         assert importer.stop() == 1, importer.output()
 
 
+def test_a_replica_that_has_lost_its_primary_is_no_success(redis_server, following, tmp_path):
+    primary = redis_server.client()
+    primary("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    with RedisServer(tmp_path / "replica", ["--replicaof", "127.0.0.1", redis_server.port]) as replica:
+
+        def link():
+            return replica.client().info("replication")["master_link_status"]
+
+        wait_until(lambda: link() == "up")
+        with following(replica) as importer:
+            run(primary, "CONFIG SET requirepass changed; CLIENT KILL TYPE replica; SET gold 1")
+            wait_until(lambda: link() == "down")
+            assert importer.stop() == 1 and "lost its primary" in importer.output()
+
+
 @pytest.fixture
 def shards(tmp_path):
     """Two halves of the slots, with 200 keys between them. They need not know of each other."""

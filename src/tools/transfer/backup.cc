@@ -44,17 +44,17 @@ class Recorder final : private feed::Reader::Listener {
 
   void record_for(Duration time) {
     errand_.sleep(time);
+    must(write_status_);
+    archive_.commit();  // also if the log has ended, whose error tells how far the backup reaches
     must(status_);
-    archive_.commit();
   }
 
   void reach(Position position) {
-    while (read_ < position) {
+    while (read_ < position && status_.ok()) {
       const Position before = read_;
       const Instant deadline = errand_.now() + kPatience;
       errand_.wait([&] { return read_ > before || !status_.ok() || errand_.now() > deadline; });
-      must(status_);
-      if (read_ == before) fail("the log gives no more entries; see `lockstep status`");
+      if (read_ == before) status_.Update(silent());
       errand_.progress([&] { return fmt::format("copying the log: at position {} of {}", before, position); });
     }
     record_for(0s);
@@ -83,11 +83,14 @@ class Recorder final : private feed::Reader::Listener {
     const Duration before = silence_;
     silence_ += std::min<Duration>(errand_.now() - std::exchange(heard_at_, errand_.now()), 4 * kBetweenSurveys);
     if (before < kSilenceTold && silence_ >= kSilenceTold) log_warning("the log gives no entries past {}", read_);
-    if (silence_ < kPatience) return;
-    status_.Update(failure(
+    if (silence_ >= kPatience) status_.Update(silent());
+  }
+
+  Status silent() const {
+    return failure(
         "the log gives no more entries, so this backup ends at position {}. See `lockstep status`, and run this again "
         "with the replicas' present addresses",
-        read_));
+        archive_.contents().last);
   }
 
   void on_entry(feed::Entry entry) override {
@@ -97,7 +100,7 @@ class Recorder final : private feed::Reader::Listener {
     try {
       if (status_.ok() && entry.position > archive_.contents().last) archive_.append(entry);
     } catch (const Failed& failed) {  // which must not pass through the loop
-      status_ = failed.cause;
+      status_ = write_status_ = failed.cause;
     }
   }
   void on_trimmed(Position first) override {
@@ -119,6 +122,7 @@ class Recorder final : private feed::Reader::Listener {
   raft::Stamp end_;  // as it was found
   Position read_ = 0;
   Status status_;
+  Status write_status_;
 };
 
 // Reads all of the backup on a thread of its own, since that may take longer than the log keeps its entries.

@@ -67,6 +67,10 @@ class Mirror {
     while (!errand_.asked_to_stop() || !whole_) step();
     for (const uint64_t end = source_.offset(); *whole_ < end;) step();
     source_.ask_slots();
+    if (source_.is_cut_off()) {
+      fail("the cluster has all that {} has, but that replica has lost its primary, whose later writes are missing",
+           options_.source);
+    }
     fmt::print("the cluster has every write of the source's: {} since the snapshot, up to offset {}\n", writes_,
                *whole_);
     for (int database = 0; database < keyspace::kDatabases; ++database) {

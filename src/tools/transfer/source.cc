@@ -73,6 +73,10 @@ Client& Source::in_database(int database) {
   return *client_;
 }
 
+bool Source::is_cut_off() {
+  return info_field(in_database(selected_).ask({"INFO", "replication"}), "master_link_status") == "down";
+}
+
 uint64_t Source::offset() { return offset_in(in_database(selected_).ask({"INFO", "replication"})); }
 
 std::vector<Source::Values> Source::fetch(int database, const std::vector<Bytes>& keys) {

@@ -23,6 +23,7 @@ class Source {
 
   // Offsets and values count only while it has this stream of writes. A restart or a new primary begins another.
   void expect_stream(Bytes id) { stream_id_ = std::move(id); }
+  bool is_cut_off();  // whether it is a replica that has lost its primary
   uint64_t offset();  // where its stream of writes ends now
 
   struct Value {
