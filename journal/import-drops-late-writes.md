@@ -52,3 +52,10 @@ offsets now count only with the stream's id. And a `DUMP` that failed inside its
 ## What stays
 
 Redis before 5 sends scripts whole. Only the keys that they declare are probed, and with `--replace` they stop the import. No such source was tried.
+
+## A comparison that found nothing
+
+The differential tests' generator wrote to a followed source, 60 seeds each against Redis 7.0 and Valkey 9. The cluster, and its export, differed from the source in a quarter of the first 24 seeds: consumers without
+entries, a group's count of entries read, and a string's trailing zeros. That looked like our bug, and was not. A real replica of the source, compared in its place, equalled the cluster in every seed.
+
+A source that is a replica can lack its primary's writes. If its link is down at the cut-over, the import now exits with 1 (`test_a_replica_that_has_lost_its_primary_is_no_success`).

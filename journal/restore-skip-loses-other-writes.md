@@ -37,10 +37,11 @@ one inside its snapshot, was ignored. It is refused now.
 
 ## Tests and cost
 
-`test_skipping_*` and `test_every_skip_counts_and_must_name_an_operation` in `tests/test_backup.py`. The two exits with 1 have no test. A restore with `--skip`
+`test_skipping_*` and `test_every_skip_counts_and_must_name_an_operation` in `tests/test_backup.py`. A restore with `--skip`
 reads the log twice.
 
 ## What stays
 
 A node's `--skip` cannot look ahead for fences. It is exact for its purpose, an operation that no node has got past: nothing behind it has been answered or
-sent again. Given for an operation that some node has passed, it can lose and double writes as the restore did.
+sent again. Given for an operation that some node has passed, it can lose and double writes as the restore did; `tests/known/test_skipping.py` shows it. To look ahead, a node would have to hold back until every process that was
+a member then has left the log, and keep what it learnt across checkpoints and copies. That was not built.

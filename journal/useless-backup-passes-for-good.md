@@ -14,6 +14,8 @@ without an entry, or a leader that it is level with, it warns, and after 30 s it
 Cost: an outage of over 30 s now ends a following backup, which used to wait. Run again, it goes on where it was.
 Tests: `test_following_goes_on_while_every_replica_is_replaced`, `test_following_ends_with_an_error_when_the_log_is_gone`.
 
+When the log ended or was trimmed, the error named a last position that was not yet durable. The backup now commits first. That has no test.
+
 ## It lacked its snapshot
 
 `backup-without-its-snapshot`: extending a backup read only its list of contents and its last log file, and printed "can restore". The snapshot's files are the oldest,

@@ -1,6 +1,7 @@
 """Backups of a running cluster, and new clusters made from them."""
 
 import ctypes
+import itertools
 import os
 import re
 import shutil
@@ -14,6 +15,7 @@ from datasets import contents, fill
 from harness import PROGRAM, Process, RedisServer, lockstep, wait_until
 from harness.counting import Counting
 from harness.faults import kill_leader_and_each_node
+from harness.releases import release
 
 
 @pytest.fixture
@@ -218,7 +220,9 @@ def set_last_time(backup, unix_ms):
     contents += bytes(unix_ms >> 7 * i & 127 | (128 if i < 5 else 0) for i in range(6))
     checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     checksum.restype = ctypes.c_uint64
-    (backup / "contents").write_bytes(contents + checksum(contents, ctypes.c_size_t(len(contents))).to_bytes(8, "little"))
+    (backup / "contents").write_bytes(
+        contents + checksum(contents, ctypes.c_size_t(len(contents))).to_bytes(8, "little")
+    )
 
 
 def end_of(backup):
@@ -272,14 +276,18 @@ def skips_of(backup, command):
     return [word for spot in re.findall(r"^\d+\.\d+", found, re.M) for word in ("--skip", spot)]
 
 
+def fill_board(client):
+    for start in range(0, 5000, 1000):
+        client("ZADD", "board", *(word for i in range(start, start + 1000) for word in (i, f"player:{i}")))
+
+
 @pytest.fixture
 def backed_up_board(make_cluster, tmp_path):
     """A cluster with a sorted set that is too large to read within a small allowance, and its backup."""
     cluster = make_cluster(logs=1, nodes=2)
     client = cluster.client()
     wait_until(lambda: int(client.info("lockstep")["behaviour_version"]) >= 3)
-    for start in range(0, 5000, 1000):
-        client("ZADD", "board", *(word for i in range(start, start + 1000) for word in (i, f"player:{i}")))
+    fill_board(client)
     assert back_up(cluster, tmp_path / "backup").returncode == 0
     return cluster, tmp_path / "backup"
 
@@ -309,6 +317,33 @@ def test_skipping_a_write_that_bounced_leaves_those_behind_it_once(backed_up_boa
     assert len(attempts) > 1, "it did not bounce"
     restored = restore(backup, "--skip", ",".join(attempts)).client()
     assert (restored("GET", "gold"), restored("EXISTS", "oops")) == (gold, 0)
+
+
+def test_skipping_in_an_older_log_tells_of_a_write_that_may_be_doubled(make_cluster, tmp_path):
+    cluster, backup = make_cluster(form=False, logs=1, nodes=2), tmp_path / "backup"
+    for node in cluster.nodes:
+        node.command[0] = release("0.3.0")
+    cluster.form()
+    fill_board(cluster.client())
+    assert back_up(cluster, backup).returncode == 0
+    cluster.client(0)("RENAME", "board", "archive")
+    cluster.client(1).pipeline([("EVAL", COUNT, 1, "archive"), ("INCR", "gold")])
+    assert back_up(cluster, backup).returncode == 0
+    result = lockstep("restore", "--from", backup, "--dir", tmp_path / "node", *skips_of(backup, "rename"))
+    assert result.returncode == 1 and "put off and run later" in result.stderr
+
+
+def test_skipping_tells_of_a_write_that_then_finds_no_room(make_cluster, tmp_path):
+    cluster, backup = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"]), tmp_path / "backup"
+    client = cluster.client()
+    keys = itertools.count()
+    wait_until(lambda: "OOM" in str(client.pipeline([("SET", next(keys), os.urandom(100_000)) for _ in range(10)])))
+    assert back_up(cluster, backup).returncode == 0
+    wait_until(lambda: client("FLUSHALL"))
+    wait_until(lambda: client("SET", "gold", os.urandom(500_000)))
+    assert back_up(cluster, backup).returncode == 0
+    result = lockstep("restore", "--from", backup, "--dir", tmp_path / "node", *skips_of(backup, "flushall"))
+    assert result.returncode == 1 and "lack of room" in result.stderr
 
 
 def test_every_skip_counts_and_must_name_an_operation(backed_up_board, restore, tmp_path):
