@@ -20,6 +20,11 @@ ClockFaults::ClockFaults(Cluster& cluster)
                                : Kind::kWalls) {
   std::deque<Member>& group = kind_ != Kind::kWalls && rng_.chance(0.2) ? cluster.nodes() : cluster.replicas();
   wrong_ = &group[rng_.below(group.size())];
+  sharing_ = {wrong_};
+  if (!wrong_->is_replica || rng_.chance(0.5)) return;
+  for (Member& node : cluster.nodes()) {
+    if (rng_.chance(0.6)) sharing_.push_back(&node);
+  }
 }
 
 // Mostly near the promised bounds, where a fault is hardest to tell from a delay.
@@ -36,17 +41,23 @@ void ClockFaults::strike() {
 void ClockFaults::set_wall(Member& member) {
   const Duration error = rng_.chance(0.5) ? any_size() : -any_size();
   log_info("the wall clock of {} is set {} ms wrong", member.machine.name(), error / 1ms);
-  member.machine.loop().set_wall_error(error);
+  for (Member* one : &member == wrong_ ? sharing_ : std::vector{&member}) one->machine.loop().set_wall_error(error);
 }
 
 void ClockFaults::jump() {
   const Duration size = any_size();
   log_info("the monotonic clock of {} jumps {} ms", wrong_->machine.name(), size / 1ms);
-  wrong_->machine.loop().step_clocks(size);
-  if (rng_.chance(0.3)) wrong_->machine.loop().step_wall_clock(-size);
+  const bool alone = rng_.chance(0.3);
+  for (Member* member : sharing_) {
+    member->machine.loop().step_clocks(size);
+    if (alone) member->machine.loop().step_wall_clock(-size);
+  }
 }
 
-void ClockFaults::drift() { wrong_->machine.loop().set_drift((2 * rng_.fraction() - 1) * kDriftMax); }
+void ClockFaults::drift() {
+  const double rate = (2 * rng_.fraction() - 1) * kDriftMax;
+  for (Member* member : sharing_) member->machine.loop().set_drift(rate);
+}
 
 // A node's lease rests on its clock running through a pause, so only a replica's stands still.
 void ClockFaults::freeze() {

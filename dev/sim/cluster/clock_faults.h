@@ -1,4 +1,4 @@
-// One machine with wrong clocks, and paths that are slow for a while.
+// One machine with wrong clocks, which may run a replica and any of the nodes, and paths that are slow for a while.
 #pragma once
 
 #include "sim/cluster/cluster.h"
@@ -32,6 +32,7 @@ class ClockFaults {
   Rng rng_;
   Kind kind_;
   Member* wrong_;
+  std::vector<Member*> sharing_;  // it, and the nodes that run on its machine
   std::vector<std::pair<Bytes, Bytes>> slow_paths_;
   uint64_t slowings_ = 0;
 };

@@ -17,7 +17,6 @@ struct Identity {
   std::vector<Address> nearby;    // followers in its zone, the best to read old entries from
   Caller caller;                  // it ignores epochs before `caller.epoch`
   Vitals vitals;
-  raft::Reckoning reckoning;
 
   std::set<Address> named;  // as replicas, by the log. The others in `replicas` may be aliases
 
@@ -35,12 +34,6 @@ struct Identity {
     std::erase_if(replicas, removed);
     std::erase_if(nearby, removed);
     learn(present);
-  }
-  // A node on a replica's machine would give that machine's clocks a second vote. Where replicas share a host, names
-  // say nothing of clocks.
-  bool has_own_clock() const {
-    const auto host = [](View address) { return address.substr(0, address.rfind(':')); };
-    return std::ranges::count(replicas, host(caller.address), host) != 1;
   }
   bool joined() const { return caller.incarnation != 0; }
   // Whether entries from that epoch may be believed. If so, they count as seen: no recovery will drop them now.

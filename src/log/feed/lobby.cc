@@ -50,7 +50,7 @@ void Lobby::greet() {
       line.call = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica,
                                                 static_cast<ServiceCall::Listener&>(*this));
     }
-    line.call->send(Hello{self_.caller, self_.vitals, self_.reckoning.read(self_.loop.now())});
+    line.call->send(Hello{self_.caller, self_.vitals});
   }
   greet_->after(interval_ + Duration(self_.rng.below(interval_.count() / 4)));
   interval_ = std::min(interval_ * 2, kGreetLatest);

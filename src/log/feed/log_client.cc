@@ -245,7 +245,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
 
   void ask_with_vitals() {
-    self_.vitals.reckoned = self_.has_own_clock() ? self_.reckoning.read(self_.loop.now()) : 0;
     uplink_->report(self_.vitals);
     ask(false);
     if (gate_.has_news()) gate_.on_reported(uplink_->ask(true));
@@ -283,7 +282,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     waiting_since_ = asks_.empty() ? std::nullopt : std::optional(asks_.front().at);
     unreachable_ = false;
     commit_ = answer.commit;
-    self_.reckoning.hear(answer.time, {self_.loop.now(), self_.loop.wall_ms()});
     self_.caller.time = std::max(self_.caller.time, answer.time);
     listener_.on_barrier({latest.number, latest.at, answer.commit, answer.time, answer.present});
   }

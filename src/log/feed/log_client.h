@@ -30,7 +30,7 @@ struct Barrier {
   Instant asked;
   Position commit = 0;
   UnixMs time = 0;     // no entry after `commit` is earlier
-  UnixMs present = 0;  // what the leader would have stamped on a new entry then
+  UnixMs present = 0;  // the latest that the time can have been then
 };
 
 class LogClient {

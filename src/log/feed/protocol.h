@@ -11,9 +11,8 @@ using raft::Address;
 struct Vitals {
   Incarnation incarnation = 0;
   Report report;
-  raft::Stamp seen;     // the last committed entry that has reached it
-  uint32_t depth = 0;   // in the tree
-  UnixMs reckoned = 0;  // or 0; it travels as up_times.h says
+  raft::Stamp seen;    // the last committed entry that has reached it
+  uint32_t depth = 0;  // in the tree
   FIELDS(incarnation, report, seen, depth)
 };
 
@@ -124,8 +123,8 @@ struct Caller {
 struct Hello {
   Caller caller;
   Vitals vitals;
-  UnixMs time_reckoned = 0;
-  FIELDS(caller, vitals, time_reckoned)
+  UnixMs unused = 0;  // older releases send a time here
+  FIELDS(caller, vitals, unused)
 };
 struct Testimony {
   raft::Incarnation candidate = 0;

@@ -1,4 +1,4 @@
-// The times in an `Up` travel as extra `Vitals`, which 0.2.0 relays and then ignores. It cannot read a longer message.
+// The time in an `Up` travels as extra `Vitals`, which 0.2.0 relays and then ignores. It cannot read a longer message.
 #pragma once
 
 #include "log/feed/protocol.h"

@@ -173,7 +173,7 @@ Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
 void Candidate::on_vote(const Address& from, Incarnation incarnation, const Vote& vote) {
   if (!state_.log.latest().has_replica(from)) return;
   state_.clock.raise_floor(vote.time_floor);
-  state_.clock.hear_voter(from, vote.time_reckoned);
+  state_.clock.hear_voter(from, vote.time_reckoned, vote.time_floor);
   if (phase_ == Phase::kVotes) {
     if (!vote.confirming) voters_.try_emplace(from, Voter{incarnation, vote.damaged});
   } else if (const auto voter = voters_.find(from); voter != voters_.end()) {

@@ -133,7 +133,7 @@ void Core::on_vote_request(const Address& from, Incarnation incarnation, const V
 void Core::receive(const Address& from, Message message, Records records) {
   if (from == state_.self || (message.asker != 0 && message.asker != state_.incarnation)) return;
   const Incarnation incarnation = message.sender;
-  state_.clock.hear_wall(from, message.wall);
+  state_.clock.hear_wall(from, message.wall, message.extra ? message.extra->no_later_than : 0);
   state_.vigil.on_message(from);
   if (std::holds_alternative<PreVote>(message.body)) return on_pre_vote(from, incarnation);
   if (message.term > state_.term()) {
@@ -161,7 +161,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
                  [&](const Vote& vote) {
-                   if (leader_) state_.clock.hear_voter(from, vote.time_reckoned);
+                   if (leader_) state_.clock.hear_voter(from, vote.time_reckoned, vote.time_floor);
                    if (candidate_ && !replaced) candidate_->on_vote(from, incarnation, vote);
                  },
                  [&](const Beat& beat) {

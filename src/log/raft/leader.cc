@@ -20,7 +20,7 @@ constexpr Duration kPresumedLeadMax = 2s;  // more comes from a jump of this clo
 Leader::Leader(State& state, const std::map<Address, Incarnation>& voters)
     : state_(state), backlog_after_(state.log.last().position) {
   for (const auto& [address, incarnation] : voters) voters_.push_back(incarnation);
-  state_.clock.begin_leading();
+  state_.clock.begin_leading(state_.replicas());
   state_.clock.advance(state_.replicas());
   match_peers_to_replicas();
   for (Peer& peer : peers_) peer.streaming = true;  // most likely their logs match, and then the first entry fits
@@ -249,7 +249,8 @@ void Leader::start_round() {
   demand_ = Demand::kNone;
   if (rounds_.size() == kRoundsMax) rounds_.pop_back();
   const UnixMs time = state_.clock.floor();
-  rounds_.push_back({round_, state_.synced, time, std::min(state_.clock.presumed(), time + kPresumedLeadMax / 1ms)});
+  rounds_.push_back({round_, state_.now.steady, state_.synced, time,
+                     std::min(state_.clock.presumed(), time + kPresumedLeadMax / 1ms)});
 }
 
 // A follower may have committed entries before this replica heard of it, and a barrier must cover those. Its answer to
@@ -279,7 +280,10 @@ void Leader::advance() {
   }
   const uint64_t round = reached_by_majority(round_, &Peer::round);
   for (; !rounds_.empty() && rounds_.front().number <= round && confirms(rounds_.front()); rounds_.pop_front()) {
-    confirmed_ = {rounds_.front().number, log.commit(), rounds_.front().time, rounds_.front().present};
+    const Round& next = rounds_.front();
+    const std::optional<UnixMs> latest = state_.clock.latest_at(next.began, state_.replicas());
+    if (!latest || state_.clock.awaits_casting_vote(next.began, *latest, state_.replicas())) break;
+    confirmed_ = {next.number, log.commit(), next.time, std::max(next.present, *latest)};
     // An entry in flight could revive a key that a later time would show as expired.
     if (log.tail().has(log.commit() + 1))
       confirmed_.time = std::min(confirmed_.time, log.tail().at(log.commit() + 1).time);

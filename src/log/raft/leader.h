@@ -11,7 +11,7 @@ struct Confirmation {
   uint64_t round = 0;
   Position commit = 0;
   UnixMs time = 0;     // no entry after `commit` is earlier
-  UnixMs present = 0;  // when the round began, which is later while an entry is in flight or answers are late
+  UnixMs present = 0;  // the latest that it can have been when the round began
 };
 
 class Leader {
@@ -108,6 +108,7 @@ class Leader {
   std::deque<Instant> round_starts_;  // of the newest rounds
   struct Round {
     uint64_t number;
+    Instant began;
     Position synced;  // no follower had committed more when it began
     UnixMs time;
     UnixMs present;

@@ -8,15 +8,17 @@ namespace {
 
 constexpr UnixMs kNever = std::numeric_limits<UnixMs>::max();
 constexpr Duration kWordLife = 2s;
-constexpr Duration kWallLife = 200ms;  // for holding time back, which a replica that has just died must not do
-// A new leader may have no right clock, and the replica that will outvote it may be a little late.
-constexpr Duration kElectionDisputedFor = 300ms;
-// When a majority has answered and disagrees, this is time for the nodes' reckonings to arrive.
-constexpr Duration kDisputePatience = 750ms;
+// For moving time or holding it back. An older word may be of a clock that was put right since, or of a dead replica.
+constexpr Duration kFreshFor = 200ms;
+constexpr Duration kDelayUnheeded = 45ms;  // what `kTimeLagMax` and `kTimeLeadMax` leave of the promised 250 ms
+constexpr Duration kCastingVotePatience = 500ms;
+// Up to this far apart, writes wait for the slower clock. Beyond it they would miss their deadline.
+constexpr Duration kDisagreementMax = 1s;
+constexpr Duration kDisputePatience = 750ms;  // for a jump to be recognised, or another replica to answer
 // Log time that is ahead waits for the wall clocks. If that would make keys too late, it runs a tenth slow instead.
 constexpr Duration kStandStillMax = 1s;
 constexpr Duration kSlowDownPeriod = 10ms;  // of which a millisecond is left out
-constexpr int kDriftDivisor = 16;           // this machine's clock may run so much fast
+constexpr Duration kSlowStepMax = 100ms;
 
 // `rank` counts from 1.
 template <typename Times, typename Order>
@@ -28,10 +30,7 @@ std::optional<UnixMs> ranked(Times times, size_t rank, Order order) {
 
 }  // namespace
 
-// After a gap, this machine's clock may have jumped, and must not carry the nodes' reckonings along.
-void LogClock::tick(Now now) {
-  if (now.steady - std::exchange(now_, now).steady > kGapMin) nodes_.clear();
-}
+void LogClock::tick(Now now) { reckoning_.on_gap(now.steady - std::exchange(now_, now).steady, now.steady); }
 
 // A leader that hears no majority only repeats the floor, which says nothing of the present.
 void LogClock::follow(UnixMs leader_time) {
@@ -39,99 +38,95 @@ void LogClock::follow(UnixMs leader_time) {
   raise_floor(leader_time);
 }
 
-void LogClock::hear_wall(const Address& replica, UnixMs wall) {
+UnixMs LogClock::no_later_than() const {
+  const UnixMs most = reckoning_.most(now_.steady);
+  return most == 0 ? now_.wall : std::min(now_.wall, most);
+}
+
+// A reckoning comes in a message of its own, and holds for those that were sent with it.
+void LogClock::hear_wall(const Address& replica, UnixMs wall, UnixMs no_later_than) {
   Witness& witness = heard_[replica];
-  if (now_.steady - witness.wall.heard > kWordLife) witness = {};
-  witness.wall = {wall, now_.steady};
+  if (now_.steady - witness.heard > kWordLife) witness = {};
+  if (std::exchange(witness.wall, wall) != wall) witness.reckoned = witness.floor = 0;
+  witness.no_later_than = no_later_than == 0 ? wall : no_later_than;
+  witness.heard = now_.steady;
 }
 
 void LogClock::note_answer(const Address& replica, Instant asked) {
   Witness& witness = heard_[replica];
   witness.asked = asked;
   witness.trip = now_.steady - asked;
+  unweighed_ = std::min(unweighed_.value_or(asked), asked);
 }
 
-void LogClock::hear_voter(const Address& replica, UnixMs reckoned) {
-  heard_[replica].reckoned = {reckoned, now_.steady};
-}
-
-UnixMs LogClock::slow_steady() const {
-  const Duration steady = now_.steady.time_since_epoch();
-  return (steady - steady / kDriftDivisor) / 1ms;
-}
-
-void LogClock::hear_node(Position incarnation, UnixMs reckoned) {
-  if (reckoned == 0) return;
-  nodes_[incarnation] = {reckoned - slow_steady(), now_.steady};
-  nodes_median_.reset();
-  node_heard_ = now_.steady;
-}
-
-// What a majority of the nodes has reached. They report seldom, so their times are carried forward, a little slowly.
-std::optional<UnixMs> LogClock::nodes_reckoning() {
-  if (now_.steady - node_heard_ > kWordLife) nodes_.clear();
-  if (nodes_.empty()) return std::nullopt;
-  if (!nodes_median_) {
-    std::erase_if(nodes_, [&](const auto& node) { return now_.steady - node.second.heard > kWordLife; });
-    Times all;
-    for (const auto& [incarnation, reading] : nodes_) all.push_back(reading.time);
-    nodes_median_ = ranked(std::move(all), majority_of(nodes_.size()), std::greater{});
-  }
-  return nodes_median_.value_or(0) + slow_steady();
+void LogClock::hear_voter(const Address& replica, UnixMs reckoned, UnixMs floor) {
+  Witness& witness = heard_[replica];
+  witness.reckoned = reckoned;
+  witness.floor = floor;
 }
 
 const LogClock::Witness* LogClock::witness(const Address& replica) const {
   const auto found = heard_.find(replica);
-  return found != heard_.end() && now_.steady - found->second.wall.heard <= kWordLife ? &found->second : nullptr;
-}
-
-UnixMs LogClock::reached(const Witness& witness) const {
-  return std::max(witness.wall.time, now_.steady - witness.reckoned.heard <= kWordLife ? witness.reckoned.time : 0);
+  return found != heard_.end() && now_.steady - found->second.heard <= kWordLife ? &found->second : nullptr;
 }
 
 LogClock::Poll LogClock::poll(const std::vector<Address>& replicas) const {
   const UnixMs own = std::max(now_.wall, reckoned());
-  Poll poll{{own}, {own}, {now_.wall}};
+  Poll poll{{own}, {own}, {now_.wall}, {no_later_than()}, no_later_than()};
   for (const Address& replica : replicas) {
     const Witness* other = witness(replica);
     if (other == nullptr) continue;
-    const UnixMs time = reached(*other);
+    const Duration age = now_.steady - other->heard;
+    poll.highest_claim = std::max(poll.highest_claim, other->no_later_than + (age / 1ms));
+    const UnixMs time = other->reached();
+    if (age > kFreshFor && time > floor_) continue;
     poll.reached.push_back(time);
     if (!other->asked) continue;
-    const Duration age = now_.steady - other->wall.heard;
     // A reckoning that no wall clock supports stays so far behind the leader's words.
-    const Duration shortfall = time > other->wall.time ? kTimeLeadMax : 0us;
+    const Duration shortfall = time > other->wall ? kTimeLeadMax : 0us;
     poll.at_most.push_back(time + (age + other->trip + shortfall + kClocksAgreeWithin) / 1ms);
-    if (age <= kWallLife) poll.walls_most.push_back(other->wall.time + (age + other->trip) / 1ms);
+    if (age > kFreshFor) continue;
+    poll.claims_most.push_back(other->no_later_than + (age + other->trip - kDelayUnheeded) / 1ms);
+    poll.walls_most.push_back(other->wall + (age + other->trip) / 1ms);
   }
   return poll;
 }
 
-void LogClock::begin_leading() {
-  leading_since_ = advanced_until_ = now_.steady;
+void LogClock::begin_leading(const std::vector<Address>& replicas) {
+  advanced_until_ = now_.steady;
   ahead_ = 0us;
+  unweighed_.reset();
+  disputed_since_.reset();
   for (auto& [address, witness] : heard_) witness.asked.reset();
+  pass_over_stopped_clock(replicas);
+}
+
+// A machine that comes back with its clock behind its own log is plainly the wrong one. Where it is needed for a
+// majority, the others set the time.
+void LogClock::pass_over_stopped_clock(const std::vector<Address>& replicas) {
+  Times sound;
+  size_t behind = 0;
+  const auto count = [&](UnixMs reached, UnixMs floor) {
+    reached < floor - (kDisagreementMax / 1ms) ? void(++behind) : sound.push_back(reached);
+  };
+  count(std::max(now_.wall, reckoned()), floor_);
+  for (const Address& replica : replicas) {
+    if (const Witness* other = witness(replica)) count(other->reached(), other->floor);
+  }
+  if (behind != 1 || sound.empty() || sound.size() + 1 != majority_of(replicas.size())) return;
+  reckoning_.raise(std::ranges::min(sound), now_.steady);
+  raise_floor(std::ranges::min(sound));
 }
 
 void LogClock::advance(const std::vector<Address>& replicas) {
   const size_t majority = majority_of(replicas.size());
-  Poll clocks = poll(replicas);
-  const UnixMs own = clocks.reached.front();
-  const bool all_answered = clocks.at_most.size() >= replicas.size();
-  const bool answered = clocks.at_most.size() >= majority;
-  disputed_ =
-      !all_answered && now_.steady - leading_since_ < kElectionDisputedFor ? std::ranges::max(clocks.reached) : 0;
-
-  const std::optional<UnixMs> by_replicas = ranked(clocks.reached, majority, std::greater{});
-  if (const auto nodes = nodes_reckoning(); nodes && majority > 1) {
-    clocks.reached.push_back(*nodes);
-    clocks.at_most.push_back(*nodes);
-  }
+  const Poll clocks = poll(replicas);
   const UnixMs certain = ranked(clocks.reached, majority, std::greater{}).value_or(0);
-  const UnixMs most = answered ? ranked(clocks.at_most, majority, std::greater{}).value_or(kNever) : kNever;
-  presumed_ = std::max(certain, std::min(own, most));
-  UnixMs time = certain;
-  if (answered) time = std::max(time, std::min(presumed_, by_replicas.value_or(0) + kTimeLeadMax / 1ms));
+  const std::optional<UnixMs> most = ranked(clocks.at_most, majority, std::greater{});
+  // Late answers could hide that the clocks of this machine, which may be its node's too, are slow.
+  suspected_ = std::max(clocks.highest_claim, ranked(clocks.claims_most, majority, std::less{}).value_or(kNever));
+  presumed_ = std::max(certain, std::min(clocks.reached.front(), most.value_or(kNever)));
+  UnixMs time = most ? std::min(presumed_, certain + (kTimeLeadMax / 1ms)) : certain;
 
   // Reckonings outlast a majority's wall clocks being put right, so those have the last word.
   if (const auto walls = ranked(clocks.walls_most, majority, std::less{})) {
@@ -144,26 +139,46 @@ void LogClock::advance(const std::vector<Address>& replicas) {
   }
   const int64_t periods = (now_.steady - advanced_until_) / kSlowDownPeriod;
   advanced_until_ += periods * kSlowDownPeriod;
-  if (ahead_ > kStandStillMax) time = floor_ + std::min(periods * (kSlowDownPeriod - 1ms), kGapMin) / 1ms;
+  if (ahead_ > kStandStillMax) time = floor_ + std::min(periods * (kSlowDownPeriod - 1ms), kSlowStepMax) / 1ms;
 
   reckoning_.raise(std::min(certain, time), now_.steady);
   follow(time);
   presumed_ = std::max(presumed_, floor_);
+  weigh_answers(replicas);
 }
 
-bool LogClock::may_stamp(const Arrival& arrival, UnixMs sent, const std::vector<Address>& replicas) const {
-  const UnixMs covered = floor_ + kTimeLagMax / 1ms;
-  if (std::max(arrival.time, sent) <= covered) return true;
-  size_t answered = 1;
-  size_t agreed = arrival.time <= covered ? 1 : 0;
+void LogClock::weigh_answers(const std::vector<Address>& replicas) {
+  const std::optional<Instant> asked = std::exchange(unweighed_, std::nullopt);
+  const std::optional<UnixMs> latest = asked ? latest_at(*asked, replicas) : std::nullopt;
+  if (!latest) return;
+  reckoning_.bound(*asked, std::max(*latest, floor_), floor_, now_.steady);
+  if (*latest - presumed_ <= kDisagreementMax / 1ms) return disputed_since_.reset();
+  if (!disputed_since_) disputed_since_ = now_.steady;
+}
+
+std::optional<UnixMs> LogClock::latest_at(Instant asked, const std::vector<Address>& replicas) const {
+  Times claims{no_later_than() - ((now_.steady - asked) / 1ms)};
   for (const Address& replica : replicas) {
     const Witness* other = witness(replica);
-    if (other == nullptr || !other->asked || *other->asked < arrival.at) continue;
-    ++answered;
-    agreed += reached(*other) <= covered ? 1 : 0;
+    if (other != nullptr && other->asked >= asked) claims.push_back(other->no_later_than);
   }
-  const size_t majority = majority_of(replicas.size());
-  return agreed >= majority || (answered >= majority && now_.steady - arrival.at > kDisputePatience);
+  return ranked(std::move(claims), majority_of(replicas.size()), std::less{});
+}
+
+bool LogClock::awaits_casting_vote(Instant asked, UnixMs latest, const std::vector<Address>& replicas) const {
+  if (latest - presumed_ <= kTimeLagMax / 1ms || now_.steady - asked > kCastingVotePatience) return false;
+  return std::ranges::any_of(replicas, [&](const Address& replica) {
+    const Witness* other = witness(replica);
+    return other != nullptr && now_.steady - other->heard <= kFreshFor && other->asked < asked;
+  });
+}
+
+bool LogClock::disputed() const { return disputed_since_ && now_.steady - *disputed_since_ > kDisputePatience; }
+
+bool LogClock::narrow(Arrival& arrival, const std::vector<Address>& replicas) const {
+  const std::optional<UnixMs> latest = latest_at(arrival.at, replicas);
+  if (latest) arrival.latest = std::min(arrival.latest, *latest);
+  return latest.has_value();
 }
 
 }  // namespace lockstep::raft

@@ -4,11 +4,12 @@
 //
 // - It is at least what a majority has reached, and at most `kTimeLeadMax` past that. The leader's own clock only
 //   places it between the two.
-// - A write is stamped once log time is within `kTimeLagMax` of what the leader's clock and its node's showed, or else
-//   once a majority, asked after it arrived, has said that it is no later.
+// - A write is stamped once log time is within `kTimeLagMax` of what its node's clock and every replica's may have
+//   shown, or else of what a majority, asked after it arrived, has said that it is at the latest.
 //
-// A machine has reached a time if its wall clock or its reckoning has. The nodes together count as one more machine,
-// by their reckonings alone, and so decide between two replicas that disagree while the third is down.
+// A machine has two clocks, its wall clock and its reckoning, and a sound machine's are both right. So it has reached
+// the later of them, and says that it is no later than the earlier. Only replicas have a say: nothing tells whether a
+// data node's clocks are also some replica's.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -21,12 +22,10 @@ constexpr Duration kTimeLagMax = 75ms;
 
 class LogClock {
  public:
-  static constexpr Duration kGapMin = 100ms;  // a replica that runs must call `tick` more often
-
-  // When a write came to the leader, and the time by its clock.
+  // When a write came to the leader, and the latest that the time may have been when it was sent.
   struct Arrival {
     Instant at;
-    UnixMs time = 0;
+    UnixMs latest = 0;
   };
 
   LogClock(UnixMs floor, Now now) : floor_(floor), now_(now) {}
@@ -38,62 +37,74 @@ class LogClock {
   UnixMs floor() const { return floor_; }
   void raise_floor(UnixMs time) { floor_ = std::max(floor_, time); }
   void follow(UnixMs leader_time);
-  UnixMs reckoned() const { return reckoning_.read(now_.steady); }
+  // The answer to a barrier that this replica asked for then.
+  void hear_barrier(Instant asked, UnixMs present) { reckoning_.bound(asked, present, floor_, now_.steady); }
+  UnixMs reckoned() const { return reckoning_.least(now_.steady); }
   bool wall_is_slow() const { return reckoned() - now_.wall > kClocksAgreeWithin / 1ms; }
+  UnixMs no_later_than() const;
 
-  void hear_wall(const Address& replica, UnixMs wall);
+  // With every message. `no_later_than` is 0 if that is the wall clock.
+  void hear_wall(const Address& replica, UnixMs wall, UnixMs no_later_than);
   // That replica read the wall clock last heard after `asked`.
   void note_answer(const Address& replica, Instant asked);
-  // A time of 0 is no reckoning.
-  void hear_voter(const Address& replica, UnixMs reckoned);
-  void hear_node(Position incarnation, UnixMs reckoned);
+  // What it knew beside the wall clock last heard. Either may be 0.
+  void hear_voter(const Address& replica, UnixMs reckoned, UnixMs floor);
 
   // The rest is for a leader. `replicas` includes this one.
-  void begin_leading();
+  void begin_leading(const std::vector<Address>& replicas);
   void advance(const std::vector<Address>& replicas);  // raises the floor to the present log time
   // The same, if the leader's clock is believed as far as the answers allow. It moves nothing.
   UnixMs presumed() const { return presumed_; }
-  Arrival arrival() const { return {now_.steady, std::max(presumed_, disputed_)}; }
-  // Whether the floor will do for a write that its node sent at `sent`, by that node's wall clock.
-  bool may_stamp(const Arrival& arrival, UnixMs sent, const std::vector<Address>& replicas) const;
+  // The latest that the time can have been at `asked`, once a majority has answered since.
+  std::optional<UnixMs> latest_at(Instant asked, const std::vector<Address>& replicas) const;
+  // Those who have answered disagree, and one who can decide is about to.
+  bool awaits_casting_vote(Instant asked, UnixMs latest, const std::vector<Address>& replicas) const;
+  // The clocks that can be heard are so far apart that no write would be stamped in time.
+  bool disputed() const;
+
+  // For a write that its node sent at `sent`, by that node's wall clock.
+  Arrival arrival(UnixMs sent) const { return {now_.steady, std::max({presumed_, suspected_, sent})}; }
+  // Lowers the time of an arrival to what a majority has said since. False until one has.
+  bool narrow(Arrival& arrival, const std::vector<Address>& replicas) const;
+  bool may_stamp(const Arrival& arrival) const { return arrival.latest <= floor_ + (kTimeLagMax / 1ms); }
 
  private:
   using Times = absl::InlinedVector<UnixMs, 8>;
 
-  struct Reading {
-    UnixMs time = 0;
-    Instant heard;
-  };
   struct Witness {
-    Reading wall;
-    Reading reckoned;
+    Instant heard;
+    UnixMs wall = 0;
+    UnixMs no_later_than = 0;
+    UnixMs reckoned = 0;
+    UnixMs floor = 0;
     std::optional<Instant> asked;  // of its last answer
     Duration trip{};               // likewise
+
+    UnixMs reached() const { return std::max(wall, reckoned); }
   };
   // One entry for each machine that has something to say.
   struct Poll {
-    Times reached;     // for certain
-    Times at_most;     // if this machine's monotonic clock has run right since the question
-    Times walls_most;  // likewise, of wall clocks alone
+    Times reached;         // for certain
+    Times at_most;         // if this machine's monotonic clock has run right since the question
+    Times walls_most;      // likewise, of wall clocks alone
+    Times claims_most;     // likewise, of what they say that it is at the latest
+    UnixMs highest_claim;  // of those, were its answer prompt
   };
 
   const Witness* witness(const Address& replica) const;
-  UnixMs reached(const Witness& witness) const;
   Poll poll(const std::vector<Address>& replicas) const;
-  std::optional<UnixMs> nodes_reckoning();
-  UnixMs slow_steady() const;
+  void pass_over_stopped_clock(const std::vector<Address>& replicas);
+  void weigh_answers(const std::vector<Address>& replicas);
 
   UnixMs floor_;
   Now now_;
   Reckoning reckoning_;
   std::map<Address, Witness> heard_;
-  std::map<Position, Reading> nodes_;   // their times less `slow_steady`
-  std::optional<UnixMs> nodes_median_;  // likewise, once worked out
-  Instant node_heard_;
 
-  Instant leading_since_;
   UnixMs presumed_ = 0;
-  UnixMs disputed_ = 0;     // just after an election, the latest that any replica has reached
+  UnixMs suspected_ = 0;              // the time may be this late, by the answers so far
+  std::optional<Instant> unweighed_;  // the earliest question that was answered since the last advance
+  std::optional<Instant> disputed_since_;
   Duration ahead_{};        // of a majority's wall clocks, when they were last known
   Instant advanced_until_;  // while ahead
 };

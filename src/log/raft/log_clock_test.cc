@@ -13,8 +13,9 @@ constexpr UnixMs kHour = 3'600'000;
 constexpr Duration kStep = 10ms;
 constexpr UnixMs kAgree = kClocksAgreeWithin / 1ms;
 
-// A leader, two followers and three nodes. In every step the leader begins a round, and a node sends it a write. Each
-// test is held to the promise: no stamp is far behind the sending of its write, and log time is never far ahead.
+// A leader, two followers and a node. In every step the leader begins a round, and the node sends it a write. Each
+// test is held to the promise: no stamp or barrier is far behind the sending of its request, and log time is never far
+// ahead.
 class Clocks : public ::testing::Test {
  protected:
   struct Machine {
@@ -22,7 +23,7 @@ class Clocks : public ::testing::Test {
     Instant steady;
     UnixMs wall = kStart;
     double drift = 0;
-    Reckoning reckoning;
+    LogClock clock{kStart, now()};
 
     void jump(Duration step) {
       steady += step;
@@ -35,8 +36,14 @@ class Clocks : public ::testing::Test {
     UnixMs sent_by_node;
     std::optional<LogClock::Arrival> arrival;
   };
+  struct Barrier {
+    Machine* asker;
+    Instant asked;
+    UnixMs truly_asked;
+    Instant began;
+  };
 
-  Clocks() { clock_.begin_leading(); }
+  Clocks() { elect(); }
 
   // `still`: the leader is paused and its clocks stand still.
   void run(Duration time, bool paused = false, bool still = false) {
@@ -46,26 +53,36 @@ class Clocks : public ::testing::Test {
         if (&machine != &leader_ || !still) machine.jump(kStep + static_cast<int>(machine.drift * 10) * 1ms);
       }
       deliver(to_followers_);
-      writes_.push_back({truth_, machines_.back().wall, {}});
+      writes_.push_back({truth_, (node_beside_leader_ ? leader_ : node_).wall, {}});
       if (!paused) lead();
     }
   }
   void stand_still(Duration time) { run(time, true, true); }
-  void restart_leader() {
-    clock_ = LogClock(clock_.floor(), leader_.now());
-    clock_.begin_leading();
+  void elect() { clock_.begin_leading(replicas_); }
+  // The leader and the follower, after an outage.
+  void restart_two(Duration outage) {
+    run(outage, true);
+    writes_.clear();
+    const UnixMs floor = clock_.floor();
+    for (Machine* machine : {&leader_, &follower_}) machine->clock = LogClock(floor, machine->now());
+    clock_.hear_wall(replicas_[1], follower_.wall, 0);
+    clock_.hear_voter(replicas_[1], 0, floor);
+    elect();
   }
   UnixMs error() const { return clock_.floor() - truth_; }
 
   UnixMs truth_ = kStart;
-  std::array<Machine, 6> machines_;
+  std::array<Machine, 4> machines_;
   Machine& leader_ = machines_[0];
   Machine& follower_ = machines_[1];
   Machine& third_ = machines_[2];
+  Machine& node_ = machines_[3];
   Duration out_{};  // the delays to the followers and from them
   Duration back_{};
-  LogClock clock_{kStart, leader_.now()};
+  LogClock& clock_ = leader_.clock;
   UnixMs lead_allowed_ = kTimeLeadMax / 1ms;
+  UnixMs lag_allowed_ = kTimeLagMax / 1ms;
+  bool node_beside_leader_ = false;
   UnixMs wait_max_ = 0;
 
  private:
@@ -77,32 +94,51 @@ class Clocks : public ::testing::Test {
   void answer(size_t index, Instant asked, UnixMs word) {
     Machine& machine = machines_.at(index);
     if (!machine.up) return;
-    machine.reckoning.hear(word, machine.now());
-    const UnixMs wall = machine.wall;
-    const UnixMs reckoned = machine.reckoning.read(machine.steady);
-    to_leader_.emplace_back(truth_ + back_ / 1ms, [=, this] {
-      if (index >= replicas_.size()) return clock_.hear_node(index, reckoned);
-      clock_.hear_wall(replicas_[index], wall);
+    LogClock& clock = machine.clock;
+    clock.tick(machine.now());
+    clock.follow(word);
+    const Now now = machine.now();
+    const UnixMs reckoned = clock.wall_is_slow() ? clock.reckoned() : 0;
+    to_leader_.emplace_back(truth_ + back_ / 1ms, [=, this, &machine, claim = clock.no_later_than(), truth = truth_] {
+      clock_.hear_wall(replicas_[index], now.wall, claim);
       clock_.note_answer(replicas_[index], asked);
-      if (reckoned > wall + kAgree) clock_.hear_voter(replicas_[index], reckoned);
+      if (reckoned != 0) clock_.hear_voter(replicas_[index], reckoned, 0);
+      if (truth % 500 == 0) barriers_.push_back({&machine, now.steady, truth, leader_.steady});
     });
+  }
+  void answer_barriers() {
+    for (; !barriers_.empty(); barriers_.pop_front()) {
+      const Barrier barrier = barriers_.front();
+      const std::optional<UnixMs> latest = clock_.latest_at(barrier.began, replicas_);
+      if (!latest || clock_.awaits_casting_vote(barrier.began, *latest, replicas_)) break;
+      const UnixMs present = std::max(*latest, clock_.floor());
+      ASSERT_LE(barrier.truly_asked - present, kTimeLagMax / 1ms);
+      to_followers_.emplace_back(truth_ + out_ / 1ms, [=] {
+        barrier.asker->clock.tick(barrier.asker->now());
+        barrier.asker->clock.hear_barrier(barrier.asked, present);
+      });
+    }
   }
   void lead() {
     const UnixMs before = clock_.floor();
     clock_.tick(leader_.now());
-    for (size_t index = 1; index < machines_.size(); ++index)
+    for (size_t index = 1; index < replicas_.size(); ++index)
       to_followers_.emplace_back(truth_ + out_ / 1ms, [=, this, at = leader_.steady] { answer(index, at, before); });
     deliver(to_followers_);
     deliver(to_leader_);
     clock_.advance(replicas_);
     ASSERT_GE(clock_.floor(), before);
     ASSERT_LE(error(), lead_allowed_);
-    for (Write& write : writes_) write.arrival = write.arrival.value_or(clock_.arrival());
+    answer_barriers();
+    for (Write& write : writes_) {
+      write.arrival = write.arrival.value_or(clock_.arrival(write.sent_by_node));
+      clock_.narrow(*write.arrival, replicas_);
+    }
     for (; !writes_.empty(); writes_.pop_front()) {
       const Write& write = writes_.front();
       wait_max_ = std::max(wait_max_, truth_ - write.sent);
-      if (!clock_.may_stamp(write.arrival.value_or(LogClock::Arrival{}), write.sent_by_node, replicas_)) break;
-      ASSERT_LE(write.sent - clock_.floor(), kTimeLagMax / 1ms);
+      if (!clock_.may_stamp(write.arrival.value_or(LogClock::Arrival{}))) break;
+      ASSERT_LE(write.sent - clock_.floor(), lag_allowed_);
     }
   }
 
@@ -110,11 +146,12 @@ class Clocks : public ::testing::Test {
   Path to_followers_;
   Path to_leader_;
   std::deque<Write> writes_;
+  std::deque<Barrier> barriers_;
 };
 
-TEST_F(Clocks, OneWrongWallClockChangesNothingEvenAmongTwoWithoutNodes) {
+TEST_F(Clocks, OneWrongWallClockChangesNothingEvenAmongTwo) {
   run(1s);
-  for (size_t index = 2; index < machines_.size(); ++index) machines_.at(index).up = false;
+  third_.up = false;
   for (const UnixMs wrong : {kHour, -kHour, UnixMs{400}, UnixMs{-400}}) {
     for (Machine* machine : {&leader_, &follower_}) {
       machine->wall += wrong;
@@ -165,14 +202,14 @@ TEST_F(Clocks, ADelayThatMovesFromTheAnswersToTheQuestionsPutsNothingAhead) {
     run(3s);
   }
   EXPECT_EQ(error(), 0);
-  EXPECT_LE(wait_max_, 200);
+  EXPECT_LE(wait_max_, 600);
 }
 
 TEST_F(Clocks, ANodesWrongClockCostsItsWritesOneRound) {
   out_ = back_ = 20ms;
   run(1s);
   wait_max_ = 0;
-  machines_.back().jump(1h);
+  node_.jump(1h);
   run(5s);
   EXPECT_EQ(error(), 0);
   EXPECT_EQ(wait_max_, 40);
@@ -187,17 +224,95 @@ TEST_F(Clocks, APauseCountsInFullThoughTheOnlyOtherClockIsSlow) {
   EXPECT_EQ(error(), 0);
 }
 
-TEST_F(Clocks, AfterAnOutageTheNodesDecideBetweenTwoClocks) {
+TEST_F(Clocks, AJumpThatWasPutRightDoesNotSecondTheNextWrongClock) {
+  run(1s);
+  follower_.jump(1h);
+  run(100ms);
+  follower_.wall -= kHour;
+  run(500ms);
+  third_.up = false;
+  leader_.wall += kHour;
+  run(1s);
+  EXPECT_NEAR(error(), 0, 2 * kAgree);
+}
+
+TEST_F(Clocks, NorDoesTheLastWordOfAReplicaThatHasStopped) {
+  run(1s);
+  follower_.wall += kHour;
+  run(100ms);
+  follower_.up = false;
+  run(500ms);
+  leader_.wall += kHour;
+  run(1s);
+  EXPECT_NEAR(error(), 0, 2 * kAgree);
+}
+
+TEST_F(Clocks, AWallClockThatWasAlwaysFastHoldsNoWriteOnceTheThirdIsDown) {
+  follower_.wall += kHour;
   run(1s);
   third_.up = false;
-  machines_.back().jump(1h);
-  for (const UnixMs wrong : {kHour, -kHour}) {
+  run(30s);
+  EXPECT_NEAR(error(), 0, 2 * kAgree);
+  EXPECT_EQ(wait_max_, 0);
+}
+
+TEST_F(Clocks, ALongJumpIsKnownForOneEvenAmongTwo) {
+  run(1s);
+  third_.up = false;
+  for (Machine* machine : {&leader_, &follower_}) {
+    machine->jump(1h);
+    run(5s);
+    EXPECT_NEAR(error(), 0, 2 * kAgree);
+    machine->wall -= kHour;
+  }
+  EXPECT_LE(wait_max_, 300);
+}
+
+TEST_F(Clocks, TwoThatDriftApartMakeWritesWaitAndThenDispute) {
+  for (Machine* slow : {&leader_, &follower_}) {
+    run(1s);
+    third_.up = false;
+    slow->drift = -0.5;
+    wait_max_ = 0;
+    run(1s);
+    EXPECT_FALSE(clock_.disputed());
+    EXPECT_LE(wait_max_, 500);
+    run(15s);
+    EXPECT_TRUE(clock_.disputed());
+    third_.up = true;
+    run(100ms);
+    EXPECT_FALSE(clock_.disputed());
+    EXPECT_NEAR(error(), 0, 2 * kAgree);
+    slow->drift = 0;
+    slow->wall = truth_;
+  }
+}
+
+TEST_F(Clocks, AfterAnOutageAClockBehindTheLogIsPassedOver) {
+  run(1s);
+  third_.up = false;
+  for (Machine* machine : {&leader_, &follower_}) {
+    machine->wall -= kHour;
+    restart_two(10s);
+    run(5s);
+    EXPECT_NEAR(error(), 0, 2 * kAgree);
+    machine->wall += kHour;
+  }
+  EXPECT_EQ(wait_max_, 0);
+}
+
+TEST_F(Clocks, AfterAnOutageTwoClocksThatMayEachBeRightWaitForTheThird) {
+  for (const UnixMs wrong : {kHour, UnixMs{-5000}}) {
     for (Machine* machine : {&leader_, &follower_}) {
-      run(10s, true);
+      run(1s);
+      third_.up = false;
       machine->wall += wrong;
-      follower_.reckoning = {};
-      restart_leader();
-      run(400ms);
+      restart_two(10s);
+      run(5s);
+      EXPECT_TRUE(clock_.disputed());
+      third_.up = true;
+      run(100ms);
+      EXPECT_FALSE(clock_.disputed());
       EXPECT_NEAR(error(), 0, 2 * kAgree);
       machine->wall -= wrong;
     }
@@ -222,10 +337,12 @@ class WrongClock : public Clocks, public ::testing::WithParamInterface<Setting> 
   void TearDown() override {
     run(3s);
     out_ = back_ = 0us;
+    third_.up |= lost_time_;
     run(1s);
     EXPECT_NEAR(error(), 0, 2 * kAgree);
   }
 
+  bool lost_time_ = false;  // log time keeps to the slower of two, and only stamps are held to the promise
   Machine& wrong_ = GetParam().of_leader ? leader_ : follower_;
 };
 
@@ -234,10 +351,11 @@ TEST_P(WrongClock, JumpsInARowAndAnElection) {
     wrong_.jump(jump);
     run(300ms);
   }
-  clock_.begin_leading();
+  elect();
 }
 
 TEST_P(WrongClock, StandsStillAsTheDelayBeginsAndUnderIt) {
+  lost_time_ = true;
   for (const Duration length : {350ms, 260ms, 260ms, 3000ms}) {
     GetParam().of_leader ? stand_still(length) : wrong_.jump(-length);
     run(1s);
@@ -250,6 +368,15 @@ TEST_P(WrongClock, RunsFast) {
 }
 
 TEST_P(WrongClock, RunsSlow) {
+  lost_time_ = true;
+  wrong_.drift = -0.1;
+  run(60s);
+}
+
+TEST_P(WrongClock, RunsSlowAndIsTheNodesToo) {
+  lost_time_ = node_beside_leader_ = true;
+  lag_allowed_ = 175;  // a slow clock also measures the delay short
+  lead_allowed_ = 75;
   wrong_.drift = -0.1;
   run(60s);
 }
@@ -273,7 +400,7 @@ TEST(Reckoning, FollowsNoLeaderAwayFromARightWallClock) {
     reckoning.hear(kStart, {now, kStart});
     for (UnixMs time = kStart + 100; time <= kStart + 60'000; time += 100)
       reckoning.hear(time + wrong, {now += 100ms, time});
-    EXPECT_EQ(reckoning.read(now), kStart + 60'000);
+    EXPECT_EQ(reckoning.least(now), kStart + 60'000);
   }
 }
 
@@ -282,10 +409,10 @@ TEST(Reckoning, OutlastsAWrongWallClockButNotAJumpOfItsOwn) {
   Instant now;
   reckoning.hear(kStart, {now, kStart});
   reckoning.hear(kStart + 600, {now += 1s, kStart - kHour});
-  EXPECT_EQ(reckoning.read(now), kStart + 1000);
+  EXPECT_EQ(reckoning.least(now), kStart + 1000);
   now += 1h;
-  for (UnixMs time = kStart + 1000; time <= kStart + 12'000; time += 100) reckoning.hear(time, {now += 100ms, time});
-  EXPECT_EQ(reckoning.read(now), kStart + 12'000);
+  reckoning.bound(now, kStart + 1100, kStart + 1000, now);
+  EXPECT_EQ(reckoning.least(now), kStart + 1000);
 }
 
 }  // namespace

@@ -69,9 +69,10 @@ struct Handover {};
 
 // What releases up to 0.3.0 neither send nor get.
 struct Extra {
-  Stamp admitted;  // the entry by which the sender is trusted, if it is
-  Roll roll;       // the leader's, with a base or with any control entry
-  FIELDS(admitted, roll)
+  Stamp admitted;            // the entry by which the sender is trusted, if it is
+  Roll roll;                 // the leader's, with a base or with any control entry
+  UnixMs no_later_than = 0;  // if it knows its wall clock to be fast
+  FIELDS(admitted, roll, no_later_than)
 };
 
 struct Message {

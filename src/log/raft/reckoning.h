@@ -1,10 +1,7 @@
 // The time by this machine's monotonic clock, which lets a machine whose wall clock is set wrong still bear witness.
 //
-// It starts from what leaders say. But it must be able to outvote a leader, so while the wall clock is right, no word
-// moves it past that clock, or holds it back.
+// It carries on two things that the log has said: a time that had come, and one that had not.
 #pragma once
-
-#include <algorithm>
 
 #include "log/raft/types.h"
 
@@ -16,35 +13,29 @@ constexpr Duration kClocksAgreeWithin = 20ms;
 
 class Reckoning {
  public:
-  UnixMs read(Instant now) const { return time_ == 0us ? 0 : (time_ + (now - at_)) / 1ms; }
+  // Each is 0 until it is known.
+  UnixMs least(Instant now) const { return read(least_, now); }
+  UnixMs most(Instant now) const { return read(most_, now); }
 
   // That time is known to have come.
-  void raise(UnixMs time, Instant now) {
-    if (time > read(now)) time_ = std::chrono::milliseconds(time) - (now - at_);
-  }
-
-  // A word may have been long on its way, so the reckoning is pulled back only by a hundredth of the time passed. But
-  // if it stays too late for long, this machine's clock has jumped.
-  void hear(UnixMs log_time, Now now) {
-    if (log_time == 0) return;
-    const Duration word = std::chrono::milliseconds(log_time);
-    const Duration wall = std::chrono::milliseconds(now.wall);
-    const Duration most = wall + kClocksAgreeWithin >= word ? wall : word + kDelayMax;
-    const Duration passed = now.steady - std::exchange(at_, now.steady);
-    if (time_ != 0us) time_ += passed;
-    time_ = std::max({time_ - std::clamp(time_ - most, 0us, passed / 100), std::min(word, wall), word - kTimeLeadMax});
-    contradicted_for_ = time_ - most > kTimeLeadMax ? contradicted_for_ + std::min(passed, kWordSpacingMax) : 0us;
-    if (contradicted_for_ > kContradictedMax) time_ = std::min(word, most);
-  }
+  void raise(UnixMs time, Instant now);
+  // A leader's word, later than any before. It may have been long on its way.
+  void hear(UnixMs log_time, Now now);
+  // A majority has said that it was no later than `latest` at `asked`. Log time had reached `log_time` by `now`.
+  void bound(Instant asked, UnixMs latest, UnixMs log_time, Instant now);
+  // The process has not run for that long, or else the monotonic clock has jumped.
+  void on_gap(Duration length, Instant now);
 
  private:
-  static constexpr Duration kDelayMax = 1s;
-  static constexpr Duration kWordSpacingMax = 500ms;  // a longer silence contradicts nothing
-  static constexpr Duration kContradictedMax = 10s;
+  using Offset = std::optional<Duration>;  // from the monotonic clock
 
-  Duration time_{};  // at `at_`
-  Instant at_;
-  Duration contradicted_for_{};
+  static UnixMs read(Offset offset, Instant now) { return offset ? (*offset + now.time_since_epoch()) / 1ms : 0; }
+  void judge_gap(Duration word, Instant now);
+
+  Offset least_;
+  Offset most_;
+  Duration gap_{};  // that log time has yet to bear out
+  Instant gap_ended_;
 };
 
 }  // namespace lockstep::raft

@@ -9,7 +9,6 @@
 
 namespace lockstep::raft {
 
-static_assert(kBeatOverdueAfter < LogClock::kGapMin);
 constexpr Duration kQuorumLostAfter = 600ms;
 constexpr Duration kComplaintInterval = 200ms;
 constexpr Duration kHandoverPatience = 500ms;

@@ -117,8 +117,12 @@ void Driver::follow_role() {
   }
   if (!forwarder_ && !leader.empty() && !retired_) {
     log_info("following {} in term {}.{}", leader, state.term().epoch, state.term().round);
-    forwarder_.emplace(env_.loop, endpoint_, branches_, options_.address, Bytes(leader),
-                       [this] { node_service_.offer_to_all(); });
+    forwarder_.emplace(
+        env_.loop, endpoint_, branches_, options_.address, Bytes(leader), [this] { node_service_.offer_to_all(); },
+        [this](Instant asked, UnixMs present) {
+          wake();
+          core_.clock().hear_barrier(asked, present);
+        });
   }
   if (!sequencer_ && core_.leader() != nullptr) {
     log_info("leading in term {}.{}, from position {}", state.term().epoch, state.term().round,

@@ -9,13 +9,14 @@ constexpr Duration kRedialAfter = 20ms;
 }  // namespace
 
 Forwarder::Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& branches, feed::Address self,
-                     feed::Address leader, Task changed)
+                     feed::Address leader, Task changed, Callback<void(Instant, UnixMs)> timed)
     : loop_(loop),
       endpoint_(endpoint),
       branches_(branches),
       self_(std::move(self)),
       leader_(std::move(leader)),
       changed_(std::move(changed)),
+      timed_(std::move(timed)),
       watch_(loop.alarm([this] { watch(); })) {
   watch();
 }
@@ -33,12 +34,26 @@ void Forwarder::watch() {
   // A silent leader is for consensus to notice. Twice in a row, with no election, means that this link is stuck.
   watches_failing_ = uplink_->failing() ? watches_failing_ + 1 : 0;
   if (watches_failing_ >= 2) return on_lost(*uplink_, {});
-  if (uplink_->attached()) uplink_->ask(false);
+  if (uplink_->attached()) ask();
+}
+
+void Forwarder::ask() {
+  const uint64_t ticket = uplink_->ask(true);
+  if (!asked_) asked_.emplace(ticket, loop_.now());
+}
+
+void Forwarder::on_answer(const feed::Answer& answer) {
+  branches_.answer(answer);
+  if (!asked_ || answer.ask < asked_->first) return;
+  timed_(asked_->second, answer.present);
+  asked_.reset();
 }
 
 void Forwarder::on_route(feed::Uplink& uplink) {
   if (uplink.to_follower()) return on_lost(uplink, {});  // it leads no more, and might forward to this replica
   branches_.reroute(&uplink, 0, feed::kFollowerFanout);
+  asked_.reset();
+  ask();
   changed_();
 }
 

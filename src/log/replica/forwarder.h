@@ -7,9 +7,10 @@ namespace lockstep::log {
 
 class Forwarder final : private feed::Uplink::Listener {
  public:
-  // `changed` is called when it gains or loses the way.
+  // `changed` is called when it gains or loses the way. `timed` is told the latest that the time can have been when it
+  // asked.
   Forwarder(io::Loop& loop, wire::Endpoint& endpoint, feed::Branches& branches, feed::Address self,
-            feed::Address leader, Task changed);
+            feed::Address leader, Task changed, Callback<void(Instant, UnixMs)> timed);
   ~Forwarder() override;
 
   const feed::Address& leader() const { return leader_; }
@@ -18,9 +19,10 @@ class Forwarder final : private feed::Uplink::Listener {
  private:
   void on_route(feed::Uplink& uplink) override;
   void on_lost(feed::Uplink& uplink, const feed::Address& redirect) override;
-  void on_answer(const feed::Answer& answer) override { branches_.answer(answer); }
+  void on_answer(const feed::Answer& answer) override;
   void on_uncongested() override { branches_.on_uncongested(); }
   void watch();
+  void ask();
 
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
@@ -28,6 +30,8 @@ class Forwarder final : private feed::Uplink::Listener {
   feed::Address self_;
   feed::Address leader_;
   Task changed_;
+  Callback<void(Instant, UnixMs)> timed_;
+  std::optional<std::pair<uint64_t, Instant>> asked_;  // its own barrier, until that is answered
   std::unique_ptr<feed::Uplink> uplink_;
   std::unique_ptr<io::Alarm> watch_;
   int watches_failing_ = 0;

@@ -71,7 +71,6 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
     core_.clock().raise_floor(guest.caller.time);
-    core_.clock().hear_node(guest.caller.incarnation, hello.time_reckoned);
   }
   offer(guest);
   settle_membership(guest);

@@ -178,10 +178,10 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
       problems.push_back(fmt::format("Replica {} is catching up, at position {}, and does not vote yet.", address,
                                      standing->last.position));
     } else if (leader_ != nullptr && std::abs(standing->wall_time - leader_->log_time) > kClockErrorNoted) {
-      problems.push_back(
-          fmt::format("The clock of {} is {:+.1f} s from log time. Set it right: a majority of wrong clocks would "
-                      "expire keys early or late.",
-                      address, static_cast<double>(standing->wall_time - leader_->log_time) / 1000));
+      problems.push_back(fmt::format(
+          "The clock of {} is {:+.1f} s from log time. Set the replicas' clocks right: writes wait while no "
+          "majority agrees, and a majority of wrong clocks would expire keys early or late.",
+          address, static_cast<double>(standing->wall_time - leader_->log_time) / 1000));
     }
   }
 }

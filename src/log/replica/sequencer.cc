@@ -25,7 +25,7 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       member_manager_(core, storage, census, options) {}
 
 void Sequencer::submit(raft::Slice runs, UnixMs sent) {
-  dropped_ |= member_manager_.outlook().full;
+  dropped_ |= closed();
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;
   proposals_ += *count;
@@ -42,7 +42,6 @@ uint64_t Sequencer::ask(bool urgent) {
 void Sequencer::report(const feed::Vitals& vitals) {
   wake_();
   if (leader() != nullptr) member_manager_.on_report(vitals);
-  core_.clock().hear_node(vitals.incarnation, vitals.reckoned);
   census_.hear(vitals, core_.state().now.steady);
 }
 
@@ -53,14 +52,31 @@ void Sequencer::enroll(const feed::Register& registration) {
 
 bool Sequencer::congested() const { return gathered_bytes_ > kGatheredBytesMax; }
 
+// Nodes send again what is dropped, and meanwhile refuse new writes, which would end in doubt.
+void Sequencer::heed_dispute() {
+  if (std::exchange(disputed_, core_.clock().disputed()) == disputed_) return;
+  if (!disputed_) return log_info("the replicas agree on the time again");
+  log_warning("the clocks of the replicas that answer disagree, so writes are refused until a majority agrees");
+  dropped_ = true;
+  gathered_.clear();
+  gathered_bytes_ = timed_runs_ = narrowed_runs_ = ready_runs_ = 0;
+}
+
 void Sequencer::wait_for_clock() {
   const raft::LogClock& clock = core_.clock();
+  const std::vector<raft::Address>& replicas = core_.state().replicas();
   const bool news = timed_runs_ < gathered_.size();
-  for (; timed_runs_ < gathered_.size(); ++timed_runs_) gathered_[timed_runs_].arrival = clock.arrival();
+  for (; timed_runs_ < gathered_.size(); ++timed_runs_)
+    gathered_[timed_runs_].arrival = clock.arrival(gathered_[timed_runs_].sent);
   for (; ready_runs_ < gathered_.size(); ++ready_runs_) {
-    const Gathered& next = gathered_[ready_runs_];
-    if (!clock.may_stamp(next.arrival, next.sent, core_.state().replicas())) break;
+    raft::LogClock::Arrival& arrival = gathered_[ready_runs_].arrival;
+    if (!clock.may_stamp(arrival)) clock.narrow(arrival, replicas);
+    if (!clock.may_stamp(arrival)) break;
   }
+  // The first answers after an arrival say the most, so those that queue take them too.
+  narrowed_runs_ = std::max(narrowed_runs_, ready_runs_);
+  while (narrowed_runs_ < gathered_.size() && clock.narrow(gathered_[narrowed_runs_].arrival, replicas))
+    ++narrowed_runs_;
   if (news && ready_runs_ < gathered_.size()) leader()->request_round(true);
 }
 
@@ -68,7 +84,7 @@ void Sequencer::append_entry() {
   std::vector<raft::Slice> body;
   size_t bytes = 0;
   for (; ready_runs_ > 0 && (body.empty() || bytes + gathered_.front().runs.bytes.size() <= 2 * kEntryBytesEnough);
-       gathered_.pop_front(), --ready_runs_, --timed_runs_) {
+       gathered_.pop_front(), --ready_runs_, --narrowed_runs_, --timed_runs_) {
     bytes += gathered_.front().runs.bytes.size();
     body.push_back(std::move(gathered_.front().runs));
   }
@@ -91,7 +107,8 @@ Instant Sequencer::deadline() const {
 
 void Sequencer::work() {
   member_manager_.work();
-  if (dropped_ && !member_manager_.outlook().full) {
+  heed_dispute();
+  if (dropped_ && !closed()) {
     dropped_ = false;
     reopened_ = true;
   }
@@ -140,11 +157,13 @@ void Sequencer::yield_if_out_of_reach() {
 std::optional<feed::Answer> Sequencer::take_answer() {
   const raft::Confirmation confirmed = member_manager_.vouch_for(leader()->confirmed());
   if (std::exchange(answered_, confirmed.round) == confirmed.round) return std::nullopt;
-  return feed::Answer{.ask = confirmed.round,
+  feed::Answer answer{.ask = confirmed.round,
                       .commit = confirmed.commit,
                       .time = confirmed.time,
                       .outlook = member_manager_.outlook(),
                       .present = confirmed.present};
+  answer.outlook.full = closed();
+  return answer;
 }
 
 }  // namespace lockstep::log

@@ -39,6 +39,8 @@ class Sequencer final : public feed::Upward {
   };
 
   raft::Leader* leader() const { return core_.state().term() == term_ ? core_.leader() : nullptr; }
+  bool closed() const { return disputed_ || member_manager_.outlook().full; }
+  void heed_dispute();
   void wait_for_clock();
   void append_entry();
   void yield_if_disk_is_slow();
@@ -51,8 +53,9 @@ class Sequencer final : public feed::Upward {
   raft::Term term_;
   MemberManager member_manager_;
   std::deque<Gathered> gathered_;
-  size_t timed_runs_ = 0;  // the first so many have their arrival
-  size_t ready_runs_ = 0;  // and these may be stamped
+  size_t timed_runs_ = 0;     // the first so many have their arrival
+  size_t narrowed_runs_ = 0;  // these have had a majority's answer, or need none
+  size_t ready_runs_ = 0;     // and these may be stamped
   size_t gathered_bytes_ = 0;
   Position appended_ = 0;
   Instant appended_at_;
@@ -65,6 +68,7 @@ class Sequencer final : public feed::Upward {
   uint64_t answered_ = 0;
   bool sparing_ = false;
   bool yielding_ = false;
+  bool disputed_ = false;
   bool dropped_ = false;
   bool reopened_ = false;
   uint64_t proposals_ = 0;

@@ -1,0 +1,82 @@
+// Stories of a whole log, of which one machine has wrong clocks.
+#include "testing/log_story.h"
+
+namespace lockstep::log {
+namespace {
+
+class Time : public lockstep::testing::LogStory {
+ protected:
+  UnixMs truth() { return cluster().ledger().wall_at_start + (world().now() / 1ms); }
+  void expect_service_on_time() {
+    EXPECT_TRUE(cluster().settles_within(2s));
+    EXPECT_NEAR(cluster().ledger().history.back().time, truth(), 250);
+    EXPECT_LT(cluster().ledger().time_lead_max, 150);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Time, ::testing::Range<uint64_t>(1, 4));
+
+TEST_P(Time, AMachineWithAReplicaAndEveryNodeHasOneVote) {
+  for (const size_t wrong : {0, 1}) {
+    for (const bool third_down : {false, true}) {
+      begin();
+      world().run_for(1s);
+      if (third_down) replica(leader() + 2).kill();
+      replica(leader() + wrong).loop().step_clocks(1h);
+      for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).loop().step_clocks(1h);
+      world().run_for(1s);
+      expect_service_on_time();
+    }
+  }
+}
+
+TEST_P(Time, AJumpThatWasPutRightDoesNotSecondTheNextWrongClock) {
+  begin();
+  const size_t first = leader();
+  replica(first + 1).loop().step_clocks(1h);
+  world().run_for(100ms);
+  replica(first + 1).loop().set_wall_error(0s);
+  world().run_for(100ms);
+  replica(first + 2).pause();
+  replica(first).loop().set_wall_error(1h);
+  world().run_for(300ms);
+  expect_service_on_time();
+}
+
+TEST_P(Time, AWallClockThatWasWrongFromTheStartCostsNothingWhenTheLeaderDies) {
+  for (const Duration error : {Duration(400ms), Duration(1h), Duration(-400ms), Duration(-1h)}) {
+    begin();
+    const size_t first = leader();
+    replica(first + 1).loop().set_wall_error(error);
+    replica(first + 1).restart();
+    world().run_for(2s);
+    replica(first).kill();
+    world().run_for(30s);
+    cluster().node(0)->take_slowest_write();
+    expect_service_on_time();
+    EXPECT_LT(cluster().node(0)->take_slowest_write(), 20ms);
+  }
+}
+
+TEST_P(Time, TwoClocksThatDriftApartStampNothingWrongAndKeepLeases) {
+  for (const size_t slow : {0, 1}) {
+    begin();
+    const size_t first = leader();
+    replica(first + 2).kill();
+    replica(first + slow).loop().set_drift(-0.2);
+    for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).loop().set_drift(-0.2);
+    testing::ToyNode& node = *cluster().node(0);
+    for (UnixMs sent = truth(); node.write(10); sent = truth()) {
+      if (!cluster().poll_until([&] { return node.idle(); }, 3s)) break;
+      ASSERT_GT(cluster().ledger().history.back().time, sent - 125);
+    }
+    world().run_for(5s);
+    EXPECT_EQ(node.client().intake(), feed::LogClient::Intake::kFull);
+    EXPECT_TRUE(node.serving());
+    EXPECT_THAT(report(), ::testing::HasSubstr("writes wait while no majority agrees"));
+    replica(first + 2).start();
+    expect_service_on_time();
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::log
