@@ -37,7 +37,7 @@ one inside its snapshot, was ignored. It is refused now.
 
 ## Tests and cost
 
-`test_skipping_*` and `test_every_skip_counts_and_must_name_an_operation` in `tests/test_backup.py`. A restore with `--skip`
+`test_skipping_*` and `test_every_skip_counts_and_must_name_an_operation` in `tests/test_backup.py`. Without bit 63, the test with writes refused as late lost 1 and 2 of some 110 in two runs. A restore with `--skip`
 reads the log twice.
 
 ## What stays

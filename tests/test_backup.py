@@ -319,6 +319,23 @@ def test_skipping_a_write_that_bounced_leaves_those_behind_it_once(backed_up_boa
     assert (restored("GET", "gold"), restored("EXISTS", "oops")) == (gold, 0)
 
 
+def test_skipping_keeps_the_write_before_those_that_were_refused_as_late(backed_up_board, restore):
+    cluster, backup = backed_up_board
+    cluster.client()("APPEND", "oops", "x")
+    heavy = ("EVAL", "for i = 1, 20 do redis.call('ZRANGE', 'board', 0, -1) end return redis.call('INCR', 'gold')", 0)
+    for _ in range(3):
+        wait_until(lambda: any(isinstance(reply, int) for reply in cluster.client().pipeline([heavy] * 1000)))
+
+    def back_up_at_rest():
+        """A write that was in doubt may still land."""
+        before = cluster.client()("STRICT", "GET", "gold")
+        assert back_up(cluster, backup).returncode == 0
+        return cluster.client()("STRICT", "GET", "gold") == before and before
+
+    gold = wait_until(back_up_at_rest)
+    assert restore(backup, *skips_of(backup, "append")).client()("MGET", "gold", "oops") == [gold, None]
+
+
 def test_skipping_in_an_older_log_tells_of_a_write_that_may_be_doubled(make_cluster, tmp_path):
     cluster, backup = make_cluster(form=False, logs=1, nodes=2), tmp_path / "backup"
     for node in cluster.nodes:
