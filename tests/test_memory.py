@@ -55,6 +55,26 @@ def test_the_largest_operations_on_a_cache_full_of_unwritten_records(full_node):
     assert client("DBSIZE") == 300 * 500 + 3
 
 
+def test_many_watchers_with_a_long_read(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, cgroup_bytes=64 << 20, node_flags=["--memory", "64mb"])
+    admin = cluster.client()
+    admin("RPUSH", "queue", *range(60_000))
+    admin("SET", "gone", 1)
+    watchers = [cluster.client() for _ in range(700)]
+    for number, watcher in enumerate(watchers):
+        watcher("WATCH", "gone" if number == 0 else "never")
+    admin("DEL", "gone")
+    search = [("MULTI",), ("LPOS", "queue", "absent"), ("EXEC",)]
+    assert [watcher.pipeline(search)[-1] for watcher in watchers[:2]] == [None, [None]]
+    for watcher in watchers[2:]:
+        for command in search:
+            watcher.send(*command)
+    for watcher in watchers[2:]:
+        reply = [watcher.read() for _ in search][-1]
+        assert reply == [None] or reply.prefix == "TRYAGAIN"
+    assert admin("LLEN", "queue") == 60_000
+
+
 SCRIPTS = [
     "for i = 1, 100000 do redis.call('INCR', string.rep('k', 100) .. i % 2) end",
     "local name = string.rep('k', 4000) for i = 1, 100000 do redis.call('INCR', name) end",

@@ -46,7 +46,8 @@ class PinnedReads::Read final : public ReadHold {
         owner_(waiter.owner) {
     CHECK(operation_.decode(bytes_));
     operation_.request.protocol = request.protocol;
-    pin_.emplace(reads.cache_, reads.state_, !request.watches.empty(), [this] { reads_->schedule(*this); });
+    pin_.emplace(reads.cache_, reads.state_, false, [this] { reads_->schedule(*this); });
+    pin_->keep_removals(reads.state_.catalog.removals, request.watches);
     rest_on_keys(pin_->records, operation_.request, reads.state_.catalog);
     make_hold();
     reads.all_.push_back(member_);

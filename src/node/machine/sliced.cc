@@ -21,6 +21,11 @@ Pin::Pin(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_los
       time(state.time),
       version(state.version) {}
 
+void Pin::keep_removals(const keyspace::Removals& removals, std::span<const keyspace::Watch> watches) {
+  if (watches.size() > keyspace::Removals::kSlots / 4) return void(catalog.removals = removals);  // no larger
+  for (const keyspace::Watch& watch : watches) removals.copy_slots(watch.database, watch.key, removal_slots);
+}
+
 Lane::Lane(io::Env& env, cache::Cache& cache)
     : env_(env), cache_(cache), runner_(cache, catalog_, cache::Txn::Kind::kAside) {
   runner_.txn().pause_with([this] { return pause(); });
@@ -29,6 +34,7 @@ Lane::Lane(io::Env& env, cache::Cache& cache)
 void Lane::enter(Pin& pin) {
   CHECK(!running());
   catalog_ = pin.catalog;
+  if (!pin.removal_slots.empty()) catalog_.removals = keyspace::Removals::of(pin.removal_slots);
   runner_.txn().read_from(&pin.records);
   runner_.txn().suspend_with([this] { return wait(); }, true);
 }

@@ -49,7 +49,8 @@ void ClientMemory::charge(size_t from_bytes, size_t to_bytes) {
 }
 
 size_t ClientMemory::unseen_bytes() const {
-  return clients_.connections().size() * kUnseenBytesPerConnection + largest_bytes_ * kCopiesOfLargeValue;
+  return clients_.connections().size() * kUnseenBytesPerConnection + largest_bytes_ * kCopiesOfLargeValue +
+         clients_.waiters.bytes();
 }
 
 void ClientMemory::note_growth() {

@@ -43,7 +43,7 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       delivery(loop, pubsub, options.buffer_bytes / 2),
       tracker(options.buffer_bytes / 3, [this](uint64_t id) { return find(id); }),
       announcer(loop, backend),
-      waiters(loop, backend, announcer, options.buffer_bytes / 6),
+      waiters(loop, backend, announcer, options.buffer_bytes),
       census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
       slot_map(loop, backend, announcer, options),
       rebalancer(*this),

@@ -131,7 +131,7 @@ Flow route(Call& call) {
   if (!handler.has(kControl)) call.clients.hot_reads.collect();  // it may show figures, or reset them
   if (handler.stepwise != nullptr) return handler.stepwise(call);
   Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, route.tally, call.command->has(commands::kFast));
-  handler.at_once(call);
+  call.run(handler.at_once);
   stopwatch.stop(call, handler.has(kSecret));
   return Flow::kDone;
 }

@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "node/commands/arguments.h"
 #include "node/resp/reply_parser.h"
+#include "node/server/clients.h"
 
 namespace lockstep::server {
 namespace {
@@ -27,6 +28,23 @@ Handler usual_handler(const commands::Command& command) {
 View Call::rules_for(std::span<const machine::Step> steps) const {
   const auto needs_them = [](const machine::Step& step) { return reaches_beyond_arguments(*step.command); };
   return session.rules != nullptr && std::ranges::any_of(steps, needs_them) ? session.rules->text() : View();
+}
+
+void Call::run(void (*handler)(Call&), size_t held_bytes) {
+  constexpr size_t kRoomLeast = 64 * kKiB;  // INFO is wanted most when memory is short
+  const Budget& budget = clients.memory.budget();
+  const size_t room =
+      std::max(kRoomLeast, std::min(budget.total() / 2, budget.total() - std::min(budget.total(), budget.used())));
+  reply_weight_max = room - std::min(room, held_bytes) + Budget::kLeastBytes + 2 * Transaction::weight_of(args);
+  const size_t start = out().size();
+  try {
+    handler(*this);
+    if (out().size() - start <= reply_weight_max) return;  // a copy of a writer weighs for itself
+  } catch (const resp::Reply::TooHeavy&) {  // NOLINT(bugprone-empty-catch)
+  }
+  out().resize(start);
+  if (inside == nullptr) out().shrink_to_fit();
+  refuse(fmt::format("ERR the reply is too large: {}", kNoMemory));
 }
 
 bool Call::more_has_arrived() const {

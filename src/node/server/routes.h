@@ -18,8 +18,17 @@ struct Call {
   bool strict = false;  // by the STRICT prefix, or while slots change hands
   bool monitored = false;
   Bytes* inside = nullptr;  // in a transaction: where the reply goes
+  uint64_t reply_weight_max = UINT64_MAX;
 
-  resp::Reply reply() const { return {inside != nullptr ? *inside : connection.out(), session.protocol}; }
+  Bytes& out() const { return inside != nullptr ? *inside : connection.out(); }
+  resp::Reply reply() const {
+    resp::Reply writer(out(), session.protocol);
+    writer.limit_weight(reply_weight_max);
+    return writer;
+  }
+  // Runs a handler that replies at once, and refuses instead if memory has no room for the reply. `held_bytes` are of
+  // replies that are not counted there yet.
+  void run(void (*handler)(Call&), size_t held_bytes = 0);
   machine::Request request(std::span<const machine::Step> steps = {}) const {
     return {.steps = steps,
             .once = once,

@@ -19,6 +19,7 @@ void Transaction::queue(const commands::Command& command, resp::Args args) {
     text_.reserve(256);
   }
   if (text_.size() + weight > text_.capacity()) text_.reserve(text_.size() + weight + weight / 16);
+  local_steps_ += command.has(commands::kLocal) ? 1 : 0;
   queued_.push_back({&command, args.size()});
   for (const View arg : args) {
     lengths_.push_back(arg.size());

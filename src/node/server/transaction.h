@@ -9,6 +9,8 @@ namespace lockstep::server {
 
 class Transaction {
  public:
+  static constexpr size_t kWatchBytes = 96;  // besides its key
+
   bool open = false;       // MULTI was sent
   bool rejected = false;   // a command could not be queued, so EXEC aborts
   bool unguarded = false;  // the last WATCH was refused, so EXEC is too
@@ -28,6 +30,7 @@ class Transaction {
   }
   size_t watched() const { return watches_.size(); }
   size_t size() const { return queued_.size(); }
+  size_t local_steps() const { return local_steps_; }
   size_t weight() const { return weight_; }  // as machine::kRequestBytesMax counts it
   size_t arguments() const { return lengths_.size(); }
   size_t held_bytes() const { return weight_ + watches_.size() * kWatchBytes + queued_.capacity() * sizeof(Queued); }
@@ -35,7 +38,6 @@ class Transaction {
   static size_t weight_of(resp::Args args);
 
  private:
-  static constexpr size_t kWatchBytes = 96;
   struct Queued {
     const commands::Command* command;
     size_t arguments;
@@ -46,6 +48,7 @@ class Transaction {
   Bytes text_;  // of all arguments
   std::map<std::pair<int, Bytes>, std::pair<keyspace::Version, UnixMs>> watches_;
   size_t weight_ = 0;
+  size_t local_steps_ = 0;
   bool shed_ = false;
 };
 

@@ -6,9 +6,12 @@
 namespace lockstep::server {
 namespace {
 
-// Other nodes' waiters past this are not noted, which costs them their seniority here and nothing else.
-constexpr size_t kPlaceBytes = 256;
-constexpr int64_t kGracesMax = 4;  // however many nodes ahead have died together
+constexpr size_t kFreeBytes = 2 * kKiB;  // one of this node's waiters may take this much, whatever the others do
+constexpr int64_t kGracesMax = 4;        // however many nodes ahead have died together
+
+// A place counts the job's own copy of the key and its ID, and a queue the entry of its key.
+size_t place_bytes(View key) { return 176 + 2 * key.size(); }
+size_t queue_bytes(View key, View group) { return 240 + key.size() + group.size(); }
 
 uint64_t hash_of(const machine::Once& once) { return hash64(once.client, once.sequence); }
 
@@ -44,7 +47,7 @@ Waiters::Local::~Local() {
 }
 
 void Waiters::Local::listen(int database, const std::vector<Bytes>& keys) {
-  waiters_.add({kHere, attempt_.waiter}, {.kind = attempt_.kind, .listeners = true}, database, keys);
+  lacks_room_ = !waiters_.add({kHere, attempt_.waiter}, {.kind = attempt_.kind, .listeners = true}, database, keys);
   turn_ = true;  // for what may have changed since it looked
 }
 
@@ -52,11 +55,11 @@ void Waiters::Local::give_turn() {
   if (!std::exchange(turn_, true)) connection_.wake();
 }
 
-Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t remote_bytes_max)
+Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t bytes_max)
     : loop_(loop),
       backend_(backend),
       announcer_(announcer),
-      remote_bytes_max_(remote_bytes_max),
+      bytes_max_(bytes_max),
       alarm_(loop.alarm([this] { give_turns(); })) {}
 
 bool Waiters::handing_over(int database, View key) const {
@@ -87,7 +90,12 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
     local->second->turn_ = false;
     local->second->attempt_.absent.clear();
   }
-  add(name, {.kind = attempt.kind, .group = attempt.group}, outcome.database, outcome.blocked->keys);
+  // Another node's waiter that is not noted loses its seniority here, and nothing else.
+  if (!add(name, {.kind = attempt.kind, .group = attempt.group}, outcome.database, outcome.blocked->keys) &&
+      name.first == kHere) {
+    locals_.at(attempt.waiter)->lacks_room_ = true;
+    announcer_.depart(attempt.waiter);
+  }
   if (const auto found = waiters_.find(name); found != waiters_.end()) {
     for (const auto& [place, queue] : found->second.queues) queue->ready_since.reset();
   }
@@ -106,31 +114,44 @@ void Waiters::on_departure(feed::Incarnation origin, const Departure& departure)
   for (const uint64_t number : departure.waiters) remove({origin, number});
 }
 
-void Waiters::add(Name name, const Queue& like, int database, const std::vector<Bytes>& keys) {
-  if (waiters_.contains(name) || keys.empty()) return;
+bool Waiters::add(Name name, const Queue& like, int database, const std::vector<Bytes>& keys) {
+  if (waiters_.contains(name) || keys.empty()) return true;
+  const bool here = name.first == kHere;
   size_t bytes = 0;
-  if (name.first != kHere) {
-    for (const Bytes& key : keys) bytes += kPlaceBytes + 2 * key.size() + like.group.size();
-    if (remote_bytes_ + bytes > remote_bytes_max_ && ++last_age_ % 1024 == 0) drop_departed_nodes();
-    if (remote_bytes_ + bytes > remote_bytes_max_) return;
+  for (const Bytes& key : keys) {
+    const bool shared = here && like.group.empty() && keys_.at(database).contains(key);
+    bytes += place_bytes(key) + (shared ? 0 : queue_bytes(key, like.group));
+  }
+  if (here) {
+    if (bytes > kFreeBytes && bytes_ + bytes > bytes_max_) return false;
+  } else {
+    if (remote_bytes_ + bytes > bytes_max_ / 6 && ++last_age_ % 1024 == 0) drop_departed_nodes();
+    if (remote_bytes_ + bytes > bytes_max_ / 6) return false;
     remote_bytes_ += bytes;
   }
-  Waiter& waiter = waiters_[name] = {.age = ++last_age_, .bytes = bytes};
+  Waiter& waiter = waiters_[name] = {.age = ++last_age_, .remote_bytes = here ? 0 : bytes};
   for (const Bytes& key : keys) {
     Queues& queues = keys_.at(database)[key];
     auto queue = std::ranges::find_if(queues, [&](const Queue& other) {
       return other.kind == like.kind && other.group == like.group && other.listeners == like.listeners;
     });
-    if (queue == queues.end()) queue = queues.insert(queue, like);
-    if (queue->by_age.emplace(waiter.age, name).second) waiter.queues.emplace_back(Place{database, key}, &*queue);
+    if (queue == queues.end()) {
+      queue = queues.insert(queue, like);
+      bytes_ += queue_bytes(key, like.group);
+    }
+    if (!queue->by_age.emplace(waiter.age, name).second) continue;
+    waiter.queues.emplace_back(Place{database, key}, &*queue);
+    bytes_ += place_bytes(key);
   }
+  return true;
 }
 
 void Waiters::remove(Name name) {
   const auto entry = waiters_.extract(name);
   if (entry.empty()) return;
-  remote_bytes_ -= entry.mapped().bytes;
+  remote_bytes_ -= entry.mapped().remote_bytes;
   for (const auto& [place, queue] : entry.mapped().queues) {
+    bytes_ -= place_bytes(place.key);
     const bool was_oldest = queue->by_age.begin()->first == entry.mapped().age;
     queue->by_age.erase(entry.mapped().age);
     if (!queue->by_age.empty()) {
@@ -140,6 +161,7 @@ void Waiters::remove(Name name) {
       }
       continue;
     }
+    bytes_ -= queue_bytes(place.key, queue->group);
     if (queue->listed) std::erase(ready_, queue);
     const auto key = keys_[place.database].find(place.key);
     key->second.remove_if([gone = queue](const Queue& other) { return &other == gone; });

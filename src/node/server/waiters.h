@@ -30,6 +30,7 @@ class Waiters {
     Local& operator=(const Local&) = delete;
 
     bool has_turn() const { return turn_; }
+    bool lacks_room() const { return lacks_room_; }           // for its places, so it cannot wait
     Bytes note() const { return serialize(Note(attempt_)); }  // for a try that goes through the log
     // For a command that takes nothing away, and so need not queue: it gets a turn at each change of these keys.
     void listen(int database, const std::vector<Bytes>& keys);
@@ -44,10 +45,13 @@ class Waiters {
     Attempt attempt_;
     std::optional<uint64_t> once_;  // a hash of its id and number
     bool turn_ = true;
+    bool lacks_room_ = false;
   };
 
-  Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t remote_bytes_max);
+  // Other nodes' waiters may take a sixth of `bytes_max`.
+  Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t bytes_max);
 
+  size_t bytes() const { return bytes_; }
   bool any() const { return !locals_.empty() || !waiters_.empty(); }
   // Whether a waiter is just now claiming an element of a list or sorted set: of any, perhaps, or of this one.
   bool handing_over(Instant about_now) const { return about_now < last_ready_ + kGrace; }
@@ -82,11 +86,12 @@ class Waiters {
   struct Waiter {
     uint64_t age = 0;
     std::vector<std::pair<Place, Queue*>> queues;
-    size_t bytes = 0;
+    size_t remote_bytes = 0;
   };
   using Queues = std::list<Queue>;
 
-  void add(Name name, const Queue& like, int database, const std::vector<Bytes>& keys);
+  // False if there is no room.
+  bool add(Name name, const Queue& like, int database, const std::vector<Bytes>& keys);
   void remove(Name name);
   void drop_absent(Name overtaker, const std::vector<feed::Incarnation>& absent);
   void drop_departed_nodes();
@@ -98,12 +103,13 @@ class Waiters {
   io::Loop& loop_;
   machine::Backend& backend_;
   Announcer& announcer_;
-  const size_t remote_bytes_max_;  // for other nodes' waiters
+  const size_t bytes_max_;
   std::unique_ptr<io::Alarm> alarm_;
   uint64_t last_number_ = 0;
   uint64_t last_age_ = 0;
   Instant last_ready_ = Instant::min();
-  size_t remote_bytes_ = 0;
+  size_t bytes_ = 0;
+  size_t remote_bytes_ = 0;  // as if they shared no queue
   std::map<uint64_t, Local*> locals_;
   std::set<std::pair<uint64_t, uint64_t>> by_once_;  // each local waiter's `once_`, if it has one, and its number
   std::map<Name, Waiter> waiters_;

@@ -4,6 +4,7 @@
 // a wrong "no"; it is a wrong "yes" only if removals of other keys have hit both slots since the WATCH.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "common/base/serial.h"
@@ -19,6 +20,15 @@ struct Removals {
   // had expired before the WATCH does not count as changed. Any other is noted with the operation that removed it.
   void note(cache::Txn& txn, int database, View key, Version version, UnixMs deadline = kNoDeadline);
   bool any_since(int database, View key, Version version, UnixMs time) const;
+
+  // One slot of both arrays. A reader that asks about a few keys need keep only theirs.
+  struct Slot {
+    size_t index = 0;
+    Version version = 0;
+    UnixMs deadline = 0;
+  };
+  void copy_slots(int database, View key, std::vector<Slot>& slots) const;
+  static Removals of(std::span<const Slot> slots);
 
   std::vector<Version> versions = std::vector<Version>(kSlots);
   std::vector<UnixMs> deadlines = std::vector<UnixMs>(kSlots);

@@ -69,6 +69,8 @@ class BlockingJob final : public Job {
       if (last_try_ && !answer->failed()) return finish_last_try(call, answer->reply);
       if (!answer->blocked) return finish(answer->reply);
       if (!blocks()) block(call, *std::move(answer));
+      if (waiter_.lacks_room()) refuse("ERR this node's clients wait on too many keys; use fewer, or another node");
+      call.clients.memory.note_growth();
     }
   }
 

@@ -30,7 +30,7 @@ Flow run_when_current(Call& call, const CensusJob& job) {
   if (!answer) return Flow::kLater;
   if (answer->failed()) return call.forward(*answer);
   Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, *call.session.tally, false);
-  Run(call);
+  call.run(Run);
   stopwatch.stop(call, false);
   return Flow::kDone;
 }

@@ -8,6 +8,11 @@ namespace {
 
 using machine::Step;
 
+// The node's own commands are not counted as work, so these bound them. The first few run however long they take.
+constexpr size_t kLocalStepsMax = 4096;
+constexpr size_t kLocalStepsUntimed = 16;
+constexpr Duration kLocalStepsTimeMax = 250ms;
+
 Transaction& transaction_of(Session& session) {
   if (!session.transaction) session.transaction = std::make_unique<Transaction>();
   return *session.transaction;
@@ -24,10 +29,10 @@ Bytes too_large(const resp::RequestLimits& limits) {
 }
 
 // A transaction cannot wait for memory, as its client may be holding back the rest until it gets replies.
-void make_room(Call& call, Transaction& transaction) {
+void make_room(Call& call, Transaction& transaction, size_t more_bytes = 0) {
   const Budget& budget = call.clients.memory.budget();
-  const size_t bytes = transaction.held_bytes() + Transaction::weight_of(call.args);
-  if (bytes > Budget::kSmallBytes ? budget.crowded() : !budget.admits(bytes)) transaction.shed();
+  const size_t bytes = transaction.held_bytes() + Transaction::weight_of(call.args) + more_bytes;
+  if (bytes > Budget::kSmallBytes ? budget.crowded(more_bytes) : !budget.admits(bytes)) transaction.shed();
 }
 
 void multi(Call& call) {
@@ -55,11 +60,14 @@ void check_watch(Call& call) {
   transaction.unguarded = true;
   const resp::RequestLimits& limits = call.connection.clients().options.request_limits;
   if (outgrows(transaction, call.args, limits)) refuse(too_large(limits));
+  const size_t keys_max = call.clients.memory.budget().total() / 2 / Transaction::kWatchBytes;
+  if (transaction.watched() + call.args.size() > keys_max)
+    refuse(fmt::format("ERR transaction too large: this node's memory allows {} watched keys", keys_max));
 }
 
 void add_watches(Call& call, resp::Args keys, keyspace::Version version, UnixMs time) {
   Transaction& transaction = *call.session.transaction;
-  make_room(call, transaction);
+  make_room(call, transaction, keys.size() * Transaction::kWatchBytes);
   for (const View key : keys) transaction.watch({call.session.database, key, version, time});
   transaction.unguarded = false;
 }
@@ -117,15 +125,20 @@ void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer
   size_t start = answer.reply.find('\n') + 1;
   auto end = answer.step_ends.begin();
   uint64_t match_steps = 0;
+  size_t local_steps = 0;
+  const Instant deadline = call.clients.loop.now() + kLocalStepsTimeMax;
   for (const Step& step : steps) {
     Call inner{call.connection, call.clients, call.session, step.args, step.command};
     inner.inside = &merged;
     if (is_local(step)) {
       try {
+        if (++local_steps > kLocalStepsUntimed && call.clients.loop.now() > deadline)
+          refuse("ERR not run: this transaction's commands for the node itself have taken too long");
         if (const auto error = call.session.denial(*step.command, step.args)) refuse(*error);
-        call.clients.routes.of(*step.command).handler.at_once(inner);
+        inner.run(call.clients.routes.of(*step.command).handler.at_once,
+                  merged.size() - std::min(merged.size(), start));
       } catch (const CommandError& error) {
-        inner.reply().error(error.text);
+        resp::Reply(merged, call.session.protocol).error(error.text);
       }
       continue;
     }
@@ -225,6 +238,11 @@ Flow queue_in_transaction(Call& call, const Handler& handler) {
   }
   const resp::RequestLimits& limits = call.connection.clients().options.request_limits;
   if (outgrows(transaction, call.args, limits)) return reject(call.connection, too_large(limits));
+  if (call.command->has(commands::kLocal) && transaction.local_steps() >= kLocalStepsMax) {
+    return reject(
+        call.connection,
+        fmt::format("ERR transaction too large: at most {} commands for the connection or the node", kLocalStepsMax));
+  }
   make_room(call, transaction);
   transaction.queue(*call.command, call.args);
   transaction.strict = transaction.strict || call.strict;
