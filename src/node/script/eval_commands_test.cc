@@ -136,5 +136,15 @@ TEST(ColdScript, MeetsAllItsKeysInOneDryRun) {
   EXPECT_EQ(redis.restarts, 1);
 }
 
+TEST(Numbers, MinusZeroReachesACommandAsZero) {
+  constexpr View kPay = "return redis.call('HINCRBY', 'player', 'gold', -tonumber(ARGV[1]))";
+  testing::Session redis;
+  redis("HSET player gold 7");
+  redis.catalog.behaviour = 2;
+  EXPECT_TRUE(redis({"EVAL", kPay, "0", "0"}).starts_with("-ERR value is not an integer"));
+  redis.catalog.behaviour = 3;
+  EXPECT_EQ(redis({"EVAL", kPay, "0", "0"}), "7");
+}
+
 }  // namespace
 }  // namespace lockstep::script

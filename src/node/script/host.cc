@@ -51,7 +51,10 @@ View take_arguments(lua_State* lua, Host& host) {
     if (type == LUA_TSTRING) {
       host.args.push_back(view_at(lua, index));
     } else if (type == LUA_TNUMBER) {
-      host.args.push_back(host.numbers.emplace_back(lua_tonumber(lua, index)).view());
+      // Adding 0 turns -0, which is no integer's text, into 0.
+      const double number = lua_tonumber(lua, index);
+      host.args.push_back(
+          host.numbers.emplace_back(host.scope->context.catalog.behaviour >= 3 ? number + 0.0 : number).view());
     } else {
       return "ERR Command arguments must be strings or integers";
     }
