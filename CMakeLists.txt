@@ -38,7 +38,9 @@ set(LIBRARIES -Wl,-Bstatic -llz4 -llua5.1-bitop
 # Lua's calls to these pass through src/node/script/vm/probes.cc, which meters them.
 foreach(symbol pow strcoll _Z10luaO_str2dPKcPd _Z12luaS_newlstrP9lua_StatePKcm _Z12luaD_precallP9lua_StateP10lua_TValuei
                _Z8luaH_setP9lua_StateP5TablePK10lua_TValue _Z11luaH_setnumP9lua_StateP5Tablei lua_rawgeti
-               _Z9luaH_nextP9lua_StateP5TableP10lua_TValue)
+               _Z9luaH_nextP9lua_StateP5TableP10lua_TValue _Z8luaH_getP5TablePK10lua_TValue _Z9luaH_getnP5Table lua_getstack
+               _Z10luaT_gettmP5Table3TMSP7TString _Z12luaD_poscallP9lua_StateP10lua_TValue _Z10luaD_throwP9lua_Statei
+               _Z15luaT_gettmbyobjP9lua_StatePK10lua_TValue3TMS _Z14luaF_findupvalP9lua_StateP10lua_TValue)
   list(APPEND LIBRARIES -Wl,--wrap=${symbol})
 endforeach()
 

@@ -1,11 +1,14 @@
 """Watching a cluster, restarting it in use, and putting HAProxy in front."""
 
+import fcntl
 import json
 import os
 import re
 import shutil
 import signal
 import socket
+import termios
+import time
 from contextlib import ExitStack
 from http.client import HTTPConnection
 from urllib.parse import urlencode
@@ -261,18 +264,35 @@ def test_every_node_can_be_told_to_skip_an_operation(make_cluster):
     assert [node.client()("LRANGE", "done", 0, -1) for node in cluster.nodes] == [[b"later"]] * 2
 
 
-def test_a_crash_names_the_operation_to_skip(make_cluster):
+def test_a_crash_names_the_operation_to_skip(make_cluster, tmp_path):
     cluster = make_cluster(nodes=2)
-    client = cluster.client()
-    client("RPUSH", "done", "earlier")
-    client("CONFIG", "SET", "work-limit-units", 1_000_000_000)
-    poison = "redis.call('RPUSH', 'done', 'poison') redis.log(redis.LOG_WARNING, 'stuck') while true do end"
-    client.send("EVAL", poison, 0)
-    wait_until(lambda: all("stuck" in node.output() for node in cluster.nodes))
+    cluster.client()("RPUSH", "done", "earlier")
+    # Their output goes to pipes that nobody reads, so a script that logs much stands still half way.
+    pipes = []
     for node in cluster.nodes:
+        file, node.output_path = node.output_path, tmp_path / f"pipe{len(pipes)}"
+        os.mkfifo(node.output_path)
+        pipes.append(os.open(node.output_path, os.O_RDONLY | os.O_NONBLOCK))
+        fcntl.fcntl(pipes[-1], fcntl.F_SETPIPE_SZ, 16384)
+        node.restart()
+        node.output_path = file
+    cluster.wait_until_serving()
+
+    def is_full(pipe):  # each of its four pages, but for less than a line
+        return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), "little") > 16384 - 4 * 200
+
+    poison = "redis.call('RPUSH', 'done', 'poison') for i = 1, 400 do redis.log(redis.LOG_WARNING, ('x'):rep(99)) end"
+    cluster.client().send("EVAL", poison, 0)
+    wait_until(lambda: all(map(is_full, pipes)))
+    time.sleep(0.5)
+    outputs = []
+    for node, pipe in zip(cluster.nodes, pipes):
         node.signal(signal.SIGABRT)
+        os.set_blocking(pipe, True)
+        with open(pipe) as output:
+            outputs.append(output.read())
         node.wait()
-    (spot,) = {re.search(r"give --skip (\S+)", node.output())[1] for node in cluster.nodes}
+    (spot,) = {re.search(r"give --skip (\S+)", output)[1] for output in outputs}
     for node in cluster.nodes:
         node.command += ["--skip", spot]
         node.start()

@@ -46,7 +46,15 @@ int64_t to_count(View argument, View error) { return to_integer_in(argument, 0, 
 
 double to_double(View argument, View error) { return value_or_refuse(parse_double(argument), error); }
 
-long double to_long_double(View argument, View error) { return value_or_refuse(parse_long_double(argument), error); }
+// Reading or printing one takes arithmetic on numbers as long as its exponent.
+long double to_long_double(const Call& call, View argument, View error) {
+  constexpr int kExponentPerUnit = 256;
+  const long double value = value_or_refuse(parse_long_double(argument), error);
+  if (call.context().catalog.behaviour >= 3 && std::isfinite(value) && value != 0) {
+    call.txn().charge(std::abs(std::ilogb(value)) / kExponentPerUnit);
+  }
+  return value;
+}
 
 int to_database(View argument) {
   const int64_t index = to_integer_in(argument, INT32_MIN, INT32_MAX);
@@ -54,10 +62,10 @@ int to_database(View argument) {
   return static_cast<int>(index);
 }
 
-Duration to_timeout_from_seconds(View argument, UnixMs now) {
-  const long double timeout_ms = to_long_double(argument, "ERR timeout is not a float or out of range") * 1000;
+Duration to_timeout_from_seconds(const Call& call, View argument) {
+  const long double timeout_ms = to_long_double(call, argument, "ERR timeout is not a float or out of range") * 1000;
   if (timeout_ms > static_cast<long double>(INT64_MAX)) refuse("ERR timeout is out of range");
-  return checked_timeout(static_cast<int64_t>(std::ceil(std::max(timeout_ms, -1.0L))), now);
+  return checked_timeout(static_cast<int64_t>(std::ceil(std::max(timeout_ms, -1.0L))), call.context().now);
 }
 
 Duration to_timeout_from_ms(View argument, UnixMs now) {

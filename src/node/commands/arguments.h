@@ -32,11 +32,11 @@ int64_t to_integer(View argument, View error = kNotInteger);
 int64_t to_integer_in(View argument, int64_t least, int64_t most, View error = {});
 int64_t to_count(View argument, View error = kNotPositive);  // zero or more
 double to_double(View argument, View error = kNotFloat);
-long double to_long_double(View argument, View error = kNotFloat);
+long double to_long_double(const Call& call, View argument, View error = kNotFloat);
 int to_database(View argument);
 
 // The timeout of a blocking command; zero means for ever.
-Duration to_timeout_from_seconds(View argument, UnixMs now);
+Duration to_timeout_from_seconds(const Call& call, View argument);
 Duration to_timeout_from_ms(View argument, UnixMs now);
 
 int64_t checked_sum(int64_t value, int64_t increment);  // refuses with kOverflow

@@ -211,6 +211,7 @@ void bitop(Call& call) {
     return string;
   };
   combine<std::bit_or<char>>(result, operand(sources[0]));
+  if (call.context().catalog.behaviour >= 3) charge_pass(call, result.size());  // the next may be of the wrong type
   if (negate) std::ranges::transform(result, result.begin(), std::bit_not<char>());
   for (size_t i = 1; operation != nullptr && i < sources.size(); ++i) {
     operation(result, operand(sources[i]));

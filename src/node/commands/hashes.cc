@@ -89,12 +89,12 @@ void hincrby(Call& call) {
 }
 
 void hincrbyfloat(Call& call) {
-  const long double increment = to_long_double(call.args[3]);
+  const long double increment = to_long_double(call, call.args[3]);
   if (!std::isfinite(increment)) refuse("ERR value is NaN or Infinity");
   check_value_size(call.args[2].size());
   Hash hash(call.db, call.args[1]);
   const long double sum =
-      to_long_double(hash.get(call.args[2]).value_or("0"), "ERR hash value is not a float") + increment;
+      to_long_double(call, hash.get(call.args[2]).value_or("0"), "ERR hash value is not a float") + increment;
   if (!std::isfinite(sum)) refuse(kNotFinite);
   const Bytes text = format_long_double(sum);
   call.txn().charge_pass(text.size() * kKiB / 4);  // printing digits is slow

@@ -10,6 +10,7 @@ namespace lockstep::commands {
 namespace {
 
 constexpr uint64_t kCellsPerUnit = 256;
+constexpr uint64_t kCellsBetweenPauses = 256 * kCellsPerUnit;
 constexpr uint64_t kPassesPerByte = 16;  // beginning a row, or a step of the way back, costs as much
 
 // Bytes that are consecutive in both strings.
@@ -25,21 +26,31 @@ std::vector<Run> common_runs(cache::Txn& txn, View left, View right) {
   txn.charge(cells / kCellsPerUnit);
   txn.charge_pass(kPassesPerByte * (left.size() + right.size()));
   txn.charge_bytes(cells / 8 + 2 * sizeof(uint32_t) * right.size());
-  std::vector<bool> drops_left(cells);
+  std::vector<uint64_t> drops_left(cells / 64 + 1);
   std::vector<uint32_t> above(right.size() + 1);
   std::vector<uint32_t> row(right.size() + 1);
-  for (size_t i = 0; i < left.size(); ++i) {
+  uint64_t cell = 0;
+  uint64_t bits = 0;
+  for (const char byte : left) {
+    // Without branches on the data, which no processor could foresee. A match is never shorter than the other two.
+    uint32_t length = 0;
     for (size_t j = 0; j < right.size(); ++j) {
-      row[j + 1] = left[i] == right[j] ? above[j] + 1 : std::max(above[j + 1], row[j]);
-      drops_left[i * right.size() + j] = above[j + 1] > row[j];
+      bits |= uint64_t{above[j + 1] > length} << cell % 64;
+      length = std::max({length, above[j + 1], above[j] + uint32_t{byte == right[j]}});
+      row[j + 1] = length;
+      if (++cell % 64 != 0) continue;
+      drops_left[cell / 64 - 1] = std::exchange(bits, 0);
+      if (cell % kCellsBetweenPauses == 0) txn.pause();
     }
     above.swap(row);
   }
+  drops_left.back() = bits;
 
   std::vector<Run> runs;
   for (int64_t i = std::ssize(left) - 1, j = std::ssize(right) - 1; i >= 0 && j >= 0;) {
     if (left[i] != right[j]) {
-      --(drops_left[i * right.size() + j] ? i : j);
+      cell = i * right.size() + j;
+      --((drops_left[cell / 64] >> cell % 64 & 1) != 0 ? i : j);
       continue;
     }
     if (runs.empty() || runs.back().in_left != i + 1 || runs.back().in_right != j + 1) runs.emplace_back();

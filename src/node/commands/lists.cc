@@ -70,7 +70,7 @@ bool pop_first(Call& call, Args keys, End end, std::optional<uint64_t> count) {
 
 template <End kEnd>
 void blocking_pop(Call& call) {
-  const Duration timeout = to_timeout_from_seconds(call.args.back(), call.context().now);
+  const Duration timeout = to_timeout_from_seconds(call, call.args.back());
   const Args keys = call.args.subspan(1, call.args.size() - 2);
   if (!pop_first(call, keys, kEnd, std::nullopt)) block(call, keys, timeout);
 }
@@ -82,7 +82,7 @@ void lmpop(Call& call) {
 
 void blmpop(Call& call) {
   const MultiPop pop = MultiPop::parse(call.args, 2, "left", "right");
-  const Duration timeout = to_timeout_from_seconds(call.args[1], call.context().now);
+  const Duration timeout = to_timeout_from_seconds(call, call.args[1]);
   if (!pop_first(call, pop.keys, pop.front ? kLeft : kRight, pop.count)) block(call, pop.keys, timeout);
 }
 
@@ -109,7 +109,7 @@ void lmove(Call& call) {
 }
 
 void blocking_move(Call& call, End from, End to) {
-  const Duration timeout = to_timeout_from_seconds(call.args.back(), call.context().now);
+  const Duration timeout = to_timeout_from_seconds(call, call.args.back());
   if (move_element(call, from, to)) return;
   call.scope.blocked = Blocked{.keys = {Bytes(call.args[1])}, .timeout = timeout};
   call.reply.null();  // for a transaction, which never waits

@@ -137,7 +137,7 @@ void zpop(Call& call) {
 
 template <Direction kDirection>
 void bzpop(Call& call) {
-  const Duration timeout = to_timeout_from_seconds(call.args.back(), call.context().now);
+  const Duration timeout = to_timeout_from_seconds(call, call.args.back());
   const Args keys = call.args.subspan(1, call.args.size() - 2);
   if (std::optional<SortedSet> set = first_present<SortedSet>(call, keys)) {
     call.reply.array(3);
@@ -164,7 +164,7 @@ void zmpop(Call& call) {
 
 void bzmpop(Call& call) {
   const MultiPop pop = MultiPop::parse(call.args, 2, "min", "max");
-  const Duration timeout = to_timeout_from_seconds(call.args[1], call.context().now);
+  const Duration timeout = to_timeout_from_seconds(call, call.args[1]);
   if (!pop_first(call, pop)) block(call, pop.keys, timeout);
 }
 

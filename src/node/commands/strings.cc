@@ -200,7 +200,7 @@ void decrby(Call& call) {
 void incrbyfloat(Call& call) {
   const View key = call.args[1];
   String string(call.db, key);
-  const long double sum = (string ? to_long_double(string.read()) : 0) + to_long_double(call.args[2]);
+  const long double sum = (string ? to_long_double(call, string.read()) : 0) + to_long_double(call, call.args[2]);
   if (!std::isfinite(sum)) refuse(kNotFinite);
   const Bytes text = format_long_double(sum);
   call.txn().charge(text.size() / 4);

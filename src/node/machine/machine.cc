@@ -32,6 +32,7 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
       checkpoint_version_(state_.version) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
+  runner_.give_up_by([this] { return env_.loop.now(); });
   pinned_reads_.emplace(env, cache_, state_, runner_.counts());
   admission_.emplace(ground(), listener);
   applier_.emplace(env, cache_, runner_, state_, *admission_, static_cast<Applier::Listener&>(*this));

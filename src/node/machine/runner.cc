@@ -12,14 +12,19 @@ namespace {
 constexpr size_t kBriefReplyBytesMax = 128 * kKiB;  // too little for the cache to have to make room
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
-constexpr uint64_t kMemoryBytesPerCompiledByte = 40;
 
-Bytes over_limit_error(const cache::WorkLimit& limit) {
+// A logged operation holds up all others, and more than the default would outlast the nodes' leases.
+constexpr uint64_t kLoggedUnitsMax = cache::WorkLimit().units;
+constexpr Duration kUnslicedTime =
+    10ms;  // far more than a run's patience takes, unless something is charged too little
+
+Bytes over_limit_error(const cache::WorkLimit& limit, const keyspace::Context& context) {
+  const bool at_most = context.writable && context.catalog.behaviour >= 3 && limit.units == kLoggedUnitsMax;
   return fmt::format(
       "ERR too much work for one command, transaction or script (the limit is {} units and {} bytes, half of them for "
-      "the reply), so it had no "
-      "effect. Split it, read with SCAN or in ranges, or raise work-limit-units or work-limit-bytes with CONFIG SET",
-      limit.units, limit.bytes);
+      "the reply), so it had no effect. Split it, read with SCAN or in ranges, or raise {} with CONFIG SET{}",
+      limit.units, limit.bytes, at_most ? "work-limit-bytes" : "work-limit-units or work-limit-bytes",
+      at_most ? ". Only reads can be given more units" : "");
 }
 
 Bytes large_write_error(uint64_t bytes_max) {
@@ -30,8 +35,10 @@ Bytes large_write_error(uint64_t bytes_max) {
 }
 
 // Every node must have room for an operation.
-cache::WorkLimit work_limit_of(const keyspace::Catalog& catalog) {
+cache::WorkLimit work_limit_of(const keyspace::Context& context) {
+  const keyspace::Catalog& catalog = context.catalog;
   cache::WorkLimit limit = catalog.settings.work;
+  if (catalog.behaviour >= 3 && context.writable) limit.units = std::min(limit.units, kLoggedUnitsMax);
   if (catalog.behaviour >= 2)
     limit.bytes = std::min(limit.bytes, keyspace::work_bytes_in(catalog.capacity.memory_bytes));
   return limit;
@@ -54,6 +61,15 @@ void hold_to_room(uint64_t room, Outcome& outcome) {
 
 }  // namespace
 
+void Runner::give_up_by(Callback<Instant()> clock) {
+  txn_.pause_with([this, clock = std::move(clock)]() mutable {
+    if (!may_give_up_) return true;
+    const Instant now = clock();
+    if (!first_look_) first_look_ = now;
+    return now - *first_look_ < kUnslicedTime;
+  });
+}
+
 bool Runner::has_keys(const Request& request) const {
   bool all = true;
   for_each_named_key(request, catalog_, [&](store::Space space, View key) {
@@ -72,6 +88,7 @@ void Runner::open_keys(const Request& request) {
 bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold) {
   if (has_keys(request)) return true;
   txn_.begin(kScoutingLimit);
+  may_give_up_ = false;
   open_keys(request);
   const bool cold = txn_.cold();
   cold ? txn_.abort_and_wait(make_hold()) : txn_.abort();
@@ -94,17 +111,18 @@ keyspace::Context Runner::context_for(const Run& how) {
 
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
-  cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(catalog_);
+  keyspace::Context context = context_for(how);
+  cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(context);
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
            how.allowance.records};
   txn_.begin(limit, how.hold);
   txn_.set_passes_cost(catalog_.behaviour >= 2);
   txn_.give_up_past(how.patience);
-  scripts_.limit_cache(catalog_.capacity.memory_bytes / kMemoryBytesPerCompiledByte);
+  first_look_.reset();
+  may_give_up_ = how.patience.units != UINT64_MAX || how.purpose == Purpose::kScout;
   ran_through_ = request != nullptr;
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
-  keyspace::Context context = context_for(how);
   context.scouting = how.purpose == Purpose::kScout && is_lone(request, commands::kHidden);
   if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
   const bool may_stream = is_lone(request, commands::kNoScript) && !request->transaction && !request->once;
@@ -155,6 +173,8 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
 
 void Runner::rehearse(Visitor<const Request*(Run&)> next) {
   txn_.begin(kScoutingLimit);
+  first_look_.reset();
+  may_give_up_ = true;
   trace_.reset();
   Run how;
   while (const Request* request = next(how)) {
@@ -241,7 +261,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   outcome.reply_weight = weight_max - std::min(weight_max, reply.room());
   reply.limit_weight(UINT64_MAX);
   std::optional<Bytes> error = lack_of_room(before, context);
-  if (over_limit && !context.met_full) error = over_limit_error(work_limit_of(catalog_));
+  if (over_limit && !context.met_full) error = over_limit_error(work_limit_of(context), context);
   // What has been sent cannot be taken back.
   if (txn_.streams() && (error || !ran_through_)) txn_.abandon();
   if (!error) {
@@ -252,7 +272,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   undo(request, savepoint, context, outcome);
   reply.rewind(start);
   const cache::WorkLimit& limit = txn_.limit();
-  const cache::WorkLimit most = work_limit_of(catalog_);
+  const cache::WorkLimit most = work_limit_of(context);
   outcome.strayed = over_limit && txn_.records_met() > limit.records;
   outcome.bounced = outcome.strayed ||
                     (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));

@@ -45,6 +45,10 @@ class Runner {
   Runner(cache::Cache& cache, keyspace::Catalog& catalog, cache::Txn::Kind kind = cache::Txn::Kind::kMain)
       : cache_(cache), txn_(cache, kind), catalog_(catalog) {}
 
+  // From now on a run that has a patience, and a scout, also give up when they have taken long, whatever they were
+  // charged. That changes no outcome: it only moves the work to where it can pause.
+  void give_up_by(Callback<Instant()> clock);
+
   // A null request is a sweep.
   End run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
           Visitor<cache::Hold&()> make_hold);
@@ -89,6 +93,8 @@ class Runner {
   } streaming_;  // of the running request
   uint64_t fingerprint_ = 0;
   bool ran_through_ = false;
+  bool may_give_up_ = false;
+  std::optional<Instant> first_look_;  // at the clock, which a short run never takes
   keyspace::KeyCounts counts_;
   keyspace::Stretch stretch_;
   std::vector<uint32_t> step_ends_;

@@ -5,7 +5,7 @@
 #include "node/rdb/reader.h"
 #include "node/rdb/writer.h"
 #include "node/resp/reply_parser.h"
-#include "testing/peak_memory.h"
+#include "testing/costs.h"
 #include "testing/session.h"
 
 namespace lockstep::rdb {

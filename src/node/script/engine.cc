@@ -7,8 +7,66 @@
 #include "node/script/sandbox.h"
 
 namespace lockstep::script {
+namespace {
 
-struct Engine::State {
+// The most that compiled programs take, beyond the one in use. Past it the least recently used are dropped.
+constexpr size_t kCacheBytes = 6 * kMiB;
+constexpr uint64_t kMemoryBytesPerCachedByte = 40;
+// Not all that compiling may take, so that there is room left to run the program, or to tell the error.
+constexpr uint64_t kCompileChargeMax = kCompileLimit.units / 2;
+
+size_t cache_bytes(const keyspace::Catalog& catalog) {
+  return std::min<size_t>(catalog.capacity.memory_bytes / kMemoryBytesPerCachedByte, kCacheBytes);
+}
+
+// A stored program must compile at any later time, whatever the prices and the nodes' sizes are by then.
+cache::WorkLimit limit_for(Origin origin, const keyspace::Catalog& catalog) {
+  if (catalog.behaviour < 3) return kCompileLimit;
+  if (origin == Origin::kStored) return {UINT64_MAX, kCompileLimit.bytes};
+  // It is in memory twice while it is made, and while it runs.
+  return {kCompileLimit.units,
+          std::min(kCompileLimit.bytes, keyspace::work_bytes_in(catalog.capacity.memory_bytes) / 2)};
+}
+
+uint64_t units_left(const cache::Txn& txn) { return txn.limit().units - std::min(txn.units(), txn.limit().units); }
+
+// A node that has the program knows all of its cost, and one that compiles stops once it cannot be paid. Both must
+// end with the same count.
+void pay(cache::Txn& txn, uint64_t units) {
+  units = std::min(units, kCompileChargeMax);
+  txn.charge(units > units_left(txn) ? units_left(txn) + 1 : units);
+}
+
+[[noreturn]] void refuse_as_too_large(Kind kind) {
+  refuse(kind == Kind::kLibrary ? "ERR FUNCTION LOAD timeout: the library takes too much work or memory to load"
+                                : "ERR Error compiling script (new function): it is too large");
+}
+
+}  // namespace
+
+class Engine::State {
+ public:
+  const Program* find(Kind kind, const Digest& digest, bool surcharges) {
+    if (std::exchange(surcharges_, surcharges) != surcharges) {
+      while (!programs_.empty()) drop_oldest();
+    }
+    const auto found = index_.find(Key{kind, digest.view()});
+    if (found == index_.end()) return nullptr;
+    programs_.splice(programs_.begin(), programs_, found->second);
+    return &programs_.front().program;
+  }
+
+  const Program& add(Kind kind, const Digest& digest, Program program, size_t bytes_max) {
+    const Cached& added = programs_.emplace_front(kind, digest, std::move(program));
+    index_.emplace(Key{kind, added.digest.view()}, programs_.begin());
+    bytes_ += added.program.image.size();
+    while (bytes_ > bytes_max && programs_.size() > 1) drop_oldest();
+    return added.program;
+  }
+
+  Sandbox sandbox;
+
+ private:
   struct Cached {
     Kind kind;
     Digest digest;
@@ -16,32 +74,65 @@ struct Engine::State {
   };
   using Key = std::pair<Kind, View>;
 
-  Sandbox sandbox;
-  std::list<Cached> programs;  // the most recently used first
-  absl::flat_hash_map<Key, std::list<Cached>::iterator> index;
-  size_t bytes = 0;
+  void drop_oldest() {
+    const Cached& oldest = programs_.back();
+    bytes_ -= oldest.program.image.size();
+    index_.erase(Key{oldest.kind, oldest.digest.view()});
+    programs_.pop_back();
+  }
+
+  std::list<Cached> programs_;  // the most recently used first
+  absl::flat_hash_map<Key, std::list<Cached>::iterator> index_;
+  size_t bytes_ = 0;
+  bool surcharges_ = false;  // are in their costs
 };
 
-Engine::Engine() : Engine(kCacheBytes) {}
-Engine::Engine(size_t cache_bytes) : cache_bytes_(cache_bytes) {}
+Engine::Engine() = default;
 Engine::~Engine() = default;
 
-const Program& Engine::compile(Kind kind, const Digest& digest, View source, cache::Txn& txn) {
+const Program& Engine::compile(Kind kind, const Digest& digest, View source, Origin origin,
+                               keyspace::Context& context) {
   if (state_ == nullptr) state_ = std::make_unique<State>();
-  auto& [sandbox, programs, index, bytes] = *state_;
-  if (const auto found = index.find(State::Key{kind, digest.view()}); found != index.end()) {
-    programs.splice(programs.begin(), programs, found->second);
-    return programs.front().program;
+  keyspace::Catalog& catalog = context.catalog;
+  const bool since3 = catalog.behaviour >= 3;
+  const uint64_t name = hash64(digest.view(), static_cast<uint64_t>(kind));
+  const bool unlisted = since3 && context.writable && !catalog.since3.programs.lists(name);
+  const bool paid = origin == Origin::kNew || unlisted;
+  const cache::WorkLimit limit = limit_for(origin, catalog);
+
+  const Program* program = state_->find(kind, digest, since3);
+  if (program == nullptr) {
+    program = &state_->add(kind, digest, build(kind, source, limit, paid, context), cache_bytes(catalog));
   }
-  const State::Cached& added = programs.emplace_front(kind, digest, sandbox.compile(kind, source, txn));
-  index.emplace(State::Key{kind, added.digest.view()}, programs.begin());
-  bytes += added.program.image.size();
-  for (; bytes > cache_bytes_ && programs.size() > 1; programs.pop_back()) {
-    const State::Cached& oldest = programs.back();
-    bytes -= oldest.program.image.size();
-    index.erase(State::Key{oldest.kind, oldest.digest.view()});
+  if (program->compile_units > limit.units || program->compile_bytes > limit.bytes) {
+    pay(context.txn, kCompileChargeMax);
+    refuse_as_too_large(kind);
   }
-  return added.program;
+  if (paid) since3 ? pay(context.txn, program->compile_units) : context.txn.charge(program->compile_units);
+  if (unlisted) catalog.since3.programs.add(context.txn, name, program->image.size(), cache_bytes(catalog));
+  return *program;
+}
+
+// Charges only if it fails.
+Program Engine::build(Kind kind, View source, cache::WorkLimit limit, bool paid, keyspace::Context& context) {
+  cache::Txn& txn = context.txn;
+  const bool since3 = context.catalog.behaviour >= 3;
+  if (since3 && paid && units_left(txn) < kCompileChargeMax) limit.units = units_left(txn);
+  // If the main transaction gave up on a stored program, its engine would never have it.
+  const Meter meter({.limit = limit,
+                     .surcharges = since3,
+                     .txn = &txn,
+                     .txn_pauses = paid || txn.kind() == cache::Txn::Kind::kAside});
+  try {
+    return state_->sandbox.compile(kind, source);
+  } catch (const cache::OverWorkLimit&) {
+    if (txn.gave_up()) throw;
+    since3 ? pay(txn, kCompileChargeMax) : txn.charge(std::min(meter.units(), kCompileLimit.units) / 2);
+    refuse_as_too_large(kind);
+  } catch (const CommandError&) {
+    since3 ? pay(txn, meter.units()) : txn.charge(meter.units());
+    throw;
+  }
 }
 
 void Engine::run(const Program& program, const Invocation& invocation, commands::Call& call) {

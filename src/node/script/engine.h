@@ -19,28 +19,27 @@ struct Invocation {
   bool read_only = false;
 };
 
+enum class Origin : uint8_t { kNew, kStored };  // to the cluster, or in it
+
 class Engine {
  public:
-  // The most that compiled programs take, beyond the one in use. Past it the least recently used are dropped.
-  static constexpr size_t kCacheBytes = 6 * kMiB;
-
   Engine();
-  explicit Engine(size_t cache_bytes);
   ~Engine();
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
 
-  void limit_cache(size_t bytes) { cache_bytes_ = std::min(bytes, kCacheBytes); }  // from the next `compile` on
-
-  // Valid until the next call of `compile`. Throws CommandError for a bad source, and only then charges `txn`.
-  const Program& compile(Kind kind, const Digest& digest, View source, cache::Txn& txn);
+  // Valid until the next call of `compile`. Throws CommandError for a bad source. What it charges does not depend on
+  // whether this engine has the program already.
+  const Program& compile(Kind kind, const Digest& digest, View source, Origin origin, keyspace::Context& context);
 
   // Writes the reply. An error in the script is a reply too, and what the script did before it stays.
   void run(const Program& program, const Invocation& invocation, commands::Call& call);
 
  private:
-  struct State;
-  size_t cache_bytes_;
+  class State;
+
+  Program build(Kind kind, View source, cache::WorkLimit limit, bool paid, keyspace::Context& context);
+
   std::unique_ptr<State> state_;  // made for the first script
 };
 

@@ -25,14 +25,17 @@ Digest digest_of(Call& call, View source) {
   return Digest::of(source);
 }
 
-// Compiling is charged when a script is new to the cluster, which is all that every node agrees on.
+const Program& compile(Call& call, const Digest& digest, View source, script::Origin origin) {
+  return call.scope.scripts.compile(script::Kind::kScript, digest, source, origin, call.context());
+}
+
 const Program& load(Call& call, const Digest& digest, View source, bool keep) {
-  const Program& program = call.scope.scripts.compile(script::Kind::kScript, digest, source, call.txn());
+  // Behaviour 2 refuses a bad source before it looks for the record.
+  if (call.context().catalog.behaviour < 3) compile(call, digest, source, script::Origin::kStored);
   cache::Record record = stored(call, digest);
-  if (!record.exists()) {
-    call.txn().charge(program.compile_units);
-    if (keep) record.assign(source);
-  }
+  const Program& program =
+      compile(call, digest, source, record.exists() ? script::Origin::kStored : script::Origin::kNew);
+  if (keep && !record.exists()) record.assign(source);
   return program;
 }
 
@@ -54,7 +57,7 @@ void evalsha(Call& call) {
   script::Invocation invocation = script::parse_invocation(call.args, kNotInteger);
   const cache::Record record = stored(call, *digest);
   if (!record.exists()) refuse(kUnknown);
-  const Program& program = call.scope.scripts.compile(script::Kind::kScript, *digest, record.value(), call.txn());
+  const Program& program = compile(call, *digest, record.value(), script::Origin::kStored);
   invocation.name = digest->view();
   run_with_flags(call, program, invocation, program.header.flags, kReadOnly);
 }

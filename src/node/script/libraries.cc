@@ -36,8 +36,7 @@ void Libraries::add(View source, bool replace) {
   const Bytes name = Header::parse(Kind::kLibrary, source).library;
   if (remove(name) && !replace) refuse(fmt::format("ERR Library '{}' already exists", name));
   const Digest digest = Digest::of(source);
-  const Program& program = scope_.scripts.compile(Kind::kLibrary, digest, source, txn_);
-  txn_.charge(program.compile_units);
+  const Program& program = scope_.scripts.compile(Kind::kLibrary, digest, source, Origin::kNew, scope_.context);
   Pointer pointer{digest, 0, static_cast<uint32_t>(source.size())};
   for (const Function& function : program.functions) {
     cache::Record named = record(kFunction, function.name);
@@ -87,7 +86,8 @@ std::optional<Libraries::Callee> Libraries::find(View function) {
   const View source = library.value().substr(library.value().size() - pointer.source_bytes);
   // A cold run may have replaced the library without seeing its old functions, and the engine keeps what it compiles.
   if (txn_.cold() && Digest::of(source) != pointer.digest) return std::nullopt;
-  return Callee{scope_.scripts.compile(Kind::kLibrary, pointer.digest, source, txn_), pointer.index};
+  return Callee{scope_.scripts.compile(Kind::kLibrary, pointer.digest, source, Origin::kStored, scope_.context),
+                pointer.index};
 }
 
 }  // namespace lockstep::script

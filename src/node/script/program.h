@@ -53,6 +53,7 @@ struct Program {
   Header header;
   std::vector<Function> functions;  // of a library, in the order in which it registered them
   uint64_t compile_units = 0;
+  uint64_t compile_bytes = 0;
   Bytes image;  // the Lua heap from which every run starts
 };
 

@@ -8,9 +8,10 @@
 namespace lockstep::script {
 namespace {
 
-// Fixed, since a stored script must compile on any node at any later time, whatever the settings are by then.
-constexpr cache::WorkLimit kCompileLimit{.units = 1'000'000, .bytes = 16 * kMiB};
 constexpr size_t kImageBytesPerTick = 256;
+constexpr size_t kCachedImageBytes = 64 * kKiB;  // the rest comes from memory, and goes to fresh pages
+constexpr size_t kUncachedImageBytesPerTick = 16;
+constexpr size_t kCollectedBytesPerTick = 4;          // twice, for an image
 constexpr size_t kFirstCollectionBytes = 256 * kKiB;  // a script that allocates less never runs the collector
 constexpr int kCollectorPause = 150;                  // percent
 
@@ -101,7 +102,7 @@ class Sandbox::Use {
 };
 
 Sandbox::Sandbox() {
-  const Meter meter(kCompileLimit);
+  const Meter meter({.limit = kCompileLimit});
   lua_ = lua_newstate(Heap::reallocate, &heap_);
   lua_atpanic(lua_, [](lua_State* lua) -> int { refuse(error_text(lua)); });
   build_base();
@@ -199,27 +200,21 @@ void Sandbox::load_library(Program& program) {
   lua_setmetatable(lua_, 1);
 }
 
-Program Sandbox::compile(Kind kind, View source, cache::Txn& txn) {
+Program Sandbox::compile(Kind kind, View source) {
   Program program{.header = Header::parse(kind, source)};
   const Use use(*this, base_);
-  Meter meter(kCompileLimit);
-  try {
-    load_code(kind, source.substr(program.header.bytes));
-    if (kind == Kind::kLibrary) {
-      load_library(program);
-    } else {
-      lua_rawseti(lua_, LUA_REGISTRYINDEX, kCodeSlot);
-    }
-    program.image = take_image();
-  } catch (const cache::OverWorkLimit&) {
-    txn.charge(std::min(meter.units(), kCompileLimit.units) / 2);  // not all, so that the error can be told
-    refuse(kind == Kind::kLibrary ? "ERR FUNCTION LOAD timeout: the library takes too much work or memory to load"
-                                  : "ERR Error compiling script (new function): it is too large");
-  } catch (const CommandError&) {
-    txn.charge(meter.units());
-    throw;
+  load_code(kind, source.substr(program.header.bytes));
+  if (kind == Kind::kLibrary) {
+    load_library(program);
+  } else {
+    lua_rawseti(lua_, LUA_REGISTRYINDEX, kCodeSlot);
   }
+  program.image = take_image();
+  Meter& meter = *Meter::current();
+  meter.surcharge(heap_.image().size() / kCollectedBytesPerTick);
+  if (meter.surcharges()) meter.settle();
   program.compile_units = meter.units();
+  program.compile_bytes = meter.bytes();
   return program;
 }
 
@@ -231,7 +226,13 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
   scope.trace = call.scope.trace;
   host_.scope = &scope;
   host_.read_only = invocation.read_only;
-  Meter meter(call.txn());
+  Meter meter({.limit = call.txn().limit(),
+               .surcharges = call.context().catalog.behaviour >= 3,
+               .txn = &call.txn(),
+               .txn_pays = true,
+               .txn_pauses = true});
+  meter.surcharge((program.image.size() - std::min(program.image.size(), kCachedImageBytes)) /
+                  kUncachedImageBytesPerTick);
   meter.charge(program.image.size() / kImageBytesPerTick);
 
   lua_rawgeti(lua_, LUA_REGISTRYINDEX, kHandlerSlot);

@@ -6,12 +6,13 @@
 
 namespace lockstep::script {
 
+constexpr cache::WorkLimit kCompileLimit{.units = 1'000'000, .bytes = 16 * kMiB};
+
 class Sandbox {
  public:
   Sandbox();
 
-  // Under a budget of its own. If that fails, it charges the work to `txn` and throws CommandError.
-  Program compile(Kind kind, View source, cache::Txn& txn);
+  Program compile(Kind kind, View source);  // under the current meter. Throws CommandError for a bad source
   void run(const Program& program, const Invocation& invocation, commands::Call& call);
 
  private:

@@ -16,53 +16,6 @@ class Sandboxed : public ::testing::Test {
   testing::Session redis;
 };
 
-class Runaway : public Sandboxed, public ::testing::WithParamInterface<View> {};
-
-// Each of these does unbounded work in few instructions or allocations, or tries to catch being stopped.
-INSTANTIATE_TEST_SUITE_P(
-    Scripts, Runaway,
-    ::testing::Values(
-        "while true do end", "while true do pcall(function() while true do end end) end",
-        "while true do xpcall(function() while true do end end, function() while true do end end) end",
-        "while true do coroutine.resume(coroutine.create(function() while true do end end)) end",
-        "while true do pcall(coroutine.wrap(function() while true do end end)) end",
-        "while true do pcall(load, function() return ' ' end) end", "while true do pcall(error, 'x') end",
-        "while true do redis.pcall('INCRBY', 'k', 'x') end", "while true do redis.pcall('GET', 'k') end",
-        "pcall(string.rep, 'x', 2^31 - 1)", "local s = 'x' while true do s = s .. s end",
-        "local t = {} while true do t = {t} end",
-        "local s = ('x'):rep(2^20) local kept = s .. 'y' while true do local same = s .. 'y' end",
-        "local s = ('x'):rep(2^20) local a, b = s .. 'a', s .. 'b' while a < b do end",
-        "local s = ('0'):rep(2^20) while s + 0 == 0 do end", "local s = ('x'):rep(2^20) while true do s:upper() end",
-        "local s = ('x'):rep(2^20) while true do s:find('y', 1, true) end",
-        "local s = ('x'):rep(2^20) while true do redis.sha1hex(s) end",
-        "local s = ('x'):rep(2^20) while true do redis.pcall('GET', s) end",
-        "local s = ('x = 1 '):rep(10000) while true do loadstring(s) end",
-        "loadstring('return ' .. ('ARGV or '):rep(40000) .. '1')", "('a'):rep(200):find(('a*'):rep(10) .. 'b')",
-        "('('):rep(2^20):gsub('%b()', '')",
-        "local t = {} for i = 1, 10^5 do t[i] = 1 end for i = 1, 10^5 do t[i] = nil end while true do next(t) end",
-        "local t = {} for i = 1, 10^4 do t[i] = '' end while true do table.concat(t) end",
-        "local t = {} for i = 1, 10^4 do t[i] = i end while true do table.sort(t) end",
-        "table.insert({}, -2^31 + 1, 1)",
-        "local t = {} for i = 1, 10^5 do t[i] = 1 end for i = 1, 10^9 do t[-i] = 1 t[-i] = nil end",
-        "local s = ('0'):rep(2^20) while true do tonumber(s, 16) end",
-        "local s, t = ('x'):rep(320), {} for i = 1, 10^9 do t[i] = s .. i .. 'x' end",
-        "for i = 1, 10^9 do local s = (i + 0.1) .. '' end", "for i = 1, 10^9 do string.format('%99.99f', 1e308) end",
-        "for i = 1, 10^9 do local x = i ^ 0.3 + math.sin(i) + math.fmod(1e308, i) end",
-        "local function f(...) return f(1, ...) end f()",
-        "local t = {} for i = 1, 10^5 do t[i] = {} end while true do collectgarbage() end",
-        "local t = {1} for i = 1, 60 do t = {t, t} end return t",
-        "local t = {1} for i = 1, 60 do t = {t, t} end cjson.encode(t)",
-        "local t = {1} for i = 1, 15 do t = {t, t, t, t, t, t} end cmsgpack.pack(t)",
-        "cjson.encode_sparse_array(false, 0) cjson.encode({[2^31 - 2] = 1})",
-        "local t = {} for i = 1, 20 do t[i] = ('x'):rep(2^20) .. i end return t",
-        "local s, t = ('x'):rep(2^20), {} for i = 1, 100 do t[i] = s end return t"));
-
-TEST_P(Runaway, IsStoppedAndUndone) {
-  EXPECT_THAT(eval(fmt::format("redis.call('SET', 'k', 1); {}", GetParam())), StartsWith("-ERR too much work"));
-  EXPECT_EQ(redis("GET k"), "nil");
-  EXPECT_EQ(eval("return 1"), "1");
-}
-
 TEST_F(Sandboxed, GarbageDoesNotCountAsMemory) {
   EXPECT_EQ(eval("local s = '' for i = 1, 2000 do s = s .. ('x'):rep(200) end return #s"), "400000");
   EXPECT_EQ(eval("for i = 1, 1000000 do local t = {i, i, i} end return 1"), "1");

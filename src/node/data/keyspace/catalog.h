@@ -7,6 +7,7 @@
 #include "common/base/status.h"
 #include "node/data/keyspace/assign.h"
 #include "node/data/keyspace/capacity.h"
+#include "node/data/keyspace/recent_programs.h"
 #include "node/data/keyspace/removals.h"
 #include "node/data/keyspace/settings.h"
 #include "node/storage/cache/txn.h"
@@ -89,7 +90,8 @@ struct Catalog {
   // Likewise until behaviour 3.
   struct Since3 {
     SortedSetRepair repair;
-    FIELDS(repair)
+    RecentPrograms programs;
+    FIELDS(repair, programs)
   } since3;
 
   Capacity capacity;  // not encoded: the applier derives it

@@ -58,7 +58,7 @@ class Decoder {
       : lua_(lua), options_(options), text_(text), unescaped_(lua) {}
 
   void push_document() {
-    finish_value(next(), 0);
+    finish_value(next());
     if (const Token token = next(); token != Token::kEnd) fail("the end", token);
   }
 
@@ -186,34 +186,36 @@ class Decoder {
     return true;
   }
 
-  void finish_value(Token first, int depth) {
+  void finish_value(Token first) {
     if (first == Token::kString || first == Token::kNumber || first == Token::kBoolean || first == Token::kNull) return;
     if (first != Token::kObjectBegin && first != Token::kArrayBegin) fail("value", first);
-    if (++depth > std::min(options_.decode_depth, JsonOptions::kDepthMax) || lua_checkstack(lua_, 4) == 0) {
+    if (const int depth = nesting_.enter();
+        depth > std::min(options_.decode_depth, JsonOptions::kDepthMax) || lua_checkstack(lua_, 4) == 0) {
       raise(lua_, "Found too many nested data structures ({}) at character {}", depth, at_);
     }
     lua_newtable(lua_);
-    first == Token::kObjectBegin ? fill_object(depth) : fill_array(depth);
+    first == Token::kObjectBegin ? fill_object() : fill_array();
+    nesting_.leave();
   }
 
-  void fill_object(int depth) {
+  void fill_object() {
     Token token = next();
     if (token == Token::kObjectEnd) return;
     for (;; token = next()) {
       if (token != Token::kString) fail("object key string", token);
       if (token = next(); token != Token::kColon) fail("colon", token);
-      finish_value(next(), depth);
+      finish_value(next());
       lua_rawset(lua_, -3);
       if (token = next(); token == Token::kObjectEnd) return;
       if (token != Token::kComma) fail("comma or object end", token);
     }
   }
 
-  void fill_array(int depth) {
+  void fill_array() {
     Token token = next();
     if (token == Token::kArrayEnd) return;
     for (int index = 1;; ++index, token = next()) {
-      finish_value(token, depth);
+      finish_value(token);
       lua_rawseti(lua_, -2, index);
       if (token = next(); token == Token::kArrayEnd) return;
       if (token != Token::kComma) fail("comma or array end", token);
@@ -227,6 +229,7 @@ class Decoder {
   size_t token_at_ = 0;
   View cause_;  // of an error token
   Buffer unescaped_;
+  Nesting nesting_;
 };
 
 }  // namespace

@@ -14,7 +14,7 @@ class Encoder {
   View text() const { return out_.view(); }
 
   // Of the value on top of the stack.
-  void add_value(int depth) {
+  void add_value() {
     charge(8);
     switch (lua_type(lua_, -1)) {
       case LUA_TSTRING:
@@ -27,7 +27,8 @@ class Encoder {
         out_.add(lua_toboolean(lua_, -1) != 0 ? "true" : "false");
         break;
       case LUA_TTABLE:
-        add_table(depth + 1);
+        add_table(nesting_.enter());
+        nesting_.leave();
         break;
       case LUA_TNIL:
       case LUA_TLIGHTUSERDATA:
@@ -98,16 +99,16 @@ class Encoder {
       raise(lua_, "Cannot serialise, excessive nesting ({})", depth);
     }
     const int length = array_length();
-    if (length == 0) return add_object(depth);
+    if (length == 0) return add_object();
     for (int index = 1; index <= length; ++index, lua_pop(lua_, 1)) {
       out_.add(index == 1 ? '[' : ',');
       lua_rawgeti(lua_, -1, index);
-      add_value(depth);
+      add_value();
     }
     out_.add(']');
   }
 
-  void add_object(int depth) {
+  void add_object() {
     out_.add('{');
     bool first = true;
     for (lua_pushnil(lua_); lua_next(lua_, -2) != 0; lua_pop(lua_, 1)) {
@@ -122,7 +123,7 @@ class Encoder {
         fail(-2, "table key must be a number or string");
       }
       out_.add(':');
-      add_value(depth);
+      add_value();
     }
     out_.add('}');
   }
@@ -130,13 +131,14 @@ class Encoder {
   lua_State* lua_;
   const JsonOptions& options_;
   Buffer out_;
+  Nesting nesting_;
 };
 
 }  // namespace
 
 void encode_json(lua_State* lua, const JsonOptions& options) {
   Encoder encoder(lua, options);
-  encoder.add_value(0);
+  encoder.add_value();
   push(lua, encoder.text());
 }
 

@@ -138,9 +138,9 @@ bool Matcher::accepts(View set, size_t at) const {
 
 size_t Matcher::match(size_t at, size_t item) {
   charge(2);
-  if (++depth_ > kDepthMax) raise(lua_, "pattern too complex");
+  if (nesting_.enter() > kDepthMax) raise(lua_, "pattern too complex");
   const size_t end = match_items(at, item);
-  --depth_;
+  nesting_.leave();
   return end;
 }
 

@@ -50,7 +50,7 @@ class Matcher {
   View subject_;
   View pattern_;
   View matched_;
-  int depth_ = 0;
+  Nesting nesting_;
   int captures_ = 0;
   std::array<Capture, LUA_MAXCAPTURES> capture_;
 };

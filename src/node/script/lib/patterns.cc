@@ -25,6 +25,7 @@ int find_plain(lua_State* lua, View subject, View text, size_t from) {
   const char* found = static_cast<const char*>(
       memmem(subject.data() + from, subject.size() - from, text.data(), text.size()));  // in linear time
   const size_t offset = found == nullptr ? subject.size() : found - subject.data();
+  if (text.size() > 1) surcharge((offset - from) / 2);  // at worst, when much of the text is like it
   charge(8 + (offset - from + text.size()) / 8);
   if (found == nullptr) {
     lua_pushnil(lua);
@@ -39,6 +40,7 @@ int search(lua_State* lua, bool with_offsets) {
   const View subject = check_string(lua, 1);
   View pattern = check_string(lua, 2);
   size_t offset = start_offset(lua, subject);
+  if (with_offsets) surcharge(pattern.size() / 4);
   if (with_offsets && (lua_toboolean(lua, 4) != 0 || std::strpbrk(pattern.data(), "^$*+?.([%-") == nullptr)) {
     return find_plain(lua, subject, pattern, offset);
   }

@@ -3,10 +3,13 @@
 #include "common/base/check.h"
 
 namespace lockstep::script {
+namespace {
 
-Meter::Meter(cache::Txn& txn) : Meter(txn.limit()) { txn_ = &txn; }
+constexpr uint64_t kQuietBytes = 256 * kKiB;  // too little for the cache to have to make room
 
-Meter::Meter(cache::WorkLimit limit) : limit_(limit) {
+}  // namespace
+
+Meter::Meter(const Terms& terms) : terms_(terms) {
   CHECK(current_ == nullptr);
   current_ = this;
 }
@@ -19,8 +22,9 @@ void Meter::settle() {
   owed_ticks_ %= kTicksPerUnit;
   units_ += units;
   outside([&] {
-    if (txn_ != nullptr) txn_->charge(units);
-    if (units_ > limit_.units) throw cache::OverWorkLimit{};
+    if (terms_.txn_pays) terms_.txn->charge(units);
+    if (units_ > terms_.limit.units) throw cache::OverWorkLimit{};
+    if (terms_.txn_pauses) terms_.txn->pause();  // far more often than it would by itself, in case a price is too low
   });
 }
 
@@ -28,8 +32,9 @@ void Meter::charge_memory(uint64_t bytes) {
   check();
   bytes_ += bytes;
   outside([&] {
-    if (txn_ != nullptr) txn_->charge_bytes(bytes);
-    if (bytes_ > limit_.bytes) throw cache::OverWorkLimit{};
+    if (terms_.txn_pays) terms_.txn->charge_bytes(bytes);
+    if (bytes_ > terms_.limit.bytes) throw cache::OverWorkLimit{};
+    if (terms_.txn != nullptr && !terms_.txn_pays && bytes_ > kQuietBytes) terms_.txn->expect_growth(bytes);
   });
 }
 

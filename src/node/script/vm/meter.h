@@ -14,8 +14,14 @@ constexpr uint64_t kTicksPerUnit = 128;
 // the one that stopped the script, and throws it again at every later charge or check.
 class Meter {
  public:
-  explicit Meter(cache::Txn& txn);
-  explicit Meter(cache::WorkLimit limit);  // for compiling, which happens only on the nodes that need it
+  struct Terms {
+    cache::WorkLimit limit;
+    bool surcharges = false;    // from behaviour 3
+    cache::Txn* txn = nullptr;  // is told of memory
+    bool txn_pays = false;      // else the work may be done on some nodes only
+    bool txn_pauses = false;
+  };
+  explicit Meter(const Terms& terms);
   ~Meter();
   Meter(const Meter&) = delete;
   Meter& operator=(const Meter&) = delete;
@@ -27,13 +33,17 @@ class Meter {
     owed_ticks_ += ticks;
     if (owed_ticks_ >= credit_ticks_) settle();
   }
+  // For work that behaviour 2 does not count. It is settled with the next charge, so it never throws.
+  void surcharge(uint64_t ticks) { owed_ticks_ += terms_.surcharges ? ticks : 0; }
+  bool surcharges() const { return terms_.surcharges; }
   void charge_memory(uint64_t bytes);
   void settle();  // passes the work counted so far on to the transaction
   void check() const {
     if (stop_) std::rethrow_exception(stop_);
   }
   uint64_t units() const { return units_; }
-  uint64_t bytes_left() const { return limit_.bytes - bytes_; }  // at most: records take their share too
+  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes_left() const { return terms_.limit.bytes - bytes_; }  // at most: records take their share too
 
   // Runs code outside Lua. Whatever it throws stops the script.
   template <typename Body>
@@ -52,8 +62,7 @@ class Meter {
  private:
   static inline thread_local Meter* current_ = nullptr;
 
-  cache::Txn* txn_ = nullptr;
-  cache::WorkLimit limit_;  // without a transaction
+  Terms terms_;
   uint64_t units_ = 0;
   uint64_t bytes_ = 0;
   uint64_t owed_ticks_ = 0;
@@ -62,5 +71,23 @@ class Meter {
 };
 
 inline void charge(uint64_t ticks) { Meter::current()->charge(ticks); }
+inline void surcharge(uint64_t ticks) { Meter::current()->surcharge(ticks); }
+
+// Counts the levels of a recursion in C++. An error leaves some open, and takes microseconds to unwind each.
+class Nesting {
+ public:
+  Nesting() = default;
+  ~Nesting() { surcharge(levels_ * kUnwoundLevelTicks); }
+  Nesting(const Nesting&) = delete;
+  Nesting& operator=(const Nesting&) = delete;
+
+  int enter() { return ++levels_; }
+  void leave() { --levels_; }
+
+ private:
+  static constexpr uint64_t kUnwoundLevelTicks = 6 * kTicksPerUnit;
+
+  int levels_ = 0;
+};
 
 }  // namespace lockstep::script

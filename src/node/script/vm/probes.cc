@@ -32,20 +32,95 @@ struct Table {
   int array_size;
 };
 
+struct String {
+  const String* next;  // in its bucket
+  uint8_t type;
+  uint8_t marks;
+  uint8_t reserved;
+  uint32_t hash;
+  size_t size;
+};
+
+// Of these two, only the beginning.
+struct Globals {
+  const String* const* buckets;
+  uint32_t strings;
+  int bucket_count;
+};
+struct Thread {
+  void* next_object;
+  std::array<uint8_t, 3> type_marks_status;
+  Slot* top;
+  Slot* base;
+  Globals* globals;
+  std::array<void*, 6> call_and_stack;
+  std::array<int, 2> their_sizes;
+  uint16_t c_calls;  // nested on the C stack, with the parser's levels
+};
+
 void run_error(lua_State* lua, const char* format, ...) asm("_Z13luaG_runerrorP9lua_StatePKcz");
 void resize_strings(lua_State* lua, int count) asm("_Z11luaS_resizeP9lua_Statei");
-const Slot* find_slot(Table* table, const Slot* key) asm("_Z8luaH_getP5TablePK10lua_TValue");
 
-inline const char* next_in_chain(const char* string) { return *reinterpret_cast<const char* const*>(string); }
+namespace {
+
+constexpr uint64_t kUnwoundCallTicks = 24 * kTicksPerUnit;
+
+const Thread& thread_of(lua_State* lua) { return *reinterpret_cast<const Thread*>(lua); }
+
+// Where the chain of nodes for a key begins.
+const Node* main_position(const Table& table, const Slot& key) {
+  const uint32_t last = (uint32_t{1} << table.log2_nodes) - 1;
+  const auto bits = std::bit_cast<uint64_t>(key.value);
+  const auto low = static_cast<uint32_t>(bits);
+  switch (key.type) {
+    case LUA_TNUMBER:
+      return table.nodes + (key.value == 0 ? 0 : (low + static_cast<uint32_t>(bits >> 32)) % (last | 1));
+    case LUA_TSTRING:
+      return table.nodes + (std::bit_cast<const String*>(bits)->hash & last);
+    case LUA_TBOOLEAN:
+      return table.nodes + (low & last);
+    default:
+      return table.nodes + low % (last | 1);
+  }
+}
+
+bool may_have_long_chains(const Table& table) { return table.log2_nodes > 3 && Meter::current()->surcharges(); }
+
+// Keys with one hash share a chain, which a search has walked up to the slot that it found.
+void surcharge_search(const Table& table, const Slot& key, const Slot* found) {
+  constexpr uint64_t kFreeNodes = 3;
+  const auto place = reinterpret_cast<uintptr_t>(found) - reinterpret_cast<uintptr_t>(table.array);
+  if (key.type == LUA_TNIL || place < table.array_size * sizeof(Slot)) return;
+  uint64_t nodes = 0;
+  for (const Node* node = main_position(table, key); node != nullptr && &node->value != found; node = node->next)
+    ++nodes;
+  if (nodes > kFreeNodes) surcharge(3 * (nodes - kFreeNodes));
+}
+
+// Those with the same hash and size are compared, and may differ only at their ends.
+void surcharge_similar(const Globals& globals, const String* string) {
+  uint64_t ticks = 0;
+  bool passed = false;
+  for (const String* other = globals.buckets[string->hash & (globals.bucket_count - 1)]; other != nullptr;
+       other = other->next) {
+    passed = passed || other == string;
+    if (!passed) ticks += 2;
+    if (other != string && other->hash == string->hash && other->size == string->size) ticks += 1 + string->size / 32;
+  }
+  surcharge(ticks);
+}
+
+}  // namespace
 
 // Every string is made here, also one that exists already and so allocates nothing. Lua hashes at most 32 of its
 // bytes, so similar long strings share a chain, which a new string has walked from end to end. And this is the only
 // sign that a number was printed, which is slow, so whatever looks like one pays for that.
-PROBE(const char*, intern, "_Z12luaS_newlstrP9lua_StatePKcm", lua_State* lua, const char* data, size_t size) {
-  const char* string = real_intern(lua, data, size);
+PROBE(const String*, intern, "_Z12luaS_newlstrP9lua_StatePKcm", lua_State* lua, const char* data, size_t size) {
+  const String* string = real_intern(lua, data, size);
   uint64_t ticks = 8 + size / 32;
   if (size > 0 && size < 24 && (absl::ascii_isdigit(data[0]) || data[0] == '-')) ticks += 6 * size;
-  for (const char* link = next_in_chain(string); link != nullptr; link = next_in_chain(link)) ticks += 2;
+  for (const String* link = string->next; link != nullptr; link = link->next) ticks += 2;
+  if (Meter::current()->surcharges()) surcharge_similar(*thread_of(lua).globals, string);
   charge(ticks);
   return string;
 }
@@ -68,7 +143,65 @@ PROBE(int, call, "_Z12luaD_precallP9lua_StateP10lua_TValuei", lua_State* lua, Sl
   return real_call(lua, function, results);
 }
 
+// So does a return, with its results.
+PROBE(int, leave, "_Z12luaD_poscallP9lua_StateP10lua_TValue", lua_State* lua, Slot* first_result) {
+  surcharge(std::max<ptrdiff_t>(thread_of(lua).top - first_result, 0) / 4);
+  return real_leave(lua, first_result);
+}
+
+// An error is a C++ exception, which takes microseconds for each frame that it leaves.
+PROBE(void, unwind, "_Z10luaD_throwP9lua_Statei", lua_State* lua, int status) {
+  constexpr int kUsualCalls = 3;
+  surcharge(std::max(thread_of(lua).c_calls - kUsualCalls, 0) * kUnwoundCallTicks);
+  real_unwind(lua, status);
+}
+
+// For getfenv, setfenv and error, which count their way down the calls.
+PROBE(int, find_level, "lua_getstack", lua_State* lua, int level, lua_Debug* place) {
+  surcharge(std::clamp(level, 0, LUAI_MAXCALLS));
+  return real_find_level(lua, level, place);
+}
+
+// Every search of a table comes here, also one for a place to store, but for those by an index that are probed below.
+PROBE(const Slot*, get, "_Z8luaH_getP5TablePK10lua_TValue", Table* table, const Slot* key) {
+  const Slot* found = real_get(table, key);
+  if (may_have_long_chains(*table)) surcharge_search(*table, *key, found);
+  return found;
+}
+
+// One instruction may follow a hundred metatables.
+PROBE(const Slot*, metamethod, "_Z10luaT_gettmP5Table3TMSP7TString", Table* table, int event, const String* name) {
+  surcharge(4);
+  if (may_have_long_chains(*table)) probe_get(table, std::array{Slot{std::bit_cast<double>(name), LUA_TSTRING}}.data());
+  return real_metamethod(table, event, name);
+}
+
+PROBE(const Slot*, metamethod_of, "_Z15luaT_gettmbyobjP9lua_StatePK10lua_TValue3TMS", lua_State* lua,
+      const Slot* object, int event) {
+  surcharge(4);
+  return real_metamethod_of(lua, object, event);
+}
+
+// A new closure looks for each of its upvalues among the open ones above it.
+PROBE(void*, find_upvalue, "_Z14luaF_findupvalP9lua_StateP10lua_TValue", lua_State* lua, Slot* variable) {
+  surcharge(1 + std::max<ptrdiff_t>(thread_of(lua).top - variable, 0) / 2);
+  return real_find_upvalue(lua, variable);
+}
+
+// A binary search, which past the array part takes two lookups for each bit.
+PROBE(int, length, "_Z9luaH_getnP5Table", Table* table) {
+  const int length = real_length(table);
+  const bool in_array = length < table->array_size;
+  surcharge(in_array ? std::bit_width<unsigned>(table->array_size) : 4 * std::bit_width<unsigned>(length));
+  return length;
+}
+
 namespace {
+
+void surcharge_index(Table* table, int index) {
+  const Slot key{static_cast<double>(index), LUA_TNUMBER};
+  if (may_have_long_chains(*table)) probe_get(table, &key);
+}
 
 // A new key may rehash the table, which counts the whole array part even if that keeps its size.
 Slot* assign(lua_State* lua, Table* table, auto find_or_add) {
@@ -87,11 +220,13 @@ PROBE(Slot*, set, "_Z8luaH_setP9lua_StateP5TablePK10lua_TValue", lua_State* lua,
 
 // These two carry table.sort, concat, insert and remove.
 PROBE(Slot*, set_index, "_Z11luaH_setnumP9lua_StateP5Tablei", lua_State* lua, Table* table, int index) {
+  surcharge_index(table, index);
   return assign(lua, table, [&] { return real_set_index(lua, table, index); });
 }
 
 PROBE(void, get_index, "lua_rawgeti", lua_State* lua, int table, int index) {
   charge(3);
+  surcharge_index(static_cast<Table*>(const_cast<void*>(lua_topointer(lua, table))), index);
   real_get_index(lua, table, index);
 }
 
@@ -99,7 +234,7 @@ namespace {
 
 // How many slots a traversal has passed once it is at `key`; none for a key that is not there.
 std::optional<int64_t> slots_through(Table* table, const Slot* key) {
-  const char* slot = reinterpret_cast<const char*>(find_slot(table, key));
+  const char* slot = reinterpret_cast<const char*>(probe_get(table, key));
   const auto distance = [&](const void* first, size_t stride) {
     return (reinterpret_cast<uintptr_t>(slot) - reinterpret_cast<uintptr_t>(first)) / stride;
   };
