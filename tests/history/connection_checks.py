@@ -2,12 +2,10 @@
 
 from typing import Iterator
 
-from .events import CLOSED, CONFLICT, OK, REFUSALS, RESENDABLE, Call
-from .ledgers import LOUD_TIMES, TOKEN_BYTES
+from .events import CLOSED, CONFLICT, OK, REFUSALS, RESENDABLE
 from .model import History, Violation
 
 PIPELINE_SPAN_S = 2
-SPOOL_SHARE = 1 / 16 * 3 / 4
 
 
 def bursts_can_be_resent(history: History) -> Iterator[Violation]:
@@ -29,21 +27,6 @@ def no_write_follows_an_invitation(history: History) -> Iterator[Violation]:
             yield Violation("pipelines", "a write was taken behind a reply that invites a resend", (invitation, call))
 
 
-def _may_have_missed_an_invitation(history: History, calls: list[Call]) -> bool:
-    """A close with requests unread is a reset, which takes the unread replies with it."""
-    node, start, end = calls[0].node, calls[0].sent, calls[-1].received
-    refusing = any(c.code in RESENDABLE and c.node == node and start < c.received < end for c in history.calls)
-    return refusing and not any(map(history.took_effect, calls))
-
-
-def _may_have_filled_the_spool(history: History, closed: Call) -> bool:
-    """A client that does not read is closed once the unread replies pass a stated share of the node's disk."""
-    loud = (call for call in history.calls if call.form == "loud" and call.node == closed.node)
-    unread = sum(call.sent < closed.received and call.received > closed.sent for call in loud)
-    limits = (int(span.note) for span in history.spans.get("disk", []) if span.covers(closed.node))
-    return any(unread * LOUD_TIMES * TOKEN_BYTES > limit * SPOOL_SHARE for limit in limits if limit)
-
-
 def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
     """But a node may close a connection that it has invited to resend. Libraries resend on that too, so it may not
     while a write that ran could be of the same pipeline."""
@@ -51,10 +34,6 @@ def nodes_answer_before_closing(history: History) -> Iterator[Violation]:
         if call := next((call for call in calls if call.outcome == CLOSED), None):
             ran = [each for each in calls if each.writes and each.outcome == OK and each.values]
             if call.barred and not (ran and call.received < ran[-1].sent + PIPELINE_SPAN_S):
-                continue
-            if call.unread and (
-                _may_have_missed_an_invitation(history, calls) or _may_have_filled_the_spool(history, call)
-            ):
                 continue
             for alive in history.spans.get("alive", []):
                 if alive.covers(call.node) and alive.start < call.opened and call.received < alive.end:

@@ -86,7 +86,6 @@ class Span:
 
     From the recorder:
       alive      one connection to the node stayed open and was answered, so its process lived; `note` has its counts
-      disk       `note` is the node's --disk, in bytes
       silent     the node owed an answer to INFO
       still      by INFO, the node applied nothing
       stalled    the recorder itself did not run
@@ -97,7 +96,6 @@ class Span:
       recovery   from the end of a fault until the nodes took writes and reads again
       voting     from a replica's start on an old or empty disk until it could vote
       full       the cluster may have been full
-      damaged    a bit on the node's disk was flipped at `start`
       fault      only names what was done, in `note`
     """
 

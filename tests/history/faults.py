@@ -369,7 +369,6 @@ class Faults:
         path.write_bytes(content)
         self._flawed.add(member)
         member.ever_damaged = True
-        self._bed.spans.append(Span("damaged", now(), now(), [member.address]))
         print(f"flipped a bit of byte {at} in {path}", flush=True)
 
     def _outrun(self, absent: Member) -> None:

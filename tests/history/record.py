@@ -66,7 +66,6 @@ class Recorder:
 
     async def _witness(self, node: str) -> None:
         """INFO answers in every state, so it tells a node that is dead or stopped from one that misbehaves."""
-        disk = Span("disk", now(), now(), [node], "0")
         while True:
             asked = opened = lived = now()
             counts: dict[str, int] = {}
@@ -76,7 +75,6 @@ class Recorder:
                     opened = now()
                     while True:
                         info = dict(re.findall(r"(\w+):(\d+)", (await connection.ask([("INFO", "lockstep")], 30))[0]))
-                        disk.note = info.get("disk_limit_bytes", disk.note)
                         counts = {name: max(counts.get(name, 0), int(info.get(name, 0))) for name in COUNTS}
                         if info.get("applied_operations", "") != still.note:
                             if still.end > still.start + 2 * WITNESS_EVERY_S:
@@ -93,7 +91,6 @@ class Recorder:
             finally:
                 if lived > opened:
                     self._record.add(Span("alive", opened, lived, [node], json.dumps(counts)))
-                    self._record.add(disk)
 
     async def _ask(self, node: str, commands: Sequence[Command]) -> list[Any]:
         return await ask_anew(node, self._password, commands, self._options.settle)

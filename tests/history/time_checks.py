@@ -8,7 +8,7 @@ from .model import History, Violation, grouped
 
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
 CUT_OFF_S = 2
-SILENCE_S = 0.25  # for a node to notice that no more comes
+SILENCE_S = 0.05  # for a node to notice that no more comes
 EARLY_S, LATE_S = 0.25, 2
 RECOVERY_S, VOTING_S = 15, 2
 
@@ -39,19 +39,12 @@ def replies_come_in_time(history: History) -> Iterator[Violation]:
 
 def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
     """A refusal of the read would speak for a write behind it too. So if that write was in the log when the log
-    stopped, the read shares its doubt. A node that has applied nothing for a while does not let it come to that, unless
-    the read needs the log itself, as one of a key at its deadline does."""
-    for still in history.spans.get("still", []) if read.kind != "look" else ():
+    stopped, the read shares its doubt. A node that has applied nothing for a while does not let it come to that."""
+    for still in history.spans.get("still", []):
         if still.covers(read.node) and still.start + SILENCE_S < read.sent and read.received < still.end:
             return False
     write = next((call for call in behind if call.writes), None)
     return write is not None and write.sent < read.received and write.in_doubt
-
-
-def _may_meet_damage(history: History, read: Call, behind: list[Call]) -> bool:
-    """A read whose data proves unreadable after a write behind it has run can be neither answered nor refused."""
-    damaged = any(span.covers(read.node) and span.start < read.sent for span in history.spans.get("damaged", []))
-    return damaged and not read.writes and any(call.writes and call.sent < read.received for call in behind)
 
 
 def _may_be_full(history: History, call: Call) -> bool:
@@ -71,8 +64,6 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
                 proper = any(earlier.writes for earlier in calls[:index])
             elif call.code == "STALESEQ":
                 proper = bool(call.once_id)
-            elif call.outcome.startswith("ERR this node's copy is damaged"):
-                proper = _may_meet_damage(history, call, calls[index + 1 :])
             elif call.code == "ERR":
                 proper = call.kind == "reuse" or (call.form == "excessive" and "too much work" in call.outcome)
             else:
