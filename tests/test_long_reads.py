@@ -2,10 +2,14 @@
 
 import itertools
 import os
+import select
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+
+from harness import Error, wait_until
 
 MEMBERS = 500_000
 SPIN = "for i = 1, 2e7 do end"
@@ -70,3 +74,53 @@ def test_keys_sees_each_key_once_while_keys_are_renamed(cluster):
     client("CONFIG", "SET", "work-limit-units", 20_000, "work-limit-bytes", 1 << 20)
     cold = client("KEYS", "*")
     assert len(cold) == len(set(cold)) == 200_050
+
+
+def test_a_reply_is_whole_though_its_keys_are_replaced_before_its_client_reads(cluster):
+    writer, reader = cluster.client(), cluster.client()
+    keys, old, new = [f"save:{number}" for number in range(60)], b"a" * 1_000_000, b"b" * 1_000_000
+    for key in keys:
+        writer("SET", key, old)
+    reader.send("MGET", *keys)
+    reader.socket.recv(1, socket.MSG_PEEK)
+    writer("FLUSHALL")
+    writer("SET", keys[-1], new)
+    assert reader.read() == [old] * len(keys)
+
+
+def test_a_long_read_is_whole_while_its_keys_expire(cluster):
+    client, keys = cluster.client(), [f"session:{number}" for number in range(20_000)]
+    client("MSET", *[word for key in keys for word in (key, "s" * 200)])
+    client.pipeline([("PEXPIRE", key, 50 + 2 * number) for number, key in enumerate(keys[-600:])])
+    while (values := client("MGET", *keys))[-1] is not None:
+        assert len(values) == len(keys)
+
+
+def test_fields_past_the_work_limit_arrive_whole(cluster):
+    client = cluster.client()
+    for first in range(0, 60_000, 1000):
+        client("HSET", "carts", *[word for number in range(first, first + 1000) for word in (number, "x" * 1000)])
+    assert client("HMGET", "carts", *range(60_000)) == [b"x" * 1000] * 60_000
+
+
+def test_clients_that_do_not_read_keep_no_other_long_read_out(cluster):
+    client = cluster.client()
+    for _ in range(20):
+        client("RPUSH", "saves", b"s" * 1_100_000)
+    client("RPUSH", "names", *range(40_000))
+    idlers = [cluster.client() for _ in range(4)]
+    for idler in idlers:
+        idler.send("LRANGE", "saves", 0, -1)
+    wait_until(lambda: all(select.select([idler.socket], [], [], 0)[0] for idler in idlers), "their replies begin")
+    assert len(client("LRANGE", "names", 0, -1)) == 40_000
+
+
+def test_a_slow_read_of_little_data_gives_the_write_behind_it_no_more_time(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--read-delay-ms", "10"])
+    cluster.client()("MSET", *[word for number in range(600) for word in (f"link:{number}", f"link:{number + 1}")])
+    cluster.nodes[0].stop()
+    cluster.nodes[0].start()
+    cluster.wait_until_serving()
+    walk = "local key = KEYS[1] while key do key = redis.call('GET', key) end"
+    replies = cluster.client().pipeline([("EVAL_RO", walk, 1, "link:0"), ("SET", "w", 1)])
+    assert all(isinstance(reply, Error) and reply.prefix == "TRYAGAIN" for reply in replies)

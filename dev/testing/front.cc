@@ -23,7 +23,7 @@ class Front::Node::Hold final : public machine::ReadHold {
 
   bool waiting() const override { return node_.cold.contains(key_); }
   bool is_pinned() const override { return node_.reads_are_long; }
-  bool is_under_way() const override { return node_.reads_are_long; }
+  bool is_huge() const override { return node_.reads_are_long; }
   void wake_if_ready() const {
     if (!waiting()) waiter_.wake(waiter_.owner);
   }
@@ -50,6 +50,16 @@ void Front::Node::attach(machine::Submitter& submitter, machine::Observer& obser
 
 Front::Node::Read Front::Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter,
                                     machine::Outcome& outcome) {
+  ++reads;
+  if (read_time > 0us) front_.host.loop().step_clocks(read_time);
+  if (!parts.empty()) {
+    const auto [result, bytes] = parts.front();
+    parts.pop_front();
+    reply.raw(bytes, bytes);
+    if (!waiter.hold) waiter.hold = std::make_unique<Hold>(*this, View(), waiter);
+    waiter.wake(waiter.owner);
+    return result;
+  }
   for (const machine::Step& step : request.steps) {
     if (step.args.size() < 2) continue;
     if (due.contains(step.args[1]) && !request.timely) return Read::kNeedsLog;
@@ -143,7 +153,7 @@ void Front::Client::on_data(View bytes) {
 }
 
 Front::Front(size_t nodes, server::Options options, View passwords)
-    : servers_(world.add_machine("servers").env()),
+    : servers_(host.env()),
       outside_(world.add_machine("outside").env()),
       alarm_(servers_.loop.alarm([this] { apply_all(); })) {
   world.network().timing().split_chance = 0;  // so that a pipeline arrives as one

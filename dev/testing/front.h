@@ -53,7 +53,10 @@ class Front {
     bool overloaded = false;
     bool reads_are_long = false;  // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;
-    std::set<Bytes, std::less<>> due;  // keys whose deadline only the log can tell
+    std::set<Bytes, std::less<>> due;          // keys whose deadline only the log can tell
+    std::deque<std::pair<Read, Bytes>> parts;  // while there are any, each read ends as the next says, and writes that
+    Duration read_time{0};                     // by which each read moves the servers' clock
+    uint64_t reads = 0;
     std::vector<Bytes> prefetched;
     uint64_t submitted = 0;
     uint64_t barriers = 0;
@@ -104,6 +107,7 @@ class Front {
   void stall_log(bool stalled = true);  // barriers too
 
   sim::World world{1};
+  sim::Machine& host = world.add_machine("servers");
   Session data;
   Task after_each_request;                // in the log
   size_t requests_per_commit = SIZE_MAX;  // a commit takes 1 ms

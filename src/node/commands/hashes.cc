@@ -43,9 +43,14 @@ void reply_value(Call& call, const Hash& hash, View field) {
 void hget(Call& call) { reply_value(call, Hash(call.db, call.args[1]), call.args[2]); }
 
 void hmget(Call& call) {
-  const Hash hash(call.db, call.args[1]);
+  std::optional<Hash> hash(std::in_place, call.db, call.args[1]);
   call.reply.array(call.args.size() - 2);
-  for (const View field : call.args.subspan(2)) reply_value(call, hash, field);
+  for (const View field : call.args.subspan(2)) {
+    reply_value(call, *hash, field);
+    if (!call.txn().streams() || call.txn().bytes() < 256 * kKiB) continue;
+    call.txn().let_go_of_all();
+    hash.emplace(call.db, call.args[1]);
+  }
 }
 
 void hgetall(Call& call) {

@@ -17,8 +17,10 @@ class ReadHold {
   virtual bool waiting() const = 0;
   // Its read is long, and answers with the state as it was when it became so.
   virtual bool is_pinned() const { return false; }
-  virtual bool is_under_way() const { return false; }  // such a read, and not just waiting for its turn
-  virtual size_t ready_bytes() const { return 0; }     // of such a read's reply
+  // Such a read has proved to be of a huge collection or a whole keyspace, and so has no deadline.
+  virtual bool is_huge() const { return false; }
+  virtual bool keeps_others_waiting() const { return false; }  // for their turns
+  virtual size_t ready_bytes() const { return 0; }             // of such a read's reply
 };
 
 class Submitter {
@@ -66,9 +68,11 @@ class Backend {
     kCold,      // nothing was written to `reply`; run it again when `hold` is ready
     kNeedsLog,  // nothing was written to `reply`; `submit` an empty request, and then run it as `timely`
     kLong,      // the end of a trial that is not kDone or kCold
-    kPart,    // the next part of a long reply was written; go on as if it were cold. The request is no longer looked at
-    kBroken,  // such a reply cannot be finished
-    kOvertaken,  // nothing was written to `reply`; writes kept taking the state that it needs, so refuse it
+    // The next part of a long reply was written; go on as if it were cold. The request is no longer looked at.
+    // Unless it ends as kDone, its parts are void.
+    kPart,
+    kBroken,     // it has failed after a part; its error can be had by running it without `takes_parts`
+    kOvertaken,  // writes have taken the state that it needs; it may be run again
   };
   // `hold` is made if it is null and one is needed; then `wake` is called with `owner` each time it becomes ready.
   using Wake = void (*)(void* owner);
@@ -77,7 +81,6 @@ class Backend {
     void* owner = nullptr;
     std::unique_ptr<ReadHold> hold;
     bool takes_parts = false;
-    uint8_t pins_lost = 0;  // by this read
 
     bool is_pinned() const { return hold && hold->is_pinned(); }
   };

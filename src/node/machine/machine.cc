@@ -7,7 +7,6 @@ namespace {
 
 constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;  // bounds what a restart has to apply again
 constexpr int kReadWaitsMax = 16;
-constexpr int kPinsLostMax = 3;
 constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
 constexpr cache::WorkLimit kPatienceOnTrial{.units = 2048, .bytes = kMiB};    // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
@@ -55,7 +54,7 @@ void Machine::set_memory(size_t bytes) {
 
 Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                             Outcome& outcome) {
-  if (waiter.is_pinned()) return collect(request, clock, reply, waiter, outcome);
+  if (waiter.is_pinned()) return collect(reply, waiter, outcome);
   auto* cold = static_cast<ColdRead*>(waiter.hold.get());
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
   const Runner::Run how{.now = state_.time,
@@ -83,8 +82,7 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   return Backend::Read::kCold;
 }
 
-Backend::Read Machine::collect(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
-                               Outcome& outcome) {
+Backend::Read Machine::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
   switch (PinnedReads::collect(reply, waiter, outcome)) {
     case PinnedReads::Progress::kWaiting:
       return Backend::Read::kCold;
@@ -93,6 +91,7 @@ Backend::Read Machine::collect(const Request& request, UnixMs clock, resp::Reply
     case PinnedReads::Progress::kDone:
       return Backend::Read::kDone;
     case PinnedReads::Progress::kBroken:
+      waiter.hold.reset();
       return Backend::Read::kBroken;
     case PinnedReads::Progress::kNeedsTime:
       waiter.hold.reset();
@@ -103,7 +102,6 @@ Backend::Read Machine::collect(const Request& request, UnixMs clock, resp::Reply
     case PinnedReads::Progress::kLost:
       waiter.hold.reset();
   }
-  if (++waiter.pins_lost < kPinsLostMax) return read(request, clock, reply, waiter, outcome);
   return Backend::Read::kOvertaken;
 }
 

@@ -90,8 +90,7 @@ class Machine final : private Applier::Listener {
   void on_entry_applied() override;
   void on_rest() override;
 
-  Backend::Read collect(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
-                        Outcome& outcome);
+  Backend::Read collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome);
   ColdRead& cold_read(Backend::Waiter& waiter, uint64_t seed);
   Backend::Read await_sweep(Backend::Waiter& waiter);
   static void release(ColdReads& reads);

@@ -16,6 +16,7 @@ constexpr size_t kBudgetBytesPerTurn = 64 * kMiB;
 constexpr size_t kBudgetBytesPerLane = 2 * kMiB;
 constexpr size_t kLanesMin = 8;
 constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more waits without a turn
+constexpr uint64_t kHugeRecords = 4096;
 constexpr size_t kIdleLanesMax = 2;
 constexpr size_t kRestingKeysMax = 64;
 
@@ -56,7 +57,10 @@ class PinnedReads::Read final : public ReadHold {
 
   bool waiting() const override { return progress_ == Progress::kWaiting; }
   bool is_pinned() const override { return true; }
-  bool is_under_way() const override { return set_apart_; }
+  bool is_huge() const override { return huge_; }
+  bool keeps_others_waiting() const override {
+    return reads_ != nullptr && !reads_->awaiting_turn_.empty() && (has_turn || (lane_ && reads_->lanes_are_taken()));
+  }
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
 
   void step(Instant deadline) {
@@ -64,7 +68,9 @@ class PinnedReads::Read final : public ReadHold {
     if (hold_->waiting() || progress_ == Progress::kPart) return;
     if (!reads_->take_turn(*this)) return;
     if (!lane_) start();
-    switch (lane_->advance(deadline)) {
+    const Lane::Stop stop = lane_->advance(deadline);
+    huge_ = huge_ || proves_huge();
+    switch (stop) {
       case Lane::Stop::kOver:
         return on_end(end_);
       case Lane::Stop::kSliceEnded:
@@ -97,13 +103,19 @@ class PinnedReads::Read final : public ReadHold {
   void finish(Runner::End end) {
     // A large reply keeps its turn until it is taken, or such replies would pile up.
     const bool holds_much = end == Runner::End::kDone && reply_.size() >= kLightBytes;
+    const bool failed = has_sent_ && pin_ && !pin_->records.lost();
     holds_much ? stop_running() : leave();
     progress_ = end == Runner::End::kDone         ? Progress::kDone
-                : has_sent_                       ? Progress::kBroken
                 : end == Runner::End::kNeedsTime  ? Progress::kNeedsTime
                 : end == Runner::End::kNeedsSweep ? Progress::kNeedsSweep
+                : failed                          ? Progress::kBroken
                                                   : Progress::kLost;
     wake_(owner_);
+  }
+
+  void abandon() {
+    has_sent_ = false;  // it is not to blame
+    finish(Runner::End::kGaveUp);
   }
 
   bool has_lane() const { return lane_ != nullptr; }
@@ -131,6 +143,14 @@ class PinnedReads::Read final : public ReadHold {
   void share_turn() {
     const cache::Txn& txn = lane_->runner().txn();
     if (txn.streams() && txn.bytes() + reply_.size() < kLightBytes) reads_->end_turn(*this);
+  }
+
+  // A lone command is long only for what it reads. A script may be so for computing, or for a chain of cold keys.
+  bool proves_huge() const {
+    const Request& request = operation_.request;
+    if (request.steps.size() == 1 && !request.steps[0].command->has(commands::kNoScript)) return true;
+    const cache::Txn& txn = lane_->runner().txn();
+    return txn.records_met() >= kHugeRecords || txn.bytes() + reply_.size() >= kUnslicedWork.bytes;
   }
 
   bool suspends() const { return hold_->waits() > kWaitsBeforeSuspending || hold_->is_stubborn(); }
@@ -197,6 +217,7 @@ class PinnedReads::Read final : public ReadHold {
   Runner::End end_ = Runner::End::kDone;
   Progress progress_ = Progress::kWaiting;
   bool set_apart_ = false;
+  bool huge_ = false;
   bool has_sent_ = false;
 
   Bytes reply_;
@@ -216,7 +237,7 @@ PinnedReads::PinnedReads(io::Env& env, cache::Cache& cache, Checkpoint& state, k
       })) {}
 
 PinnedReads::~PinnedReads() {
-  while (!all_.empty()) all_.front().read->finish(Runner::End::kGaveUp);
+  while (!all_.empty()) all_.front().read->abandon();
 }
 
 void PinnedReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {
@@ -249,10 +270,13 @@ void PinnedReads::run_some() {
   if (!ready_.empty()) runner_->next_turn();
 }
 
+bool PinnedReads::lanes_are_taken() const {
+  return lanes_in_use_ >= std::max(cache_.budget_bytes() / kBudgetBytesPerLane, kLanesMin);
+}
+
 bool PinnedReads::take_turn(Read& read) {
   if (read.has_turn) return true;
-  const bool has_lane =
-      read.has_lane() || lanes_in_use_ < std::max(cache_.budget_bytes() / kBudgetBytesPerLane, kLanesMin);
+  const bool has_lane = read.has_lane() || !lanes_are_taken();
   read.has_turn = has_lane && turns_ < std::max<size_t>(cache_.budget_bytes() / kBudgetBytesPerTurn, 1);
   turns_ += read.has_turn ? 1 : 0;
   if (!read.has_turn) awaiting_turn_.push_back(read.place);

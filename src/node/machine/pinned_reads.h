@@ -27,8 +27,8 @@ class PinnedReads {
     kDone,
     kNeedsTime,  // as a runner's ends
     kNeedsSweep,
-    kLost,    // its version is gone, and nothing has been written
-    kBroken,  // it cannot go on, and a part has been written
+    kLost,    // its version is gone
+    kBroken,  // it has failed after a part
   };
   // The outcome's views last as long as the waiter's hold.
   static Progress collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome);
@@ -45,6 +45,7 @@ class PinnedReads {
 
   void schedule(Read& read);
   void run_some();
+  bool lanes_are_taken() const;
   bool take_turn(Read& read);
   void end_turn(Read& read);
   std::unique_ptr<Lane> take_lane();

@@ -166,7 +166,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     return End::kCold;
   }
   txn_.abort();
-  if (gave_up) return End::kGaveUp;
+  if (gave_up && !too_early) return End::kGaveUp;
   if (!too_early) return End::kDone;
   return context.needs_sweep ? End::kNeedsSweep : End::kNeedsTime;
 }
@@ -293,7 +293,8 @@ std::optional<Bytes> Runner::lack_of_room(cache::SpaceSize before, keyspace::Con
 
 void Runner::on_reply_growth(size_t bytes) {
   const auto& [spill, reply, context] = streaming_;
-  if (spill != nullptr && !txn_.cold() && !reply->has_gap() && !context->needs_time) {
+  if (spill != nullptr && context->needs_time) txn_.give_up();  // it has to begin again in any case
+  if (spill != nullptr && !txn_.cold() && !reply->has_gap()) {
     txn_.stream();
     if (!(*spill)()) txn_.give_up();
     reply->limit_weight(txn_.limit().bytes / 2, &reply_grows_);

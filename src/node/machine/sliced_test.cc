@@ -90,7 +90,7 @@ TEST(Sliced, KeysLetsAnotherLongReadPassWhileItWaitsForTheDisk) {
   Backend::Waiter waiter{.wake = [](void*) {}, .takes_parts = true};
   Outcome outcome;
   ASSERT_NE(rig.machine->read(keys.request, 0, reply, waiter, outcome), Backend::Read::kDone);
-  ASSERT_TRUE(world.run_until([&] { return waiter.hold->is_under_way(); }, 1s));
+  ASSERT_TRUE(world.run_until([&] { return waiter.hold->is_huge(); }, 1s));
 
   EXPECT_EQ(rig.read("EVAL_RO for\ti=1,20000\tdo\tredis.call('EXISTS','none')end\treturn(7) 0"), "7");
   EXPECT_TRUE(waiter.hold->waiting());

@@ -9,6 +9,7 @@ using machine::Refusal;
 // there. JavaScript's numbers hold these exactly.
 constexpr uint64_t kFirstIdMax = uint64_t{1} << 52;
 constexpr Duration kIdleSweepPeriod = 1s;
+constexpr Duration kTurnMax = 5ms;
 constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with long pipelines together
 // While draining, connections that never fall idle are refused from the first time on, and closed at the second.
 constexpr Duration kDrainServing = 1s;
@@ -182,6 +183,9 @@ void Clients::wake(Connection& connection) {
 void Clients::enqueue(Connection& connection, Wait reason) {
   if (connection.WaitHook::is_linked()) return;  // it was woken while it ran
   switch (reason) {
+    case Wait::kNextTurn:
+      yielded_alarm_->next_turn();
+      return deferred_.push_back(connection);
     case Wait::kTurn:
       yielded_alarm_->next_turn();
       return yielded_.push_back(connection);
@@ -205,13 +209,20 @@ void Clients::run_woken() {
   while (!woken_.empty()) woken_.front().advance();
 }
 
+bool Clients::turn_is_over() const { return turn_spent_ >= kTurnMax; }
+
 void Clients::run_yielded() {
+  turn_spent_ = 0us;
   Queue due;
   due.swap(yielded_);
   const Instant end = loop.now() + kYieldedShare;
   while (!due.empty() && loop.now() < end) due.front().advance();
   yielded_.splice(yielded_.begin(), due);
-  if (!yielded_.empty()) yielded_alarm_->next_turn();
+  turn_spent_ = 0us;
+  due.swap(deferred_);
+  while (!due.empty() && !turn_is_over()) due.front().advance();
+  deferred_.splice(deferred_.begin(), due);
+  if (!yielded_.empty() || !deferred_.empty()) yielded_alarm_->next_turn();
 }
 
 void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) {
@@ -304,7 +315,17 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
 
 void Clients::start_following(Connection& connection) {
   followed_.push_back(connection);
+  sweep_often();
+}
+
+void Clients::sweep_often() {
   if (!std::exchange(sweeping_often_, true)) sweep_alarm_->after(kSweepPeriod);
+}
+
+uint64_t Clients::note_write() {
+  sweeping_until_ = sweeps_ + kPipelineSweeps;
+  sweep_often();
+  return sweeps_;
 }
 
 // One timer keeps every connection's deadlines, so that a request sets none.
@@ -325,7 +346,7 @@ void Clients::sweep() {
   }
   on_progress();
   memory.sweep();
-  sweeping_often_ = !followed_.empty() || draining();
+  sweeping_often_ = ++sweeps_ < sweeping_until_ || !followed_.empty() || draining();
   sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
   if (!drained_ || !connections_.empty()) return;
   farewells_.drop_all();

@@ -97,8 +97,13 @@ class Clients final : private machine::Submitter, private machine::Observer {
   uint64_t barrier_passed() const { return barrier_passed_; }
   bool draining() const { return draining_since_.has_value(); }
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
+  uint64_t sweeps() const { return sweeps_; }
+  uint64_t note_write();  // returns that count, and keeps the sweeps frequent for kPipelineSweeps more
   uint64_t commands_per_second() const { return commands_per_second_; }
 
+  // Requests run for only so long in one turn of the loop, however many connections have some.
+  bool turn_is_over() const;
+  void spend(Duration length) { turn_spent_ += length; }
   void wake(Connection& connection);  // it advances later in this turn
   void enqueue(Connection& connection, Wait reason);
   void follow(Connection& connection) {
@@ -125,6 +130,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void review_logins();
   void run_woken();
   void run_yielded();
+  void sweep_often();
   void start_following(Connection& connection);
   void sweep();
   void continue_draining();
@@ -137,6 +143,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
 
   // A connection is in at most one of these, so the limit on connections bounds them.
   Queue woken_;
+  Queue deferred_;
   Queue yielded_;
   Queue awaiting_barrier_;
   Queue awaiting_room_;
@@ -147,6 +154,9 @@ class Clients final : private machine::Submitter, private machine::Observer {
   uint64_t barrier_passed_ = 0;
   Instant coarse_now_;
   bool sweeping_often_ = false;
+  uint64_t sweeps_ = 0;
+  uint64_t sweeping_until_ = 0;
+  Duration turn_spent_{0};
   Instant rate_since_;
   uint64_t rate_commands_ = 0;
   uint64_t commands_per_second_ = 0;

@@ -11,14 +11,13 @@ using Found = resp::RequestParser::Found;
 // One connection's share of a turn.
 constexpr Duration kSlice = 500us;
 constexpr unsigned kSliceRequests = 1024;
-constexpr unsigned kRequestsPerClockRead = 8;
+constexpr unsigned kRequestsPerLeaseCheck = 8;
 
 constexpr size_t kBacklogBytes = 32 * kKiB;  // read ahead of a request that waits
 constexpr size_t kPieceBytes = 256 * kKiB;   // of its queue, for a socket that has just taken all that it had
 // If a socket stays empty for a round trip, its client has nothing more on the way.
 constexpr Duration kRoundTrip = 1ms;
-// A pinned read that has run this long is of a huge collection, and takes as long as it needs. Behind an ordinary one,
-// a write keeps its deadline.
+// A huge read takes as long as it needs. Behind one that is over sooner than this, a write keeps its deadline.
 constexpr Duration kSpanOfHugeRead = 250ms;
 constexpr size_t kArgumentsKept = 4096;
 
@@ -47,7 +46,7 @@ void Connection::on_data(View bytes) {
     dry_since_ = filled ? std::nullopt : std::optional(now());
   }
   inbox_.add(bytes, parser_.awaited_bytes());
-  if (wait_ != Wait::kTurn) return advance();
+  if (wait_ != Wait::kTurn && wait_ != Wait::kNextTurn) return advance();
   keep_input();
   account();
 }
@@ -106,16 +105,21 @@ Instant Connection::sent_at() {
 }
 
 void Connection::run_requests() {
-  Instant started;
-  for (unsigned count = 0; !inbox_.rest().empty(); ++count) {
-    if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !answer_ && !leaving_)) return;
-    if (count == 1) started = clients_.loop.now();
-    if (count > 0 && count % kRequestsPerClockRead == 0) {
-      if (count == kSliceRequests || clients_.loop.now() - started > kSlice) return void(wait(Wait::kTurn));
-      serving_ = false;
+  if (inbox_.rest().empty()) return;
+  if (clients_.turn_is_over()) return void(wait(was_quick_ ? Wait::kNextTurn : Wait::kTurn));
+  const Instant started = now();
+  for (unsigned count = 1; !inbox_.rest().empty(); ++count) {
+    if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !answer_ && !leaving_)) break;
+    if (!may_produce() || !next_request() || inbox_.rest().empty()) break;
+    if (count == kSliceRequests || clients_.loop.now() - started > kSlice) {
+      wait(Wait::kTurn);
+      break;
     }
-    if (!may_produce() || !next_request()) return;
+    if (count % kRequestsPerLeaseCheck == 0) serving_ = false;
   }
+  const Duration took = clients_.loop.now() - started;
+  was_quick_ = took <= kSlice;
+  clients_.spend(took);
 }
 
 // Some clients read nothing until they have sent a whole pipeline. So behind unsent replies the connection goes on
@@ -156,7 +160,7 @@ bool Connection::next_request() {
     inbox_.take(std::exchange(request_bytes_, 0));
     return true;
   }
-  if (waiter_.hold && waiter_.hold->is_under_way() && now() - pinned_at_ > kSpanOfHugeRead) restart_clock();
+  if (waiter_.hold && waiter_.hold->is_huge() && now() - pinned_at_ > kSpanOfHugeRead) restart_clock();
   const bool hands_over = answer_ && unsent() + answer_->reply.size() > kUnsentBytes;
   if (hands_over) start_queue();
   const Flow flow = mid_reply_ ? continue_reply() : dispatch(*this, clients_.arguments.views);
@@ -187,7 +191,9 @@ void Connection::finish_request() {
   clients_.memory.end_upload(*this);
   needed_bytes_ = 0;
   runs_alone_ = false;
-  waiter_.pins_lost = 0;
+  parts_failed_ = false;
+  times_overtaken_ = 0;
+  draft_.reset();
   preview_.on_request_done();
   waiter_.hold.reset();
   job_.reset();
@@ -241,8 +247,8 @@ bool Connection::may_spool() const {
   return !spool.is_short() && spool.has_room(unsent() - spooled_bytes());
 }
 
-bool Connection::spool_output() {
-  return queue_ && queue_->move_to(clients_.memory.spool(), [&clients = clients_, id = session_.id] {
+bool Connection::spool(PushQueue& queue) {
+  return queue.move_to(clients_.memory.spool(), [&clients = clients_, id = session_.id] {
     if (Connection* connection = clients.find(id)) connection->wake();
   });
 }
@@ -332,6 +338,7 @@ bool Connection::finished() const {
   if (phase_ == Phase::kDead) return true;
   if (phase_ == Phase::kOpen && !hung_up_ && !clients_.draining()) return false;
   if (!unanswered_.empty() || unsent() > 0) return false;
+  if (wait_ == Wait::kNextTurn || wait_ == Wait::kTurn) return false;
   if (phase_ == Phase::kClosing) return !leaving_ || inbox_.rest().empty() || wait_ == Wait::kInput;
   return hung_up_ ? wait_ == Wait::kInput : inbox_.rest().empty() && !session_.in_multi();
 }
@@ -349,7 +356,7 @@ void Connection::account() {
   // Shared messages are charged once, elsewhere. Whoever waits for one counts as holding memory all the same.
   if (queue_) output = output - queue_->bytes() + queue_->held_bytes() + kUncountedBytes;
   const size_t held = inbox_.held_bytes() + (output > kUncountedBytes ? output : 0) + (job_ ? job_->held_bytes() : 0) +
-                      (answer_ ? answer_->reply.size() : 0) +
+                      (answer_ ? answer_->reply.size() : 0) + (draft_ ? draft_->held_bytes() : 0) +
                       (session_.transaction ? session_.transaction->held_bytes() : 0);
   if (held != charged_bytes_) {
     if (charged_bytes_ <= kUncountedBytes && held > kUncountedBytes) moved_at_ = clients_.loop.now();
@@ -415,7 +422,8 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   const bool spools = spooled_bytes() > 0;
   const bool deadlocked =
       (unsent > 0 && (paused_ || phase_ == Phase::kClosing || (spools && !serving)) && stalled(now, kDeadlock)) ||
-      (spools && clients_.memory.spool().is_short() && stalled(now));
+      (spools && clients_.memory.spool().is_short() && stalled(now)) ||
+      (mid_reply_ && waiter_.hold && waiter_.hold->keeps_others_waiting() && stalled(now));
   if (deadlocked && !owes_write()) return evict();
   if (!session_.logged_in && (!wrote_ || unsent == 0) && now - session_.last_active > kLoginMax) {
     phase_ = Phase::kDead;

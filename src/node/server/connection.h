@@ -1,6 +1,6 @@
 // One client. Its requests are started strictly in order: the first one in the inbox either gets going or stays there,
 // and is dispatched again when what it waits for has changed. connection.cc moves the bytes; pipeline.cc holds the
-// rules on what may run when; answers.cc takes what comes back from the log.
+// rules on what may run when; reads.cc runs reads; answers.cc takes what comes back from the log.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -22,16 +22,18 @@ namespace lockstep::server {
 class Clients;
 
 constexpr View kNoMemory = "the node's client buffers are full";
+constexpr View kSlowDisk = "the node's disk is slow to answer";
 
 enum class Flow : uint8_t { kDone, kLater };
 
 // What keeps a connection from going on.
 enum class Wait : uint8_t {
   kInput,
-  kTurn,     // it has had its share of this one
-  kDrain,    // the client has to read first
-  kPause,    // CLIENT PAUSE
-  kReplies,  // to what it has in the log
+  kNextTurn,  // others have used up this one, and it is known to be quick
+  kTurn,      // it has had its share of this one, or may well take more
+  kDrain,     // the client has to read first
+  kPause,     // CLIENT PAUSE
+  kReplies,   // to what it has in the log
   kDisk,
   kBarrier,
   kRoom,      // in the log
@@ -172,7 +174,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool deaf() const { return deaf_ && socket_->sent() == sent_at_sweep_; }
   bool jammed() const;
   bool may_spool() const;
-  bool spool_output();
+  bool spool(PushQueue& queue);
+  bool spool_output() { return queue_ && spool(*queue_); }
   void note_if_settled();
   bool owes_write();
   void evict();
@@ -195,11 +198,21 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool may_read();
   void abandon_upload();
 
-  // pipeline.cc
+  // reads.cc
   Flow read(const machine::Request& request, const Intent& intent);
-  void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
+  std::optional<Flow> run_read(const machine::Request& request);
+  bool is_timely() const { return inbox_.offset() + request_bytes_ <= timely_until_; }
+  static void move_reply(Bytes& from, size_t start, PushQueue& to);
+  Flow begin_again(machine::Backend::Read cause, const machine::Request& request);
+  bool find_room_for_draft();
+  void send_draft();
+  Flow release_draft();
   Flow continue_reply();
+  void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
   bool admit_reply(Bytes& out, size_t start);
+
+  // pipeline.cc
+  bool is_late();
   bool holds_up_writes();
   Flow log_read(const machine::Request& request, const Intent& intent);
   Flow learn_time(const machine::Request& request);
@@ -233,8 +246,11 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool asking_ = false;   // the request is for `ask`
   bool asked_write_ = false;
   bool doubted_ = false;
-  bool runs_alone_ = false;  // the first request is a read that has proved too long for the log
-  bool wrote_ = false;       // since it last had nothing to answer and nothing unsent
+  bool runs_alone_ = false;    // the first request is a read that has proved too long for the log
+  bool wrote_ = false;         // since it last had nothing to answer and nothing unsent
+  bool parts_failed_ = false;  // of that read
+  uint8_t times_overtaken_ = 0;
+  bool was_quick_ = false;  // its requests, when they last ran
   bool leaving_ = false;
   bool cornered_ = false;       // its client does not read, no more replies may wait for it, and it cannot be closed
   bool was_let_in_ = false;     // it has been logged in, at some time
@@ -251,6 +267,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Session session_;
 
   std::unique_ptr<PushQueue> queue_;  // it goes out behind the socket's output
+  std::unique_ptr<PushQueue> draft_;  // the parts so far of the first request's reply
   Bytes late_pushes_;                 // to follow the first request's reply
   uint64_t barrier_ = 0;
   uint64_t barrier_until_ = 0;     // an offset in the inbox

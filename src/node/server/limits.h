@@ -33,6 +33,9 @@ constexpr Duration kWriteWaitMax = 1500ms;   // a write that is not in the log b
 constexpr Duration kWriteReplyMax = 1800ms;  // and one that is, but has not been applied, is in doubt
 constexpr Duration kReplyMax = 4500ms;       // for everything else
 static_assert(kWriteReplyMax + 2 * kSweepPeriod < 2s && kReplyMax + 2 * kSweepPeriod < 5s);
+// How long a client takes to send one pipeline, at most: the shortest default timeout among common ones. The first
+// sweep may come at once, and so may the one after a jump of the clock.
+constexpr uint64_t kPipelineSweeps = (2s / kSweepPeriod) + 2;
 
 constexpr Duration kForever = 24h * 365 * 100;  // longer timeouts are cut to this
 constexpr Duration kLoginMax = 30s;

@@ -17,13 +17,11 @@ namespace {
 using machine::Refusal;
 using Read = machine::Backend::Read;
 
-constexpr size_t kQueuedReplyBytes = kMiB;
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
 constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
-constexpr View kSlowDisk = "the node's disk is slow to answer";
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 
 }  // namespace
@@ -100,100 +98,6 @@ std::optional<Refusal> Connection::read_refusal() {
   return cause;
 }
 
-Flow Connection::read(const machine::Request& request, const Intent& intent) {
-  if (const auto cause = read_refusal()) return refuse(*cause);
-  if (intent.strict && !strict_barrier_passed())
-    return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
-  if (waiter_.is_pinned()) needed_bytes_ = waiter_.hold->ready_bytes();
-  if (needed_bytes_ > 0 && !clients_.memory.budget().admits(needed_bytes_))
-    return wait_in_time(Wait::kMemory, kNoMemory);
-  if (!waiter_.hold || !waiter_.hold->waiting()) {
-    if (inbox_.rest().size() > request_bytes_) preview_.warm(session_);
-    Bytes answer;
-    Bytes& bytes = asking_ ? answer : out();
-    const size_t start = bytes.size();
-    resp::Reply writer(bytes, request.protocol);
-    machine::Outcome outcome;
-    Diagnostics::Stopwatch stopwatch(clients_.diagnostics, *session_.tally,
-                                     request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
-    const bool was_pinned = waiter_.is_pinned();
-    waiter_.takes_parts = !asking_;
-    machine::Request own = request;
-    own.timely = inbox_.offset() + request_bytes_ <= timely_until_;
-    const Read result = clients_.backend.read(own, writer, waiter_, outcome);
-    if (!was_pinned && waiter_.is_pinned()) pinned_at_ = clients_.loop.now();
-    if (result == Read::kNeedsLog) return learn_time(request);
-    if (result == Read::kOvertaken) return refuse(Refusal::kTryAgain, "too much was changed while this read ran");
-    if (result == Read::kDone) {
-      if (bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start)) {
-        return wait_in_time(Wait::kMemory, kNoMemory);
-      }
-      if (!first_try_ && !asking_) stopwatch.count_wait_since(sent_at());
-      if (!outcome.blocked) stopwatch.stop(*this, request);
-      if (bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
-      if (asking_) {
-        keep_answer(std::move(answer), outcome);
-      } else if (bytes.size() - start > (clients_.memory.budget().calm() ? kQueuedReplyBytes : Budget::kSmallBytes) &&
-                 (wrote_ || inbox_.rest().size() > request_bytes_) && !queue_ && &bytes == &outgoing()) {
-        // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it
-        // reads.
-        start_queue();
-        queue_->tail().assign(bytes, start);
-        bytes.resize(start);
-        bytes.shrink_to_fit();
-      }
-      note_read(request, outcome, was_pinned);
-      return Flow::kDone;
-    }
-    mid_reply_ = result == Read::kPart;
-    if (mid_reply_) return wait(Wait::kDisk);
-    if (waiter_.is_pinned()) note_read(request, {}, false);  // so that changes from now on invalidate its reply
-  }
-  preview_.prefetch(session_);
-  return wait_in_time(Wait::kDisk, waiter_.is_pinned() ? "the node is busy with other long reads" : kSlowDisk);
-}
-
-void Connection::note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned) {
-  Tracker& tracker = clients_.tracker;
-  if (session_.tracking) tracker.remember(session_.id, tracker.keys_read(session_.id, request));
-  if (outcome.trace == nullptr) return;
-  const bool cached = session_.tracking && tracker.caches(session_.id);
-  follow_scripts(outcome, cached);
-  if (cached && pinned) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
-}
-
-// Nothing but the rest of the reply may follow its first part, so it is never refused.
-Flow Connection::continue_reply() {
-  if (waiter_.hold->waiting()) return wait(Wait::kDisk);
-  flush();
-  if (unsent() > Budget::kSmallBytes) {
-    if (!jammed()) return wait(Wait::kDrain);
-    start_queue();
-    if (queue_->tail().size() > Budget::kSmallBytes) return wait(Wait::kDrain);
-  }
-  needed_bytes_ = waiter_.hold->ready_bytes();
-  if (!clients_.memory.budget().admits(needed_bytes_)) return wait(Wait::kMemory);
-  resp::Reply writer(out(), session_.protocol);
-  machine::Outcome outcome;
-  const Read result = clients_.backend.read({}, writer, waiter_, outcome);
-  if (result == Read::kBroken) {
-    ++clients_.counters.evicted;
-    close();  // the replies before it still leave
-  }
-  mid_reply_ = result != Read::kDone;
-  return mid_reply_ ? wait(Wait::kDisk) : Flow::kDone;
-}
-
-// A reply's size is known only once it is there. If memory is short it is dropped, and made again when there is room.
-bool Connection::admit_reply(Bytes& out, size_t start) {
-  needed_bytes_ = out.size() - start;
-  if (clients_.memory.budget().admits(needed_bytes_)) return true;
-  out.resize(start);
-  out.shrink_to_fit();
-  waiter_.hold.reset();
-  return false;
-}
-
 // One barrier serves all that had arrived when it was asked for.
 bool Connection::strict_barrier_passed() {
   if (inbox_.offset() + request_bytes_ > barrier_until_) {
@@ -249,7 +153,7 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
                                            .muted = session_.reply_mode != ReplyMode::kOn,
                                            .tells_time = intent.tells_time,
                                            .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
-  if (intent.writes) refusals_.on_write_logged(now());
+  if (intent.writes) refusals_.on_write_logged(clients_.note_write());
   wrote_ = wrote_ || intent.writes;
   machine::Request own = request;
   own.reply_room = promise_room(unanswered_.last(), 0).value_or(Budget::kLeastBytes);
@@ -260,7 +164,7 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
 }
 
 Flow Connection::turn_away() {
-  if (!refusals_.may_close(clients_.loop.now())) return refuse(Refusal::kTryAgain, kBarred);
+  if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
   close();
   return Flow::kLater;
 }
@@ -281,10 +185,12 @@ void Connection::submit_tracked(machine::Request request, uint64_t ticket) {
 Duration Connection::waited() { return clients_.loop.now() - sent_at(); }
 
 Flow Connection::wait_in_time(Wait reason, View refusal_text) {
-  if (first_try_) return wait(reason);
+  return !first_try_ && is_late() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
+}
+
+bool Connection::is_late() {
   const Duration age = waited();
-  const bool late = age >= kReplyMax || (age >= kWriteWaitMax && preview_.write_may_follow());
-  return late ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
+  return age >= kReplyMax || (age >= kWriteWaitMax && preview_.write_may_follow());
 }
 
 Flow Connection::refuse(Refusal cause, View text) {

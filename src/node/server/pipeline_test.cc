@@ -230,12 +230,52 @@ TEST_F(Pipeline, AWriteBehindASlowReadIsRefusedInTime) {
   EXPECT_EQ(codes("GET b"), "nil");
 }
 
+TEST_F(Pipeline, SoIsOneBehindManyQuickReads) {
+  node_.read_time = 1ms;
+  const Instant sent = front_.host.loop().now();
+  for (int count = 0; count < 3000; ++count) client_.send("GET a");
+  client_.send("SET b 1");
+  EXPECT_THAT(codes(3001), ::testing::EndsWith("TRYAGAIN"));
+  EXPECT_LT(front_.host.loop().now() - sent, 2s);
+}
+
 TEST_F(Pipeline, SoIsOneThatIsWrappedOrTooLongToBeSeenWhole) {
   node_.cold = {"a"};
   for (const Bytes& write : {Bytes("ONCE me 1 INCR n"), Bytes("STRICT INCR n"), "SET b " + Bytes(kMiB, 'v')}) {
     EXPECT_EQ(codes("GET a; " + write, 1990ms), "TRYAGAIN TRYAGAIN") << write.substr(0, 20);
     codes(2, 5s);
   }
+}
+
+TEST_F(Pipeline, ReadsOfManyClientsDoNotAllRunInOneTurnOfTheLoop) {
+  std::vector<testing::Front::Client*> clients;
+  while (clients.size() < 100) clients.push_back(&front_.connect());
+  node_.cold = {"a"};
+  for (testing::Front::Client* client : clients) client->send("GET a; GET a; GET a; GET a");
+  front_.world.run_for(10ms);
+  node_.reads = 0;
+  node_.read_time = 2ms;
+  uint64_t most = 0;
+  std::unique_ptr<io::Alarm> each_turn = front_.host.loop().alarm([&] {
+    most = std::max(most, std::exchange(node_.reads, 0));
+    if (clients.back()->replies.size() < 4) each_turn->after(1us);
+  });
+  node_.warm("a");
+  each_turn->after(1us);
+  for (testing::Front::Client* client : clients) EXPECT_EQ(client->receive(4), "nil; nil; nil; nil");
+  EXPECT_LE(most, 20);
+}
+
+TEST_F(Pipeline, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
+  using Read = machine::Backend::Read;
+  node_.reads_are_long = true;
+  const std::pair<Read, Bytes> old_part{Read::kPart, "*2\r\n+old\r\n"};
+  for (const Read mishap : {Read::kOvertaken, Read::kNeedsLog, Read::kBroken}) {
+    node_.parts = {old_part, {mishap, ""}, {Read::kPart, "*2\r\n+a\r\n"}, {Read::kDone, "+b\r\n"}};
+    EXPECT_EQ(client_("MGET a b; PING"), "[a, b]; PONG");
+  }
+  while (node_.parts.size() < 6) node_.parts.insert(node_.parts.end(), {old_part, {Read::kOvertaken, ""}});
+  EXPECT_EQ(codes("MGET a b"), "TRYAGAIN");
 }
 
 TEST_F(Pipeline, ARefusalBehindAWriteHasAPrefixThatNobodyResends) {
@@ -289,7 +329,10 @@ TEST_F(Pipeline, AConnectionIsNotClosedWhileAWriteThatRanMayBelongToThePipeline)
   EXPECT_EQ(codes("INCR n"), "LOADING");
   node_.condition = NodeState::kServing;
   EXPECT_EQ(codes("INCR n"), "TRYAGAIN");
-  front_.world.run_for(2s);
+  front_.host.loop().step_clocks(1h);
+  front_.world.run_for(1980ms);
+  EXPECT_EQ(codes("INCR n"), "TRYAGAIN") << "a jump of the clock is no time for the client";
+  front_.world.run_for(200ms);
   EXPECT_EQ(codes("INCR n"), "");
   EXPECT_TRUE(client_.closed);
   EXPECT_EQ(front_.connect()("GET n"), R"("1")");

@@ -26,6 +26,14 @@ void PushQueue::add(std::shared_ptr<const Bytes> message) {
   pieces_.back().message = std::move(message);
 }
 
+void PushQueue::append(PushQueue other) {
+  if (!tail_.empty() && !other.pieces_.empty()) close_tail();
+  std::ranges::move(other.pieces_, std::back_inserter(pieces_));
+  tail_ = tail_.empty() ? std::move(other.tail_) : std::move(tail_.append(other.tail_));
+  own_bytes_ += other.own_bytes_;
+  spooled_bytes_ += other.spooled_bytes_;
+}
+
 bool PushQueue::move_to(Spool& spool, const std::function<void()>& wake) {
   const size_t before = spooled_bytes_;
   const auto move = [&](Piece& piece, size_t& from) {

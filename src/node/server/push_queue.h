@@ -43,6 +43,7 @@ class PushQueue {
  public:
   Bytes& tail() { return tail_; }  // for its own bytes
   void add(std::shared_ptr<const Bytes> message);
+  void append(PushQueue other);  // which has sent nothing, and has no messages
   // Moves its own bytes there, where many lie together. Returns whether it moved any.
   bool move_to(Spool& spool, const std::function<void()>& wake);
   bool drop_messages();  // all that have not begun to leave. Returns whether there were any

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "node/server/limits.h"
+
 namespace lockstep::server {
 namespace {
 
@@ -9,8 +11,6 @@ using machine::Refusal;
 
 // Input that follows a refusal without a break is refused with it for this long, so that a pipeline has no holes.
 constexpr Duration kRefusalSpan = 250ms;
-// The shortest default timeout among common clients: how long they take to send one pipeline, at most.
-constexpr Duration kPipelineSpan = 2s;
 
 struct Wording {
   View prefix;
@@ -40,9 +40,9 @@ void Refusals::on_input(uint64_t from, size_t bytes, bool idle, bool filled_buff
   more_expected_ = filled_buffer;
 }
 
-void Refusals::on_write_logged(Instant now) {
+void Refusals::on_write_logged(uint64_t sweeps) {
   ++burst_writes_;
-  last_write_ = now;
+  closable_at_ = sweeps + kPipelineSweeps;
 }
 
 void Refusals::cover(Refusal cause, uint64_t received) {
@@ -60,7 +60,5 @@ Bytes Refusals::refuse(Refusal cause, View reason, uint64_t offset, uint64_t rec
   invited_resend_ = true;
   return fmt::format("{} {}", wording.prefix, reason);
 }
-
-bool Refusals::may_close(Instant now) const { return last_write_ <= now - kPipelineSpan; }
 
 }  // namespace lockstep::server

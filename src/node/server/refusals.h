@@ -12,7 +12,7 @@ class Refusals {
  public:
   // Offsets count the connection's input from its start. `idle`: all before `from` has been answered.
   void on_input(uint64_t from, size_t bytes, bool idle, bool filled_buffer, Visitor<Instant()> now);
-  void on_write_logged(Instant now);
+  void on_write_logged(uint64_t sweeps);
   void on_write_without_effect() { --burst_writes_; }
   void cover(machine::Refusal cause, uint64_t received);  // all up to there is to be refused
 
@@ -26,7 +26,8 @@ class Refusals {
   bool bars_writes() const { return invited_resend_; }
   // Then closing is how a client is moved to a connection that can write. But libraries resend on that as well, so it
   // has to wait while a write that ran may belong to the pipeline that is still arriving.
-  bool may_close(Instant now) const;
+  // That is timed in sweeps, which a clock that jumps ahead cannot hurry.
+  bool may_close(uint64_t sweeps) const { return sweeps >= closable_at_; }
 
  private:
   machine::Refusal cause_ = machine::Refusal::kTryAgain;
@@ -35,7 +36,7 @@ class Refusals {
   uint32_t burst_writes_ = 0;   // since the connection was last idle
   uint64_t refused_until_ = 0;
   Instant refused_at_;
-  Instant last_write_ = Instant::min();
+  uint64_t closable_at_ = 0;
 };
 
 }  // namespace lockstep::server
