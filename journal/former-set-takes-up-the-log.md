@@ -26,6 +26,9 @@ one replica.
 The complete rule uncovered a split vote. A replica that is outranked deferred for 700 ms from the start of its pre-vote. By the time that the
 awaited node called, that was long over for all, so all stood at once and lost 1 to 2 s. The deference now runs from when a recovery becomes possible.
 
+It also stopped a cluster whose nodes all came back at new addresses, as containers may. A copy at an unknown address now counts if it has come
+past the log's last removal, so that it cannot be a former member's (`Joining.AfterAPowerLossTheNodesMayReturnAtNewAddresses`).
+
 ## Tests
 
 `FormerLog.AWholeFormerSetDoesNotLeadANodeThatMissedTheMove` and `AFormerSetStopsNeitherARunningNodeNorOneThatListsIt`, in

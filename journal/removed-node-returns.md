@@ -12,9 +12,9 @@ Only the entry says that the removal was an operator's. A node that missed it as
 
 The membership keeps the nonces of the last 1,024 removed starts, and answers those with "removed".
 
-They are not in the stored base, whose format older replicas must read. A replica that has trimmed the entry *and* restarted or been sent a base says "dropped",
-as before, and the node joins again as it would after a restart.
+At first they were in memory only, and a replica that had trimmed the entry and restarted forgot them. They cannot go into the stored base, since an upgrade may
+be rolled back. So they have a file beside it, and travel with a base as an addition that older replicas are not sent.
 
 ## Test
 
-`Joining.ANodeThatMissedItsRemovalStops`, with and without a trim. The cost is 8 KB at most.
+`Joining.ANodeThatMissedItsRemovalStops`, and the same `ThoughTheReplicasHaveTrimmedItAndRestarted`. Once a node has been removed, each trim writes one more small file.

@@ -40,7 +40,8 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
                           &Faults::fail_writes,
                           &Faults::fail_reads,
                           &Faults::hang_disk,
-                          &Faults::block_ports}) {
+                          &Faults::block_ports,
+                          &Faults::misroute}) {
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
   // Time is hardest to keep when a wrong clock meets a delay, and that must not be left to chance.
@@ -105,6 +106,8 @@ void Faults::disable_replica() {
 void Faults::heal() {
   ++round_;
   clocks_.heal();
+  for (const Member& replica : cluster_.replicas())
+    world_.network().divert(replica.machine.name(), replica.machine.name());
   world_.network().heal();
   for (Member* member : cluster_.members()) {
     member->machine.disk().timing() = cluster_.disk_timing();
@@ -234,6 +237,14 @@ void Faults::block_ports() {
   if (!member.is_replica) return;
   world_.network().block_ports(member.machine.name());
   later(2 * a_while(), [this] { world_.network().heal(); });
+}
+
+// A replica's address leads to another member.
+void Faults::misroute() {
+  const Bytes& name = cluster_.replicas()[rng_.below(cluster_.replicas().size())].machine.name();
+  world_.network().divert(name, any().machine.name());
+  for (const Member* other : cluster_.members()) world_.network().reset(name, other->machine.name());
+  later(2 * a_while(), [this, &name] { world_.network().divert(name, name); });
 }
 
 void Faults::fail_writes() {

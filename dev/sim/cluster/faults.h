@@ -39,6 +39,7 @@ class Faults {
   void slow_disk();
   void hang_disk();
   void block_ports();
+  void misroute();
   void keep_disk_copy();
   void lose_disk();
   void flip_bit();

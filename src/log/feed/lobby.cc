@@ -94,6 +94,10 @@ bool Lobby::is_own_cluster(ClusterId cluster, const std::vector<Address>& its_re
 
 void Lobby::on_offer(ServiceCall& call, Offer offer) {
   const Address& replica = call.replica();
+  // One replica's address led to another. The call would outlast that mistake, and the first would never hear this
+  // node.
+  if (!call.callee_name().empty() && call.callee_name() != replica && std::ranges::count(offer.replicas, replica) > 0)
+    return on_hung_up(call, {});
   Line& line = lines_[replica];
   line.heard = true;
   line.denied = line.forked = false;

@@ -81,6 +81,12 @@ Position Log::replicas_changed_at() const {
   return last == controls_.rend() ? 0 : last->first;
 }
 
+Position Log::node_left_at() const {
+  const auto last = std::find_if(controls_.rbegin(), controls_.rend(),
+                                 [](const auto& control) { return std::holds_alternative<Remove>(control.second); });
+  return last == controls_.rend() ? base_.stamp.position : last->first;
+}
+
 std::vector<NodeStart> Log::witnesses_needed(Position shown) const {
   std::vector<NodeStart> starts;
   const Membership membership = membership_at(shown);

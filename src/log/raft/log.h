@@ -36,6 +36,7 @@ class Log {
   Membership membership_at(Position position) const;
   bool has_named(View replica) const;    // it was one at some time since the base
   Position replicas_changed_at() const;  // or 0, if not since the base
+  Position node_left_at() const;         // when the last one was removed; the base, if none was since
   // The members as of `shown`, and all that join later: those who must testify before a recovery.
   std::vector<NodeStart> witnesses_needed(Position shown) const;
   bool has_admitted() const;  // any node, ever

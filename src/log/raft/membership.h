@@ -73,7 +73,8 @@ struct Membership {
   std::vector<Address> replicas;
   std::map<Address, Seat, std::less<>> seats;
   std::vector<Stamp> rebuilds;
-  std::vector<uint64_t> removed;  // the nonces of the last nodes that an operator removed. A stored base forgets them
+  std::vector<uint64_t>
+      removed;  // the nonces of the last nodes that an operator removed. They are stored and sent apart
   FIELDS(replicas, seats, rebuilds)
 
   void apply(Stamp stamp, const Control& control);

@@ -69,10 +69,11 @@ struct Handover {};
 
 // What releases up to 0.3.0 neither send nor get.
 struct Extra {
-  Stamp admitted;            // the entry by which the sender is trusted, if it is
-  Roll roll;                 // the leader's, with a base or with any control entry
-  UnixMs no_later_than = 0;  // if it knows its wall clock to be fast
-  FIELDS(admitted, roll, no_later_than)
+  Stamp admitted;                 // the entry by which the sender is trusted, if it is
+  Roll roll;                      // the leader's, with a base or with any control entry
+  UnixMs no_later_than = 0;       // if it knows its wall clock to be fast
+  std::vector<uint64_t> removed;  // of the base's membership
+  FIELDS(admitted, roll, removed, no_later_than)
 };
 
 struct Message {

@@ -33,6 +33,10 @@ std::optional<std::vector<Address>> nodes_to_hear(const State& state) {
     if (found == furthest.end()) absent.push_back(address);
     copies += found != furthest.end() && found->second > 0 ? 1 : 0;
   }
+  // A member may return at another address. A copy that has come past the last removal is not a former member's.
+  const Position left_at = std::max<Position>(state.log.node_left_at(), 1);
+  for (const auto& [address, position] : furthest)
+    copies += position >= left_at && state.log.latest().find_seat(address) == nullptr ? 1 : 0;
   if (!state.copies.empty() && (absent.empty() || 2 * copies >= members)) return std::nullopt;
   return absent;
 }

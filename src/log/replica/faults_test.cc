@@ -30,14 +30,16 @@ class Storm {
   explicit Storm(uint64_t seed, View planted = {})
       : cluster_(seed, draw_shape(seed, planted)), copies_(cluster_.replicas()), gone_back_(cluster_.replicas()) {}
 
-  // What went wrong.
-  std::vector<Bytes> run() {
+  // What went wrong. With `mistaken_addresses`, some lead astray, and some are given to a second process.
+  std::vector<Bytes> run(bool mistaken_addresses = false) {
     set_weather();
     if (!cluster_.init().ok() || !cluster_.settles_within(kRecoveryLimit)) return {"no start:\n" + report()};
     const bool heavy = rng().chance(0.15);
     cluster_.load(cluster_.nodes() * (heavy ? 10ms : 5ms), heavy ? 16 * kKiB : 50);
     std::vector<int> menu{0};
     for (int kind = 0; kind < kKinds; ++kind) menu.insert(menu.end(), rng().chance(0.7) ? 1 + rng().below(4) : 0, kind);
+    for (int kind = kKinds; mistaken_addresses && kind < kKinds + kAddressKinds; ++kind)
+      menu.insert(menu.end(), rng().below(6), kind);
     for (int step = 0; step < 40 && ledger().violations.empty(); ++step) {
       strike(menu[rng().below(menu.size())]);
       world().run_for(world().between(0us, std::array<Duration, 4>{2ms, 30ms, 500ms, 1500ms}[rng().below(4)]));
@@ -52,6 +54,7 @@ class Storm {
 
  private:
   static constexpr int kKinds = 17;
+  static constexpr int kAddressKinds = 4;
 
   sim::World& world() { return cluster_.world(); }
   Rng& rng() { return world().rng(); }
@@ -89,8 +92,8 @@ class Storm {
   bool may_go_back(size_t replica) {
     for (size_t i = 0; i < cluster_.replicas(); ++i) {
       const auto standing = cluster_.standing(i);
-      gone_back_[i] =
-          gone_back_[i] && !(standing && standing->trusted && standing->commit + 1 >= ledger().history.size());
+      const bool current = standing && standing->trusted && standing->commit + 1 >= ledger().history.size();
+      gone_back_[i] = gone_back_[i] && (!current || replaced_replicas_.contains(i));
     }
     gone_back_[replica] =
         gone_back_[replica] || static_cast<size_t>(std::ranges::count(gone_back_, true)) < cluster_.replicas() / 2;
@@ -113,6 +116,61 @@ class Storm {
       machine.disk().restore(copies_[replica][rng().below(copies_[replica].size())]);
     }
     start_soon(machine);
+  }
+
+  // The first process runs on, perhaps after a pause. While it can, its address has gone back in time.
+  void replace_replica(size_t replica) {
+    if (!may_go_back(replica)) return;
+    sim::Machine& first = cluster_.replica_machine(replica);
+    if (const auto other = replaced_replicas_.find(replica); other != replaced_replicas_.end()) {
+      cluster_.reinstate_replica(replica, *other->second);
+      other->second->resume();
+    } else {
+      cluster_.replace_replica(replica, rng().chance(0.5) ? first.disk().copy() : sim::DiskImage{});
+    }
+    replaced_replicas_[replica] = &first;
+    leave_behind(first);
+  }
+
+  void replace_node() {
+    if (cluster_.nodes() < 3) return;
+    sim::Machine& first = cluster_.node_machine(0);
+    cluster_.replace_node(0, rng().chance(0.5) ? first.disk().copy() : sim::DiskImage{});
+    node_replaced_ = true;
+    leave_behind(first);
+  }
+
+  void leave_behind(sim::Machine& machine) {
+    if (rng().chance(0.5)) world().network().reset_all(machine.name());
+    if (rng().chance(0.4)) return;
+    machine.pause();
+    world().after(world().between(0us, 6s), [&machine] { machine.resume(); });
+  }
+
+  void misroute(View host, const sim::Machine& usual) {
+    world().network().divert(host, any_machine().name());
+    world().network().reset_all(usual.name());
+  }
+
+  // Each address leads to its latest process, and the others end for good.
+  void settle_addresses() {
+    std::set<const sim::Machine*> current{&world().machine("admin")};
+    for (size_t i = 0; i < cluster_.replicas(); ++i) {
+      cluster_.reinstate_replica(i, cluster_.replica_machine(i));
+      current.insert(&cluster_.replica_machine(i));
+    }
+    for (size_t i = 0; i < cluster_.nodes(); ++i) {
+      cluster_.reinstate_node(i, cluster_.node_machine(i));
+      current.insert(&cluster_.node_machine(i));
+    }
+    for (sim::Machine& machine : world().machines()) {
+      if (current.contains(&machine)) continue;
+      machine.kill();
+      machine.boot([](io::Env& /*env*/) { return std::make_unique<int>(); });
+    }
+    replaced_replicas_.clear();
+    // The last to register wins, and a registration may still be on its way.
+    if (std::exchange(node_replaced_, false)) world().after(1s, [this] { cluster_.node_machine(0).restart(); });
   }
 
   void strike(int kind) {
@@ -160,6 +218,16 @@ class Storm {
         if (auto* program = cluster_.replica_machine(replica).program<testing::ReplicaProgram>())
           program->replica->stop();
         return start_soon(cluster_.replica_machine(replica));
+      case kKinds:
+        return replace_replica(replica);
+      case kKinds + 1:
+        return replace_node();
+      case kKinds + 2:
+        return misroute(fmt::format("log{}", replica), cluster_.replica_machine(replica));
+      case kKinds + 3: {
+        const size_t node = rng().below(cluster_.nodes());
+        return misroute(fmt::format("node{}", node), cluster_.node_machine(node));
+      }
       default:
         if (cluster_.nodes() < 3) return;
         crash(cluster_.node_machine(0));
@@ -169,6 +237,7 @@ class Storm {
   }
 
   void heal() {
+    settle_addresses();
     world().network().heal();
     for (sim::Machine& machine : world().machines()) {
       if (machine.name() == "admin") continue;
@@ -181,16 +250,21 @@ class Storm {
   LogCluster cluster_;
   std::vector<std::vector<sim::DiskImage>> copies_;
   std::vector<bool> gone_back_;
+  std::map<size_t, sim::Machine*> replaced_replicas_;
+  bool node_replaced_ = false;
 };
 
-TEST(Faults, BreakNoPromise) {
-  const auto [first, count] = lockstep::testing::seeds(150);
+void expect_no_violation(uint64_t seeds, bool mistaken_addresses) {
+  const auto [first, count] = lockstep::testing::seeds(seeds);
   if (count > 1) lockstep::testing::quiet_logs();
   for (uint64_t seed = first; seed < first + count; ++seed) {
-    const std::vector<Bytes> violations = Storm(seed).run();
+    const std::vector<Bytes> violations = Storm(seed).run(mistaken_addresses);
     EXPECT_TRUE(violations.empty()) << "seed " << seed << " " << violations.front();
   }
 }
+
+TEST(Faults, BreakNoPromise) { expect_no_violation(150, false); }
+TEST(Faults, BreakNoPromiseWithMistakenAddresses) { expect_no_violation(60, true); }
 
 TEST(Faults, ASeedReplays) {
   lockstep::testing::quiet_logs();

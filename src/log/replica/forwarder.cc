@@ -50,7 +50,8 @@ void Forwarder::on_answer(const feed::Answer& answer) {
 }
 
 void Forwarder::on_route(feed::Uplink& uplink) {
-  if (uplink.to_follower()) return on_lost(uplink, {});  // it leads no more, and might forward to this replica
+  // It leads no more, or its address led to a data node. Either might forward to this replica.
+  if (uplink.to_follower() || uplink.depth() != 1) return on_lost(uplink, {});
   branches_.reroute(&uplink, 0, feed::kFollowerFanout);
   asked_.reset();
   ask();

@@ -46,6 +46,33 @@ TEST_P(Addresses, AReplicaThatTwoAddressesLeadToCountsOnce) {
   EXPECT_FALSE(cluster().settles_within(5s));
 }
 
+TEST_P(Addresses, ANodeDoesNotKeepACallThatReachedTheWrongReplica) {
+  begin({.nodes = 1});
+  for (size_t i = 0; i < 3; ++i) replica(i).kill();
+  replica(0).disk().wipe();
+  for (const size_t i : {1, 2}) network().divert(replica(i).name(), replica(0).name());
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  run_for(2s);
+  for (const size_t i : {1, 2}) network().divert(replica(i).name(), replica(i).name());
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
+TEST_P(Addresses, AFollowerDoesNotForwardToANodeThatTheLeadersAddressLedTo) {
+  begin({.nodes = 6});
+  network().partition({replica(1).name()}, {replica(2).name()});  // so the leader stays
+  for (size_t astray = 0; astray < 6; ++astray) {
+    run_for(2s);
+    network().divert(replica(0).name(), node(astray).name());
+    for (const size_t i : {1, 2}) network().reset(replica(0).name(), replica(i).name());
+    run_for(200ms);
+    network().divert(replica(0).name(), replica(0).name());
+    const uint64_t sent = network().bytes_sent(node(astray).name());
+    run_for(1s);
+    ASSERT_LT(network().bytes_sent(node(astray).name()) - sent, 20 * kKiB) << "routes go round and round";
+    ASSERT_TRUE(cluster().settles_within(5s));
+  }
+}
+
 TEST_P(Addresses, AReplicaIsNotAddedUnderASecondName) {
   begin();
   for (const size_t i : {0, 1}) {

@@ -56,12 +56,45 @@ TEST_P(Joining, ADroppedNodeFindsTheReplicasWhereTheyHaveMoved) {
   EXPECT_EQ(cluster().ledger().expulsions, 1);
 }
 
+TEST_P(Joining, ANodeThatMissedItsRemovalStopsThoughTheReplicasHaveTrimmedItAndRestarted) {
+  begin();
+  cluster().node_machine(2).pause();
+  world().run_for(4s);
+  ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+  write_megabytes(20);
+  for (size_t i = 0; i < 3; ++i) {
+    replica(i).kill();
+    if (GetParam() % 2 == 0) replica(i).disk().wipe();
+    replica(i).start();
+    ASSERT_TRUE(trusted_within(i, 3s));
+  }
+  cluster().node_machine(2).resume();
+  world().run_for(3s);
+  EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("removed"));
+}
+
+TEST_P(Joining, AfterAPowerLossTheNodesMayReturnAtNewAddresses) {
+  begin();
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) {
+    replica(i).power_off();
+    cluster().node_machine(i).power_off();
+  }
+  for (size_t i = 0; i < 3; ++i) {
+    replica(i).start();
+    sim::Machine& moved = cluster().add_node();
+    moved.kill();
+    moved.disk().restore(cluster().node_machine(i).disk().copy());
+    moved.start();
+  }
+  EXPECT_TRUE(cluster().settles_within(3s));
+}
+
 TEST_P(Joining, ANodeThatMissedItsRemovalStops) {
   begin();
   cluster().node_machine(2).pause();
   world().run_for(4s);
   ASSERT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
-  write_megabytes(GetParam() % 2 == 0 ? 20 : 0);  // which trims the entry
   cluster().node_machine(2).resume();
   world().run_for(3s);
   EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("removed"));

@@ -9,6 +9,7 @@ namespace lockstep::log {
 namespace {
 
 constexpr View kRootName = "base";
+constexpr View kRemovedName = "removed";  // beside the base, which older releases must still be able to read
 constexpr View kSegmentPrefix = "segment-";
 constexpr uint32_t kFrameMagic = 0x474f4c4c;  // "LLOG"
 
@@ -34,6 +35,8 @@ size_t record_bytes(const raft::Records& records) {
 }  // namespace
 
 Status write_root(io::Disk& disk, View directory, const Root& root) {
+  const std::vector<uint64_t>& removed = root.base.membership.removed;
+  if (!removed.empty()) RETURN_IF_ERROR(io::write_sealed(disk, directory, kRemovedName, serialize(removed)));
   return io::write_sealed(disk, directory, kRootName, serialize(root));
 }
 
@@ -46,6 +49,8 @@ Result<Root> read_root(io::Disk& disk, View directory) {
   }
   auto root = deserialize<Root>(*bytes);
   if (!root) return absl::DataLossError(fmt::format("{}/{} is damaged", directory, kRootName));
+  const Bytes removed = io::read_sealed(disk, directory, kRemovedName).value_or("");
+  root->base.membership.removed = deserialize<std::vector<uint64_t>>(removed).value_or(std::vector<uint64_t>());
   return std::move(*root);
 }
 

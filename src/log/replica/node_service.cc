@@ -243,7 +243,10 @@ feed::Donors NodeService::donors_for(const feed::Caller& caller) {
 }
 
 void NodeService::drop(Guest& guest) {
-  if (guest.in_lobby) {
+  const auto same_node = [&](const auto& other) {
+    return other.second.in_lobby && other.second.caller.nonce == guest.caller.nonce;
+  };
+  if (guest.in_lobby && std::ranges::count_if(guests_, same_node) == 1) {
     core_.witnesses_in_touch().erase(guest.caller.start());
     core_.copies_in_touch().erase(guest.caller.start());
   }

@@ -523,12 +523,12 @@ TEST_P(Story, ARebuildPassesOverANodeThatHasNoCopyYet) {
 
 TEST_P(Story, ARebuildAfterAnIdleTimeStampsNothingEarlierThanTheLastBarrier) {
   begin();
+  cluster().node_machine(2).kill();
   world().run_for(10s);
   const UnixMs promised = cluster().node(0)->barrier_time();
   const Position last = cluster().node(0)->applied();
-  const size_t survivor = leader();
-  for (const size_t i : {1, 2}) cluster().node_machine(i).kill();
-  replace_disks({survivor + 1, survivor + 2});
+  replace_disks({1, 2});
+  replica(0).restart();  // it forgets the time, of which the node must remind it
   world().run_for(5s);
   ASSERT_THAT(rebuild(), HasSubstr("is kept"));
   ASSERT_TRUE(cluster().settles_within(3s));
