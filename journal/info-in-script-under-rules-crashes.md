@@ -7,4 +7,4 @@
 
 **Fix.** They are looked up by name, so any copy will do. The old program never got past such an entry, so there is no old outcome to keep.
 
-**Test.** `Rules.AScriptMayCallTheNodesOwnCommands`. The fix costs a hash of the name for each command of a user with rules.
+**Tests.** `Rules.AScriptMayCallTheNodesOwnCommands`, and `tests/test_rescue_users.py` for a cluster that 0.3.0 left so. The fix costs a hash of the name for each command of a user with rules.

@@ -207,7 +207,7 @@ void Front::apply_all() {
     data.outcome.reply_weight = reply.size();
     for (Node& node : nodes_) {
       if (!node.server_) continue;
-      if (!operation.request.note.empty())
+      if (!operation.request.note.empty() && node.hears_notes)
         node.observer_->on_note(submitted.origin->incarnation(), operation.request.note, data.outcome);
       if (node.observer_->wants_events()) node.observer_->on_events(data.events);
     }

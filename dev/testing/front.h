@@ -43,7 +43,8 @@ class Front {
 
     void kill() { server_.reset(); }  // without a word to the others
     void drain(Task done) { server_->drain(std::move(done)); }
-    void warm(View key);  // ends the wait for a cold key
+    void skip_operations() { submitter_->on_gap(); }  // only says so
+    void warm(View key);                              // ends the wait for a cold key
     uint64_t figure(View name) const;
     // Ends what is at this place in a stalled log, out of turn.
     void answer(size_t index, View reply, const machine::Outcome& outcome = {});
@@ -51,6 +52,7 @@ class Front {
     feed::NodeState condition = feed::NodeState::kServing;
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;
+    bool hears_notes = true;
     bool reads_are_long = false;  // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;
     std::set<Bytes, std::less<>> due;          // keys whose deadline only the log can tell

@@ -68,6 +68,11 @@ constexpr View kNegativeLimit = "ERR LIMIT can't be negative";
 // Gives the reply of a timeout, and asks the server to wait for one of the keys.
 void block(Call& call, Args keys, Duration timeout);
 
+// Whether a command that waits is to take this key for absent.
+inline bool waits_past(Call& call, View key, keyspace::Type type) {
+  return call.scope.has_waited && call.db.find(key).type() != type;
+}
+
 // HDEL, SREM and ZREM.
 template <typename Collection>
 void erase_elements(Call& call, View event) {
@@ -80,8 +85,9 @@ void erase_elements(Call& call, View event) {
 
 // The first of the keys that exists.
 template <typename Collection>
-std::optional<Collection> first_present(Call& call, Args keys) {
+std::optional<Collection> first_present(Call& call, Args keys, keyspace::Type type) {
   for (const View key : keys) {
+    if (waits_past(call, key, type)) continue;
     if (Collection collection(call.db, key); collection) return collection;
   }
   return std::nullopt;

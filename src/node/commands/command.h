@@ -49,6 +49,7 @@ struct Scope {
   std::optional<Blocked> blocked;
   ScriptTrace* trace = nullptr;  // null unless somebody here asked
   bool is_compound = false;      // a transaction or script
+  bool has_waited = false;       // a blocking command's later try, for which a key of another type is as good as none
   Receivers receivers;
 };
 

@@ -60,7 +60,7 @@ void pop(Call& call) {
 }
 
 bool pop_first(Call& call, Args keys, End end, std::optional<uint64_t> count) {
-  std::optional<List> list = first_present<List>(call, keys);
+  std::optional<List> list = first_present<List>(call, keys, keyspace::Type::kList);
   if (!list) return false;
   call.reply.array(2);
   call.reply.bulk(list->key());
@@ -110,7 +110,7 @@ void lmove(Call& call) {
 
 void blocking_move(Call& call, End from, End to) {
   const Duration timeout = to_timeout_from_seconds(call, call.args.back());
-  if (move_element(call, from, to)) return;
+  if (!waits_past(call, call.args[1], keyspace::Type::kList) && move_element(call, from, to)) return;
   call.scope.blocked = Blocked{.keys = {Bytes(call.args[1])}, .timeout = timeout};
   call.reply.null();  // for a transaction, which never waits
 }

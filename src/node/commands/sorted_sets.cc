@@ -139,7 +139,7 @@ template <Direction kDirection>
 void bzpop(Call& call) {
   const Duration timeout = to_timeout_from_seconds(call, call.args.back());
   const Args keys = call.args.subspan(1, call.args.size() - 2);
-  if (std::optional<SortedSet> set = first_present<SortedSet>(call, keys)) {
+  if (std::optional<SortedSet> set = first_present<SortedSet>(call, keys, keyspace::Type::kSortedSet)) {
     call.reply.array(3);
     call.reply.bulk(set->key());
     pop_from(call, *set, kDirection, 1, [] {});
@@ -149,7 +149,7 @@ void bzpop(Call& call) {
 }
 
 bool pop_first(Call& call, const MultiPop& pop) {
-  std::optional<SortedSet> set = first_present<SortedSet>(call, pop.keys);
+  std::optional<SortedSet> set = first_present<SortedSet>(call, pop.keys, keyspace::Type::kSortedSet);
   if (!set) return false;
   call.reply.array(2);
   call.reply.bulk(set->key());

@@ -1,4 +1,5 @@
 // Following streams, alone or as a group's consumer, and taking over what another consumer left pending.
+#include "node/commands/collections.h"
 #include "node/commands/families.h"
 #include "node/commands/stream_text.h"
 
@@ -97,6 +98,7 @@ void xread(Call& call) {
   const ReadOptions read = parse_read(call, false);
   std::vector<Id> resolved;
   const bool blocks = reply_streams(call, read, [&](View key, View id) {
+    if (waits_past(call, key, keyspace::Type::kStream)) return false;
     const Stream stream(call.db, key);
     if (id == ">") {
       refuse("ERR The > ID can be specified only when calling XREADGROUP using the GROUP <group> <consumer> option.");

@@ -14,7 +14,11 @@ constexpr uint8_t kHasTerms = 0x80;
 constexpr uint8_t kHasPlan = 0x40;   // beside the scale
 constexpr uint8_t kHasRoom = 0x80;   // likewise
 constexpr uint8_t kHasRules = 0x80;  // in the second byte
-constexpr uint8_t kHasUser = 0x40;   // likewise
+constexpr uint8_t kHasMore = 0x40;   // likewise: a third byte, with these
+constexpr uint8_t kHasUser = 0x01;
+constexpr uint8_t kUserHasRules = 0x02;
+constexpr uint8_t kHasWaited = 0x04;
+constexpr uint8_t kCountsReceivers = 0x08;
 constexpr size_t kArgsKept = 4096;
 constexpr size_t kLargeBytes = 4 * kKiB;
 
@@ -51,11 +55,14 @@ void encode_request(const Request& request, Bytes& out) {
                       (request.watches.empty() ? 0 : kHasWatches) | (request.note.empty() ? 0 : kHasNote) |
                       (request.terms ? kHasTerms : 0));
   const std::optional<Once::User> user = request.once ? request.once->user : std::nullopt;
+  const uint8_t more = (user ? kHasUser : 0) | (user && user->has_rules ? kUserHasRules : 0) |
+                       (request.has_waited ? kHasWaited : 0) | (request.counts_receivers ? kCountsReceivers : 0);
   body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4 |
-                      (request.rules.empty() ? 0 : kHasRules) | (user ? kHasUser : 0));
+                      (request.rules.empty() ? 0 : kHasRules) | (more != 0 ? kHasMore : 0));
+  if (more != 0) body.fixed(more);
   if (request.terms) encode_terms(*request.terms, body);
   if (request.once) body.string(request.once->client).varint(request.once->sequence);
-  if (user) body.fixed(user->name).fixed<uint8_t>(user->has_rules ? 1 : 0);
+  if (user) body.fixed(user->name);
   if (!request.watches.empty()) body.varint(request.watches.size());
   for (const keyspace::Watch& watch : request.watches) {
     body.varint(watch.database).string(watch.key).varint(watch.version).varint(watch.time);
@@ -104,13 +111,16 @@ bool Operation::decode(View bytes) {
   watches_.clear();
   const auto who = in.fixed<uint8_t>();
   request.database = who & 0x0f;
-  request.privilege = static_cast<commands::Privilege>((who & ~(kHasRules | kHasUser)) >> 4);
+  request.privilege = static_cast<commands::Privilege>((who & ~(kHasRules | kHasMore)) >> 4);
+  const uint8_t more = (who & kHasMore) != 0 ? in.fixed<uint8_t>() : 0;
+  request.has_waited = (more & kHasWaited) != 0;
+  request.counts_receivers = (more & kCountsReceivers) != 0;
   request.transaction = (flags & kIsTransaction) != 0;
   if ((flags & kHasTerms) != 0) request.terms = decode_terms(in);
   if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};
-  if ((who & kHasUser) != 0) {
+  if ((more & kHasUser) != 0) {
     if (!request.once) return false;
-    request.once->user = {in.fixed<uint64_t>(), in.fixed<uint8_t>() != 0};
+    request.once->user = {in.fixed<uint64_t>(), (more & kUserHasRules) != 0};
   }
   for (size_t left = (flags & kHasWatches) != 0 ? in.count() : 0; left > 0 && in.ok(); --left) {
     const uint64_t database = in.varint();

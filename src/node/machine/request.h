@@ -34,6 +34,9 @@ struct Request {
   int database = 0;
   commands::Privilege privilege = commands::Privilege::kAdmin;
   View rules;  // see commands::Scope. Only from behaviour version 2
+  // These two only from behaviour version 3.
+  bool has_waited = false;        // see commands::Scope
+  bool counts_receivers = false;  // a lone PUBLISH does, as one in a transaction always would
   resp::Protocol protocol = resp::Protocol::kResp2;
   // If not empty, shown to every node's Observer in log order; it changes no data. A request may be just a note.
   View note;

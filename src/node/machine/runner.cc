@@ -309,7 +309,8 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
                         .rules = request.rules,
                         .database = request.database,
                         .trace = trace_ ? &*trace_ : nullptr,
-                        .is_compound = request.transaction || (request.once && catalog_.behaviour >= 3)};
+                        .is_compound = request.transaction || request.counts_receivers,
+                        .has_waited = request.has_waited};
   outcome.database = request.database;
   if (!request.transaction) {
     for (const Step& step : request.steps) ran_through_ &= commands::run(*step.command, step.args, scope, reply);

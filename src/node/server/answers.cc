@@ -116,10 +116,10 @@ void Connection::follow_scripts(const machine::Outcome& outcome, bool cached) {
 void Connection::keep_answer(Bytes reply, const machine::Outcome& outcome) {
   answer_ = std::make_unique<Answer>(Answer{.reply = std::move(reply),
                                             .step_ends = {outcome.step_ends.begin(), outcome.step_ends.end()},
-                                            .database = outcome.database,
                                             .blocked = outcome.blocked,
                                             .version = outcome.version,
                                             .time = outcome.time});
+  if (job_) job_->on_answer(*answer_);
 }
 
 }  // namespace lockstep::server

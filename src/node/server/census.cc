@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kTick = 500ms;
 constexpr int kTicksPerHeartbeat = 2;
 constexpr int kSilentTicksMax = 5;  // then a node counts as dead
+constexpr int kRecoveryTicks = 2 * kTicksPerHeartbeat;
 constexpr size_t kNoteBytes = 64 * kKiB;
 constexpr size_t kUnappliedBytesMax = 256 * kKiB;
 
@@ -94,6 +95,15 @@ void Census::on_progress() {
   if (heartbeat_due_ && !sender_->pending() && can_send_heartbeat()) sender_->this_turn();
 }
 
+// The answers to its first question may have been among the notes skipped.
+void Census::on_gap() {
+  remote_.forget_nodes_if([](feed::Incarnation, const auto&) { return true; });
+  recovering_ticks_ = kRecoveryTicks;
+  must_ask_all_ = true;
+  sender_->this_turn();
+  keep_ticking();
+}
+
 void Census::on_subscriptions(feed::Incarnation origin, const Subscriptions& note, const machine::Outcome& outcome) {
   if (origin == backend_.incarnation()) {
     applied_ = note.number;
@@ -129,12 +139,13 @@ void Census::on_list_wanted(feed::Incarnation origin, const ListWanted& note, Un
 void Census::send() {
   if (backend_.incarnation() == 0) return;
   if (std::exchange(incarnation_, backend_.incarnation()) != incarnation_) {
-    // Not waiting to serve, it has the answers by the time that it has caught up.
-    announcer_.post_while_loading(ListWanted{});
+    must_ask_all_ = true;
     list_wanted_ = !silent_;
     applied_ = sent_;
     unapplied_bytes_ = 0;
   }
+  // Not waiting to serve, it has the answers by the time that it has caught up.
+  if (std::exchange(must_ask_all_, false)) announcer_.post_while_loading(ListWanted{});
   if (std::exchange(must_check_members_, false) && remote_.any_node()) {
     std::set<feed::Incarnation> members;
     for (const feed::Member& member : backend_.members()) members.insert(member.incarnation);
@@ -210,6 +221,7 @@ void Census::tick() {
       return ++liveness.silent_ticks > kSilentTicksMax;
     });
   }
+  if (is_recovering() && backend_.state() == feed::NodeState::kServing) --recovering_ticks_;
   must_ask_ = true;
   send();
   if (!needs_heartbeat()) {
@@ -219,7 +231,7 @@ void Census::tick() {
     heartbeat_due_ = true;
     send();
   }
-  if (needs_heartbeat() || !silent_ || remote_.any_node()) keep_ticking();
+  if (needs_heartbeat() || !silent_ || remote_.any_node() || is_recovering()) keep_ticking();
 }
 
 }  // namespace lockstep::server

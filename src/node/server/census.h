@@ -12,6 +12,10 @@ class Census {
   // `bytes_max` is for the whole cluster's subscriptions, and this node's may take half of it.
   Census(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const PubSub& local, size_t bytes_max);
 
+  // After the node has skipped notes, until every node with subscribers must have been heard.
+  bool is_recovering() const { return recovering_ticks_ > 0; }
+  bool is_complete() const { return !is_recovering() && remote_.is_complete(); }
+
   uint64_t subscribers(TopicKind kind, View topic) const;
   void each_topic(TopicKind kind, Visitor<void(View)> visit) const;  // that has subscribers, once each
 
@@ -48,6 +52,7 @@ class Census {
 
   void on_local_change(TopicKind kind, View topic);
   void on_progress();
+  void on_gap();
   void on_subscriptions(feed::Incarnation origin, const Subscriptions& note, const machine::Outcome& outcome);
   void on_list_wanted(feed::Incarnation origin, const ListWanted& note, UnixMs time);
 
@@ -74,8 +79,10 @@ class Census {
 
   feed::Incarnation incarnation_ = 0;  // the last one for which it has asked for all lists
   bool must_ask_ = false;              // for the lists of the nodes whose notes it has missed
+  bool must_ask_all_ = false;
   bool must_check_members_ = false;
   uint64_t ticks_ = 0;
+  int recovering_ticks_ = 0;
   bool heartbeat_due_ = false;  // after an outage it goes at once, as the records count no silent node
 
   std::map<Topic, uint32_t> advances_;

@@ -109,6 +109,23 @@ TEST_F(Subscribers, AreCountedAgainAfterTheirNodeWasCutOff) {
             "1; 1; 0");
 }
 
+TEST_F(Subscribers, AreCountedAtOnceByANodeThatHasSkippedTheirNotes) {
+  front_.node(2).hears_notes = false;
+  subscribe(0, "SUBSCRIBE room");
+  subscribe(1, "PSUBSCRIBE r*");
+  front_.node(2).hears_notes = true;
+  front_.stall_log();
+  front_.node(2).skip_operations();
+  Client& counter = front_.connect(2);
+  counter.send("PUBSUB NUMSUB room");
+  asker_.send("PUBLISH room hello");
+  run_for(10ms);
+  front_.stall_log(false);
+  EXPECT_EQ(asker_.receive(), "2");
+  EXPECT_EQ(counter.receive(), R"(["room", 1])");
+  EXPECT_EQ(asker_("PUBLISH room hello"), "2");
+}
+
 TEST_F(Subscribers, AreLimitedForTheWholeCluster) {
   const Bytes name(kMiB, 'x');
   for (const size_t node : {0, 1}) subscribe(node, "SUBSCRIBE" + numbered(name, 3 * node, 3 * node + 3));

@@ -255,6 +255,7 @@ void Clients::on_barrier(uint64_t number) {
 
 // As with Redis, a subscriber then knows that it misses messages only while it is not connected.
 void Clients::on_gap() {
+  census.on_gap();
   for (auto& [id, connection] : connections_) {
     if (connection.session().subscribed) connection.leave();
   }

@@ -42,6 +42,8 @@ enum class Wait : uint8_t {
   kSignal,    // its job will call `wake`
 };
 
+struct Answer;
+
 // The state of a command that is dispatched more than once. It ends with the command.
 class Job {
  public:
@@ -49,6 +51,7 @@ class Job {
   virtual size_t held_bytes() const { return 0; }
   virtual bool blocks() const { return false; }  // as CLIENT LIST and INFO count it
   virtual bool unblock(bool /*with_error*/) { return false; }
+  virtual void on_answer(const Answer& /*answer*/) {}  // before any later operation is applied
 };
 
 struct Intent {
@@ -64,7 +67,6 @@ struct Intent {
 struct Answer {
   Bytes reply;
   std::vector<uint32_t> step_ends;
-  int database = 0;
   std::optional<commands::Blocked> blocked;
   keyspace::Version version = 0;
   UnixMs time = 0;

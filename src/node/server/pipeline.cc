@@ -91,7 +91,7 @@ std::optional<Answer> Connection::ask(const machine::Request& request, const Int
 
 std::optional<Refusal> Connection::read_refusal() {
   if (const auto cause = refusals_.covering(inbox_.offset())) return cause;
-  if (paused_ && blocked()) return Refusal::kTryAgain;  // it could not tell whether its client is still there
+  if (paused_ && blocked() && !may_read()) return Refusal::kTryAgain;  // it could not tell if its client is still there
   if (serving_) return std::nullopt;
   const std::optional<Refusal> cause = clients_.read_refusal();
   serving_ = !cause;

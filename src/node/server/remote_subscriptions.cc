@@ -30,6 +30,7 @@ bool RemoteSubscriptions::on_note(feed::Incarnation origin, const Subscriptions&
   for (const Subscriptions::Count& count : note.counts) {
     if (count.kind <= kTopicKinds.back()) set(node, count);
   }
+  complete_nodes_ += static_cast<size_t>(node.complete) - static_cast<size_t>(was_complete);
   return missed;
 }
 
@@ -92,6 +93,7 @@ void RemoteSubscriptions::forget_nodes_if(Visitor<bool(feed::Incarnation, Livene
     }
     clear(node);
     crowded_nodes_ -= node.crowded ? 1 : 0;
+    complete_nodes_ -= node.complete ? 1 : 0;
     next = nodes_.erase(next);
   }
 }

@@ -18,6 +18,7 @@ class RemoteSubscriptions {
   uint64_t subscribers(TopicKind kind, View topic) const;
   const PatternIndex& patterns() const { return patterns_; }
   bool any_node() const { return !nodes_.empty(); }
+  bool is_complete() const { return complete_nodes_ == nodes_.size(); }  // for the nodes that it has heard of
   bool has_room(size_t bytes) const { return bytes_ + bytes <= bytes_max_; }
   bool any_node_crowded() const { return crowded_nodes_ > 0; }
 
@@ -47,6 +48,7 @@ class RemoteSubscriptions {
   const size_t bytes_max_;
   size_t bytes_ = 0;
   size_t crowded_nodes_ = 0;
+  size_t complete_nodes_ = 0;
   ByKind<Totals> totals_;
   PatternIndex patterns_;
   std::map<feed::Incarnation, Node> nodes_;

@@ -1,7 +1,10 @@
 // Ways round a user's rules that Lockstep's own commands could open.
 #include <gmock/gmock.h>
 
+#include "common/base/random.h"
+#include "node/commands/rules.h"
 #include "testing/front.h"
+#include "testing/random_commands.h"
 
 namespace lockstep::server {
 namespace {
@@ -38,6 +41,41 @@ TEST(Rules, AnotherFormOfACommandGoesByThatCommand) {
   EXPECT_TRUE(allows("~* +@transaction", "LOCKSTEP WATCH k"));
   EXPECT_TRUE(allows("~* +lockstep", "LOCKSTEP WATCH k"));
   EXPECT_FALSE(allows("~* +@all -watch", "LOCKSTEP REWATCH 1-1 k"));
+}
+
+// Two copies differ in a key that the user may not use. Words are moved about, since a command and the function that
+// finds its keys must read even odd arguments alike.
+TEST(Rules, NoAllowedCommandSeesOrChangesAnotherKey) {
+  const commands::Rules rules =
+      *commands::Rules::parse("~[^!]* ~ +@all -keys -scan -randomkey -dbsize -flushall -flushdb -swapdb -select");
+  const std::vector<Bytes> keywords{"STORE", "STOREDIST", "STREAMS", "GROUP", "COUNT", "LIMIT", "1", "2"};
+  Rng rng(1);
+  for (const View secret : {"SET ! 1", "RPUSH ! a", "SADD ! a", "ZADD ! 1 a", "HSET ! a 1", "XADD ! 1 a 1"}) {
+    testing::Session with;
+    testing::Session without;
+    with(secret);
+    const Bytes before = with("DUMP !");
+    for (const View idle : {"DEL !", "DUMP !"}) without(idle);  // so that both draw alike
+    for (int round = 0; round < 15'000; ++round) {
+      std::vector<Bytes> words = testing::random_command([&](uint64_t bound) { return rng.below(bound); });
+      if (words.size() > 20) continue;
+      for (uint64_t edits = rng.below(3); edits > 0; --edits) {
+        const auto place = words.begin() + static_cast<ptrdiff_t>(1 + rng.below(words.size()));
+        if (place != words.end() && rng.below(2) == 0) {
+          *place = "!";
+        } else {
+          words.insert(place, {keywords[rng.below(keywords.size())], rng.below(2) == 0 ? "!" : "set1"});
+        }
+      }
+      const std::vector<View> args(words.begin(), words.end());
+      const machine::Step step{commands::lookup(args), args};
+      if (step.command == nullptr || rules.forbidden(*step.command, args)) continue;
+      const machine::Request request{.steps = {&step, 1}, .rules = rules.text()};
+      ASSERT_EQ(with.run(request), without.run(request)) << ::testing::PrintToString(words);
+    }
+    EXPECT_EQ(with("DUMP !"), before);
+    EXPECT_EQ(without("EXISTS !"), "0");
+  }
 }
 
 TEST(Rules, AScriptIsJudgedAsTheVersionInForceHasIt) {

@@ -99,6 +99,34 @@ TEST_F(ThreeNodes, OnlyDataOfTheRightTypeAndDatabaseWakes) {
   EXPECT_EQ(client.receive(1, kAtOnce), R"(["renamed", "b"])");
 }
 
+TEST_F(ThreeNodes, AWaiterWaitsOnPastAValueOfAnotherType) {
+  for (const auto& [wait, push, reply] : std::to_array<std::array<Bytes, 3>>({
+           {"BLPOP a b 0", "RPUSH {} x", R"(["{}", "x"])"},
+           {"ONCE id 1 BLMPOP 0 2 a b LEFT", "RPUSH {} x", R"(["{}", ["x"]])"},
+           {"BZPOPMIN a b 0", "ZADD {} 1 x", R"(["{}", "x", "1"])"},
+           {"XREAD BLOCK 0 STREAMS a b $ $", "XADD {} 1-1 f v", R"([["{}", [["1-1", ["f", "v"]]]]])"},
+       })) {
+    other_("FLUSHALL");
+    Client& waiter = block(0, wait);
+    other_("SET a text; " + fmt::format(fmt::runtime(push), "b"));
+    EXPECT_EQ(waiter.receive(), fmt::format(fmt::runtime(reply), "b"));
+  }
+  other_("FLUSHALL");
+  Client& mover = block(0, "BLMOVE a b LEFT LEFT 0");
+  front_.requests_per_commit = 1;
+  other_("RPUSH a x; EVAL redis.call('SET','a','text') 0");
+  EXPECT_EQ(mover.receive(1, 1s), "");
+  other_("SET b text; DEL a; RPUSH a x");
+  EXPECT_THAT(mover.receive(), StartsWith("-WRONGTYPE"));  // of its destination
+  EXPECT_THAT(mover("BLPOP b 0"), StartsWith("-WRONGTYPE"));
+}
+
+TEST_F(ThreeNodes, ALongRequestCanWaitToo) {
+  Client& waiter = block(0, "BLPOP q " + Bytes(40 * kKiB, 'k') + " 0");
+  other_("RPUSH q x");
+  EXPECT_EQ(waiter.receive(), R"(["q", "x"])");
+}
+
 TEST_F(ThreeNodes, EveryStreamReaderAndOneOfEachGroupGetsAnEntry) {
   other_("XGROUP CREATE s g1 $ MKSTREAM; XGROUP CREATE s g2 $");
   const auto group = [&](size_t node, View name) {

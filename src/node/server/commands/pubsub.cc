@@ -75,7 +75,10 @@ template <void (*Run)(Call&)>
 Handler query(View name) {
   Handler handler(name, Run);
   handler.stepwise = [](Call& call) {
-    return run_when_current<Run>(call, call.connection.job<CensusJob>(!call.clients.write_refusal()));
+    if (!call.connection.has_job() && call.clients.census.is_recovering() && !call.connection.read_refusal())
+      return call.connection.wait_in_time(Wait::kProgress, "this node has yet to learn of the others' subscribers");
+    const bool through_log = !call.clients.write_refusal() && call.connection.waited() < kWriteWaitMax / 2;
+    return run_when_current<Run>(call, call.connection.job<CensusJob>(through_log));
   };
   return handler;
 }
@@ -104,9 +107,14 @@ struct CountJob final : Job {
 };
 
 Flow publish(Call& call) {
-  if (call.once && call.clients.backend.behaviour() >= 3) return call.pass_on();  // the log counts, and keeps the count
   const Census& census = call.clients.census;
   const machine::Step step{call.command, call.args};
+  // The log's count is kept with the reply, and comes along with a copy of a peer's data.
+  if ((call.once || !census.is_complete()) && call.clients.backend.behaviour() >= 3) {
+    machine::Request request = call.request({&step, 1});
+    request.counts_receivers = true;
+    return call.connection.execute(request, call.intent(true));
+  }
   uint64_t steps = 0;
   Census::Count first;
   if (!call.connection.has_job() && first.run(census, step, steps)) return call.pass_on(first.receivers());

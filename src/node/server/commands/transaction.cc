@@ -1,6 +1,7 @@
 // MULTI, EXEC and WATCH. A transaction is gathered here and goes to the backend as one request.
 #include "node/commands/arguments.h"
 #include "node/server/clients.h"
+#include "node/server/commands/merge.h"
 #include "node/server/dispatch.h"
 
 namespace lockstep::server {
@@ -8,10 +9,7 @@ namespace {
 
 using machine::Step;
 
-// The node's own commands are not counted as work, so these bound them. The first few run however long they take.
-constexpr size_t kLocalStepsMax = 4096;
-constexpr size_t kLocalStepsUntimed = 16;
-constexpr Duration kLocalStepsTimeMax = 250ms;
+constexpr size_t kLocalStepsMax = 4096;  // they are not counted as work
 
 Transaction& transaction_of(Session& session) {
   if (!session.transaction) session.transaction = std::make_unique<Transaction>();
@@ -98,84 +96,6 @@ void rewatch(Call& call) {
   call.reply().ok();
 }
 
-bool is_local(const Step& step) { return step.command->has(commands::kLocal); }
-bool selects(const Step& step) { return step.command->name == "select"; }
-
-bool publishes(const Step& step) { return step.command->name.ends_with("publish"); }
-
-// By the commands and not by the outcome, since a reply that ONCE has kept comes with none.
-void follow_selects(Session& session, std::span<const Step> steps) {
-  for (const Step& step : steps) {
-    const int64_t index = selects(step) ? parse_integer(step.args[1]).value_or(-1) : -1;
-    if (index >= 0 && index < keyspace::kDatabases) session.database = static_cast<int>(index);
-  }
-}
-
-// Of a transaction that the connection has to look at afterwards.
-struct MergeJob final : Job {
-  explicit MergeJob(bool counts) : counts_receivers(counts) {}
-
-  const bool counts_receivers;  // from behaviour 2 on, the log does
-};
-
-// Puts the replies of the commands that the server runs itself among those that the backend gave.
-void merge_replies(Call& call, std::span<const Step> steps, const Answer& answer, const MergeJob& job) {
-  Bytes merged;
-  resp::Reply(merged, call.session.protocol).array(steps.size());
-  size_t start = answer.reply.find('\n') + 1;
-  auto end = answer.step_ends.begin();
-  uint64_t match_steps = 0;
-  size_t local_steps = 0;
-  const Instant deadline = call.clients.loop.now() + kLocalStepsTimeMax;
-  for (const Step& step : steps) {
-    Call inner{call.connection, call.clients, call.session, step.args, step.command};
-    inner.inside = &merged;
-    if (is_local(step)) {
-      try {
-        if (++local_steps > kLocalStepsUntimed && call.clients.loop.now() > deadline)
-          refuse("ERR not run: this transaction's commands for the node itself have taken too long");
-        if (const auto error = call.session.denial(*step.command, step.args)) refuse(*error);
-        inner.run(call.clients.routes.of(*step.command).handler.at_once,
-                  merged.size() - std::min(merged.size(), start));
-      } catch (const CommandError& error) {
-        resp::Reply(merged, call.session.protocol).error(error.text);
-      }
-      continue;
-    }
-    const View reply = View(answer.reply).substr(start, *end - start);
-    start = *end++;
-    if (job.counts_receivers && publishes(step) && reply.starts_with(':')) {
-      Census::Count count;
-      count.run(call.clients.census, step, match_steps);
-      inner.reply().integer(count.receivers());
-    } else {
-      merged.append(reply);
-    }
-  }
-  call.connection.out().append(merged);
-}
-
-Flow run_and_merge(Call& call, machine::Request request, const Intent& intent, const MergeJob& job) {
-  const std::span<const Step> steps = request.steps;
-  std::vector<Step> logged;
-  std::ranges::remove_copy_if(steps, std::back_inserter(logged), is_local);
-  if (call.once && logged.size() < steps.size()) {
-    refuse("EXECABORT Transaction discarded: ONCE cannot wrap commands that belong to the connection or the node");
-  }
-  request.steps = logged;
-  const std::optional<Answer> answer = call.connection.ask(request, intent);
-  if (!answer) return Flow::kLater;
-  const std::unique_ptr<Transaction> kept = std::move(call.session.transaction);  // `steps` point into it
-  const bool ran = answer->reply.starts_with('*') && !answer->reply.starts_with("*-");
-  if (ran) follow_selects(call.session, steps);
-  if (ran && answer->step_ends.size() == logged.size()) {
-    merge_replies(call, steps, *answer, job);
-  } else {
-    call.connection.out().append(answer->reply);
-  }
-  return Flow::kDone;
-}
-
 // Answers instead, if it cannot run. Its user's rights may have changed since it was queued.
 bool turn_down(Call& call, const Transaction& transaction, std::span<const Step> steps) {
   if (transaction.rejected) refuse("EXECABORT Transaction discarded because of previous errors.");
@@ -205,13 +125,7 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   request.watches = watches;
   Intent intent = call.intent(transaction.writes());
   intent.strict = intent.strict || transaction.strict || !watches.empty();  // a key may have changed on another node
-  const bool counts_receivers = call.clients.backend.behaviour() < 2;
-  const auto needs_merge = [&](const Step& s) {
-    return is_local(s) || selects(s) || (counts_receivers && publishes(s));
-  };
-  if (!call.connection.has_job() && std::ranges::none_of(steps, needs_merge))
-    return call.connection.execute(request, intent);
-  return run_and_merge(call, request, intent, call.connection.job<MergeJob>(counts_receivers));
+  return needs_merging(call, steps) ? run_and_merge(call, request, intent) : call.connection.execute(request, intent);
 }
 
 Flow exec(Call& call) {

@@ -1,0 +1,13 @@
+# A node that had just copied a peer counted no subscribers
+
+**How it showed.** The first `PUBLISH` on a node that had fetched a peer's checkpoint replied 0 with two subscribers elsewhere: the case `promises/publish-count-after-copy`.
+
+**Cause.** A node asks the others for their lists once, as it joins. The copy then skipped the entries with the answers, and the node knew nothing until the next heartbeats.
+
+**Fix.** After skipping entries a node forgets what it knew and asks again. That alone is a race with its first client, and nodes without subscribers do not answer, so it cannot
+wait for all. For its first 2 s of serving, and whenever it knows that it has missed a node's notes, it has the log count the receivers from the replicated records, which came with the copy.
+`PUBSUB` queries wait out those 2 s instead; their deadline allows that, and a write's does not.
+
+**Test.** `Subscribers.AreCountedAtOnceByANodeThatHasSkippedTheirNotes`.
+
+**Cost.** That wait, and matching on every node meanwhile. Before behaviour 3 is in force, `PUBLISH` has only the second question.
