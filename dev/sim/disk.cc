@@ -55,6 +55,7 @@ class Disk::File final : public io::File {
     RETURN_IF_ERROR(make_room(offset + bytes.size()));
     spend(disk_.timing_.write);
     contents().write(offset, bytes);
+    mend(offset, offset + bytes.size());
     disk_.note_change();
     return absl::OkStatus();
   }
@@ -70,6 +71,7 @@ class Disk::File final : public io::File {
   Status resize(uint64_t size) override {
     RETURN_IF_ERROR(make_room(size));
     contents().resize(size);
+    mend(size, UINT64_MAX);
     disk_.note_change();
     return absl::OkStatus();
   }
@@ -83,6 +85,15 @@ class Disk::File final : public io::File {
   FileContents& contents() { return disk_.image_.files[number_]; }
   void spend(const Delay& delay) { disk_.loop_.spend(disk_.loop_.timeline().draw(delay)); }
 
+  using Sectors = decltype(Disk::bad_sectors_)::iterator;
+  std::pair<Sectors, Sectors> bad_sectors(uint64_t from, uint64_t to) {
+    return {disk_.bad_sectors_.lower_bound({number_, from}), disk_.bad_sectors_.lower_bound({number_, to})};
+  }
+  void mend(uint64_t from, uint64_t to) {
+    const auto [first, end] = bad_sectors(from, to);
+    disk_.bad_sectors_.erase(first, end);
+  }
+
   void check_aligned(uint64_t offset, View bytes) const {
     if ((offset | bytes.size() | reinterpret_cast<uintptr_t>(bytes.data())) % alignment_ != 0) {
       DIE(fmt::format("direct access to {} is not aligned", path_));
@@ -91,7 +102,9 @@ class Disk::File final : public io::File {
 
   Result<size_t> read_now(uint64_t offset, std::span<char> into) {
     check_aligned(offset, {into.data(), into.size()});
-    if (disk_.reads_fail_) return absl::InternalError(fmt::format("cannot read {}: Input/output error", path_));
+    const auto [first_bad, end_bad] = bad_sectors(offset, offset + into.size());
+    if (disk_.reads_fail_ || first_bad != end_bad)
+      return absl::InternalError(fmt::format("cannot read {}: Input/output error", path_));
     return contents().read(offset, into);
   }
 
@@ -190,6 +203,8 @@ Status Disk::lock_directory(View path) { return list(path).status(); }
 void Disk::flip_bit(View path, uint64_t offset, int bit) {
   image_.files.at(image_.names.at(normal(path))).flip_bit(offset, bit);
 }
+
+void Disk::spoil_sector(View path, uint64_t offset) { bad_sectors_.emplace(image_.names.at(normal(path)), offset); }
 
 std::vector<Bytes> Disk::paths() const {
   std::vector<Bytes> all;

@@ -51,6 +51,7 @@ class Disk final : public io::Disk {
   void fail_reads(bool failing) { reads_fail_ = failing; }
   void fail_syncs(bool failing) { syncs_fail_ = failing; }
   void hang(bool hung) { loop_.set_disk_hung(hung); }  // for calls on workers
+  void spoil_sector(View path, uint64_t offset);       // it cannot be read until it is written or cut off
   void flip_bit(View path, uint64_t offset, int bit = 0);
   std::vector<Bytes> paths() const;  // of all files, sorted
   uint64_t used_bytes() const;
@@ -75,6 +76,7 @@ class Disk final : public io::Disk {
   Timing timing_;
   DiskImage image_;
   std::multiset<uint64_t> open_;
+  std::set<std::pair<uint64_t, uint64_t>> bad_sectors_;  // by file and offset
   uint64_t files_made_ = 0;
   uint64_t changes_ = 0;
   uint64_t capacity_bytes_ = UINT64_MAX;

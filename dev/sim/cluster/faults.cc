@@ -310,7 +310,11 @@ void Faults::flip_bit() {
   const Bytes& path = paths[rng_.below(paths.size())];
   const uint64_t size = (*disk.open(path, io::Access::kBuffered))->size();
   if (size == 0) return;
-  disk.flip_bit(path, rng_.below(size), static_cast<int>(rng_.below(8)));
+  if (member->is_replica && rng_.chance(0.3)) {
+    disk.spoil_sector(path, rng_.below(size));
+  } else {
+    disk.flip_bit(path, rng_.below(size), static_cast<int>(rng_.below(8)));
+  }
   corrupted_.insert(member);
 }
 

@@ -182,6 +182,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [&](Ack& ack) {
                    ack.trusted &= !replaced;
                    if (leader_) leader_->on_ack(from, incarnation, ack);
+                   if (leader_ && message.extra) leader_->on_room(from, message.extra->room.value_or(UINT64_MAX));
                  },
                  [&](const Handover&) {
                    if (leader_) leader_->on_complaint(from);

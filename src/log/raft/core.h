@@ -32,6 +32,7 @@ class Core {
   void on_loaded(const Address& to, Records records);          // empty if they are gone
   void on_testimony(const NodeStart& node, Incarnation candidate, const Witness& witness);
   void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
+  void set_room(uint64_t bytes) { state_.room = bytes; }
   LogClock& clock() { return state_.clock; }
   Witnesses& witnesses_in_touch() { return state_.in_touch; }
   Copies& copies_in_touch() { return state_.copies; }

@@ -90,6 +90,20 @@ Position Leader::stored_everywhere() const {
   return position;
 }
 
+uint64_t Leader::least_room() const {
+  uint64_t least = state_.room;
+  for (const Peer& peer : peers_) least = std::min(least, peer.room);
+  return least;
+}
+
+uint64_t Leader::room_of_majority() const {
+  return reached_by_majority(state_.room, [&](const Peer& peer) { return peer.streaming ? peer.room : least_room(); });
+}
+
+void Leader::on_room(const Address& from, uint64_t bytes) {
+  if (Peer* peer = find(from)) peer->room = bytes;
+}
+
 bool Leader::has_quorum() const {
   // A voter in a recovery may need long to reach the entry that makes it trusted. A peer not yet heard gets one period.
   return reached_by_majority(1, [&](const Peer& peer) {

@@ -26,6 +26,7 @@ class Leader {
     Position named_at = 0;
     Instant heard;
     Ack last_ack;
+    uint64_t room = UINT64_MAX;
     Stalls stalls;
     Instant complains_until;
     Position next = 0;
@@ -48,6 +49,9 @@ class Leader {
   bool handing_over() const { return state_.now.steady < handover_until_; }
   const std::vector<Peer>& peers() const { return peers_; }
   Position stored_everywhere() const;
+  // For entries on the replicas' disks, as far as any has been full.
+  uint64_t least_room() const;
+  uint64_t room_of_majority() const;
   // Appended, and not yet both committed and on this disk. The caller bounds it.
   size_t backlog_bytes() const { return backlog_bytes_; }
 
@@ -65,6 +69,7 @@ class Leader {
   size_t sound_followers() const;  // they keep up, and do not limp
 
   void on_ack(const Address& from, Incarnation incarnation, const Ack& ack);
+  void on_room(const Address& from, uint64_t bytes);
   void on_complaint(const Address& from);
   void on_heard(const Address& from);
   void on_disconnected(const Address& from);

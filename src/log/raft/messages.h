@@ -73,7 +73,8 @@ struct Extra {
   Roll roll;                      // the leader's, with a base or with any control entry
   UnixMs no_later_than = 0;       // if it knows its wall clock to be fast
   std::vector<uint64_t> removed;  // of the base's membership
-  FIELDS(admitted, roll, removed, no_later_than)
+  std::optional<uint64_t> room;   // for entries on its disk, once that has been full
+  FIELDS(admitted, roll, removed, no_later_than, room)
 };
 
 struct Message {

@@ -65,6 +65,7 @@ struct State {
   Witnesses in_touch;           // the data nodes that could be asked now
   Copies copies;                // of all data nodes in touch
   std::vector<Address> listed;  // the replicas as its command line has them
+  uint64_t room = UINT64_MAX;   // for entries on its disk, once that has been full
   bool acks_unsynced = false;   // a planted bug
   Effects effects;
 

@@ -1,12 +1,24 @@
 // Stories of replicas whose disks hang, fill up, or have blocks that cannot be read.
+#include "log/replica/scan.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
 namespace {
 
+using lockstep::testing::LogCluster;
 using ::testing::HasSubstr;
 
-class Disks : public lockstep::testing::LogStory {};
+class Disks : public lockstep::testing::LogStory {
+ protected:
+  void expect_all_current() {
+    EXPECT_TRUE(cluster().settles_within(3s)) << report();
+    world().run_for(500ms);
+    for (size_t i = 0; i < 3; ++i) {
+      ASSERT_TRUE(replica(i).running());
+      EXPECT_EQ(cluster().standing(i)->commit, cluster().node(0)->applied());
+    }
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Seeds, Disks, ::testing::Range<uint64_t>(1, 4));
 
 TEST_P(Disks, WithOneHungTheLogOutlastsARestartOfAnother) {
@@ -43,6 +55,58 @@ TEST_P(Disks, WhenAllHaveHungTheLogGoesOnAfterwards) {
   world().run_for(10s);
   for (size_t i = 0; i < 3; ++i) replica(i).disk().hang(false);
   EXPECT_TRUE(cluster().settles_within(3s));
+}
+
+TEST_P(Disks, ThoseSmallerThanTheRetentionKeepLess) {
+  for (const std::vector<size_t>& small : {std::vector<size_t>{0, 1, 2}, {1, 2}, {0}, {1}}) {
+    SCOPED_TRACE(::testing::PrintToString(small));
+    cluster_.emplace(GetParam(), LogCluster::Shape{.retain_bytes = 64 * kMiB});
+    for (const size_t i : small) replica(i).disk().set_capacity((6 + (4 * GetParam())) * kMiB);
+    ASSERT_EQ(cluster().init(), Status());
+    ASSERT_TRUE(cluster().settles_within(2s));
+    for (size_t i = 0; i < 3; ++i) cluster().node(i)->set_checkpoint_time(300ms);
+    write_megabytes(60);
+    expect_all_current();
+    EXPECT_GT(cluster().standing(leader() == 0 ? 1 : 0)->counters.bytes_written, 20 * kMiB);
+  }
+}
+
+TEST_P(Disks, ThoseThatOthersFillToTheLastByteAreStillTrimmed) {
+  begin({.retain_bytes = 32 * kMiB});
+  write_megabytes(9);
+  for (size_t i = 0; i < 3; ++i) replica(i).disk().set_capacity(replica(i).disk().used_bytes());
+  write_megabytes(40);
+  expect_all_current();
+}
+
+TEST_P(Disks, ABlockThatCannotBeReadIsRepairedFromPeers) {
+  begin({.retain_bytes = 32 * kMiB});
+  const size_t hurt = leader() + 1;
+  sim::Disk& disk = replica(hurt).disk();
+  for (int place = 0; place < 3; ++place) {
+    write_megabytes(1);
+    world().run_for(100ms);
+    replica(hurt).kill();
+    const Contents contents = *scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {});
+    const Bytes last = segment_path(LogCluster::kDirectory, contents.end.segment);
+    if (place == 0) disk.spoil_sector(last, 0);
+    if (place == 1) disk.spoil_sector(last, contents.end.offset - 1);
+    if (place == 2) disk.spoil_sector(root_path(LogCluster::kDirectory), 0);
+    const Contents after = *scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {});
+    EXPECT_NE(after.damage, "");
+    EXPECT_GE(after.reached, contents.log.last());
+    replica(hurt).start();
+    EXPECT_TRUE(trusted_within(hurt, 2s));
+    expect_all_current();
+    EXPECT_EQ(scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {})->damage, "");
+  }
+}
+
+TEST_P(Disks, OneThatReadsNothingIsNotTakenForDamaged) {
+  begin();
+  replica(0).kill();
+  replica(0).disk().fail_reads(true);
+  EXPECT_FALSE(scan(replica(0).disk(), LogCluster::kDirectory, [](const raft::LogRecord&) {}).ok());
 }
 
 }  // namespace

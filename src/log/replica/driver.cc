@@ -68,6 +68,7 @@ void Driver::read(Position from, Callback<void(raft::Records)> done) {
 void Driver::work() {
   core_.set_time(now());
   watch_disk();
+  core_.set_room(storage_.room());
   core_.advance();
   follow_role();
   if (sequencer_) set_pace();
@@ -186,7 +187,7 @@ void Driver::trim() {
   while (true) {
     const auto position = storage_.next_trim();
     if (!position || *position > core_.trimmable() || *position < core_.log().base().stamp.position) return;
-    if (storage_.bytes() + 3 * options_.segment_bytes() <= options_.retain_bytes) return;
+    if (storage_.bytes() + 3 * storage_.segment_bytes() <= std::min(options_.retain_bytes, storage_.room())) return;
     core_.trim_through(*position);
     storage_.trim(core_.log().base());
     ++counters_.trims;

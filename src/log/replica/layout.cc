@@ -34,6 +34,8 @@ size_t record_bytes(const raft::Records& records) {
 
 }  // namespace
 
+Bytes root_path(View directory) { return fmt::format("{}/{}", directory, kRootName); }
+
 Status write_root(io::Disk& disk, View directory, const Root& root) {
   const std::vector<uint64_t>& removed = root.base.membership.removed;
   if (!removed.empty()) RETURN_IF_ERROR(io::write_sealed(disk, directory, kRemovedName, serialize(removed)));
@@ -48,7 +50,7 @@ Result<Root> read_root(io::Disk& disk, View directory) {
         fmt::format("{} is in log format {}, and this release reads format {}", directory, version, kFormatVersion));
   }
   auto root = deserialize<Root>(*bytes);
-  if (!root) return absl::DataLossError(fmt::format("{}/{} is damaged", directory, kRootName));
+  if (!root) return absl::DataLossError(fmt::format("{} is damaged", root_path(directory)));
   const Bytes removed = io::read_sealed(disk, directory, kRemovedName).value_or("");
   root->base.membership.removed = deserialize<std::vector<uint64_t>>(removed).value_or(std::vector<uint64_t>());
   return std::move(*root);
@@ -79,6 +81,8 @@ std::optional<SavedHardState> read_hard_state(io::File& file) {
   }
   return newest;
 }
+
+Bytes reserve_path(View directory) { return fmt::format("{}/reserve", directory); }
 
 Bytes segment_path(View directory, uint64_t segment) {
   return fmt::format("{}/{}{:012}", directory, kSegmentPrefix, segment);
@@ -134,8 +138,7 @@ Status write_frame(io::File& file, uint64_t offset, const Frame& frame, const Bl
                                            record_bytes(frame.records), frame.checksum()})));
   for (const raft::LogRecord& record : frame.records) RETURN_IF_ERROR(put(record.whole.bytes));
   std::memset(room.data() + filled, 0, whole_blocks(filled) - filled);
-  RETURN_IF_ERROR(file.write(offset, {room.data(), whole_blocks(filled)}));
-  return file.sync();
+  return file.write(offset, {room.data(), whole_blocks(filled)});
 }
 
 std::optional<Frame> parse_frame(const raft::Slice& bytes, ClusterId cluster, uint64_t segment) {

@@ -23,6 +23,7 @@ struct Root {
   Place start;  // of the frame that holds the entry after the base
   FIELDS(version, cluster, base, start)
 };
+Bytes root_path(View directory);
 Status write_root(io::Disk& disk, View directory, const Root& root);
 Result<Root> read_root(io::Disk& disk, View directory);  // NotFound, DataLoss, or FailedPrecondition for its version
 
@@ -37,6 +38,9 @@ struct SavedHardState {
 Bytes hard_state_path(View directory);
 Status write_hard_state(io::File& file, const SavedHardState& saved);
 std::optional<SavedHardState> read_hard_state(io::File& file);
+
+// The file `reserve` holds room for a new `base`, without which a full disk could not be trimmed.
+Bytes reserve_path(View directory);
 
 Bytes segment_path(View directory, uint64_t segment);
 std::optional<uint64_t> segment_number(View name);
@@ -65,7 +69,7 @@ struct Frame {
   uint64_t checksum() const;
   size_t bytes() const;  // on disk
 };
-Status write_frame(io::File& file, uint64_t offset, const Frame& frame, const Blocks& buffer);
+Status write_frame(io::File& file, uint64_t offset, const Frame& frame, const Blocks& buffer);  // and does not sync it
 // The frame at the start of `bytes`, if it is whole and belongs there.
 std::optional<Frame> parse_frame(const raft::Slice& bytes, ClusterId cluster, uint64_t segment);
 

@@ -11,6 +11,9 @@ constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kTrimmingPause = 1s;
 constexpr size_t kCopiesMin = 2;
 
+// Of a disk with that room, what leaves enough for the writes that are on their way when the log closes.
+uint64_t usable(uint64_t room) { return room - std::min<uint64_t>(room / 2, 32 * kMiB); }
+
 }  // namespace
 
 MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Census& census, const Options& options)
@@ -126,18 +129,23 @@ void MemberManager::find_trimmable() {
 
 void MemberManager::watch_space() {
   const Position trimmable = std::max(core_.state().trimmable, core_.log().base().stamp.position);
-  const uint64_t pinned = storage_.bytes_from(trimmable + 1);
-  const bool full = pinned > options_.retain_bytes + options_.headroom_bytes();
+  // Another replica's room is not measured in this one's segments.
+  const auto exceeds = [&](Position after, uint64_t retained, uint64_t room) {
+    return storage_.bytes_from(after + 1) > retained || storage_.entry_bytes_from(after + 1) > room;
+  };
+  const auto is_far_behind = [&](Position position) {
+    return exceeds(position, options_.retain_bytes / 2, usable(leader().least_room()) / 2);
+  };
+  const bool full =
+      exceeds(trimmable, options_.retain_bytes + options_.headroom_bytes(), usable(leader().room_of_majority()));
   if (full && !outlook_.full)
     log_warning("the log is full, and refuses writes until most data nodes have checkpointed");
   if (!full && outlook_.full) log_info("the log takes writes again");
   outlook_.full = full;
   // A node may have restarted since it was asked, so the request moves on only when it was met or is far behind.
   const bool met = outlook_.checkpoint_wanted <= trimmable;
-  if (pinned > options_.retain_bytes / 2 &&
-      (met || storage_.bytes_from(outlook_.checkpoint_wanted + 1) > options_.retain_bytes / 2)) {
+  if (is_far_behind(trimmable) && (met || is_far_behind(outlook_.checkpoint_wanted)))
     outlook_.checkpoint_wanted = core_.log().commit();
-  }
 }
 
 Status MemberManager::check_removal(View address) {

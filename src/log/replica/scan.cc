@@ -57,6 +57,44 @@ class Scanner {
   std::optional<raft::Stamp> beyond_damage_;
 };
 
+// A disk that reads nothing may be back in a moment, and then no log must have been cut for it.
+bool disk_reads(io::Disk& disk, View directory) {
+  const auto file = disk.open(hard_state_path(directory), io::Access::kDirect);
+  return file.ok() && read_hard_state(**file).has_value();
+}
+
+struct Salvage {
+  raft::Slice bytes;  // with zeros for the blocks that cannot be read
+  std::optional<uint64_t> last_bad;
+};
+
+Result<Salvage> salvage(io::Disk& disk, View directory, io::File& file) {
+  auto whole = read_blocks(file, 0, file.size());
+  if (whole.ok()) return Salvage{*std::move(whole)};
+  const Blocks blocks(file.size());
+  Salvage found{blocks.slice()};
+  found.bytes.bytes = found.bytes.bytes.substr(0, file.size());
+  for (size_t offset = 0; offset < blocks.span().size(); offset += io::kBlockBytes) {
+    const std::span<char> block = blocks.span().subspan(offset, io::kBlockBytes);
+    if (file.read(offset, block).ok()) continue;
+    if (!disk_reads(disk, directory)) return whole.status();
+    if (file.read(offset, block).ok()) continue;
+    std::ranges::fill(block, 0);
+    found.last_bad = offset;
+  }
+  return found;
+}
+
+// Unreadable counts as damaged.
+Result<Root> salvage_root(io::Disk& disk, View directory) {
+  auto root = read_root(disk, directory);
+  if (root.ok() || !disk.open(root_path(directory), io::Access::kBuffered).ok() || !disk_reads(disk, directory))
+    return root;
+  root = read_root(disk, directory);
+  if (root.ok() || absl::IsFailedPrecondition(root.status())) return root;
+  return absl::DataLossError(root.status().message());
+}
+
 }  // namespace
 
 void Extents::add(const Frame& frame, uint64_t offset) {
@@ -98,7 +136,7 @@ Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::L
   for (const Bytes& name : *names) {
     if (const auto number = segment_number(name)) contents.unused.push_back(*number);
   }
-  auto root = read_root(disk, directory);
+  auto root = salvage_root(disk, directory);
   if (absl::IsNotFound(root.status())) return contents;
   if (!root.ok() && !absl::IsDataLoss(root.status())) return root.status();
   contents.root = root.value_or(Root{});
@@ -115,18 +153,25 @@ Result<Contents> scan(io::Disk& disk, View directory, Visitor<void(const raft::L
   contents.saved = saved.value_or(SavedHardState{.cluster = contents.root.cluster});
 
   Scanner scanner(contents, visit);
+  bool unreadable = false;
   for (const uint64_t segment : contents.unused) {
     if (segment < start.segment) continue;
     const auto file = disk.open(segment_path(directory, segment), io::Access::kDirect);
     if (!file.ok()) return file.status();
-    const auto bytes = read_blocks(**file, 0, (*file)->size());
-    if (!bytes.ok()) return bytes.status();
-    scanner.read(contents.saved.cluster, segment, *bytes, segment == start.segment ? start.offset : 0);
+    const auto found = salvage(disk, directory, **file);
+    if (!found.ok()) return found.status();
+    const uint64_t from = segment == start.segment ? start.offset : 0;
+    scanner.read(contents.saved.cluster, segment, found->bytes, from);
+    // It may have held the last frame, which would pass for a torn one.
+    if (found->last_bad >= from) {
+      if (contents.damage.empty()) contents.damage = fmt::format("segment {} has a block that cannot be read", segment);
+      unreadable = true;
+    }
     if (contents.end.segment == segment) contents.segments.push_back(segment);
   }
   std::erase_if(contents.unused,
                 [&](uint64_t segment) { return std::ranges::binary_search(contents.segments, segment); });
-  contents.reached = scanner.beyond_damage().value_or(raft::kAnyStamp);
+  contents.reached = unreadable ? raft::kAnyStamp : scanner.beyond_damage().value_or(raft::kAnyStamp);
   if (!saved && contents.damage.empty()) {
     contents.damage = "the hard state is damaged or missing";
     contents.reached = contents.log.last();

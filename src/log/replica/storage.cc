@@ -9,12 +9,17 @@ namespace {
 
 constexpr size_t kFrameBytesEnough = 2 * kMiB;
 constexpr size_t kBufferBytes = 1 * kMiB;
+constexpr size_t kZerosBytes = 256 * kKiB;       // a segment may be this short, if no more fits
+constexpr size_t kReserveBytesMax = 256 * kKiB;  // for the base of 1,000 nodes
 constexpr Duration kPrepareRetry = 1s;
+constexpr Duration kWriteRetry = 100ms;
+constexpr int kWriteTriesMax = 100;
+constexpr Duration kRoomRememberedFor = 10min;  // others may have filled the disk, and only for a while
 
 // Overwriting blocks that exist spares each fdatasync the file system's journal.
-Status fill_with_zeros(io::File& file, size_t bytes) {
+Status fill_with_zeros(io::File& file, size_t bytes, size_t step = kZerosBytes) {
   if (file.size() > bytes) RETURN_IF_ERROR(file.resize(bytes));
-  const Blocks zeros(256 * kKiB);
+  const Blocks zeros(step);
   for (size_t offset = file.size() / io::kBlockBytes * io::kBlockBytes; offset < bytes; offset += zeros.span().size()) {
     RETURN_IF_ERROR(file.write(offset, zeros.slice().bytes.substr(0, bytes - offset)));
   }
@@ -45,6 +50,10 @@ Storage::Storage(io::Env& env, Bytes directory, size_t segment_bytes, Callback<v
       directory_(std::move(directory)),
       segment_bytes_(segment_bytes / io::kBlockBytes * io::kBlockBytes),
       on_synced_(std::move(on_synced)),
+      retry_(env.loop.alarm([this] {
+        writing_ = false;
+        write_next();
+      })),
       buffer_(std::min(kBufferBytes, segment_bytes_)),
       writer_(env.loop.worker("log-write", io::Urgency::kPrompt)),
       reader_(env.loop.worker("log-read", io::Urgency::kPrompt)),
@@ -100,6 +109,7 @@ Status Storage::adopt(Contents& contents) {
     contents.unused.pop_back();
   }
   RETURN_IF_ERROR(remove_segments(contents.unused));
+  keep_reserve();
   prepare_spare();
   return {};
 }
@@ -125,11 +135,12 @@ Result<Storage::Stored> Storage::format(ClusterId cluster, raft::Base base) {
 void Storage::run_or_stop(io::Worker& worker, Job job, Task done) {
   auto outcome = std::make_shared<Status>();
   worker.run([outcome, job = std::move(job)]() mutable { *outcome = job(); },
-             [this, outcome, done = std::move(done)]() mutable {
-               if (outcome->ok()) return done();
-               log_error("the log cannot be written, so this replica stops: {}", message_of(*outcome));
-               env_.loop.stop(1);
-             });
+             [this, outcome, done = std::move(done)]() mutable { outcome->ok() ? done() : stop(*outcome); });
+}
+
+void Storage::stop(const Status& cause) {
+  log_error("the log cannot be written, so this replica stops: {}", message_of(cause));
+  env_.loop.stop(1);
 }
 
 void Storage::write(std::vector<raft::Write> writes) {
@@ -157,7 +168,7 @@ void Storage::write_next() {
 void Storage::write_records() {
   auto frame = std::make_shared<Frame>(Frame{.cluster = cluster_, .previous = last_checksum_});
   raft::Records& records = frame->records;
-  for (size_t bytes = 0; !queue_.empty() && bytes < std::min(kFrameBytesEnough, segment_bytes_ / 2);
+  for (size_t bytes = 0; !queue_.empty() && bytes < std::min(kFrameBytesEnough, segment_bytes() / 2);
        queue_.pop_front()) {
     auto* record = std::get_if<raft::LogRecord>(&queue_.front());
     if (record == nullptr || (!records.empty() && record->position() != records.back().position() + 1)) break;
@@ -173,14 +184,47 @@ void Storage::write_records() {
   frame->segment = segment.number;
   last_checksum_ = frame->checksum();
   const uint64_t offset = std::exchange(offset_, offset_ + frame->bytes());
-  segment.size = std::max(segment.size, offset_);
+  auto written = std::make_shared<Status>();
   run_or_stop(
-      *writer_, [this, file = segment.file, offset, frame] { return write_frame(*file, offset, *frame, buffer_); },
-      [this, offset, frame] {
+      *writer_,
+      [this, file = segment.file, offset, frame, written] {
+        *written = write_frame(*file, offset, *frame, buffer_);
+        if (written->ok()) return file->sync();
+        return absl::IsResourceExhausted(*written) ? Status() : *written;
+      },
+      [this, offset, frame, written] {
+        if (!written->ok()) return wait_for_room(*frame, offset, *written);
+        tries_without_room_ = 0;
+        segments_.back().size = std::max(segments_.back().size, offset_);
         extents_.add(*frame, offset);
         finish_write(frame->records.size());
       });
   prepare_spare();
+}
+
+// What was written of the frame is a torn one, which the next try overwrites or leaves behind.
+void Storage::wait_for_room(const Frame& frame, uint64_t offset, const Status& cause) {
+  if (++tries_without_room_ > kWriteTriesMax) return stop(cause);
+  queue_.insert(queue_.begin(), frame.records.begin(), frame.records.end());
+  offset_ = offset;
+  last_checksum_ = frame.previous;
+  writing_since_ = Instant::max();
+  note_full_disk();
+  retry_->after(kWriteRetry);
+}
+
+void Storage::note_full_disk() {
+  if (room() == UINT64_MAX)
+    log_warning("the disk is full, so this replica keeps less than --retain. Lower that, or make room");
+  room_ = spare_ ? spare_->size : 0;
+  for (const Segment& segment : segments_) room_ += segment.size;
+  room_until_ = env_.loop.now() + kRoomRememberedFor;
+}
+
+uint64_t Storage::room() const { return env_.loop.now() < room_until_ ? room_ : UINT64_MAX; }
+
+size_t Storage::segment_bytes() const {
+  return std::min<uint64_t>(segment_bytes_, std::max<uint64_t>(room() / 8 / kZerosBytes, 1) * kZerosBytes);
 }
 
 void Storage::finish_write(size_t count) {
@@ -191,32 +235,48 @@ void Storage::finish_write(size_t count) {
 }
 
 void Storage::prepare_spare() {
-  if (spare_ || preparing_ || env_.loop.now() < prepare_after_) return;
+  if (spare_ || preparing_ || recycling_ || env_.loop.now() < prepare_after_) return;
   preparing_ = true;
   const uint64_t number = ++highest_number_;
+  const size_t bytes = segment_bytes();
   const Bytes recycled = recyclable_.empty() ? Bytes() : segment_path(directory_, recyclable_.back());
   if (!recyclable_.empty()) recyclable_.pop_back();
   auto file = std::make_shared<Result<std::unique_ptr<io::File>>>();
-  const auto prepare = [&disk = env_.disk, directory = directory_, bytes = segment_bytes_, recycled,
+  const auto prepare = [&disk = env_.disk, directory = directory_, bytes, recycled,
                         path = segment_path(directory_, number)]() -> Result<std::unique_ptr<io::File>> {
     if (!recycled.empty()) RETURN_IF_ERROR(disk.rename(recycled, path));
     auto made = recycled.empty() ? disk.create(path, io::Access::kDirect) : disk.open(path, io::Access::kDirect);
     if (!made.ok()) return made.status();
-    RETURN_IF_ERROR(fill_with_zeros(**made, bytes));
+    const Status filled = fill_with_zeros(**made, bytes);
+    const size_t fitted = (*made)->size() / kZerosBytes * kZerosBytes;
+    RETURN_IF_ERROR(absl::IsResourceExhausted(filled) && fitted > 0 ? fill_with_zeros(**made, fitted) : filled);
     RETURN_IF_ERROR(disk.sync_directory(directory));
     return made;
   };
   keeper_->run([file, prepare] { *file = prepare(); },
-               [this, file, number] {
+               [this, file, number, bytes] {
                  preparing_ = false;
                  if (file->ok()) {
-                   spare_ = {number, std::move(**file), segment_bytes_};
+                   const uint64_t size = (**file)->size();
+                   spare_ = {number, std::move(**file), size};
+                   if (size < bytes) note_full_disk();
                    return;
                  }
                  log_warning("cannot prepare a log segment: {}", message_of(file->status()));
+                 if (absl::IsResourceExhausted(file->status())) note_full_disk();
                  env_.disk.remove(segment_path(directory_, number)).IgnoreError();  // it may not have been made
                  prepare_after_ = env_.loop.now() + kPrepareRetry;
                });
+}
+
+// It can be done without, until the disk is full.
+void Storage::keep_reserve() const {
+  const Bytes path = reserve_path(directory_);
+  const size_t bytes = std::min(kReserveBytesMax, segment_bytes_);
+  auto file = env_.disk.open(path, io::Access::kDirect);
+  if (file.ok() && (*file)->size() >= bytes) return;
+  if (!file.ok()) file = env_.disk.create(path, io::Access::kDirect);
+  if (file.ok()) fill_with_zeros(**file, bytes, io::kBlockBytes).IgnoreError();  // as far as it fits
 }
 
 void Storage::read(Position from, Callback<void(Result<raft::Records>)> done) {
@@ -245,6 +305,11 @@ uint64_t Storage::bytes_from(Position position) const {
   return bytes;
 }
 
+uint64_t Storage::entry_bytes_from(Position position) const {
+  const Extents::Extent* extent = extents_.find(position);
+  return extent == nullptr ? 0 : bytes_from(position) - extent->place.offset;
+}
+
 std::optional<Position> Storage::next_trim() const {
   const Extents::Extent* kept = extents_.first_after_segment(segments_.front().number);
   return kept == nullptr ? std::nullopt : std::optional(kept->first - 1);
@@ -259,18 +324,34 @@ void Storage::trim(const raft::Base& base) {
 void Storage::move_root(const raft::Base& base, Place start, Task done) {
   std::vector<uint64_t> freed;
   for (; segments_.front().number < start.segment; segments_.pop_front()) freed.push_back(segments_.front().number);
-  // The keeper runs its jobs in order, so it renames this file only once the new root is durable.
-  if (recyclable_.empty() && !freed.empty()) {
-    recyclable_.push_back(freed.back());
+  std::optional<uint64_t> kept;
+  if (recyclable_.empty() && !freed.empty() && !std::exchange(recycling_, true)) {
+    kept = freed.back();
     freed.pop_back();
   }
   run_or_stop(
       *keeper_,
       [this, freed, root = Root{.cluster = cluster_, .base = base, .start = start}] {
-        RETURN_IF_ERROR(write_root(env_.disk, directory_, root));
-        return freed.empty() ? Status() : remove_segments(freed);
+        Status written = write_root(env_.disk, directory_, root);
+        if (absl::IsResourceExhausted(written) && env_.disk.remove(reserve_path(directory_)).ok()) {
+          RETURN_IF_ERROR(env_.disk.sync_directory(directory_));
+          written = write_root(env_.disk, directory_, root);
+        }
+        RETURN_IF_ERROR(written);
+        if (!freed.empty()) RETURN_IF_ERROR(remove_segments(freed));
+        keep_reserve();
+        return Status();
       },
-      std::move(done));
+      // The old root needs that file until the new one is durable.
+      [this, kept, done = std::move(done)]() mutable {
+        if (kept) {
+          recyclable_.push_back(*kept);
+          recycling_ = false;
+          prepare_after_ = {};
+          prepare_spare();
+        }
+        done();
+      });
 }
 
 }  // namespace lockstep::log

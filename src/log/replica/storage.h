@@ -1,5 +1,6 @@
 // A replica's directory while it runs: group commit, reading old entries, and recycling trimmed segments. Only `open`
-// and `format` block. A failed write or fsync stops the process, since what the disk holds is then unknown.
+// and `format` block. A failed write or fsync stops the process, since what the disk holds is then unknown. But one
+// that finds the disk full waits a while for trimming.
 #pragma once
 
 #include "common/io/env.h"
@@ -32,7 +33,11 @@ class Storage {
   // Since when the disk has owed a write or a read, and finished none of that kind.
   Instant awaited_since() const { return std::min(writing_since_, reading_since_); }
 
-  uint64_t bytes_from(Position position) const;  // in the segments that it and later entries need
+  uint64_t bytes_from(Position position) const;        // in the segments that it and later entries need
+  uint64_t entry_bytes_from(Position position) const;  // the same without what precedes it in its segment
+  // What all segments took when the disk was last found full, if that was lately. Otherwise the maximum.
+  uint64_t room() const;
+  size_t segment_bytes() const;  // of new ones, which are smaller while room is short
   uint64_t bytes() const { return bytes_from(0); }
   // The position through which to trim to free the oldest segment, unless that is the one being written.
   std::optional<Position> next_trim() const;
@@ -51,9 +56,13 @@ class Storage {
   void run_or_stop(io::Worker& worker, Job job, Task done);
   void write_next();
   void write_records();
+  void wait_for_room(const Frame& frame, uint64_t offset, const Status& cause);
+  void note_full_disk();
+  void stop(const Status& cause);
   void finish_write(size_t count);
   void move_root(const raft::Base& base, Place start, Task done);
   void prepare_spare();
+  void keep_reserve() const;  // blocks
 
   io::Env& env_;
   Bytes directory_;
@@ -73,12 +82,17 @@ class Storage {
   Instant prepare_after_;
   uint64_t highest_number_ = 0;
   std::vector<uint64_t> recyclable_;
+  bool recycling_ = false;  // a file becomes recyclable with the root that is being written
+  uint64_t room_ = 0;
+  Instant room_until_;
 
   std::deque<raft::Write> queue_;
   bool writing_ = false;
   Instant writing_since_ = Instant::max();
   size_t reads_ = 0;
   Instant reading_since_ = Instant::max();
+  int tries_without_room_ = 0;
+  std::unique_ptr<io::Alarm> retry_;
   Blocks buffer_;
   // Last, so that their jobs end before what those use.
   std::unique_ptr<io::Worker> writer_;

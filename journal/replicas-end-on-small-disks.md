@@ -1,0 +1,32 @@
+# Disks smaller than `--retain` ended every replica
+
+**How it showed.** The case `consensus/replicas-out-of-space`: with 64 MB of disk each and `--retain 512mb`, all three replicas exit, over 30 KB of data. They exit again at every
+start, also with a lower `--retain`, since trimming needs a leader, and a leader needs to write.
+
+**Cause.** The log was trimmed, and nodes were asked to checkpoint, by `--retain` alone. When no spare segment could be made, the last one grew until a write failed.
+
+**Fix.** The spare segment is made a whole segment ahead of need, so its failure is a warning in good time. The replica takes what it holds then as its room, trims to that,
+and names it in its messages. The leader asks for checkpoints by the smallest room, and closes the log 32 MB before a majority's, or at half of a small one.
+
+- A spare that does not fit whole is kept as far as it fits, so that a disk of less than two segments can still turn over. Later ones are an eighth of the room.
+  With segments of the usual size, a follower with room for little more than one did not keep up.
+- An entry that finds no room is tried again for 10 s, in the next segment if one has come.
+- Trimming must first write a new `base`. A file of 256 KB is kept in reserve for that.
+
+**A second bug, found on the way.** A trimmed segment was handed on for recycling before the new `base` was durable, on the ground that one thread does both in order. But if writing `base`
+failed, that thread went on and renamed a segment that the old `base` still needed. Full disks could so have damaged every replica's log at once. It was read from the code, and not seen to happen.
+
+| option | verdict |
+| --- | --- |
+| Lower `--retain` at the start, by the free space | Misses a disk that others fill later, and quotas. |
+| Delete the trimmed segment first, and then write `base` | Needs no reserve, but a power loss in between damages all replicas together. |
+| A replica without room falls silent, like one whose disk hangs | It would never hear that it may trim. |
+| It waits for ever | It answers and stores nothing, which [stops the log](hung-disk-stops-the-log.md). |
+
+**Wrong guess.** The first test kept failing for want of room for `base`, and the reserve was blamed twice. The test had set a capacity below what the disks already held.
+The reserve is still filled block by block since then, so that it gets back all that it can.
+
+**Cost.** 256 KB in each directory. On a disk that is too small, writes get `TRYAGAIN` for the length of a checkpoint each time the room is found out, which is every 10 minutes at most.
+A directory that an older release filled to the last block needs a few megabytes freed, once.
+
+**Tests.** `Disks.ThoseSmallerThanTheRetentionKeepLess` and `Disks.ThoseThatOthersFillToTheLastByteAreStillTrimmed` in `src/log/replica/disks_test.cc`.
