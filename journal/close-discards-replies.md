@@ -11,9 +11,11 @@ socket is answered with a reset, and the kernel then drops its send queue. A clo
 socket is closed when the peer closes, or when `SIOCOUTQ` is zero and 2 s have passed. The 2 s are for systems and libraries that drop
 received data on a reset. A stopping node skips them, or each idle pooled connection would delay it.
 
+The first version still dropped a stopping node's own buffers after 3.3 s, so only a reply that fitted the kernel's had the whole time.
+
 `SO_LINGER` does not help: it makes `close` wait, but input still draws the reset.
 
-**Test.** `Pipeline.ACloseKeepsTheRepliesOnTheirWayThoughTheClientSendsMore`.
+**Test.** `Pipeline.ACloseKeepsTheRepliesOnTheirWayThoughTheClientSendsMore`, and `Memory.AStoppingNodeWaitsForALargeReplyToBeRead`.
 
 **Cost.** Such a socket counts against the limit on connections, and makes way for a new one if it has delivered everything. A stop takes up to
-10 s if a client does not read. After that the process ends, and a client that then sends before it reads can still lose replies, as after a kill.
+8 s if a client does not read. After that the process ends, and a client that then sends before it reads can still lose replies, as after a kill.

@@ -85,6 +85,7 @@ class Front {
     void send_raw(View bytes) { socket_->output().append(bytes); }
     Bytes receive(size_t count = 1, Duration limit = 10s);  // what has come by then, joined by "; "
     void stop_reading(bool stopped = true) { socket_->pause_reading(stopped); }
+    void finish_sending() { socket_->finish_sending(); }
     void close() { socket_.reset(); }
     size_t unsent() const { return socket_->unsent(); }
 

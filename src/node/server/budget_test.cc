@@ -165,6 +165,30 @@ TEST_F(Memory, AWorkerThatReadsLateKeepsItsRepliesWhileOthersNeedTheMemory) {
   EXPECT_EQ(worker.receive(20).size(), (20 * 12'004) - 2);
 }
 
+TEST_F(Memory, AStoppingNodeWaitsForALargeReplyToBeRead) {
+  front_.data({"RPUSH", "jobs", large_});
+  Client& worker = front_.connect();
+  worker.stop_reading();
+  worker.send("LPOP jobs");
+  run_for(10ms);
+  front_.node().drain([] {});
+  front_.world.run_for(5s);
+  worker.stop_reading(false);
+  EXPECT_EQ(worker.receive().size(), kLargeBytes + 2);
+}
+
+TEST_F(Memory, RepliesThatTheSpoolCannotWriteStayInMemory) {
+  front_.host.disk().set_capacity(0);
+  for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});
+  Client& worker = front_.connect();
+  worker.stop_reading();
+  worker.send("LPOP jobs; LPOP jobs");
+  run_for(3s);
+  EXPECT_GT(front_.node().figure("mem_clients_normal"), kLargeBytes * 3 / 2);
+  worker.stop_reading(false);
+  for (int job = 0; job < 2; ++job) EXPECT_TRUE(worker.receive() == '"' + large_ + '"');
+}
+
 TEST_F(Memory, APushMayFollowAReplyOfAnySize) {
   for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});
   Client& worker = front_.connect();

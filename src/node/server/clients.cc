@@ -14,7 +14,7 @@ constexpr Duration kYieldedShare = 1ms;  // of a turn, for all connections with 
 // While draining, connections that never fall idle are refused from the first time on, and closed at the second.
 constexpr Duration kDrainServing = 1s;
 constexpr Duration kDrainMax = kDrainServing + kWriteReplyMax + 500ms;
-constexpr Duration kDeliveryMax = 10s;  // and the node ends at this one, whoever has yet to read
+constexpr Duration kDeliveryMax = 8s;  // and the node ends at this one, whoever has yet to read
 
 // What it is sent without asking was allowed by the rights that it had then.
 bool may_keep_receiving(const Session& session, const PubSub& pubsub) {
@@ -365,7 +365,9 @@ void Clients::drain(Task done) {
 void Clients::continue_draining() {
   const Duration elapsed = coarse_now_ - *draining_since_;
   refusing_all_ = elapsed >= kDrainServing;
-  while (elapsed >= kDrainMax && !connections_.empty()) remove(connections_.begin()->second);
+  if (elapsed < kDrainMax) return;
+  for (auto& [id, connection] : connections_) connection.close();
+  while (elapsed >= kDeliveryMax && !connections_.empty()) remove(connections_.begin()->second);
 }
 
 }  // namespace lockstep::server

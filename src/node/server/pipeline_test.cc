@@ -440,6 +440,19 @@ TEST_F(Pipeline, WritesAreAnsweredBeforeTheConnectionCloses) {
   EXPECT_TRUE(other.closed);
 }
 
+TEST_F(Pipeline, AConnectionEndsAlsoIfItsLastReplyLeavesJustAsItIsFoundUnsent) {
+  front_.world.network().timing().window_bytes = 4 * kMiB;
+  front_.data({"SET", "a", Bytes(300 * kKiB, 'v')});
+  node_.cold = {"a"};
+  client_.send("GET a");
+  front_.world.run_for(10ms);
+  client_.finish_sending();
+  front_.world.run_for(10ms);
+  node_.warm("a");
+  EXPECT_TRUE(front_.world.run_until([&] { return client_.closed; }, 1s));
+  EXPECT_EQ(client_.replies.size(), 1);
+}
+
 TEST_F(Pipeline, DrainingAnswersWhatWasTakenOn) {
   auto& idle = front_.connect();
   auto& blocked = front_.connect();
