@@ -12,9 +12,10 @@ namespace {
 
 constexpr size_t kTextBytesMax = 4 * kKiB;  // it travels with each of the user's scripts
 
-// Matching is not charged as work, so it gets a few steps for each byte. Past that, the name is not allowed.
-bool matches(View pattern, View name) {
-  uint64_t steps = 8 * (pattern.size() + name.size()) + 1;
+// Matching is not charged as work, so it gets a few steps for each byte, and enough for any pattern on an ordinary
+// name. Past that, the name is not allowed.
+bool matches(View pattern, View name, uint32_t behaviour) {
+  uint64_t steps = 8 * (pattern.size() + name.size()) + (behaviour >= 3 ? 16'384 : 1);
   return glob_match_within(pattern, name, steps).value_or(false);
 }
 
@@ -116,19 +117,19 @@ bool Rules::allows_once() const {
       families(), [&](const Family& family) { return std::ranges::any_of(family.commands, changes_something); });
 }
 
-bool Rules::allows_key(View key, bool writes) const {
+bool Rules::allows_key(View key, bool writes, uint32_t behaviour) const {
   return std::ranges::any_of(
-      keys_, [&](const KeyRule& rule) { return (rule.writes || !writes) && matches(rule.pattern, key); });
+      keys_, [&](const KeyRule& rule) { return (rule.writes || !writes) && matches(rule.pattern, key, behaviour); });
 }
 
-bool Rules::allows_channels(const Command& command, Args args) const {
+bool Rules::allows_channels(const Command& command, Args args, uint32_t behaviour) const {
   const bool publishes = is_publish(command);
   const bool patterns = command.name == "psubscribe";
   if (!publishes && !patterns && command.name != "subscribe" && command.name != "ssubscribe") return true;
   const Args names = args.subspan(1, publishes ? std::min<size_t>(args.size() - 1, 1) : args.size() - 1);
   return std::ranges::all_of(names, [&](View name) {
     return std::ranges::any_of(channels_, [&](const Bytes& allowed) {
-      return patterns ? allowed == "*" || allowed == name : matches(allowed, name);
+      return patterns ? allowed == "*" || allowed == name : matches(allowed, name, behaviour);
     });
   });
 }
@@ -144,11 +145,12 @@ std::optional<Bytes> Rules::forbidden(const Command& command, Args args, uint32_
   if (!allowed) return fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name);
   bool keys_allowed = true;
   if (behaviour < 3 || !names_shard_channels(command)) {
-    for_each_key(command, args,
-                 [&](size_t index) { keys_allowed = keys_allowed && allows_key(args[index], command.has(kWrite)); });
+    for_each_key(command, args, [&](size_t index) {
+      keys_allowed = keys_allowed && allows_key(args[index], command.has(kWrite), behaviour);
+    });
   }
   if (!keys_allowed) return "NOPERM No permissions to access a key";
-  if (!allows_channels(command, args)) return "NOPERM No permissions to access a channel";
+  if (!allows_channels(command, args, behaviour)) return "NOPERM No permissions to access a channel";
   return std::nullopt;
 }
 

@@ -17,6 +17,7 @@ class Rules {
   const Bytes& text() const { return text_; }
   // The NOPERM error, unless they allow the command with these keys and channels. A script gives the version in force.
   std::optional<Bytes> forbidden(const Command& command, Args args, uint32_t behaviour = UINT32_MAX) const;
+  bool allows_key(View key, bool writes, uint32_t behaviour = UINT32_MAX) const;
   bool allows_every_key() const { return reads_every_key_; }  // to be read
 
   bool operator==(const Rules& other) const { return text_ == other.text_; }
@@ -36,8 +37,7 @@ class Rules {
   void add_keys(View pattern, bool writes);
   bool allows(const Command& command, const Command& form) const;
   bool allows_once() const;
-  bool allows_key(View key, bool writes) const;
-  bool allows_channels(const Command& command, Args args) const;
+  bool allows_channels(const Command& command, Args args, uint32_t behaviour) const;
 
   Bytes text_;
   std::vector<CommandRule> commands_;  // the last that applies decides

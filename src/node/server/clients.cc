@@ -122,7 +122,7 @@ void Clients::review_logins() {
     if (user == nullptr || !may_keep_receiving(session, pubsub)) {
       end_pushes(connection);
       log_out(session);
-      connection.close();
+      session.rdb_only ? connection.close() : connection.leave();  // no error may go into the middle of a file
     }
   }
 }

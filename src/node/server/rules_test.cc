@@ -92,6 +92,56 @@ TEST(Rules, AScriptMayCallTheNodesOwnCommands) {
   EXPECT_THAT(Guarded("+@all -@dangerous").app(kScript), HasSubstr("ACL failure"));
 }
 
+TEST(Rules, HoldInEveryKindOfScript) {
+  Guarded node("~game:* +@all");
+  const Bytes body = "return(redis.call('GET','card'))";
+  const Bytes hash = node.admin("SCRIPT LOAD " + body).substr(1, 40);
+  node.data({"FUNCTION", "LOAD",
+             "#!lua name=a\nredis.register_function{function_name='f', flags={'no-writes'}, callback=function() " +
+                 body + " end}"});
+  for (const Bytes& call : {"EVAL " + body, "EVAL_RO " + body, "EVALSHA " + hash, "EVALSHA_RO " + hash,
+                            Bytes("FCALL f"), Bytes("FCALL_RO f")}) {
+    EXPECT_THAT(node.app(call + " 0"), HasSubstr("ACL failure")) << call;
+    EXPECT_THAT(node.app("MULTI; PING; " + call + " 0; CLIENT ID; EXEC"), HasSubstr("ACL failure")) << call;
+  }
+}
+
+TEST(Rules, EachCommandOfAPipelineHasTheRightsOfItsPlace) {
+  Guarded node("~game:* +@all");
+  const Bytes both = "; INCR card; GET card; EVAL return(redis.call('GET','card')) 0; INCR game:n";
+  node.stall_log();
+  const size_t count =
+      node.app.send("AUTH pw" + both + "; AUTH app pw" + both + "; AUTH wrong" + both + "; RESET" + both);
+  node.world.run_for(10ms);
+  node.stall_log(false);
+  EXPECT_THAT(node.app.receive(count),
+              MatchesRegex(R"(OK; 1; "1"; "1"; 1; OK; (-NOPERM[^;]*; ){2}-ERR ACL[^;]*; 2; )"
+                           R"(-WRONGPASS[^;]*; (-NOPERM[^;]*; ){2}-ERR ACL[^;]*; 3; RESET(; -NOAUTH[^;]*){4})"));
+}
+
+TEST(Rules, ARemovedUsersPipelineIsAnsweredBeforeItIsClosed) {
+  Guarded node("~* +@all");
+  node.stall_log();
+  node.app.send("INCR n; CLIENT GETNAME; INCR n");
+  node.world.run_for(10ms);
+  node.write_passwords("default admin pw\n");
+  node.world.run_for(1200ms);
+  node.stall_log(false);
+  EXPECT_THAT(node.app.receive(4), MatchesRegex("1(; -NOAUTH[^;]*){2}"));
+  EXPECT_TRUE(node.app.closed);
+}
+
+TEST(Rules, BroadcastTrackingNamesOnlyKeysThatMayBeRead) {
+  Guarded node("%R~game:* +@all");
+  node.app("HELLO 3; CLIENT TRACKING ON BCAST");
+  node.admin("SET token:4111 1; MSET token:4112 1 game:a 1");
+  EXPECT_THAT(node.app.receive(2, 1s), MatchesRegex(R"([^;]*"invalidate", \["game:a"\]\])"));
+}
+
+TEST(Rules, APatternWithClassesMatchesALongName) {
+  EXPECT_TRUE(allows("~*[0-9a-f][0-9a-f][0-9a-f]:bag +get", "GET " + Bytes(128, 'a') + ":bag"));
+}
+
 TEST(Rules, AShardChannelIsNoKey) {
   Guarded node("~game:* &news:* +@all");
   EXPECT_THAT(node.app("SSUBSCRIBE game:1"), StartsWith("-NOPERM No permissions to access a channel"));

@@ -150,9 +150,17 @@ void Tracker::broadcast(std::span<const keyspace::Event> events) {
     }
     if (keys.empty()) continue;
     for (const uint64_t id : ids) {
-      if (id != author_) tell(clients_.at(id), keys);
+      if (id != author_) tell_what_it_may_read(clients_.at(id), keys);
     }
   }
+}
+
+void Tracker::tell_what_it_may_read(Client& client, std::span<const View> keys) {
+  const commands::Rules* rules = client.connection->session().rules;
+  if (rules == nullptr || rules->allows_every_key()) return tell(client, keys);
+  std::vector<View> readable;
+  std::ranges::copy_if(keys, std::back_inserter(readable), [&](View key) { return rules->allows_key(key, false); });
+  if (!readable.empty()) tell(client, readable);
 }
 
 void Tracker::tell(Client& client, std::span<const View> keys) {

@@ -60,6 +60,7 @@ class Tracker {
   void make_room();
   void invalidate_all();
   void broadcast(std::span<const keyspace::Event> events);
+  void tell_what_it_may_read(Client& client, std::span<const View> keys);
   void tell(Client& client, std::span<const View> keys);  // none stands for all
 
   Find find_;
