@@ -15,6 +15,9 @@ it still wants. After the first byte there is no way to say so.
 **Fix.** The parts gather in a draft, in memory while that is plentiful and then in the spool. A read that is overtaken begins again, and the third time gets `TRYAGAIN`.
 The pin now lasts only as long as the node takes, not the client.
 
+The first version lost replies: a draft that joined a queue with unsent bytes moved a string onto itself, which emptied it. Every new test had one long read on an idle connection. An older one, with
+several in a pipeline, hung. `Pipeline.LongRepliesInARowAllArrive` now shows it.
+
 **Tests.** `Pipeline.NoPartOfALongReplyLeavesUntilItsReadIsSure`, and `test_a_reply_is_whole_though_its_keys_are_replaced_before_its_client_reads`.
 
 **Cost.** The first byte comes later, and what is over about 6 MB is written to disk and read back. In the case above all five reads are now refused, and none is answered: the strings are replaced unread, which takes them from any pin.

@@ -278,6 +278,22 @@ TEST_F(Pipeline, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
   EXPECT_EQ(codes("MGET a b"), "TRYAGAIN");
 }
 
+TEST_F(Pipeline, LongRepliesInARowAllArrive) {
+  using Read = machine::Backend::Read;
+  node_.reads_are_long = true;
+  for (const View part : {"*2\r\n+a\r\n", "*2\r\n+b\r\n"}) {
+    node_.parts.insert(node_.parts.end(), {{Read::kPart, Bytes(part)}, {Read::kDone, "+c\r\n"}});
+  }
+  front_.world.network().timing().window_bytes = 64 * kKiB;
+  auto& client = front_.connect();
+  front_.data({"RPUSH", "list", Bytes(kMiB, 'v')});
+  client.stop_reading();
+  client.send("LPOP list; MGET a c; MGET b c; EXISTS " + Bytes(2 * kMiB, 'k'));  // so much input keeps it going
+  front_.world.run_for(100ms);
+  client.stop_reading(false);
+  EXPECT_THAT(client.receive(3), ::testing::EndsWith("vvv\"; [a, c]; [b, c]"));
+}
+
 TEST_F(Pipeline, ARefusalBehindAWriteHasAPrefixThatNobodyResends) {
   front_.stall_log();
   client_.send("INCR n");

@@ -29,7 +29,7 @@ void PushQueue::add(std::shared_ptr<const Bytes> message) {
 void PushQueue::append(PushQueue other) {
   if (!tail_.empty() && !other.pieces_.empty()) close_tail();
   std::ranges::move(other.pieces_, std::back_inserter(pieces_));
-  tail_ = tail_.empty() ? std::move(other.tail_) : std::move(tail_.append(other.tail_));
+  tail_.empty() ? tail_.swap(other.tail_) : void(tail_.append(other.tail_));
   own_bytes_ += other.own_bytes_;
   spooled_bytes_ += other.spooled_bytes_;
 }
