@@ -122,7 +122,7 @@ TEST(Rules, EachCommandOfAPipelineHasTheRightsOfItsPlace) {
 TEST(Rules, ARemovedUsersPipelineIsAnsweredBeforeItIsClosed) {
   Guarded node("~* +@all");
   node.stall_log();
-  node.app.send("INCR n; CLIENT GETNAME; INCR n");
+  node.app.send("INCR n; ACL WHOAMI; INCR n");  // the second waits for the first
   node.world.run_for(10ms);
   node.write_passwords("default admin pw\n");
   node.world.run_for(1200ms);
