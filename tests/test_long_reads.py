@@ -37,6 +37,22 @@ def test_replies_past_the_work_limit_arrive_whole(cluster):
         cluster.wait_until_serving()
 
 
+def test_a_string_past_the_work_limit_can_be_read(cluster):
+    client, value = cluster.client(), os.urandom(60_000_000)
+    for first in range(0, len(value), 1_000_000):
+        client("APPEND", "replay", value[first : first + 1_000_000])
+    client("SETBIT", "seen", 300_000_000, 1)
+
+    for _ in ("hot", "cold"):
+        client = cluster.client(timeout=60)
+        assert client("BITCOUNT", "replay") == int.from_bytes(value, "big").bit_count()
+        assert client("GETRANGE", "replay", 5, -7) == value[5:-6]
+        assert client("MGET", "replay", "none", "seen") == [value, None, bytes(37_500_000) + b"\x80"]
+        assert client("GET", "replay") == value
+        cluster.nodes[0].restart()
+        cluster.wait_until_serving()
+
+
 def test_a_long_read_between_two_writes_sees_the_first_and_not_the_second(cluster):
     script = f"local before = redis.call('GET', 'n') {SPIN} return {{before, redis.call('GET', 'm')}}"
     commands = [("MSET", "n", 1, "m", 1), ("EVAL_RO", script, 0), ("MSET", "n", 2, "m", 2), ("GET", "m"), ("INCR", "n")]

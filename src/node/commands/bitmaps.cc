@@ -140,14 +140,22 @@ int64_t count_ones(View string, Extent bits) {
 }
 
 // Visits each part of the string that holds some of those bits, with their place in it, until `visit` returns false.
-void each_part(String& string, Extent bits, Visitor<bool(View part, Extent within)> visit) {
+void each_part(Call& call, String& string, Extent bits, Visitor<bool(View part, Extent within)> visit) {
   if (bits.count == 0) return;
   uint64_t skipped = bits.first % 8;
-  for (const View part : string.read_parts(bits.first / 8, (skipped + bits.count + 7) / 8)) {
+  const uint64_t bytes = (skipped + bits.count + 7) / 8;
+  const auto goes_on = [&](View part) {
     const Extent within{skipped, std::min(bits.count, part.size() * 8 - skipped)};
-    if (!visit(part, within)) return;
     bits.count -= within.count;
     skipped = 0;
+    return visit(part, within);
+  };
+  if (reads_in_parts(call, string, bytes)) {
+    call.txn().stream();
+    return string.each_part(bits.first / 8, bytes, goes_on);
+  }
+  for (const View part : string.read_parts(bits.first / 8, bytes)) {
+    if (!goes_on(part)) return;
   }
 }
 
@@ -158,7 +166,7 @@ void bitcount(Call& call) {
   const Extent bits = bounds.bits_of(string);
   charge_pass(call, bits.count / 8);
   int64_t ones = 0;
-  each_part(string, bits, [&](View part, Extent within) {
+  each_part(call, string, bits, [&](View part, Extent within) {
     if (!String::is_hole(part)) ones += count_ones(part, within);
     return true;
   });
@@ -174,7 +182,7 @@ void bitpos(Call& call) {
   const Extent bits = bounds.bits_of(string);
   const bool may_lie_past_end = wanted == 0 && !bounds.last && bits.count > 0;
   uint64_t passed = 0;
-  each_part(string, bits, [&](View part, Extent within) {
+  each_part(call, string, bits, [&](View part, Extent within) {
     const bool lacks_it = wanted == 1 && String::is_hole(part);
     const uint64_t unwanted = lacks_it ? within.count : find_bit(part, within, wanted == 1) - within.first;
     passed += unwanted;

@@ -15,6 +15,11 @@ Extent clamp_extent(int64_t first, int64_t last, uint64_t size) {
   return {static_cast<uint64_t>(first), static_cast<uint64_t>(last - first + 1)};
 }
 
+bool reads_in_parts(const Call& call, const String& string, uint64_t bytes) {
+  const bool is_lone_read = call.context().stretch != nullptr;
+  return is_lone_read && string.is_in_pieces() && (bytes > call.txn().limit().bytes / 4 || call.txn().streams());
+}
+
 void check_grown_size(const Call& call, uint64_t bytes) {
   if (call.context().catalog.behaviour < 2 || bytes > String::kGrownBytesMax) check_value_size(bytes);
 }

@@ -21,4 +21,7 @@ void check_grown_size(const Call& call, uint64_t bytes);  // refuses a length th
 // For one pass over that many bytes.
 inline void charge_pass(Call& call, uint64_t bytes) { call.txn().charge(bytes / kKiB); }
 
+// Whether to use String::each_part for so many of its bytes. Asking for all pieces at once is quicker, if they fit.
+bool reads_in_parts(const Call& call, const String& string, uint64_t bytes);
+
 }  // namespace lockstep::commands

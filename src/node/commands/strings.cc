@@ -13,7 +13,17 @@ using keyspace::kNoDeadline;
 using keyspace::Object;
 using keyspace::Type;
 
+void reply_in_parts(Call& call, const String& string, Extent extent) {
+  call.reply.bulk_in_parts(extent.count, [&](Visitor<void(View)> add) {
+    string.each_part(extent.first, extent.count, [&](View part) {
+      add(part);
+      return true;
+    });
+  });
+}
+
 void reply_value(Call& call, String string) {
+  if (reads_in_parts(call, string, string.size())) return reply_in_parts(call, string, {0, string.size()});
   if (string) {
     const std::span<const View> parts = string.read_parts();
     call.reply.joined_bulk(parts.size() > 1 && call.db.context().txn.cold() ? parts.first(0)
@@ -244,6 +254,7 @@ void getrange(Call& call) {
   String string(call.db, call.args[1]);
   const Extent extent = clamp_extent(first, last, string.size());
   const bool reversed = first < 0 && last < 0 && first > last;
+  if (!reversed && reads_in_parts(call, string, extent.count)) return reply_in_parts(call, string, extent);
   call.reply.joined_bulk(string.read_parts(extent.first, reversed ? 0 : extent.count));
 }
 
@@ -255,9 +266,10 @@ constexpr auto kCommands = std::to_array<Command>({
     {"append", append, 3, kAdds | kFast, kOneKey, "key value", "Adds bytes to the end of a string."},
     {"decr", decr, 2, kAdds | kFast, kOneKey, "key", "Subtracts one from an integer."},
     {"decrby", decrby, 3, kAdds | kFast, kOneKey, "key decrement", "Subtracts from an integer."},
-    {"delifeq", delifeq, 3, kWrite | kFast | kSince2, kOneKey, "key value", "Deletes a string if it has that value."},
+    {"delifeq", delifeq, 3, kWrite | kRemoves | kFast | kSince2, kOneKey, "key value",
+     "Deletes a string if it has that value."},
     {"get", get, 2, kRead | kFast, kOneKey, "key", "Gives a string."},
-    {"getdel", getdel, 2, kWrite | kFast, kOneKey, "key", "Gives a string and deletes it."},
+    {"getdel", getdel, 2, kWrite | kRemoves | kFast, kOneKey, "key", "Gives a string and deletes it."},
     {"getex", getex, -2, kWrite | kFast, kOneKey,
      "key [EX seconds | PX milliseconds | EXAT unix-time-seconds | PXAT unix-time-milliseconds | PERSIST]",
      "Gives a string and changes its deadline."},

@@ -149,6 +149,15 @@ void Reply::joined_bulk(std::span<const View> parts) {
   append_parts(resp3_, parts, bytes);
 }
 
+void Reply::bulk_in_parts(size_t bytes, Visitor<void(Visitor<void(View part)> add)> write) {
+  header('$', bytes, '$', bytes);
+  write([&](View part) {
+    weigh(part.size());
+    text(part, part);
+  });
+  text("\r\n", "\r\n");
+}
+
 void Reply::real(double value) {
   weigh(sizeof value);
   if (resp2_ == nullptr && resp3_ == nullptr) return;

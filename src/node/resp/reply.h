@@ -36,6 +36,9 @@ class Reply {
   void integer(int64_t value);
   void bulk(View bytes);
   void joined_bulk(std::span<const View> parts);
+  // The same a part at a time, so that the start can be sent before the end is read. `write` gives all `bytes` to
+  // `add`.
+  void bulk_in_parts(size_t bytes, Visitor<void(Visitor<void(View part)> add)> write);
   void real(double value);  // RESP2: a bulk string
   void boolean(bool value);
   void big_number(View digits);

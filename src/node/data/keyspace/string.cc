@@ -38,7 +38,7 @@ bool goes_in_pieces(const Database& db, uint64_t length) {
 }
 
 // Visits the parts of pieces that a range within the string covers.
-void each_part(uint64_t offset, uint64_t count, Visitor<void(uint64_t index, size_t offset, size_t count)> visit) {
+void split_range(uint64_t offset, uint64_t count, Visitor<void(uint64_t index, size_t offset, size_t count)> visit) {
   while (count > 0) {
     const size_t within = offset % kPieceBytes;
     const size_t taken = std::min<uint64_t>(count, kPieceBytes - within);
@@ -125,12 +125,35 @@ std::span<const View> String::read_parts(uint64_t offset, uint64_t count) {
   parts_.clear();
   const Pieces pieces = Pieces::of(object_.body());
   cache::Txn& txn = db_.context().txn;
-  each_part(offset, std::min(count, length - offset), [&](uint64_t index, size_t within, size_t taken) {
+  split_range(offset, std::min(count, length - offset), [&](uint64_t index, size_t within, size_t taken) {
     const View piece = pieces.is_hole(index) ? View() : txn.find(pages_of(db_), pieces.name(index)).value();
     parts_.push_back(piece.size() < within + taken ? zeros(taken) : piece.substr(within, taken));  // or it is cold
   });
   txn.charge(parts_.size() / kPiecesPassedPerUnit);
   return parts_;
+}
+
+void String::each_part(uint64_t offset, uint64_t count, Visitor<bool(View part)> visit) const {
+  constexpr uint64_t kReadAhead = 32;
+  const Pieces pieces = Pieces::of(object_.body());
+  cache::Txn& txn = db_.context().txn;
+  const uint64_t end = (offset + count + kPieceBytes - 1) / kPieceBytes;
+  uint64_t asked = offset / kPieceBytes;
+  bool goes_on = true;
+  split_range(offset, count, [&](uint64_t index, size_t within, size_t taken) {
+    if (!goes_on || txn.cold()) return;
+    txn.charge_pass(taken);
+    if (pieces.is_hole(index)) {
+      goes_on = visit(zeros(taken));
+      return;
+    }
+    for (asked = std::max(asked, index + 1); asked < std::min(index + kReadAhead, end); ++asked) {
+      if (!pieces.is_hole(asked)) txn.read_ahead(pages_of(db_), pieces.name(asked));
+    }
+    cache::Record piece = txn.find(pages_of(db_), pieces.name(index));
+    goes_on = piece.exists() && visit(piece.value().substr(within, taken));
+    piece.let_go();
+  });
 }
 
 View String::read(uint64_t offset, uint64_t count) {
@@ -188,7 +211,7 @@ void String::overwrite(uint64_t offset, View bytes) {
   if (!object_.paged()) return object_.splice(offset, bytes.size(), bytes);
   Pieces pieces = Pieces::of(object_.body());
   bool fills_hole = false;
-  each_part(offset, bytes.size(), [&](uint64_t index, size_t within, size_t taken) {
+  split_range(offset, bytes.size(), [&](uint64_t index, size_t within, size_t taken) {
     fills_hole = fills_hole || pieces.is_hole(index);
     open_to_write(db_, pieces, index).splice(within, taken, bytes.substr(0, taken));
     bytes.remove_prefix(taken);

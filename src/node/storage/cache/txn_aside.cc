@@ -7,7 +7,7 @@
 namespace lockstep::cache {
 
 void Record::let_go() {
-  if (txn_->streams_) txn_->let_go(*slot_);
+  if (txn_->streams_ && txn_->kind_ == Txn::Kind::kAside) txn_->let_go(*slot_);
 }
 
 Record Txn::open_shared(const store::Key& key, size_t expected_bytes) {
@@ -104,7 +104,7 @@ void Txn::let_go(Slot& slot) {
 }
 
 void Txn::let_go_of_all() {
-  if (!streams_) return;
+  if (!streams_ || kind_ != Kind::kAside) return;
   for (Slot& slot : slots()) unpin(slot);
   own_slots_.clear();
   free_slots_.clear();
