@@ -1,7 +1,7 @@
 // What the hash, set, sorted set and list commands share.
 #pragma once
 
-#include <map>
+#include <algorithm>
 #include <ranges>
 
 #include "node/commands/arguments.h"
@@ -93,12 +93,17 @@ std::optional<Collection> first_present(Call& call, Args keys, keyspace::Type ty
   return std::nullopt;
 }
 
-// Those of equal size keep their order.
+// Those of equal size keep their order. They are moved in place, since a command may name half a million.
 template <typename Collection>
 std::vector<Collection> smallest_first(std::vector<Collection> collections) {
-  std::multimap<uint64_t, Collection> by_size;
-  for (const Collection& collection : collections) by_size.emplace(collection.size(), collection);
-  std::ranges::copy(std::views::values(by_size), collections.begin());
+  std::vector<std::pair<uint32_t, uint32_t>> order;  // sizes and places
+  order.reserve(collections.size());
+  for (const Collection& collection : collections) order.emplace_back(collection.size(), order.size());
+  std::ranges::sort(order);
+  for (uint32_t start = 0; start < order.size(); ++start) {
+    for (uint32_t at = start, from = 0; (from = std::exchange(order[at].second, at)) != start && from != at; at = from)
+      std::swap(collections[at], collections[from]);
+  }
   return collections;
 }
 

@@ -1,6 +1,9 @@
 // What users of Redis see of small collections, and what a comparison with a running Redis cannot check.
+#include "node/commands/collections.h"
+
 #include <gmock/gmock.h>
 
+#include <map>
 #include <set>
 
 #include "testing/session.h"
@@ -32,6 +35,28 @@ TEST_P(Collections, SmallOnesKeepTheOrderThatRedisShows) {
   EXPECT_EQ(redis("SUNION t s"), R"(["-20", "-3", "0", "5", "9", "10", "100"])");
   redis("SADD t 007 1");
   EXPECT_EQ(redis("SMEMBERS t"), R"(["5", "100", "007", "1"])");
+}
+
+TEST_P(Collections, NamingVeryManySetsCountsAsMemory) {
+  redis.catalog.behaviour = 3;
+  redis.catalog.settings.work.bytes = kMiB;
+  redis("SADD s a");
+  std::vector<Bytes> command(5000, "s");
+  command[0] = "SINTER";
+  EXPECT_EQ(redis(command), R"(["a"])");
+  command.resize(20'000, "s");
+  EXPECT_THAT(redis(command), StartsWith("-ERR too much work"));
+}
+
+TEST(SmallestFirst, KeepsTheOrderOfEqualSizes) {
+  Rng rng(1);
+  std::vector<Bytes> strings;
+  std::multimap<size_t, Bytes> by_size;
+  for (int index = 0; index < 200; ++index) {
+    EXPECT_TRUE(std::ranges::equal(smallest_first(strings), std::views::values(by_size)));
+    const Bytes& added = strings.emplace_back(std::to_string(rng() >> rng.below(64)));
+    by_size.emplace(added.size(), added);
+  }
 }
 
 TEST_P(Collections, AFailedCommandLeavesNoKeyAndNoChange) {

@@ -97,6 +97,12 @@ void sscan(Call& call) {
 }
 
 std::vector<Set> open_all(Call& call, Args keys) {
+  constexpr size_t kFreeKeys = 1024;
+  constexpr size_t kBytesPerKey = 128;
+  static_assert(sizeof(Set) + sizeof(uint64_t) <= kBytesPerKey);
+  if (const size_t bytes = keys.size() * kBytesPerKey; keys.size() > kFreeKeys) {
+    call.context().catalog.behaviour >= 3 ? call.txn().charge_bytes(bytes) : call.txn().expect_growth(bytes);
+  }
   std::vector<Set> sets;
   sets.reserve(keys.size());
   for (const View key : keys) sets.emplace_back(call.db, key);
@@ -196,9 +202,9 @@ constexpr Command kCommands[] = {
      "Tells for each member whether a set has it."},
     {"smove", smove, 4, kWrite | kFast, kTwoKeys, "source destination member",
      "Moves a member from one set to another."},
-    {"spop", spop, -2, kWrite | kFast, kOneKey, "key [count]", "Removes and returns random members."},
+    {"spop", spop, -2, kWrite | kRemoves | kFast, kOneKey, "key [count]", "Removes and returns random members."},
     {"srandmember", srandmember, -2, kRead, kOneKey, "key [count]", "Returns random members of a set."},
-    {"srem", srem, -3, kWrite | kFast, kOneKey, "key member [member ...]", "Removes members from a set."},
+    {"srem", srem, -3, kWrite | kRemoves | kFast, kOneKey, "key member [member ...]", "Removes members from a set."},
     {"sscan", sscan, -3, kRead, kOneKey, "key cursor [MATCH pattern] [COUNT count]", "Steps through a set."},
     {"sunion", reply_combined<set_union>, -2, kRead, kAllKeys, "key [key ...]",
      "Returns the members that any of the sets has."},

@@ -49,6 +49,10 @@ class Input {
   std::optional<SortedSet> sorted_;
 };
 
+// What is charged is part of an outcome, so it must not follow the size that a release happens to give the class.
+constexpr size_t kBytesPerInput = 504;
+static_assert(3 * sizeof(Input) <= kBytesPerInput);
+
 // Hashes and compares the places of members as it would the members.
 struct ByMember {
   using is_transparent = void;  // NOLINT(readability-identifier-naming)
@@ -69,7 +73,7 @@ class Combination {
     const int64_t keys = to_integer(args[0]);
     if (keys < 1) refuse(fmt::format("ERR at least 1 input key is needed for '{}' command", name));
     if (keys >= std::ssize(args)) refuse(kSyntaxError);
-    if (from_version_2_) txn_.charge_bytes(3 * keys * sizeof(Input));
+    if (from_version_2_) txn_.charge_bytes(keys * kBytesPerInput);
     for (const View key : args.subspan(1, keys)) inputs_.emplace_back(call, key);
     parse_options(Options(args, 1 + keys), output);
     // Also the order in which Redis adds scores up, which shows in how they round.
