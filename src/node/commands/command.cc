@@ -158,7 +158,9 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     context.txn.charge_pass(bytes);
     Call call{args, scope, keyspace::Database(context, scope.database), reply};
     const uint64_t holes = context.txn.holes();
+    const cache::SpaceSize size_before = context.txn.total();
     command.run(call);
+    if (command.has(kRemoves)) context.note_removal(size_before);
     if (context.txn.cold() && context.txn.holes() != holes) context.txn.rollback(savepoint);
     context.txn.charge_pass(room - std::min(room, reply.room()));
     context.txn.release(savepoint);

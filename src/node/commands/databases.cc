@@ -85,9 +85,9 @@ void publish(Call& call) {
 
 constexpr auto kServerCommands = std::to_array<Command>({
     {"dbsize", dbsize, 1, kRead | kFast | kHidden, kNoKeys, "", "Counts the selected database's keys."},
-    {"flushall", flushall, -1, kWrite | kHidden, kNoKeys, "[ASYNC | SYNC]",
+    {"flushall", flushall, -1, kWrite | kRemoves | kHidden, kNoKeys, "[ASYNC | SYNC]",
      "Deletes all keys of all databases, in constant time."},
-    {"flushdb", flushdb, -1, kWrite | kHidden, kNoKeys, "[ASYNC | SYNC]",
+    {"flushdb", flushdb, -1, kWrite | kRemoves | kHidden, kNoKeys, "[ASYNC | SYNC]",
      "Deletes the selected database's keys, in constant time."},
     {"lockstep|set", set_settings, -4, kWrite | kAdmin | kNoScript, kNoKeys, "name value [name value ...]",
      "Changes settings of the whole cluster, as CONFIG SET does."},

@@ -41,7 +41,7 @@ constexpr auto kCommands = std::to_array<Command>({
      "Sets a key's deadline as a Unix time in seconds."},
     {"expiretime", time_to_live<kUnixSeconds>, 2, kRead | kFast, kOneKey, "key",
      "Gives a key's deadline as a Unix time in seconds."},
-    {"persist", persist_command, 2, kWrite | kFast, kOneKey, "key", "Removes a key's deadline."},
+    {"persist", persist_command, 2, kWrite | kRemoves | kFast, kOneKey, "key", "Removes a key's deadline."},
     {"pexpire", expire<kMilliseconds>, -3, kWrite | kFast, kOneKey, "key milliseconds [NX | XX | GT | LT]",
      "Sets a key's lifetime in milliseconds."},
     {"pexpireat", expire<kUnixMilliseconds>, -3, kWrite | kFast, kOneKey,

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "node/data/values/digest.h"
 #include "node/resp/reply_parser.h"
@@ -155,6 +156,72 @@ TEST_P(FieldDeadlines, AgreeWithAModel) {
     for (const resp::Value& drawn : ask({"HRANDFIELD", "h", "-20"}).items)
       ASSERT_TRUE(model.contains(Bytes(drawn.text)));
   }
+}
+
+TEST_P(FieldDeadlines, AHashIsGoneWithItsLastFieldEvenBeforeASweep) {
+  redis.catalog.behaviour = 3;
+  redis("HSETEX kept PX 100 FIELDS 1 a 1");
+  redis("HSET kept b 2");
+  redis.now += 200;
+  const Bytes without = digest();
+  for (const View key : {"h", "other", "swept"}) {
+    redis({"HSETEX", key, "PX", "50", "FIELDS", "1", "a", "1"});
+    redis({"HSETEX", key, "PX", "100", "FIELDS", "1", "b", "1"});
+  }
+  redis("EXPIRE h 1000");
+  redis.now += 100;
+  EXPECT_EQ(redis("EXISTS h other swept kept"), "4");
+  redis.now += 1;
+  EXPECT_EQ(redis("EXISTS h other swept kept"), "1");
+  EXPECT_EQ(redis("TYPE h"), "none");
+  EXPECT_EQ(redis("GET h"), "nil");
+  EXPECT_EQ(redis("TTL h"), "-2");
+  EXPECT_EQ(redis("KEYS *"), R"(["kept"])");
+  EXPECT_EQ(redis("DBSIZE"), "1");
+  EXPECT_EQ(digest(), without);
+  EXPECT_EQ(redis("RPUSH other x"), "1");
+  EXPECT_EQ(events(), "hexpired del rpush ");
+  EXPECT_EQ(redis("HSET h c 3"), "1");
+  EXPECT_EQ(redis("TTL h"), "-1");
+  redis("DEL h other kept");
+  redis.sweep();
+  EXPECT_EQ(events(), "hexpired del ");
+  EXPECT_EQ(records(), 0);
+}
+
+TEST_P(FieldDeadlines, KeysLooksIntoOverdueHashesAmongManyKeys) {
+  redis.catalog.behaviour = 3;
+  fill(5000, "'SET', i, 1");
+  redis({"EVAL", "for i = 2100, 4999 do redis.call('DEL', i) end", "0"});
+  redis("HSETEX h PX 1 FIELDS 1 a 1");
+  redis.now += 2;
+  EXPECT_EQ(redis("KEYS h"), "[]");
+  EXPECT_EQ(redis("HSET h a 2"), "1");
+}
+
+TEST_P(FieldDeadlines, TheFieldsThatAreLeftCostLittleHoweverManyHaveExpired) {
+  redis.catalog.behaviour = 3;
+  fill(30'000, "'HSETEX', 'h', 'PX', 10, 'FIELDS', 1, i, 'gone'");
+  std::set<Bytes> live;
+  for (int index = 0; index < 20; ++index) {
+    redis({"HSET", "h", *live.insert(fmt::format("lasting{}", index)).first, "v"});
+    redis({"HSETEX", "h", "EX", "100", "FIELDS", "1", *live.insert(fmt::format("later{}", index)).first, "v"});
+  }
+  redis.now += 20;
+  redis.catalog.settings.work.units = 20'000;
+  const auto names = [&](std::initializer_list<View> args) {
+    std::multiset<Bytes> all;
+    for (const resp::Value& item : ask(args).items) all.emplace(item.text);
+    return all;
+  };
+  EXPECT_TRUE(std::ranges::equal(names({"HKEYS", "h"}), live));
+  std::set<Bytes> drawn;
+  for (int round = 0; round < 20; ++round) {
+    const std::multiset<Bytes> some = names({"HRANDFIELD", "h", "25"});
+    EXPECT_EQ(std::set<Bytes>(some.begin(), some.end()).size(), 25);
+    drawn.insert(some.begin(), some.end());
+  }
+  EXPECT_EQ(drawn, live);
 }
 
 }  // namespace

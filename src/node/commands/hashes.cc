@@ -129,7 +129,7 @@ void hscan(Call& call) {
 constexpr uint32_t kAdds = kWrite | kGrows | kFast;
 
 constexpr Command kCommands[] = {
-    {"hdel", hdel, -3, kWrite | kFast, kOneKey, "key field [field ...]", "Removes fields from a hash."},
+    {"hdel", hdel, -3, kWrite | kRemoves | kFast, kOneKey, "key field [field ...]", "Removes fields from a hash."},
     {"hexists", hexists, 3, kRead | kFast, kOneKey, "key field", "Tells whether a hash has a field."},
     {"hget", hget, 3, kRead | kFast, kOneKey, "key field", "Returns one field's value."},
     {"hgetall", hgetall, 2, kRead, kOneKey, "key", "Returns all fields and values of a hash."},

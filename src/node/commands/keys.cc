@@ -209,7 +209,8 @@ void memory_usage(Call& call) {
 
 constexpr auto kCommands = std::to_array<Command>({
     {"copy", copy, -3, kWrite | kGrows, kTwoKeys, "source destination [DB index] [REPLACE]", "Copies a key."},
-    {"del", del, -2, kWrite, kAllKeys, "key [key ...]", "Deletes keys, in constant time whatever their size."},
+    {"del", del, -2, kWrite | kRemoves, kAllKeys, "key [key ...]",
+     "Deletes keys, in constant time whatever their size."},
     {"exists", exists, -2, kRead | kFast, kAllKeys, "key [key ...]", "Counts the given keys that exist."},
     {"keys", keys, 2, kRead | kHidden, kNoKeys, "pattern", "Lists all keys that match a pattern."},
     {"memory|usage", memory_usage, -3, kRead, kKeyAfterSubcommand, "key [SAMPLES count]",
@@ -230,7 +231,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"touch", exists, -2, kRead | kFast, kAllKeys, "key [key ...]",
      "Counts the given keys that exist, and warms them on this node."},
     {"type", type, 2, kRead | kFast, kOneKey, "key", "Gives a key's type."},
-    {"unlink", del, -2, kWrite | kFast, kAllKeys, "key [key ...]", "The same as DEL."},
+    {"unlink", del, -2, kWrite | kRemoves | kFast, kAllKeys, "key [key ...]", "The same as DEL."},
 });
 
 }  // namespace

@@ -198,7 +198,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"xadd", xadd, -5, kWrite | kGrows | kFast, kOneKey,
      "key [NOMKSTREAM] [<MAXLEN | MINID> [= | ~] threshold [LIMIT count]] <* | id> field value [field value ...]",
      "Adds an entry to a stream."},
-    {"xdel", xdel, -3, kWrite | kFast, kOneKey, "key id [id ...]", "Deletes entries."},
+    {"xdel", xdel, -3, kWrite | kRemoves | kFast, kOneKey, "key id [id ...]", "Deletes entries."},
     {"xlen", xlen, 2, kRead | kFast, kOneKey, "key", "Counts a stream's entries."},
     {"xrange", xrange<Direction::kForward>, -4, kRead, kOneKey, "key start end [COUNT count]",
      "Lists the entries between two ids."},
@@ -206,7 +206,7 @@ constexpr auto kCommands = std::to_array<Command>({
      "Lists the entries between two ids, the latest first."},
     {"xsetid", xsetid, -3, kWrite | kGrows | kFast, kOneKey, "key last-id [ENTRIESADDED count] [MAXDELETEDID id]",
      "Sets a stream's last id and counters."},
-    {"xtrim", xtrim, -4, kWrite, kOneKey, "key <MAXLEN | MINID> [= | ~] threshold [LIMIT count]",
+    {"xtrim", xtrim, -4, kWrite | kRemoves, kOneKey, "key <MAXLEN | MINID> [= | ~] threshold [LIMIT count]",
      "Deletes a stream's oldest entries."},
 });
 

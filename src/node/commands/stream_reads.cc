@@ -321,7 +321,8 @@ void xack(Call& call) {
 constexpr KeySpec kStreamKeys{.find = find_stream_keys};
 
 constexpr auto kCommands = std::to_array<Command>({
-    {"xack", xack, -4, kWrite | kFast, kOneKey, "key group id [id ...]", "Takes entries off a group's pending list."},
+    {"xack", xack, -4, kWrite | kRemoves | kFast, kOneKey, "key group id [id ...]",
+     "Takes entries off a group's pending list."},
     {"xautoclaim", xautoclaim, -6, kWrite | kFast, kOneKey,
      "key group consumer min-idle-time start [COUNT count] [JUSTID]",
      "Finds pending entries that have been idle, and gives them to a consumer."},

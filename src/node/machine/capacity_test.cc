@@ -59,6 +59,36 @@ TEST_P(Room, DeletingWorksHoweverFarTheCapacityHasFallen) {
   EXPECT_EQ(redis("DEL k set"), "2");
 }
 
+TEST_P(Room, RemovalsThatNeedRoomForAWhileGetIt) {
+  redis.catalog.behaviour = 3;
+  redis.catalog.capacity = {.memory_bytes = 64 * kKiB};  // so that the board's erasures wait in its inner pages
+  redis({"EVAL", "for i = 1, 5000 do redis.call('ZADD', 'board', i * 7919 % 5003, 'player:' .. i) end", "0"});
+  redis({"EVAL", "for i = 1, 40 do redis.call('RPUSH', 'jobs', string.rep(i, 3000)) end", "0"});
+  redis.catalog.capacity.index_bytes = 0;
+  redis.catalog.capacity.stored_bytes = redis.cache().stored_bytes() / 2;
+  for (int member = 1; member <= 100; ++member) {
+    ASSERT_EQ(redis({"ZREM", "board", fmt::format("player:{}", member * 37)}), "1");
+    ASSERT_THAT(redis("ZPOPMIN board"), StartsWith("["));
+  }
+  EXPECT_EQ(redis("LTRIM jobs 4 -1"), "OK");
+  EXPECT_THAT(redis("LPOP jobs 2"), StartsWith("["));
+  testing::Parsed wrapped({{"LTRIM", "jobs", "4", "-1"}});
+  redis.catalog.capacity.index_bytes = UINT64_MAX;
+  wrapped.request.once = Once{"client", 1};
+  EXPECT_EQ(redis.run(wrapped.request), "+OK\r\n");
+  EXPECT_THAT(redis({"EVAL", "redis.call('ZPOPMIN', 'board') redis.call('RENAME', 'jobs', ARGV[1])", "0", long_name}),
+              StartsWith("-OOM"));
+}
+
+TEST_P(Room, FlushingAFewLongKeysIsLittleWork) {
+  redis.catalog.behaviour = 3;
+  redis.catalog.capacity = {};
+  redis.catalog.settings.work.bytes = 4 * kMiB;
+  for (int key = 0; key < 100; ++key) redis({"SET", Bytes(60'000, 'k') + std::to_string(key), "v"});
+  EXPECT_EQ(redis("SWAPDB 0 1"), "OK");
+  EXPECT_EQ(redis("FLUSHALL"), "OK");
+}
+
 TEST_P(Room, OneOperationChangesAtMostAQuarterOfIt) {
   const Bytes value(kCapacityBytes / 8, 'v');
   EXPECT_EQ(redis({"SET", "a", value}), "OK");

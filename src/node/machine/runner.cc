@@ -117,6 +117,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
            how.allowance.records};
   txn_.begin(limit, how.hold);
   txn_.set_passes_cost(catalog_.behaviour >= 2);
+  txn_.set_huge_records_cost(catalog_.behaviour >= 3);
   txn_.give_up_past(how.patience);
   first_look_.reset();
   may_give_up_ = how.patience.units != UINT64_MAX || how.purpose == Purpose::kScout;
@@ -223,7 +224,9 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
     if (!no_script && !outcome.refused_as_full && !outcome.bounced && !outcome.blocked) {
       txn_.lift_limit();
       ledger.remember(resp2, resp3);
-      if (const std::optional<Bytes> error = lack_of_room(before, context)) refuse(*error);
+      // A removal gets through wrapped too. The records of ONCE keep to shares of their own.
+      if (const std::optional<Bytes> error = context.room_for_removals ? std::nullopt : lack_of_room(before, context))
+        refuse(*error);
     }
     reply.raw(resp2, resp3);
   } catch (const CommandError& error) {
@@ -286,6 +289,7 @@ std::optional<Bytes> Runner::lack_of_room(cache::SpaceSize before, keyspace::Con
   if (catalog_.behaviour < 2 || !context.writable || txn_.cold()) return std::nullopt;
   const uint64_t bytes_max = catalog_.capacity.share(keyspace::Share::kOneWrite).stored_bytes;
   const bool too_large = catalog_.settings.work.bytes > bytes_max && txn_.changed_bytes() > bytes_max;
+  before.add(context.room_for_removals.value_or(cache::SpaceSize()));
   if (!too_large && !catalog_.capacity.is_outgrown(before, txn_.total())) return std::nullopt;
   context.met_full = true;
   return too_large ? large_write_error(bytes_max) : Bytes(commands::kFullError);

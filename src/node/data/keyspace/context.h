@@ -39,6 +39,8 @@ struct Context {
   bool scouting = false;
   bool full = false;      // the cluster is at its limit of stored data: commands that can add data are refused
   bool met_full = false;  // one was, so the whole operation is undone: its OOM promises no effect
+  // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
+  std::optional<cache::SpaceSize> room_for_removals;
   // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
   // the log.
   bool needs_time = false;
@@ -49,6 +51,15 @@ struct Context {
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
   KeyCounts counts;
 
+  UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached
+  void note_removal(cache::SpaceSize total_before) {
+    if (catalog.behaviour < 3) return;
+    const cache::SpaceSize total = txn.total();
+    cache::SpaceSize room = room_for_removals.value_or(cache::SpaceSize());
+    room.add({total.records - std::min(total.records, total_before.records),
+              total.bytes - std::min(total.bytes, total_before.bytes)});
+    room_for_removals = room;
+  }
   void emit(EventClass kind, int database, View subject, View text) const {
     if (events != nullptr) events->add({kind, database, subject, text});
   }

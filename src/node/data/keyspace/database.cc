@@ -9,6 +9,7 @@ namespace lockstep::keyspace {
 namespace {
 
 constexpr uint64_t kKeysNotedSinglyMax = 256;
+constexpr uint64_t kBytesNotedSinglyMax = 256 * kKiB;  // so that all databases together fit the smallest node's limit
 constexpr uint64_t kDueKeysCheckedMax = 2048;
 constexpr UnixMs kCountedAfterDeadlineMs = 1000;
 constexpr size_t kExpiredBytesPerStep = 2 * kMiB;
@@ -57,12 +58,36 @@ void Object::set_paged(bool paged) {
 }
 
 Object Database::find(View key) {
-  const Object object = open(key);
+  Object object = open(key);
   const Header header = object.header();
   if (header.expired(context_->clock + context_->clock_doubt_ms) && !header.expired(context_->now))
     context_->needs_time = true;
+  if (may_be_emptied(header) && is_emptied(object)) {
+    context_->writable ? remove_emptied(object) : void(object.emptied_ = true);
+  }
   if (!context_->writable) ++(object ? context_->counts.hits : context_->counts.misses);
   return object;
+}
+
+// The expiry index lists a hash no later than its first field's deadline.
+bool Database::may_be_emptied(const Header& header) const {
+  return header.indexed != 0 && header.type == Type::kHash && header.indexed < context_->latest_time() &&
+         context_->catalog.behaviour >= 3;
+}
+
+bool Database::is_emptied(Object& object) {
+  if (!object || !has_field_deadlines(object.type(), object.body())) return false;
+  if (first_field_deadline(object.body()) >= context_->latest_time()) return false;
+  const UnixMs last = FieldDeadlines(*this, object).end_of_hash();
+  if (last >= context_->now && last < context_->latest_time()) context_->needs_time = true;
+  return last < context_->now;
+}
+
+void Database::remove_emptied(Object& hash) {
+  const Bytes key(hash.record_.name());
+  notify(kExpired, "hexpired", key);
+  erase(hash);
+  notify(kGeneric, "del", key);
 }
 
 Object Database::find(View key, Type type) {
@@ -160,7 +185,11 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
     std::deque<std::pair<Bytes, Type>> found;
     const uint64_t end = txn().scan(contents().keys, cursor << kCursorShift, listed, [&](View key, View head) {
       const Header header = Header::read(head);
-      if (!header.expired(context_->now)) found.emplace_back(key, header.type);
+      if (header.expired(context_->now)) return;
+      if (may_be_emptied(header) && has_field_deadlines(header.type, head.substr(header.size()))) {
+        if (Object hash = open(key); is_emptied(hash)) return;
+      }
+      found.emplace_back(key, header.type);
     });
     const uint64_t next = end == 0 ? 0 : (end - 1) >> kCursorShift;
     if (end != 0 && next == cursor) continue;
@@ -184,7 +213,9 @@ uint64_t Database::size() {
     }
   }
   index.search(due, [&](View key) {
-    if (open(key).header().expired(now)) --keys;
+    Object object = open(key);
+    if (const Header header = object.header(); header.expired(now) || (may_be_emptied(header) && is_emptied(object)))
+      --keys;
     return true;
   });
   return keys;
@@ -230,7 +261,8 @@ void Database::note_removal(View key, const Header& header) {
 
 // Keys that arrive in `destination` are noted there too, in case they expire before an EXEC looks for them.
 void Database::note_removal_of_all(Database destination) {
-  if (txn().size(contents().keys).records > kKeysNotedSinglyMax) {
+  const cache::SpaceSize size = txn().size(contents().keys);
+  if (size.records > kKeysNotedSinglyMax || (size.bytes > kBytesNotedSinglyMax && context_->catalog.behaviour >= 3)) {
     for (const int index : {index_, destination.index_}) {
       assign(txn(), context_->catalog.upheavals[index].unlisted_removal, context_->version);
     }
@@ -247,13 +279,14 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   const Object object = find(key);
   const Header header = object.header();
   const Catalog& catalog = context_->catalog;
-  if (header.version > version) return true;
+  if (header.version > version || object.emptied_) return true;
   if (object) return catalog.upheavals[index_].swap > version;
   if (header.deadline != kNoDeadline && !header.expired(time)) return true;
   return catalog.upheavals[index_].unlisted_removal > version || catalog.removals.any_since(index_, key, version, time);
 }
 
 void Database::expire_fields(Object& hash, Visitor<bool()> go_on) {
+  if (context_->catalog.behaviour >= 3 && is_emptied(hash)) return remove_emptied(hash);  // in constant time
   const UnixMs first = first_field_deadline(hash.body());
   if (first >= context_->now || !go_on()) return sweep_by(hash, first);
   FieldDeadlines deadlines(*this, hash);

@@ -16,7 +16,9 @@ class Object {
  public:
   Object() = default;
   // Whether the key exists.
-  explicit operator bool() const { return context_ != nullptr && record_.exists() && !header().expired(context_->now); }
+  explicit operator bool() const {
+    return context_ != nullptr && !emptied_ && record_.exists() && !header().expired(context_->now);
+  }
 
   Type type() const { return header().type; }
   UnixMs deadline() const { return header().deadline; }
@@ -45,6 +47,7 @@ class Object {
   Context* context_ = nullptr;
   cache::Record record_;
   int database_ = 0;
+  bool emptied_ = false;  // a read has found that all its fields have expired
 };
 
 class Database {
@@ -57,6 +60,7 @@ class Database {
   Context& context() const { return *context_; }
 
   // An expired key does not exist. Finding one changes nothing: a sweep or the next `create` removes its record.
+  // Nor does a hash whose fields have all expired, but a write that finds one removes it.
   Object find(View key);
   Object find(View key, Type type);  // throws WRONGTYPE
   // Replaces whatever was there, its deadline included.
@@ -90,6 +94,9 @@ class Database {
 
   void move_deadline(View key, Header& header, UnixMs deadline);
   void index_by(View key, Header& header, UnixMs time);
+  bool may_be_emptied(const Header& header) const;
+  bool is_emptied(Object& object);
+  void remove_emptied(Object& hash);
   void expire_fields(Object& hash, Visitor<bool()> go_on);
   void remove(Object& object, Header header);
   void note_expiry(View key);

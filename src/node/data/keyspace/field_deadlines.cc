@@ -47,7 +47,31 @@ uint64_t FieldDeadlines::count_before(UnixMs time) const {
 }
 
 void FieldDeadlines::each_before(UnixMs time, Visitor<void(View field)> visit) const {
-  tree_.each({tree_.size() / 2, count_before(time)}, tree::Direction::kForward,
+  each_by_time({0, count_before(time)}, visit);
+}
+
+UnixMs FieldDeadlines::end_of_hash() const {
+  UnixMs last = kNever;
+  if (size() > 0 && size() == tree::Tree::size_of(hash_.body().substr(kTimedOffset)))
+    tree_.each({tree_.size() - 1, 1}, tree::Direction::kForward, [&](View item) { last = time_in(item); });
+  return last;
+}
+
+std::optional<uint64_t> FieldDeadlines::rank_of(View field) const {
+  const Bytes key = field_key(field);
+  const tree::Location location = tree_.seek(key);
+  return location.reached() && size() > 0 ? std::optional(location.rank()) : std::nullopt;
+}
+
+void FieldDeadlines::each_by_field(tree::Range range, Visitor<void(View field, UnixMs deadline)> visit) const {
+  tree_.each(range, tree::Direction::kForward, [&](View item) {
+    const size_t end = item.size() - sizeof(UnixMs);
+    visit(item.substr(1, end - 1), load<UnixMs>(item.data() + end));
+  });
+}
+
+void FieldDeadlines::each_by_time(tree::Range range, Visitor<void(View field)> visit) const {
+  tree_.each({size() + range.first, range.count}, tree::Direction::kForward,
              [&](View item) { visit(item.substr(std::min(item.size(), kTimeKeyBytes))); });
 }
 

@@ -28,6 +28,13 @@ class FieldDeadlines {
   UnixMs of(View field) const;  // kNoDeadline if it has none
   uint64_t count_before(UnixMs time) const;
   void each_before(UnixMs time, Visitor<void(View field)> visit) const;
+  UnixMs end_of_hash() const;  // the last deadline if every field has one, or else kNever
+
+  // By rank among the fields that have one: in the table's order, or in that of time.
+  uint64_t size() const { return tree_.size() / 2; }
+  std::optional<uint64_t> rank_of(View field) const;  // which need not have one. None if that is cold
+  void each_by_field(tree::Range range, Visitor<void(View field, UnixMs deadline)> visit) const;
+  void each_by_time(tree::Range range, Visitor<void(View field)> visit) const;
 
   UnixMs exchange(View field, UnixMs deadline);  // returns the one before
   // Removes fields that are due from the hash, earliest first, asking `go_on` before each. Returns how many.

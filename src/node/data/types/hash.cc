@@ -2,7 +2,7 @@
 
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/types/layout.h"
-#include "node/data/types/name_tree.h"
+#include "node/data/types/live_fields.h"
 
 namespace lockstep::types {
 
@@ -53,6 +53,7 @@ bool Hash::put(View field, View value) {
 
 void Hash::each(Range range, Visit visit) const {
   if (!has_deadlines() || count_expired() == 0) return Entries::each(range, visit);
+  if (db_.context().catalog.behaviour >= 3) return LiveFields(db_, object_).each(range, visit);
   const std::vector<uint32_t>& expired = expired_ranks();
   // The number of expired fields that come before the first one wanted.
   auto next = std::ranges::partition_point(expired, [&](const uint32_t& rank) {
@@ -102,10 +103,7 @@ void Hash::exchange_deadline(View field, UnixMs deadline) {
   if (deadlines.exchange(NameTree::write_key(key, field), deadline) != deadline) deadlines.settle();
 }
 
-bool Hash::may_have_expired() const {
-  const keyspace::Context& context = db_.context();
-  return keyspace::first_field_deadline(body()) < std::max(context.now, context.clock + context.clock_doubt_ms);
-}
+bool Hash::may_have_expired() const { return keyspace::first_field_deadline(body()) < db_.context().latest_time(); }
 
 bool Hash::has_expired(View field) const {
   if (!may_have_expired()) return false;

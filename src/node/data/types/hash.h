@@ -37,7 +37,7 @@ class Hash : public Entries<true> {
   uint64_t count_expired() const;
   const std::vector<uint32_t>& expired_ranks() const;
 
-  mutable std::optional<std::vector<uint32_t>> expired_ranks_;  // in order; kept until the next change
+  mutable std::optional<std::vector<uint32_t>> expired_ranks_;  // in order; kept until the next change. Behaviour 2
 };
 
 }  // namespace lockstep::types

@@ -126,7 +126,9 @@ class Txn {
   Record find(Space space, View name,
               size_t expected_bytes = HashIndex::kUsualBytes);  // a hint at how much will be read
   Record find_optional(Space space, View name);  // for one that nothing else depends on, so it is never a hole
-  Record fresh(Space space, View name);          // for a name that the caller knows to be absent: never cold
+  // For one that may take megabytes. Such records are read a few at a time, and count as work by their size.
+  Record find_maybe_huge(Space space, View name);
+  Record fresh(Space space, View name);  // for a name that the caller knows to be absent: never cold
   // For records that a search only passes through, by the hundred. It is as cold as `find`, but the record is not kept
   // or counted, and the caller charges for the work. The view ends with the next charge or lookup, and `name` must
   // outlast those.
@@ -164,6 +166,7 @@ class Txn {
     if (bytes >= kBytesPassedPerUnit && passes_cost_) charge(bytes / kBytesPassedPerUnit);
   }
   void set_passes_cost(bool cost) { passes_cost_ = cost; }
+  void set_huge_records_cost(bool cost) { huge_records_cost_ = cost; }  // from behaviour 3
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
     charge_pass(bytes);
     count_bytes(bytes);
@@ -308,6 +311,8 @@ class Txn {
   bool reads_ahead_ = false;
   uint32_t unforeseen_ = 0;  // misses meanwhile
   bool passes_cost_ = true;
+  bool huge_records_cost_ = false;
+  bool opens_huge_ = false;  // perhaps
 
   std::deque<Slot> slots_;  // a deque, since handles point into it; the first `slot_count_` are in use
   uint32_t slot_count_ = 0;

@@ -1,0 +1,14 @@
+# HRANDFIELD was too much work after many fields had expired
+
+**How it showed.** After 1.5 million fields of one hash expired together, `HRANDFIELD` got "too much work" until sweeps had caught up. `HGETALL`, `HKEYS` and `HVALS` share the code, and did the same.
+
+**Cause.** To skip expired fields by rank, a command first looked up the rank of every one of them.
+
+**Fix,** from behaviour 3. The table and the deadlines by field are in the same order, so two ranks in each say how many fields in a stretch have no deadline. Halving finds those, and the live fields that have one are simply the end of the
+deadlines by time. A read of everything walks both trees together instead, if many are live.
+
+Drawing until a live field comes up fails when few are left. Waiting for the sweep, as `DBSIZE` does, would take longer than a read may, and a script cannot wait.
+
+**Test.** `FieldDeadlines.TheFieldsThatAreLeftCostLittleHoweverManyHaveExpired`.
+
+**Cost.** While some fields are overdue, a draw takes up to some 200 units. The old way stays for entries of behaviour 2.
