@@ -169,6 +169,9 @@ void Applier::fetch_queue() const {
 
 // Returns whether it is done, or else waits for the disk.
 bool Applier::step(Queued& queued) {
+  // What was scouted for a request that will not run is not worth waiting for.
+  const bool may_be_void = queued.hold && !suspended() && !state_.allowances.bounces_of(queued.origin).empty();
+  if (may_be_void && decode(queued) && is_void(queued)) queued.hold.reset();
   if (queued.hold) queued.hold->make_urgent();
   if (queued.hold && queued.hold->waiting()) return false;
   if (const auto since = std::exchange(waiting_since_, std::nullopt); since && env_.loop.now() - *since > kLongWait) {

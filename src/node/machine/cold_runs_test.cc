@@ -158,5 +158,50 @@ TEST(ColdRun, OfManyBatchesOnABufferedSetEnds) {
   }
 }
 
+class HugeFields : public ::testing::Test {
+ protected:
+  static constexpr int kFields = 150;
+
+  HugeFields() {
+    log_.upgrade();
+    log_.write({{"LOCKSTEP", "SET", "work-limit-bytes", "4mb"}});
+    for (int field = 0; field < kFields; ++field) log_.write({{"HSET", "h", std::to_string(field), Bytes(kMiB, 'v')}});
+    rig_.play(log_);
+    rig_.go_cold();
+  }
+
+  sim::World world_{1};
+  testing::WrittenLog log_;
+  MachineRig rig_{world_, {}};
+};
+
+TEST_F(HugeFields, AreReadOnlyAsFarAsOneCommandCanUseThem) {
+  Words command{"HDEL", "h"};
+  for (int field = 0; field < kFields; ++field) command.push_back(std::to_string(field));
+  log_.write({command});
+  rig_.play(log_);
+  world_.run_for(1s);
+  EXPECT_LT(rig_.machine->cache().memory_bytes(), 40 * kMiB);
+  EXPECT_EQ(rig_.read("HLEN h"), std::to_string(kFields));
+}
+
+TEST_F(HugeFields, AreNotAwaitedForRequestsBehindOneThatHasBounced) {
+  Bytes payload;
+  for (int field = 0; field < kFields; ++field) {
+    Parsed parsed({{"HDEL", "h", std::to_string(field)}});
+    parsed.request.terms = {.connection = 1, .scale = 9};
+    encode_request(parsed.request, payload);
+  }
+  log_.propose(payload);
+  EXPECT_LT(rig_.play(log_), 6 * rig_.options.read_delay);
+  EXPECT_EQ(rig_.read("HLEN h"), std::to_string(kFields));
+}
+
+TEST_F(HugeFields, CountAsWorkByTheirSize) {
+  log_.write({{"LOCKSTEP", "SET", "work-limit-units", "2500"}, {"HDEL", "h", "0", "1", "2"}, {"HDEL", "h", "3", "4"}});
+  rig_.play(log_);
+  EXPECT_EQ(rig_.read("HLEN h"), std::to_string(kFields - 2));
+}
+
 }  // namespace
 }  // namespace lockstep::machine

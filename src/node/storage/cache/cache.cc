@@ -197,7 +197,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   const auto node = loads_.extract(key);
   CHECK(!node.empty());
   const Load& load = node.mapped();
-  trickle_.on_read(load);
+  trickle_.on_read(load, value.value_or(View()).size());
   note_found(value.has_value());
   // A record that was written while the read was under way is newer than what the read found.
   const size_t bytes = find(key) == load.item ? install(key, value) : 0;

@@ -52,6 +52,10 @@ void Hold::let_go(Kept except) {
   arrived_bytes_ = 0;
 }
 
+void Hold::make_urgent() {
+  if (!std::exchange(urgent_, true) && !loads_.empty() && loads_[0] != nullptr) cache_.trickle_.issue(*loads_[0]);
+}
+
 void Hold::forsake(Load*& load) {
   load->waiters.erase(std::ranges::find(load->waiters, this, &Load::Waiter::hold));
   load->forsaken = true;

@@ -36,7 +36,7 @@ class Hold {
   }
 
   // Other holds stop keeping things once too much is held. The entry being applied must always get on.
-  void make_urgent() { urgent_ = true; }
+  void make_urgent();
   // Likewise, and others keep as much as if it were not there. Call it first, and for one hold at a time.
   void set_apart() { urgent_ = apart_ = true; }
 

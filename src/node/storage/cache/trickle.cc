@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kUnderWayMin = 64;
 constexpr size_t kUnderWayMax = 8192;
 constexpr Duration kQueueingMax = 2ms;
+constexpr size_t kHugeBytesAtOnce = 16 * kMiB;
+constexpr size_t kHugeUnderWayMax = 64;
 
 }  // namespace
 
@@ -20,8 +22,21 @@ void Trickle::add(Load& load) {
   alarm_->this_turn();
 }
 
+void Trickle::hold_back(Load& load) {
+  if (load.issued || std::exchange(load.may_be_huge, true)) return;
+  load.unlink();
+  held_back_.push_back(load);
+  alarm_->this_turn();
+}
+
 // A read that took longer than the quickest has stood in a queue. Until they do, the disk has room for more.
-void Trickle::on_read(const Load& load) {
+void Trickle::on_read(const Load& load, size_t bytes) {
+  if (load.may_be_huge) {
+    huge_bytes_ = std::max({bytes, huge_bytes_ - huge_bytes_ / 8, kHugeBytesAtOnce / kHugeUnderWayMax});
+    huge_under_way_ -= load.trickled_at ? 1 : 0;
+    if (!held_back_.empty()) alarm_->this_turn();
+    return;
+  }
   if (!load.trickled_at) return;
   const Duration took = loop_.now() - *load.trickled_at;
   quickest_ = std::min(quickest_, took);
@@ -39,12 +54,16 @@ void Trickle::on_read(const Load& load) {
 }
 
 void Trickle::let_out() {
-  const Instant now = loop_.now();
-  while (!waiting_.empty() && under_way_ < under_way_max_) {
-    Load& load = waiting_.front();
+  let_out(waiting_, under_way_, under_way_max_);
+  let_out(held_back_, huge_under_way_, std::max<size_t>(kHugeBytesAtOnce / huge_bytes_, 2));
+}
+
+void Trickle::let_out(Loads& loads, size_t& under_way, size_t under_way_max) {
+  while (!loads.empty() && under_way < under_way_max) {
+    Load& load = loads.front();
     if (load.forsaken && load.waiters.empty() && forget_(load)) continue;
-    load.trickled_at = now;
-    ++under_way_;
+    load.trickled_at = loop_.now();
+    ++under_way;
     issue(load);
   }
 }

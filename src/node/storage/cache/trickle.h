@@ -21,6 +21,7 @@ struct Load : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   Item* item = nullptr;  // a placeholder, which the load owns
   absl::InlinedVector<Waiter, 1> waiters;
   bool issued = false;
+  bool may_be_huge = false;
   bool forsaken = false;  // by a waiter. One that never had any is wanted all the same
   std::optional<Instant> trickled_at;
 };
@@ -35,15 +36,23 @@ class Trickle {
 
   void add(Load& load);    // a new one
   void issue(Load& load);  // ahead of its turn, unless it has been issued
-  void on_read(const Load& load);
+  // For one that may take megabytes. Only a few of those are under way at once, fewer the larger the last have been.
+  void hold_back(Load& load);
+  void on_read(const Load& load, size_t bytes);
 
  private:
+  using Loads = boost::intrusive::list<Load, boost::intrusive::constant_time_size<false>>;
+
   void let_out();
+  void let_out(Loads& loads, size_t& under_way, size_t under_way_max);
 
   io::Loop& loop_;
   store::Store& store_;
   Callback<bool(Load&)> forget_;
-  boost::intrusive::list<Load, boost::intrusive::constant_time_size<false>> waiting_;
+  Loads waiting_;
+  Loads held_back_;
+  size_t huge_under_way_ = 0;
+  size_t huge_bytes_ = 2 * kMiB;  // the largest of late
   size_t under_way_ = 0;
   size_t under_way_max_ = 1024;
   Duration quickest_ = Duration::max();  // of the reads since it was last idle

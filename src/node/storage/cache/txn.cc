@@ -1,5 +1,7 @@
 #include "node/storage/cache/txn.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/base/check.h"
 #include "common/base/random.h"
 
@@ -10,6 +12,7 @@ constexpr size_t kBytesPerWrite = 24;
 constexpr size_t kPaidBytesBeforeSavingWhole = 192;
 constexpr size_t kSavedWholeBytesMax = 128 * kKiB;
 constexpr size_t kCopiedBytesMax = 4 * kKiB;
+constexpr size_t kFreeRecordBytesMax = 64 * kKiB;  // reading less takes about as long as reading nothing
 constexpr size_t kBytesMovedPerUnit = 8 * kKiB;
 // A run may miss a multiple of the records that it has found in memory, so a large operation needs few runs.
 constexpr size_t kMissesAlwaysAllowed = 4096;
@@ -65,6 +68,16 @@ Record Txn::find(Space space, View name, size_t expected_bytes) {
 
 Record Txn::find_optional(Space space, View name) { return open(space, name, false, HashIndex::kUsualBytes); }
 
+Record Txn::find_maybe_huge(Space space, View name) {
+  const absl::Cleanup ends = [this] { opens_huge_ = false; };
+  opens_huge_ = true;
+  const uint64_t met = records_met_;
+  const Record record = find(space, name);
+  if (huge_records_cost_ && records_met_ > met && record.value().size() > kFreeRecordBytesMax)
+    charge_pass(record.value().size());
+  return record;
+}
+
 Record Txn::fresh(Space space, View name) { return open(space, name, true, 0); }
 
 bool Txn::read_ahead(Space space, View name) {
@@ -107,7 +120,9 @@ bool Txn::await_load(const store::Key& key, bool known_absent) {
   // was only glanced at, so only waiting is sure to end.
   if (const int runs = hold_ != nullptr ? hold_->waits() : 0; reads_ahead_ && !load.issued && runs < kRunsOnMax)
     reads_ahead_ = runs == 0 && ++unforeseen_ <= kUnforeseenMax;
-  if (known_absent || missed_.size() < Trickle::kMissesAtOnce) cache_.trickle_.issue(load);
+  if (opens_huge_) cache_.trickle_.hold_back(load);
+  const size_t at_once = !opens_huge_ ? Trickle::kMissesAtOnce : fingerprint_ != nullptr ? 1 : 0;
+  if (known_absent || missed_.size() < at_once) cache_.trickle_.issue(load);
   if (known_absent || !may_suspend()) return false;
   // The transaction pins what it has opened. What earlier runs have found is still ahead of it, and if it cannot wait
   // at every miss, losing that would make it cold again.

@@ -138,6 +138,8 @@ class Walk {
 // Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
 // pages further up are few, and so are near the processor already.
 cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
+  if (parent.height() == 1 && parent.count(child) == 1)
+    return home.txn().find_maybe_huge(home.space(), parent.name(child));
   if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
   // Of a page with notes, only one will be read.
   if (parent.height() == 2 && parent.has_notes())

@@ -13,7 +13,7 @@ Bytes copy_page(const Home& from, View original, Home& to) {
   if (is_leaf(page)) return page;
   const Inner inner(page);
   for (uint32_t child = 0; child < inner.size(); ++child) {
-    const Bytes below = copy_page(from, from.txn().find(from.space(), inner.name(child)).value(), to);
+    const Bytes below = copy_page(from, open_child(from, inner, child).value(), to);
     const PageId id = to.new_id();
     to.txn().fresh(to.space(), bytes_of(id)).assign(below);
     std::memcpy(page.data() + inner.id_offset(child), &id, sizeof id);
@@ -45,7 +45,7 @@ void reclaim(cache::Txn& txn, store::Space space, Bytes& garbage) {
   size_t freed_bytes = 0;
   for (size_t pages = 0; pages < kPagesPerStep && freed_bytes < kMiB && !garbage.empty(); ++pages) {
     const size_t rest = garbage.size() - sizeof(PageId);
-    cache::Record record = txn.find(space, View(garbage).substr(rest));
+    cache::Record record = txn.find_maybe_huge(space, View(garbage).substr(rest));
     garbage.resize(rest);
     freed_bytes += record.value().size();
     add_garbage(record.value(), below);
