@@ -2,14 +2,17 @@
 
 import os
 import random
+import select
 import threading
+import time
 from contextlib import contextmanager, suppress
 
 import pytest
 
-from harness import Error
+from harness import Error, wait_until
 
 MB = 1 << 20
+LATE = {"TRYAGAIN", "LOADING", "NOTRUN", "INDOUBT"}
 
 
 def used_bytes(directory):
@@ -71,10 +74,82 @@ def test_one_entry_that_rewrites_everything(make_cluster):
     with peaks_of(cluster.nodes[0].directory) as sizes:
         for turn in range(3):
             rest = list(names)
-            while rest:  # what has waited until its deadline is refused, and sent again
-                replies = client.pipeline([("SETRANGE", name, 0, turn) for name in rest])
+            for _ in range(30):  # a busy machine may miss a deadline, and the write can safely be sent again
+                replies = cluster.client().pipeline([("SETRANGE", name, 0, turn) for name in rest])
+                assert {reply.prefix for reply in replies if isinstance(reply, Error)} <= LATE
                 rest = [name for name, reply in zip(rest, replies) if isinstance(reply, Error)]
-                client = cluster.client()
+                time.sleep(0.3 if rest else 0)
+            assert not rest
         cluster.agreed_digest()
+    client = cluster.client()
     assert {client("GETRANGE", name, 0, 0) for name in names} == {b"2"}
     assert max(sizes) <= 32 * MB
+
+
+def load(cluster, megabytes):
+    names = range(megabytes * MB // 8000)
+    for first in names[::50]:
+        pairs = [word for name in names[first : first + 50] for word in (name, os.urandom(8000))]
+        wait_until(lambda: cluster.client().ask("MSET", *pairs) == "OK", "a write", 20)
+    return names
+
+
+@contextmanager
+def rewriting(cluster, names):
+    """At up to 40 MB a second. Yields a list that grows with each acknowledged write."""
+    acknowledged, done = [], threading.Event()
+
+    def write():
+        while not done.wait(0.01):
+            pairs = [word for name in random.sample(names, 50) for word in (name, os.urandom(8000))]
+            with cluster.client() as client:
+                if client.ask("MSET", *pairs) == "OK":
+                    acknowledged.append(True)
+
+    writer = threading.Thread(target=write)
+    writer.start()
+    try:
+        yield acknowledged
+    finally:
+        done.set()
+        writer.join()
+
+
+def test_a_node_catches_up_within_its_disk_while_a_nearly_full_cluster_is_rewritten(make_cluster):
+    cluster = make_cluster(nodes=3, logs=1, log_flags=["--retain", "4mb"], node_flags=["--disk", "128mb"])
+    names, late = load(cluster, 62), cluster.nodes[1]
+    with peaks_of(late.directory) as sizes, rewriting(cluster, names) as acknowledged:
+        late.pause()
+        wait_until(lambda: len(acknowledged) > 200)
+        late.resume()
+        wait_until(lambda: late.client().info("lockstep")["snapshots_installed"] != "0", "a copy", 120)
+    cluster.wait_until_serving()
+    cluster.agreed_digest()
+    assert max(sizes) <= 128 * MB
+
+
+def test_a_digest_gives_way_to_writes_that_need_its_disk_space(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--disk", "64mb"])
+    asker = cluster.client(timeout=120)
+    for day in range(3000):  # each stands for 500 MB of zeros, and ends just inside a piece
+        asker("SETBIT", f"seen:{day}", 8 * 16_000 * 32_640, 1)
+    load(cluster, 22)
+    asker.send("LOCKSTEP", "DIGEST")
+    time.sleep(0.5)
+    cluster.client()("FLUSHALL")
+    names = load(cluster, 31)
+    with rewriting(cluster, names) as acknowledged:
+        wait_until(lambda: len(acknowledged) > 200 and select.select([asker.socket], [], [], 0)[0])
+    assert asker.read().prefix == "TRYAGAIN"
+
+
+def test_a_new_node_whose_disk_is_too_small_is_refused_and_stops_no_writes(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, log_flags=["--retain", "4mb"])
+    load(cluster, 30)
+    small = cluster.add_node(["--disk", "16mb"])
+    with peaks_of(small.directory) as sizes:
+        small.start()
+        assert small.wait() > 0
+    assert "--disk 16mb is too little" in small.output()
+    assert max(sizes) <= 16 * MB
+    assert cluster.client()("SET", "more", "data") == "OK"

@@ -60,9 +60,12 @@ Bytes random_bytes(Rng& rng, size_t size) {
 }
 
 // XXH3 multiplies the second word of such a name by its first word less the start of its secret, here zero.
-Bytes colliding_name(uint64_t number) {
-  Bytes name(reinterpret_cast<const char*>(XXH3_kSecret), sizeof(uint64_t));
-  Encoder(name).fixed(number).raw("sixteen bytes...");
+Bytes colliding_name(uint64_t number, uint64_t seed) {
+  Bytes name;
+  Encoder(name)
+      .fixed(load<uint64_t>(reinterpret_cast<const char*>(XXH3_kSecret)) + seed)
+      .fixed(number)
+      .raw("sixteen bytes...");
   return name;
 }
 

@@ -18,7 +18,7 @@ Result<Records> all_records(const store::Snapshot& snapshot);
 void apply(const store::Batch& batch, Records& records);
 
 Bytes random_bytes(Rng& rng, size_t size);
-Bytes colliding_name(uint64_t number);  // distinct names with one hash
+Bytes colliding_name(uint64_t number, uint64_t seed = 0);  // distinct names with one hash under that seed
 
 // Up to `count` changes to `names` names in each space. Some names share a hash, and values are of every form.
 store::OwnedBatch random_batch(Rng& rng, const std::vector<store::Space>& spaces, size_t names, size_t count);

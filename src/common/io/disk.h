@@ -47,6 +47,9 @@ class Disk {
   // From the loop only. On a busy one, asynchronous reads may wait a moment for others; those issued up to the end of
   // this turn do not.
   virtual void hurry_reads() {}
+
+  // From now on, accepted connections leave the process able to have so many files open. Returns how many it could.
+  virtual int reserve_files(int wanted) { return wanted; }
 };
 
 }  // namespace lockstep::io

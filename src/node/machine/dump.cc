@@ -56,6 +56,8 @@ void Dump::hand_over(Piece piece) {
 void Dump::step() {
   worker_->run([this] { finished_ = fiber_->resume(); },
                [this] {
+                 ++steps_;
+                 done_ = finished_;
                  if (finished_) {
                    status_ = outcome_;
                    if (absl::IsDataLoss(status_)) on_damage_(status_);

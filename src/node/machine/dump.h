@@ -23,6 +23,8 @@ class Dump {
   void abandon(Status cause);  // lets go of the snapshot at once, as it does by itself if nothing is taken for long
 
   Result<std::optional<Piece>> take();
+  bool holds_snapshot() const { return fiber_.has_value() && !done_; }
+  uint64_t steps() const { return steps_; }
 
  private:
   Status write(const store::Snapshot& snapshot);
@@ -34,6 +36,8 @@ class Dump {
   Callback<void(const Status&)> on_damage_;
   Status status_;
   std::optional<Piece> ready_;
+  uint64_t steps_ = 0;
+  bool done_ = false;
   std::unique_ptr<io::Alarm> impatience_;
 
   // The worker's, during a step.

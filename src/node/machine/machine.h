@@ -54,6 +54,7 @@ class Machine final : private Applier::Listener {
   DryRun::Ground ground() { return {env_, cache_, runner_, state_}; }
   const cache::Cache& cache() const { return cache_; }
   store::Usage usage() const { return store_->usage(); }
+  store::Store& store() { return *store_; }
   uint64_t pinned_reads() const { return pinned_reads_->begun(); }
   uint64_t checkpoints() const { return checkpoints_; }
 

@@ -136,6 +136,7 @@ std::vector<machine::Figure> Node::figures() const {
       {"memory", "used_memory", memory_in_use_},
       {"lockstep", "leases_lost", leases_lost_, true},
       {"lockstep", "repairs", repairs_, true},
+      {"lockstep", "write_brakings", brakings_, true},
       {"lockstep", "snapshots_installed", snapshots_installed_, true},
       {"lockstep", "snapshot_bytes_received", snapshot_bytes_ + (seeker_ ? seeker_->bytes_received() : 0), true},
       {"lockstep", "operations_in_flight", outbox_ ? outbox_->operations() : 0},

@@ -45,7 +45,8 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
       catchup::Donor::Source{[self] { return self->machine_->state().position; },
                              [self](auto done) { self->machine_->checkpoint(std::move(done)); }, damaged,
                              [self] { return self->machine_->state().time; }, options.self.zone,
-                             [self] { return self->machine_->cache().stored_bytes(); }},
+                             [self] { return self->machine_->cache().stored_bytes(); },
+                             [&owner](size_t bytes) { owner.on_large_message(bytes); }},
       std::max(options.memory_bytes / 2, kTransferBytesPerSecondMin));
   self->sweeper_ = std::make_unique<Sweeper>(
       self->machine_->ground(), [&owner] { return owner.log_time(); },
@@ -84,7 +85,11 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
     audit_due_ = true;
     upgrade_unchecked_ = upgrade_unchecked_ || own;
   } else if (kind == machine::Kind::kStrain) {
-    if (!own) pacer_.on_strain(loop_.now());
+    if (detail == Pacer::kBrake) {
+      if (owner_.outbox() != nullptr) pacer_.on_brake(loop_.now());
+    } else if (!own) {
+      pacer_.on_strain(loop_.now());
+    }
   } else if (kind == machine::Kind::kUpgrade) {
     upgrade_unchecked_ = true;
     upgrade_proposed_ = upgrade_proposed_ && !own;

@@ -26,6 +26,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_damage(const Status& cause) = 0;
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
     virtual void on_growth(size_t bytes) = 0;
+    virtual void on_large_message(size_t bytes) = 0;
     // Null unless the node is serving, and so may propose.
     virtual machine::Outbox* outbox() = 0;
     virtual machine::Submitter* submitter() = 0;       // may be null

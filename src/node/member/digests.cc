@@ -7,6 +7,26 @@ namespace {
 
 constexpr size_t kPositionsMax = 16;  // each one under way holds a snapshot, and so disk space
 
+class Abandonable final : public store::Snapshot {
+ public:
+  Abandonable(const store::Snapshot& snapshot, const std::atomic<bool>& abandoned)
+      : snapshot_(snapshot), abandoned_(abandoned) {}
+
+  View checkpoint() const override { return snapshot_.checkpoint(); }
+  Result<std::optional<Bytes>> get(const store::Key& key) const override {
+    return abandoned_ ? absl::CancelledError() : snapshot_.get(key);
+  }
+  Status scan(store::Space space, uint64_t hash, Visitor<bool(const store::Key&, View)> visit) const override {
+    const Status status = snapshot_.scan(
+        space, hash, [&](const store::Key& key, View value) { return !abandoned_ && visit(key, value); });
+    return abandoned_ ? absl::CancelledError() : status;
+  }
+
+ private:
+  const store::Snapshot& snapshot_;
+  const std::atomic<bool>& abandoned_;
+};
+
 Result<Bytes> digest_of(const store::Snapshot& snapshot) {
   const Result<machine::Checkpoint> state = machine::Checkpoint::decode(snapshot.checkpoint());
   return state.ok() ? values::digest(snapshot, state->catalog, state->time) : state.status();
@@ -18,40 +38,53 @@ Digests::Digests(machine::Machine& machine, std::unique_ptr<io::Worker> worker, 
     : machine_(machine), on_damage_(std::move(on_damage)), worker_(std::move(worker)) {}
 
 Digests::~Digests() {
-  worker_.reset();
-  for (auto& [position, waiters] : waiters_) {
-    for (Done& done : waiters) done(absl::UnavailableError("this node is replacing its copy of the data"));
+  for (auto& [position, wanted] : std::exchange(wanted_, {})) {
+    fail(std::move(wanted), absl::UnavailableError("this node is replacing its copy of the data"));
+  }
+}
+
+void Digests::fail(Wanted wanted, const Status& cause) {
+  if (wanted.abandoned) *wanted.abandoned = true;
+  for (Done& done : wanted.waiters) done(cause);
+}
+
+void Digests::abandon(const Status& cause) {
+  while (!wanted_.empty() && wanted_.begin()->second.abandoned != nullptr) {
+    fail(std::move(wanted_.extract(wanted_.begin()).mapped()), cause);
   }
 }
 
 void Digests::request(std::optional<Position> at, Done done) {
   const Position next = machine_.applier().shown();
   const Position position = at.value_or(next);
-  const bool known = waiters_.contains(position);
+  const bool known = wanted_.contains(position);
   if (!known && position < next) return done(failure("this node is already past that position, at {}", next));
-  waiters_[position].push_back(std::move(done));
+  wanted_[position].waiters.push_back(std::move(done));
   // The furthest gives way, since the log may never get there. It has not been started: it is either new or ahead.
-  if (waiters_.size() > kPositionsMax) {
-    auto furthest = waiters_.extract(std::prev(waiters_.end()));
-    for (Done& refused : furthest.mapped()) refused(absl::ResourceExhaustedError("too many digests are under way"));
+  if (wanted_.size() > kPositionsMax) {
+    auto furthest = wanted_.extract(std::prev(wanted_.end()));
+    fail(std::move(furthest.mapped()), absl::ResourceExhaustedError("too many digests are under way"));
     if (furthest.key() == position) return;
   }
   if (!known && position == machine_.state().position) start(position);
 }
 
 void Digests::on_entry_applied() {
-  if (!waiters_.empty() && waiters_.contains(machine_.state().position)) start(machine_.state().position);
+  if (!wanted_.empty() && wanted_.contains(machine_.state().position)) start(machine_.state().position);
 }
 
 void Digests::start(Position position) {
   machine_.checkpoint([this, position](machine::Machine::SnapshotPtr snapshot) {
+    const auto abandoned = wanted_.at(position).abandoned = std::make_shared<std::atomic<bool>>();
     auto hex = std::make_shared<Result<Bytes>>();
-    worker_->run([hex, snapshot = std::move(snapshot)] { *hex = digest_of(*snapshot); },
-                 [this, hex, position] {
-                   if (!hex->ok()) return on_damage_(hex->status());
-                   auto waiters = waiters_.extract(position);
-                   for (Done& done : waiters.mapped()) done(machine::Backend::Digest{position, **hex});
-                 });
+    worker_->run(
+        [hex, abandoned, snapshot = std::move(snapshot)] { *hex = digest_of(Abandonable(*snapshot, *abandoned)); },
+        [this, hex, position, abandoned] {
+          if (*abandoned) return;
+          if (!hex->ok()) return on_damage_(hex->status());
+          auto wanted = wanted_.extract(position);
+          for (Done& done : wanted.mapped().waiters) done(machine::Backend::Digest{position, **hex});
+        });
   });
 }
 

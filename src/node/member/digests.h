@@ -1,6 +1,7 @@
 // LOCKSTEP DIGEST: a checkpoint at the position asked for, read through in the background.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "node/machine/machine.h"
@@ -16,13 +17,20 @@ class Digests {
 
   void request(std::optional<Position> at, Done done);
   void on_entry_applied();
+  void abandon(const Status& cause);  // those that hold snapshots
 
  private:
   void start(Position position);
 
   machine::Machine& machine_;
   Callback<void(const Status&)> on_damage_;
-  std::map<Position, std::vector<Done>> waiters_;
+  struct Wanted {
+    std::vector<Done> waiters;
+    std::shared_ptr<std::atomic<bool>> abandoned;  // once it has its snapshot
+  };
+  static void fail(Wanted wanted, const Status& cause);
+
+  std::map<Position, Wanted> wanted_;
   std::unique_ptr<io::Worker> worker_;
 };
 

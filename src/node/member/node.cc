@@ -38,12 +38,14 @@ store::Options Node::store_options() const {
   return {.directory = options_.directory + "/store",
           .memory_bytes = options_.memory_bytes,
           .disk_bytes = options_.self.disk_bytes,
-          .read_delay = options_.read_delay};
+          .read_delay = options_.read_delay,
+          .files_max = files_max_};
 }
 
 Status Node::start() {
   RETURN_IF_ERROR(env_.disk.make_directory(options_.directory));
   RETURN_IF_ERROR(env_.disk.lock_directory(options_.directory));
+  files_max_ = env_.disk.reserve_files(static_cast<int>(store::Options().files_max));
   Result<Identity> identity = Identity::read(env_.disk, options_.directory);
   RETURN_IF_ERROR(identity.status());
   identity_ = *identity;
@@ -88,6 +90,7 @@ Status Node::open_copy() {
   received_ = applied();
   lease_.revoke(env_.loop.now());
   fit_memory();
+  fit_disk();
   return {};
 }
 
@@ -124,7 +127,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
 }
 
 void Node::follow() {
-  tail_.reset();
+  discard_tail();
   if (!usable()) return soon(&Node::replace_copy);
   copy_->machine().set_cluster(identity_.cluster);
   pace_entries();
@@ -149,7 +152,7 @@ void Node::rejoin() {
   close_copy();
   stepper_->cancel();
   seeker_.reset();
-  tail_.reset();
+  discard_tail();
   replacing_ = Replacing::kNo;
   paused_ = false;
   incarnation_ = 0;
@@ -164,6 +167,8 @@ void Node::rejoin() {
 
 void Node::on_entry(feed::Entry entry) {
   if (replacing_ == Replacing::kTryingLog && entry.position == 1) rebuild_from_log();
+  // On a small disk, far less than a tick's writes can fill what room there is.
+  if (bytes_since_disk_fit_ += entry.bytes; bytes_since_disk_fit_ > options_.self.disk_bytes / 256) fit_disk();
   if (tail_) {
     tail_->append(std::move(entry));
     return drain_tail();
@@ -261,6 +266,8 @@ void Node::tick() {
   for (const uint64_t ticket : std::exchange(lost_, {})) lose(ticket);
   large_entry_bytes_ -= large_entry_bytes_ / kTicksOfLargeEntry;
   fit_memory();
+  fit_disk();
+  if (tail_) pace_entries();
   if (usable()) copy_->machine().write_if_due();
   if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
   announce();
@@ -278,9 +285,6 @@ void Node::fit_memory(size_t coming_bytes) {
   if (!copy_) return;
   machine::Machine& machine = copy_->machine();
   const store::Usage usage = machine.usage();
-  disk_in_use_ = usage.disk_bytes;
-  if (usage.short_of_disk) copy_->donor().hang_up();
-  if (usage.short_of_disk) abandon_dump("the node is short of disk");
   const auto counted = [&] {
     return machine.cache().memory_bytes() + usage.memory_bytes + machine.applier().backlog_bytes();
   };

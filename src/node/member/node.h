@@ -1,6 +1,7 @@
 // A data node behind its server: it joins the log, keeps a copy current, and replaces the copy when it must.
 #pragma once
 
+#include "node/member/brake.h"
 #include "node/member/copy.h"
 #include "node/member/identity.h"
 #include "node/member/last_resort.h"
@@ -71,6 +72,10 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_rest() override;
   void on_room() override;
   void on_growth(size_t bytes) override { fit_memory(bytes); }
+  void on_large_message(size_t bytes) override {
+    large_entry_bytes_ = std::max(large_entry_bytes_, bytes);
+    fit_memory();
+  }
   void on_damage(const Status& cause) override { on_drift(Identity::health_after(cause), cause); }
   void on_drift(Identity::Health health, const Status& cause) override;
   machine::Outbox* outbox() override;
@@ -105,11 +110,19 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void explain_dispute() const;
   void drain_tail();
   void drop_tail();
+  void discard_tail();
+  void empty_store();
   Result<std::unique_ptr<store::Store>> open_store_to_fill();
   void salvage();
   void remember(Identity::Health health);
   void distrust(Identity::Health health);
   void soon(void (Node::*step)());
+
+  // In room.cc.
+  uint64_t tail_bytes_max() const;
+  void fit_disk();
+  void brake(uint64_t room_bytes, uint64_t steps);
+  void refuse_as_too_small(View flag, uint64_t bytes);
 
   void settle();
   void announce();
@@ -124,6 +137,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   machine::Submitter* submitter_ = nullptr;
   machine::Observer* observer_ = nullptr;
 
+  size_t files_max_ = 0;
   Identity identity_;
   feed::Incarnation incarnation_ = 0;  // 0 until joined
   std::unique_ptr<feed::LogClient> log_;
@@ -145,21 +159,27 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Replacing replacing_ = Replacing::kNo;
   bool log_is_trimmed_ = false;
   bool must_salvage_ = false;
+  bool emptied_ = false;  // the store, for lack of room
+  bool refused_ = false;
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;
   std::unique_ptr<io::Worker> salvager_;
   std::optional<LastResort> last_resort_;
+  Brake brake_;
+  Instant braked_at_;
 
   feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
   Position announced_position_ = 0;
   Position received_ = 0;  // by the copy, which may not have applied it yet
   size_t bytes_since_fit_ = 0;
+  size_t bytes_since_disk_fit_ = 0;
   size_t large_entry_bytes_ = 0;  // the largest lately, fading
   size_t memory_in_use_ = 0;
   size_t unseen_bytes_ = 0;
   uint64_t disk_in_use_ = 0;
   uint64_t leases_lost_ = 0;
   uint64_t repairs_ = 0;
+  uint64_t brakings_ = 0;
   uint64_t snapshots_installed_ = 0;
   uint64_t snapshot_bytes_ = 0;
 

@@ -6,8 +6,8 @@
 #include "common/base/logging.h"
 #include "node/machine/behaviour.h"
 #include "sim/cluster/connection.h"
-#include "testing/colliding.h"
 #include "testing/recorder.h"
+#include "testing/store_driver.h"
 
 namespace lockstep::node {
 namespace {
@@ -320,7 +320,7 @@ TEST_F(ThreeNodes, NamesThatShareAHashRaiseNoAlarm) {
     for (uint64_t number = 10; number < 20; ++number) {
       connection.send({"SET", fmt::format("k{}", number), database});
       for (uint64_t seed = 0; seed < 8; ++seed) {
-        connection.send({number % 2 == 0 ? "APPEND" : "HGET", testing::name_with_common_hash(number, seed), database});
+        connection.send({number % 2 == 0 ? "APPEND" : "HGET", testing::colliding_name(number, seed), database});
       }
     }
   }

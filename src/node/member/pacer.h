@@ -13,6 +13,7 @@ namespace lockstep::node {
 class Pacer {
  public:
   static constexpr Duration kPeriod = 40ms;
+  static constexpr View kBrake = "b";  // the detail of a strain that all must heed: see brake.h
 
   struct Sample {
     Instant now;
@@ -43,7 +44,8 @@ class Pacer {
     // A node that does not catch up even while nobody writes is slow, not overloaded.
     if (now - held_since_ > kHoldMax) busy_share_ = 0;
   }
-  bool holds(Instant now) const { return now < held_until_; }
+  void on_brake(Instant now) { braked_until_ = now + 4 * kPeriod; }
+  bool holds(Instant now) const { return now < std::max(held_until_, braked_until_); }
 
  private:
   static constexpr Duration kLagStrained = 150ms;
@@ -59,6 +61,7 @@ class Pacer {
   bool straining_ = false;
   Instant held_since_;
   Instant held_until_;
+  Instant braked_until_;
 };
 
 }  // namespace lockstep::node

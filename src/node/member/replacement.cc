@@ -8,11 +8,6 @@
 #include "node/storage/store/inspect.h"
 
 namespace lockstep::node {
-namespace {
-
-constexpr uint64_t kTailShareOfDisk = 8;
-
-}  // namespace
 
 void Node::soon(void (Node::*step)()) {
   next_step_ = step;
@@ -64,7 +59,7 @@ void Node::replace_copy() {
   close_copy();
   if (seeker_) snapshot_bytes_ += seeker_->bytes_received();
   seeker_.reset();
-  tail_.reset();
+  discard_tail();
   if (incarnation_ == 0 || salvager_) return;
   if (disputed()) return log_->pause_entries(paused_ = true);
   replacing_ = Replacing::kAwaitingBarrier;
@@ -75,8 +70,8 @@ void Node::replace_copy() {
 
 void Node::begin_replacement(Position commit) {
   replacing_ = Replacing::kSeeking;
-  tail_.emplace(env_, options_.directory + "/tail", options_.self.disk_bytes / kTailShareOfDisk,
-                [this] { drain_tail(); });
+  tail_.emplace(env_, options_.directory + "/tail", 0, [this] { drain_tail(); });
+  fit_disk();
   log_->read_from(commit + 1);
   pace_entries();
   seeker_.emplace(
@@ -85,7 +80,10 @@ void Node::begin_replacement(Position commit) {
 }
 
 Result<std::unique_ptr<store::Store>> Node::open_store_to_fill() {
-  if (!must_salvage_) return store::open(env_, store_options());
+  store::Options options = store_options();
+  options.disk_bytes -= tail_bytes_max();
+  options.snapshots_are_brief = true;
+  if (!must_salvage_) return store::open(env_, options);
   soon(&Node::salvage);
   return failure("the damaged files must go first");
 }
@@ -112,7 +110,16 @@ void Node::on_sought(Seeker::Result result) {
   if (stepper_->pending()) return;
   if (result == Seeker::Result::kInstalled) return soon(&Node::finish_replacement);
   if (result == Seeker::Result::kStoreDamaged) return distrust(Identity::Health::kUnreadable);
+  if (result == Seeker::Result::kNoRoom) return soon(&Node::empty_store);
   log_is_trimmed_ ? consider_own_copy() : soon(&Node::try_log);
+}
+
+// Part of an old state and part of the new can take more room than either.
+void Node::empty_store() {
+  seeker_.reset();
+  if (std::exchange(emptied_, true)) return refuse_as_too_small("--disk", options_.self.disk_bytes);
+  if (const Status wiped = store::destroy(env_, store_options()); !wiped.ok()) return on_fatal_(wiped);
+  replace_copy();
 }
 
 void Node::consider_own_copy() {
@@ -128,14 +135,14 @@ void Node::consider_own_copy() {
 void Node::take_back_own_copy() {
   log_warning("no member has a sound copy, and this node's files are intact, so it goes on with its own");
   seeker_.reset();
-  tail_.reset();
+  discard_tail();
   finish_replacement();
   if (copy_) follow();
 }
 
 void Node::try_log() {
   seeker_.reset();
-  tail_.reset();
+  discard_tail();
   replacing_ = Replacing::kTryingLog;
   log_->read_from(1);
   pace_entries();
@@ -154,7 +161,7 @@ void Node::finish_replacement() {
   }
   seeker_.reset();
   replacing_ = Replacing::kNo;
-  must_salvage_ = false;
+  must_salvage_ = emptied_ = false;
   const bool repaired = std::exchange(damaged_, false);
   if (repaired) remember(Identity::Health::kSound);
   if (const Status opened = open_copy(); !opened.ok()) return on_fatal_(opened);
@@ -182,8 +189,13 @@ void Node::drain_tail() {
   pace_entries();
 }
 
+void Node::discard_tail() {
+  if (tail_) tail_->discard();
+  tail_.reset();
+}
+
 void Node::drop_tail() {
-  if (tail_->empty()) tail_.reset();
+  if (tail_->empty()) discard_tail();
   pace_entries();
 }
 

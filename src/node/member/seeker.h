@@ -12,6 +12,7 @@ class Seeker {
   enum class Result : uint8_t {
     kInstalled,
     kStoreDamaged,  // it goes on, and the store must be salvaged before it is next opened
+    kNoRoom,        // in the store, beside what it holds. It has stopped
     kNoDonor,       // none has made an offer for a while; it goes on
   };
 
@@ -20,6 +21,9 @@ class Seeker {
          Callback<UnixMs()> log_time, catchup::Fetch::OpenStore open_store, Callback<void(Result)> tell);
 
   uint64_t bytes_received() const { return bytes_received_ + (fetch_ ? fetch_->bytes_received() : 0); }
+  // Of the fetch that is under way.
+  uint64_t chunks_received() const { return fetch_ ? fetch_->chunks_received() : 0; }
+  std::optional<store::Usage> store_usage() const { return fetch_ ? fetch_->store_usage() : std::nullopt; }
 
  private:
   void try_next();

@@ -12,6 +12,7 @@
 
 #include "common/base/check.h"
 #include "common/base/size.h"
+#include "common/io/linux/descriptor_limit.h"
 
 namespace lockstep::io {
 namespace {
@@ -162,6 +163,10 @@ class LocalDisk final : public Disk {
   }
 
   void hurry_reads() override { reader_.hurry(); }
+
+  int reserve_files(int wanted) override {
+    return descriptors_kept_for_files = std::min(wanted, claim_descriptors() / 4);
+  }
 
  private:
   static Descriptor open_directory(View path) {

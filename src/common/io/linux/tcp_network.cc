@@ -1,9 +1,7 @@
 #include "common/io/linux/tcp_network.h"
 
-#include <sys/resource.h>
-
-#include "common/base/check.h"
 #include "common/base/throttled_warning.h"
+#include "common/io/linux/descriptor_limit.h"
 #include "common/io/linux/polled_socket.h"
 #include "common/io/linux/thread_pool.h"
 
@@ -14,21 +12,12 @@ constexpr size_t kResolverThreadsMax = 8;
 constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kAcceptPause = 50ms;
 
-// Raises the process's limit as far as it goes, and returns it.
-int claim_descriptors() {
-  rlimit limit{};
-  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  return getdtablesize();
-}
-
 class TcpListener final : public Listener {
  public:
   using Accepted = Callback<void(Descriptor, const SocketAddress& peer)>;
 
-  // Connections that get a descriptor of `ceiling` or more are turned away. The kernel gives out the lowest free
-  // number, so those above are kept for files and for more important connections.
+  // Connections that get a descriptor of `ceiling`, less those reserved for files, or more are turned away. The kernel
+  // gives out the lowest free number, so those above are kept for files and for more important connections.
   TcpListener(EventLoop& loop, Descriptor descriptor, int ceiling, Accepted accepted)
       : loop_(loop),
         descriptor_(std::move(descriptor)),
@@ -53,7 +42,7 @@ class TcpListener final : public Listener {
         resume_->after(kAcceptPause);
         return complain();
       }
-      if (*connection >= ceiling_) {
+      if (*connection >= ceiling_ - descriptors_kept_for_files) {
         complain();
       } else {
         (*accepted)(std::move(connection), peer);

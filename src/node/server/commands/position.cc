@@ -54,6 +54,9 @@ Flow digest(Call& call) {
   const Result<machine::Backend::Digest>& result = *state->digest;
   if (!result.ok()) {
     if (const auto cause = call.connection.read_refusal()) return call.connection.refuse(*cause);
+    if (absl::IsResourceExhausted(result.status())) {
+      return call.connection.refuse(machine::Refusal::kTryAgain, message_of(result.status()));
+    }
     refuse(fmt::format("ERR {}", message_of(result.status())));
   }
   resp::Reply reply = call.reply();

@@ -5,6 +5,7 @@
 #include "node/storage/catchup/tail.h"
 #include "sim/world.h"
 #include "testing/memory_store.h"
+#include "testing/store_driver.h"
 
 namespace lockstep::catchup {
 namespace {
@@ -165,6 +166,63 @@ TEST_F(CatchUp, ARecordIsNotTakenForOneOfALikeNameInTheNextSpace) {
   expect_same(*copy);
 }
 
+TEST_F(CatchUp, NamesThatShareAHashMayTakeMoreThanAMessageHolds) {
+  for (const bool shared : {false, true}) {
+    for (const auto& [names, value_bytes] : {std::pair(900, 30'000), std::pair(100'000, 60)}) {
+      original = image_of(3000, "new", 20);
+      const auto copy = image_of(3000, "old", 20);
+      for (int number = 0; number < names; ++number) {
+        const Bytes name = testing::colliding_name(number);
+        if (number % 7 != 0) put(*original, 3, name, Bytes(value_bytes, 'v'));
+        if (number % 3 != 0) put(*copy, 3, name, Bytes(value_bytes, number % 5 == 0 ? 'o' : 'v'));
+      }
+      for (int number = names; value_bytes > 100 && number < names + 100; ++number) {
+        put(*original, 3, testing::colliding_name(number), Bytes(value_bytes, 'n'));
+      }
+      shared ? start_from_all(copy) : start(copy);
+      ASSERT_TRUE(finish().ok());
+      expect_same(*copy);
+    }
+  }
+}
+
+TEST_F(CatchUp, ADonorReadsNoMoreWhileOneReceiverHasNotTakenALargeValue) {
+  original = image_of(3, "new", 10 * kMiB);
+  io::Env& env = world.add_machine("others").env();
+  const auto endpoint = wire::make_endpoint(env.loop, env.network);
+  struct Idle final : Conversation {
+    Idle(io::Loop& loop, std::unique_ptr<wire::Link> link, int& count)
+        : Conversation(loop, std::move(link)), chunks(count) {
+      send(Ask{});
+    }
+    void on_received(Message message) override {
+      const Marks* marks = std::get_if<Marks>(&message);
+      chunks += marks != nullptr && !marks->marks.empty() ? 1 : 0;
+    }
+    void on_ended(const Status& /*cause*/) override {}
+    int& chunks;
+  };
+  int chunks = 0;
+  std::deque<Idle> receivers;
+  for (int left = 4; left > 0; --left) {
+    receivers.emplace_back(env.loop, endpoint->connect("donor:1", wire::Service::kSnapshot), chunks);
+  }
+  world.run_for(1s);
+  EXPECT_EQ(chunks, 1);
+  world.run_for(10s);
+  EXPECT_EQ(chunks, 4) << "but not for ever";
+}
+
+TEST_F(CatchUp, DataThatTheDiskCannotHoldIsRefusedBeforeItIsFull) {
+  Rng rng(1);
+  original = image_of(0, "new");
+  for (int index = 0; index < 30'000; ++index)
+    put(*original, 2, std::to_string(index), testing::random_bytes(rng, 1000));
+  start_on_disk(16 * kMiB);
+  EXPECT_TRUE(absl::IsResourceExhausted(finish()));
+  EXPECT_LT(world.machine("receiver").disk().used_bytes(), 16 * kMiB);
+}
+
 TEST_F(CatchUp, AnInterruptedCopyLeavesTheOldStateWhole) {
   const auto copy = image_of(100, "old");
   start(copy);
@@ -286,6 +344,21 @@ TEST_F(CatchUp, OnePercentOfSmallRecordsChangedMovesUnderFivePercent) {
   ASSERT_TRUE(finish().ok());
   expect_same(*copy);
   EXPECT_LT(fetch->bytes_received(), kRecords * 30 / 20);
+}
+
+TEST(Tail, KeepsWithinItsLimitThoughEntriesGoOnArriving) {
+  sim::World world(1);
+  sim::Machine& machine = world.add_machine("node");
+  Tail tail(machine.env(), "tail", 4 * kMiB, [] {});
+  const auto payload = std::make_shared<const Bytes>(kMiB, 'p');
+  for (Position position = 1; position <= 7; ++position) {
+    tail.append({.position = position, .proposals = {{7, position, *payload}}, .storage = payload, .bytes = kMiB + 64});
+    world.run_for(100ms);
+  }
+  EXPECT_TRUE(tail.full());
+  EXPECT_LE(machine.disk().used_bytes(), 4 * kMiB);
+  size_t taken = 0;
+  EXPECT_TRUE(world.run_until([&] { return (taken += tail.take().size()) == 7; }, 1s));
 }
 
 TEST(Tail, GivesBackEveryEntryInOrderWhileMoreArrive) {

@@ -4,6 +4,7 @@ namespace lockstep::catchup {
 namespace {
 
 constexpr size_t kRecordsMax = 4096;
+constexpr size_t kBytesOfOneHashMax = 4 * kMiB;  // each further chunk reads past those before it
 constexpr size_t kSmallRecordBytes = 160;
 constexpr size_t kRecordsPerGroup = 10;  // near the least traffic when one record in a hundred differs
 
@@ -11,27 +12,51 @@ constexpr size_t kRecordsPerGroup = 10;  // near the least traffic when one reco
 
 // A chunk with records lies within one space. Across spaces, two names that differ in a few bits can have the same full
 // sum, since the space is only added to the hash's seed.
-void Chunk::read(const store::Snapshot& snapshot, Slice slice, Point from, uint64_t salt) {
+void Chunk::read(const store::Snapshot& snapshot, Slice slice, const Start& start, uint64_t salt) {
+  const Point from = start.records;
   Point previous = from;
+  std::optional<Bytes> cut_after;
   status_ = slice.scan(snapshot, from, [&](const store::Key& key, View value) {
+    if (start.after && Point::of(key) == from && key.name <= *start.after) return true;
     if (key.space != from.space) {
       last_ = {key.space - 1, UINT64_MAX};
       return false;
     }
-    if ((records_.size() >= kBytesEnough || items_.size() >= kRecordsMax) && Point::of(key) != previous) {
+    const bool enough = records_.size() >= kBytesEnough || items_.size() >= kRecordsMax;
+    if (enough && (Point::of(key) != previous || records_.size() >= kBytesOfOneHashMax)) {
       last_ = previous;
+      if (Point::of(key) == previous) cut_after = name_of(items_.back());
       return false;
     }
     previous = Point::of(key);
-    const auto start = static_cast<uint32_t>(records_.size());
+    const auto offset = static_cast<uint32_t>(records_.size());
     Encoder(records_).varint(key.space).string(key.name).string(value);
-    items_.push_back({start, static_cast<uint32_t>(records_.size() - start), key.hash, sum_of(key, value, salt)});
+    items_.push_back({offset, static_cast<uint32_t>(records_.size() - offset), key.hash, sum_of(key, value, salt)});
     return true;
   });
   if (!items_.empty()) last_ = std::min(last_, Point{from.space, UINT64_MAX});
+  if (!cut_after && last_ >= start.range) return;
+  const Point records = cut_after ? last_ : last_.next();
+  last_ = std::max(last_, start.range);
+  behind_ = {last_.next(), records, std::move(cut_after)};
 }
 
-bool Chunk::worth_grouping() const { return group_count() > 1 && records_.size() < items_.size() * kSmallRecordBytes; }
+View Chunk::name_of(const Item& item) const {
+  Decoder in(View(records_).substr(item.start));
+  in.varint();
+  return in.string();
+}
+
+std::optional<Chunk::Start> Chunk::next() const {
+  if (behind_ || last_ == kLastPoint) return behind_;
+  return Start{last_.next(), last_.next()};
+}
+
+// Grouping takes one more exchange, so a later chunk may be written first, and this one must not erase its records
+// then.
+bool Chunk::worth_grouping() const {
+  return !behind_ && group_count() > 1 && records_.size() < items_.size() * kSmallRecordBytes;
+}
 
 size_t Chunk::group_count() const { return items_.size() / kRecordsPerGroup; }
 
@@ -59,17 +84,21 @@ Bytes Chunk::marks() const {
 
 std::optional<Records> Chunk::pick(const Want& want) {
   if (!want.bits.fits(std::ranges::count_if(items_, &Item::marked))) return std::nullopt;
-  Records picked;
   uint64_t kept_sum = 0;
   size_t place = 0;
-  for (const Item& item : items_) {
-    if (item.marked && want.bits.test(place++)) {
-      picked.records.append(records_, item.start, item.size);
-    } else {
-      kept_sum += item.sum;
-    }
+  for (Item& item : items_) {
+    item.marked = item.marked && want.bits.test(place++);
+    kept_sum += item.marked ? 0 : item.sum;
   }
-  return kept_sum == want.kept_sum ? picked : Records{true, std::move(records_)};
+  if (kept_sum != want.kept_sum) return Records{true, std::move(records_)};
+  size_t end = 0;
+  for (const Item& item : items_) {
+    if (!item.marked) continue;
+    std::memmove(&records_[end], &records_[item.start], item.size);
+    end += item.size;
+  }
+  records_.resize(end);
+  return Records{false, std::move(records_)};
 }
 
 }  // namespace lockstep::catchup

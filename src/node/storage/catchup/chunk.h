@@ -9,7 +9,17 @@ class Chunk {
  public:
   static constexpr size_t kBytesEnough = 256 * kKiB;
 
-  void read(const store::Snapshot& snapshot, Slice slice, Point from, uint64_t salt);  // blocks
+  // Where a chunk begins. One cannot hold all the records of a hash if very many names share it, and a range cannot end
+  // among them. So the rest go in the next chunks, behind their range: the receiver has erased what it had of them, and
+  // takes whatever it is given.
+  struct Start {
+    Point range;
+    Point records;
+    std::optional<Bytes> after;  // the last name at `records` that has been read
+  };
+
+  void read(const store::Snapshot& snapshot, Slice slice, const Start& start, uint64_t salt);  // blocks
+  std::optional<Start> next() const;
 
   const Status& status() const { return status_; }
   Point last() const { return last_; }
@@ -31,9 +41,11 @@ class Chunk {
   };
 
   size_t group_count() const;
+  View name_of(const Item& item) const;
 
   Status status_;
   Point last_ = kLastPoint;
+  std::optional<Start> behind_;  // the next chunk's start, if its records are behind its range
   Bytes records_;
   std::vector<Item> items_;
 };

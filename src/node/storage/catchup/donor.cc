@@ -10,7 +10,10 @@ namespace {
 
 constexpr size_t kReceiversMax = 4;
 constexpr size_t kBytesInFlightMax = 6 * kMiB;  // of chunks that wait for an answer; half of it for a lone receiver
+constexpr size_t kHeldBytesMax = 8 * kMiB;      // of those and the messages that are unsent, for all receivers
 constexpr Duration kPoll = 5ms;
+constexpr Duration kStalledAfter = 2s;
+constexpr Duration kTurnPoll = 1ms;
 constexpr Duration kIdleAfter = 150ms;  // if no entry of the time asked for has come by then, the log is at rest
 // How late an alarm rings is how long a client's request now waits for the loop. After a full chunk, the donor rests
 // for this many times that.
@@ -28,7 +31,11 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
         donor_(donor),
         rests_(donor.source_.stored_bytes() >= kRestfulBytesMin),
         poll_(donor.loop_.alarm([this] { checkpoint_if_due(); })),
-        rest_(donor.loop_.alarm([this] { read_chunk(); })) {}
+        rest_(donor.loop_.alarm([this] { await_turn(); })) {}
+
+  bool holds_snapshot() const { return snapshot_ != nullptr; }
+  // A receiver that has stalled must not stop the others, and by then the node has made room for what it holds.
+  size_t held_bytes() const { return now() < read_at_ + kStalledAfter ? bytes_in_flight_ + unsent() : 0; }
 
   void checkpoint_if_due() {
     if (!waiting_) return;
@@ -46,6 +53,7 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
   }
 
  private:
+  friend class Donor;
   using Chunks = std::deque<std::shared_ptr<Chunk>>;
 
   Instant now() const { return donor_.loop_.now(); }
@@ -62,7 +70,7 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
 
   bool take(const Ask& ask) {
     if (std::exchange(ask_, ask)) return false;
-    if (!share_) from_ = Point{};
+    if (!share_) from_.emplace();
     asked_at_ = now();
     waiting_ = true;
     checkpoint_if_due();
@@ -78,7 +86,7 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
   bool take(const Slice& slice) {
     if (!share_ || !snapshot_ || from_ || slice.first > slice.last) return false;
     slice_ = slice;
-    from_ = Point{};
+    from_.emplace();
     return true;
   }
 
@@ -96,6 +104,7 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
     marked_.pop_front();
     if (!records) return false;
     give(*std::move(records));
+    ++donor_.chunks_sent_;
     return true;
   }
 
@@ -106,8 +115,8 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
     donor_.transfers_.remove(shared_from_this());
   }
 
-  void give(const Message& message) {
-    const size_t bytes = send(message);
+  void give(Message message) {
+    const size_t bytes = send(std::move(message));
     donor_.bytes_sent_ += bytes;
     paced_until_ = std::max(paced_until_, now() - kPoll) + Duration(bytes * 1'000'000 / donor_.bytes_per_second_);
   }
@@ -121,13 +130,20 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
     rest_->after(rested_at_ - at);
   }
 
+  void await_turn() {
+    lateness_ = std::clamp(now() - rested_at_, 0us, kLatenessMax);
+    donor_.due_.push_back(weak_from_this());
+    donor_.give_turn();
+  }
+
   void read_chunk() {
     const Instant began = now();
-    const Duration lateness = std::clamp(began - rested_at_, 0us, kLatenessMax);
     auto chunk = std::make_shared<Chunk>();
     donor_.worker_->run([chunk, snapshot = snapshot_, slice = slice_, from = *from_,
                          salt = ask_->salt] { chunk->read(*snapshot, slice, from, salt); },
-                        [weak = weak_from_this(), chunk, began, lateness] {
+                        [&donor = donor_, weak = weak_from_this(), chunk, began, lateness = lateness_] {
+                          donor.reading_ = false;
+                          donor.turn_->this_turn();
                           const auto self = weak.lock();
                           if (!self) return;
                           // It also rests for as long as it read, which leaves the disk to the clients for half the
@@ -143,15 +159,17 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
 
   void offer(const std::shared_ptr<Chunk>& chunk) {
     busy_ = false;
+    read_at_ = now();
     if (!chunk->status().ok()) {
       donor_.source_.on_damage(chunk->status());
       return end(chunk->status());
     }
+    if (chunk->bytes() > kMiB && donor_.source_.on_large_chunk) donor_.source_.on_large_chunk(chunk->bytes());
     const bool grouped = share_ && chunk->worth_grouping();
     grouped ? give(chunk->sums()) : give(Marks{chunk->last(), chunk->marks()});
     (grouped ? summed_ : marked_).push_back(chunk);
     bytes_in_flight_ += chunk->bytes();
-    from_ = chunk->last() == kLastPoint ? std::nullopt : std::optional(chunk->last().next());
+    from_ = chunk->next();
     if (!from_ && !share_) snapshot_.reset();
     advance();
   }
@@ -164,13 +182,15 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
   bool waiting_ = false;  // for the moment of its checkpoint
   SnapshotPtr snapshot_;
   Slice slice_;
-  std::optional<Point> from_;  // none once the slice's last chunk has been read
-  Chunks summed_;              // these wait for Groups,
-  Chunks marked_;              // and these for a Want
+  std::optional<Chunk::Start> from_;  // none once the slice's last chunk has been read
+  Chunks summed_;                     // these wait for Groups,
+  Chunks marked_;                     // and these for a Want
   size_t bytes_in_flight_ = 0;
   bool busy_ = false;  // resting or reading
   Instant paced_until_;
+  Instant read_at_;
   Instant rested_at_;
+  Duration lateness_{0};
   std::unique_ptr<io::Alarm> poll_;
   std::unique_ptr<io::Alarm> rest_;
 };
@@ -179,15 +199,33 @@ Donor::Donor(io::Loop& loop, Source source, uint64_t bytes_per_second)
     : loop_(loop),
       source_(std::move(source)),
       bytes_per_second_(bytes_per_second),
+      turn_(loop.alarm([this] { give_turn(); })),
       worker_(loop.worker("donor", io::Urgency::kBackground)) {}
 
 Donor::~Donor() = default;
+
+// One chunk may be a value of the largest size. So they are read one at a time, and only while all receivers together
+// hold little.
+void Donor::give_turn() {
+  std::erase_if(due_, [](const auto& transfer) { return transfer.expired(); });
+  if (reading_ || due_.empty()) return;
+  size_t held_bytes = 0;
+  for (const auto& transfer : transfers_) held_bytes += transfer->held_bytes();
+  if (held_bytes > kHeldBytesMax) return turn_->after(kTurnPoll);
+  reading_ = true;
+  due_.front().lock()->read_chunk();
+  due_.pop_front();
+}
 
 void Donor::on_entry_applied() {
   for (const auto& transfer : transfers_) transfer->checkpoint_if_due();
 }
 
-void Donor::hang_up() { transfers_.clear(); }
+bool Donor::is_giving() const { return std::ranges::any_of(transfers_, &Transfer::holds_snapshot); }
+
+void Donor::hang_up() {
+  transfers_.remove_if([](const auto& transfer) { return transfer->holds_snapshot(); });
+}
 
 void Donor::accept(std::unique_ptr<wire::Link> link) {
   if (transfers_.size() < kReceiversMax) transfers_.push_back(std::make_shared<Transfer>(*this, std::move(link)));

@@ -1,6 +1,7 @@
 // Gives this node's data to peers that ask for it.
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "node/storage/catchup/protocol.h"
@@ -17,6 +18,7 @@ class Donor {
     Callback<UnixMs()> time;  // of the last entry applied. This and the zone are needed only for Service::kShare
     Bytes zone;
     Callback<uint64_t()> stored_bytes;
+    Callback<void(size_t bytes)> on_large_chunk;  // more may follow, and each is copied on its way. May be null
   };
 
   // `bytes_per_second` is the most that one receiver gets. Of large data, a busier node gives less.
@@ -26,17 +28,25 @@ class Donor {
   // With too many receivers already it hangs up, and the peer tries another donor.
   void accept(std::unique_ptr<wire::Link> link);
   void on_entry_applied();
-  void hang_up();  // on all receivers, which frees the disk space that their snapshots keep
+  void hang_up();  // on the receivers that have snapshots, which frees the disk space that those keep
   uint64_t bytes_sent() const { return bytes_sent_; }
+  uint64_t chunks_sent() const { return chunks_sent_; }
+  bool is_giving() const;  // so it holds a snapshot
 
  private:
   class Transfer;
+
+  void give_turn();
 
   io::Loop& loop_;
   Source source_;
   uint64_t bytes_per_second_;
   uint64_t bytes_sent_ = 0;
+  uint64_t chunks_sent_ = 0;
   std::list<std::shared_ptr<Transfer>> transfers_;
+  std::deque<std::weak_ptr<Transfer>> due_;  // to read a chunk
+  bool reading_ = false;
+  std::unique_ptr<io::Alarm> turn_;
   std::unique_ptr<io::Worker> worker_;
 };
 

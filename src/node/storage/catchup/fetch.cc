@@ -124,6 +124,7 @@ void Fetch::erase(Bytes names) {
 }
 
 void Fetch::put(Bytes records) {
+  ++chunks_received_;
   Decoder in(gathering_->keep(std::move(records)));
   while (!in.empty()) {
     const auto space = static_cast<store::Space>(in.varint());
@@ -155,6 +156,7 @@ void Fetch::write(bool last) {
     const bool bases_dropped = !slow_write_->pending();
     slow_write_->cancel();
     if (last) return finish({});
+    if (store_->usage().overfull) return finish(absl::ResourceExhaustedError("the disk has no room for the data"));
     // New ones are as good as the old ones for the ranges still to come, and it frees their files.
     if (writing_->checkpoint || bases_dropped) renew_bases();
     if (writing_->checkpoint) {

@@ -17,7 +17,7 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
 
   // The store is opened only once the donor has made its offer, and is closed with this. `done` is called once, and
   // must not destroy this: with OK when the donor's checkpoint is durable here, with DataLoss if the local store
-  // turned out to be damaged.
+  // turned out to be damaged, with ResourceExhausted if it has no room for the data.
   Fetch(io::Loop& loop, std::unique_ptr<wire::Link> donor, OpenStore open_store, Position at_least,
         Callback<void(const Status&)> done);
 
@@ -29,6 +29,8 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   size_t first_donor() const { return first_donor_; }  // to offer, by its place among them
   size_t donors_used() const { return donors_used_; }
   uint64_t bytes_received() const;
+  uint64_t chunks_received() const { return chunks_received_; }
+  std::optional<store::Usage> store_usage() const { return store_ ? std::optional(store_->usage()) : std::nullopt; }
 
  private:
   class Changes final : public store::Batch {
@@ -66,6 +68,7 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   std::deque<Lane::Job> jobs_;  // that no lane has
   size_t first_donor_ = 0;
   size_t donors_used_ = 0;
+  uint64_t chunks_received_ = 0;
   bool ended_ = false;
 
   bool unfinished_ = false;  // the store's checkpoint is not a state worth keeping

@@ -27,8 +27,8 @@ Conversation::Conversation(io::Loop& loop, std::unique_ptr<wire::Link> link)
   heart_->after(kBeat);
 }
 
-size_t Conversation::send(const Message& message) {
-  const Bytes bytes = serialize(message);
+size_t Conversation::send(Message message) {
+  const Bytes bytes = serialize(std::exchange(message, {}));  // it may be large, and the link makes another copy
   if (link_) link_->send({bytes});
   return bytes.size();
 }

@@ -117,7 +117,8 @@ class Conversation : private wire::Link::Handler {
   virtual void on_received(Message message) = 0;
   virtual void on_ended(const Status& cause) = 0;  // once; it may destroy this
 
-  size_t send(const Message& message);  // returns its size
+  size_t send(Message message);  // returns its size
+  size_t unsent() const { return link_ ? link_->unsent() : 0; }
   void end(const Status& cause);
 
  private:

@@ -27,15 +27,26 @@ void Tail::clear(io::Disk& disk, View directory) {
   }
 }
 
-bool Tail::full() const { return writes_ >= kWritesMax || file_bytes_ >= disk_bytes_max_; }
+bool Tail::full() const { return writes_ >= kWritesMax || (room_bytes() == 0 && newest_bytes_ >= kFileBytes); }
+
+void Tail::set_limit(uint64_t disk_bytes_max) {
+  disk_bytes_max_ = disk_bytes_max;
+  write_if_due();
+}
+
+void Tail::discard() {
+  worker_.reset();
+  clear(disk_, directory_);
+}
 
 void Tail::append(feed::Entry entry) {
   newest_bytes_ += entry.bytes + sizeof entry;
   newest_.push_back(std::move(entry));
-  if (newest_bytes_ >= kFileBytes) write_file();
+  write_if_due();
 }
 
-void Tail::write_file() {
+void Tail::write_if_due() {
+  if (newest_bytes_ < kFileBytes || room_bytes() == 0) return;
   const File file = files_.emplace_back(File{files_made_++, std::exchange(newest_bytes_, 0)});
   file_bytes_ += file.bytes;
   ++writes_;
@@ -62,6 +73,7 @@ std::vector<feed::Entry> Tail::take() {
   if (!taken.empty()) {
     file_bytes_ -= files_.front().bytes;
     files_.pop_front();
+    write_if_due();
   }
   if (!reading_ && !files_.empty()) read_file();
   return taken;

@@ -16,7 +16,11 @@ class Tail {
   static void clear(io::Disk& disk, View directory);
 
   void append(feed::Entry entry);
-  bool full() const;  // pause the entries for now
+  bool full() const;                              // pause the entries for now
+  void set_limit(uint64_t disk_bytes_max);        // what arrives past it stays in memory
+  uint64_t bytes() const { return file_bytes_; }  // on disk, at most
+  uint64_t room_bytes() const { return disk_bytes_max_ - std::min(disk_bytes_max_, file_bytes_ + newest_bytes_); }
+  void discard();  // its files, before it is destroyed
 
   // The oldest entries, some megabytes at most. None if they must first be read, and then `on_change` follows.
   std::vector<feed::Entry> take();
@@ -29,7 +33,7 @@ class Tail {
     size_t bytes = 0;
   };
 
-  void write_file();
+  void write_if_due();
   void read_file();
 
   io::Disk& disk_;

@@ -54,6 +54,13 @@ size_t merge_for_memory(std::span<const RunWeight> runs, const MergeLimits& limi
   return newer_bytes > std::max(limits.newer_index_bytes, runs.back().index_bytes / 4) ? runs.size() : 0;
 }
 
+// Tables that were made while the store was small are small, and each takes a descriptor.
+size_t merge_for_files(std::span<const RunWeight> runs, const MergeLimits& limits) {
+  size_t tables = 0;
+  for (const RunWeight& run : runs) tables += run.tables;
+  return limits.includes_oldest && tables > limits.tables ? runs.size() : 0;
+}
+
 // Waits until a merge replaces many times the bytes of its largest input, so that no byte is copied often.
 size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes) {
   size_t best = 0;
@@ -76,7 +83,7 @@ std::vector<RunWeight> weigh(RunSpan runs) {
   for (size_t index = 0; index < runs.size(); ++index) {
     const Run& run = *runs[index];
     const uint64_t live_bytes = std::min(estimate_live_bytes(run, runs.first(index)), run.data_bytes());
-    weights.push_back({run.data_bytes(), live_bytes, run.index_bytes()});
+    weights.push_back({run.data_bytes(), live_bytes, run.index_bytes(), run.contents().tables.size()});
   }
   return weights;
 }
@@ -84,7 +91,7 @@ std::vector<RunWeight> weigh(RunSpan runs) {
 size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits) {
   if (runs.empty()) return 0;
   return std::max({merge_for_space(runs, limits.garbage_bytes), merge_for_memory(runs, limits),
-                   merge_for_count(runs, limits.small_run_bytes)});
+                   merge_for_files(runs, limits), merge_for_count(runs, limits.small_run_bytes)});
 }
 
 }  // namespace lockstep::store

@@ -9,6 +9,7 @@ struct RunWeight {
   uint64_t data_bytes = 0;
   uint64_t live_bytes = 0;  // not overwritten, erased or dropped
   uint64_t index_bytes = 0;
+  size_t tables = 0;
 };
 
 // Estimates from memory alone, by looking up each run's samples in the runs before it. Takes a few milliseconds.
@@ -19,6 +20,7 @@ struct MergeLimits {
   uint64_t newer_index_bytes = 0;  // for all runs but the oldest, unless a quarter of that one's is more
   uint64_t small_run_bytes = 0;    // smaller runs all count as this large
   bool includes_oldest = false;
+  size_t tables = SIZE_MAX;
 };
 
 // 0: none is due.

@@ -25,6 +25,7 @@ constexpr uint64_t kMergeSecondsMax = 3600;
 // A checkpoint brings ten seconds' debt at once, and paying that quickly would crowd out reads.
 constexpr double kSecondsToPayMax = 10;
 constexpr double kSecondsToPayMin = 1;
+constexpr Duration kSnapshotPoll = 20ms;
 constexpr uint64_t kTablesPerStore = 256;
 
 uint64_t step_bytes(const Options& options) { return std::min(options.scale_bytes() / 256, kMiB); }
@@ -32,6 +33,8 @@ uint64_t step_bytes(const Options& options) { return std::min(options.scale_byte
 uint64_t table_bytes_min(const Options& options) {
   return std::min<uint64_t>({options.memory_bytes / 32, options.disk_bytes / 128, 64 * kMiB});
 }
+// For the live data. Rounding doubles their number at worst, and so do garbage and a snapshot.
+uint64_t tables_max(const Options& options) { return std::max<uint64_t>(options.files_max / 8, 8); }
 uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
 
 }  // namespace
@@ -84,6 +87,11 @@ void Merger::on_second() {
   if (merges_.empty() && garbage_bytes_ > garbage_limit()) plan();
 }
 
+void Merger::on_snapshot(std::weak_ptr<const Snapshot> snapshot) {
+  std::erase_if(snapshots_, [](const auto& earlier) { return earlier.first.expired(); });
+  snapshots_.emplace_back(std::move(snapshot), factory_.next_number);
+}
+
 void Merger::resume() {
   if (!stepping_ && !merges_.empty() && !next_step_->pending()) next_step_->next_turn();
 }
@@ -91,7 +99,8 @@ void Merger::resume() {
 // All are of one size, so that a spare file fits the next.
 uint64_t Merger::table_bytes() const {
   if (env_.chaos.sometimes("the store makes tiny tables")) return kKiB;
-  return std::clamp(std::bit_floor(live_bytes_ / kTablesPerStore), table_bytes_min(options_), 4 * kGiB);
+  const uint64_t usual = std::clamp(std::bit_floor(live_bytes_ / kTablesPerStore), table_bytes_min(options_), 4 * kGiB);
+  return std::max(usual, std::bit_floor(live_bytes_ / tables_max(options_)));
 }
 
 // What the next minute's writes may use, while the store stays well under twice its live data and within its disk.
@@ -148,7 +157,8 @@ void Merger::consider(RunSpan side, std::span<const RunWeight> weights) {
   const MergeLimits limits{.garbage_bytes = garbage_limit(),
                            .newer_index_bytes = options_.memory_bytes / 32,
                            .small_run_bytes = small_run_bytes(options_),
-                           .includes_oldest = side[free_count - 1]->id() == runs.back()->id()};
+                           .includes_oldest = side[free_count - 1]->id() == runs.back()->id(),
+                           .tables = 4 * tables_max(options_)};
   size_t count = choose_merge(weights.first(free_count), limits);
   if (count == 0 && free_count > 1 && env_.chaos.sometimes("the store merges early")) count = free_count;
   if (count == 0) return;
@@ -176,8 +186,16 @@ uint64_t Merger::garbage_limit() const {
   return std::max(least, std::min(tolerated, room / 2));
 }
 
-// The last eighth is for what a merge writes before its inputs go.
-bool Merger::fills_disk(uint64_t more_bytes) const { return disk_bytes() + more_bytes > options_.disk_bytes / 8 * 7; }
+// Merging what a snapshot holds frees nothing, and its output would take the room that writes need. Once that is gone,
+// the snapshot's owner gives way.
+bool Merger::waits_for_snapshot(const Merge& merge) const {
+  if (snapshots_.empty() || merge.leg || short_of_disk()) return false;
+  if (stack_.disk_bytes() + merge.output_bytes < options_.disk_bytes / 8 * 5) return false;
+  const Tables& oldest = (*stack_.runs())[stack_.index_of(merge.output_id) + merge.input_count]->contents().tables;
+  return !oldest.empty() && std::ranges::any_of(snapshots_, [&](const auto& snapshot) {
+    return !snapshot.first.expired() && oldest.front()->id().number < snapshot.second;
+  });
+}
 
 double Merger::pressure() const {
   const auto way_through = [](double value, std::pair<double, double> range) {
@@ -196,7 +214,8 @@ uint64_t Merger::debt_for(uint64_t written_bytes) const {
 }
 
 bool Merger::any_overdue() const {
-  return std::ranges::any_of(merges_, [](const auto& merge) { return merge->overdue_bytes > 0; });
+  return std::ranges::any_of(
+      merges_, [&](const auto& merge) { return merge->overdue_bytes > 0 && !waits_for_snapshot(*merge); });
 }
 
 // The newest that is overdue, or else in debt, or else the newest.
@@ -208,7 +227,7 @@ Merger::Merge* Merger::most_urgent() const {
   const auto urgency = [](const Merge& merge) { return std::pair(merge.overdue_bytes > 0, merge.debt_bytes > 0); };
   Merge* chosen = nullptr;
   for (const auto& merge : merges_) {
-    if (no_new_legs && !merge->leg) continue;
+    if ((no_new_legs && !merge->leg) || waits_for_snapshot(*merge)) continue;
     if (chosen == nullptr || urgency(*merge) >= urgency(*chosen)) chosen = merge.get();
   }
   return chosen;
@@ -216,7 +235,11 @@ Merger::Merge* Merger::most_urgent() const {
 
 void Merger::step() {
   Merge* const next = stepping_ || failed_ ? nullptr : most_urgent();
-  if (next == nullptr) return;
+  if (next == nullptr) {
+    const auto waits = [&](const auto& merge) { return waits_for_snapshot(*merge); };
+    if (!stepping_ && std::ranges::any_of(merges_, waits)) next_step_->after(kSnapshotPoll);
+    return;
+  }
   Merge& merge = *next;
   if (!merge.leg) {
     const RunSpan below = RunSpan(*stack_.runs()).subspan(stack_.index_of(merge.output_id) + 1);

@@ -8,6 +8,7 @@
 
 #include "node/storage/store/merge_policy.h"
 #include "node/storage/store/run_stack.h"
+#include "node/storage/store/store.h"
 #include "node/storage/store/table_jobs.h"
 
 namespace lockstep::store {
@@ -31,13 +32,16 @@ class Merger {
   bool admits(uint64_t write_bytes);
   void on_write(uint64_t stored_bytes);
   void on_second();
+  void on_snapshot(std::weak_ptr<const Snapshot> snapshot);
   void resume();  // disk space has come back
 
   uint64_t live_bytes() const { return live_bytes_; }  // of the last checkpoint, as last estimated
   uint64_t table_bytes() const;
   uint64_t spare_bytes_max() const;
   uint64_t disk_bytes() const { return stack_.disk_bytes() + factory_.spares.bytes(); }
-  bool short_of_disk() const { return fills_disk(waiting_write_bytes_.value_or(0)); }
+  // The last eighth is for what a merge writes before its inputs go.
+  uint64_t usual_bytes_max() const { return options_.disk_bytes / 8 * 7; }
+  bool short_of_disk() const { return disk_bytes() + waiting_write_bytes_.value_or(0) > usual_bytes_max(); }
 
  private:
   struct Merge {
@@ -55,7 +59,7 @@ class Merger {
   void consider(RunSpan side, std::span<const RunWeight> weights);
   uint64_t garbage_limit() const;
   uint64_t leaving_bytes() const { return stack_.leaving_bytes() + factory_.spares.bytes(); }
-  bool fills_disk(uint64_t more_bytes) const;
+  bool waits_for_snapshot(const Merge& merge) const;
   double pressure() const;  // of garbage and runs, from 0 to 1
   bool behind() const { return pressure() >= 1; }
   uint64_t debt_for(uint64_t written_bytes) const;
@@ -83,6 +87,8 @@ class Merger {
   bool stepping_ = false;
   bool failed_ = false;
 
+  // Each with the number of the first table that was made after it.
+  std::vector<std::pair<std::weak_ptr<const Snapshot>, uint64_t>> snapshots_;
   std::vector<std::unique_ptr<Merge>> merges_;  // oldest first
   Duration patience_;
   std::unique_ptr<io::Alarm> patience_alarm_;

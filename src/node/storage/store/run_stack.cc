@@ -18,7 +18,8 @@ void append(Vector& vector, const Range& more) {
 
 }  // namespace
 
-RunStack::RunStack(Runs runs) : next_run_id_(runs.size()) {
+RunStack::RunStack(Runs runs, size_t joined_tables_max)
+    : next_run_id_(runs.size()), joined_tables_max_(joined_tables_max) {
   for (const auto& run : runs) adopt(run->contents().tables);
   replace(std::move(runs));
 }
@@ -70,7 +71,7 @@ bool RunStack::join_newest(Runs& runs) const {
     return !run->parts().empty() && run->floor() == Point() && run->contents().dropped.empty() &&
            !merge_drops_.contains(run->id());
   };
-  if (runs.size() < 2 || !plain(runs[0]) || !plain(runs[1])) return false;
+  if (runs.size() < 2 || tables_.size() > joined_tables_max_ || !plain(runs[0]) || !plain(runs[1])) return false;
   if (runs[1]->parts().back().segment->last() >= runs[0]->parts().front().segment->first()) return false;
   edit(runs[1], [&](Run::Contents& contents) { append(contents.tables, runs[0]->contents().tables); });
   runs.erase(runs.begin());

@@ -12,7 +12,7 @@ namespace lockstep::store {
 
 class RunStack {
  public:
-  explicit RunStack(Runs runs);
+  RunStack(Runs runs, size_t joined_tables_max);
   ~RunStack();  // closes the tables' files, which ends their reads
   RunStack(const RunStack&) = delete;
   RunStack& operator=(const RunStack&) = delete;
@@ -25,7 +25,8 @@ class RunStack {
   bool has_spilled_drops() const { return !spilled_drops_.empty(); }
   size_t index_of(uint64_t run_id) const;
 
-  // Tables that begin where the newest run ends become part of it, so a load in key order needs no merges.
+  // Tables that begin where the newest run ends become part of it, so a load in key order needs no merges until it has
+  // made very many.
   void spill(Tables tables, std::span<const Space> dropped);
   void checkpoint();  // of all that was spilled
 
@@ -52,6 +53,7 @@ class RunStack {
   // By the output's id: spaces dropped since the merge began, whose records its next table may still bring along.
   std::map<uint64_t, std::vector<Space>> merge_drops_;
   uint64_t next_run_id_;
+  const size_t joined_tables_max_;
 
   Tables tables_;
   uint64_t disk_bytes_ = 0;

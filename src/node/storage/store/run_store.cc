@@ -21,6 +21,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   RunStore(io::Env& env, Options options, Runs runs, Bytes checkpoint, uint64_t next_table_number)
       : env_(env),
         options_(std::move(options)),
+        whole_disk_bytes_(options_.disk_bytes),
         spares_(env, options_.directory, options_.memory_bytes / 32,
                 [this] {
                   merger_.resume();
@@ -28,7 +29,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
                 }),
         factory_{env.disk, options_.directory, spares_, next_table_number},
         reads_(env.loop, *this, options_.read_delay),
-        stack_(runs),
+        stack_(runs, options_.files_max / 4),
         checkpoint_(std::make_shared<const Bytes>(std::move(checkpoint))),
         saved_(std::move(runs)),
         merger_(env, options_, stack_, factory_, *this),
@@ -75,6 +76,10 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     if (write_ && !std::exchange(write_->hurried, true)) writer_->hurry();
   }
 
+  void leave_room(uint64_t bytes) override {
+    if (std::exchange(options_.disk_bytes, whole_disk_bytes_ - bytes) > options_.disk_bytes) trim_spares();
+  }
+
   bool wants_checkpoint() const override {
     if (stack_.has_spilled_drops()) return true;
     const uint64_t tolerated =
@@ -84,17 +89,22 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   std::shared_ptr<const Snapshot> snapshot() override {
     const RunSpan runs = stack_.checkpointed();
-    return make_snapshot({runs.begin(), runs.end()}, checkpoint_);
+    auto snapshot = make_snapshot({runs.begin(), runs.end()}, checkpoint_);
+    if (!options_.snapshots_are_brief) merger_.on_snapshot(snapshot);
+    return snapshot;
   }
 
   Usage usage() const override {
     const uint64_t buffer_bytes = PointReads::kMemoryBytes + Merger::kMemoryBytes + kWriterMemoryBytes;
+    const uint64_t room_end = merger_.usual_bytes_max() - batch_bytes_max();
     return {.memory_bytes = stack_.memory_bytes() + std::min(buffer_bytes, options_.memory_bytes / 8),
             .disk_bytes = merger_.disk_bytes(),
             .disk_reads = reads_.disk_reads(),
             .bytes_written = factory_.bytes_written,
             .bytes_removed = spares_.removed_bytes(),
-            .short_of_disk = merger_.short_of_disk()};
+            .room_bytes = room_end - std::min(room_end, stack_.disk_bytes()),
+            .short_of_disk = merger_.short_of_disk() && write_ && write_->waiting_bytes,
+            .overfull = merger_.live_bytes() > options_.disk_bytes / 4 * 3};
   }
 
  private:
@@ -222,7 +232,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   }
 
   io::Env& env_;
-  Options options_;
+  Options options_;  // with the part of the disk that it may use now
+  const uint64_t whole_disk_bytes_;
   Spares spares_;
   TableFactory factory_;
   PointReads reads_;  // before `stack_`, whose end stops the reads into its buffers

@@ -284,6 +284,30 @@ TEST(RunStore, WaitsForASnapshotRatherThanOverfillTheDisk) {
   EXPECT_TRUE(released);
 }
 
+TEST(RunStore, LeavesTheRoomOfACrowdedDiskToWritesWhileASnapshotIsHeld) {
+  Node node(1, 16 * kMiB);
+  for (uint64_t first = 0; first < 7500; first += 100) node.put(1, first, 100, 1000);
+  node.world.run_for(60s);
+  for (uint64_t first = 0; first < 1500; first += 100) node.put(1, first, 100, 1000);
+  const std::shared_ptr<const Snapshot> held = node.store().snapshot();
+  for (uint64_t first = 1500; first < 3500; first += 100) node.put(1, first, 100, 1000);
+  node.world.run_for(60s);
+  EXPECT_GT(node.store().usage().room_bytes, kMiB / 2);
+}
+
+TEST(RunStore, KeepsToTheFilesThatItMayHaveOpen) {
+  Node node(1);
+  node.options.files_max = 128;
+  node.machine.kill();
+  node.machine.start();
+  size_t most = 0;
+  for (uint64_t first = 0; first < 60'000; first += 200) {
+    node.put(1, first, 200, 1000);
+    most = std::max(most, node.machine.disk().paths().size());
+  }
+  EXPECT_LT(most, 128);
+}
+
 TEST(RunStore, GivesSpaceBackUnasked) {
   Node node(1);
   for (uint64_t first = 0; first < 4000; first += 200) {

@@ -68,9 +68,11 @@ struct Usage {
   uint64_t memory_bytes = 0;  // indexes, filters and buffers: the cache gets what is left
   uint64_t disk_bytes = 0;
   uint64_t disk_reads = 0;
-  uint64_t bytes_written = 0;  // merges included
-  uint64_t bytes_removed = 0;  // of files that were not written over
-  bool short_of_disk = false;  // writes may be waiting for the space that snapshots hold
+  uint64_t bytes_written = 0;        // merges included
+  uint64_t bytes_removed = 0;        // of files that were not written over
+  uint64_t room_bytes = UINT64_MAX;  // that it can grow by, and still take a batch without being short of disk
+  bool short_of_disk = false;        // a write is waiting for space, which snapshots may hold
+  bool overfull = false;             // the live records alone leave merges too little room
 };
 
 // Called from the loop, and never blocks it. A read or listing sees every write that was done before it was issued,
@@ -100,7 +102,8 @@ class Store {
   // Larger batches might not fit on the disk beside the records that they replace.
   virtual uint64_t batch_bytes_max() const { return UINT64_MAX; }
   virtual void hurry() {}  // the write under way goes gently, for the sake of clients, until this is called
-  virtual bool wants_checkpoint() const = 0;  // one would let merges free the disk space of what spills replaced
+  virtual void leave_room(uint64_t /*bytes*/) {}  // of its disk for something else, from now on
+  virtual bool wants_checkpoint() const = 0;      // one would let merges free the disk space of what spills replaced
 
   // Valid at open and inside the `done` of a checkpoint. A new store's has no records and empty checkpoint bytes.
   virtual std::shared_ptr<const Snapshot> snapshot() = 0;
@@ -112,6 +115,8 @@ struct Options {
   uint64_t memory_bytes = 256 * kMiB;  // the whole process's; the store takes as little as it can
   uint64_t disk_bytes = 10 * kGiB;
   Duration read_delay{0};
+  size_t files_max = 8192;           // that it may have open. With fewer, its files are larger
+  bool snapshots_are_brief = false;  // so merges need not wait for them on a crowded disk
 
   // The sizes of tables and steps follow this, as batches do, so the store has the same shape at any scale.
   uint64_t scale_bytes() const { return std::min(memory_bytes, disk_bytes / 2); }

@@ -1,0 +1,62 @@
+// Keeping a node within its disk while snapshots, or the log's tail, take room beside its data.
+#include "common/base/logging.h"
+#include "common/base/size.h"
+#include "node/machine/dump.h"
+#include "node/member/node.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr uint64_t kTailShareOfDisk = 8;
+
+}  // namespace
+
+uint64_t Node::tail_bytes_max() const { return options_.self.disk_bytes / kTailShareOfDisk; }
+
+void Node::fit_disk() {
+  bytes_since_disk_fit_ = 0;
+  const std::optional<store::Usage> usage = copy_     ? copy_->machine().usage()
+                                            : seeker_ ? seeker_->store_usage()
+                                                      : std::nullopt;
+  const uint64_t disk_bytes = options_.self.disk_bytes;
+  if (usage) disk_in_use_ = usage->disk_bytes + (tail_ ? tail_->bytes() : 0);
+  if (tail_) {
+    // A store that is closed, or has only just been told to leave room, may have taken nearly all.
+    const uint64_t taken = (usage ? usage->disk_bytes : disk_bytes / 32 * 29) + disk_bytes / 32;
+    tail_->set_limit(std::min(tail_bytes_max(), disk_bytes - std::min(disk_bytes, taken)));
+  }
+  if (copy_) copy_->machine().store().leave_room(tail_ ? tail_bytes_max() : 0);
+  if (copy_ && usage->overfull && copy_->machine().cache().stored_bytes() > disk_bytes / 32 * 17) {
+    return refuse_as_too_small("--disk", disk_bytes);
+  }
+  if (copy_ && usage->short_of_disk) {
+    copy_->donor().hang_up();
+    copy_->digests().abandon(absl::ResourceExhaustedError("writes needed the disk space that the digest held"));
+    abandon_dump("the node is short of disk");
+  }
+
+  const std::shared_ptr<machine::Dump> dump = dump_.lock();
+  if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()))) {
+    brake(usage->room_bytes, copy_->donor().chunks_sent() + (dump ? dump->steps() : 0));
+  } else if (!copy_ && usage && tail_) {
+    brake(tail_->room_bytes(), seeker_->chunks_received());
+  } else {
+    brake_.release();
+  }
+}
+
+void Node::brake(uint64_t room_bytes, uint64_t steps) {
+  const Instant now = env_.loop.now();
+  if (!brake_.holds(now, room_bytes, steps) || !outbox_ || now < braked_at_ + Pacer::kPeriod) return;
+  braked_at_ = now;
+  ++brakings_;
+  outbox_->add_signal(machine::Kind::kStrain, Pacer::kBrake);
+}
+
+void Node::refuse_as_too_small(View flag, uint64_t bytes) {
+  if (std::exchange(refused_, true)) return;
+  on_fatal_(failure("{} {} is too little for what this cluster holds: give this node as much as the others have", flag,
+                    format_size(bytes)));
+}
+
+}  // namespace lockstep::node
