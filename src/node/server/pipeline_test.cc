@@ -211,6 +211,15 @@ TEST_F(Pipeline, ABulkLoadIsSlowedAndNotRefused) {
   EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), 40'000);
 }
 
+TEST_F(Pipeline, SoIsOneThatTheNodeReadsToItsEnd) {
+  front_.world.network().timing().window_bytes = 2 * kMiB;
+  front_.requests_per_commit = 8;
+  const Bytes write = "SET k " + Bytes(200, 'v');
+  for (int count = 0; count < 22'000; ++count) client_.send(write);
+  ASSERT_TRUE(front_.world.run_until([&] { return client_.replies.size() == 22'000; }, 20s));
+  EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), 22'000);
+}
+
 TEST_F(Pipeline, AClientThatKeepsMuchUnderWayIsNotRefusedWhileEachWriteIsInTime) {
   front_.requests_per_commit = 4;
   const Bytes write = "SET k " + Bytes(500, 'v');

@@ -37,7 +37,6 @@ void SendTimes::forget_through(uint64_t offset) {
 
 void SendTimes::fall_behind(uint64_t received, Instant now) {
   behind_from_ = received;
-  bulk_ = false;
   stamp(kOpen, now);
 }
 
@@ -45,15 +44,20 @@ void SendTimes::sample(const Sample& sample, Instant now) {
   const bool could_not_read_on = slow_ && !sample.reading;
   const bool moved = std::exchange(sampled_offset_, sample.offset) != sample.offset;
   note_pace(sample.offset, now);
+  const bool full = behind() && sample.unread >= kFullSocketBytesMin;
+  // Its end may have been read since the last sample, and it is a bulk load until that has been dealt with.
+  const uint64_t unbroken_until = behind() ? sample.received + sample.unread : caught_up_at_;
+  if ((full && could_not_read_on) || unbroken_until >= behind_from_ + kSenderBytes || bulk_until_ > behind_from_)
+    bulk_until_ = std::max(bulk_until_, unbroken_until);
+  if (sample.received - sample.offset >= kSenderBytes) bulk_until_ = std::max(bulk_until_, sample.received);
+  if (moved && sample.offset < bulk_until_) restart(now);
   if (!behind()) return;
-  const bool full = sample.unread >= kFullSocketBytesMin;
-  bulk_ = bulk_ || (full && (could_not_read_on || sample.received - behind_from_ >= kSenderBytes));
-  if (bulk_ && moved) restart(now);
   catch_up(sample.received + sample.unread + (full ? kSenderBytes : 0));
   if (full || !sample.reading) stamp(kOpen, now);
 }
 
 void SendTimes::catch_up(uint64_t received) {
+  caught_up_at_ = received;
   const auto* last = std::ranges::lower_bound(marks_, received, {}, &Mark::until);
   if (last == marks_.end()) return;
   marks_.erase(last + 1, marks_.end());

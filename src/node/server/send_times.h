@@ -37,7 +37,7 @@ class SendTimes {
   };
   void sample(const Sample& sample, Instant now);  // at each sweep
   // All that may be hidden would take too long at this pace, so it is worth reading on to see how much there is.
-  bool wants_more() const { return slow_ && !(bulk_ && behind()); }
+  bool wants_more() const { return slow_ && !(behind() && bulk_until_ > behind_from_); }
 
   void restart(Instant now);
   void excuse(Duration length, Instant now);  // that much of the wait so far does not count
@@ -55,8 +55,9 @@ class SendTimes {
   Mark pace_{.at = Instant::min()};     // how far the requests had been dealt with, and when
   uint64_t sampled_offset_ = 0;
   uint64_t behind_from_ = 0;
+  uint64_t caught_up_at_ = 0;
+  uint64_t bulk_until_ = 0;  // as far as it is known to go
   bool slow_ = false;
-  bool bulk_ = false;  // since it last fell behind
 };
 
 }  // namespace lockstep::server
