@@ -194,6 +194,11 @@ void Leader::probe(Peer& peer, Position next) {
   peer.next = next;
   peer.in_flight.clear();
   peer.in_flight_bytes = 0;
+  // What it has and has not yet stored may be a whole window, which it holds in memory.
+  if (next > peer.stored + 1) {
+    peer.in_flight.emplace_back(next - 1, kInFlightBytesMax);
+    peer.in_flight_bytes = kInFlightBytesMax;
+  }
   if (next > state_.log.base().stamp.position) send_records(peer, {});
 }
 

@@ -57,6 +57,17 @@ TEST_P(Disks, WhenAllHaveHungTheLogGoesOnAfterwards) {
   EXPECT_TRUE(cluster().settles_within(3s));
 }
 
+TEST_P(Disks, ASlowOneQueuesNoMoreForConnectionsThatKeepBreaking) {
+  begin({.retain_bytes = 256 * kMiB});
+  sim::Machine& slow = replica(leader() + 1);
+  slow.disk().timing().sync = {2s, 2s};
+  for (int resets = 0; resets < 20; ++resets) {
+    write_megabytes(3);
+    world().network().reset(slow.name(), replica(leader()).name());
+  }
+  EXPECT_LT(slow.program<testing::ReplicaProgram>()->replica->consensus()->log().tail().bytes(), 25 * kMiB);
+}
+
 TEST_P(Disks, ThoseSmallerThanTheRetentionKeepLess) {
   for (const std::vector<size_t>& small : {std::vector<size_t>{0, 1, 2}, {1, 2}, {0}, {1}}) {
     SCOPED_TRACE(::testing::PrintToString(small));
