@@ -17,12 +17,15 @@ constexpr Duration kRecoveryLimit = 15s;
 
 class Chain {
  public:
-  explicit Chain(uint64_t seed) : cluster_(seed, {.nodes = 1 + (seed % 4)}), lists_corrected_(rng().chance(0.5)) {}
+  // `unmarked`: no sign gives a former set away, and a node may have missed the changes.
+  Chain(uint64_t seed, bool unmarked)
+      : cluster_(seed, {.nodes = 1 + (seed % 4)}), unmarked_(unmarked), lists_corrected_(rng().chance(0.5) && !unmarked) {}
 
   // What went wrong.
   std::vector<Bytes> run() {
     for (const size_t i : {0, 1, 2}) enlist(i);
     if (!cluster_.init().ok()) return {"no start"};
+    if (unmarked_) let_a_node_miss_the_changes();
     copy_disks();
     for (uint64_t steps = 3 + rng().below(8); steps > 0; --steps) {
       if (!cluster_.settles_within(kRecoveryLimit)) return {"no progress during the changes:\n" + report()};
@@ -47,6 +50,11 @@ class Chain {
   void enlist(size_t replica) {
     members_.push_back(replica);
     if (!lists_corrected_) cluster_.freeze_list(replica);
+  }
+
+  void let_a_node_miss_the_changes() {
+    world().run_for(1s);
+    if (cluster_.nodes() >= 3) cluster_.node_machine(0).kill();
   }
 
   void copy_disks() {
@@ -75,9 +83,8 @@ class Chain {
     if (status.ok() != add) machine(subject).kill();
   }
 
-  // Where no list was corrected, old disks have nothing to give them away, so there is only one.
   void go_back(size_t replica) {
-    const bool restore = rng().chance(0.6) && !copies_[replica].empty() && (lists_corrected_ || restored_++ == 0);
+    const bool restore = (rng().chance(0.6) || unmarked_) && !copies_[replica].empty() && (lists_corrected_ || unmarked_ || restored_++ == 0);
     log_info("log{} returns on an {} disk", replica, restore ? "old" : "empty");
     if (!restore) return machine(replica).disk().wipe();
     machine(replica).disk().restore(copies_[replica][rng().below(1 + rng().below(copies_[replica].size()))]);
@@ -103,6 +110,7 @@ class Chain {
   }
 
   LogCluster cluster_;
+  bool unmarked_;
   bool lists_corrected_;
   std::vector<size_t> members_;  // the oldest first
   std::vector<size_t> removed_;
@@ -110,14 +118,17 @@ class Chain {
   size_t restored_ = 0;
 };
 
-TEST(Chains, LoseNoAcknowledgedWrite) {
+void expect_no_violation(bool unmarked) {
   const auto [first, count] = lockstep::testing::seeds(40);
   if (count > 1) lockstep::testing::quiet_logs();
   for (uint64_t seed = first; seed < first + count; ++seed) {
-    const std::vector<Bytes> violations = Chain(seed).run();
+    const std::vector<Bytes> violations = Chain(seed, unmarked).run();
     EXPECT_TRUE(violations.empty()) << "seed " << seed << " " << violations.front();
   }
 }
+
+TEST(Chains, LoseNoAcknowledgedWrite) { expect_no_violation(false); }
+TEST(Chains, LoseNoneThoughNothingGivesAFormerSetAway) { expect_no_violation(true); }
 
 }  // namespace
 }  // namespace lockstep::log

@@ -28,6 +28,7 @@ std::pair<bool, raft::Stamp> rank_of(const Waiter& node) {
 
 Result<Evidence> gather(const Survey& survey) {
   Evidence found;
+  std::set<raft::Address> names;
   for (const auto& asked : survey) {
     const auto& [address, standing] = asked;
     if (!standing.ok()) {
@@ -35,6 +36,8 @@ Result<Evidence> gather(const Survey& survey) {
           "{} does not answer: {}. Start every replica in --log first, on an empty directory if its own is lost",
           address, message_of(standing.status())));
     }
+    if (!names.insert(standing->address).second)
+      return failure("two of the addresses in --log lead to the replica {}", standing->address);
     if (!standing->leader.empty())
       return failure("the log has a leader, {}, and needs no rebuilding", standing->leader);
     if (found.best_log == nullptr || standing->last > found.best_log->second->last) found.best_log = &asked;

@@ -509,6 +509,13 @@ TEST_P(Story, ARebuildWithNoLogLeftRefusesANodeThatWasAheadOfIt) {
   EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("entries that the log does not have"));
 }
 
+TEST_P(Story, ARebuildDoesNotListOneReplicaTwice) {
+  begin();
+  replace_disks({0, 1, 2});
+  world().network().divert(replica(2).name(), replica(1).name());
+  EXPECT_THAT(rebuild(), HasSubstr("two of the addresses"));
+}
+
 TEST_P(Story, ARebuildPassesOverANodeThatHasNoCopyYet) {
   begin({.nodes = 2});
   cluster().add_node();
