@@ -29,14 +29,34 @@ awaited node called, that was long over for all, so all stood at once and lost 1
 It also stopped a cluster whose nodes all came back at new addresses, as containers may. A copy at an unknown address now counts if it has come
 past the log's last removal, so that it cannot be a former member's (`Joining.AfterAPowerLossTheNodesMayReturnAtNewAddresses`).
 
+## The rule against two cases that had to go on holding
+
+The cases `losses/trim-while-growing` and `trim-after-rebuild` kill everything, and then need three intact replicas to serve with one node of three. The case
+`admitted/former-set-on-old-disks` needs three replicas on old disks *not* to. Nothing on those disks can differ, so the complete rule broke the first two.
+
+| how to tell them apart | verdict |
+| --- | --- |
+| wait longer, then go on | Only moves the loss |
+| inode and time of birth of the files | Misses a snapshot of the volume, the commonest old disk |
+| the same, with the boot and the mount | Misses a rollback while mounted, and mount ids are reused |
+| **a note outside the disk, in memory that outlasts the process** | Chosen (`replica/memento.h`) |
+
+A trusted replica writes the stamp that it has stored into a mapped file in `/dev/shm`, before it tells anyone. If every replica's log reaches its note, no disk has
+gone back, and plain Raft is safe. A missing note only means the complete rule. The note expires 5 minutes after its replica last had a leader, because a process
+may have been replaced at its address by one on another machine. That leaves a gap: *every* replica is replaced so, and within those minutes all the addresses lead back to the
+old machines, whose processes restart, and no current node calls within 700 ms.
+
 ## Tests
 
 `FormerLog.AWholeFormerSetDoesNotLeadANodeThatMissedTheMove` and `AFormerSetStopsNeitherARunningNodeNorOneThatListsIt`, in
 `src/log/replica/former_logs_test.cc`.
+
+`ReplicasThatWereOnlyKilledNeedNoNodeUnlessADiskHasGoneBackOrLongHasPassed` and `test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_disks`
+show the note. `Chains.LoseNoneThoughNothingGivesAFormerSetAway` searches at random.
 
 Two old tests asserted the rule that was given up. `AfterAPowerLossSoundReplicasNeedNoNode` now asserts that one node of three is not enough and two
 are, in the same 2 s. `OneSoundLogRepairsTwoDamagedOnes` starts two nodes where it started one.
 
 ## Cost
 
-After all replicas restart there is no leader until half of the nodes run. If more than half are gone for good, it takes `lockstep rebuild`.
+After the replicas' machines restart there is no leader until half of the nodes run. If more than half are gone for good, it takes `lockstep rebuild`.

@@ -1,4 +1,6 @@
-"""Data nodes as processes: which directory they run on, and which replicas they call."""
+"""Members as processes: which directory they run on, and which replicas they call."""
+
+import time
 
 from harness import lockstep, wait_until
 from harness.cluster import Member
@@ -40,3 +42,25 @@ def test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits(make_
     wait_until(lambda: "waiting to be admitted" in " ".join(cluster.status()["problems"]), "the copy to register")
     down.start()
     node.wait_for("serving")
+
+
+def test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_disks(cluster):
+    def restart_replicas(disks=()):
+        wait_until(lambda: all(log["state"] in ("leader", "follower") for log in cluster.status()["logs"]), "voters")
+        for log in cluster.logs:
+            log.kill()
+        copies = [log.copy_disk() for log in cluster.logs]
+        for log, disk in zip(cluster.logs, disks):
+            log.roll_back(disk)
+        for log in cluster.logs:
+            log.start()
+        return copies
+
+    for node in cluster.nodes[1:]:
+        node.kill()
+    old = restart_replicas()
+    cluster.leader()
+    cluster.nodes[0].kill()
+    restart_replicas(old)
+    time.sleep(2)
+    assert cluster.status()["leader"] is None

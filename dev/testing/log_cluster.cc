@@ -41,8 +41,9 @@ sim::Machine& LogCluster::add_replica() {
 void LogCluster::boot_replica(size_t i) {
   replicas_[i]->boot([this, i](io::Env& env) {
     const std::vector<Bytes>& list = frozen_lists_.contains(i) ? frozen_lists_[i] : addresses_;
-    const log::Options options{Bytes(kDirectory), addresses_[i],       list,
-                               zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
+    log::Options options{Bytes(kDirectory), addresses_[i],       list,
+                         zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
+    if (shape_.mementos) options.memento = &mementos_[&env];
     return std::make_unique<ReplicaProgram>(env, options);
   });
 }

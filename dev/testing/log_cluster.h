@@ -24,6 +24,7 @@ class LogCluster {
     uint64_t retain_bytes = log::kRetainBytesMin;
     Duration drop_absent_after = 5min;
     Bytes planted;
+    bool mementos = false;  // each machine keeps one, even without power
   };
   static constexpr View kDirectory = "/log";
 
@@ -86,6 +87,7 @@ class LogCluster {
   Ledger ledger_{world_};
   std::vector<Bytes> addresses_;
   std::map<size_t, std::vector<Bytes>> frozen_lists_;
+  std::map<const io::Env*, log::Memento> mementos_;
   std::vector<sim::Machine*> replicas_;
   std::vector<sim::Machine*> nodes_;
   sim::Machine& admin_machine_;

@@ -13,7 +13,7 @@ constexpr Duration kAskAgainSoonest = 10ms;
 constexpr Duration kAskAgainLatest = 100ms;
 constexpr Duration kDeferToBetterFor = 200ms;  // a better-placed replica gets this long to stand first
 // A recovery without some replica waits this long, since that replica may be trusted and only slow to answer. So does
-// one of a log without members, since a later set of replicas may be about to call.
+// one without the nodes, since a later set of replicas may be about to call.
 constexpr Duration kWitnessesAfter = 700ms;
 // Replicas that lack the latest change of the list may not see themselves as a majority, and so hold no election.
 constexpr Duration kStalemateAfter = 2s;
@@ -74,10 +74,14 @@ void PreVoter::flush() {
   }
 }
 
-// A whole former set on its old disks shows no sign of it. But before the first member there may be no node to wait
-// for.
+// A whole former set on its old disks shows no sign of it, so each disk must be known to be intact. But before the
+// first member there may be no node to wait for.
 bool PreVoter::may_be_former_set() const {
-  if (!state_.log.latest().seats.empty()) return true;
+  const auto intact = [&](const Address& replica) {
+    const Opinion* opinion = opinion_of(replica);
+    return opinion != nullptr ? opinion->intact : state_.intact;
+  };
+  if (!state_.log.latest().seats.empty()) return !std::ranges::all_of(state_.replicas(), intact);
   size_t damaged = 0;
   for (const Address& replica : state_.replicas()) {
     const Opinion* opinion = opinion_of(replica);

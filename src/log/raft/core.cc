@@ -157,6 +157,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [](const PreVote&) {},
                  [&](Opinion& opinion) {
                    opinion.trusted &= !replaced;
+                   opinion.intact = message.extra && message.extra->intact && !replaced;
                    if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },

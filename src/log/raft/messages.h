@@ -14,6 +14,7 @@ struct Opinion {
   bool trusted = false;
   Stamp last;
   std::optional<Stamp> lost;
+  bool intact = false;  // it travels as an `Extra`
   FIELDS(led, trusted, last, lost)
 };
 
@@ -74,7 +75,8 @@ struct Extra {
   UnixMs no_later_than = 0;       // if it knows its wall clock to be fast
   std::vector<uint64_t> removed;  // of the base's membership
   std::optional<uint64_t> room;   // for entries on its disk, once that has been full
-  FIELDS(admitted, roll, removed, no_later_than, room)
+  bool intact = false;
+  FIELDS(admitted, roll, removed, no_later_than, room, intact)
 };
 
 struct Message {

@@ -59,6 +59,7 @@ struct State {
   bool trusted = false;
   Stamp admitted;  // the entry that made it trusted
   Roll roll;
+  bool intact = false;          // its disk is known not to have gone back in time
   Position synced;              // the log is on this disk up to here
   Position trimmable = 0;       // a majority of data nodes has checkpointed this far
   Position shown = 0;           // a serving data node has seen this far, so no recovery will drop it

@@ -19,7 +19,9 @@ class Chain {
  public:
   // `unmarked`: no sign gives a former set away, and a node may have missed the changes.
   Chain(uint64_t seed, bool unmarked)
-      : cluster_(seed, {.nodes = 1 + (seed % 4)}), unmarked_(unmarked), lists_corrected_(rng().chance(0.5) && !unmarked) {}
+      : cluster_(seed, {.nodes = 1 + (seed % 4), .mementos = unmarked && seed % 3 != 0}),
+        unmarked_(unmarked),
+        lists_corrected_(rng().chance(0.5) && !unmarked) {}
 
   // What went wrong.
   std::vector<Bytes> run() {
@@ -84,7 +86,8 @@ class Chain {
   }
 
   void go_back(size_t replica) {
-    const bool restore = (rng().chance(0.6) || unmarked_) && !copies_[replica].empty() && (lists_corrected_ || unmarked_ || restored_++ == 0);
+    const bool restore = (rng().chance(0.6) || unmarked_) && !copies_[replica].empty() &&
+                         (lists_corrected_ || unmarked_ || restored_++ == 0);
     log_info("log{} returns on an {} disk", replica, restore ? "old" : "empty");
     if (!restore) return machine(replica).disk().wipe();
     machine(replica).disk().restore(copies_[replica][rng().below(1 + rng().below(copies_[replica].size()))]);

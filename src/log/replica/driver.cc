@@ -74,6 +74,7 @@ void Driver::work() {
   if (sequencer_) set_pace();
   if (sequencer_) sequencer_->work();
   raft::Effects effects = core_.flush();
+  keep_memento();  // before anyone hears what is stored
   follow_role();
   feed_nodes();  // first, because a client waits for this, and none for word to a follower
   carry_out(std::move(effects));
@@ -98,6 +99,17 @@ void Driver::watch_disk() {
   peers_.set_silent(hangs);
   if (!hangs) return log_info("the disk answers again");
   log_warning("the disk has not answered for {} s, so this replica takes no part until it does", kDiskHangsAfter / 1s);
+}
+
+void Driver::keep_memento() {
+  if (options_.memento == nullptr) return;
+  Memento& memento = *options_.memento;
+  const raft::State& state = core_.state();
+  if (state.trusted) {
+    memento.note(storage_.cluster(), state.log.stamp_at(std::max(state.synced, state.log.base().stamp.position)));
+    if (!core_.leader_address().empty()) memento.renew(state.now.wall);
+  }
+  core_.set_intact(memento.vouches_for(storage_.cluster(), state.log.last(), state.now.wall));
 }
 
 void Driver::follow_role() {

@@ -37,6 +37,7 @@ class Driver final : private NodeService::Host {
   raft::Now now() { return {env_.loop.now(), env_.loop.wall_ms()}; }
   void work();
   void watch_disk();
+  void keep_memento();
   void follow_role();
   void carry_out(raft::Effects effects);
   void set_pace();

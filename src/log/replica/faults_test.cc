@@ -22,7 +22,8 @@ LogCluster::Shape draw_shape(uint64_t seed, View planted) {
           .nodes = rng.chance(0.15) ? 14 + rng.below(30) : 1 + rng.below(5),
           .zones = rng.chance(0.2) ? 2 + rng.below(3) : 0,
           .drop_absent_after = rng.chance(0.3) ? 3s : 300s,
-          .planted = Bytes(planted)};
+          .planted = Bytes(planted),
+          .mementos = seed % 2 == 0};
 }
 
 class Storm {

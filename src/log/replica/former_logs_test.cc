@@ -65,7 +65,7 @@ class FormerLog : public lockstep::testing::LogStory {
 INSTANTIATE_TEST_SUITE_P(Seeds, FormerLog, ::testing::Range<uint64_t>(1, 6));
 
 TEST_P(FormerLog, AWholeFormerSetDoesNotLeadANodeThatMissedTheMove) {
-  begin();
+  begin({.mementos = GetParam() % 2 == 0});
   world().run_for(1s);
   keep_disks();
   node(2).kill();
@@ -77,6 +77,24 @@ TEST_P(FormerLog, AWholeFormerSetDoesNotLeadANodeThatMissedTheMove) {
   for (size_t i = 0; i < 3; ++i) EXPECT_EQ(cluster().standing(i)->leader, "");
   for (const size_t i : {0, 1}) node(i).resume();
   EXPECT_TRUE(cluster().settles_within(3s));
+}
+
+TEST_P(FormerLog, ReplicasThatWereOnlyKilledNeedNoNodeUnlessADiskHasGoneBackOrLongHasPassed) {
+  begin({.mementos = true});
+  const sim::DiskImage old = replica(0).disk().copy();
+  ASSERT_TRUE(cluster().settles_within(2s));
+  for (size_t i = 0; i < 3; ++i) node(i).kill();
+  const auto leads_after_restart = [&](Duration outage, std::optional<sim::DiskImage> disk) {
+    world().run_for(1s);
+    for (size_t i = 0; i < 3; ++i) replica(i).kill();
+    if (disk) replica(0).disk().restore(*disk);
+    world().run_for(outage);
+    for (size_t i = 0; i < 3; ++i) replica(i).start();
+    return cluster().poll_until([&] { return cluster().leader().has_value(); }, 2s);
+  };
+  EXPECT_TRUE(leads_after_restart(1min, {}));
+  EXPECT_FALSE(GetParam() % 2 == 0 ? leads_after_restart(0s, old) : leads_after_restart(6min, {}));
+  EXPECT_FALSE(leads_after_restart(0s, {}));
 }
 
 // From before the first member it has no node to wait for, and so it does get a leader.

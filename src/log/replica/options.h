@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/base/bytes.h"
+#include "log/replica/memento.h"
 
 namespace lockstep::log {
 
@@ -20,6 +20,7 @@ struct Options {
   uint64_t retain_bytes = 2 * kGiB;
   Duration drop_absent_after = 5min;
   uint64_t retain_bytes_max = 0;  // if it is more than `retain_bytes`, the log grows toward it with the nodes' disks
+  Memento* memento = nullptr;     // the same for each start at this address, until the machine restarts
 
   // Nodes with large disks take long to copy, so the log should outlast their pauses.
   uint64_t retain_bytes_for(uint64_t node_disk_bytes) const {

@@ -6,6 +6,7 @@
 #include "log/replica/replica.h"
 #include "node/monitor/pages.h"
 #include "tools/cli/directory.h"
+#include "tools/cli/memento_file.h"
 #include "tools/cli/process.h"
 #include "tools/cli/verb.h"
 
@@ -44,6 +45,7 @@ class Log final : public Verb {
       options_.retain_bytes_max = std::min(*room / 4, log::kDefaultRetainBytesMax);
     }
     options_.address = *address;
+    options_.memento = map_memento(*address, process_.env().loop.wall_ms());
     options_.replicas = process_.replicas();
     options_.drop_absent_after = std::chrono::seconds(drop_absent_after_s_);
     const auto replica = log::open_replica(process_.env(), process_.endpoint(), options_);
