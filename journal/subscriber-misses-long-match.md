@@ -10,11 +10,11 @@ uses it with no bound, and still closes subscribers that put it 2 s behind; that
 too, over as many turns as it needs, up to 64. Closing a subscriber at 4 million steps would have been simpler, but then any publisher could close ordinary
 subscribers with one long name.
 
-Past 250 million steps the count is still short. Refusing the message instead was rejected: one subscriber could stop a channel for good, and would never be closed,
-since nothing would be delivered.
+Past 250 million steps the `PUBLISH` is refused, and nothing is sent. It first went through with a short count, so that one subscriber could not stop a channel. But that is
+a wrong answer with no error, and such a subscriber needs megabytes of patterns and can be seen and killed.
 
 The matcher's steps are charged as work, so they must not change. The old and the new agreed in answer and steps on 5 million random cases.
 
-**Tests.** `Subscribers.GetAndAreCountedForAMatchThatTakesManyTurns` and `Subscribers.AreAllCountedAmongVeryManyPatterns`.
+**Tests.** `Subscribers.GetAndAreCountedForAMatchThatTakesManyTurns`, `Subscribers.AreAllCountedAmongVeryManyPatterns` and `Subscribers.ThatCannotBeCountedInTimeAreSentNothing`.
 
-**Cost.** A `PUBLISH` whose patterns are that costly waits for its count, up to about half a second, as in Redis.
+**Cost.** A `PUBLISH` whose patterns are that costly waits for its count, up to about half a second, as in Redis, or is refused.

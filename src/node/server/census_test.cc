@@ -165,6 +165,13 @@ TEST_F(Subscribers, GetAndAreCountedForAMatchThatTakesManyTurns) {
   }
 }
 
+TEST_F(Subscribers, ThatCannotBeCountedInTimeAreSentNothing) {
+  Client& subscriber = subscribe(0, "PSUBSCRIBE *[" + Bytes(60'000, 'b') + "]*");
+  EXPECT_THAT(asker_("PUBLISH " + Bytes(5000, 'a') + "b news"), StartsWith("-ERR matching"));
+  EXPECT_EQ(asker_("PUBLISH b later"), "1");
+  EXPECT_THAT(subscriber.receive(), ::testing::EndsWith(R"("later"])"));
+}
+
 TEST_F(Subscribers, AreAllCountedAmongVeryManyPatterns) {
   subscribe(0, "PSUBSCRIBE" + numbered("*:", 0, 20'000, ":*"));
   EXPECT_EQ(asker_("PUBLISH " + Bytes(1000, 'x') + ":0:9999: news"), "2");

@@ -97,8 +97,7 @@ void unsubscribe(Call& call) {
 
 // Of a PUBLISH whose count takes more than one turn.
 struct CountJob final : Job {
-  // About half a second. Refusing past that would let one subscriber stop a channel for good.
-  static constexpr int kTurnsMax = 64;
+  static constexpr int kTurnsMax = 64;  // about half a second
 
   explicit CountJob(Census::Count begun) : count(std::move(begun)) {}
 
@@ -119,10 +118,11 @@ Flow publish(Call& call) {
   Census::Count first;
   if (!call.connection.has_job() && first.run(census, step, steps)) return call.pass_on(first.receivers());
   auto& job = call.connection.job<CountJob>(std::move(first));
-  if (!job.count.run(census, step, steps) && ++job.turns < CountJob::kTurnsMax &&
-      call.connection.waited() < kWriteWaitMax)
-    return call.connection.wait(Wait::kTurn);
-  return call.pass_on(job.count.receivers());
+  if (job.count.run(census, step, steps)) return call.pass_on(job.count.receivers());
+  if (++job.turns == CountJob::kTurnsMax)
+    refuse("ERR matching this channel against the subscribers' patterns takes too long, so nothing was published");
+  return call.connection.waited() < kWriteWaitMax ? call.connection.wait(Wait::kTurn)
+                                                  : call.connection.refuse(machine::Refusal::kTryAgain);
 }
 
 template <Kind Which>
