@@ -203,6 +203,24 @@ def test_a_replica_that_has_lost_its_primary_is_no_success(redis_server, followi
             assert importer.stop() == 1 and "lost its primary" in importer.output()
 
 
+def test_a_key_that_a_lagging_replica_hides_as_expired_is_not_lost(redis_server, shared_cluster, following, tmp_path):
+    primary = redis_server.client()
+    primary("CONFIG", "SET", "repl-diskless-sync-delay", 0)
+    with RedisServer(tmp_path / "replica", ["--replicaof", "127.0.0.1", redis_server.port]) as replica:
+        wait_until(lambda: replica.client().info("replication")["master_link_status"] == "up")
+        with following(replica) as importer:
+            importer.pause()
+            run(primary, f"SET a trial PX {SOON_MS}; APPEND a !; WAIT 1 {SOON_MS // 2}")
+            run(primary, "CONFIG SET requirepass changed; CLIENT KILL TYPE replica; PERSIST a")
+            time.sleep(SOON_MS / 1000 + 0.5)
+            importer.resume()
+            time.sleep(1)  # for its fetch
+            run(primary, "ACL SETUSER default nopass; SET done 1")
+            wait_until(lambda: replica.client()("EXISTS", "done"))
+            cut_over(importer)
+    assert held(shared_cluster) == contents(primary)
+
+
 @pytest.fixture
 def shards(tmp_path):
     """Two halves of the slots, with 200 keys between them. They need not know of each other."""

@@ -155,8 +155,14 @@ class Mirror {
       leave_out(inspector.named().front());
     }
     if (value.key.size() > keyspace::kKeyBytesMax) return;
-    if (value.payload.empty() || inspector.rejects(0)) {
-      if (!value.payload.empty() || keys_.holds(database, value.key)) uploader_.add(database, {"DEL", value.key});
+    if (value.payload.empty()) {
+      if (!keys_.holds(database, value.key)) return;
+      uploader_.add(database, {"DEL", value.key});
+      // A source that is a replica hides a key whose deadline has passed, and may yet hear that it was put off.
+      return keys_.add(database, value.key, SourceKeys::kTimed);
+    }
+    if (inspector.rejects(0)) {
+      uploader_.add(database, {"DEL", value.key});
       return keys_.set(database, value.key, 0);
     }
     Pieces pieces(uploader_, &keys_, [] {});
