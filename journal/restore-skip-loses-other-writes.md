@@ -40,8 +40,9 @@ one inside its snapshot, was ignored. It is refused now.
 `test_skipping_*` and `test_every_skip_counts_and_must_name_an_operation` in `tests/test_backup.py`. Without bit 63, the test with writes refused as late lost 1 and 2 of some 110 in two runs. A restore with `--skip`
 reads the log twice.
 
-## What stays
+## A sibling, found in review
 
-A node's `--skip` cannot look ahead for fences. It is exact for its purpose, an operation that no node has got past: nothing behind it has been answered or
-sent again. Given for an operation that some node has passed, it can lose and double writes as the restore did; `tests/known/test_skipping.py` shows it. To look ahead, a node would have to hold back until every process that was
-a member then has left the log, and keep what it learnt across checkpoints and copies. That was not built.
+`--skip` with a mistyped position could name a fence. The bounce then never ended, and every later write of that connection was void, with status 0. From
+behaviour 3 a fence takes effect even if it is skipped. Test: `test_skipping_a_fence_loses_no_write`.
+
+A node's `--skip` had the same fault as the restore's, and [its own fix](node-skip-loses-other-writes.md).

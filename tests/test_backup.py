@@ -319,6 +319,20 @@ def test_skipping_a_write_that_bounced_leaves_those_behind_it_once(backed_up_boa
     assert (restored("GET", "gold"), restored("EXISTS", "oops")) == (gold, 0)
 
 
+def test_skipping_a_fence_loses_no_write(backed_up_board, restore, tmp_path):
+    cluster, backup = backed_up_board
+    cluster.client()("EVAL", "redis.call('ZRANGE', 'board', 0, -1) redis.call('INCR', 'gold')", 0)
+    assert back_up(cluster, backup).returncode == 0
+    first, second = (int(spot.split(".")[0]) for spot in skips_of(backup, "eval")[1:4:2])
+    skipped = 0
+    for position in range(first + 1, second):
+        directory, spot = tmp_path / f"without-{position}", f"{position}.0"
+        if lockstep("restore", "--from", backup, "--dir", directory, "--skip", spot).returncode == 0:
+            skipped += 1
+            assert restore(backup, "--skip", spot).client()("GET", "gold") == b"1"
+    assert skipped > 0
+
+
 def test_skipping_keeps_the_write_before_those_that_were_refused_as_late(backed_up_board, restore):
     cluster, backup = backed_up_board
     cluster.client()("APPEND", "oops", "x")

@@ -48,7 +48,10 @@ Applier::Applier(io::Env& env, cache::Cache& cache, Runner& runner, Checkpoint& 
   measure_capacity(state_);
 }
 
-Applier::~Applier() { lane_.give_up(); }
+Applier::~Applier() {
+  lane_.give_up();
+  running_id = {};
+}
 
 OperationId Applier::running() { return running_id; }
 
@@ -135,6 +138,9 @@ void Applier::end_entry() {
   const feed::Entry& entry = entries_.front().entry;
   for (const feed::Proposal& proposal : entry.proposals) state_.roster.accept(proposal);
   state_.position = entry.position;
+  keyspace::Skips& skips = state_.catalog.since3.skips;
+  if (precedent_ != nullptr) precedent_->on_entry_applied(entry.position, skips);
+  if (state_.catalog.behaviour >= 3 && skips.known_from == 0) skips.known_from = entry.position + 1;
   entry_bytes_ -= entry.bytes + sizeof(QueuedEntry);
   entries_.pop_front();
   begun_ = false;
@@ -185,7 +191,11 @@ bool Applier::step(Queued& queued) {
 
   if (!skipped_.empty() && skipped_.contains(queued.operation_id)) {
     log_warning("skipping operation {}.{}, as told", queued.operation_id.position, queued.operation_id.index);
-    if (precedent_ != nullptr && decode(queued)) bounce_as_before(queued);
+    if (precedent_ != nullptr && decode(queued)) {
+      bounce_as_before(queued);
+      // Without it, every later write of its connection would be void.
+      if (state_.catalog.behaviour >= 3 && fence_in(operation_)) hear(queued.origin, operation_.detail);
+    }
   } else {
     running_id = queued.operation_id;
     if (!suspended() && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
@@ -193,7 +203,7 @@ bool Applier::step(Queued& queued) {
     const bool voided = is_void(queued);
     const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
     const bool done = !runs || run_in_turn(queued);
-    running_id = {};
+    if (!suspended()) running_id = {};  // one that never ends may be aborted between two slices
     if (!done) return false;
     if (operation_.kind == Kind::kUpgrade) {
       upgrade(state_, cache_.sizes());

@@ -2,8 +2,9 @@
 #pragma once
 
 #include "log/feed/roster.h"
-#include "node/data/keyspace/header.h"
-#include "node/machine/request.h"
+#include "node/data/keyspace/catalog.h"
+#include "node/machine/operation.h"
+#include "node/machine/words.h"
 
 namespace lockstep::machine {
 
@@ -13,6 +14,11 @@ struct OperationId {
   uint32_t index = 0;
   auto operator<=>(const OperationId&) const = default;
 };
+
+// The operations that count, numbered as the applier numbers them. It must be given every entry in order.
+void each_operation(const feed::Entry& entry, feed::Roster& roster,
+                    Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit);
+std::optional<Fence> fence_in(const Operation& operation);
 
 // A request that bounced is in the log again, and one that did not is there once. So a replay that decided bounces
 // anew would double some writes and lose others.
@@ -28,7 +34,8 @@ class Precedent {
 
   virtual ~Precedent() = default;
   virtual Fate fate_of(OperationId operation_id, const Attempt& attempt, uint32_t behaviour) const = 0;
-  virtual void on_outcome(OperationId operation_id, Fate fate, const Outcome& outcome) = 0;  // of each that is run
+  virtual void on_outcome(OperationId /*operation_id*/, Fate /*fate*/, const Outcome& /*outcome*/) {}  // if it is run
+  virtual void on_entry_applied(Position /*position*/, keyspace::Skips& /*skips*/) {}
 };
 
 }  // namespace lockstep::machine

@@ -86,6 +86,7 @@ Status Node::open_copy() {
   if (absl::IsDataLoss(copy.status())) on_damage(copy.status());
   if (absl::IsDataLoss(copy.status()) || absl::IsAborted(copy.status())) return {};
   RETURN_IF_ERROR(copy.status());
+  RETURN_IF_ERROR(prepare_to_skip((*copy)->machine()));
   copy_ = *std::move(copy);
   received_ = applied();
   lease_.revoke(env_.loop.now());
@@ -123,6 +124,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;
   outbox_.emplace(env_.loop, *log_, incarnation);
+  if (const Status announced = announce_skips(); !announced.ok()) return on_fatal_(announced);
   follow();
 }
 
@@ -179,6 +181,7 @@ void Node::on_entry(feed::Entry entry) {
 
 void Node::apply(feed::Entry entry) {
   if (entry.position <= received_) return;  // a fetched checkpoint may be ahead of the entries
+  if (reads_ahead(entry)) return;
   received_ = entry.position;
   bytes_since_fit_ += entry.bytes;
   large_entry_bytes_ = std::max(large_entry_bytes_, entry.bytes);

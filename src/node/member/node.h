@@ -1,6 +1,7 @@
 // A data node behind its server: it joins the log, keeps a copy current, and replaces the copy when it must.
 #pragma once
 
+#include "node/machine/foresight.h"
 #include "node/member/brake.h"
 #include "node/member/copy.h"
 #include "node/member/identity.h"
@@ -98,6 +99,11 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void pace_entries();
   void apply(feed::Entry entry);
 
+  // In skipping.cc.
+  Status prepare_to_skip(machine::Machine& machine);
+  Status announce_skips();
+  bool reads_ahead(const feed::Entry& entry);
+
   // In replacement.cc.
   void replace_copy();
   void begin_replacement(Position commit);
@@ -142,6 +148,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   feed::Incarnation incarnation_ = 0;  // 0 until joined
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;
+  std::optional<machine::Foresight> foresight_;  // for `copy_`
+  std::vector<Bytes> awaited_;                   // by that, as last logged
   std::unique_ptr<Copy> copy_;
   std::weak_ptr<machine::Dump> dump_;
   Lease lease_;

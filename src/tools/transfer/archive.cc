@@ -18,16 +18,6 @@ struct BlockHeader {
 
 }  // namespace
 
-void each_operation(const feed::Entry& entry, feed::Roster& roster,
-                    Visitor<void(machine::OperationId, feed::Incarnation origin, View bytes)> visit) {
-  roster.observe(entry);
-  uint32_t index = 0;
-  for (const feed::Proposal& proposal : entry.proposals) {
-    if (!roster.accept(proposal)) continue;
-    for (Decoder in(proposal.payload); !in.empty();) visit({entry.position, index++}, proposal.origin, in.string());
-  }
-}
-
 Archive::Archive(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std::move(directory)) {
   const Result<Bytes> bytes = io::read_sealed(disk, directory_, Contents::kFileName);
   if (absl::IsNotFound(bytes.status())) return;

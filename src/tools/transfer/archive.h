@@ -65,8 +65,4 @@ class Archive {
   Position block_first_ = 0;
 };
 
-// The operations that count, numbered as the applier numbers them. It must be given every entry in order.
-void each_operation(const feed::Entry& entry, feed::Roster& roster,
-                    Visitor<void(machine::OperationId, feed::Incarnation origin, View bytes)> visit);
-
 }  // namespace lockstep::transfer

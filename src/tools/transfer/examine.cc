@@ -25,18 +25,19 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
   feed::Roster roster = archive.snapshot().roster;
   machine::Operation operation;
   archive.replay([&](const feed::Entry& entry) {
-    each_operation(entry, roster, [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View bytes) {
-      if (!operation.decode(bytes) || operation.kind != machine::Kind::kRequest) return;
-      for (const machine::Step& step : operation.request.steps) {
-        if (step.command != wanted) continue;
-        Bytes line = fmt::format("{}.{}  {}  db {}  {}", operation_id.position, operation_id.index,
-                                 format_time(entry.time), operation.request.database, wanted->name);
-        for (const View argument : step.args.first(std::min(step.args.size(), kShownArguments)).subspan(1)) {
-          line += " " + quoted(argument);
-        }
-        fmt::print("{}\n", line);
-      }
-    });
+    machine::each_operation(
+        entry, roster, [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View bytes) {
+          if (!operation.decode(bytes) || operation.kind != machine::Kind::kRequest) return;
+          for (const machine::Step& step : operation.request.steps) {
+            if (step.command != wanted) continue;
+            Bytes line = fmt::format("{}.{}  {}  db {}  {}", operation_id.position, operation_id.index,
+                                     format_time(entry.time), operation.request.database, wanted->name);
+            for (const View argument : step.args.first(std::min(step.args.size(), kShownArguments)).subspan(1)) {
+              line += " " + quoted(argument);
+            }
+            fmt::print("{}\n", line);
+          }
+        });
     errand.progress([&] { return "searching: at " + format_time(entry.time); });
     return true;
   });

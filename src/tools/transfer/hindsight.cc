@@ -11,14 +11,13 @@ Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<mach
   machine::Operation operation;
   try {
     archive.replay([&](const feed::Entry& entry) {
-      each_operation(entry, state.roster, [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
-        if (unseen.erase(operation_id) > 0 || operation_id < first_skipped_) return;
-        if (!operation.decode(bytes) || operation.kind != machine::Kind::kAdmission) return;
-        const std::optional<machine::Word> word = deserialize<machine::Word>(operation.detail);
-        if (const auto* fence = word ? std::get_if<machine::Fence>(&*word) : nullptr) {
-          fenced_.insert({fence->bounced, origin, fence->connection});
-        }
-      });
+      machine::each_operation(entry, state.roster,
+                              [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
+                                unseen.erase(operation_id);
+                                if (operation_id < first_skipped_ || !operation.decode(bytes)) return;
+                                if (const auto fence = machine::fence_in(operation))
+                                  fenced_.insert({fence->bounced, origin, fence->connection});
+                              });
       errand.progress([&] { return "reading the log: at " + format_time(entry.time); });
       return true;
     });

@@ -63,10 +63,10 @@ class Replay final : private machine::Machine::Listener {
   bool take(feed::Entry entry, const RestoreOptions& options) {
     if (entry.time > options.time.value_or(INT64_MAX)) return false;
     std::set<machine::OperationId> left_out = options.skipped;
-    each_operation(entry, roster_,
-                   [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View /*bytes*/) {
-                     if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
-                   });
+    machine::each_operation(entry, roster_,
+                            [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View /*bytes*/) {
+                              if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
+                            });
     machine_->applier().skip(std::move(left_out));
     received_ = entry.position;
     machine_->receive(std::move(entry), nullptr);

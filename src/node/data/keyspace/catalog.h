@@ -64,6 +64,19 @@ struct SortedSetRepair {
   bool under_way() const { return stage != Stage::kOver; }
 };
 
+// The operations that the nodes were told to skip (machine/foresight.h).
+struct Skips {
+  struct Made {
+    uint64_t position = 0;
+    uint32_t index = 0;
+    uint64_t horizon = 0;
+    FIELDS(position, index, horizon)
+  };
+  uint64_t known_from = 0;  // the first position that is wholly under behaviour 3, once there is one
+  std::vector<Made> made;
+  FIELDS(known_from, made)
+};
+
 // Whoever changes it inside a transaction does so with `assign`.
 struct Catalog {
   Catalog();
@@ -91,7 +104,8 @@ struct Catalog {
   struct Since3 {
     SortedSetRepair repair;
     RecentPrograms programs;
-    FIELDS(repair, programs)
+    Skips skips;
+    FIELDS(repair, programs, skips)
   } since3;
 
   Capacity capacity;  // not encoded: the applier derives it

@@ -1,0 +1,167 @@
+"""A node's --skip, for an operation that some node has got past."""
+
+import re
+
+import pytest
+
+from harness import lockstep, wait_until
+from harness.counting import Counting
+from harness.releases import VERSIONS, release
+
+COUNT = "return #redis.call('ZRANGE', KEYS[1], 0, -1)"
+
+
+class Incident:
+    """Two nodes, with a sorted set that is too large to read within a small allowance, and their disks as of then."""
+
+    def __init__(self, cluster, backup):
+        self.cluster, self.backup = cluster, backup
+        cluster.client()("ZADD", "board", *(word for i in range(5000) for word in (i, f"player:{i}")))
+        self.back_up()
+        self.disks = {}
+        for node in cluster.nodes:
+            node.stop()
+            self.disks[node] = node.copy_disk()
+            node.start()
+            node.wait_for("serving")
+
+    def back_up(self):
+        lockstep("backup", *self.cluster.admin_flags, "--dir", self.backup, check=True)
+
+    def find(self, command):
+        self.back_up()
+        found = lockstep("restore", "--from", self.backup, "--find", command, check=True).stdout
+        return ",".join(re.findall(r"^\d+\.\d+", found, re.M))
+
+    def skip(self, spots, *nodes):
+        for node in nodes:
+            node.kill()
+            node.roll_back(self.disks[node])
+            node.command += ["--skip", spots]
+        for node in nodes:
+            node.start()
+
+    def expect(self, *replies):
+        self.cluster.wait_until_serving()
+        for node in self.cluster.nodes:
+            assert node.client(strict=True).pipeline([("ZCARD", "board"), ("GET", "gold")]) == list(replies)
+        self.cluster.agreed_digest()
+
+
+@pytest.fixture
+def incident(make_cluster, tmp_path):
+    return Incident(make_cluster(logs=1, nodes=2), tmp_path / "backup")
+
+
+def count_and_earn(client, key):
+    """Returns the gold, which is what the cluster has even if it refused some writes as late."""
+    client.pipeline([("EVAL", COUNT, 1, key), *[("INCR", "gold")] * 50])
+    wait_until(lambda: client("INCR", "gold"))
+    return client("STRICT", "GET", "gold")
+
+
+@pytest.mark.parametrize(
+    "mistake, counted",
+    [(("DEL", "board"), "board"), (("RENAME", "board", "archive"), "archive")],
+    ids=["lost", "doubled"],
+)
+def test_each_later_write_is_applied_once(incident, mistake, counted):
+    cluster = incident.cluster
+    cluster.client()(*mistake)
+    count_and_earn(cluster.client(), counted)
+    for node in cluster.nodes:  # so that processes which joined after it have got past too
+        node.restart()
+        node.wait_for("serving")
+    gold = count_and_earn(cluster.client(1), counted)
+    incident.skip(incident.find(mistake[0]), *cluster.nodes)
+    incident.expect(5000, gold)
+
+    # Bounces are decided as usual again, also by a node that has no data, and by one that no longer has the flag.
+    wait_until(lambda: cluster.client()("EVAL", COUNT, 1, "board"))
+    assert int(cluster.client().info("lockstep")["bounced_writes"]) > 0
+    gold = count_and_earn(cluster.client(), "board")
+    first, second = cluster.nodes
+    first.stop()
+    first.wipe()
+    first.start()
+    incident.expect(5000, gold)
+    second.stop()
+    del second.command[-2:]
+    second.start()
+    first.restart()
+    incident.expect(5000, gold)
+
+
+def test_a_node_waits_while_another_serves_without_the_flag(incident):
+    first, second = incident.cluster.nodes
+    second.client()("DEL", "board")
+    spots = incident.find("del")
+    incident.skip(spots, first)
+    wait_until(lambda: f"or are removed: {second.peer_address}" in first.output())
+    with Counting(lambda _: second.client()) as counting:
+        gold = count_and_earn(second.client(), "board")
+        counting.wait_for_progress()
+    assert first.state() == "catching_up"
+    incident.skip(spots, second)
+    incident.expect(5000, gold)
+    counting.check(first.client(strict=True))
+
+
+def test_a_node_goes_on_once_a_dead_member_is_removed(incident):
+    cluster = incident.cluster
+    first, dead = cluster.nodes
+    first.client()("DEL", "board")
+    gold = count_and_earn(first.client(), "board")
+    dead.kill()
+    incident.skip(incident.find("del"), first)
+    wait_until(lambda: f"or are removed: {dead.peer_address}" in first.output())
+    lockstep("remove-node", dead.peer_address, "--force", *cluster.admin_flags, check=True)
+    first.wait_for("serving")
+    assert first.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
+
+
+def test_a_second_operation_may_be_skipped_later(incident):
+    cluster = incident.cluster
+    cluster.client()("DEL", "board")
+    count_and_earn(cluster.client(), "board")
+    incident.skip(incident.find("del"), *cluster.nodes)
+    cluster.wait_until_serving()
+    cluster.client()("UNLINK", "board")
+    gold = count_and_earn(cluster.client(), "board")
+    incident.skip(incident.find("unlink"), *cluster.nodes)
+    incident.expect(5000, gold)
+
+
+def test_a_node_refuses_what_its_data_has_run_or_the_log_lacks(incident):
+    node = incident.cluster.nodes[0]
+    node.client().pipeline([("DEL", "board"), ("INCR", "gold")])
+    for spots, cause in ((incident.find("del"), "which was not skipped"), ("1000000.0", "no operation 1000000.0")):
+        node.stop()
+        node.command += ["--skip", spots]
+        node.start()
+        assert node.wait() == 1 and cause in node.output()
+        del node.command[-2:]
+        node.start()
+        incident.expect(0, b"1")
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_the_flag_may_stay_through_an_upgrade(make_cluster, version):
+    cluster = make_cluster(form=False, logs=1, nodes=2)
+    program = cluster.nodes[0].command[0]
+    for node in cluster.nodes:
+        node.command[0] = release(version)
+    cluster.form()
+    spot = f"{cluster.client()('LOCKSTEP', 'POSITION')}.999"
+    for number, node in enumerate(cluster.nodes * 2, 1):
+        node.stop()
+        if number == 1:
+            node.wipe()
+        node.command[0] = program
+        node.command += ["--skip", spot]
+        node.start()
+        cluster.wait_until_serving()
+        wait_until(lambda: node.client()("SET", number, 1))
+        assert node.client(strict=True)("DBSIZE") == number
+    assert int(cluster.client().info("lockstep")["behaviour_version"]) >= 3
+    cluster.agreed_digest()
