@@ -1,6 +1,7 @@
 """What clients in cluster mode, and subscribers, learn of the other nodes."""
 
 import re
+import time
 
 import pytest
 import redis
@@ -111,3 +112,21 @@ def test_subscribers_are_counted_as_nodes_join_restart_and_die(make_cluster):
 
     cluster.nodes[0].kill()
     wait_until(lambda: asker("PUBSUB", "CHANNELS") == [] and asker("PUBSUB", "NUMPAT") == 0)
+
+
+def test_a_restarted_node_counts_subscribers_from_its_first_answer(make_cluster):
+    """The node with the subscriber is paused, so that its list cannot win the race."""
+    cluster = make_cluster(nodes=3)
+    holder, restarted = cluster.nodes[:2]
+    subscriber = holder.client()
+    subscriber("SUBSCRIBE", "room")
+    cluster.agreed_digest()
+    restarted.stop()
+    holder.pause()
+    paused_at = time.monotonic()
+    restarted.start()
+    restarted.wait_for("serving")
+    count = restarted.client()("PUBLISH", "room", "hello")
+    silent_s = time.monotonic() - paused_at
+    holder.resume()
+    assert count == 1 or silent_s > 1  # a node that is silent for long no longer counts

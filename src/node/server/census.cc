@@ -137,6 +137,8 @@ void Census::on_list_wanted(feed::Incarnation origin, const ListWanted& note, Un
 }
 
 void Census::send() {
+  // A node that starts from a checkpoint has skipped notes too. The log's first entry holds none.
+  if (!std::exchange(started_, true) && backend_.applied() > 1) on_gap();
   if (backend_.incarnation() == 0) return;
   if (std::exchange(incarnation_, backend_.incarnation()) != incarnation_) {
     must_ask_all_ = true;

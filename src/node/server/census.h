@@ -50,6 +50,11 @@ class Census {
     std::vector<Bytes> topics_;
   };
 
+  // So that the log counts this node's subscribers as they are now.
+  void announce_changes() {
+    if (!changed_.empty()) send();
+  }
+
   void on_local_change(TopicKind kind, View topic);
   void on_progress();
   void on_gap();
@@ -79,6 +84,7 @@ class Census {
 
   feed::Incarnation incarnation_ = 0;  // the last one for which it has asked for all lists
   bool must_ask_ = false;              // for the lists of the nodes whose notes it has missed
+  bool started_ = false;
   bool must_ask_all_ = false;
   bool must_check_members_ = false;
   uint64_t ticks_ = 0;

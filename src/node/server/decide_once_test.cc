@@ -128,6 +128,14 @@ TEST(DecideOnce, ARepeatUnderOnceGivesTheFirstCountOfReceivers) {
   EXPECT_EQ(publisher("ONCE id 1 PUBLISH news hello; ONCE id 2 PUBLISH news hello"), "1; 0");
 }
 
+TEST(DecideOnce, TheLogCountsThisNodesLatestSubscriptions) {
+  testing::Front front;
+  front.data.catalog.behaviour = machine::kBehaviourVersion;
+  auto& client = front.connect();
+  client("HELLO 3; SUBSCRIBE news");
+  EXPECT_THAT(client("UNSUBSCRIBE news; ONCE id 1 PUBLISH news hello"), ::testing::EndsWith("; 0"));
+}
+
 TEST(DecideOnce, ARefusedExecEndsTheTransaction) {
   testing::Front front(1, {}, "user app on >pw ~* +@read +multi\ndefault admin pw\n");
   EXPECT_THAT(front.connect()("AUTH app pw; MULTI; GET k; EXEC; GET k"),

@@ -112,6 +112,7 @@ Flow publish(Call& call) {
   if ((call.once || !census.is_complete()) && call.clients.backend.behaviour() >= 3) {
     machine::Request request = call.request({&step, 1});
     request.counts_receivers = true;
+    call.clients.census.announce_changes();
     return call.connection.execute(request, call.intent(true));
   }
   uint64_t steps = 0;
