@@ -19,6 +19,9 @@ Just to stop reading would hang a client that sends everything before it reads: 
 can be spooled for it, the rest of its pipeline is refused, which takes little room. It then finishes sending, and reads. A second slip kept that from happening: the spool was not yet
 short, but had no room for the piece in hand.
 
+A third: four clients each sent a transaction of 170,000 `SET`s before they read. The open transactions left each an allowance of 1 KB, and less than 16 KB is never spooled, so their `QUEUED`s jammed them. 0.3.0 closed them after 10 s, and
+we now left them hanging. Such a connection may gather enough to spool (`Memory.AlsoWhileOthersHoldTheMemory`).
+
 **Room first.** Each request's terms name the room that its node has set aside for the reply, in memory or in the spool. A reply's *weight* was already counted alike on every node,
 written or not, so a request that outgrows its room bounces everywhere. It is sent again when that much can be had, or refused at its deadline.
 
@@ -30,7 +33,8 @@ written or not, so a request that outgrows its room bounces everywhere. It is se
 | **a limit in the terms** | chosen. [The earlier objection](client-memory.md#the-spool), that every node would have to build the reply, was wrong |
 
 A bounce costs two rounds and voids what is behind it, so it has to be rare. A promise is an eighth of the free room, shared among the requests in flight, or twice the connection's recent
-largest reply. In 6 s of multiplexed `game`, with 900,000 logged reads, 35 requests bounced for any cause.
+largest reply. In 6 s of multiplexed `game`, with 900,000 logged reads, 35 requests bounced for any cause. But of 13,000 connections that each popped 10 KB at one moment, 10,000 bounced and were refused. So a connection that
+holds nothing is always promised the 16 KB that its socket takes at once.
 
 The spool's slots went from 256 KB to 16 KB. A reply of 20 KB took a whole one, so its free room could not have been promised.
 

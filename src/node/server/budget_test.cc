@@ -129,6 +129,17 @@ TEST_F(Memory, SuchAPipelineMayBeFarLargerThanTheBuffers) {
   EXPECT_EQ(front_.node().figure("mem_clients_normal"), 0);
 }
 
+TEST_F(Memory, AlsoWhileOthersHoldTheMemory) {
+  const std::vector<Client*> idlers = crowd(2, "MULTI; SET a " + large_.substr(0, 800 * kKiB));
+  run_for(100ms);
+  Client& client = front_.connect();
+  client.stop_reading();
+  const size_t count = client.send(repeated("INCR n", 40'000));
+  EXPECT_TRUE(run_until([&] { return client.unsent() == 0; }, 20s));
+  client.stop_reading(false);
+  EXPECT_TRUE(run_until([&] { return client.replies.size() == count; }, 20s));
+}
+
 TEST_F(Memory, AClientThatSendsForEverAndNeverReadsIsClosedOnceTheSpoolIsShort) {
   front_.data({"SET", "k", large_.substr(0, 10 * kKiB)});
   Client& client = front_.connect();

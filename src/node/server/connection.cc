@@ -136,6 +136,12 @@ bool Connection::may_produce() {
     start_queue();
     return true;
   }
+  // Its allowance is too little to spool, and it will not be closed.
+  if (was_jammed_ && usual <= 2 * Budget::kSmallBytes && spool_keeps_up() && owes_write()) {
+    start_queue();
+    spool_output();
+    if (queue_->tail().size() <= Budget::kSmallBytes) return true;
+  }
   if (output_bytes() - spooled_bytes() <= inbox_.rest().size()) {
     if (unsent() > usual) start_queue();
     return true;
@@ -235,10 +241,11 @@ void Connection::flush() {
 }
 
 // The client reads nothing until it has sent more, and the node takes no more until the client has read.
-bool Connection::jammed() const {
+bool Connection::jammed() const { return paused_ && deaf() && spool_keeps_up() && socket_->unread() > 0; }
+
+bool Connection::spool_keeps_up() const {
   const Spool& spool = clients_.memory.spool();
-  return paused_ && deaf() && !spool.is_short() && spool.unwritten_bytes() < clients_.memory.budget().total() / 8 &&
-         socket_->unread() > 0;
+  return !spool.is_short() && spool.unwritten_bytes() < clients_.memory.budget().total() / 8;
 }
 
 // The rest of the spool is for the replies to writes.
@@ -434,7 +441,8 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - sent_at() >= kWriteWaitMax) abandon_upload();
   const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;
   if ((timed && now - sent_at() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
-  if (paused_ && (blocked() || (mid_reply_ && jammed()))) return wake();
+  was_jammed_ = (was_jammed_ && deaf()) || jammed();
+  if (paused_ && (blocked() || was_jammed_)) return wake();
   if (paused_ || charged_bytes_ > kUncountedBytes) account();
 }
 

@@ -175,6 +175,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void flush();
   bool deaf() const { return deaf_ && socket_->sent() == sent_at_sweep_; }
   bool jammed() const;
+  bool spool_keeps_up() const;
   bool may_spool() const;
   bool spool(PushQueue& queue);
   bool spool_output() { return queue_ && spool(*queue_); }
@@ -252,7 +253,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool wrote_ = false;         // since it last had nothing to answer and nothing unsent
   bool parts_failed_ = false;  // of that read
   uint8_t times_overtaken_ = 0;
-  bool was_quick_ = false;  // its requests, when they last ran
+  bool was_quick_ = false;   // its requests, when they last ran
+  bool was_jammed_ = false;  // and its client has not read since
   bool leaving_ = false;
   bool cornered_ = false;       // its client does not read, no more replies may wait for it, and it cannot be closed
   bool was_let_in_ = false;     // it has been logged in, at some time

@@ -42,7 +42,7 @@ class InFlightTable {
   size_t size() const { return size_; }
 
   Instant last_applied = Instant::min();
-  size_t promised_bytes = 0;  // to all of them
+  size_t promised_bytes = 0;  // to all of them, beyond what each connection's socket takes at once
 
  private:
   std::deque<std::unique_ptr<InFlight>> requests_;  // null: released

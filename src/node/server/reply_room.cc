@@ -13,10 +13,12 @@ constexpr size_t kHeldPerFree = 4;    // so any number of clients that do not re
 
 std::optional<size_t> ReplyRoom::choose(const Situation& situation, Instant now) const {
   const size_t held = situation.promised + situation.unsent;
+  // A client that reads gets what its socket takes at once.
+  const size_t certain = held == 0 ? Budget::kSmallBytes : Budget::kLeastBytes;
   const auto fits = [&](size_t bytes) {
-    return bytes <= Budget::kLeastBytes || (bytes <= situation.free && held <= kHeldPerFree * (situation.free - bytes));
+    return bytes <= certain || (bytes <= situation.free && held <= kHeldPerFree * (situation.free - bytes));
   };
-  const size_t least = std::max(situation.needed, Budget::kLeastBytes);
+  const size_t least = std::max(situation.needed, certain);
   const size_t likely = std::max(least, expected(now));
   const size_t generous =
       std::max({least, 2 * expected(now), situation.free / kGenerousShare / std::max<size_t>(situation.in_flight, 1)});
@@ -24,9 +26,8 @@ std::optional<size_t> ReplyRoom::choose(const Situation& situation, Instant now)
   if (fits(likely)) return likely;
   if (situation.promised > 0) return std::nullopt;  // those come back within a round
   if (fits(least)) return least;
-  // A client that reads gets what its socket takes at once; and one reply at a time may be as large as any.
-  const bool served = held == 0 && (least <= Budget::kSmallBytes || (situation.calm && situation.free > 0));
-  return served ? std::optional(least) : std::nullopt;
+  // One reply at a time may be as large as any.
+  return held == 0 && situation.calm && situation.free > 0 ? std::optional(least) : std::nullopt;
 }
 
 void ReplyRoom::on_reply(size_t weight, Instant now) {

@@ -1,10 +1,17 @@
 #include "node/server/unanswered.h"
 
+#include "node/server/budget.h"
+
 namespace lockstep::server {
+namespace {
+
+size_t beyond_socket(size_t bytes) { return bytes - std::min(bytes, Budget::kSmallBytes); }
+
+}  // namespace
 
 Unanswered::~Unanswered() {
   for (InFlight* at = empty() ? nullptr : &first(); at != nullptr; at = after(*at)) at->connection = nullptr;
-  table_.promised_bytes -= promised_bytes_;
+  table_.promised_bytes -= beyond_socket(promised_bytes_);
 }
 
 InFlight* Unanswered::next_write(InFlight& request) const {
@@ -31,9 +38,9 @@ void Unanswered::remove_first() {
 }
 
 void Unanswered::promise(InFlight& request, size_t bytes) {
-  const size_t before = std::exchange(request.promised_bytes, bytes);
-  promised_bytes_ = promised_bytes_ - before + bytes;
-  table_.promised_bytes = table_.promised_bytes - before + bytes;
+  table_.promised_bytes -= beyond_socket(promised_bytes_);
+  promised_bytes_ = promised_bytes_ - std::exchange(request.promised_bytes, bytes) + bytes;
+  table_.promised_bytes += beyond_socket(promised_bytes_);
 }
 
 }  // namespace lockstep::server
