@@ -53,7 +53,7 @@ def test_a_script_adds_up_cold_keys_that_it_does_not_declare(cluster):
 
     add_up = "local n = 0 for i = 0, ARGV[1] - 1 do n = n + redis.call('GET', 'k' .. i) end redis.call('SET', 'sum', n)"
     before = figures(cluster, "leases_lost")
-    while "still being read" in str(cluster.client().ask("EVAL", add_up, 0, KEYS)):
+    while "for its data to be read" in str(cluster.client().ask("EVAL", add_up, 0, KEYS)):
         pass
     cluster.agreed_digest()
     assert cluster.client(strict=True)("GET", "sum") == b"%d" % KEYS
