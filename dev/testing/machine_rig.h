@@ -45,7 +45,16 @@ class WrittenLog {
   uint64_t sequence_ = 0;
 };
 
-class MachineRig final : private machine::Machine::Listener, private feed::LogClient {
+// Lets a machine's admission propose, once `admits_to` is set.
+class AdmittingListener : public machine::Machine::Listener {
+ public:
+  machine::Outbox* outbox() override { return admits_to; }
+  feed::Incarnation incarnation() const override { return admits_to != nullptr ? 1 : 0; }
+
+  machine::Outbox* admits_to = nullptr;
+};
+
+class MachineRig final : private AdmittingListener, private feed::LogClient {
  public:
   struct Options {
     size_t memory_bytes = kGiB;
@@ -58,6 +67,10 @@ class MachineRig final : private machine::Machine::Listener, private feed::LogCl
   void restart();  // from the last checkpoint; the outbox must be empty
   machine::Machine::SnapshotPtr checkpoint();
   void go_cold();
+  void submit(const machine::Request& request, uint64_t ticket) {  // through admission, as a node does
+    admits_to = &outbox;
+    machine->admission().submit(request, ticket, outbox);
+  }
 
   void receive(const WrittenLog& log);   // the entries that it has not had yet
   Duration play(const WrittenLog& log);  // and applies them; returns how long that took

@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "common/base/check.h"
+#include "node/machine/named_keys.h"
 
 namespace lockstep::machine {
 namespace {
@@ -21,10 +22,6 @@ constexpr Duration kPeriod = 25ms;
 
 uint8_t scale_above(uint64_t units) {
   return std::clamp<uint8_t>(std::bit_width(units) - 1 + kScaleStep, kModestScale, Terms::kOrdinaryScale);
-}
-
-bool hides_keys(const Request& request) {
-  return std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kHidden); });
 }
 
 bool names_many_keys(const Request& request) {
@@ -101,6 +98,7 @@ Admission::Queue& Admission::queue_of(uint32_t connection) {
 void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, const Outcome& outcome) {
   ++counters_.bounces;
   own.surveyed = own.surveyed || outcome.strayed;
+  if (outcome.strayed && operation_.decode(operation)) paths_.on_strayed(operation_.request, loop_.now());
   if (outcome.too_long_to_log) {
     own.expires = Instant::min();
   } else if (outcome.outgrew_room) {
@@ -206,10 +204,9 @@ void Admission::plan_first(Queue& queue) {
                      found.footprint.size() > kLoggedFootprintBytesMax;
   first.submission.scale =
       std::max(first.submission.scale, heavy ? Terms::kUnlimitedScale : scale_above(found.units + 1));
-  queue.cost = found.units;
+  queue.cost = found.units + found.listing_units;
   CHECK(operation_.decode(first.operation));
-  operation_.request.terms.reset();
-  if (found.records > Allowances::grant_records(operation_.request))
+  if (found.records > Allowances::unforeseen_records(operation_.request, state_.catalog.behaviour))
     strays_.went_deep(Depths::kind_of(operation_.request));
 }
 
@@ -326,6 +323,7 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
     const DryRun::Findings& found = *survey->findings;
     const bool fetched = operation_.request.terms->heavy();
     operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
+    if (state_.catalog.behaviour >= 3) paths_.hold_to(found, state_.catalog, loop_.now(), operation_.request);
     surveyor_.use_up(survey);
   }
   listener_.outbox()->add(operation_.request, submission);

@@ -8,6 +8,7 @@
 
 #include "node/machine/depths.h"
 #include "node/machine/outbox.h"
+#include "node/machine/paths.h"
 #include "node/machine/surveyor.h"
 #include "node/machine/turns.h"
 
@@ -101,6 +102,7 @@ class Admission final : private Turns::Owner {
   Surveyor surveyor_;
   std::weak_ptr<Surveyor::Survey> chosen_;  // of the write whose turn is coming
   Depths strays_;                           // kinds that had better be surveyed at once
+  Paths paths_;
   std::map<uint32_t, Queue> queues_;
   size_t waiting_bytes_ = 0;
   size_t waiting_operations_ = 0;

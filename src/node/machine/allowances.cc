@@ -1,5 +1,7 @@
 #include "node/machine/allowances.h"
 
+#include "node/machine/named_keys.h"
+
 namespace lockstep::machine {
 namespace {
 
@@ -11,17 +13,20 @@ constexpr uint64_t kBytesPerUnit = 8 * kKiB;
 
 // A script may find each record's name in the one before, and so read them one at a time.
 constexpr uint64_t kScriptRecords = 32;
+constexpr uint64_t kRecordsPerArgument = 2;
 
 }  // namespace
 
-uint64_t Allowances::grant_records(const Request& request) {
+uint64_t Allowances::unforeseen_records(const Request& request, uint32_t behaviour) {
+  // A script can use up what the other commands of its transaction were given.
+  const bool frugal = behaviour >= 3 && hides_keys(request);
   uint64_t records = 0;
   for (const Step& step : request.steps) {
-    records += step.command->has(commands::kHidden) ? kScriptRecords + step.args.size() : kOrdinaryRecords;
+    records += step.command->has(commands::kHidden) ? kScriptRecords + step.args.size()
+               : frugal                             ? kRecordsPerArgument * step.args.size()
+                                                    : kOrdinaryRecords;
   }
-  records = std::min(records, kOrdinaryRecords) + request.watches.size();
-  const uint64_t planned = request.terms && request.terms->plan ? request.terms->plan->records : 0;
-  return records + planned + planned / 8;
+  return std::min(records, kOrdinaryRecords) + request.watches.size();
 }
 
 uint64_t Allowances::grant(const Terms& terms, size_t request_bytes) const {
@@ -30,9 +35,11 @@ uint64_t Allowances::grant(const Terms& terms, size_t request_bytes) const {
   return std::max(small_units(request_bytes), holds ? uint64_t{1} << terms.scale : 0);
 }
 
-cache::WorkLimit Allowances::grant(const Request& request, size_t request_bytes) const {
+cache::WorkLimit Allowances::grant(const Request& request, size_t request_bytes, uint32_t behaviour) const {
   const uint64_t units = grant(*request.terms, request_bytes);
-  return {units, units < kOrdinaryUnits ? units * kBytesPerUnit : UINT64_MAX, grant_records(request)};
+  const uint64_t planned = request.terms->plan ? request.terms->plan->records : 0;
+  return {units, units < kOrdinaryUnits ? units * kBytesPerUnit : UINT64_MAX,
+          unforeseen_records(request, behaviour) + planned + planned / 8};
 }
 
 void Allowances::spend(const Terms& terms, size_t request_bytes, uint64_t units) {

@@ -24,9 +24,10 @@ class Allowances {
   // For terms that hold while no more than `units` of other work comes first.
   uint16_t mark(uint64_t units = 0) const { return static_cast<uint16_t>((spent_ + units) / kUnitsPerMark); }
 
-  uint64_t grant(const Terms& terms, size_t request_bytes) const;              // units
-  cache::WorkLimit grant(const Request& request, size_t request_bytes) const;  // for one that has terms
-  static uint64_t grant_records(const Request& request);                       // see cache::Txn::records_met
+  uint64_t grant(const Terms& terms, size_t request_bytes) const;  // units
+  cache::WorkLimit grant(const Request& request, size_t request_bytes,
+                         uint32_t behaviour) const;                                // for one that has terms
+  static uint64_t unforeseen_records(const Request& request, uint32_t behaviour);  // see cache::Txn::records_met
   void spend(const Terms& terms, size_t request_bytes, uint64_t units);
 
   void bounce(feed::Incarnation origin, uint32_t connection, keyspace::Version version);

@@ -294,17 +294,18 @@ bool Applier::settle(Queued& queued) {
     precedent_->on_outcome(queued.operation_id, fate_of(queued), outcome_);
   }
   uint64_t units = ran_in_->units();
+  const uint64_t listing_units = state_.catalog.behaviour >= 3 ? ran_in_->listing_units() : 0;
   if (const auto& terms = operation_.request.terms) {
     const uint64_t granted =
         outcome_.bounced && needs_checkpoint() ? 0 : state_.allowances.grant(*terms, queued.bytes.size());
     changed_in_entry_ += outcome_.changed_bytes;
     units = outcome_.bounced && !outcome_.strayed && !outcome_.outgrew_room ? granted : std::min(units, granted);
-    state_.allowances.spend(*terms, queued.bytes.size(), units);
+    state_.allowances.spend(*terms, queued.bytes.size(), units + listing_units);
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
   }
   if (owed)
     outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, outcome_)
-                     : admission_.on_ran(*queued.own, units);
+                     : admission_.on_ran(*queued.own, units + listing_units);
   return !outcome_.bounced;
 }
 
@@ -366,7 +367,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
   if (const auto& terms = operation_.request.terms; terms && real && fate_of(queued) != Precedent::Fate::kRan) {
-    how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size());
+    how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size(), state_.catalog.behaviour);
     if (needs_checkpoint()) how.allowance.units = 0;
     how.reply_room = terms->reply_room;
   }
@@ -435,6 +436,7 @@ cache::Hold& Applier::hold_of(Queued& queued, keyspace::Version version) {
       if (version > state_.version + 1) to_scout_again_.push_back(version);
       if (!pump_->pending()) pump_->this_turn();
     });
+    queued.hold->set_logged();
   }
   if (version == state_.version + 1) queued.hold->make_urgent();
   return *queued.hold;

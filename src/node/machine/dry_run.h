@@ -18,12 +18,18 @@ class DryRun {
     Bytes footprint;
     uint64_t records = 0;
     uint64_t units = 0;
-    uint32_t seed = 0;  // each run draws alike, or it would meet other records each time
+    uint64_t listing_units = 0;
+    uint64_t seed = 0;        // each run draws alike, or it would meet other records each time
+    bool one_by_one = false;  // it waited for the disk again and again
   };
 
   // `wake` is called from the loop when the records that a cold run missed have been read.
   DryRun(const Ground& ground, Task wake) : state_(ground.state), hold_(ground.cache, std::move(wake)) {
-    findings.seed = static_cast<uint32_t>(ground.env.loop.entropy());
+    findings.seed = new_seed(ground);
+  }
+
+  static uint64_t new_seed(const Ground& ground) {
+    return ground.env.loop.entropy() & (ground.state.catalog.behaviour >= 3 ? UINT64_MAX : UINT32_MAX);
   }
 
   // A null request is a sweep. `how` may set a later time, the patience, and `lists_named_keys`.
@@ -38,7 +44,9 @@ class DryRun {
     resp::Reply unwritten(nullptr, nullptr);
     Outcome outcome;
     const Runner::End end = runner.run(request, how, unwritten, outcome, [&]() -> cache::Hold& { return hold_; });
-    findings = {footprint.take(), runner.txn().records_met(), runner.txn().units(), findings.seed};
+    findings = {footprint.take(),     runner.txn().records_met(),
+                runner.txn().units(), runner.txn().listing_units(),
+                findings.seed,        hold_.waits() >= cache::Hold::kStubbornWaits};
     return end;
   }
 

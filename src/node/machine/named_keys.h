@@ -5,6 +5,10 @@
 
 namespace lockstep::machine {
 
+inline bool hides_keys(const Request& request) {
+  return std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kHidden); });
+}
+
 // The records that a request is known to need without running it: its keys, its watches, and those of its plan.
 template <typename Visit>
 void for_each_named_key(const Request& request, const keyspace::Catalog& catalog, Visit visit) {

@@ -19,13 +19,30 @@ constexpr uint8_t kHasUser = 0x01;
 constexpr uint8_t kUserHasRules = 0x02;
 constexpr uint8_t kHasWaited = 0x04;
 constexpr uint8_t kCountsReceivers = 0x08;
+constexpr uint64_t kPlanGoesOn = uint64_t{1} << 34;  // in its count of records
 constexpr size_t kArgsKept = 4096;
 constexpr size_t kLargeBytes = 4 * kKiB;
+
+Terms::Plan decode_plan(Decoder& in) {
+  Terms::Plan plan{in.varint(), in.fixed<uint32_t>(), in.string()};
+  if ((plan.records & kPlanGoesOn) == 0) return plan;
+  plan.records &= ~kPlanGoesOn;
+  plan.seed |= uint64_t{in.fixed<uint32_t>()} << 32;
+  plan.names = in.string();
+  plan.others_max = in.varint();
+  return plan;
+}
+
+void encode_plan(const Terms::Plan& plan, Encoder& out) {
+  const bool goes_on = plan.seed > UINT32_MAX || !plan.names.empty();
+  out.varint(plan.records | (goes_on ? kPlanGoesOn : 0)).fixed<uint32_t>(plan.seed).string(plan.footprint);
+  if (goes_on) out.fixed<uint32_t>(plan.seed >> 32).string(plan.names).varint(plan.others_max);
+}
 
 Terms decode_terms(Decoder& in) {
   Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
   if ((terms.scale & kHasRoom) != 0) terms.reply_room = in.varint();
-  if ((terms.scale & kHasPlan) != 0) terms.plan = {in.varint(), in.fixed<uint32_t>(), in.string()};
+  if ((terms.scale & kHasPlan) != 0) terms.plan = decode_plan(in);
   terms.scale &= ~(kHasPlan | kHasRoom);
   if (terms.scale > Terms::kUnlimitedScale) in.fail();
   return terms;
@@ -35,7 +52,7 @@ void encode_terms(const Terms& terms, Encoder& out) {
   const uint8_t parts = (terms.plan ? kHasPlan : 0) | (terms.reply_room > 0 ? kHasRoom : 0);
   out.varint(terms.connection).fixed<uint8_t>(terms.scale | parts).fixed(terms.until);
   if (terms.reply_room > 0) out.varint(terms.reply_room);
-  if (terms.plan) out.varint(terms.plan->records).fixed(terms.plan->seed).string(terms.plan->footprint);
+  if (terms.plan) encode_plan(*terms.plan, out);
 }
 
 }  // namespace

@@ -86,10 +86,14 @@ void Runner::open_keys(const Request& request) {
 }
 
 bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold) {
-  if (has_keys(request)) return true;
+  const View footprint = request.terms && request.terms->plan ? request.terms->plan->footprint : View();
+  if (footprint.empty() && has_keys(request)) return true;
   txn_.begin(kScoutingLimit);
   may_give_up_ = false;
   open_keys(request);
+  for (View rest = footprint; !rest.empty();) {
+    rest = cache::Footprint::read(rest, [](const auto&) {}, [&](const auto& range) { txn_.want_scan(range); });
+  }
   const bool cold = txn_.cold();
   cold ? txn_.abort_and_wait(make_hold()) : txn_.abort();
   return !cold;
@@ -145,6 +149,8 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
       if (!how.lists_named_keys) open_keys(*request);
       txn_.note_into(*how.footprint);
     }
+    if (request->terms && request->terms->plan)
+      txn_.keep_to(request->terms->plan->names, request->terms->plan->others_max);
     run_request(*request, context, reply, outcome);
     if (how.reply_room > 0) hold_to_room(how.reply_room, outcome);
     if (trace_) outcome.trace = &*trace_;

@@ -57,7 +57,7 @@ class Runner {
   void rehearse(Visitor<const Request*(Run&)> next);
 
   // Both return whether the records that the request or its plan names are known without the disk. The second starts
-  // their reads.
+  // their reads, and does the same for the plan's scans.
   bool has_keys(const Request& request) const;
   bool load_keys(const Request& request, Visitor<cache::Hold&()> make_hold);
 

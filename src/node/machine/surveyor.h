@@ -45,7 +45,11 @@ class Surveyor {
 
   // A long one is worth its time only if the writes before it have run, since they may change its way.
   SurveyPtr survey(const Request& request, bool may_be_long);
-  void use_up(const SurveyPtr& survey) { long_.remove(survey); }  // the next such write needs a new one
+  // The next such write needs a new one. Those that share this one keep its findings, but draw other numbers.
+  void use_up(const SurveyPtr& survey) {
+    long_.remove(survey);
+    survey->findings->seed = DryRun::new_seed(ground_);
+  }
   uint64_t begun() const { return begun_; }
 
  private:

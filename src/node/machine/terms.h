@@ -20,8 +20,12 @@ struct Terms {
   // What its node found by running it dry.
   struct Plan {
     uint64_t records = 0;
-    uint32_t seed = 0;  // it draws with this, as it did then
+    uint64_t seed = 0;  // it draws with this, as it did then. 32 bits until behaviour 3
     View footprint;     // a heavy request's has been fetched in its turn instead
+    // From behaviour 3, for a request that may take another path: a cache::NameFilter of the records that it met, and
+    // how many others it may meet.
+    View names;
+    uint64_t others_max = 0;
   };
   std::optional<Plan> plan;
 

@@ -182,6 +182,8 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
   if (cursor >= kCursors) return 0;
   // The last record listed only marks where to go on, so that a cursor never falls between two of the same top bits.
   for (size_t listed = count + 1;; listed *= 2) {
+    if (context_->writable && context_->catalog.behaviour >= 3)
+      txn().expect_scan(contents().keys, cursor << kCursorShift, listed);
     std::deque<std::pair<Bytes, Type>> found;
     const uint64_t end = txn().scan(contents().keys, cursor << kCursorShift, listed, [&](View key, View head) {
       const Header header = Header::read(head);

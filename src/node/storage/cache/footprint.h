@@ -14,6 +14,8 @@ class Footprint {
     Space space = 0;
     uint64_t from = 0;  // a hash
     uint64_t records = 0;
+
+    uint64_t records_to_list() const { return records + records / 8 + 32; }  // the store may have more
   };
 
   void add(const store::Key& key);
@@ -29,6 +31,22 @@ class Footprint {
   Bytes bytes_;
   std::optional<Range> range_;
   uint64_t next_ = 0;
+};
+
+// A set of names in a byte or less for each: one bit, chosen by the name's hash. It also holds some that were not
+// added.
+class NameFilter {
+ public:
+  static constexpr size_t kBytesMax = 256 * kKiB;
+
+  explicit NameFilter(size_t names) : bytes_(std::clamp<size_t>(names, 64, kBytesMax), '\0') {}
+  void add(uint64_t hash) { bytes_[hash / 8 % bytes_.size()] |= static_cast<char>(1 << hash % 8); }
+  const Bytes& bytes() const { return bytes_; }
+
+  static bool holds(View bytes, uint64_t hash) { return (bytes[hash / 8 % bytes.size()] >> hash % 8 & 1) != 0; }
+
+ private:
+  Bytes bytes_;
 };
 
 }  // namespace lockstep::cache

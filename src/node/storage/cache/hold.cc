@@ -32,7 +32,7 @@ View Hold::fetch(View footprint) {
   const auto on_range = [&](const Footprint::Range& range) {
     const SpaceState* space = cache_.find_space(range.space);
     if (space == nullptr || space->cached_records == space->size.records || windows_are_crowded()) return;
-    await_listing(range.space, range.from, range.records + range.records / 8 + 32);  // the store may have more
+    await_listing(range.space, range.from, range.records_to_list());
   };
   for (int left = kFetchedAtOnce; left > 0 && !footprint.empty(); --left) {
     footprint = Footprint::read(footprint, on_record, on_range);
@@ -102,7 +102,8 @@ void Hold::await_listing(Space space, uint64_t from, size_t count) {
   cache_.held_bytes_ += bytes;
   ++missing_;
   ++listings_missing_;
-  windows_.push_back(cache_.windows_.open(space, from, count, [this] { listed(); }));
+  const auto urgency = [this] { return logged_ ? 1 + int{urgent_} : 0; };
+  windows_.push_back(cache_.windows_.open(space, from, count, urgency, [this] { listed(); }));
 }
 
 void Hold::listed() {

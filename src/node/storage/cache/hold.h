@@ -39,6 +39,8 @@ class Hold {
   void make_urgent();
   // Likewise, and others keep as much as if it were not there. Call it first, and for one hold at a time.
   void set_apart() { urgent_ = apart_ = true; }
+  // Its operation is in the log, and all behind it wait for it, so its scans go before those of reads and surveys.
+  void set_logged() { logged_ = true; }
 
  private:
   friend class Cache;
@@ -80,6 +82,7 @@ class Hold {
   bool lost_windows_ = false;
   bool urgent_ = false;
   bool apart_ = false;
+  bool logged_ = false;
   bool queued_ = false;  // to be woken
 };
 

@@ -9,6 +9,8 @@ constexpr size_t kBytesPerRecordListed = 48;
 constexpr size_t kOldBytesPerRecordListed = 96;  // in behaviour version 1
 constexpr size_t kListedPerRecordMet = 32;       // about as many as one disk read brings
 constexpr size_t kBytesPerPart = 256;            // of the table, even an empty one
+constexpr uint64_t kListedBytesPerUnit = 128;
+constexpr uint64_t kListedBytesMax = 4 * kKiB;  // of one record; the rest of a large one is skipped
 constexpr size_t kListedMin = 32;
 constexpr uint64_t kLastHash = ~uint64_t{0};
 
@@ -54,6 +56,21 @@ class Chosen {
 const Item* Txn::seen(const store::Key& key, const Item* cached) const {
   if (const Item* own = kind_ == Kind::kAside ? seen_aside(key) : nullptr) return own;
   return cached != nullptr && cached->slot != 0 ? slots_[cached->slot - 1].item : cached;
+}
+
+void Txn::expect_scan(Space space, uint64_t from, size_t count) {
+  const auto behind = static_cast<uint64_t>(__uint128_t{size(space).records} * (kLastHash - from) >> 64);
+  const uint64_t expected = std::min<uint64_t>(count, behind - behind / 8);  // hashes are not spread quite evenly
+  if (records_met_ + expected / kListedPerRecordMet > limit_.records) pass_records_max();
+  if (units_ + expected > limit_.units) charge(expected);
+}
+
+void Txn::want_scan(const Footprint::Range& range) {
+  const SpaceState* state = cache_.find_space(range.space);
+  if (state == nullptr || state->cached_records == state->size.records) return;
+  if (cache_.windows_.showing(range.space, range.from) != nullptr) return;
+  wanted_.push_back({range.space, range.from, range.records_to_list()});
+  cold_ = true;
 }
 
 uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit) {
@@ -125,6 +142,8 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
   charge_pass((((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - HashIndex::kPartBits)) *
               kBytesPerPart);
   if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
+  const uint64_t mean_bytes = size(space).bytes / size(space).records;
+  listing_units_ += chosen.size() * (1 + std::min(mean_bytes, kListedBytesMax) / kListedBytesPerUnit);
   records_met_ += 1 + chosen.size() / kListedPerRecordMet;
   if (records_met_ > limit_.records) throw OverWorkLimit{};
   chosen.visit(visit);

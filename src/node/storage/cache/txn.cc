@@ -53,6 +53,7 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   patience_ = {UINT64_MAX, UINT64_MAX};
   restart_limit(limit);
   footprint_ = nullptr;
+  filter_ = {};
   unforeseen_ = 0;
   cold_ = gave_up_ = streams_ = reads_ahead_ = false;
   if (kind_ != Kind::kAside) return;
@@ -155,6 +156,8 @@ Record Txn::note_opened(Slot& slot, bool known_absent) {
     if (missed_.size() >= misses_max()) throw OverWorkLimit{};  // enough for this run; the next finds more
   }
   if (met && ++records_met_ > limit_.records) throw OverWorkLimit{};
+  const bool checked = met && !filter_.empty() && limit_.records != UINT64_MAX;
+  if (checked && !NameFilter::holds(filter_, item->hash) && others_left_-- == 0) pass_records_max();
   count_bytes(kBytesPerRecordTouched + item->name_bytes + item->value_bytes);
   return {this, &slot};
 }
@@ -204,6 +207,11 @@ void Txn::grow(size_t bytes) {
 
 void Txn::pass_bytes_max() {
   if (bytes_ <= limit_.bytes) give_up();
+  throw OverWorkLimit{};
+}
+
+void Txn::pass_records_max() {
+  records_met_ = limit_.records + 1;
   throw OverWorkLimit{};
 }
 
@@ -369,8 +377,7 @@ void Txn::rollback(Savepoint savepoint) {
     counted_total().add(unread_.back().size);
   }
   for (; undo_.size() > savepoint.records; undo_.pop_back()) {
-    // Not within a `catch`, since fibers share the thread's stack of caught exceptions. Giving up can wait.
-    if (undo_.size() % kUndosBetweenPauses == 0 && pause_ && !std::current_exception()) pause_();
+    if (undo_.size() % kUndosBetweenPauses == 0 && pause_) pause_();  // giving up can wait
     const Undo& undo = undo_.back();
     Slot& slot = *undo.slot;
     --slot.writes;

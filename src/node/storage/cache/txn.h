@@ -141,13 +141,23 @@ class Txn {
   size_t misses() const { return missed_.size(); }            // distinct cold records met so far
   // That were there before it, or are cold; one that a scan only lists counts for a fraction. Lasts until `begin`.
   uint64_t records_met() const { return records_met_; }
+  // What its scans would have cost on disk, where they pass over whole records. No limit counts it. Likewise.
+  uint64_t listing_units() const { return listing_units_; }
+  // To its end, meeting more than so many records that a NameFilter lacks counts as meeting too many.
+  void keep_to(View filter, uint64_t others_max) {
+    filter_ = filter;
+    others_left_ = others_max;
+  }
   void note_into(Footprint& footprint) { footprint_ = &footprint; }  // what it meets from here to its end
   bool is_rerun() const { return hold_ != nullptr; }                 // an earlier run was cold
 
   // Visits the records with hashes from `from` on, in order, about `count` of them: which ones depends on the data
   // alone. `head` is the start of the value, store::Listing::kHeadBytes at most. Returns where to go on, 0 at the end.
   uint64_t scan(Space space, uint64_t from, size_t count, Visitor<void(View name, View head)> visit);
-  const HashIndex& table_of(Space space) const;  // only to prefetch from, until the next charge
+  // Throws at once if such a scan would pass a limit, which by itself it finds only after the disk has been read.
+  void expect_scan(Space space, uint64_t from, size_t count);
+  void want_scan(const Footprint::Range& range);  // makes it cold, unless that scan can begin without the disk
+  const HashIndex& table_of(Space space) const;   // only to prefetch from, until the next charge
   SpaceSize size(Space space) const;
   SpaceSize total() const { return kind_ == Kind::kAside ? own_total_ : cache_.total(); }
   // Those that it has touched, whether they were cold or not.
@@ -179,7 +189,7 @@ class Txn {
   const WorkLimit& limit() const { return limit_; }
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
   void restart_limit(const WorkLimit& limit) {
-    units_ = bytes_ = records_met_ = 0;
+    units_ = bytes_ = records_met_ = listing_units_ = 0;
     set_limit(limit);
   }
 
@@ -254,6 +264,7 @@ class Txn {
     if (bytes_ > bytes_max_) pass_bytes_max();
   }
   [[noreturn]] void pass_bytes_max();
+  [[noreturn]] void pass_records_max();
   void grow(size_t bytes);
   void undo_all();
   Record open(Space space, View name, bool known_absent, size_t expected_bytes);
@@ -293,6 +304,8 @@ class Txn {
   Hold* hold_ = nullptr;
   uint64_t* fingerprint_ = nullptr;
   Footprint* footprint_ = nullptr;
+  View filter_;
+  uint64_t others_left_ = 0;
   Suspend suspend_;
   Suspend pause_;
   WorkLimit limit_;
@@ -303,6 +316,7 @@ class Txn {
   uint64_t bytes_ = 0;
   uint64_t bytes_max_ = 0;
   uint64_t records_met_ = 0;
+  uint64_t listing_units_ = 0;
   uint64_t holes_ = 0;
   bool cold_ = false;
   bool gave_up_ = false;

@@ -4,6 +4,7 @@ namespace lockstep::cache {
 namespace {
 
 constexpr int kListingsMax = 4;
+constexpr int kIdleListingsMax = 2;  // the store makes one at a time, and an urgent one would wait behind these
 constexpr size_t kRecentMax = 8;
 constexpr size_t kRecentNamesMax = 4096;
 constexpr size_t kRecentNameBytesMax = 256;
@@ -24,11 +25,13 @@ void narrow_if_overfull(Window& window) {
 
 }  // namespace
 
-std::unique_ptr<Windows::Claim> Windows::open(Space space, uint64_t from, size_t count, Task on_ready) {
+std::unique_ptr<Windows::Claim> Windows::open(Space space, uint64_t from, size_t count, Callback<int()> urgency,
+                                              Task on_ready) {
   const Window* before = from > 0 ? showing(space, from - 1) : nullptr;
   auto window = std::make_shared<Window>(Window{.space = space,
                                                 .from = from,
                                                 .count = before != nullptr ? std::max(count, kNamesAhead) : count,
+                                                .urgency = std::move(urgency),
                                                 .on_ready = std::move(on_ready)});
   queued_.push_back(window);
   list_more();
@@ -43,17 +46,21 @@ const Window* Windows::showing(Space space, uint64_t hash) const {
 }
 
 void Windows::list_more() {
-  for (; listing_ < kListingsMax && !queued_.empty(); queued_.pop_front()) {
-    const std::shared_ptr<Window> window = queued_.front().lock();
-    if (!window) continue;
+  if (listing_ < kListingsMax) std::erase_if(queued_, [](const auto& weak) { return weak.expired(); });
+  while (listing_ < kListingsMax && !queued_.empty()) {
+    const auto first = std::ranges::max_element(queued_, {}, [](const auto& weak) { return weak.lock()->urgency(); });
+    const std::shared_ptr<Window> window = first->lock();
+    if (listing_ >= kIdleListingsMax && window->urgency() == 0) return;
+    queued_.erase(first);
     ++listing_;
     std::erase_if(current_, [](const auto& weak) { return weak.expired(); });
     current_.push_back(window);
-    store_.list(window->space, window->from, window->count, [this, weak = queued_.front()](store::Listing listing) {
-      --listing_;
-      if (const auto alive = weak.lock()) fill(alive, std::move(listing));
-      list_more();
-    });
+    store_.list(window->space, window->from, window->count,
+                [this, weak = std::weak_ptr(window)](store::Listing listing) {
+                  --listing_;
+                  if (const auto alive = weak.lock()) fill(alive, std::move(listing));
+                  list_more();
+                });
   }
 }
 

@@ -18,8 +18,9 @@ struct Window {
   bool ready = false;
   absl::btree_map<Name, std::optional<Bytes>> heads;  // none: known to be absent
 
-  size_t count = 0;  // to list
-  size_t bytes = 0;  // of what was listed
+  size_t count = 0;         // to list
+  size_t bytes = 0;         // of what was listed
+  Callback<int()> urgency;  // while it waits to be listed
   Task on_ready;
 
   bool covers(Space in, uint64_t hash) const { return in == space && hash >= from && hash <= last; }
@@ -45,8 +46,8 @@ class Windows {
 
   explicit Windows(store::Store& store) : store_(store) {}
 
-  // `on_ready` is called only while the caller still has the claim.
-  std::unique_ptr<Claim> open(Space space, uint64_t from, size_t count, Task on_ready);
+  // The most urgent are listed first. Both functions are called only while the caller still has the claim.
+  std::unique_ptr<Claim> open(Space space, uint64_t from, size_t count, Callback<int()> urgency, Task on_ready);
   size_t claimed_bytes() const { return claimed_bytes_; }
   const Window* showing(Space space, uint64_t hash) const;  // whoever opened it
 

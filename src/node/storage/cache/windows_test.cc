@@ -16,7 +16,7 @@ TEST(Windows, OneThatIsBeingListedKeepsFewOfTheItemsThatAreEvictedMeanwhile) {
   testing::CacheRig rig(1, 64 * kMiB);
   for (int number = 0; number < kRecords; ++number) rig.put(std::to_string(number), "value");
   Windows windows(rig.store);
-  const auto claim = windows.open(kSpace, 0, 10, [] {});
+  const auto claim = windows.open(kSpace, 0, 10, [] { return 0; }, [] {});
   for (int number = 0; number < kRecords; ++number) {
     windows.keep(*rig.cache.peek(store::Key::of(kSpace, std::to_string(number))));
   }

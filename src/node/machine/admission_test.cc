@@ -1,0 +1,146 @@
+// Scripts on cold data, sent through admission on a disk that takes 5 ms.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "node/resp/reply_parser.h"
+#include "testing/machine_rig.h"
+
+namespace lockstep::machine {
+namespace {
+
+using testing::Words;
+
+class Admitted : public ::testing::Test {
+ protected:
+  Admitted() {
+    rig.outbox.add_signal(Kind::kUpgrade, {});
+    rig.on_proposal = [this](Bytes payload) {
+      log.propose(std::move(payload));
+      if (!commit->pending()) commit->after(500us);
+    };
+    rig.on_reply = [this](uint64_t ticket, View reply) { replies[ticket] = resp::describe(reply); };
+  }
+
+  void fill_and_go_cold(View script) {
+    rig.outbox.add(testing::Parsed({{"EVAL", Bytes(script), "0"}}).request, 0);
+    ASSERT_TRUE(world.run_until([&] { return replies.contains(0); }, 10s));
+    ASSERT_EQ(replies[0], "nil");
+    rig.go_cold();
+  }
+
+  // Each on a connection of its own.
+  uint64_t send(const std::vector<Words>& commands) {
+    testing::Parsed parsed(commands, commands.size() > 1);
+    parsed.request.connection = ++tickets;
+    parsed.request.expires = Instant::max();
+    rig.submit(parsed.request, tickets);
+    return tickets;
+  }
+
+  // Until that is answered, small writes go on one after another. Returns the longest that one waited.
+  Duration bystanders_wait_for(uint64_t ticket) {
+    Duration longest{0};
+    while (!replies.contains(ticket) && world.now() < 60s) {
+      const Duration start = world.now();
+      const uint64_t small = send({{"SET", "bystander", "1"}});
+      EXPECT_TRUE(world.run_until([&] { return replies.contains(small); }, 60s));
+      longest = std::max(longest, world.now() - start);
+      world.run_for(10ms);
+    }
+    return longest;
+  }
+
+  sim::World world{1};
+  testing::WrittenLog log;
+  testing::MachineRig rig{world, {}};
+  std::unique_ptr<io::Alarm> commit = rig.env.loop.alarm([this] { rig.receive(log); });
+  std::map<uint64_t, Bytes> replies;
+  uint32_t tickets = 0;
+};
+
+constexpr View kChains = R"(
+  for _, chain in ipairs{'a', 'b', 'c', 'd', 'e'} do
+    for i = 0, 799 do redis.call('SET', chain .. i, chain .. i + 1) end
+  end
+  redis.call('SET', 'head', 'a0'))";
+constexpr View kWalk = R"(
+  local key, last = redis.call('GET', 'head')
+  while key do key, last = redis.call('GET', key), key end
+  return last)";
+
+// Walking a chain in apply would take 4 s.
+TEST_F(Admitted, AScriptWhosePathChangesAfterEachSurveyHoldsUpNobody) {
+  fill_and_go_cold(kChains);
+  const uint64_t walk = send({{"EVAL", Bytes(kWalk), "0"}});
+  uint64_t surveys = 0;
+  std::function<void()> switch_chains;
+  const auto alarm = rig.env.loop.alarm([&] { switch_chains(); });
+  switch_chains = [&] {
+    if (surveys < 4 && rig.machine->admission().surveys() > surveys &&
+        rig.machine->cache().peek(store::Key::of(rig.machine->state().catalog.databases[0].keys,
+                                                 fmt::format("{:c}700", 'a' + surveys))) != nullptr) {
+      send({{"SET", "head", fmt::format("{:c}0", 'a' + ++surveys)}});
+    }
+    alarm->after(50ms);
+  };
+  switch_chains();
+  EXPECT_LT(bystanders_wait_for(walk), 1200ms);
+  EXPECT_EQ(replies[walk], R"("e800")");
+}
+
+TEST_F(Admitted, AScriptCannotWalkOnWhatItsTransactionWasGiven) {
+  fill_and_go_cold(kChains);
+  const uint64_t walk = send({{"SET", "k", "v"}, {"EVAL", Bytes(kWalk), "0"}});
+  EXPECT_LT(bystanders_wait_for(walk), 1200ms);
+  EXPECT_EQ(replies[walk], R"([OK, "a800"])");
+}
+
+TEST_F(Admitted, WorkersThatEmptyOneQueueAllGetThrough) {
+  constexpr View kWork = R"(
+    local sum = 0
+    for _, job in ipairs(redis.call('LPOP', 'jobs', 500)) do sum = sum + (redis.call('GET', job) or 0) end
+    return sum)";
+  constexpr int kWorkers = 30;
+  fill_and_go_cold("for i = 1, 15000 do redis.call('SET', 'job' .. i, 1) redis.call('RPUSH', 'jobs', 'job' .. i) end");
+  for (int worker = 0; worker < kWorkers; ++worker) send({{"EVAL", Bytes(kWork), "0"}});
+  ASSERT_TRUE(world.run_until([&] { return replies.size() > kWorkers; }, 1500ms));
+  for (int worker = 1; worker <= kWorkers; ++worker) EXPECT_EQ(replies[worker], "500");
+  EXPECT_LT(rig.machine->admission().surveys(), 3 * kWorkers);
+}
+
+TEST_F(Admitted, ManyScriptsThatScanColdKeysHoldUpNobody) {
+  fill_and_go_cold("for i = 1, 20000 do redis.call('SET', i, ('v'):rep(1000)) end");
+  std::vector<Bytes> cursors{"0"};
+  for (Bytes reply; cursors.size() < 150;) {
+    reply = rig.read(fmt::format("SCAN {} COUNT 100", cursors.back()));
+    cursors.push_back(reply.substr(2, reply.find('"', 2) - 2));
+  }
+  rig.go_cold();
+  uint64_t last = 0;
+  for (int client = 0; client < 600; ++client) {
+    last = send({{"EVAL", "for _, cursor in ipairs(ARGV) do redis.call('SCAN', cursor, 'COUNT', 2000) end", "0",
+                  cursors[world.rng().below(cursors.size())], cursors[world.rng().below(cursors.size())]}});
+  }
+  EXPECT_LT(bystanders_wait_for(last), 100ms);
+  EXPECT_EQ(replies[last], "nil");
+}
+
+TEST_F(Admitted, EqualScriptsThatShareASurveyDrawApart) {
+  constexpr View kDraw = "for i = 1, 3000 do redis.call('GET', i) end return math.random(10^9)";
+  constexpr int kClients = 8;
+  fill_and_go_cold("for i = 1, 3000 do redis.call('SET', i, 1) end");
+  world.chaos().force("a survey seems long", 1);
+  for (int client = 0; client < kClients; ++client) {
+    send({{"EVAL", Bytes(kDraw), "0"}});
+    world.run_for(2ms);
+  }
+  ASSERT_TRUE(world.run_until([&] { return replies.size() > kClients; }, 60s));
+  EXPECT_LT(rig.machine->admission().surveys(), kClients);
+  std::set<Bytes> draws;
+  for (int client = 1; client <= kClients; ++client) draws.insert(replies[client]);
+  EXPECT_EQ(draws.size(), kClients);
+}
+
+}  // namespace
+}  // namespace lockstep::machine
