@@ -90,7 +90,7 @@ void Applier::pump() {
   deadline_ = std::min(deadline, start + kSliceOfLongOperation);
   late_replies_ = 0;
   bool more = false;
-  for (int steps = 1; !entries_.empty(); ++steps) {
+  for (int steps = 1; !entries_.empty() && !outgrown_; ++steps) {
     if (cache_.congested() && !suspended()) break;
     if (must_pause()) {
       pump_->after(kSpoolPollPeriod);
@@ -372,6 +372,9 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
     how.reply_room = terms->reply_room;
   }
   if (real && !suspended()) how.patience = kUnslicedWork;
+  if (real && suspended() && operation_.kind == Kind::kRequest && is_smaller_than_all(state_, memory_bytes_)) {
+    how.patience.bytes = keyspace::work_bytes_in(memory_bytes_);
+  }
   if (real) ran_in_ = &runner.txn();
   const bool owed = real && queued.own != nullptr && queued.own->ticket;
   how.traced = owed && queued.own->traced;
@@ -402,7 +405,8 @@ std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspend
   if (stop == Lane::Stop::kShortOfMemory) pump_->after(kMemoryPollPeriod);
   if (stop != Lane::Stop::kOver) return std::nullopt;
   pin_.reset();
-  CHECK(sliced_end_ != Runner::End::kGaveUp);
+  outgrown_ = sliced_end_ == Runner::End::kGaveUp;
+  CHECK(!outgrown_ || is_smaller_than_all(state_, memory_bytes_));
   if (sliced_end_ == Runner::End::kDone) {
     last_long_bytes_ = runner.txn().units() > kUnslicedWork.units ? queued.bytes.size() : 0;
     last_long_kind_ = Depths::kind_of(operation_.request);

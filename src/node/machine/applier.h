@@ -53,6 +53,10 @@ class Applier {
   void receive(feed::Entry entry, Outbox* outbox);
   void resume() { pump_->this_turn(); }  // after the cache has become less congested
   void skip(std::set<OperationId> operation_ids) { skipped_ = std::move(operation_ids); }
+  // A node that is smaller than all the members applies what was logged under their limits. It stops for good at an
+  // operation that it has no room for.
+  void set_memory(uint64_t bytes) { memory_bytes_ = bytes; }
+  bool outgrown() const { return outgrown_; }
   void follow(Precedent* precedent) { precedent_ = precedent; }  // null: bounces are decided here
 
   Position shown() const { return begun_ ? state_.position + 1 : state_.position; }
@@ -174,6 +178,8 @@ class Applier {
 
   std::unique_ptr<io::Alarm> pump_;
   Counters counters_;
+  uint64_t memory_bytes_ = UINT64_MAX;
+  bool outgrown_ = false;
 };
 
 }  // namespace lockstep::machine

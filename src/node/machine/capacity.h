@@ -8,6 +8,11 @@ namespace lockstep::machine {
 
 void measure_capacity(Checkpoint& state);  // after the members have changed
 
+// Whether a node with that much memory would lower the limits in force.
+inline bool is_smaller_than_all(const Checkpoint& state, uint64_t memory_bytes) {
+  return state.catalog.behaviour >= 2 && memory_bytes < state.catalog.capacity.memory_bytes;
+}
+
 // Whether that member should say how much memory it has.
 bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t memory_bytes);
 void note_memory(Checkpoint& state, feed::Incarnation member, View detail);

@@ -7,6 +7,8 @@
 namespace lockstep::node {
 namespace {
 
+constexpr Duration kSlowStart = 300ms;
+constexpr uint64_t kStallsOfSlowStart = 32;
 constexpr size_t kBackloggedBytes = kMiB;
 constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
 // A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
@@ -30,6 +32,7 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
   self->machine_ = *std::move(machine);
   if (options.cache_bytes_max != 0) self->machine_->ground().cache.cap_budget(options.cache_bytes_max);
   self->machine_->ground().cache.set_work_bytes(keyspace::work_bytes_in(options.memory_bytes));
+  self->machine_->applier().set_memory(options.memory_bytes);
   self->machine_->watch_allocations(options.allocated_much);
   self->machine_->applier().skip(options.skipped);
   self->auditor_ = std::make_unique<Auditor>(
@@ -61,6 +64,7 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
 
 Copy::Copy(io::Env& env, const Options& options, Owner& owner)
     : loop_(env.loop),
+      chaos_(env.chaos),
       owner_(owner),
       memory_bytes_(options.memory_bytes),
       audit_interval_(options.audit_interval),
@@ -128,6 +132,16 @@ void Copy::on_rest() {
   sweeper_->schedule();
   owner_.on_rest();
   if (!introduced_ || upgrade_unchecked_) introduce();
+  introduced_ ? preloader_.reset() : preload_if_slow();
+}
+
+void Copy::preload_if_slow() {
+  const cache::Cache& cache = machine_->cache();
+  const bool slow = machine_->applier().counters().stalls > kStallsOfSlowStart && loop_.now() > opened_at_ + kSlowStart;
+  if (preloader_ || !(slow || chaos_.sometimes("the cache is preloaded")) ||
+      cache.stored_bytes() > 2 * cache.budget_bytes())
+    return;
+  preloader_.emplace(*machine_, loop_.worker("preload", io::Urgency::kPrompt));
 }
 
 void Copy::introduce() {

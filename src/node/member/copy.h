@@ -7,6 +7,7 @@
 #include "node/member/lease.h"
 #include "node/member/options.h"
 #include "node/member/pacer.h"
+#include "node/member/preloader.h"
 #include "node/member/sweeper.h"
 #include "node/storage/catchup/donor.h"
 
@@ -77,11 +78,14 @@ class Copy final : private machine::Machine::Listener {
 
   void pace();
   void introduce();
+  void preload_if_slow();
   bool propose(machine::Kind kind, View detail = {});
   size_t members() const { return machine_->state().roster.seats().size(); }
 
   io::Loop& loop_;
+  io::Chaos& chaos_;
   Owner& owner_;
+  const Instant opened_at_ = loop_.now();
   uint64_t memory_bytes_;
   Duration audit_interval_;
   std::unique_ptr<machine::Machine> machine_;
@@ -89,6 +93,7 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<Digests> digests_;
   std::unique_ptr<catchup::Donor> donor_;
   std::unique_ptr<Sweeper> sweeper_;
+  std::optional<Preloader> preloader_;
   Chore audits_;
   Pacer pacer_;
   std::unique_ptr<io::Alarm> pace_;

@@ -232,6 +232,7 @@ void Node::settle() {
 void Node::on_rest() {
   if (damaged_ || incarnation_ == 0) return;
   machine::Machine& machine = copy_->machine();
+  if (machine.applier().outgrown()) return seek_later_state();
   drain_tail();
   if (checkpoint_wanted_ != 0 && applied() >= checkpoint_wanted_) {
     if (machine.checkpointed() < std::exchange(checkpoint_wanted_, 0)) machine.checkpoint_soon();

@@ -127,6 +127,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   // In room.cc.
   uint64_t tail_bytes_max() const;
   void fit_disk();
+  void seek_later_state();
+  Status check_memory_for(View checkpoint);
   void brake(uint64_t room_bytes, uint64_t steps);
   void refuse_as_too_small(View flag, uint64_t bytes);
 
@@ -167,7 +169,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Replacing replacing_ = Replacing::kNo;
   bool log_is_trimmed_ = false;
   bool must_salvage_ = false;
-  bool emptied_ = false;  // the store, for lack of room
+  bool emptied_ = false;   // the store, for lack of room
+  bool outgrown_ = false;  // by an operation in the log
   bool refused_ = false;
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;

@@ -80,6 +80,7 @@ void Node::begin_replacement(Position commit) {
 }
 
 Result<std::unique_ptr<store::Store>> Node::open_store_to_fill() {
+  RETURN_IF_ERROR(check_memory_for(seeker_->offer()));
   store::Options options = store_options();
   options.disk_bytes -= tail_bytes_max();
   options.snapshots_are_brief = true;
@@ -111,6 +112,7 @@ void Node::on_sought(Seeker::Result result) {
   if (result == Seeker::Result::kInstalled) return soon(&Node::finish_replacement);
   if (result == Seeker::Result::kStoreDamaged) return distrust(Identity::Health::kUnreadable);
   if (result == Seeker::Result::kNoRoom) return soon(&Node::empty_store);
+  if (result == Seeker::Result::kTooLarge || outgrown_) return refuse_as_too_small("--memory", options_.memory_bytes);
   log_is_trimmed_ ? consider_own_copy() : soon(&Node::try_log);
 }
 
@@ -161,7 +163,7 @@ void Node::finish_replacement() {
   }
   seeker_.reset();
   replacing_ = Replacing::kNo;
-  must_salvage_ = emptied_ = false;
+  must_salvage_ = emptied_ = outgrown_ = false;
   const bool repaired = std::exchange(damaged_, false);
   if (repaired) remember(Identity::Health::kSound);
   if (const Status opened = open_copy(); !opened.ok()) return on_fatal_(opened);

@@ -1,6 +1,8 @@
-// Keeping a node within its disk while snapshots, or the log's tail, take room beside its data.
+// Keeping a node within its disk while snapshots, or the log's tail, take room beside its data; and refusing one that
+// is too small for its cluster.
 #include "common/base/logging.h"
 #include "common/base/size.h"
+#include "node/machine/capacity.h"
 #include "node/machine/dump.h"
 #include "node/member/node.h"
 
@@ -8,6 +10,7 @@ namespace lockstep::node {
 namespace {
 
 constexpr uint64_t kTailShareOfDisk = 8;
+constexpr size_t kChunkSlackBytes = 512 * kKiB;  // for the records before a largest one
 
 }  // namespace
 
@@ -51,6 +54,27 @@ void Node::brake(uint64_t room_bytes, uint64_t steps) {
   braked_at_ = now;
   ++brakings_;
   outbox_->add_signal(machine::Kind::kStrain, Pacer::kBrake);
+}
+
+void Node::seek_later_state() {
+  log_warning("an operation after position {} needs more memory than this node has, so it needs a peer's data",
+              applied());
+  outgrown_ = true;
+  soon(&Node::replace_copy);
+}
+
+// The members' limits bound what they have stored, so only a node that is smaller than all can be too small.
+Status Node::check_memory_for(View checkpoint) {
+  Result<machine::Checkpoint> state = machine::Checkpoint::decode(checkpoint);
+  if (!state.ok() || options_.memory_bytes < keyspace::kMemoryBytesMin) return {};
+  machine::measure_capacity(*state);
+  if (!machine::is_smaller_than_all(*state, options_.memory_bytes)) return {};
+  seeker_->limit_chunks(keyspace::work_bytes_in(options_.memory_bytes) / 2 + kChunkSlackBytes);
+  keyspace::Capacity own;
+  own.fit_memory(options_.memory_bytes);
+  cache::SpaceSize total;
+  for (const auto& [space, size] : state->sizes) total.add(size);
+  return own.share(keyspace::Share::kCeiling).holds(total) ? Status() : absl::OutOfRangeError("its index is too large");
 }
 
 void Node::refuse_as_too_small(View flag, uint64_t bytes) {

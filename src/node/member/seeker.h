@@ -13,6 +13,7 @@ class Seeker {
     kInstalled,
     kStoreDamaged,  // it goes on, and the store must be salvaged before it is next opened
     kNoRoom,        // in the store, beside what it holds. It has stopped
+    kTooLarge,      // for this node's memory. It has stopped
     kNoDonor,       // none has made an offer for a while; it goes on
   };
 
@@ -22,6 +23,8 @@ class Seeker {
 
   uint64_t bytes_received() const { return bytes_received_ + (fetch_ ? fetch_->bytes_received() : 0); }
   // Of the fetch that is under way.
+  View offer() const { return fetch_->offer(); }
+  void limit_chunks(size_t bytes) { fetch_->limit_chunks(bytes); }
   uint64_t chunks_received() const { return fetch_ ? fetch_->chunks_received() : 0; }
   std::optional<store::Usage> store_usage() const { return fetch_ ? fetch_->store_usage() : std::nullopt; }
 

@@ -179,6 +179,13 @@ size_t Cache::install(const store::Key& key, std::optional<View> value) {
   return item->allocation();
 }
 
+void Cache::adopt(const store::Key& key, View value) {
+  SpaceState* state = find_space(key.space);
+  if (state == nullptr || state->cached_records == state->size.records || find(key) != nullptr) return;
+  admit(*state, key, true);
+  install(key, value);
+}
+
 void Cache::erase(const store::Key& key) {
   if (Item* old = find(key)) {
     keep_for_versions(old, false);

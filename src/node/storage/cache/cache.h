@@ -63,6 +63,9 @@ class Cache final : private store::Store::Reader {
     if (allocated_much_ != nullptr && allocated_much_()) on_growth_(0);
   }
 
+  // Takes a record as the store has it now, unless it knows of that one already. Not inside the main transaction.
+  void adopt(const store::Key& key, View value);
+
   // A spill writes the changed records that are due to leave, and a checkpoint all of them, as they are at the call.
   // Not inside a transaction. Writes queue up, each holding its records' memory, so keep them few.
   size_t writes_under_way() const { return batches_.size(); }

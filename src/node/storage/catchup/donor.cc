@@ -139,22 +139,21 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
   void read_chunk() {
     const Instant began = now();
     auto chunk = std::make_shared<Chunk>();
-    donor_.worker_->run([chunk, snapshot = snapshot_, slice = slice_, from = *from_,
-                         salt = ask_->salt] { chunk->read(*snapshot, slice, from, salt); },
-                        [&donor = donor_, weak = weak_from_this(), chunk, began, lateness = lateness_] {
-                          donor.reading_ = false;
-                          donor.turn_->this_turn();
-                          const auto self = weak.lock();
-                          if (!self) return;
-                          // It also rests for as long as it read, which leaves the disk to the clients for half the
-                          // time.
-                          const Instant ended = self->now();
-                          const Duration rest = self->rests_ ? ended - began + kRestPerLateness * lateness : 0us;
-                          self->rested_at_ =
-                              ended + rest * std::min(chunk->bytes(), Chunk::kBytesEnough) / Chunk::kBytesEnough;
-                          self->offer(chunk);
-                        });
-    if (!rests_) donor_.worker_->hurry();
+    io::Worker& worker = rests_ ? *donor_.worker_ : *donor_.prompt_worker_;
+    worker.run([chunk, snapshot = snapshot_, slice = slice_, from = *from_,
+                salt = ask_->salt] { chunk->read(*snapshot, slice, from, salt); },
+               [&donor = donor_, weak = weak_from_this(), chunk, began, lateness = lateness_] {
+                 donor.reading_ = false;
+                 donor.turn_->this_turn();
+                 const auto self = weak.lock();
+                 if (!self) return;
+                 // It also rests for as long as it read, which leaves the disk to the clients for half the
+                 // time.
+                 const Instant ended = self->now();
+                 const Duration rest = self->rests_ ? ended - began + kRestPerLateness * lateness : 0us;
+                 self->rested_at_ = ended + rest * std::min(chunk->bytes(), Chunk::kBytesEnough) / Chunk::kBytesEnough;
+                 self->offer(chunk);
+               });
   }
 
   void offer(const std::shared_ptr<Chunk>& chunk) {
@@ -200,7 +199,8 @@ Donor::Donor(io::Loop& loop, Source source, uint64_t bytes_per_second)
       source_(std::move(source)),
       bytes_per_second_(bytes_per_second),
       turn_(loop.alarm([this] { give_turn(); })),
-      worker_(loop.worker("donor", io::Urgency::kBackground)) {}
+      worker_(loop.worker("donor", io::Urgency::kBackground)),
+      prompt_worker_(loop.worker("donor", io::Urgency::kPrompt)) {}
 
 Donor::~Donor() = default;
 

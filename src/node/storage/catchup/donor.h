@@ -48,6 +48,7 @@ class Donor {
   bool reading_ = false;
   std::unique_ptr<io::Alarm> turn_;
   std::unique_ptr<io::Worker> worker_;
+  std::unique_ptr<io::Worker> prompt_worker_;  // for small data
 };
 
 }  // namespace lockstep::catchup

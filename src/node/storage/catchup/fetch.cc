@@ -124,6 +124,7 @@ void Fetch::erase(Bytes names) {
 }
 
 void Fetch::put(Bytes records) {
+  if (records.size() > chunk_bytes_max_) return finish(absl::OutOfRangeError("a record is too large for this node"));
   ++chunks_received_;
   Decoder in(gathering_->keep(std::move(records)));
   while (!in.empty()) {

@@ -26,7 +26,9 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
         Callback<void(const Status&)> done);
 
   bool offered() const { return checkpoint_.has_value(); }
-  size_t first_donor() const { return first_donor_; }  // to offer, by its place among them
+  View offer() const { return *checkpoint_; }
+  void limit_chunks(size_t bytes) { chunk_bytes_max_ = bytes; }  // a larger one ends it with OutOfRange
+  size_t first_donor() const { return first_donor_; }            // to offer, by its place among them
   size_t donors_used() const { return donors_used_; }
   uint64_t bytes_received() const;
   uint64_t chunks_received() const { return chunks_received_; }
@@ -69,6 +71,7 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   size_t first_donor_ = 0;
   size_t donors_used_ = 0;
   uint64_t chunks_received_ = 0;
+  size_t chunk_bytes_max_ = SIZE_MAX;
   bool ended_ = false;
 
   bool unfinished_ = false;  // the store's checkpoint is not a state worth keeping

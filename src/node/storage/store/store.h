@@ -105,7 +105,8 @@ class Store {
   virtual void leave_room(uint64_t /*bytes*/) {}  // of its disk for something else, from now on
   virtual bool wants_checkpoint() const = 0;      // one would let merges free the disk space of what spills replaced
 
-  // Valid at open and inside the `done` of a checkpoint. A new store's has no records and empty checkpoint bytes.
+  // Of the last checkpoint, or, except at open and inside a checkpoint's `done`, perhaps of one under way. A new
+  // store's has no records and empty checkpoint bytes.
   virtual std::shared_ptr<const Snapshot> snapshot() = 0;
   virtual Usage usage() const = 0;
 };

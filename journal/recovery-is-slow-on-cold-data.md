@@ -1,0 +1,23 @@
+# Recovery on small data took a minute
+
+**How it showed.** After a power cut, on a disk of 5 ms, a node with 10 to 108 MB took 49 to over 70 s to serve, where 15 are promised (the
+cases `storage/recovery-after-deletions` and `recovery-after-draws`).
+
+**Cause.** A restart applies up to 10 s of log again. That work had run on hot records, and now all are cold. Queued writes are read ahead, but a sweep
+depends on the one before it, and a script that draws a key needs a listing and then the key. So the reads came one after another: tens of
+thousands of them.
+
+**Fix.** A node that has not yet served, and has stalled 32 times in over 300 ms, reads its whole store into the cache in one sequential pass, if
+it is no more than twice the cache. That mends any chain of reads, not only the two that were found. A record is taken only if the cache does not
+know it and nothing has been evicted since the start, so an older value never replaces a newer. The simulator does it at random.
+
+A donor of small data also reads at ordinary priority now. It no longer rested, but its thread was still the last to get a core.
+
+The deletions now recover in 1 s, and the draws in 9, which is the processor time that they took the first time.
+
+**Test.** `Preloader.WorkThatWasHotIsAppliedAgainInTimeOnASlowDisk`.
+
+**Cost.** One pass over the store, in slow starts only.
+
+**Not taken.** A new checkpoint to read from: it waits for the end of the entry, and in the test one entry held the whole chain. Scouting sweeps: each needs the one before to have run. Preloading at every start: most have nothing to apply. Fewer slices in
+a fetch, to save their seeks: not measured.

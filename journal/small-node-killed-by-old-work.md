@@ -1,0 +1,17 @@
+# A small node that joined was killed for memory
+
+**How it showed.** A node of 64 MB joined a cluster of 256 MB nodes whose scripts had copied hashes of 10 MB, and was killed as it applied
+them (the case `admitted/small-node-joins`).
+
+**Cause.** The cluster's limits shrink to a new node's memory only once it is current. On its way there it ran whatever had been logged under the
+old limits.
+
+**Fix.** While a node is smaller than every member that counts, an operation that passes the node's own limit is undone and the node stops
+applying. It then fetches a peer's copy, which is later than that operation. It ends with an error that names `--memory` if that copy has a record
+larger than its own largest request, or an index larger than it can hold, or if no peer offers one. Outcomes are untouched: the node only declines to go on.
+
+**Tests.** `test_small_nodes.py`.
+
+**Cost.** None for a node as large as the smallest member.
+
+**Not covered.** A member that restarts on its own data with less memory fetches nothing, so large values that it already holds are not looked for.

@@ -1,0 +1,52 @@
+#include <gtest/gtest.h>
+
+#include "common/base/logging.h"
+#include "sim/cluster/connection.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr int kLinks = 3000;
+
+uint64_t seed_with_one_roomy_node() {
+  for (uint64_t seed = 1;; ++seed) {
+    sim::World world(seed);
+    sim::Cluster cluster(world);
+    if (cluster.nodes().size() != 1 || !world.run_until([&] { return cluster.healthy(); }, 15s)) continue;
+    if (cluster.node(0).node()->least_memory_bytes() >= 64 * kMiB) return seed;
+  }
+}
+
+TEST(Preloader, WorkThatWasHotIsAppliedAgainInTimeOnASlowDisk) {
+  set_least_severity(Severity::kFatal);
+  sim::World world(seed_with_one_roomy_node());
+  sim::Verdict verdict(world);
+  sim::Cluster cluster(world);
+  sim::Member& member = cluster.node(0);
+  const auto heals = [&] { return world.run_until([&] { return cluster.healthy(); }, 15s); };
+  const auto ask = [&](const sim::Words& words, int times = 1) {
+    sim::Connection connection(cluster, verdict, 0);
+    Bytes text;
+    while (times-- > 0) connection.send(words, [&](const sim::Answer& answer) { text = answer.value.text; });
+    world.run_until([&] { return connection.idle(); }, 10s);
+    return text;
+  };
+  ASSERT_TRUE(heals());
+  ask({"EVAL", "for i = 0, ARGV[1] do redis.call('SET', i, i + 1) end", "0", std::to_string(kLinks)});
+  const Position filled = member.node()->applied();
+  ASSERT_TRUE(world.run_until([&] { return member.checkpoint() >= filled; }, 5s));
+
+  const Position checkpoint = member.checkpoint();
+  ask({"EVAL", "redis.call('SET', 'at', redis.call('GETSET', redis.call('GET', 'at') or 0, 'passed'))", "0"}, kLinks);
+  ASSERT_EQ(member.checkpoint(), checkpoint);
+  member.crash(true);
+  member.machine.disk().timing().read = {10ms, 10ms};
+  member.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(ask({"GET", "at"}), std::to_string(kLinks));
+  EXPECT_EQ(ask({"GET", "1"}), "passed");
+  EXPECT_EQ(verdict.text(), "");
+}
+
+}  // namespace
+}  // namespace lockstep::node
