@@ -15,8 +15,8 @@ The same mistake, a limit for an open connection applied to a new one, was in fo
 | a parent's silence | 300 ms | from 300 ms away, every barrier made it look for another parent |
 
 **Fix.** A new connection gets 2.4 s wherever nothing else waits for it. Where a failover does wait, in the search for a parent, the patience
-starts at 400 ms, doubles each time it runs out, and is then twice what the last parent took. A parent's silence is allowed a quarter of that
-time on top, which is about one round trip.
+starts at 400 ms, doubles each time it runs out, and is then twice what the last parent took. A parent's silence is allowed its shortest round trip
+on top, and a read of old entries four of them. An admin command to which no replica answers in 0.7 s asks again, and gives them 2.4 s.
 
 | option | verdict |
 | --- | --- |
@@ -24,8 +24,10 @@ time on top, which is about one round trip.
 | Measure the distance in the lobby | Says nothing of relays, and a replica that was paused looks far. |
 
 **Cost.** The second silent parent in a row takes 800 ms to give up, not 400. A replica whose machine was off is called afresh after 2.4 s, not 1.2;
-the kernel repeats its own attempt after 1 s.
+the kernel repeats its own attempt after 1 s. With every replica silent, `status` takes 3.1 s, not 0.7.
 
-**Left as it is.** Replicas give each other 1 s, and admin commands give a replica 0.7 s, so with TLS they must be within 250 and 175 ms.
+**Missed at first,** and found in review: admin commands, reads of old entries, and that a parent which was paused while it was dialled looked far away for good.
 
-**Test.** `Reach.AFarNodeJoinsPastTheLogsStartAndStaysInPlace`, at 440 ms, since simulated connections have no TLS.
+**Left as it is.** Replicas give each other 1 s, so with TLS they must be within 250 ms. An admin command that is near one replica gives the others 0.7 s.
+
+**Test.** `Reach.AFarNodeJoinsPastTheLogsStartAndStaysInPlace`, and `AFarOperatorFindsTheLeader`, at 440 ms, since simulated connections have no TLS.

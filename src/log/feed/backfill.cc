@@ -42,7 +42,8 @@ void Backfill::try_another() {
 void Backfill::check() {
   if (!fetching()) return call_.reset();
   if (!call_) return request();
-  const Duration patience = kReplyPatience * (1 + std::min<size_t>(failures_ / self_.replicas.size(), 10));
+  const Duration patience = kReplyPatience * (1 + std::min<size_t>(failures_ / self_.replicas.size(), 10)) +
+                            (kTripsToDial * self_.round_trip);
   if (std::min(call_->quiet(), self_.loop.now() - asked_at_) >= patience) return try_another();
   check_->after(kReplyPatience / 4);
 }

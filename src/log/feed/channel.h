@@ -7,8 +7,8 @@
 
 namespace lockstep::feed {
 
-// The first answer on a connection takes up to four round trips. This is enough for a node that can still keep its
-// lease.
+constexpr int kTripsToDial = 4;  // until the first answer on a connection, at most
+// Enough for that on a node that can still keep its lease.
 constexpr Duration kDialPatienceMax = 2400ms;
 
 using raft::Slice;

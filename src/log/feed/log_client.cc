@@ -298,6 +298,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     bypass_.watch(outlook_.full ? nullptr : quickest());
     if (!uplink_) return watch_->after(kWatchInterval);
 
+    self_.round_trip = uplink_->round_trip();
     const bool failing = uplink_->failing() || (unreachable_ && now - routed_at_ > 2 * kUnreachableAfter);
     branches_.set_failing(failing, uplink_->stranded());
     branches_.set_limping(pulse_.limping());

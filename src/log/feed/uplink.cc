@@ -15,7 +15,6 @@ constexpr int kSlowHopsOfEight = 3;
 // With one ask in flight at a time, all strict readers come to wait together, and the node stands idle meanwhile.
 constexpr int kAsksPerRoundTrip = 3;
 constexpr Duration kAskSpacingMin = 100us;
-constexpr int kTripsToAttach = 4;
 constexpr Duration kRelaySpacing = 2ms;  // bounds the messages that the leader gets, however many nodes write
 constexpr size_t kRunBytesEnough = 256 * kKiB;
 constexpr size_t kBacklogBytesMax = 2 * kMiB;  // past it, the children are not read
@@ -39,7 +38,7 @@ Uplink::Uplink(io::Loop& loop, wire::Endpoint& endpoint, Address parent, const A
 bool Uplink::failing() const {
   const Instant now = loop_.now();
   if (!attached_) return now - quiet_since_ > dial_patience_;
-  const Instant then = now - (dial_time_ / kTripsToAttach);
+  const Instant then = now - round_trip_;
   // Entries show that the parent lives, but not that it hears.
   return stranded_ ||
          (answered_ < asked_ && (then - quiet_since_ > kSilenceMax || then - unheeded_since_ > kUnheededMax));
@@ -117,7 +116,9 @@ void Uplink::flush() {
 
 void Uplink::time_hop(const Answer& answer) {
   ask_time_ = loop_.now() - timed_from_;
-  const bool slow = ask_time_ - kSlowHop > Duration(std::min<uint64_t>(answer.held_us, INT64_MAX));
+  const Duration hop = ask_time_ - Duration(std::min<uint64_t>(answer.held_us, INT64_MAX));
+  if (hop >= 0us) round_trip_ = std::min(round_trip_, hop);
+  const bool slow = hop > kSlowHop;
   slow_hops_ = static_cast<uint8_t>(slow_hops_ << 1 | (slow ? 1 : 0));
   sluggish_ = std::popcount(slow_hops_) >= kSlowHopsOfEight;
 }
@@ -132,7 +133,10 @@ void Uplink::on_message(View head, Slice bulk) {
   const bool opening =
       message && (std::holds_alternative<Route>(*message) || std::holds_alternative<Redirect>(*message));
   if (!message || !(attached_ || opening)) return on_closed(garbled());
-  if (!attached_) dial_time_ = loop_.now() - quiet_since_;
+  if (!attached_) {
+    dial_time_ = loop_.now() - quiet_since_;
+    round_trip_ = dial_time_ / kTripsToDial;
+  }
   quiet_since_ = loop_.now();
   if (!std::holds_alternative<Entries>(*message)) unheeded_since_ = quiet_since_;
   std::visit(Cases{

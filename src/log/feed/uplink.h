@@ -39,7 +39,8 @@ class Uplink final : public Upward, private Channel::Handler {
 
   const Address& parent() const { return parent_; }
   bool attached() const { return attached_; }
-  Duration dial_time() const { return dial_time_; }  // until the first reply
+  Duration dial_time() const { return dial_time_; }    // until the first reply
+  Duration round_trip() const { return round_trip_; }  // at its best
   uint32_t depth() const { return route_.depth; }
   bool to_follower() const { return route_.depth == 1 && !route_.from_leader; }
   // The parent has gone quiet while it owes a reply, or has no way up itself.
@@ -83,6 +84,7 @@ class Uplink final : public Upward, private Channel::Handler {
   uint32_t weight_;
   Duration dial_patience_;
   Duration dial_time_{};
+  Duration round_trip_{};
   Instant quiet_since_;
   Instant unheeded_since_;
   Instant suspect_until_;

@@ -11,6 +11,7 @@ constexpr Duration kInquiryPatience = 700ms;
 constexpr Duration kOrderPatience = 10s;
 constexpr Duration kListenPatience = 5s;
 constexpr Duration kProgressPatience = 15s;
+constexpr View kNoReply = "no reply in time";
 constexpr Duration kRetryAfter = 25ms;
 
 std::vector<raft::Address> sorted(std::vector<raft::Address> addresses) {
@@ -122,7 +123,7 @@ void tell_room(std::unique_ptr<wire::Link> link, const Room& room) {
 Admin::Call::Call(Admin& owner, const raft::Address& to, wire::Service service, Callback<void(Result<AdminReply>)> then)
     : admin(owner),
       channel(owner.endpoint_.connect(to, service), *this),
-      limit(owner.loop_.alarm([this] { finish(absl::UnavailableError("no reply in time")); })),
+      limit(owner.loop_.alarm([this] { finish(absl::UnavailableError(Bytes(kNoReply))); })),
       done(std::move(then)) {}
 
 void Admin::Call::on_message(View head, raft::Slice /*bulk*/) {
@@ -170,18 +171,26 @@ void Admin::survey(Callback<void(Survey)> done) {
 void Admin::inquire(const raft::Address& replica) {
   ++awaited_;
   survey_.emplace_back(replica, absl::UnavailableError("not asked yet"));
-  ask(replica, Inquire{true}, kInquiryPatience, [this, index = survey_.size() - 1](Result<AdminReply> reply) {
-    auto* standing = reply.ok() ? std::get_if<Standing>(&*reply) : nullptr;
-    survey_[index].second = standing != nullptr ? Result<Standing>(std::move(*standing)) : lack_of_standing(reply);
-    if (--awaited_ > 0) return;
-    for (const raft::Address& other : named_in(survey_)) {
-      const auto is_it = [&](const auto& asked) {
-        return asked.first == other || (asked.second.ok() && asked.second->address == other);
-      };
-      if (std::ranges::none_of(survey_, is_it)) inquire(other);
-    }
-    if (awaited_ == 0) std::exchange(surveyed_, nullptr)(std::exchange(survey_, {}));
-  });
+  ask(replica, Inquire{true}, far_ ? feed::kDialPatienceMax : kInquiryPatience,
+      [this, index = survey_.size() - 1](Result<AdminReply> reply) {
+        auto* standing = reply.ok() ? std::get_if<Standing>(&*reply) : nullptr;
+        survey_[index].second = standing != nullptr ? Result<Standing>(std::move(*standing)) : lack_of_standing(reply);
+        if (--awaited_ > 0) return;
+        const auto answered = [](const auto& asked) { return asked.second.ok(); };
+        const auto late = [](const auto& asked) { return message_of(asked.second.status()) == kNoReply; };
+        if (std::ranges::none_of(survey_, answered) && std::ranges::any_of(survey_, late) &&
+            !std::exchange(far_, true)) {
+          survey_.clear();
+          return survey(std::exchange(surveyed_, nullptr));
+        }
+        for (const raft::Address& other : named_in(survey_)) {
+          const auto is_it = [&](const auto& asked) {
+            return asked.first == other || (asked.second.ok() && asked.second->address == other);
+          };
+          if (std::ranges::none_of(survey_, is_it)) inquire(other);
+        }
+        if (awaited_ == 0) std::exchange(surveyed_, nullptr)(std::exchange(survey_, {}));
+      });
 }
 
 void Admin::survey_until(Instant deadline, Judge judge) {

@@ -64,6 +64,7 @@ class Admin {
   std::list<Call> calls_;
   Survey survey_;
   size_t awaited_ = 0;
+  bool far_ = false;  // no replica answered in the usual time, so they get longer
   Callback<void(Survey)> surveyed_;
   Task later_task_;
   std::unique_ptr<io::Alarm> later_;

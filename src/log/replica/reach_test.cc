@@ -36,6 +36,12 @@ TEST_P(Reach, AFarNodeJoinsPastTheLogsStartAndStaysInPlace) {
   EXPECT_FALSE(cluster().poll_until([&] { return !cluster().node(3)->serving(); }, 10s));
 }
 
+TEST_P(Reach, AFarOperatorFindsTheLeader) {
+  begin();
+  set_distance("admin", 220ms);
+  EXPECT_NE(leader_in(cluster().survey()), nullptr);
+}
+
 TEST_P(Reach, ALeaderThatNobodyCanCallHandsOver) {
   for (const size_t replicas : {3, 5}) {
     begin({.replicas = replicas});
