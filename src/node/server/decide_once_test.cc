@@ -140,7 +140,7 @@ TEST(DecideOnce, ARefusedExecEndsTheTransaction) {
   testing::Front front(1, {}, "user app on >pw ~* +@read +multi\ndefault admin pw\n");
   EXPECT_THAT(front.connect()("AUTH app pw; MULTI; GET k; EXEC; GET k"),
               MatchesRegex("OK; OK; QUEUED; -EXECABORT .* NOPERM [^;]*; nil"));
-  for (const Bytes exec : {"EXEC now", "ONCE id 0 EXEC", "STRICT ONCE id 1 ONCE id 2 EXEC"}) {
+  for (const Bytes exec : {"EXEC now", "ONCE id 0 EXEC", "ONCE id EXEC", "STRICT ONCE id 1 ONCE id 2 EXEC"}) {
     EXPECT_THAT(front.connect()("AUTH pw; MULTI; SET k v; " + exec + "; GET k"),
                 MatchesRegex("OK; OK; QUEUED; -EXECABORT [^;]*; nil"));
   }

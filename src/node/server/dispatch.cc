@@ -14,7 +14,7 @@ constexpr Duration kHandOverWaitMax = 100ms;
 bool is_exec(resp::Args args) {
   for (;;) {
     const size_t prefix = commands::is_word(args[0], "strict") ? 1 : commands::is_word(args[0], "once") ? 3 : 0;
-    if (prefix == 0 || prefix >= args.size()) return commands::is_word(args[0], "exec");
+    if (prefix == 0 || prefix >= args.size()) return commands::is_word(prefix == 0 ? args[0] : args.back(), "exec");
     args = args.subspan(prefix);
   }
 }
