@@ -9,6 +9,8 @@ a copied disk, while the first runs on. Of the first 1,000 seeds none lost a wri
 
 - A node kept the line on which it had reached the wrong replica, since that one answered. The right one never heard the node, and so never recovered. The node now hangs
   up if it dialled a replica's own name and another answered. A replica no longer forgets a node when one of two lines from it closes.
+  The whole-cluster simulator then found the same with an *empty* replica, whose offer named no replicas. It now names those of its `--log`
+  (`Addresses.NorOneThatReachedAnEmptyReplica`).
 - A follower dialled the leader, reached a data node, and hung from it. That node hung from the follower, and the ring said "waiting" for good. A follower now accepts
   only the leader as its parent.
 

@@ -35,6 +35,9 @@ class Storm {
   std::vector<Bytes> run(bool mistaken_addresses = false) {
     set_weather();
     if (!cluster_.init().ok() || !cluster_.settles_within(kRecoveryLimit)) return {"no start:\n" + report()};
+    // One that has yet to store its first entry is as good as wiped, and a misrouted address can keep it so.
+    for (size_t i = 0; mistaken_addresses && i < cluster_.replicas(); ++i)
+      gone_back_[i] = !cluster_.standing(i)->trusted;
     const bool heavy = rng().chance(0.15);
     cluster_.load(cluster_.nodes() * (heavy ? 10ms : 5ms), heavy ? 16 * kKiB : 50);
     std::vector<int> menu{0};

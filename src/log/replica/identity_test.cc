@@ -57,6 +57,22 @@ TEST_P(Addresses, ANodeDoesNotKeepACallThatReachedTheWrongReplica) {
   EXPECT_TRUE(cluster().settles_within(5s));
 }
 
+TEST_P(Addresses, NorOneThatReachedAnEmptyReplica) {
+  begin({.nodes = 1});
+  node(0).kill();
+  for (size_t i = 0; i < 3; ++i) replica(i).kill();
+  const Bytes empty = cluster().add_replica().name();
+  for (size_t i = 0; i < 3; ++i) network().divert(cluster().replica_machine(i).name(), empty);
+  node(0).start();
+  run_for(1s);
+  for (size_t i = 0; i < 3; ++i) {
+    sim::Machine& machine = cluster().replica_machine(i);
+    network().divert(machine.name(), machine.name());
+    machine.start();
+  }
+  EXPECT_TRUE(cluster().settles_within(5s));
+}
+
 TEST_P(Addresses, AFollowerDoesNotForwardToANodeThatTheLeadersAddressLedTo) {
   begin({.nodes = 6});
   network().partition({replica(1).name()}, {replica(2).name()});  // so the leader stays

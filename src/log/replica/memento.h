@@ -1,5 +1,5 @@
 // What a replica last stored while it was trusted, kept apart from its disk, in memory that outlasts the process. No
-// backup or snapshot takes it back in time, so it can show at the next start that the disk has not gone back either.
+// restore of a disk takes it back in time, so it can show at the next start that the disk has not gone back either.
 #pragma once
 
 #include "log/raft/types.h"

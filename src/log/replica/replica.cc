@@ -147,7 +147,7 @@ class LogReplica final : public Replica {
     if (hello == nullptr) return false;
     caller.waiter = {hello->caller.address, caller.channel.link().peer_cluster(), hello->caller.epoch,
                      hello->caller.bookmark, hello->vitals.report.checkpointed};
-    caller.channel.send(feed::FromService(feed::Offer{}));
+    caller.channel.send(feed::FromService(feed::Offer{.replicas = options_.replicas}));
     return true;
   }
 
