@@ -11,3 +11,5 @@ be stopped. For the same reason, closing the copy waited for the job, on the loo
 **Test.** `test_disk_limit.py::test_a_digest_gives_way_to_writes_that_need_its_disk_space`.
 
 **Cost.** On a crowded disk under heavy writes a digest may not finish. It is a check, so it does not slow the writers as a copy does.
+
+**Left as it is.** A digest whose client has gone still runs to its end in the background, unless writes need its space, and later digests wait for it.

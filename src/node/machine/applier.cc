@@ -25,6 +25,7 @@ constexpr Duration kSlicePerLateReply = 20us;
 constexpr int kOperationsPerClockReading = 8;
 constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the clock need not be read to end it
 constexpr uint64_t kScoutedAheadMax = 4096;
+constexpr size_t kScoutedAgainMax = 256;
 constexpr size_t kFetchedBytesMax = 512;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
@@ -283,7 +284,14 @@ bool Applier::run_in_turn(Queued& queued) {
   if (!queued.hold->waiting()) return false;
   ++counters_.stalls;
   stalled_at_ = env_.loop.now();
-  if (!suspended()) note_stall();
+  if (suspended()) return false;
+  // Nothing holds the records of operations that were hot when they were scouted. Behind a long backlog a small cache
+  // has lost many of them by their turn, as it may have this one's.
+  const keyspace::Version near = state_.version + std::min(depths_.dry_runs_per_stall(), kScoutedAgainMax);
+  for (keyspace::Version next = state_.version + 2; next <= std::min(near, scouted_); ++next) {
+    to_scout_again_.push_back(next);
+  }
+  note_stall();
   return false;
 }
 

@@ -44,6 +44,24 @@ TEST(Machine, TheDiskReadsOfColdWritesOverlap) {
   EXPECT_EQ(rig.read("MGET k0 k999"), R"(["2", "2"])");
 }
 
+TEST(Machine, TheDiskReadsOfALongBacklogOverlapThoughTheCacheLosesWhatWasHot) {
+  constexpr int kKeys = 6000;
+  WrittenLog log;
+  for (int key = 0; key < kKeys; ++key) log.write({{"SET", std::to_string(key), Bytes(1000, 'v')}});
+  sim::World world(1);
+  MachineRig rig(world, {.memory_bytes = 2 * kMiB});
+  rig.play(log);
+  Rng rng(1);
+  for (int entry = 0; entry < 1000; ++entry) {
+    std::vector<Words> writes;
+    for (int left = 20; left > 0; --left) {
+      writes.push_back({"SETRANGE", std::to_string(rng.below(1 + rng.below(1 + rng.below(kKeys)))), "0", "w"});
+    }
+    log.write(writes);
+  }
+  EXPECT_LT(rig.play(log), 3s);  // simulated time, for some 9,000 reads of 5 ms
+}
+
 TEST(Machine, TheDiskReadsOfScriptsThatPopOneQueueOverlap) {
   WrittenLog log;
   log.write(for_keys(1000, "INCR"));

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr size_t kCacheShareMin = 16;
 constexpr int kFitRoundsMax = 3;
+constexpr int kStoreFilesMax = 2048;
 constexpr size_t kBytesBetweenFits = 2 * kMiB;
 // More tend to follow a large entry, and can then be in the backlog, the ring and a link at once.
 constexpr size_t kCopiesOfLargeEntry = 3;
@@ -45,8 +46,13 @@ store::Options Node::store_options() const {
 Status Node::start() {
   RETURN_IF_ERROR(env_.disk.make_directory(options_.directory));
   RETURN_IF_ERROR(env_.disk.lock_directory(options_.directory));
-  files_max_ = env_.disk.reserve_files(static_cast<int>(store::Options().files_max));
+  files_max_ = env_.disk.reserve_files(kStoreFilesMax);
   Result<Identity> identity = Identity::read(env_.disk, options_.directory);
+  if (!identity.ok() && !io::read_sealed(env_.disk, options_.directory, Identity::kFileName).ok()) {
+    RETURN_IF_ERROR(
+        env_.disk.open(fmt::format("{}/{}", options_.directory, Identity::kFileName), io::Access::kBuffered).status());
+    identity = Identity{.health = Identity::Health::kDoubted};  // it has a bad sector
+  }
   RETURN_IF_ERROR(identity.status());
   identity_ = *identity;
   damaged_ = identity_.health != Identity::Health::kSound && !disputed();

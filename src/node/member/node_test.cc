@@ -281,6 +281,62 @@ TEST_F(ThreeNodes, OneThatMetABadFileWhileCatchingUpTrustsItsCopyAfterwards) {
   EXPECT_EQ(Identity::read(disk, "data")->health, Identity::Health::kSound);
 }
 
+TEST_F(ThreeNodes, OneWithASectorThatCannotBeReadOrIsTornRepairsItselfWhateverTheFile) {
+  sim::Member& member = cluster.node(0);
+  sim::Disk& disk = member.machine.disk();
+  ask(1, {"SET", "gold", "value"});
+  write_past_the_logs_start();
+  for (const View kind : {"data/node", "data/store/manifest", ".table"}) {
+    for (const bool torn : {false, true}) {
+      world.run_for(3s);
+      member.crash(true);
+      for (const Bytes& path : disk.paths()) {
+        if (!path.ends_with(kind)) continue;
+        if (!torn) disk.spoil_sector(path, 0);
+        if (torn) ASSERT_TRUE((*disk.open(path, io::Access::kBuffered))->write(4, Bytes(508, '\0')).ok());
+      }
+      member.start();
+      ASSERT_TRUE(heals()) << kind << torn << member.last_words;
+      world.run_for(5s);
+      ASSERT_TRUE(heals()) << kind << torn << member.last_words;
+      EXPECT_EQ(get(0, "gold"), "value");
+    }
+  }
+}
+
+TEST_F(ThreeNodes, AllServeAgainAfterTheirDisksFailedEveryReadForAWhile) {
+  ask(1, {"SET", "gold", "value"});
+  write_past_the_logs_start();
+  for (const bool restarted : {false, true}) {
+    for (sim::Member& member : cluster.nodes()) {
+      if (restarted) member.crash(false);
+      member.machine.disk().fail_reads(true);
+      member.start();
+    }
+    world.run_for(20s);
+    for (sim::Member& member : cluster.nodes()) {
+      member.machine.disk().fail_reads(false);
+      member.start();
+    }
+    ASSERT_TRUE(heals()) << cluster.describe();
+    for (size_t node = 0; node < 3; ++node) EXPECT_EQ(get(node, "gold"), "value");
+  }
+}
+
+TEST_F(ThreeNodes, OneWhoseDiskFailedForAWhileLosesNothing) {
+  sim::Member& member = cluster.node(0);
+  for (const auto fail : {&sim::Disk::fail_reads, &sim::Disk::fail_syncs}) {
+    (member.machine.disk().*fail)(true);
+    ask(1, {"APPEND", "gold", "x"});
+    write_past_the_logs_start();
+    world.run_for(10s);
+    (member.machine.disk().*fail)(false);
+    member.start();
+    ASSERT_TRUE(heals()) << cluster.describe();
+  }
+  EXPECT_EQ(get(0, "gold"), "xx");
+}
+
 TEST_F(ThreeNodes, WhenAllAreOutvotedAnOperatorCanChooseOne) {
   ask(1, {"SET", "gold", "value"});
   write_past_the_logs_start();

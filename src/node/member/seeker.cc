@@ -70,7 +70,8 @@ void Seeker::fetched(const Status& status) {
     log_warning("fetching the data from {} failed: {}", asked_[fetch_->first_donor()], message_of(status));
   }
   if (absl::IsOutOfRange(status)) return tell_(Result::kTooLarge);
-  if (const auto usage = store_usage(); usage && usage->overfull) return tell_(Result::kNoRoom);
+  if (const auto usage = store_usage(); absl::IsResourceExhausted(status) && usage && usage->overfull)
+    return tell_(Result::kNoRoom);
   if (fetch_->offered() && absl::IsDataLoss(status)) tell_(Result::kStoreDamaged);
   retry_->after(donors_.empty() ? kPauseBetweenRounds : 0ms);
 }

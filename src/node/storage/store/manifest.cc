@@ -69,6 +69,10 @@ Result<Manifest> load_manifest(io::Disk& disk, View directory) {
       return absl::DataLossError(fmt::format("{}/{} is missing", directory, kFileName));
     }
   }
+  // One that opens and cannot be read has a bad sector.
+  if (!bytes.ok() && disk.open(fmt::format("{}/{}", directory, kFileName), io::Access::kBuffered).ok()) {
+    return absl::DataLossError(bytes.status().message());
+  }
   RETURN_IF_ERROR(bytes.status());
   return Manifest::decode(*bytes);
 }
