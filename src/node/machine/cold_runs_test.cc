@@ -1,6 +1,8 @@
 // A run that has met a cold record goes on over data that is not there. That must harm nothing, and must end.
 #include <gtest/gtest.h>
 
+#include "log/raft/membership.h"
+#include "node/machine/behaviour.h"
 #include "node/resp/reply_parser.h"
 #include "testing/large_commands.h"
 #include "testing/machine_rig.h"
@@ -31,7 +33,9 @@ void make_patchy(MachineRig& rig, double share) {
 // A machine that has all in memory, and others that must do and say the same.
 class Copies {
  public:
-  Copies(uint64_t seed, uint64_t memory_bytes) : world(seed) {
+  Copies(uint64_t seed, uint64_t memory_bytes, uint32_t behaviour = kBehaviourVersion) : world(seed) {
+    const Bytes member = serialize(feed::Member{.disk_bytes = 10 * kGiB, .behaviour_version = behaviour});
+    log.entries[0].control = join_ = serialize(raft::Control(raft::Join{"node", 1, member}));
     hot.on_proposal = [this](Bytes payload) { log.propose(std::move(payload)); };
     for (MachineRig* rig : all()) {
       rig->on_reply = [this](uint64_t ticket, View reply) {
@@ -67,6 +71,7 @@ class Copies {
 
  private:
   std::array<MachineRig*, 3> all() { return {&hot, &patchy, &cramped}; }
+  Bytes join_;
   uint64_t tickets_ = 0;
 };
 
@@ -74,7 +79,7 @@ class RandomColdRuns : public ::testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomColdRuns, DoWhatHotOnesDo) {
   constexpr auto kTypes = std::to_array<View>({"z", "h", "z", "x", "l", "e", "s", "ze", "shelzx"});
-  Copies copies(GetParam(), GetParam() % 4 == 3 ? kGiB : kTinyMemory);
+  Copies copies(GetParam(), GetParam() % 4 == 3 ? kGiB : kTinyMemory, GetParam() % 5 == 4 ? 2 : kBehaviourVersion);
   Rng& rng = copies.world.rng();
   copies.world.chaos().force("an operation is suspended", rng.chance(0.3) ? 0.2 : 0);
   copies.world.chaos().force("an operation seems long", rng.chance(0.5) ? 0.3 : 0);

@@ -290,5 +290,19 @@ TEST(Cache, ErasesARecordWithoutReadingIt) {
   EXPECT_EQ(rig.get("kept"), "value");
 }
 
+// Reading ahead by an outdated list of names does that.
+TEST(DroppedSpace, ThatIsMadeAgainKeepsNoneOfItsOldRecords) {
+  testing::CacheRig rig(1, kMiB);
+  for (int name = 0; name < 100; ++name) rig.put(std::to_string(name), "saved");
+  rig.go_cold();
+  for (int name = 0; name < 100; ++name) name % 2 == 0 ? void(rig.get(std::to_string(name))) : rig.put(std::to_string(name), "changed");
+  rig.transact([&] { rig.txn.drop(testing::CacheRig::kSpace); });
+  rig.get("another");
+  rig.go_cold();
+  EXPECT_EQ(rig.store.record_count(), 0);
+  EXPECT_EQ(rig.cache.total().records, 0);
+  EXPECT_EQ(rig.get("1"), "");
+}
+
 }  // namespace
 }  // namespace lockstep::cache
