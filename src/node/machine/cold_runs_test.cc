@@ -163,6 +163,31 @@ TEST(ColdRun, OfManyBatchesOnABufferedSetEnds) {
   }
 }
 
+// More names than a small cache may keep listed, while the keys change, expire and are evicted.
+TEST(ColdRun, OfScansBetweenWritesDoesWhatAHotOneDoes) {
+  const auto [first, count] = testing::seeds(1);
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    Copies copies(seed, kGiB);
+    Rng& rng = copies.world.rng();
+    copies.world.chaos().force("a long operation pauses", seed % 2 == 0 ? 0.5 : 0);
+    const auto on_keys = [&](View call, uint64_t from, uint64_t keys) {
+      return Words{"EVAL", fmt::format("for i = {}, {} do redis.call({}) end", from, from + keys, call), "0"};
+    };
+    copies.add({on_keys("'SET', i, 'v'", 0, 30'000)});
+    copies.play();
+    for (int round = 0; round < 4; ++round) {
+      make_patchy(copies.patchy, static_cast<double>(rng.below(10)) / 10);
+      copies.add({on_keys("'DEL', i", rng.below(30'000), rng.below(5000)),
+                  on_keys("'HSETEX', 'h' .. i, 'PX', 1, 'FIELDS', 1, 'f', 'v'", rng.below(500), rng.below(100)),
+                  on_keys("'RENAME', redis.call('RANDOMKEY'), 'r' .. i", rng.below(500), rng.below(200)),
+                  {"EVAL", "redis.call('SET', 'count', #redis.call('KEYS', '*'))", "0"},
+                  {"SCAN", std::to_string(rng.below(uint64_t{1} << 46)), "COUNT", "3000"}});
+      copies.log.now += 5;
+      ASSERT_NO_FATAL_FAILURE(copies.play());
+    }
+  }
+}
+
 class HugeFields : public ::testing::Test {
  protected:
   static constexpr int kFields = 150;

@@ -15,7 +15,9 @@ using testing::Session;
 Bytes digest_of(Session& redis) { return values::digest(*redis.checkpoint(), redis.catalog, redis.now).value(); }
 
 // The first sees a value's layout, and behaviour 2 has changed what the others make of `~` and of a group's lag.
-bool may_differ(const std::vector<Bytes>& command) { return command[0] == "MEMORY" || command[0] == "XTRIM" || command[0] == "XINFO"; }
+bool may_differ(const std::vector<Bytes>& command) {
+  return command[0] == "MEMORY" || command[0] == "XTRIM" || command[0] == "XINFO";
+}
 
 TEST(OldData, GivesTheSameRepliesAndContents) {
   const auto [first, count] = testing::seeds(12);

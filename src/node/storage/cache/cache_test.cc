@@ -295,7 +295,8 @@ TEST(DroppedSpace, ThatIsMadeAgainKeepsNoneOfItsOldRecords) {
   testing::CacheRig rig(1, kMiB);
   for (int name = 0; name < 100; ++name) rig.put(std::to_string(name), "saved");
   rig.go_cold();
-  for (int name = 0; name < 100; ++name) name % 2 == 0 ? void(rig.get(std::to_string(name))) : rig.put(std::to_string(name), "changed");
+  for (int name = 0; name < 100; ++name)
+    name % 2 == 0 ? void(rig.get(std::to_string(name))) : rig.put(std::to_string(name), "changed");
   rig.transact([&] { rig.txn.drop(testing::CacheRig::kSpace); });
   rig.get("another");
   rig.go_cold();
