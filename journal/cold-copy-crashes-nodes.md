@@ -23,6 +23,10 @@ is needed.
 one with no cache, and on one that keeps a random share of its records, and compares replies and every write. Its default seeds fail without this fix, without
 [the one for long members](long-member-crashes-scouting.md), and without [the one for the lost read](glance-waits-for-ever.md).
 
+**A regression that it caused.** A pipeline of 2,000 `LPOP`s of cold 10 KB elements then waited for the disk once a pop, and most were refused. A pop drops such an element's page unread, so a cold run of many
+found all their pages; undone, each asked for the first again. A list's one tree stays sound whatever is missing, so list commands are not undone (`ColdRun.OfPopsFindsTheirPagesSideBySide`).
+Pops of a sorted set's members of over 1 KB still are, since its two trees must agree.
+
 **Why the old tests missed it.** They ran one command at a time, on small values, with everything cold. The danger lies in a warm key with cold pages, and in the next command.
 
 **Cost.** A counter in each lookup. After a hole, a script's later commands do not see that command's writes, so a cold run may guess worse and need another round.

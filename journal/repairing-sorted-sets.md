@@ -42,3 +42,5 @@ while the set is written, renamed, copied and swapped. 100 seeds were run once; 
 
 **Cost.** Once, after the upgrade: a listing of all keys, and a read of every sorted set, with a random read of the order for each member. Until the sweeps reach a
 damaged set, it answers as before. During a rolling upgrade the fault can still strike, since nodes must agree.
+
+**Left as it is.** A small set is mended within the `RENAME` or `COPY` that moves it during the listing. If that operation is then undone, its log line comes early, and again later.

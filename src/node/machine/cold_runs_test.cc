@@ -163,6 +163,20 @@ TEST(ColdRun, OfManyBatchesOnABufferedSetEnds) {
   }
 }
 
+// Each pop has to be seen to have happened, or all of them would ask for the first element's page.
+TEST(ColdRun, OfPopsFindsTheirPagesSideBySide) {
+  sim::World world(1);
+  testing::WrittenLog log;
+  log.upgrade();
+  for (int index = 0; index < 600; ++index) log.write({{"RPUSH", "q", Bytes(5000, 'j')}});
+  MachineRig rig(world, {});
+  rig.play(log);
+  rig.go_cold();
+  log.write(std::vector<Words>(500, {"LPOP", "q"}));
+  EXPECT_LT(rig.play(log), 100 * rig.options.read_delay);
+  EXPECT_EQ(rig.read("LLEN q"), "100");
+}
+
 // More names than a small cache may keep listed, while the keys change, expire and are evicted.
 TEST(ColdRun, OfScansBetweenWritesDoesWhatAHotOneDoes) {
   const auto [first, count] = testing::seeds(1);
