@@ -1,0 +1,30 @@
+# What the fixes since 0.3.0 cost in speed
+
+Both programs are from `make build`, and ran by turns, three times each, on one virtual machine with 32 AMD EPYC cores that ran nothing else.
+The new one is 3f4b242, which has the changes to the way of a request. Nothing was tuned to win the cost back.
+
+```sh
+tools/headline.py --dir DIR --cores 0-21 two twelve --rows pooled2,strict,mux2,p50,m50,m75 --seconds 3
+```
+
+One node on 2 cores with its data in memory, in a closed loop. Thousands of operations a second:
+
+| clients | 0.3.0 | new | of medians |
+| --- | --- | --- | --- |
+| pooled | 121, 115, 112 | 115, 103, 133 | no change that shows |
+| pooled, strict | 107, 106, 109 | 100, 91, 110 | 7% less |
+| multiplexed | 697, 626, 719 | 366, 295, 350 | **half** |
+
+One node of twelve, in 256 MB with 1 GB of data. Read p99 in ms; the limit is 5 pooled and 20 multiplexed:
+
+| clients, and thousands offered | 0.3.0 | new |
+| --- | --- | --- |
+| pooled, 50 | 1.4, 38, 1.3 | 5.3, 14, 1.7 |
+| multiplexed, 50 | 4.7, 8.5, 5.0 | 11, 16, 12 |
+| multiplexed, 75 | 8.6, 15, 5.3 | 24, 401, 176 |
+
+The host took processor time from the second pair of runs (7.6 and 1.9 s, against under 0.7), which probably explains 0.3.0's 38 ms.
+
+Multiplexing clients pay nearly all of it. A read between two writes used to ride on the next write and run on its own node alone, which was
+unsound: the write could pass a read that then failed. Such a read now waits, or is logged and run by every node. The second table
+understates that for a real cluster, because the eleven nodes that it stands in for log only writes.
