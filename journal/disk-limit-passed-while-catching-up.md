@@ -19,3 +19,6 @@ would give every write `OOM` until it was dropped.
 `Tail.KeepsWithinItsLimitThoughEntriesGoOnArriving` and `CatchUp.DataThatTheDiskCannotHoldIsRefusedBeforeItIsFull`.
 
 **Cost.** More merging during a catch-up on a crowded disk. The cases peak at 58 MB of 64, and 115 of 128.
+
+**Still open.** Members are remembered by address, so a node that is too small and starts at a member's address counts at once, and writes get `OOM` until it is started
+with more or removed. `tests/known/test_nodes.py` shows it. Mending it needs each member's counted disk in the replicated state.
