@@ -1,5 +1,6 @@
 #include "log/raft/log_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -83,6 +84,7 @@ class Clocks : public ::testing::Test {
   UnixMs lead_allowed_ = kTimeLeadMax / 1ms;
   UnixMs lag_allowed_ = kTimeLagMax / 1ms;
   bool node_beside_leader_ = false;
+  UnixMs lag_max_ = 0;
   UnixMs wait_max_ = 0;
 
  private:
@@ -112,7 +114,7 @@ class Clocks : public ::testing::Test {
       const std::optional<UnixMs> latest = clock_.latest_at(barrier.began, replicas_);
       if (!latest || clock_.awaits_casting_vote(barrier.began, *latest, replicas_)) break;
       const UnixMs present = std::max(*latest, clock_.floor());
-      ASSERT_LE(barrier.truly_asked - present, kTimeLagMax / 1ms);
+      ASSERT_LE(barrier.truly_asked - present, lag_allowed_);
       to_followers_.emplace_back(truth_ + out_ / 1ms, [=] {
         barrier.asker->clock.tick(barrier.asker->now());
         barrier.asker->clock.hear_barrier(barrier.asked, present);
@@ -138,7 +140,8 @@ class Clocks : public ::testing::Test {
       const Write& write = writes_.front();
       wait_max_ = std::max(wait_max_, truth_ - write.sent);
       if (!clock_.may_stamp(write.arrival.value_or(LogClock::Arrival{}))) break;
-      ASSERT_LE(write.sent - clock_.floor(), lag_allowed_);
+      lag_max_ = std::max(lag_max_, write.sent - clock_.floor());
+      ASSERT_LE(lag_max_, lag_allowed_);
     }
   }
 
@@ -317,6 +320,27 @@ TEST_F(Clocks, AfterAnOutageTwoClocksThatMayEachBeRightWaitForTheThird) {
       machine->wall -= wrong;
     }
   }
+}
+
+// The next two show where the promise is known not to hold (docs/guarantees.md).
+TEST_F(Clocks, KnownFaultTheLeaderStandsStillWithItsNode) {
+  lag_allowed_ = kHour;
+  node_beside_leader_ = true;
+  back_ = 20ms;
+  run(1s);
+  stand_still(400ms);
+  run(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lag_max_, 250), "lag_max_");
+}
+
+TEST_F(Clocks, KnownLimitAStandstillDuringTheOthersPauseLooksLikeAJump) {
+  lag_allowed_ = kHour;
+  run(1s);
+  third_.up = false;
+  run(5s, true);
+  follower_.jump(-5s);
+  run(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lag_max_, 250), "lag_max_");
 }
 
 // Every fault of one replica's clocks, under every delay, with and without the third replica.
