@@ -22,5 +22,5 @@ several in a pipeline, hung. `Pipeline.LongRepliesInARowAllArrive` now shows it.
 
 **Cost.** The first byte comes later, and what is over about 6 MB is written to disk and read back. In the case above all five reads are now refused, and none is answered: the strings are replaced unread, which takes them from any pin.
 
-**What is left.** A reply that has no room in the spool, 480 MB by default, leaves as it is made, and is still cut off if writes overtake it. Refusing it would end reads that work today.
+**What is left.** A reply that has no room in the spool, 480 MB by default, leaves as it is made, and is still cut off if writes overtake it. Refusing it would end reads that work today, so that is done only if a write waits behind it.
 `test_a_reply_larger_than_the_spool_is_not_cut_off` shows it.

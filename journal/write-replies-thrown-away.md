@@ -20,7 +20,8 @@ can be spooled for it, the rest of its pipeline is refused, which takes little r
 short, but had no room for the piece in hand.
 
 A third: four clients each sent a transaction of 170,000 `SET`s before they read. The open transactions left each an allowance of 1 KB, and less than 16 KB is never spooled, so their `QUEUED`s jammed them. 0.3.0 closed them after 10 s, and
-we now left them hanging. Such a connection may gather enough to spool (`Memory.AlsoWhileOthersHoldTheMemory`).
+we now left them hanging. Such a connection may gather enough to spool (`Memory.AlsoWhileOthersHoldTheMemory`). Random pipelines on a node of 64 MB then showed a fourth: a read waited for memory, and its deadline
+never came, as time does not count while its client leaves replies unread. That too now ends in refusals (`NorDoesItsReadWaitForEverForTheMemoryThatItsOwnWritesHold`). Every close that was taken away had been hiding a deadlock.
 
 **Room first.** Each request's terms name the room that its node has set aside for the reply, in memory or in the spool. A reply's *weight* was already counted alike on every node,
 written or not, so a request that outgrows its room bounces everywhere. It is sent again when that much can be had, or refused at its deadline.

@@ -82,6 +82,7 @@ void Front::Node::warm(View key) {
 std::optional<machine::Refusal> Front::Node::refusal() {
   if (condition == feed::NodeState::kCutOff) return machine::Refusal::kClusterDown;
   if (condition != feed::NodeState::kServing) return machine::Refusal::kLoading;
+  if (submitted >= unreachable_after) return machine::Refusal::kClusterDown;
   return overloaded ? std::optional(machine::Refusal::kTryAgain) : std::nullopt;
 }
 

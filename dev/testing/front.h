@@ -52,6 +52,7 @@ class Front {
     feed::NodeState condition = feed::NodeState::kServing;
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;
+    uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted
     bool hears_notes = true;
     bool reads_are_long = false;  // the cold ones: they are pinned and under way
     std::set<Bytes, std::less<>> cold;

@@ -1,5 +1,6 @@
 """Promises to a connection that are still broken."""
 
+import os
 import socket
 import threading
 import time
@@ -40,3 +41,16 @@ def test_each_write_of_a_bulk_load_is_answered_within_two_seconds(make_cluster):
     answered_at = [[client.read() for _ in range(250)] and time.monotonic() for _ in range(200)]
     sender.join()
     assert max(answered - sent for answered, sent in zip(answered_at, sent_at)) < 2
+
+
+@pytest.mark.xfail(reason="admission bounds a write's units, and not the bytes that it gives the disk", strict=False)
+def test_many_small_copies_at_once_cost_no_lease(make_cluster):
+    """It fails only where the disk writes less than these 330 MB in 2 s."""
+    cluster = make_cluster(nodes=1, logs=1)
+    cluster.client()("SET", "source", os.urandom(28_000))
+    clients = [cluster.client() for _ in range(60)]
+    for number, client in enumerate(clients):
+        client.socket.sendall(b"".join(encode("COPY", "source", f"copy:{number}:{each}") for each in range(200)))
+    for client in clients * 200:
+        client.read()
+    assert cluster.client().info("lockstep")["leases_lost"] == "0"

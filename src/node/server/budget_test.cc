@@ -140,6 +140,20 @@ TEST_F(Memory, AlsoWhileOthersHoldTheMemory) {
   EXPECT_TRUE(run_until([&] { return client.replies.size() == count; }, 20s));
 }
 
+TEST_F(Memory, NorDoesItsReadWaitForEverForTheMemoryThatItsOwnWritesHold) {
+  front_.data({"SET", "big", large_});
+  front_.data({"SET", "k", large_.substr(0, 200 * kKiB)});
+  front_.node().cold = {"big"};
+  Client& client = front_.connect();
+  client.stop_reading();
+  const size_t count = client.send("GET k; MGET big big; " + repeated("SET a " + Bytes(1000, 'x'), 3000));
+  run_for(200ms);
+  front_.node().warm("big");
+  EXPECT_TRUE(front_.world.run_until([&] { return client.unsent() == 0; }, 30s));
+  client.stop_reading(false);
+  EXPECT_TRUE(front_.world.run_until([&] { return client.replies.size() == count; }, 5s));
+}
+
 TEST_F(Memory, AClientThatSendsForEverAndNeverReadsIsClosedOnceTheSpoolIsShort) {
   front_.data({"SET", "k", large_.substr(0, 10 * kKiB)});
   Client& client = front_.connect();
@@ -309,6 +323,23 @@ TEST_F(Memory, TransactionsThatAreLeftOpenGiveWay) {
   EXPECT_THAT((*idlers[0])("EXEC"), StartsWith("OK"));
   EXPECT_THAT(idlers[0]->receive(3), ::testing::HasSubstr("QUEUED; QUEUED; -TRYAGAIN"));
   EXPECT_EQ(front_.data("EXISTS a b"), "0");
+}
+
+TEST(Limits, AReplyWithNoRoomLeavesAsItIsMadeUnlessAWriteIsBehindIt) {
+  using Read = machine::Backend::Read;
+  for (const Bytes behind : {"PING", "SET a 1"}) {
+    testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 0});
+    testing::Front::Node& node = front.node();
+    node.reads_are_long = true;
+    const Bytes element = fmt::format("+{}\r\n", Bytes(kMiB, 'v'));
+    for (int run = 0; run < 2; ++run) {  // the second has the log's time
+      node.parts.insert(node.parts.end(), {{Read::kPart, "*3\r\n" + element}, {Read::kPart, element}});
+    }
+    node.parts.emplace_back(Read::kDone, element);
+    const Bytes replies = front.connect()("LRANGE list 0 -1; " + behind);
+    EXPECT_THAT(replies.substr(0, 9), StartsWith(behind == "PING" ? "[vvv" : "-TRYAGAIN"));
+    EXPECT_EQ(front.data("EXISTS a"), "0");
+  }
 }
 
 TEST(Limits, ARequestJustOverIsRefusedAndSkipped) {

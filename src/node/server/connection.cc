@@ -126,13 +126,13 @@ void Connection::run_requests() {
 // reading, and runs requests whenever they take more memory than the replies do. When both have filled its allowance,
 // the replies are spooled.
 bool Connection::may_produce() {
+  if (cornered_) refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());  // a refusal needs little room
   if (output_bytes() <= Budget::kLeastBytes || defers_pushes()) return true;
   const size_t usual =
       session_.logged_in ? std::min(unsent_bytes_max(), clients_.memory.budget().allowance()) : Budget::kLeastBytes;
   if (output_bytes() > usual) flush();
   if (output_bytes() <= usual) return true;
   if (cornered_ && clients_.memory.reply_room() > unsent_bytes_max()) {
-    refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());  // a refusal needs little room
     start_queue();
     return true;
   }
@@ -436,7 +436,9 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
     phase_ = Phase::kDead;
     return wake();
   }
-  const bool cornered = (cornered_ || (paused_ && stalled(now) && !may_spool())) && deaf() && owes_write();
+  const bool cornered =
+      (cornered_ || (paused_ && stalled(now) && (wait_ == Wait::kMemory || deadlocked || !may_spool()))) && deaf() &&
+      owes_write();
   if (std::exchange(cornered_, cornered) != cornered) return wake();
   if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - sent_at() >= kWriteWaitMax) abandon_upload();
   const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;

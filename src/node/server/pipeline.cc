@@ -24,6 +24,11 @@ constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
 
+// A logged read waits for as long as the next write may. An earlier write's refusal must not wait with it.
+bool holds_back_an_error(const InFlight& request) {
+  return !request.writes && (request.held_back.starts_with('-') || request.held_back.find("\n-") != Bytes::npos);
+}
+
 }  // namespace
 
 Bytes Connection::error_reply(View text) {
@@ -110,6 +115,7 @@ bool Connection::strict_barrier_passed() {
 // Waits or refuses, unless the first request may go to the log now.
 std::optional<Flow> Connection::hold_back(const Intent& intent) {
   if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
+  if (!unanswered_.empty() && holds_back_an_error(unanswered_.last())) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();

@@ -72,6 +72,16 @@ TEST_F(Pipeline, ALoggedReadSharesTheDoubtOfTheWriteBehindIt) {
   EXPECT_EQ(node_.figure("requests_in_flight"), 0);
 }
 
+TEST_F(Pipeline, ARefusalBehindALoggedReadDoesNotWaitForALaterWrite) {
+  client_("DEL n");
+  front_.stall_log();
+  node_.unreachable_after = node_.submitted + 2;
+  client_.send("INCR n; GET n" + kMoreWrites);
+  front_.world.run_for(1s);
+  node_.unreachable_after = UINT64_MAX;
+  EXPECT_EQ(codes(client_.send("INCR n") + 6, 990ms), "INDOUBT NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN");
+}
+
 TEST_F(Pipeline, ALoggedReadThatBouncesForGoodIsRefusedWithAllBehindIt) {
   client_("DEL n");
   front_.stall_log();

@@ -14,6 +14,7 @@ using Read = machine::Backend::Read;
 
 constexpr size_t kQueuedReplyBytes = kMiB;
 constexpr uint8_t kOvertakenMax = 3;
+constexpr View kNoRoomForDraft = "this reply has no room in the spool; send the read with no write behind it";
 
 }  // namespace
 
@@ -22,7 +23,11 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
   if (first_try_ && send_times_.covers(inbox_.offset() + 1) && is_late()) return refuse(Refusal::kTryAgain);
   if (intent.strict && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
-  if (draft_ && !find_room_for_draft()) return is_timely() ? release_draft() : begin_again(Read::kNeedsLog, request);
+  if (draft_ && !find_room_for_draft()) {
+    // Once a part has left, the write could be neither refused nor, if this read failed, answered.
+    if (preview_.write_may_follow()) return refuse(Refusal::kTryAgain, kNoRoomForDraft);
+    return is_timely() ? release_draft() : begin_again(Read::kNeedsLog, request);
+  }
   if (waiter_.is_pinned()) needed_bytes_ = waiter_.hold->ready_bytes();
   if (needed_bytes_ > 0 && !clients_.memory.budget().admits(needed_bytes_))
     return wait_in_time(Wait::kMemory, kNoMemory);
