@@ -3,6 +3,7 @@
 import time
 
 from harness import lockstep, wait_until
+from harness.clocks import WrongClocks
 from harness.cluster import Member
 from harness.ports import free_port
 
@@ -44,11 +45,18 @@ def test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits(make_
     node.wait_for("serving")
 
 
-def test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_disks(cluster):
+def test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_disks(cluster, make_cluster, tmp_path):
+    bystander, clocks = make_cluster(form=False, logs=1, nodes=0).logs[0], WrongClocks(tmp_path)
+    bystander.command[:0] = clocks.wrapper(bystander.directory)
+    clocks.set_error(bystander.directory, 3600)
+
     def restart_replicas(disks=()):
         wait_until(lambda: all(log["state"] in ("leader", "follower") for log in cluster.status()["logs"]), "voters")
         for log in cluster.logs:
             log.kill()
+        bystander.start()  # it must not take the others' mementos for expired
+        wait_until(lambda: "is empty" in bystander.output(), "the bystander to start")
+        bystander.kill()
         copies = [log.copy_disk() for log in cluster.logs]
         for log, disk in zip(cluster.logs, disks):
             log.roll_back(disk)

@@ -45,7 +45,7 @@ class Log final : public Verb {
       options_.retain_bytes_max = std::min(*room / 4, log::kDefaultRetainBytesMax);
     }
     options_.address = *address;
-    options_.memento = map_memento(*address, process_.env().loop.wall_ms());
+    options_.memento = map_memento(*address);
     options_.replicas = process_.replicas();
     options_.drop_absent_after = std::chrono::seconds(drop_absent_after_s_);
     const auto replica = log::open_replica(process_.env(), process_.endpoint(), options_);

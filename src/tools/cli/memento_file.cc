@@ -1,6 +1,7 @@
 #include "tools/cli/memento_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -23,29 +24,34 @@ io::Descriptor open_own(const Bytes& path, int flags) {
   return own ? std::move(file) : io::Descriptor();
 }
 
-// One that was never renewed may be a running replica's, which has yet to be trusted; so it is judged by its age.
+UnixMs touched_at(const io::Descriptor& file) {
+  struct stat facts{};
+  return fstat(*file, &facts) == 0 ? UnixMs{facts.st_mtim.tv_sec} * 1000 : 0;
+}
+
+// A replica touches its file when it starts, and locks it while it runs.
 void remove_expired(View prefix, UnixMs now) {
   namespace fs = std::filesystem;
   std::error_code error;
   for (fs::directory_iterator next(kDirectory, error); !error && next != fs::directory_iterator();
        next.increment(error)) {
     const Bytes path = next->path();
-    std::error_code gone;
-    if (!path.starts_with(prefix) || next->last_write_time(gone) > fs::file_time_type::clock::now() - log::kMementoLife)
-      continue;
+    if (!path.starts_with(prefix)) continue;
     const io::Descriptor file = open_own(path, O_RDONLY);
+    if (!file || touched_at(file) > now - (log::kMementoLife / 1ms) || flock(*file, LOCK_EX | LOCK_NB) != 0) continue;
     log::Memento memento;
-    if (file && read(*file, &memento, sizeof memento) >= 0 && memento.expired(now)) unlink(path.c_str());
+    if (read(*file, &memento, sizeof memento) >= 0 && memento.expired(now)) unlink(path.c_str());
   }
 }
 
 }  // namespace
 
-log::Memento* map_memento(View address, UnixMs now) {
+log::Memento* map_memento(View address) {
   const Bytes prefix = fmt::format("{}/lockstep-{}-", kDirectory, geteuid());
-  remove_expired(prefix, now);
-  const io::Descriptor file = open_own(fmt::format("{}{:016x}", prefix, hash64(address)), O_RDWR | O_CREAT);
-  if (!file || posix_fallocate(*file, 0, sizeof(log::Memento)) != 0) return nullptr;
+  static const io::Descriptor file = open_own(fmt::format("{}{:016x}", prefix, hash64(address)), O_RDWR | O_CREAT);
+  if (!file || futimens(*file, nullptr) != 0 || flock(*file, LOCK_SH) != 0) return nullptr;
+  remove_expired(prefix, touched_at(file));  // the kernel's time: this process alone may have been given another
+  if (posix_fallocate(*file, 0, sizeof(log::Memento)) != 0) return nullptr;
   void* memory = mmap(nullptr, sizeof(log::Memento), PROT_READ | PROT_WRITE, MAP_SHARED, *file, 0);
   return memory == MAP_FAILED ? nullptr : static_cast<log::Memento*>(memory);
 }

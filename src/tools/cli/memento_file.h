@@ -5,7 +5,8 @@
 
 namespace lockstep::cli {
 
-// It lasts as long as the process. Null if there can be no such file. Removes the expired ones of this user.
-log::Memento* map_memento(View address, UnixMs now);
+// For one call in a process, which it outlasts. Null if there can be no such file. Removes the expired ones of this
+// user.
+log::Memento* map_memento(View address);
 
 }  // namespace lockstep::cli
