@@ -35,11 +35,22 @@ void swapdb(Call& call) {
   call.reply.ok();
 }
 
+// An entry has one time, and scripts name things by the microsecond, so each logged operation is told a later one.
+int64_t microseconds(keyspace::Context& context) {
+  const int64_t clock = context.clock * 1000;
+  if (context.catalog.behaviour < 3) return clock;
+  keyspace::ToldTime& told = context.catalog.since3.told_time;
+  if (!context.writable) return std::max(clock, told.microseconds);
+  if (told.version != context.version)
+    keyspace::assign(context.txn, told, {context.version, std::max(clock, told.microseconds + 1)});
+  return told.microseconds;
+}
+
 void time(Call& call) {
-  const UnixMs clock = call.context().clock;
+  const int64_t now = microseconds(call.context());
   call.reply.array(2);
-  call.reply.bulk(IntegerText(clock / 1000).view());
-  call.reply.bulk(IntegerText(clock % 1000 * 1000).view());
+  call.reply.bulk(IntegerText(now / 1'000'000).view());
+  call.reply.bulk(IntegerText(now % 1'000'000).view());
 }
 
 void set_settings(Call& call) {

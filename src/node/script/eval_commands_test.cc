@@ -136,6 +136,23 @@ TEST(ColdScript, MeetsAllItsKeysInOneDryRun) {
   EXPECT_EQ(redis.restarts, 1);
 }
 
+TEST(Time, RisesWithEachLoggedScriptAndStandsStillWithinOne) {
+  constexpr View kTwice = "return {redis.call('TIME')[2], redis.call('TIME')[2]}";
+  testing::Session redis;
+  redis.now = 5'000'123;
+  redis.catalog.behaviour = 2;
+  for (int times = 0; times < 2; ++times) EXPECT_EQ(redis({"EVAL", kTwice, "0"}), R"(["123000", "123000"])");
+  redis.catalog.behaviour = 3;
+  EXPECT_EQ(redis({"EVAL", kTwice, "0"}), R"(["123000", "123000"])");
+  EXPECT_EQ(redis({"EVAL", kTwice, "0"}), R"(["123001", "123001"])");
+  EXPECT_EQ(redis("TIME"), R"(["5000", "123001"])");
+  for (int times = 0; times < 1000; ++times) redis({"EVAL", kTwice, "0"});
+  ++redis.now;
+  EXPECT_EQ(redis({"EVAL", kTwice, "0"}), R"(["124002", "124002"])");
+  ++redis.now;
+  EXPECT_EQ(redis({"EVAL", kTwice, "0"}), R"(["125000", "125000"])");
+}
+
 TEST(Numbers, MinusZeroReachesACommandAsZero) {
   constexpr View kPay = "return redis.call('HINCRBY', 'player', 'gold', -tonumber(ARGV[1]))";
   testing::Session redis;

@@ -77,6 +77,13 @@ struct Skips {
   FIELDS(known_from, made)
 };
 
+// What TIME last gave to a logged operation.
+struct ToldTime {
+  Version version = 0;
+  int64_t microseconds = 0;
+  FIELDS(version, microseconds)
+};
+
 // Whoever changes it inside a transaction does so with `assign`.
 struct Catalog {
   Catalog();
@@ -105,7 +112,8 @@ struct Catalog {
     SortedSetRepair repair;
     RecentPrograms programs;
     Skips skips;
-    FIELDS(repair, programs, skips)
+    ToldTime told_time;
+    FIELDS(repair, programs, skips, told_time)
   } since3;
 
   Capacity capacity;  // not encoded: the applier derives it
