@@ -14,7 +14,7 @@ FILL = "for i = 1, ARGV[1] do redis.call('SADD', KEYS[1], i) end return redis.ca
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with closing(Cluster(tmp_path_factory.mktemp("cluster"), nodes=2, cgroup_bytes=256 << 20)) as made:
-        made.add_node(["--memory", "192mb", "--cache", "40mb"])
+        made.add_node(["--memory", "96mb"])
         made.form()
         yield made
 

@@ -2,17 +2,15 @@
 //
 // Random commands are blown up in the ways that hide work: huge or very many elements, long names, repeated arguments,
 // and loops in scripts and transactions. A pipeline costs what its operations do, so it needs no case of its own.
-// COST_SEEDS makes the search longer and COST_RATIO stricter. The default ratio is far beyond any machine's noise.
+// COST_SEEDS makes the search longer and COST_RATIO stricter. The worst seen on a busy machine is half the default.
 #include <gtest/gtest.h>
 
-#include <ctime>
-
 #include "node/machine/behaviour.h"
+#include "testing/costs.h"
 #include "testing/machine_rig.h"
 #include "testing/random_commands.h"
 
-#if !__has_feature(address_sanitizer)  // which has an allocator of its own, and is many times slower
-#include <jemalloc/jemalloc.h>
+#if COSTS_ARE_REAL
 
 namespace lockstep::machine {
 namespace {
@@ -30,12 +28,6 @@ constexpr size_t kFreeBytes = 2 * kMiB;
 int from_environment(const char* name, int otherwise) {
   const char* wanted = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
   return wanted != nullptr ? std::stoi(wanted) : otherwise;
-}
-
-double processor_microseconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) * 1e6 + static_cast<double>(time.tv_nsec) / 1e3;
 }
 
 // Elements of one shape differ only at their ends, so that comparing them takes longest.
@@ -121,12 +113,12 @@ Cost measure(const DryRun::Ground& ground, const Request& request) {
                         .version = ground.state.version + 1,
                         .allowance = {kAllowance, UINT64_MAX}};
   cache::Hold hold(ground.cache, [] {});
-  mallctl("thread.peak.reset", nullptr, nullptr, nullptr, 0);
-  const double start = processor_microseconds();
-  ground.runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return hold; });
-  Cost cost{.microseconds = processor_microseconds() - start};
-  size_t size = sizeof cost.bytes;
-  mallctl("thread.peak.read", &cost.bytes, &size, nullptr, 0);
+  Cost cost;
+  cost.bytes = testing::peak_bytes([&] {
+    const double start = testing::processor_microseconds();
+    ground.runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return hold; });
+    cost.microseconds = testing::processor_microseconds() - start;
+  });
 
   const size_t request_bytes = operation_of(request).size();
   const double units = static_cast<double>(std::min(ground.runner.txn().units(), kAllowance)) +
@@ -139,7 +131,7 @@ Cost measure(const DryRun::Ground& ground, const Request& request) {
 class Costs : public ::testing::TestWithParam<int> {};
 
 TEST_P(Costs, AreCloseToWhatIsCharged) {
-  const int ratio = from_environment("COST_RATIO", 25);
+  const int ratio = from_environment("COST_RATIO", 12);
   sim::World world(GetParam());
   testing::MachineRig rig(world, {});
   testing::WrittenLog log;
@@ -155,7 +147,7 @@ TEST_P(Costs, AreCloseToWhatIsCharged) {
     const testing::Parsed parsed(steps, steps.size() > 1);
     Cost cost = measure(rig.machine->ground(), parsed.request);
     // The run is undone, so it can be made again: a page fault or an interrupt is not its own doing.
-    for (int again = 0; again < 2 && cost.microseconds > ratio * cost.charged_microseconds; ++again) {
+    for (int again = 0; again < 4 && cost.microseconds > ratio * cost.charged_microseconds; ++again) {
       cost.microseconds = std::min(cost.microseconds, measure(rig.machine->ground(), parsed.request).microseconds);
     }
     EXPECT_LT(cost.microseconds / cost.charged_microseconds, ratio) << "time of " << described(steps);
