@@ -26,6 +26,9 @@ Compiling stops as soon as the operation cannot pay for it. A node that has the 
 cannot be paid is cut to one unit past the limit; the first draft would have drifted there, in the units spent. A stored program has no limit on units, since it must still compile under the new prices. A new one may take
 half of the work limit's bytes on the smallest node, and the cache is told as it grows.
 
+At first a stored program's compiling also counted toward the call's work limit. A call that had worked then failed for good once the list was emptied, since its failure undid the listing. It is now charged
+under an allowance, where running out means a bounce, and at the full limit only from an operation's second such program on, or one transaction could compile without end. Reads cannot be paced so. After one has compiled a stored program at one go, the next misses give up by the clock and compile in slices, one for each 2,000 units that it took.
+
 ## Tests and cost
 
 `Compiling.*`, of which `CostsTheSameWhateverAnEngineHas` runs two nodes with different pasts. A call searches up to 256 numbers. Programs that do not fit together are now paced like other costly writes: of the 24,000 calls
@@ -33,4 +36,4 @@ that went round 200 scripts, 20,700 were refused at their deadline, and bystande
 
 ## What is left
 
-Reads, and operations that are undone, can push a listed program out of one node's cache, and a restarted node has none. It then compiles once more without being paid.
+Reads, and operations that are undone, can push a listed program out of one node's cache, and a restarted node has none. It then compiles once more without being paid. Under a work limit lowered to an ordinary allowance or less, compiling a stored program is mostly not paced.

@@ -13,7 +13,7 @@ the allowance, which a script beside it could spend on a chain without any surve
 ## The fix
 
 From behaviour 3 a script's plan carries a filter of the names, a byte for each, and says how many others it may meet: its usual 32 and arguments, and an eighth of the plan up to 128. Past that it
-bounces and is surveyed again. Ordinary commands beside a script add two records an argument.
+bounces and is surveyed again. Ordinary commands beside a script add two records an argument. A script with 900 arguments could still walk the chain unsurveyed, so all that is now capped at 128 beyond the declared keys.
 
 Names alone would starve honest scripts: thirty workers that each pop 500 jobs all survey the same 500, and a scan of a live keyspace never meets the same keys twice. So after a kind of script has
 left its plan twice in 30 s, its node holds it only to the number again. If its survey had to read one by one, it keeps the filter, with an eighth of the plan to spare. Only the plan is replicated; how it was chosen is the node's affair.
@@ -27,4 +27,4 @@ Not taken: using the list of a heavy write's turn, which is in no checkpoint and
 
 ## What is left
 
-A script whose path changes after three surveys in a row, each of which found its own path warm, is held only to the number, and can still walk a cold chain in apply.
+A script whose path changes after three surveys in a row, each of which found its own path warm, is held only to the number, and can still walk a cold chain in apply. So can one that declares hundreds of keys which do not exist (`tests/known/test_slow_scripts.py`).

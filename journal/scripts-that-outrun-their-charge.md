@@ -50,4 +50,6 @@ mispredicted branches, and has none now. The worst of all 95 is now 2.3 times no
 
 ## What is left
 
-Nothing proves that no loop was missed. Arithmetic on denormal numbers takes four times an empty loop, and has no place for a probe.
+A second search found more, at 5 to 17 times an empty loop, and these are open (`tests/known/test_slow_scripts.py`): random lookups in a table of 20 MB, which miss the processor's cache; an error at the end of a function of
+400,000 instructions, whose message Lua finds by going through them all; steady collecting beside a large live heap; and arithmetic on denormal numbers, which has no place for a probe. For the first, a small
+model of the cache in the meter, by heap offsets, would be the same on every node.

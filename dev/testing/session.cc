@@ -59,6 +59,7 @@ Bytes Session::run(const machine::Request* request) {
                   .full = full,
                   .hold = &hold,
                   .events = &emitted_};
+  if (writes) how.allowance.units = allowance;
   how.purpose = writes ? Runner::Purpose::kApply : Runner::Purpose::kRead;
   Bytes out;
   resp::Reply reply(out, options.protocol);

@@ -47,6 +47,7 @@ class Session {
   keyspace::Catalog catalog;
   UnixMs now = 1'700'000'000'000;  // log time; tests move it
   bool full = false;
+  uint64_t allowance = UINT64_MAX;  // in units
   int database = 0;
   keyspace::Version version = 0;
   // Of the last command.

@@ -96,6 +96,15 @@ TEST_F(Admitted, AScriptCannotWalkOnWhatItsTransactionWasGiven) {
   EXPECT_EQ(replies[walk], R"([OK, "a800"])");
 }
 
+TEST_F(Admitted, AScriptCannotWalkOnWhatItsArgumentsWereGiven) {
+  fill_and_go_cold(kChains);
+  Words words{"EVAL", Bytes(kWalk), "0"};
+  words.resize(900, "argument");
+  const uint64_t walk = send({words});
+  EXPECT_LT(bystanders_wait_for(walk), 1200ms);
+  EXPECT_EQ(replies[walk], R"("a800")");
+}
+
 TEST_F(Admitted, WorkersThatEmptyOneQueueAllGetThrough) {
   constexpr View kWork = R"(
     local sum = 0

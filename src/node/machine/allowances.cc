@@ -14,6 +14,7 @@ constexpr uint64_t kBytesPerUnit = 8 * kKiB;
 // A script may find each record's name in the one before, and so read them one at a time.
 constexpr uint64_t kScriptRecords = 32;
 constexpr uint64_t kRecordsPerArgument = 2;
+constexpr uint64_t kUnnamedRecordsMax = 128;  // however many arguments and steps it has
 
 }  // namespace
 
@@ -25,6 +26,11 @@ uint64_t Allowances::unforeseen_records(const Request& request, uint32_t behavio
     records += step.command->has(commands::kHidden) ? kScriptRecords + step.args.size()
                : frugal                             ? kRecordsPerArgument * step.args.size()
                                                     : kOrdinaryRecords;
+  }
+  uint64_t keys = 0;
+  if (frugal && records > kUnnamedRecordsMax) {
+    for (const Step& step : request.steps) commands::for_each_key(*step.command, step.args, [&](size_t) { ++keys; });
+    records = std::min(records, kUnnamedRecordsMax + keys);
   }
   return std::min(records, kOrdinaryRecords) + request.watches.size();
 }

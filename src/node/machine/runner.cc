@@ -313,6 +313,7 @@ void Runner::on_reply_growth(size_t bytes) {
 }
 
 void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
+  scripts_.begin_operation();
   commands::Scope scope{.context = context,
                         .scripts = scripts_,
                         .privilege = request.privilege,

@@ -28,5 +28,29 @@ TEST(Runner, GivesUpOnWorkThatTakesLongWhateverItIsCharged) {
   }
 }
 
+TEST(Runner, CompilesFewOfTheProgramsThatReadsPushOutOfItsCacheAtOneGo) {
+  testing::Session redis;  // which keeps one program
+  for (const View name : {"a", "b"}) {
+    redis({"FUNCTION", "LOAD",
+           fmt::format("#!lua name={0}\nfor i = 1, 1e7 do end redis.register_function{{function_name = '{0}', "
+                       "flags = {{'no-writes'}}, callback = function() end}}",
+                       name)});
+  }
+  Runner runner(redis.cache(), redis.catalog);
+  Instant now;
+  runner.give_up_by([&] { return now += 1ms; });
+  int gave_up = 0;
+  for (int call = 0; call < 20; ++call) {
+    const testing::Parsed parsed({{"FCALL_RO", call % 2 == 0 ? "a" : "b", "0"}});
+    resp::Reply unwritten(nullptr, nullptr);
+    Outcome outcome;
+    cache::Hold hold(redis.cache(), [] {});
+    const Runner::End end = runner.run(&parsed.request, {.patience = {.units = 8192}}, unwritten, outcome,
+                                       [&]() -> cache::Hold& { return hold; });
+    gave_up += end == Runner::End::kGaveUp ? 1 : 0;
+  }
+  EXPECT_EQ(gave_up, 10);  // each call of the second, while the first stays
+}
+
 }  // namespace
 }  // namespace lockstep::machine

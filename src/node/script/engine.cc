@@ -14,6 +14,7 @@ constexpr size_t kCacheBytes = 6 * kMiB;
 constexpr uint64_t kMemoryBytesPerCachedByte = 40;
 // Not all that compiling may take, so that there is room left to run the program, or to tell the error.
 constexpr uint64_t kCompileChargeMax = kCompileLimit.units / 2;
+constexpr uint64_t kUnitsPerPausedMiss = 2000;
 
 size_t cache_bytes(const keyspace::Catalog& catalog) {
   return std::min<size_t>(catalog.capacity.memory_bytes / kMemoryBytesPerCachedByte, kCacheBytes);
@@ -29,6 +30,12 @@ cache::WorkLimit limit_for(Origin origin, const keyspace::Catalog& catalog) {
 }
 
 uint64_t units_left(const cache::Txn& txn) { return txn.limit().units - std::min(txn.units(), txn.limit().units); }
+
+// Whether a call pays for a stored program depends on other clients, so one such charge may slow it down but not fail
+// it.
+bool can_bounce(const keyspace::Context& context) {
+  return context.txn.limit().units < std::min(context.catalog.settings.work.units, cache::WorkLimit().units);
+}
 
 // A node that has the program knows all of its cost, and one that compiles stops once it cannot be paid. Both must
 // end with the same count.
@@ -65,6 +72,7 @@ class Engine::State {
   }
 
   Sandbox sandbox;
+  uint64_t misses_to_pause = 0;
 
  private:
   struct Cached {
@@ -97,7 +105,7 @@ const Program& Engine::compile(Kind kind, const Digest& digest, View source, Ori
   const bool since3 = catalog.behaviour >= 3;
   const uint64_t name = hash64(digest.view(), static_cast<uint64_t>(kind));
   const bool unlisted = since3 && context.writable && !catalog.since3.programs.lists(name);
-  const bool paid = origin == Origin::kNew || unlisted;
+  const bool paid = origin == Origin::kNew || (unlisted && (can_bounce(context) || std::exchange(has_forgiven_, true)));
   const cache::WorkLimit limit = limit_for(origin, catalog);
 
   const Program* program = state_->find(kind, digest, since3);
@@ -118,13 +126,16 @@ Program Engine::build(Kind kind, View source, cache::WorkLimit limit, bool paid,
   cache::Txn& txn = context.txn;
   const bool since3 = context.catalog.behaviour >= 3;
   if (since3 && paid && units_left(txn) < kCompileChargeMax) limit.units = units_left(txn);
-  // If the main transaction gave up on a stored program, its engine would never have it.
-  const Meter meter({.limit = limit,
-                     .surcharges = since3,
-                     .txn = &txn,
-                     .txn_pauses = paid || txn.kind() == cache::Txn::Kind::kAside});
+  // If the main transaction always gave up on a stored program, its engine would never have it. If it never did, reads
+  // that push each other's programs out would hold up the node.
+  const bool pauses =
+      paid || txn.kind() == cache::Txn::Kind::kAside || (!context.writable && state_->misses_to_pause > 0);
+  if (state_->misses_to_pause > 0) --state_->misses_to_pause;
+  const Meter meter({.limit = limit, .surcharges = since3, .txn = &txn, .txn_pauses = pauses});
   try {
-    return state_->sandbox.compile(kind, source);
+    Program program = state_->sandbox.compile(kind, source);
+    if (!pauses) state_->misses_to_pause += program.compile_units / kUnitsPerPausedMiss;
+    return program;
   } catch (const cache::OverWorkLimit&) {
     if (txn.gave_up()) throw;
     since3 ? pay(txn, kCompileChargeMax) : txn.charge(std::min(meter.units(), kCompileLimit.units) / 2);

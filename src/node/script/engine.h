@@ -28,6 +28,8 @@ class Engine {
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
 
+  void begin_operation() { has_forgiven_ = false; }
+
   // Valid until the next call of `compile`. Throws CommandError for a bad source. What it charges does not depend on
   // whether this engine has the program already.
   const Program& compile(Kind kind, const Digest& digest, View source, Origin origin, keyspace::Context& context);
@@ -40,6 +42,7 @@ class Engine {
 
   Program build(Kind kind, View source, cache::WorkLimit limit, bool paid, keyspace::Context& context);
 
+  bool has_forgiven_ = false;     // the compiling of one stored program, in this operation
   std::unique_ptr<State> state_;  // made for the first script
 };
 

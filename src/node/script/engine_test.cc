@@ -1,6 +1,7 @@
 // What compiling is charged, which must not depend on what an engine has compiled before.
 #include <gmock/gmock.h>
 
+#include "testing/machine_rig.h"
 #include "testing/session.h"
 
 namespace lockstep::script {
@@ -32,6 +33,7 @@ class Node : public testing::Session {
 TEST(Compiling, IsChargedWhenLibrariesPushEachOtherOutOfTheCache) {
   for (const uint32_t behaviour : {2, 3}) {
     Node redis(behaviour);
+    redis.allowance = 131'072;
     for (const View name : {"shop", "forge"}) redis({"FUNCTION", "LOAD", library(name, 25'000)});
     for (const View call : {"FCALL shop 0", "FCALL forge 0", "FCALL shop 0"}) {
       EXPECT_EQ(redis.units_of(call) > 30'000, behaviour == 3);
@@ -43,8 +45,26 @@ TEST(Compiling, IsChargedWhenLibrariesPushEachOtherOutOfTheCache) {
 
 TEST(Compiling, IsChargedOnceForProgramsThatFit) {
   Node redis;
+  redis.allowance = 131'072;
   for (const View name : {"shop", "forge"}) redis({"FUNCTION", "LOAD", library(name, 5000)});
   for (const View call : {"FCALL shop 0", "FCALL forge 0", "FCALL shop 0"}) EXPECT_LT(redis.units_of(call), 1000);
+}
+
+TEST(Compiling, OfAStoredProgramMayBounceACallAndFailsItOnlyFromTheSecondOn) {
+  Node redis;
+  for (const View name : {"shop", "forge"}) redis({"FUNCTION", "LOAD", library(name, 25'000)});
+  redis.catalog.settings.work.units = 20'000;
+  redis.allowance = 4096;
+  redis("FCALL shop 0");
+  EXPECT_TRUE(redis.outcome.bounced);
+  redis.allowance = 32'768;
+  EXPECT_EQ(redis("FCALL shop 0"), "25000");
+
+  redis.catalog.settings.work.units = 200'000;
+  redis.allowance = UINT64_MAX;
+  std::vector<testing::Words> calls;
+  for (int call = 0; call < 20; ++call) calls.push_back({"FCALL", call % 2 == 0 ? "forge" : "shop", "0"});
+  EXPECT_THAT(redis.run(testing::Parsed(calls, true).request), StartsWith("-ERR too much work"));
 }
 
 // One node's clients read in between, so its engine has other programs than its peer's.
@@ -62,6 +82,7 @@ TEST(Compiling, CostsTheSameWhateverAnEngineHas) {
     busy({"FCALL_RO", any_name(), "0"});
     quiet.catalog.settings.work.units = busy.catalog.settings.work.units =
         rng.chance(0.5) ? 1'000'000 : 1000 + rng.below(20'000);
+    quiet.allowance = busy.allowance = rng.chance(0.2) ? UINT64_MAX : 1000 + rng.below(30'000);
     ASSERT_EQ(quiet(command), busy(command));
     ASSERT_EQ(quiet.units(), busy.units());
     ASSERT_EQ(serialize(quiet.catalog.since3), serialize(busy.catalog.since3));
