@@ -25,7 +25,7 @@ one with no cache, and on one that keeps a random share of its records, and comp
 
 **A regression that it caused.** A pipeline of 2,000 `LPOP`s of cold 10 KB elements then waited for the disk once a pop, and most were refused. A pop drops such an element's page unread, so a cold run of many
 found all their pages; undone, each asked for the first again. A list's one tree stays sound whatever is missing, so list commands are not undone (`ColdRun.OfPopsFindsTheirPagesSideBySide`).
-Pops of a sorted set's members of over 1 KB still are, since its two trees must agree.
+`ZPOPMIN` had the same regression (1,207 of 2,000 in doubt), so no pop is undone. That can leave a member in a sorted set's index alone, for the rest of a cold run, which the random test covers.
 
 **Why the old tests missed it.** They ran one command at a time, on small values, with everything cold. The danger lies in a warm key with cold pages, and in the next command.
 

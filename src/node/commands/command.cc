@@ -84,9 +84,11 @@ const Command* named_by(const NameIndex::Entry& entry, Args args) {
   return entry.subcommands.empty() || args.size() == 1 ? entry.command : entry.subcommand(args[1]);
 }
 
-// A list is one tree, which stays sound whatever pages are missing. A pop drops an element that fills a page unread, so
-// if pops are not undone, one cold run of many finds all their pages.
-bool works_on_lists(const Command& command) {
+// A pop drops an element that fills a page unread, so if pops are not undone, one cold run of many finds all their
+// pages. They leave each tree sound whatever is missing, as all commands on lists do; a sorted set's index may keep the
+// member.
+bool may_stay_in_a_cold_run(const Command& command) {
+  if (command.name.find("pop") != View::npos) return true;
   const auto all = families();
   return std::ranges::count(std::ranges::find(all, "list", &Family::group)->commands, command.name, &Command::name) > 0;
 }
@@ -168,7 +170,8 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     const cache::SpaceSize size_before = context.txn.total();
     command.run(call);
     if (command.has(kRemoves)) context.note_removal(size_before);
-    if (context.txn.cold() && context.txn.holes() != holes && !works_on_lists(command)) context.txn.rollback(savepoint);
+    if (context.txn.cold() && context.txn.holes() != holes && !may_stay_in_a_cold_run(command))
+      context.txn.rollback(savepoint);
     context.txn.charge_pass(room - std::min(room, reply.room()));
     context.txn.release(savepoint);
     return true;

@@ -168,13 +168,19 @@ TEST(ColdRun, OfPopsFindsTheirPagesSideBySide) {
   sim::World world(1);
   testing::WrittenLog log;
   log.upgrade();
-  for (int index = 0; index < 600; ++index) log.write({{"RPUSH", "q", Bytes(5000, 'j')}});
+  for (int index = 0; index < 600; ++index) {
+    const Bytes job = fmt::format("{:j<5000}", index);
+    log.write({{"RPUSH", "q", job}, {"ZADD", "z", std::to_string(index), job}});
+  }
   MachineRig rig(world, {});
   rig.play(log);
   rig.go_cold();
-  log.write(std::vector<Words>(500, {"LPOP", "q"}));
-  EXPECT_LT(rig.play(log), 100 * rig.options.read_delay);
+  for (const Words& pop : {Words{"LPOP", "q"}, Words{"ZPOPMIN", "z"}}) {
+    log.write(std::vector<Words>(500, pop));
+    EXPECT_LT(rig.play(log), 150 * rig.options.read_delay) << pop[0];
+  }
   EXPECT_EQ(rig.read("LLEN q"), "100");
+  EXPECT_EQ(rig.read("ZCARD z"), "100");
 }
 
 // More names than a small cache may keep listed, while the keys change, expire and are evicted.
