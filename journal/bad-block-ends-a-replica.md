@@ -13,3 +13,9 @@ An unreadable `base` is treated like one with a wrong checksum. Two things need 
 **Cost.** None on a sound disk.
 
 **Tests.** `Disks.ABlockThatCannotBeReadIsRepairedFromPeers`, and `Disks.OneThatReadsNothingIsNotTakenForDamaged` for the guard. The simulator now spoils sectors under replicas.
+
+## A second death during the repair
+
+One simulator seed in some 1,500 still ended a replica at every start. Its base was unreadable, and it died while it formed itself anew, after it had emptied the
+ballot. With neither file readable, the next start took the whole disk for failed. The old base is now removed first
+(`Disks.AReplicaThatDiesWhileItReplacesAnUnreadableBaseStartsAgain`).

@@ -120,5 +120,18 @@ TEST_P(Disks, OneThatReadsNothingIsNotTakenForDamaged) {
   EXPECT_FALSE(scan(replica(0).disk(), LogCluster::kDirectory, [](const raft::LogRecord&) {}).ok());
 }
 
+TEST_P(Disks, AReplicaThatDiesWhileItReplacesAnUnreadableBaseStartsAgain) {
+  begin();
+  sim::Machine& hurt = replica(leader() + 1);
+  hurt.kill();
+  hurt.disk().spoil_sector(root_path(LogCluster::kDirectory), 0);
+  hurt.start();
+  hurt.disk().set_capacity(0);
+  ASSERT_TRUE(world().run_until([&] { return !hurt.running(); }, 5s));
+  hurt.disk().set_capacity(UINT64_MAX);
+  hurt.start();
+  expect_all_current();
+}
+
 }  // namespace
 }  // namespace lockstep::log

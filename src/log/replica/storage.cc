@@ -124,6 +124,8 @@ Result<Storage::Stored> Storage::format(ClusterId cluster, raft::Base base) {
   contents.end = {contents.unused.empty() ? 1 : contents.unused.back() + 1, 0};
   contents.root = {.cluster = cluster, .base = std::move(base), .start = contents.end};
   lost_ = lost_.value_or(raft::kAnyStamp);
+  // An unreadable base beside an unfinished ballot would pass for a disk that reads nothing.
+  if (env_.disk.remove(root_path(directory_)).ok()) RETURN_IF_ERROR(env_.disk.sync_directory(directory_));
   const auto hard_state_file = env_.disk.create(hard_state_path(directory_), io::Access::kDirect);
   if (!hard_state_file.ok()) return hard_state_file.status();
   RETURN_IF_ERROR(fill_with_zeros(**hard_state_file, 2 * io::kBlockBytes));
