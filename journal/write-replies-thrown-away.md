@@ -12,7 +12,7 @@ invalidation (`push-behind-large-reply`), one behind a cold read (`pops-behind-c
 
 ## Fix
 
-**No close.** A connection is owed a write's reply from the write until it has nothing unanswered or unsent, and while a write waits in its input. Such a one is never closed for not reading.
+**No close.** A connection is owed a write's reply from the write until it has nothing unanswered or unsent and 2 s have passed, since the same pipeline may still be arriving; and while a write waits in its input. Such a one is never closed for not reading.
 One that is too far behind with pushes loses those, has the rest of its input refused, and closes when its replies have left.
 
 Just to stop reading would hang a client that sends everything before it reads: our first version left `late-reader-past-the-spool` waiting for its timeout. So once nothing more
@@ -21,7 +21,8 @@ short, but had no room for the piece in hand.
 
 A third: four clients each sent a transaction of 170,000 `SET`s before they read. The open transactions left each an allowance of 1 KB, and less than 16 KB is never spooled, so their `QUEUED`s jammed them. 0.3.0 closed them after 10 s, and
 we now left them hanging. Such a connection may gather enough to spool (`Memory.AlsoWhileOthersHoldTheMemory`). Random pipelines on a node of 64 MB then showed a fourth: a read waited for memory, and its deadline
-never came, as time does not count while its client leaves replies unread. That too now ends in refusals (`NorDoesItsReadWaitForEverForTheMemoryThatItsOwnWritesHold`). Every close that was taken away had been hiding a deadlock.
+never came, as time does not count while its client leaves replies unread. That too now ends in refusals (`NorDoesItsReadWaitForEverForTheMemoryThatItsOwnWritesHold`). And a fifth: with the spool full and the buffers overdrawn, the refusals themselves had no room. They may now take the buffers to twice their size
+(`AWriterThatSendsBeforeItReadsComesToReadThoughAllRoomIsGone`). A client that has some 200,000 further commands to send by then still waits, until its own timeout. Every close that was taken away had been hiding a deadlock.
 
 **Room first.** Each request's terms name the room that its node has set aside for the reply, in memory or in the spool. A reply's *weight* was already counted alike on every node,
 written or not, so a request that outgrows its room bounces everywhere. It is sent again when that much can be had, or refused at its deadline.

@@ -33,6 +33,8 @@ class Budget {
   bool fits(size_t bytes) const { return bytes <= kLeastBytes || calm() || used_ + bytes <= total_; }
   // What is left before even the quarter over is gone, which only replies from the log may take.
   size_t overdraft() const { return total_ + (total_ / 4) - std::min(used_, total_ + (total_ / 4)); }
+  // For a client that frees its replies' memory only once the rest of its pipeline has been taken.
+  bool takes_refusals() const { return used_ < 2 * total_; }
 
   bool idle() const { return used_ <= total_ / 8; }
   bool calm() const { return used_ <= total_ / 4; }

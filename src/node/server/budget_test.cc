@@ -282,6 +282,8 @@ TEST_F(Memory, ASubscriberThatNeverReadsIsClosed) {
 TEST_F(Memory, ALargeMessageReachesEverySubscriber) {
   std::vector<Client*> subscribers = crowd(40, "SUBSCRIBE map");
   expect_all_get(subscribers, R"(["subscribe", "map", 1])");
+  for (size_t writers = 0; writers < 10; ++writers)
+    (*subscribers.emplace_back(&front_.connect()))("SET a 1; SUBSCRIBE map");
   front_.connect()("PUBLISH map " + large_);
   expect_all_get(subscribers, fmt::format(R"(["message", "map", "{}"])", large_));
   run_for(10ms);
@@ -325,6 +327,18 @@ TEST_F(Memory, TransactionsThatAreLeftOpenGiveWay) {
   EXPECT_EQ(front_.data("EXISTS a b"), "0");
 }
 
+TEST(Limits, AWriterThatSendsBeforeItReadsComesToReadThoughAllRoomIsGone) {
+  testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 0});
+  front.world.network().timing().window_bytes = 64 * kKiB;
+  for (int job = 0; job < 4; ++job) front.data({"RPUSH", "jobs", Bytes(kLargeBytes, 'v')});
+  Client& client = front.connect();
+  client.stop_reading();
+  const size_t count = client.send("LPOP jobs 4; " + repeated("SET a " + Bytes(1000, 'x'), 3000));
+  EXPECT_TRUE(front.world.run_until([&] { return client.unsent() == 0; }, 30s));
+  client.stop_reading(false);
+  EXPECT_TRUE(front.world.run_until([&] { return client.replies.size() == count; }, 5s));
+}
+
 TEST(Limits, AReplyWithNoRoomLeavesAsItIsMadeUnlessAWriteIsBehindIt) {
   using Read = machine::Backend::Read;
   for (const Bytes behind : {"PING", "SET a 1"}) {
@@ -340,6 +354,22 @@ TEST(Limits, AReplyWithNoRoomLeavesAsItIsMadeUnlessAWriteIsBehindIt) {
     EXPECT_THAT(replies.substr(0, 9), StartsWith(behind == "PING" ? "[vvv" : "-TRYAGAIN"));
     EXPECT_EQ(front.data("EXISTS a"), "0");
   }
+}
+
+TEST(Limits, APipelineIsNotClosedThoughItsWriteWasAnsweredBeforeItsReadArrived) {
+  testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 0});
+  front.world.network().timing().window_bytes = 64 * kKiB;
+  front.data({"SET", "big", Bytes(kLargeBytes, 'v')});
+  Client& client = front.connect();
+  client.stop_reading();
+  client.send("INCR n");
+  front.world.run_for(100ms);
+  client.send("GET big");
+  front.world.run_for(100ms);
+  front.connect().send("GET big");  // it wants the memory
+  front.world.run_for(3s);
+  client.stop_reading(false);
+  EXPECT_EQ(client.receive(2).size(), kLargeBytes + 5);
 }
 
 TEST(Limits, ARequestJustOverIsRefusedAndSkipped) {

@@ -132,7 +132,7 @@ bool Connection::may_produce() {
       session_.logged_in ? std::min(unsent_bytes_max(), clients_.memory.budget().allowance()) : Budget::kLeastBytes;
   if (output_bytes() > usual) flush();
   if (output_bytes() <= usual) return true;
-  if (cornered_ && clients_.memory.reply_room() > unsent_bytes_max()) {
+  if (cornered_ && clients_.memory.budget().takes_refusals()) {
     start_queue();
     return true;
   }
@@ -263,7 +263,7 @@ bool Connection::spool(PushQueue& queue) {
 void Connection::note_if_settled() {
   if (!unanswered_.empty() || unsent() > 0) return;
   pushed_bytes_ = 0;
-  wrote_ = wrote_ && !inbox_.rest().empty();
+  wrote_ = wrote_ && (!inbox_.rest().empty() || !refusals_.may_close(clients_.sweeps()));
 }
 
 // A write's reply may be all that is left of what it popped, and libraries resend a whole pipeline after a close.
@@ -305,9 +305,10 @@ void Connection::push(View message) {
 void Connection::push(Broadcast& message) {
   const size_t bytes = 1 + message.text().size();
   const char first = session_.protocol == resp::Protocol::kResp2 ? '*' : '>';
-  note_if_settled();
+  // Bytes with a shared message behind them cannot be spooled.
+  const bool may_need_spool = wrote_ && queue_ && queue_->tail().size() > Budget::kSmallBytes;
   const bool shares =
-      !wrote_ && unanswered_.empty() && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
+      !may_need_spool && unanswered_.empty() && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
   if (!takes_push(bytes, shares && message.kept())) return;
   if (!shares) return append_push(first, message.text());
   outgoing() += first;
