@@ -119,6 +119,7 @@ TEST_F(Admitted, WorkersThatEmptyOneQueueAllGetThrough) {
 }
 
 TEST_F(Admitted, ManyScriptsThatScanColdKeysHoldUpNobody) {
+  const Bytes scan = "for _, cursor in ipairs(ARGV) do redis.call('SCAN', cursor, 'COUNT', ARGV[2] and 2000 or 10) end";
   fill_and_go_cold("for i = 1, 20000 do redis.call('SET', i, ('v'):rep(1000)) end");
   std::vector<Bytes> cursors{"0"};
   for (Bytes reply; cursors.size() < 150;) {
@@ -126,10 +127,12 @@ TEST_F(Admitted, ManyScriptsThatScanColdKeysHoldUpNobody) {
     cursors.push_back(reply.substr(2, reply.find('"', 2) - 2));
   }
   rig.go_cold();
+  send({{"EVAL", "redis.call('GET', redis.call('GET', 1):len())", "0"}});  // stalls, so that those behind are scouted
+  send({{"EVAL", scan, "0", "0"}});
   uint64_t last = 0;
   for (int client = 0; client < 600; ++client) {
-    last = send({{"EVAL", "for _, cursor in ipairs(ARGV) do redis.call('SCAN', cursor, 'COUNT', 2000) end", "0",
-                  cursors[world.rng().below(cursors.size())], cursors[world.rng().below(cursors.size())]}});
+    last = send(
+        {{"EVAL", scan, "0", cursors[world.rng().below(cursors.size())], cursors[world.rng().below(cursors.size())]}});
   }
   EXPECT_LT(bystanders_wait_for(last), 100ms);
   EXPECT_EQ(replies[last], "nil");

@@ -374,9 +374,10 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   const Observer* observer = real ? listener_.observer() : nullptr;
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
-  if (const auto& terms = operation_.request.terms; terms && real && fate_of(queued) != Precedent::Fate::kRan) {
+  // A scout is held to the allowance too, or apply would wait for reads of which the operation can use none.
+  if (const auto& terms = operation_.request.terms; terms && (!real || fate_of(queued) != Precedent::Fate::kRan)) {
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size(), state_.catalog.behaviour);
-    if (needs_checkpoint()) how.allowance.units = 0;
+    if (real && needs_checkpoint()) how.allowance.units = 0;
     how.reply_room = terms->reply_room;
   }
   if (real && !suspended()) how.patience = kUnslicedWork;
