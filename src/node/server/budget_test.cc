@@ -282,11 +282,18 @@ TEST_F(Memory, ASubscriberThatNeverReadsIsClosed) {
 TEST_F(Memory, ALargeMessageReachesEverySubscriber) {
   std::vector<Client*> subscribers = crowd(40, "SUBSCRIBE map");
   expect_all_get(subscribers, R"(["subscribe", "map", 1])");
-  for (size_t writers = 0; writers < 10; ++writers)
-    (*subscribers.emplace_back(&front_.connect()))("SET a 1; SUBSCRIBE map");
   front_.connect()("PUBLISH map " + large_);
   expect_all_get(subscribers, fmt::format(R"(["message", "map", "{}"])", large_));
   run_for(10ms);
+  EXPECT_EQ(front_.node().figure("mem_clients_normal"), 0);
+}
+
+TEST_F(Memory, AlsoThoseThatHaveJustWritten) {
+  std::vector<Client*> subscribers;
+  while (subscribers.size() < 10) (*subscribers.emplace_back(&front_.connect()))("SET a 1; SUBSCRIBE map");
+  front_.connect()("PUBLISH map " + large_);
+  expect_all_get(subscribers, fmt::format(R"(["message", "map", "{}"])", large_));
+  run_for(2 * kSweepPeriod);  // a charge may outlast its reply by one
   EXPECT_EQ(front_.node().figure("mem_clients_normal"), 0);
 }
 
