@@ -412,3 +412,14 @@ The three checks that were [eased after they failed](#what-that-found) were then
 
 Clocks that drift, stand still or go back, beyond `test_clocks.py` and the simulator; power loss, beyond the runs above; removing data nodes, which only the simulator
 does; TLS for clients. A kill "in a checkpoint" comes as a new table appears, which may also be a merge.
+
+## After the fixes to 0.3.0
+
+The saved list of promises was checked at bf6bb28 by someone who wrote none of the fixes: 29 scenarios on seed 965690, with 6.7 million calls and 495 faults.
+Other work shared the disk. No write was lost and no answer was wrong, and ten more runs of `clock-jumps` and `move-replicas` held. Four scenarios missed deadlines:
+
+| scenario | what happened | since |
+| --- | --- | --- |
+| `slow-disk` | 27 writes were refused after up to 2.34 s, behind a logged read | new; mended in 4b4b6fc, and the scenario not run again on it |
+| `slow-disk` | a node took 24 s to catch up after a cut of 3 s | new; mended in 05348fe, after which one run took 1.9 s. The first guess, that logged reads made apply wait for the disk, was wrong: records were evicted before their turn |
+| `cold-kills`, `cold-power`, `cold-disks` | recovery took 16 to 23 s, of which fetching from peers took 11 to 16 | as in 0.3.0. 3f4b242 aims at it, but one run that held proves nothing, so it counts as open |
