@@ -45,6 +45,7 @@ A trusted replica writes the stamp that it has stored into a mapped file in `/de
 gone back, and plain Raft is safe. A missing note only means the complete rule. The note expires 5 minutes after its replica last had a leader, because a process
 may have been replaced at its address by one on another machine. That leaves a gap: *every* replica is replaced so, and within those minutes all the addresses lead back to the
 old machines, whose processes restart, and no current node calls within 700 ms.
+`FormerLog.ReplicasThatWereAllReplacedAMinuteAgoDoNotLeadAStaleNode` shows the gap, and skips itself as a known fault.
 
 Each start removes expired notes. At first it judged them by its own wall clock, so one replica that started with a clock an hour fast removed the notes of all on its machine, and
 `losses/trim-while-growing` failed once beside the clock tests. It now goes by the kernel's file times, and spares those that a running replica has locked.

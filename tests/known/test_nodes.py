@@ -32,3 +32,20 @@ def test_a_digest_does_not_wait_for_one_that_nobody_wants(make_cluster):
     client = cluster.client(timeout=3)
     client("FLUSHALL")
     assert len(client("LOCKSTEP", "DIGEST")) == 2
+
+
+@pytest.mark.xfail(reason="a member's own data is not checked for values too large for its memory", strict=False)
+def test_a_member_restarted_with_too_little_memory_for_its_values_is_refused(make_cluster):
+    cluster = make_cluster(nodes=2, logs=1)
+    copies = "for i = 1, 2 do redis.call('COPY', 'save', 'copy:' .. i, 'REPLACE') end"
+    for command in (("HSET", "save", "blob", os.urandom(10_000_000)), ("EVAL", copies, 0)):
+        wait_until(lambda: not isinstance(cluster.client().ask(*command), Exception))
+    small = cluster.nodes[1]
+    wait_until(lambda: small.client()("STRICT", "EXISTS", "copy:2"))
+    assert small.stop() == 0
+    small.command += ["--memory", "64mb"]
+    small.start()
+    wait_until(lambda: not small.running or small.state() == "serving", "it to end or to serve", 20)
+    assert not small.running, "it serves"
+    assert small.wait() > 0
+    assert "--memory 64mb is too little" in small.output()
