@@ -40,7 +40,7 @@ void Call::run(void (*handler)(Call&), size_t held_bytes) {
   try {
     handler(*this);
     if (out().size() - start <= reply_weight_max) return;  // a copy of a writer weighs for itself
-  } catch (const resp::Reply::TooHeavy&) {  // NOLINT(bugprone-empty-catch)
+  } catch (const resp::Reply::TooHeavy&) {                 // NOLINT(bugprone-empty-catch)
   }
   out().resize(start);
   if (inside == nullptr) out().shrink_to_fit();
