@@ -93,13 +93,15 @@ def test_a_transaction_within_the_work_limit_runs_when_its_libraries_must_be_com
 )
 def test_writes_of_a_costly_crowd_that_never_ran_are_refused(make_cluster):
     cluster = make_cluster(nodes=1, logs=1)
-    crowd = [cluster.client() for _ in range(200)]
     for attempt in range(4):  # about every second one shows it
+        crowd = [cluster.client() for _ in range(200)]
         keys = [f"{attempt}:{number}" for number in range(len(crowd))]
         for client, key in zip(crowd, keys):
             client.send("EVAL", SPIN + "return redis.call('INCR', KEYS[1])", 1, key, 10_000_000)
             time.sleep(0.005)  # so that their deadlines pass at different moments of the turns
         replies = [client.read() for client in crowd]
+        for client in crowd:
+            client.close()
         runs = cluster.client(strict=True)("MGET", *keys)
         never_ran = [reply for reply, ran in zip(replies, runs) if ran is None]
         assert all(isinstance(reply, Error) for reply in never_ran)
