@@ -24,11 +24,10 @@ Taken alone, that would stop writes for any wrong wall clock while a replica is 
 | evidence | rule |
 | --- | --- |
 | A sound machine's two clocks are both right | Each replica carries the last upper end on by its monotonic clock, and says the earlier of that and its wall clock. It learns the upper end from its own barriers, so it survives a change of leader. |
-| A jump is a gap that nobody else saw | After a gap of over 4 s in its own running, a replica takes the gap out if log time goes on as though under a quarter of it had passed. |
+| A jump is a gap that nobody else saw | After a gap of over 10 minutes in its own running, a replica takes the gap out if log time goes on as though under a quarter of it had passed. |
 | A clock that starts behind its own log is wrong | The others set the time. |
 
-Late answers could hide a slow leader, and the node's clock was the guard against that, but the node may be on the same machine. So a write now also waits for what the nearest majority's
-clocks may show by then, which is their last reading plus the round trip.
+Late answers could hide a slow leader, so [every write waits for a round](frozen-leader-stamps-old-time.md).
 
 | option | verdict |
 | --- | --- |
@@ -44,14 +43,17 @@ clocks may show by then, which is their last reading plus the round trip.
 
 ## Cost
 
-With a replica down and clocks that disagree, all writes wait or are refused, also those without deadlines. A delay of over 120 ms from the leader to its nearest majority
-now holds writes for the excess. When 400 ms of delay move from one direction to the other, the longest wait is 590 ms, and was 200.
+With a replica down and clocks that disagree, all writes wait or are refused, also those without deadlines.
 
 ## What cannot be decided
 
-- A replica is paused for over 4 s while the only other one stands still with its clocks. That looks exactly like a jump of the first, after which the cluster must go on.
-- A machine with the leader and a node stands still with its clocks, too briefly for an election or with the third replica down. The writes that waited there are stamped
-  before any follower is heard. Only holding every write for a round would catch that, at twice the latency.
+A replica is paused while the only other one stands still with its clocks, as when a host with two virtual machines sleeps and only one guest's clocks catch up. To every
+running process that is the same history as a jump of the first one's clocks. Only refusing is right in both, and the case `consensus/machine-clock-jump-one-down` wants a write
+3 s after a jump of an hour. So there is no complete fix, and what is left is where to draw the line.
+
+It was at 4 s, and stamps lagged by 5 s after a pause of 5 s. It is now at 10 minutes: a shorter gap is a dispute, and writes get `TRYAGAIN` until the third replica returns or the wall
+clock is put right. The wrong answer now takes an outage of 10 minutes, and the price is paid by a jump of 4 s to 10 minutes while a replica is down.
+`Clocks.AStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump` and `Clocks.KnownLimitAVeryLongStandstillDuringTheOthersPauseLooksLikeAJump` show the two sides.
 
 ## Wrong guess
 

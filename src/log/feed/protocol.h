@@ -44,7 +44,7 @@ struct Up {
   uint32_t weight = 1;
   std::vector<Vitals> vitals;
   std::vector<Register> registrations;
-  UnixMs sent = 0;  // the latest wall clock that a sender of the proposals read; it travels as up_times.h says
+  UnixMs sent = 0;  // the senders' latest wall clock, for a leader of 0.3.0; it travels as up_times.h says
   FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations)
 };
 using ToParent = std::variant<Attach, Up>;

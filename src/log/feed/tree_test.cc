@@ -249,10 +249,10 @@ TEST(Tree, AWriteClimbsInTwoHopsFromAnyDepth) {
     auto& node = *tree.world.machine(name).program<testing::ToyNode>();
     node.take_slowest_write();
     ASSERT_TRUE(node.write(10));
-    tree.world.run_for(70ms);
+    tree.world.run_for(80ms);
     const Duration time = node.take_slowest_write();
-    EXPECT_GT(time, 7 * 5ms);
-    EXPECT_LT(time, 9 * 5ms);  // two up, one or two to commit, and four down
+    EXPECT_GT(time, 9 * 5ms);
+    EXPECT_LT(time, 11 * 5ms);  // two up, two to tell the time, one or two to commit, and four down
   }
 }
 
@@ -373,7 +373,7 @@ TEST(Tree, EachZoneIsFedOnceAndOutlivesAnother) {
   tree.take_slowest_write();
   tree.load(300, 100);
   tree.world.run_for(1s);
-  EXPECT_LT(tree.take_slowest_write(), 70ms);  // two round trips; a second crossing would make it three
+  EXPECT_LT(tree.take_slowest_write(), 100ms);  // three round trips; a second crossing would make it four
   const auto roots = tree.machines_at(1);
   EXPECT_EQ(std::ranges::count_if(zones.back(), [&](const Bytes& name) { return std::ranges::count(roots, name) > 0; }),
             1);
@@ -383,7 +383,7 @@ TEST(Tree, EachZoneIsFedOnceAndOutlivesAnother) {
   tree.world.run_for(3s);
   tree.take_slowest_write();
   tree.world.run_for(1s);
-  EXPECT_LT(tree.take_slowest_write(), 70ms);
+  EXPECT_LT(tree.take_slowest_write(), 100ms);
 }
 
 }  // namespace

@@ -260,15 +260,19 @@ uint64_t Leader::request_round(bool urgent) {
   return round_ + 1;
 }
 
+Instant Leader::next_round_start() const {
+  return round_starts_.empty() ? state_.now.steady : std::max(state_.now.steady, round_starts_.back() + 1us);
+}
+
 void Leader::start_round() {
   if (round_starts_.size() == kRoundStartsMax) round_starts_.pop_front();
-  round_starts_.push_back(state_.now.steady);
+  round_starts_.push_back(next_round_start());
   ++round_;
   if (!established()) return;
   demand_ = Demand::kNone;
   if (rounds_.size() == kRoundsMax) rounds_.pop_back();
   const UnixMs time = state_.clock.floor();
-  rounds_.push_back({round_, state_.now.steady, state_.synced, time,
+  rounds_.push_back({round_, round_starts_.back(), state_.synced, time,
                      std::min(state_.clock.presumed(), time + kPresumedLeadMax / 1ms)});
 }
 

@@ -59,6 +59,8 @@ class Leader {
   Position append(const Control& control);
   // The round that will answer a barrier received now. One that is not urgent may wait a little for company.
   uint64_t request_round(bool urgent);
+  // No round so far began this late, and the next begins no sooner, even if the clock stands still.
+  Instant next_round_start() const;
   const Confirmation& confirmed() const { return confirmed_; }
   // Replicates to one more address, which counts for nothing until a SetReplicas names it. Empty: to none.
   void set_learner(Address address);

@@ -10,7 +10,6 @@ constexpr UnixMs kNever = std::numeric_limits<UnixMs>::max();
 constexpr Duration kWordLife = 2s;
 // For moving time or holding it back. An older word may be of a clock that was put right since, or of a dead replica.
 constexpr Duration kFreshFor = 200ms;
-constexpr Duration kDelayUnheeded = 45ms;  // what `kTimeLagMax` and `kTimeLeadMax` leave of the promised 250 ms
 constexpr Duration kCastingVotePatience = 500ms;
 // Up to this far apart, writes wait for the slower clock. Beyond it they would miss their deadline.
 constexpr Duration kDisagreementMax = 1s;
@@ -72,12 +71,11 @@ const LogClock::Witness* LogClock::witness(const Address& replica) const {
 
 LogClock::Poll LogClock::poll(const std::vector<Address>& replicas) const {
   const UnixMs own = std::max(now_.wall, reckoned());
-  Poll poll{{own}, {own}, {now_.wall}, {no_later_than()}, no_later_than()};
+  Poll poll{{own}, {own}, {now_.wall}};
   for (const Address& replica : replicas) {
     const Witness* other = witness(replica);
     if (other == nullptr) continue;
     const Duration age = now_.steady - other->heard;
-    poll.highest_claim = std::max(poll.highest_claim, other->no_later_than + (age / 1ms));
     const UnixMs time = other->reached();
     if (age > kFreshFor && time > floor_) continue;
     poll.reached.push_back(time);
@@ -86,7 +84,6 @@ LogClock::Poll LogClock::poll(const std::vector<Address>& replicas) const {
     const Duration shortfall = time > other->wall ? kTimeLeadMax : 0us;
     poll.at_most.push_back(time + (age + other->trip + shortfall + kClocksAgreeWithin) / 1ms);
     if (age > kFreshFor) continue;
-    poll.claims_most.push_back(other->no_later_than + (age + other->trip - kDelayUnheeded) / 1ms);
     poll.walls_most.push_back(other->wall + (age + other->trip) / 1ms);
   }
   return poll;
@@ -123,8 +120,6 @@ void LogClock::advance(const std::vector<Address>& replicas) {
   const Poll clocks = poll(replicas);
   const UnixMs certain = ranked(clocks.reached, majority, std::greater{}).value_or(0);
   const std::optional<UnixMs> most = ranked(clocks.at_most, majority, std::greater{});
-  // Late answers could hide that the clocks of this machine, which may be its node's too, are slow.
-  suspected_ = std::max(clocks.highest_claim, ranked(clocks.claims_most, majority, std::less{}).value_or(kNever));
   presumed_ = std::max(certain, std::min(clocks.reached.front(), most.value_or(kNever)));
   UnixMs time = most ? std::min(presumed_, certain + (kTimeLeadMax / 1ms)) : certain;
 

@@ -1,11 +1,10 @@
 // Log time, by which keys expire. It never goes back. A stamp that is too late expires keys for good, and one that is
-// too early shortens the life of every key that it sets. So only a majority can move it, but any one clock can make a
-// write wait:
+// too early shortens the life of every key that it sets. So one clock never decides either:
 //
 // - It is at least what a majority has reached, and at most `kTimeLeadMax` past that. The leader's own clock only
 //   places it between the two.
-// - A write is stamped once log time is within `kTimeLagMax` of what its node's clock and every replica's may have
-//   shown, or else of what a majority, asked after it arrived, has said that it is at the latest.
+// - A write is stamped once log time is within `kTimeLagMax` of what a majority, asked after it arrived, has said that
+//   it is at the latest. Every write waits for that: a machine that stood still with its clocks has no sign of it.
 //
 // A machine has two clocks, its wall clock and its reckoning, and a sound machine's are both right. So it has reached
 // the later of them, and says that it is no later than the earlier. Only replicas have a say: nothing tells whether a
@@ -13,6 +12,8 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+
+#include <limits>
 
 #include "log/raft/reckoning.h"
 
@@ -25,7 +26,7 @@ class LogClock {
   // When a write came to the leader, and the latest that the time may have been when it was sent.
   struct Arrival {
     Instant at;
-    UnixMs latest = 0;
+    UnixMs latest = std::numeric_limits<UnixMs>::max();
   };
 
   LogClock(UnixMs floor, Now now) : floor_(floor), now_(now) {}
@@ -62,8 +63,6 @@ class LogClock {
   // The clocks that can be heard are so far apart that no write would be stamped in time.
   bool disputed() const;
 
-  // For a write that its node sent at `sent`, by that node's wall clock.
-  Arrival arrival(UnixMs sent) const { return {now_.steady, std::max({presumed_, suspected_, sent})}; }
   // Lowers the time of an arrival to what a majority has said since. False until one has.
   bool narrow(Arrival& arrival, const std::vector<Address>& replicas) const;
   bool may_stamp(const Arrival& arrival) const { return arrival.latest <= floor_ + (kTimeLagMax / 1ms); }
@@ -84,11 +83,9 @@ class LogClock {
   };
   // One entry for each machine that has something to say.
   struct Poll {
-    Times reached;         // for certain
-    Times at_most;         // if this machine's monotonic clock has run right since the question
-    Times walls_most;      // likewise, of wall clocks alone
-    Times claims_most;     // likewise, of what they say that it is at the latest
-    UnixMs highest_claim;  // of those, were its answer prompt
+    Times reached;     // for certain
+    Times at_most;     // if this machine's monotonic clock has run right since the question
+    Times walls_most;  // likewise, of wall clocks alone
   };
 
   const Witness* witness(const Address& replica) const;
@@ -102,7 +99,6 @@ class LogClock {
   std::map<Address, Witness> heard_;
 
   UnixMs presumed_ = 0;
-  UnixMs suspected_ = 0;              // the time may be this late, by the answers so far
   std::optional<Instant> unweighed_;  // the earliest question that was answered since the last advance
   std::optional<Instant> disputed_since_;
   Duration ahead_{};        // of a majority's wall clocks, when they were last known

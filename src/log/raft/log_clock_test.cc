@@ -14,7 +14,7 @@ constexpr UnixMs kHour = 3'600'000;
 constexpr Duration kStep = 10ms;
 constexpr UnixMs kAgree = kClocksAgreeWithin / 1ms;
 
-// A leader, two followers and a node. In every step the leader begins a round, and the node sends it a write. Each
+// A leader and two followers. In every step the leader gets a write, and begins a round. Each
 // test is held to the promise: no stamp or barrier is far behind the sending of its request, and log time is never far
 // ahead.
 class Clocks : public ::testing::Test {
@@ -34,7 +34,6 @@ class Clocks : public ::testing::Test {
   };
   struct Write {
     UnixMs sent;
-    UnixMs sent_by_node;
     std::optional<LogClock::Arrival> arrival;
   };
   struct Barrier {
@@ -54,7 +53,7 @@ class Clocks : public ::testing::Test {
         if (&machine != &leader_ || !still) machine.jump(kStep + static_cast<int>(machine.drift * 10) * 1ms);
       }
       deliver(to_followers_);
-      writes_.push_back({truth_, (node_beside_leader_ ? leader_ : node_).wall, {}});
+      writes_.push_back({truth_, {}});
       if (!paused) lead();
     }
   }
@@ -73,17 +72,15 @@ class Clocks : public ::testing::Test {
   UnixMs error() const { return clock_.floor() - truth_; }
 
   UnixMs truth_ = kStart;
-  std::array<Machine, 4> machines_;
+  std::array<Machine, 3> machines_;
   Machine& leader_ = machines_[0];
   Machine& follower_ = machines_[1];
   Machine& third_ = machines_[2];
-  Machine& node_ = machines_[3];
   Duration out_{};  // the delays to the followers and from them
   Duration back_{};
   LogClock& clock_ = leader_.clock;
   UnixMs lead_allowed_ = kTimeLeadMax / 1ms;
   UnixMs lag_allowed_ = kTimeLagMax / 1ms;
-  bool node_beside_leader_ = false;
   UnixMs lag_max_ = 0;
   UnixMs wait_max_ = 0;
 
@@ -133,7 +130,7 @@ class Clocks : public ::testing::Test {
     ASSERT_LE(error(), lead_allowed_);
     answer_barriers();
     for (Write& write : writes_) {
-      write.arrival = write.arrival.value_or(clock_.arrival(write.sent_by_node));
+      write.arrival = write.arrival.value_or(LogClock::Arrival{leader_.steady});
       clock_.narrow(*write.arrival, replicas_);
     }
     for (; !writes_.empty(); writes_.pop_front()) {
@@ -187,13 +184,13 @@ TEST_F(Clocks, ItNeverStartsBelowAVotersFloor) {
   EXPECT_EQ(error(), 600);
 }
 
-TEST_F(Clocks, FarReplicasKeepExactTimeAndHoldNoWrite) {
+TEST_F(Clocks, FarReplicasKeepExactTimeAndHoldWritesForOneRound) {
   out_ = back_ = 120ms;
   run(1s);
   wait_max_ = 0;
   run(20s);
   EXPECT_EQ(error(), 0);
-  EXPECT_EQ(wait_max_, 0);
+  EXPECT_EQ(wait_max_, 240);
 }
 
 TEST_F(Clocks, ADelayThatMovesFromTheAnswersToTheQuestionsPutsNothingAhead) {
@@ -205,17 +202,7 @@ TEST_F(Clocks, ADelayThatMovesFromTheAnswersToTheQuestionsPutsNothingAhead) {
     run(3s);
   }
   EXPECT_EQ(error(), 0);
-  EXPECT_LE(wait_max_, 600);
-}
-
-TEST_F(Clocks, ANodesWrongClockCostsItsWritesOneRound) {
-  out_ = back_ = 20ms;
-  run(1s);
-  wait_max_ = 0;
-  node_.jump(1h);
-  run(5s);
-  EXPECT_EQ(error(), 0);
-  EXPECT_EQ(wait_max_, 40);
+  EXPECT_EQ(wait_max_, 800);  // one round, whose question and answer both meet the delay
 }
 
 TEST_F(Clocks, APauseCountsInFullThoughTheOnlyOtherClockIsSlow) {
@@ -322,23 +309,36 @@ TEST_F(Clocks, AfterAnOutageTwoClocksThatMayEachBeRightWaitForTheThird) {
   }
 }
 
-// The next two show where the promise is known not to hold (docs/guarantees.md).
-TEST_F(Clocks, KnownFaultTheLeaderStandsStillWithItsNode) {
-  lag_allowed_ = kHour;
-  node_beside_leader_ = true;
+TEST_F(Clocks, WritesThatWaitedWhileTheLeaderStoodStillAreStampedOnTime) {
   back_ = 20ms;
   run(1s);
   stand_still(400ms);
   run(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lag_max_, 250), "lag_max_");
+  EXPECT_LE(lag_max_, 20);
 }
 
-TEST_F(Clocks, KnownLimitAStandstillDuringTheOthersPauseLooksLikeAJump) {
+TEST_F(Clocks, AStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump) {
+  for (const Duration length : {Duration(5s), Duration(9min)}) {
+    run(1s);
+    third_.up = false;
+    run(length, true);
+    follower_.jump(-length);
+    run(2s);
+    EXPECT_TRUE(clock_.disputed());
+    third_.up = true;
+    run(1s);
+    EXPECT_NEAR(error(), 0, 2 * kAgree);
+    follower_.wall = truth_;
+  }
+}
+
+// Where the promise cannot hold (docs/guarantees.md).
+TEST_F(Clocks, KnownLimitAVeryLongStandstillDuringTheOthersPauseLooksLikeAJump) {
   lag_allowed_ = kHour;
   run(1s);
   third_.up = false;
-  run(5s, true);
-  follower_.jump(-5s);
+  run(11min, true);
+  follower_.jump(-11min);
   run(1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lag_max_, 250), "lag_max_");
 }
@@ -393,14 +393,6 @@ TEST_P(WrongClock, RunsFast) {
 
 TEST_P(WrongClock, RunsSlow) {
   lost_time_ = true;
-  wrong_.drift = -0.1;
-  run(60s);
-}
-
-TEST_P(WrongClock, RunsSlowAndIsTheNodesToo) {
-  lost_time_ = node_beside_leader_ = true;
-  lag_allowed_ = 175;  // a slow clock also measures the delay short
-  lead_allowed_ = 75;
   wrong_.drift = -0.1;
   run(60s);
 }

@@ -5,9 +5,9 @@
 namespace lockstep::raft {
 namespace {
 
-// A gap of this length is a jump if log time goes on as though under a quarter of it had passed. A shorter one could
-// well be a pause, during which another machine's clocks stood still.
-constexpr Duration kJumpMin = 4s;
+// A gap of this length is a jump if log time goes on as though under a quarter of it had passed. It could also be a
+// pause, during which another machine's clocks stood still. So a shorter one is left for a third replica to decide.
+constexpr Duration kJumpMin = 10min;
 constexpr int kJumpDivisor = 4;
 constexpr Duration kOldWordsFor = 250ms;  // after a pause, they come out of the sockets
 

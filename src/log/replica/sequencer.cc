@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kEntryBytesEnough = 256 * kKiB;
 constexpr size_t kGatheredBytesMax = 2 * kMiB;  // past it, the children are not read
 constexpr size_t kBacklogBytesMax = 8 * kMiB;   // past it, proposals gather
-// While an entry is uncommitted the next waits for about the time that a commit takes, and at least this. But far
+// While a batch is uncommitted the next waits for about the time that a commit takes, and at least this. But far
 // replicas need several in flight, so never for longer than `kEntrySpacingMax`.
 constexpr Duration kOverlapAfterMin = 1ms;
 constexpr Duration kSlowDiskAfter = 300ms;
@@ -24,13 +24,14 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       term_(core.state().term()),
       member_manager_(core, storage, census, options) {}
 
-void Sequencer::submit(raft::Slice runs, UnixMs sent) {
+void Sequencer::submit(raft::Slice runs, UnixMs /*sent*/) {
   dropped_ |= closed();
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;
   proposals_ += *count;
   gathered_bytes_ += runs.bytes.size();
-  gathered_.push_back({std::move(runs), sent, {}});
+  unsealed_bytes_ += runs.bytes.size();
+  gathered_.push_back({std::move(runs), {}});
   wake_();
 }
 
@@ -59,50 +60,57 @@ void Sequencer::heed_dispute() {
   log_warning("the clocks of the replicas that answer disagree, so writes are refused until a majority agrees");
   dropped_ = true;
   gathered_.clear();
-  gathered_bytes_ = timed_runs_ = narrowed_runs_ = ready_runs_ = 0;
+  gathered_bytes_ = unsealed_bytes_ = sealed_runs_ = narrowed_runs_ = ready_runs_ = 0;
+}
+
+// One round serves a whole batch, so the leader sends no more rounds than entries.
+void Sequencer::seal() {
+  crowded_ = gathered_.size() - sealed_runs_ > 1;
+  for (; sealed_runs_ < gathered_.size(); ++sealed_runs_)
+    gathered_[sealed_runs_].arrival = {leader()->next_round_start()};
+  unsealed_bytes_ = 0;
+  sealed_at_ = core_.state().now.steady;
+  if (core_.state().majority() > 1) leader()->request_round(true);
 }
 
 void Sequencer::wait_for_clock() {
   const raft::LogClock& clock = core_.clock();
   const std::vector<raft::Address>& replicas = core_.state().replicas();
-  const bool news = timed_runs_ < gathered_.size();
-  for (; timed_runs_ < gathered_.size(); ++timed_runs_)
-    gathered_[timed_runs_].arrival = clock.arrival(gathered_[timed_runs_].sent);
-  for (; ready_runs_ < gathered_.size(); ++ready_runs_) {
+  for (; ready_runs_ < sealed_runs_; ++ready_runs_) {
     raft::LogClock::Arrival& arrival = gathered_[ready_runs_].arrival;
     if (!clock.may_stamp(arrival)) clock.narrow(arrival, replicas);
     if (!clock.may_stamp(arrival)) break;
   }
   // The first answers after an arrival say the most, so those that queue take them too.
   narrowed_runs_ = std::max(narrowed_runs_, ready_runs_);
-  while (narrowed_runs_ < gathered_.size() && clock.narrow(gathered_[narrowed_runs_].arrival, replicas))
-    ++narrowed_runs_;
-  if (news && ready_runs_ < gathered_.size()) leader()->request_round(true);
+  while (narrowed_runs_ < sealed_runs_ && clock.narrow(gathered_[narrowed_runs_].arrival, replicas)) ++narrowed_runs_;
 }
 
 void Sequencer::append_entry() {
   std::vector<raft::Slice> body;
   size_t bytes = 0;
   for (; ready_runs_ > 0 && (body.empty() || bytes + gathered_.front().runs.bytes.size() <= 2 * kEntryBytesEnough);
-       gathered_.pop_front(), --ready_runs_, --narrowed_runs_, --timed_runs_) {
+       gathered_.pop_front(), --ready_runs_, --narrowed_runs_, --sealed_runs_) {
     bytes += gathered_.front().runs.bytes.size();
     body.push_back(std::move(gathered_.front().runs));
   }
   gathered_bytes_ -= bytes;
   appended_ = leader()->append(body);
-  appended_at_ = core_.state().now.steady;
-  crowded_ = body.size() > 1;
-  if (!timed_) timed_.emplace(appended_, appended_at_);
+  if (!timed_) timed_.emplace(appended_, core_.state().now.steady);
 }
 
-Instant Sequencer::deadline() const {
-  if (ready_runs_ == 0 || leader()->handing_over() || leader()->backlog_bytes() >= kBacklogBytesMax)
-    return Instant::max();
-  if (gathered_bytes_ >= kEntryBytesEnough) return Instant();
-  Duration spacing =
-      crowded_ || gathered_.size() > 1 ? feed::entry_spacing(member_manager_.outlook().members, sparing_) : 0us;
-  if (appended_ > core_.log().commit()) spacing = std::max({spacing, commit_time_, kOverlapAfterMin});
-  return appended_at_ + std::min(spacing, feed::kEntrySpacingMax);
+bool Sequencer::may_append() const { return !leader()->handing_over() && leader()->backlog_bytes() < kBacklogBytesMax; }
+
+Instant Sequencer::deadline() const { return ready_runs_ > 0 && may_append() ? Instant() : seal_at(); }
+
+Instant Sequencer::seal_at() const {
+  const size_t unsealed = gathered_.size() - sealed_runs_;
+  if (unsealed == 0) return Instant::max();
+  if (unsealed_bytes_ >= kEntryBytesEnough) return Instant();
+  Duration spacing = crowded_ || unsealed > 1 ? feed::entry_spacing(member_manager_.outlook().members, sparing_) : 0us;
+  if (sealed_runs_ > 0 || appended_ > core_.log().commit())
+    spacing = std::max({spacing, commit_time_, kOverlapAfterMin});
+  return sealed_at_ + std::min(spacing, feed::kEntrySpacingMax);
 }
 
 void Sequencer::work() {
@@ -117,8 +125,9 @@ void Sequencer::work() {
         (std::min(core_.state().now.steady - timed_->second, 2 * feed::kEntrySpacingMax) - commit_time_) / 8;
     timed_.reset();
   }
+  if (seal_at() <= core_.state().now.steady) seal();
   wait_for_clock();
-  while (deadline() <= core_.state().now.steady) append_entry();
+  while (ready_runs_ > 0 && may_append()) append_entry();
   yield_if_disk_is_slow();
   yield_if_out_of_reach();
   if (!std::exchange(yielding_, leader()->yields_for_limping()) && yielding_)

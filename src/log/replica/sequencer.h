@@ -1,5 +1,6 @@
 // The root of the tree, on the leader: it turns the proposals that have gathered into entries, and barriers into
-// rounds of heartbeats.
+// rounds of heartbeats. Proposals gather, are sealed into a batch, wait for the round that tells their time, and are
+// appended.
 #pragma once
 
 #include "log/feed/uplink.h"
@@ -34,13 +35,15 @@ class Sequencer final : public feed::Upward {
  private:
   struct Gathered {
     raft::Slice runs;
-    UnixMs sent;
     raft::LogClock::Arrival arrival;
   };
 
   raft::Leader* leader() const { return core_.state().term() == term_ ? core_.leader() : nullptr; }
   bool closed() const { return disputed_ || member_manager_.outlook().full; }
   void heed_dispute();
+  bool may_append() const;
+  Instant seal_at() const;
+  void seal();
   void wait_for_clock();
   void append_entry();
   void yield_if_disk_is_slow();
@@ -53,13 +56,14 @@ class Sequencer final : public feed::Upward {
   raft::Term term_;
   MemberManager member_manager_;
   std::deque<Gathered> gathered_;
-  size_t timed_runs_ = 0;     // the first so many have their arrival
-  size_t narrowed_runs_ = 0;  // these have had a majority's answer, or need none
+  size_t sealed_runs_ = 0;    // the first so many have their arrival
+  size_t narrowed_runs_ = 0;  // these have had a majority's answer
   size_t ready_runs_ = 0;     // and these may be stamped
   size_t gathered_bytes_ = 0;
+  size_t unsealed_bytes_ = 0;
+  Instant sealed_at_;
   Position appended_ = 0;
-  Instant appended_at_;
-  bool crowded_ = false;                               // the last entry joined several senders' runs
+  bool crowded_ = false;                               // the last batch joined several senders' runs
   std::optional<std::pair<Position, Instant>> timed_;  // an uncommitted entry
   Duration commit_time_{};                             // a running mean
   Instant held_up_at_;

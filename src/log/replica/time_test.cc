@@ -29,6 +29,30 @@ TEST_P(Time, AMachineWithAReplicaAndEveryNodeHasOneVote) {
   }
 }
 
+TEST_P(Time, AWriteThatWaitedWhileTheLeadersMachineStoodStillIsStampedOnTime) {
+  for (const auto& [third_down, length] : {std::pair(false, 300ms), {true, 300ms}, {true, 900ms}}) {
+    begin();
+    const size_t first = leader();
+    if (third_down) replica(first + 2).kill();
+    ASSERT_TRUE(cluster().settles_within(2s));
+    // No follower is heard until well after it wakes.
+    for (const size_t other : {first + 1, first + 2})
+      world().network().stall(replica(other).name(), replica(first).name(), length + 20ms);
+    const std::array frozen{&replica(first), &cluster().node_machine(0)};
+    for (sim::Machine* machine : frozen) machine->pause();
+    world().run_for(length);
+    for (sim::Machine* machine : frozen) {
+      machine->loop().step_clocks(-length);
+      machine->resume();
+    }
+    const UnixMs sent = truth();
+    const size_t before = cluster().ledger().history.size();
+    ASSERT_TRUE(cluster().node(0)->write(10));
+    ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->idle(); }, 3s));
+    EXPECT_GT(cluster().ledger().history.at(before).time, sent - 125);
+  }
+}
+
 TEST_P(Time, AJumpThatWasPutRightDoesNotSecondTheNextWrongClock) {
   begin();
   const size_t first = leader();
