@@ -42,10 +42,29 @@ nine writers, with a restart of the leader or a node on top; each counter was ri
 No node serves until all members have been restarted with the flag. One that is dead holds up the rest until it is removed, or dropped after 5 minutes. One of two is never dropped, and takes `remove-node --force`.
 The log from the operation to the horizon is read twice, and its requests run without allowances.
 
-## What stays
+## Operations from before behaviour 3
 
-An operation logged before behaviour 3 is skipped the old way. Old programs announce nothing, so their log does not tell one that skipped it from one that ran it, and a new
-node must decide as the old ones beside it do.
+These were at first skipped the old way, by deciding bounces anew, and so still lost writes: in `test_skipping_what_old_nodes_had_got_past_keeps_later_writes` all 51.
+Two things set such a log apart.
+
+*Old programs skip without announcing it.* A copy that is past the operation may have run it or skipped it, and a replay cannot know which to match. It need not: now only a process whose copy
+is before the operation announces, and an old member never does. So a horizon means that no member has a copy past it, and following the fences contradicts nobody. Until then a
+waiting node asks the log for donors, and takes the data of one that serves. It then joins again, which takes back its announcement; otherwise the donor could
+return with an older disk, find a horizon, and skip what the other holds. Before behaviour 3 the catalog is given the skipped operations only if there are any.
+
+*A fence of 0.3.0 may end no bounce.* "Request 30 bounced, was fenced, and was refused as late" and "request 30 ran, and those behind it were fenced and refused as late" are the same bytes in its log.
+Only running the skipped operation tells them apart, which a node must not. So such a fence leaves no horizon, and the nodes exit before they pass the operation. It also proves that some node
+got past, so the operation does not crash all: they can start without the flag. A [restore](restore-skip-loses-other-writes.md) can undo it exactly.
+
+| rejected | |
+| --- | --- |
+| the old way, and stop at the first bounce that contradicts a fence | by then a checkpoint may be past the operation, and the flag cannot be taken off |
+| refuse every operation from an old log | the ordinary use, a crash that an upgrade did not cure, has no fence behind it and can be exact |
+| tell the two fences apart by what the connection sends next | a client that repeats its command looks like a node that sends it again |
+
+A node with the flag and an empty directory now copies a peer where it replayed an old log. A donor that turns out to be dead costs it 4 s.
+
+## What stays
 
 Later writes run on data that the skipped one has not changed, so they may do something else than their replies said, or find the cluster full. That is what skipping means.
 Nothing stops a node without the flag from running the operation; the audit finds that.

@@ -26,9 +26,8 @@ From the first skipped operation on, a request bounces if a later fence names it
 bounce whose fence never reached the log was never answered either, so running it is as right as not.
 
 A wrong guess: that every fence ends a bounce. A node also logs one before it refuses late writes, and named in it the last operation applied, which
-can well be that connection's own, and have run. Such a fence now has bit 63 set, which older nodes take as naming nothing. For a log written before
-behaviour 3, a fenced request is decided anew; if it then does not bounce, the restore finishes but exits with 1 and names it. So it does if a write
-meets a full cluster, as it may when a `FLUSHALL` is left out.
+can well be that connection's own, and have run. Such a fence now has bit 63 set, which older nodes take as naming nothing. If a write
+meets a full cluster, as it may when a `FLUSHALL` is left out, the restore finishes but exits with 1 and names it.
 
 A sibling: when the skipped operation had itself bounced, the writes behind it ran twice. And a `--skip` that named nothing in the backup's log, such as
 one inside its snapshot, was ignored. It is refused now.
@@ -46,3 +45,18 @@ reads the log twice.
 behaviour 3 a fence takes effect even if it is skipped. Test: `test_skipping_a_fence_loses_no_write`.
 
 A node's `--skip` had the same fault as the restore's, and [its own fix](node-skip-loses-other-writes.md).
+
+## Logs of 0.3.0
+
+Their fences have no bit 63. At first a fenced request was decided anew there. If it ran, the restore had doubled a write, and said so. If it bounced, all seemed well; but a request that had run, was
+named by a fence for late writes, and cost more on the other data was lost in silence. And skipping a fence still voided its connection.
+
+Now such a log is first *rehearsed*: replayed up to its last such fence as the cluster applied it, which shows each request's true fate. The objection to replaying twice was that the operation may
+crash or hang. So the rehearsal runs it only if the log proves that a node did: a process that joined before it, and so had no flag for it, has logged a finding or a fence from
+beyond it. Otherwise the rehearsal skips it, as the nodes of 0.3.0 did, and says so. That is wrong only if the nodes ran it and all restarted within the 10 s before their next audit; a fenced request that then
+runs is still named, with status 1. It costs up to a second replay. The `test_skipping_*` tests run on logs of 0.3.0 too.
+
+## A restore without the flag
+
+If the nodes had skipped an operation and the restore was not told, it ran the operation, decided bounces anew, and ended with 0. It now stops when the log has a horizon for an operation
+that it was not told to skip. Test: `test_a_restore_does_not_run_what_the_nodes_skipped`.

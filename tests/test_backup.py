@@ -282,16 +282,24 @@ def fill_board(client):
 
 
 @pytest.fixture
-def backed_up_board(make_cluster, tmp_path):
+def backed_up_board(request, make_cluster, tmp_path):
     """A cluster with a sorted set that is too large to read within a small allowance, and its backup."""
-    cluster = make_cluster(logs=1, nodes=2)
+    cluster = make_cluster(form=False, logs=1, nodes=2)
+    is_old = getattr(request, "param", "new") != "new"
+    for node in cluster.nodes if is_old else []:
+        node.command[0] = release(request.param)
+    cluster.form()
     client = cluster.client()
-    wait_until(lambda: int(client.info("lockstep")["behaviour_version"]) >= 3)
+    wait_until(lambda: int(client.info("lockstep")["behaviour_version"]) >= (2 if is_old else 3))
     fill_board(client)
     assert back_up(cluster, tmp_path / "backup").returncode == 0
     return cluster, tmp_path / "backup"
 
 
+in_old_logs_too = pytest.mark.parametrize("backed_up_board", ["new", "0.3.0"], indirect=True)
+
+
+@in_old_logs_too
 @pytest.mark.parametrize(
     "mistake, counted",
     [(("DEL", "board"), "board"), (("RENAME", "board", "archive"), "archive")],
@@ -307,6 +315,7 @@ def test_skipping_a_mistake_leaves_each_later_write_once(backed_up_board, restor
     assert (restored("GET", "gold"), restored("ZCARD", "board")) == (gold, 5000)
 
 
+@in_old_logs_too
 def test_skipping_a_write_that_bounced_leaves_those_behind_it_once(backed_up_board, restore):
     cluster, backup = backed_up_board
     mistake = ("EVAL", "redis.call('ZUNIONSTORE', 'oops', 1, 'board')", 0)
@@ -319,6 +328,7 @@ def test_skipping_a_write_that_bounced_leaves_those_behind_it_once(backed_up_boa
     assert (restored("GET", "gold"), restored("EXISTS", "oops")) == (gold, 0)
 
 
+@in_old_logs_too
 def test_skipping_a_fence_loses_no_write(backed_up_board, restore, tmp_path):
     cluster, backup = backed_up_board
     cluster.client()("EVAL", "redis.call('ZRANGE', 'board', 0, -1) redis.call('INCR', 'gold')", 0)
@@ -333,6 +343,7 @@ def test_skipping_a_fence_loses_no_write(backed_up_board, restore, tmp_path):
     assert skipped > 0
 
 
+@in_old_logs_too
 def test_skipping_keeps_the_write_before_those_that_were_refused_as_late(backed_up_board, restore):
     cluster, backup = backed_up_board
     cluster.client()("APPEND", "oops", "x")
@@ -350,18 +361,22 @@ def test_skipping_keeps_the_write_before_those_that_were_refused_as_late(backed_
     assert restore(backup, *skips_of(backup, "append")).client()("MGET", "gold", "oops") == [gold, None]
 
 
-def test_skipping_in_an_older_log_tells_of_a_write_that_may_be_doubled(make_cluster, tmp_path):
-    cluster, backup = make_cluster(form=False, logs=1, nodes=2), tmp_path / "backup"
-    for node in cluster.nodes:
-        node.command[0] = release("0.3.0")
-    cluster.form()
-    fill_board(cluster.client())
-    assert back_up(cluster, backup).returncode == 0
+@pytest.mark.parametrize("backed_up_board", ["0.3.0"], indirect=True)
+def test_skipping_tells_of_a_write_in_doubt_if_no_old_node_is_known_to_have_run_it(backed_up_board, restore, tmp_path):
+    cluster, backup = backed_up_board
     cluster.client(0)("RENAME", "board", "archive")
+    for node in cluster.nodes:
+        node.restart()
+    cluster.wait_until_serving()
     cluster.client(1).pipeline([("EVAL", COUNT, 1, "archive"), ("INCR", "gold")])
+    gold = cluster.client(1)("GET", "gold")
     assert back_up(cluster, backup).returncode == 0
-    result = lockstep("restore", "--from", backup, "--dir", tmp_path / "node", *skips_of(backup, "rename"))
-    assert result.returncode == 1 and "put off and run later" in result.stderr
+    skips = skips_of(backup, "rename")
+    result = lockstep("restore", "--from", backup, "--dir", tmp_path / "node", *skips)
+    if "taken to have skipped it" in result.stderr:
+        assert result.returncode == 1 and "put off and run later" in result.stderr
+    else:  # an audit came before the restart
+        assert restore(backup, *skips).client()("GET", "gold") == gold
 
 
 def test_skipping_tells_of_a_write_that_then_finds_no_room(make_cluster, tmp_path):

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import lockstep, wait_until
+from harness import PROGRAM, lockstep, wait_until
 from harness.counting import Counting
 from harness.releases import VERSIONS, release
 
@@ -143,6 +143,85 @@ def test_a_node_refuses_what_its_data_has_run_or_the_log_lacks(incident):
         del node.command[-2:]
         node.start()
         incident.expect(0, b"1")
+
+
+def incident_on(version, make_cluster, tmp_path):
+    cluster = make_cluster(form=False, logs=1, nodes=2)
+    for node in cluster.nodes:
+        node.command[0] = release(version)
+    cluster.form()
+    return Incident(cluster, tmp_path / "backup")
+
+
+def upgrade(*nodes):
+    for node in nodes:
+        node.command[0] = PROGRAM
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_skipping_what_old_nodes_had_got_past_keeps_later_writes(make_cluster, tmp_path, version):
+    incident = incident_on(version, make_cluster, tmp_path)
+    cluster = incident.cluster
+    cluster.client()("DEL", "board")
+    gold = count_and_earn(cluster.client(), "board")
+    spots = incident.find("del")
+    for node in cluster.nodes:
+        node.kill()
+    upgrade(*cluster.nodes)
+    incident.skip(spots, *cluster.nodes)
+    incident.expect(5000, gold)
+    cluster.nodes[0].stop()
+    cluster.nodes[0].wipe()
+    cluster.nodes[0].start()
+    incident.expect(5000, gold)
+
+
+def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_ran(make_cluster, tmp_path):
+    incident = incident_on("0.3.0", make_cluster, tmp_path)
+    cluster = incident.cluster
+    cluster.client()("RENAME", "board", "archive")
+    gold = count_and_earn(cluster.client(), "archive")
+    upgrade(*cluster.nodes)
+    incident.skip(incident.find("rename"), *cluster.nodes)
+    for node in cluster.nodes:
+        assert node.wait() == 1 and "could lose or double" in node.output()
+    for node in cluster.nodes:
+        del node.command[-2:]
+        node.start()
+    incident.expect(0, gold)
+
+
+@pytest.mark.parametrize("has_flag", [True, False], ids=["skips", "ran"])
+def test_a_node_takes_the_data_of_an_old_one_that_is_past(make_cluster, tmp_path, has_flag):
+    incident = incident_on("0.3.0", make_cluster, tmp_path)
+    new, old = incident.cluster.nodes
+    old.client()("DEL", "board")
+    spots = incident.find("del")
+    if has_flag:
+        incident.skip(spots, new, old)
+        incident.cluster.wait_until_serving()
+    gold = count_and_earn(old.client(), "board")
+    upgrade(new)
+    incident.skip(spots, new)
+    incident.expect(5000 if has_flag else 0, gold)
+
+    # Now the upgraded node's is the only copy that is past, and what it announced before must not count.
+    upgrade(old)
+    incident.skip(spots, old)
+    incident.expect(5000 if has_flag else 0, gold)
+
+
+def test_a_restore_does_not_run_what_the_nodes_skipped(incident, tmp_path):
+    cluster = incident.cluster
+    cluster.client()("DEL", "board")
+    count_and_earn(cluster.client(), "board")
+    spots = incident.find("del")
+    incident.skip(spots, *cluster.nodes)
+    cluster.wait_until_serving()
+    incident.back_up()
+    refused = lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "without")
+    assert refused.returncode == 1 and f"give --skip {spots}" in refused.stderr
+    lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "with", "--skip", spots, check=True)
 
 
 @pytest.mark.parametrize("version", VERSIONS)

@@ -195,7 +195,7 @@ bool Applier::step(Queued& queued) {
     if (precedent_ != nullptr && decode(queued)) {
       bounce_as_before(queued);
       // Without it, every later write of its connection would be void.
-      if (state_.catalog.behaviour >= 3 && fence_in(operation_)) hear(queued.origin, operation_.detail);
+      if (fence_in(operation_)) hear(queued.origin, operation_.detail);
     }
   } else {
     running_id = queued.operation_id;
@@ -244,11 +244,14 @@ bool Applier::is_like_last_long(const Queued& queued) const {
          Depths::kind_of(operation_.request) == last_long_kind_;
 }
 
+Precedent::Attempt Applier::attempt_of(const Queued& queued) const {
+  const std::optional<Terms>& terms = operation_.request.terms;
+  return {state_.version + 1, queued.origin, terms ? terms->connection : 0};
+}
+
 Precedent::Fate Applier::fate_of(const Queued& queued) const {
   if (precedent_ == nullptr || operation_.kind != Kind::kRequest) return Precedent::Fate::kOpen;
-  const std::optional<Terms>& terms = operation_.request.terms;
-  return precedent_->fate_of(queued.operation_id, {state_.version + 1, queued.origin, terms ? terms->connection : 0},
-                             state_.catalog.behaviour);
+  return precedent_->fate_of(queued.operation_id, attempt_of(queued));
 }
 
 void Applier::bounce_as_before(const Queued& queued) {
@@ -299,7 +302,7 @@ bool Applier::run_in_turn(Queued& queued) {
 bool Applier::settle(Queued& queued) {
   const bool owed = queued.own != nullptr && queued.own->ticket;
   if (precedent_ != nullptr && operation_.kind == Kind::kRequest) {
-    precedent_->on_outcome(queued.operation_id, fate_of(queued), outcome_);
+    precedent_->on_outcome(queued.operation_id, attempt_of(queued), outcome_);
   }
   uint64_t units = ran_in_->units();
   const uint64_t listing_units = state_.catalog.behaviour >= 3 ? ran_in_->listing_units() : 0;

@@ -109,6 +109,7 @@ class Applier {
   Observer::Backlog reply_backlog() const;
   bool must_pause();
   bool is_like_last_long(const Queued& queued) const;
+  Precedent::Attempt attempt_of(const Queued& queued) const;
   Precedent::Fate fate_of(const Queued& queued) const;
   void bounce_as_before(const Queued& queued);
   bool is_void(const Queued& queued) const;

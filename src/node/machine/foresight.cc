@@ -1,22 +1,18 @@
 #include "node/machine/foresight.h"
 
+#include "common/base/numbers.h"
+
 namespace lockstep::machine {
 namespace {
 
-constexpr uint32_t kFirstBehaviour = 3;  // older programs announce nothing, and decide every bounce anew
-
-bool counts(const keyspace::Skips& skips, OperationId operation_id) {
-  return skips.known_from != 0 && operation_id.position >= skips.known_from;
-}
+constexpr View kAnnouncement = "skip ";
 
 }  // namespace
 
 Status Foresight::check(const Checkpoint& state, const std::set<OperationId>& skipped) {
-  const keyspace::Skips& skips = state.catalog.since3.skips;
+  const Position known_from = state.catalog.since3.skips.known_from;
   for (const OperationId& id : skipped) {
-    if (id.position > state.position || !counts(skips, id)) continue;
-    if (std::ranges::any_of(skips.made, [&](const auto& made) { return OperationId{made.position, made.index} == id; }))
-      continue;
+    if (!has_passed(state, id) || known_from == 0 || id.position < known_from) continue;
     return failure(
         "this node's data is past operation {}.{}, which was not skipped. If no node has served with that --skip, take "
         "it off every node, and start those that cannot get past on empty directories. If one has, start this node on "
@@ -26,16 +22,26 @@ Status Foresight::check(const Checkpoint& state, const std::set<OperationId>& sk
   return {};
 }
 
-bool Foresight::is_needed(const Checkpoint& state, const std::set<OperationId>& skipped) {
-  return !Foresight(state, skipped).skips_.empty();
+bool Foresight::has_passed(const Checkpoint& state, OperationId skipped) {
+  const auto is_it = [&](const auto& made) { return OperationId{made.position, made.index} == skipped; };
+  return skipped.position <= state.position && std::ranges::none_of(state.catalog.since3.skips.made, is_it);
 }
 
 Bytes Foresight::announcement_of(OperationId skipped) {
-  return fmt::format("skip {}.{}", skipped.position, skipped.index);
+  return fmt::format("{}{}.{}", kAnnouncement, skipped.position, skipped.index);
+}
+
+std::optional<OperationId> Foresight::announced_in(const Operation& operation) {
+  if (operation.kind != Kind::kPlace || !operation.detail.starts_with(kAnnouncement)) return std::nullopt;
+  const View text = operation.detail.substr(kAnnouncement.size());
+  const std::optional<int64_t> position = parse_integer(text.substr(0, text.find('.')));
+  const std::optional<int64_t> index = parse_integer(text.substr(text.find('.') + 1));
+  if (!position || !index) return std::nullopt;
+  return OperationId{static_cast<Position>(*position), static_cast<uint32_t>(*index)};
 }
 
 Foresight::Foresight(const Checkpoint& state, const std::set<OperationId>& skipped)
-    : state_(state), roster_(state.roster), read_to_(state.position) {
+    : roster_(state.roster), read_to_(state.position), version_(state.version) {
   for (const OperationId& id : skipped) {
     if (id.position > state.position) skips_[id];
   }
@@ -50,41 +56,51 @@ void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
   read_to_ = entry.position;
   Operation operation;
   each_operation(entry, roster_, [&](OperationId operation_id, feed::Incarnation origin, View bytes) {
+    ++version_;
     if (operation_id.position < first_held_ || !operation.decode(bytes)) return;
-    if (const auto fence = fence_in(operation)) fenced_.insert({fence->bounced, origin, fence->connection});
+    const std::optional<Fence> fence = fence_in(operation);
+    if (fence) fenced_.insert({fence->bounced, origin, fence->connection});
     for (auto& [id, skip] : skips_) {
-      if (operation.kind == Kind::kPlace && operation.detail == announcement_of(id)) skip.announcers.insert(origin);
+      if (operation_id < id || skip.horizon != 0) continue;
+      if (skip.version == 0) skip.version = version_;
+      if (fence && fence->bounced >= skip.version && has_vague_fences(roster_, origin)) skip.obscured = true;
+      if (announced_in(operation) == id) skip.announcers.insert(origin);
     }
   });
   for (auto& [id, skip] : skips_) {
-    if (skip.horizon != 0 || skip.announcers.empty()) continue;
-    const auto is_awaited = [&](const auto& seat) { return awaits(skip, seat.second.member); };
-    const auto announced = [&](const auto& seat) { return skip.announcers.contains(seat.first); };
-    if (std::ranges::none_of(roster_.seats(), is_awaited) && std::ranges::any_of(roster_.seats(), announced))
-      skip.horizon = entry.position;
+    if (skip.horizon != 0 || skip.obscured || skip.announcers.empty() || roster_.seats().empty()) continue;
+    const auto is_awaited = [&](const auto& seat) { return skip.awaits(seat.first); };
+    if (std::ranges::none_of(roster_.seats(), is_awaited)) skip.horizon = entry.position;
   }
   // A horizon that came with the copy is before this process joined.
   reading_ = entry.position < own || std::ranges::any_of(skips_, [](const auto& skip) { return !skip.second.horizon; });
 }
 
-bool Foresight::awaits(const Skip& skip, const feed::Member& member) {
-  return skip.horizon == 0 && member.behaviour_version >= kFirstBehaviour &&
-         !skip.announcers.contains(member.incarnation);
-}
-
 std::vector<Bytes> Foresight::awaited() const {
   std::vector<Bytes> addresses;
-  for (const auto& [incarnation, seat] : roster_.seats()) {
-    if (std::ranges::any_of(skips_, [&](const auto& skip) { return awaits(skip.second, seat.member); }))
-      addresses.push_back(seat.member.peer_address);
+  for (const auto& seat : roster_.seats()) {
+    if (std::ranges::any_of(skips_, [&](const auto& skip) { return skip.second.awaits(seat.first); }))
+      addresses.push_back(seat.second.member.peer_address);
   }
   return addresses;
 }
 
-// Whoever sent a request before a horizon has left by then, so all its fences have been read.
-Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& attempt, uint32_t /*behaviour*/) const {
+Status Foresight::obstacle() const {
   for (const auto& [id, skip] : skips_) {
-    if (id <= operation_id && operation_id.position <= skip.horizon && counts(state_.catalog.since3.skips, id))
+    if (!skip.obscured) continue;
+    return failure(
+        "a node of release 0.3.0 got past operation {}.{}, and its log does not show which of the later writes ran, so "
+        "skipping it could lose or double some. Nothing was changed. If that node ran it, take --skip off every node; "
+        "`lockstep restore --skip` can still undo it. If it had the same --skip, start one node with 0.3.0 again",
+        id.position, id.index);
+  }
+  return {};
+}
+
+// Whoever sent a request before a horizon has left by then, so all its fences have been read.
+Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& attempt) const {
+  for (const auto& [id, skip] : skips_) {
+    if (id <= operation_id && operation_id.position <= skip.horizon)
       return fenced_.contains(attempt) ? Fate::kBounced : Fate::kRan;
   }
   return Fate::kOpen;
@@ -92,7 +108,7 @@ Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& atte
 
 void Foresight::on_entry_applied(Position position, keyspace::Skips& skips) {
   for (const auto& [id, skip] : skips_) {
-    if (id.position == position && counts(skips, id)) skips.made.push_back({id.position, id.index, skip.horizon});
+    if (id.position == position) skips.made.push_back({id.position, id.index, skip.horizon});
   }
 }
 

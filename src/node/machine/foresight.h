@@ -1,8 +1,9 @@
 // Holds a node that skips an operation to the bounces that others had, should any have got past it.
 //
-// The log does not say whether one did. So each process *announces* what it skips, and the operation's *horizon* is the
-// first position at which every member has. Up to there a request bounces if a fence names it, and otherwise runs.
-// That takes reading ahead, and no node goes past the operation before the horizon is in the log.
+// The log does not say whether one did. So each process whose copy is before the operation *announces* that it skips
+// it, and the operation's *horizon* is the first position at which every member has. Up to there a request bounces if a
+// fence names it, and otherwise runs. That takes reading ahead, and no node goes past the operation before the horizon
+// is in the log.
 #pragma once
 
 #include <set>
@@ -15,30 +16,37 @@ namespace lockstep::machine {
 class Foresight final : public Precedent {
  public:
   static Status check(const Checkpoint& state, const std::set<OperationId>& skipped);  // fails if the copy has run one
-  static bool is_needed(const Checkpoint& state, const std::set<OperationId>& skipped);
+  // Whether the copy is past it, and not by way of its horizon. An older release may have skipped it.
+  static bool has_passed(const Checkpoint& state, OperationId skipped);
   static Bytes announcement_of(OperationId skipped);  // the detail of a place, which every release ignores
+  static std::optional<OperationId> announced_in(const Operation& operation);
 
-  Foresight(const Checkpoint& state, const std::set<OperationId>& skipped);  // `state` is the applier's
+  Foresight(const Checkpoint& state, const std::set<OperationId>& skipped);
 
   // Ignores an entry that it has had. `own` is this process.
   void read(const feed::Entry& entry, feed::Incarnation own);
+  bool is_needed() const { return !skips_.empty(); }
   bool is_reading() const { return reading_; }
   bool admits(Position position) const { return !reading_ || position < first_held_; }
   std::vector<Bytes> awaited() const;  // the peer addresses of the members that have yet to announce
+  Status obstacle() const;             // a failure if there will be no horizon, whoever announces
 
  private:
   struct Skip {
-    Position horizon = 0;  // not found yet
+    Position horizon = 0;           // not found yet
+    keyspace::Version version = 0;  // not read yet
+    bool obscured = false;          // by a fence that may name a request which ran
     std::set<feed::Incarnation> announcers;
+
+    bool awaits(feed::Incarnation member) const { return horizon == 0 && !announcers.contains(member); }
   };
 
-  Fate fate_of(OperationId operation_id, const Attempt& attempt, uint32_t behaviour) const override;
+  Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
   void on_entry_applied(Position position, keyspace::Skips& skips) override;
-  static bool awaits(const Skip& skip, const feed::Member& member);
 
-  const Checkpoint& state_;
   feed::Roster roster_;
   Position read_to_;
+  keyspace::Version version_;  // of the last operation read
   Position first_held_ = UINT64_MAX;
   bool reading_ = true;
   std::map<OperationId, Skip> skips_;

@@ -32,10 +32,10 @@ class ForesightTest : public testing::Test {
   }
 
   static void expect_fates(const Precedent& precedent) {
-    EXPECT_EQ(precedent.fate_of({1, 0}, {10, kBefore, 7}, 3), Fate::kOpen);
-    EXPECT_EQ(precedent.fate_of({3, 0}, {29, kBefore, 7}, 3), Fate::kRan);
-    EXPECT_EQ(precedent.fate_of({3, 1}, {30, kBefore, 7}, 3), Fate::kBounced);
-    EXPECT_EQ(precedent.fate_of({kHorizon + 1, 0}, {40, kAfter, 7}, 3), Fate::kOpen);
+    EXPECT_EQ(precedent.fate_of({1, 0}, {10, kBefore, 7}), Fate::kOpen);
+    EXPECT_EQ(precedent.fate_of({3, 0}, {29, kBefore, 7}), Fate::kRan);
+    EXPECT_EQ(precedent.fate_of({3, 1}, {30, kBefore, 7}), Fate::kBounced);
+    EXPECT_EQ(precedent.fate_of({kHorizon + 1, 0}, {40, kAfter, 7}), Fate::kOpen);
   }
 
   Bytes join_, fence_, announcement_;
@@ -64,11 +64,30 @@ TEST_F(ForesightTest, ACopyFromBeforeTheHorizonGoesOnAlikeWithoutTheFlag) {
   expect_fates(second);
 }
 
-TEST_F(ForesightTest, AnOperationFromBeforeBehaviour3IsSkippedTheOldWay) {
-  state_.catalog.since3.skips.known_from = kSkipped.position + 1;
-  Foresight foresight(state_, {kSkipped});
-  for (const feed::Entry& entry : log_) foresight.read(entry, kAfter);
-  EXPECT_EQ(static_cast<Precedent&>(foresight).fate_of({3, 1}, {30, kBefore, 7}, 3), Fate::kOpen);
+TEST_F(ForesightTest, ACopyFromBeforeBehaviour3KeepsItsHorizon) {
+  for (const uint32_t behaviour : {1, 2}) {
+    Checkpoint state;
+    state.catalog.behaviour = behaviour;
+    state.position = kSkipped.position;
+    EXPECT_TRUE(Foresight::has_passed(*Checkpoint::decode(state.encode()), kSkipped));
+    state.catalog.since3.skips.made = {{kSkipped.position, kSkipped.index, kHorizon}};
+    const Checkpoint opened = *Checkpoint::decode(state.encode());
+    EXPECT_FALSE(Foresight::has_passed(opened, kSkipped));
+    EXPECT_TRUE(Foresight(opened, {}).is_needed());
+  }
+}
+
+TEST_F(ForesightTest, AFenceOfAnOlderProgramLeavesNoHorizonUnlessItNamesAnEarlierRequest) {
+  const Bytes member = serialize(feed::Member{.behaviour_version = 2});
+  const Bytes old_join = serialize(raft::Control(raft::Join{.address = "a", .description = member}));
+  log_[0].control = old_join;
+  for (const keyspace::Version before_skipped : {29, 30}) {
+    state_.version = before_skipped;
+    Foresight foresight(state_, {kSkipped});
+    for (const feed::Entry& entry : log_) foresight.read(entry, kAfter);
+    EXPECT_EQ(foresight.is_reading(), before_skipped < 30);
+    EXPECT_EQ(foresight.obstacle().ok(), !foresight.is_reading());
+  }
 }
 
 }  // namespace

@@ -21,4 +21,8 @@ std::optional<Fence> fence_in(const Operation& operation) {
   return fence != nullptr ? std::optional(*fence) : std::nullopt;
 }
 
+bool has_vague_fences(const feed::Roster& roster, feed::Incarnation member) {
+  return roster.seats().at(member).member.behaviour_version < 3;
+}
+
 }  // namespace lockstep::machine

@@ -19,6 +19,8 @@ struct OperationId {
 void each_operation(const feed::Entry& entry, feed::Roster& roster,
                     Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit);
 std::optional<Fence> fence_in(const Operation& operation);
+// Whether that member's program logs fences that end no bounce without Fence::kNoBounce, as 0.3.0 does.
+bool has_vague_fences(const feed::Roster& roster, feed::Incarnation member);
 
 // A request that bounced is in the log again, and one that did not is there once. So a replay that decided bounces
 // anew would double some writes and lose others.
@@ -33,8 +35,9 @@ class Precedent {
   };
 
   virtual ~Precedent() = default;
-  virtual Fate fate_of(OperationId operation_id, const Attempt& attempt, uint32_t behaviour) const = 0;
-  virtual void on_outcome(OperationId /*operation_id*/, Fate /*fate*/, const Outcome& /*outcome*/) {}  // if it is run
+  virtual Fate fate_of(OperationId operation_id, const Attempt& attempt) const = 0;
+  // If it is run.
+  virtual void on_outcome(OperationId /*operation_id*/, const Attempt& /*attempt*/, const Outcome& /*outcome*/) {}
   virtual void on_entry_applied(Position /*position*/, keyspace::Skips& /*skips*/) {}
 };
 

@@ -164,6 +164,7 @@ void Node::rejoin() {
   replacing_ = Replacing::kNo;
   paused_ = false;
   incarnation_ = 0;
+  announced_skips_.clear();
   if (outbox_) outbox_->abandon([this](uint64_t ticket) { lose(ticket); });
   outbox_.reset();
   options_.replicas = log_->replicas();
@@ -278,6 +279,7 @@ void Node::tick() {
   fit_memory();
   fit_disk();
   if (tail_) pace_entries();
+  seek_peer_past_skip();
   if (usable()) copy_->machine().write_if_due();
   if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
   announce();

@@ -103,6 +103,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Status prepare_to_skip(machine::Machine& machine);
   Status announce_skips();
   bool reads_ahead(const feed::Entry& entry);
+  void seek_peer_past_skip();
 
   // In replacement.cc.
   void replace_copy();
@@ -152,6 +153,9 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<machine::Outbox> outbox_;
   std::optional<machine::Foresight> foresight_;  // for `copy_`
   std::vector<Bytes> awaited_;                   // by that, as last logged
+  std::set<machine::OperationId> announced_skips_;
+  enum class PeerPastSkip : uint8_t { kNotSought, kSought, kFound };
+  PeerPastSkip peer_past_skip_ = PeerPastSkip::kNotSought;
   std::unique_ptr<Copy> copy_;
   std::weak_ptr<machine::Dump> dump_;
   Lease lease_;

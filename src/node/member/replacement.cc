@@ -113,6 +113,8 @@ void Node::on_sought(Seeker::Result result) {
   if (result == Seeker::Result::kStoreDamaged) return distrust(Identity::Health::kUnreadable);
   if (result == Seeker::Result::kNoRoom) return soon(&Node::empty_store);
   if (result == Seeker::Result::kTooLarge || outgrown_) return refuse_as_too_small("--memory", options_.memory_bytes);
+  if (std::exchange(peer_past_skip_, PeerPastSkip::kNotSought) == PeerPastSkip::kFound)
+    return rejoiner_->this_turn();  // with its own copy
   log_is_trimmed_ ? consider_own_copy() : soon(&Node::try_log);
 }
 

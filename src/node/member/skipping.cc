@@ -8,17 +8,27 @@ namespace lockstep::node {
 
 Status Node::prepare_to_skip(machine::Machine& machine) {
   RETURN_IF_ERROR(machine::Foresight::check(machine.state(), options_.skipped));
-  foresight_.reset();
-  if (machine::Foresight::is_needed(machine.state(), options_.skipped))
-    machine.applier().follow(&foresight_.emplace(machine.state(), options_.skipped));
+  for (const machine::OperationId& id : options_.skipped) {
+    if (!machine::Foresight::has_passed(machine.state(), id)) continue;
+    log_warning("this node's data is past operation {}.{} already, so --skip changes nothing in it", id.position,
+                id.index);
+    if (announced_skips_.contains(id)) rejoiner_->this_turn();  // which takes back its announcements
+  }
+  peer_past_skip_ = PeerPastSkip::kNotSought;
+  machine.applier().follow(&foresight_.emplace(machine.state(), options_.skipped));
+  if (!foresight_->is_needed()) {
+    machine.applier().follow(nullptr);
+    foresight_.reset();
+  }
   return {};
 }
 
 Status Node::announce_skips() {
   for (const machine::OperationId& id : options_.skipped) {
     if (id.position >= incarnation_) return failure("the log has no operation {}.{} to skip", id.position, id.index);
+    if (id.position > applied()) announced_skips_.insert(id);
   }
-  for (const machine::OperationId& id : options_.skipped)
+  for (const machine::OperationId& id : announced_skips_)
     outbox_->add_signal(machine::Kind::kPlace, machine::Foresight::announcement_of(id));
   return {};
 }
@@ -35,8 +45,22 @@ bool Node::reads_ahead(const feed::Entry& entry) {
     const std::vector<Bytes> awaited = foresight_->awaited();
     if (awaited != std::exchange(awaited_, awaited) && !awaited.empty())
       log_warning("waiting until these nodes start with the same --skip, or are removed: {}", fmt::join(awaited, ", "));
+    if (awaited.empty() && !foresight_->obstacle().ok()) on_fatal_(foresight_->obstacle());
   }
   return !admitted;
+}
+
+// Older releases skip without a word, so before behaviour 3 only a copy that is past the operation shows how to go on.
+void Node::seek_peer_past_skip() {
+  const auto is_held = [this] { return usable() && foresight_ && !foresight_->admits(applied() + 1); };
+  if (peer_past_skip_ != PeerPastSkip::kNotSought || incarnation_ == 0 || !is_held() || behaviour() >= 3) return;
+  peer_past_skip_ = PeerPastSkip::kSought;
+  log_->find_donors([this, is_held](const std::vector<Bytes>& /*donors*/) {
+    if (peer_past_skip_ != PeerPastSkip::kSought || !is_held()) return;
+    log_warning("another node may be past what this one is to skip; if so, this one takes its data as it is");
+    peer_past_skip_ = PeerPastSkip::kFound;
+    soon(&Node::replace_copy);
+  });
 }
 
 }  // namespace lockstep::node

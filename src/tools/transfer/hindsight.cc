@@ -1,50 +1,96 @@
 #include "tools/transfer/hindsight.h"
 
 #include "common/base/logging.h"
+#include "node/machine/foresight.h"
+#include "node/member/auditor.h"
 
 namespace lockstep::transfer {
+namespace {
 
-Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<machine::OperationId>& skipped)
-    : skipped_(skipped), first_skipped_(*skipped.begin()) {
-  machine::Checkpoint state = archive.snapshot();
-  std::set<machine::OperationId> unseen = skipped;
-  machine::Operation operation;
+// Returns what is wrong with the log, if it ends early. The replay tells that, unless it is meant to stop before.
+Status read_log(Errand& errand, const Archive& archive, Visitor<bool(const feed::Entry&)> visit) {
   try {
     archive.replay([&](const feed::Entry& entry) {
-      machine::each_operation(entry, state.roster,
-                              [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
-                                unseen.erase(operation_id);
-                                if (operation_id < first_skipped_ || !operation.decode(bytes)) return;
-                                if (const auto fence = machine::fence_in(operation))
-                                  fenced_.insert({fence->bounced, origin, fence->connection});
-                              });
       errand.progress([&] { return "reading the log: at " + format_time(entry.time); });
-      return true;
+      return visit(entry);
     });
   } catch (const Failed& failed) {
-    // Damage is told by the replay, which may be meant to stop before it.
-    if (absl::IsCancelled(failed.cause) || !unseen.empty()) throw;
+    if (absl::IsCancelled(failed.cause)) throw;
+    return failed.cause;
   }
-  if (unseen.empty()) return;
-  fail("there is no operation {}.{} to skip in the backup, which has the log after the first of {}",
-       unseen.begin()->position, unseen.begin()->index, archive.describe());
+  return {};
+}
+
+// Whether the process that logged `operation` had by then applied the one at that place and version.
+bool shows_past(const machine::Operation& operation, machine::OperationId place, keyspace::Version version) {
+  if (const auto fence = machine::fence_in(operation)) return (fence->bounced & ~machine::Fence::kNoBounce) >= version;
+  if (operation.kind != machine::Kind::kFinding) return false;
+  const auto finding = deserialize<node::Auditor::Finding>(operation.detail);
+  return finding && finding->position >= place.position;
+}
+
+}  // namespace
+
+Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<machine::OperationId>& skipped)
+    : first_skipped_(*skipped.begin()) {
+  machine::Checkpoint state = archive.snapshot();
+  std::map<machine::OperationId, keyspace::Version> versions;
+  Rehearsal rehearsal{.skipped = skipped};
+  machine::Operation operation;
+  const auto note = [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
+    ++state.version;
+    if (skipped.contains(operation_id)) versions[operation_id] = state.version;
+    if (versions.empty() || !operation.decode(bytes)) return;
+    for (const auto& [id, version] : versions) {
+      // A process that is older than the operation was not told to skip it.
+      if (origin <= id.position && shows_past(operation, id, version)) rehearsal.skipped.erase(id);
+    }
+    const std::optional<machine::Fence> fence = machine::fence_in(operation);
+    if (!fence || fence->bounced < versions.begin()->second) return;
+    const Attempt attempt{fence->bounced, origin, fence->connection};
+    fenced_.insert(attempt);
+    if (!machine::has_vague_fences(state.roster, origin)) return;
+    vague_.insert(attempt);
+    rehearsal.to = operation_id.position;
+  };
+  const Status whole = read_log(errand, archive, [&](const feed::Entry& entry) {
+    machine::each_operation(entry, state.roster, note);
+    return true;
+  });
+  for (const machine::OperationId& id : skipped) {
+    if (versions.contains(id)) continue;
+    must(whole);
+    fail("there is no operation {}.{} to skip in the backup, which has the log after the first of {}", id.position,
+         id.index, archive.describe());
+  }
+  if (vague_.empty()) return;
+  for (const machine::OperationId& id : rehearsal.skipped) {
+    if (id.position > rehearsal.to) break;
+    log_warning("the log does not show that a node ran {}.{}, so the nodes are taken to have skipped it too",
+                id.position, id.index);
+  }
+  rehearsal_ = std::move(rehearsal);
 }
 
 // A client hears of a bounced request only after its fence. So one that has no fence either ran or was never answered.
-// Before behaviour 3, a node could also name a request that had run, in a fence that ended no bounce.
-machine::Precedent::Fate Hindsight::fate_of(machine::OperationId operation_id, const Attempt& attempt,
-                                            uint32_t behaviour) const {
-  if (operation_id < first_skipped_) return Fate::kOpen;
-  if (!fenced_.contains(attempt)) return Fate::kRan;
-  return behaviour >= 3 || skipped_.contains(operation_id) ? Fate::kBounced : Fate::kOpen;
+machine::Precedent::Fate Hindsight::fate_of(machine::OperationId operation_id, const Attempt& attempt) const {
+  if (rehearsal_ || operation_id < first_skipped_) return Fate::kOpen;
+  return fenced_.contains(attempt) ? Fate::kBounced : Fate::kRan;
 }
 
-void Hindsight::on_outcome(machine::OperationId operation_id, Fate fate, const machine::Outcome& outcome) {
-  if (operation_id < first_skipped_ || outcome.bounced || (fate != Fate::kOpen && !outcome.refused_as_full)) return;
-  if (++doubts_ > 1) return;
-  first_doubt_ = fmt::format("{}.{}, {}", operation_id.position, operation_id.index,
-                             fate == Fate::kOpen ? "which the cluster may have put off and run later"
-                                                 : "which was refused here for lack of room");
+void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) {
+  if (operation_id < first_skipped_ || outcome.bounced) return;
+  if (!rehearsal_) {
+    if (outcome.refused_as_full) doubt(operation_id, "which was refused here for lack of room");
+  } else if (vague_.contains(attempt)) {
+    fenced_.erase(attempt);
+    if (!rehearsal_->skipped.empty() && *rehearsal_->skipped.begin() < operation_id)
+      doubt(operation_id, "which the cluster may have put off and run later");
+  }
+}
+
+void Hindsight::doubt(machine::OperationId operation_id, View reason) {
+  if (++doubts_ == 1) first_doubt_ = fmt::format("{}.{}, {}", operation_id.position, operation_id.index, reason);
 }
 
 Status Hindsight::verdict() const {
@@ -53,6 +99,20 @@ Status Hindsight::verdict() const {
       "if the nodes were given the same --skip, the result is exact. If they ran what was skipped, writes may be lost "
       "or doubled, so use --before instead. Operations in doubt: {}, from {}",
       doubts_, first_doubt_);
+}
+
+void check_not_skipped(Errand& errand, const Archive& archive, machine::OperationId announced) {
+  machine::Foresight foresight(archive.snapshot(), {announced});
+  if (!foresight.is_needed()) return;
+  read_log(errand, archive, [&](const feed::Entry& entry) {
+    foresight.read(entry, 0);
+    return foresight.is_reading();
+  }).IgnoreError();
+  if (foresight.is_reading()) return;
+  fail(
+      "the nodes skipped operation {0}.{1}, and running it could lose or double later writes. Empty the directory, "
+      "and give --skip {0}.{1} here too",
+      announced.position, announced.index);
 }
 
 }  // namespace lockstep::transfer

@@ -12,17 +12,30 @@ class Hindsight final : public machine::Precedent {
   // Reads the backup's whole log, and throws unless that has each of the operations.
   Hindsight(Errand& errand, const Archive& archive, const std::set<machine::OperationId>& skipped);
 
+  // A fence of 0.3.0 may name a request that ran. To tell, the log must first be replayed as the cluster applied it.
+  struct Rehearsal {
+    Position to = 0;
+    std::set<machine::OperationId> skipped;  // those that no node is known to have run
+  };
+  const std::optional<Rehearsal>& rehearsal() const { return rehearsal_; }  // while it is due, a replay is taken for it
+  void end_rehearsal() { rehearsal_.reset(); }
+
   Status verdict() const;  // after the replay: a failure if a write may have fared otherwise than in the cluster
 
  private:
-  Fate fate_of(machine::OperationId operation_id, const Attempt& attempt, uint32_t behaviour) const override;
-  void on_outcome(machine::OperationId operation_id, Fate fate, const machine::Outcome& outcome) override;
+  Fate fate_of(machine::OperationId operation_id, const Attempt& attempt) const override;
+  void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
+  void doubt(machine::OperationId operation_id, View reason);
 
-  std::set<machine::OperationId> skipped_;
   machine::OperationId first_skipped_;
   std::set<Attempt> fenced_;
+  std::set<Attempt> vague_;  // of those
+  std::optional<Rehearsal> rehearsal_;
   uint64_t doubts_ = 0;
   Bytes first_doubt_;
 };
+
+// Throws if the backup's log shows that the nodes skipped the operation, which one of them has announced.
+void check_not_skipped(Errand& errand, const Archive& archive, machine::OperationId announced);
 
 }  // namespace lockstep::transfer

@@ -1,6 +1,7 @@
 #include "tools/transfer/restore.h"
 
 #include "common/base/logging.h"
+#include "node/machine/foresight.h"
 #include "node/machine/machine.h"
 #include "node/member/identity.h"
 #include "tools/transfer/archive.h"
@@ -50,8 +51,9 @@ void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& director
 
 class Replay final : private machine::Machine::Listener {
  public:
-  Replay(Errand& errand, const store::Options& store, machine::Precedent* precedent)
+  Replay(Errand& errand, const Archive& archive, const store::Options& store, machine::Precedent* precedent)
       : errand_(errand),
+        archive_(archive),
         memory_bytes_(store.memory_bytes),
         machine_(must(machine::Machine::open(errand.env(), must(store::open(errand.env(), store)), *this))),
         roster_(machine_->state().roster),
@@ -59,12 +61,25 @@ class Replay final : private machine::Machine::Listener {
     machine_->applier().follow(precedent);
   }
 
+  void run(const RestoreOptions& options) {
+    if (!done(options)) archive_.replay([&](feed::Entry entry) { return take(std::move(entry), options); });
+    await([&] { return machine_->state().position == received_; });
+  }
+
+  void save() {
+    bool written = false;
+    machine_->checkpoint([&](const auto& /*snapshot*/) { written = true; });
+    await([&] { return written; });
+  }
+
+ private:
   // Returns whether to go on.
   bool take(feed::Entry entry, const RestoreOptions& options) {
     if (entry.time > options.time.value_or(INT64_MAX)) return false;
     std::set<machine::OperationId> left_out = options.skipped;
     machine::each_operation(entry, roster_,
-                            [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View /*bytes*/) {
+                            [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View bytes) {
+                              check_announcement(bytes, options);
                               if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
                             });
     machine_->applier().skip(std::move(left_out));
@@ -80,14 +95,12 @@ class Replay final : private machine::Machine::Listener {
     return received_ == options.position || (options.before && received_ == options.before->position);
   }
 
-  void finish() {
-    await([&] { return machine_->state().position == received_; });
-    bool written = false;
-    machine_->checkpoint([&](const auto& /*snapshot*/) { written = true; });
-    await([&] { return written; });
+  void check_announcement(View bytes, const RestoreOptions& options) {
+    const auto id = operation_.decode(bytes) ? machine::Foresight::announced_in(operation_) : std::nullopt;
+    if (id && !options.skipped.contains(*id) && announced_.insert(*id).second)
+      check_not_skipped(errand_, archive_, *id);
   }
 
- private:
   void await(Visitor<bool()> reached) {
     errand_.progress([&] { return fmt::format("applying the log: at {}", format_time(machine_->state().time)); });
     errand_.wait([&] {
@@ -101,10 +114,13 @@ class Replay final : private machine::Machine::Listener {
   void on_damage(const Status& cause) override { damage_ = cause; }
 
   Errand& errand_;
+  const Archive& archive_;
   uint64_t memory_bytes_;
   std::unique_ptr<machine::Machine> machine_;
   feed::Roster roster_;
   Position received_;
+  machine::Operation operation_;
+  std::set<machine::OperationId> announced_;
   Status damage_;
 };
 
@@ -153,12 +169,18 @@ Status run_restore(Errand& errand, const RestoreOptions& options) {
   must(disk.lock_directory(options.directory));
 
   const store::Options store = store_in(options.directory + "/store", options.memory_bytes);
+  if (hindsight && hindsight->rehearsal()) {
+    copy_snapshot(errand, archive, store.directory);
+    Replay(errand, archive, store, &*hindsight)
+        .run({.skipped = hindsight->rehearsal()->skipped, .position = hindsight->rehearsal()->to});
+    hindsight->end_rehearsal();
+    must(store::destroy(errand.env(), store));
+  }
   copy_snapshot(errand, archive, store.directory);
   {
-    Replay replay(errand, store, hindsight ? &*hindsight : nullptr);
-    if (!replay.done(options))
-      archive.replay([&](feed::Entry entry) { return replay.take(std::move(entry), options); });
-    replay.finish();
+    Replay replay(errand, archive, store, hindsight ? &*hindsight : nullptr);
+    replay.run(options);
+    replay.save();
   }
   const Restored restored = make_new_cluster(errand, store);
   must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));

@@ -18,6 +18,7 @@ Bytes Catalog::encode() const {
   Bytes bytes = static_cast<char>(behaviour) + serialize(*this);
   if (behaviour >= 2) bytes += serialize(since2);
   if (behaviour >= 3) bytes += serialize(settings.default_consistency) + serialize(since3);
+  if (behaviour < 3 && !since3.skips.made.empty()) bytes += serialize(since3.skips);
   return bytes;
 }
 
@@ -35,6 +36,8 @@ Result<Catalog> Catalog::decode(View bytes) {
   if (format >= 3) {
     Serial<Settings::Consistency>::get(in, catalog.settings.default_consistency);
     Serial<Since3>::get(in, catalog.since3);
+  } else if (!in.empty()) {
+    Serial<Skips>::get(in, catalog.since3.skips);
   }
   if (!in.finished() || catalog.databases.size() != kDatabases || catalog.upheavals.size() != kDatabases ||
       catalog.removals.versions.size() != Removals::kSlots || catalog.removals.deadlines.size() != Removals::kSlots) {
