@@ -22,4 +22,13 @@ list may have both sets of a move. It learns no addresses and testifies to nobod
 
 ## Cost
 
-A node on an empty directory no longer joins by a list that is mostly outdated; it says so. A command still believes a stranger if none of its own replicas answers.
+A node on an empty directory no longer joins by a list that is mostly outdated; it says so.
+
+## Commands, again
+
+With all its own replicas down, a command still believed the stranger: `backup` and `export` stored its data with status 0, and `remove-node` or `replica add` changed it. Such a list cannot be told from
+an outdated one in which a single replica is left, since a cluster does not remember its former replicas. So commands now follow the node's rule, and the error gives the list to use if that cluster is meant.
+An empty replica counts for the cluster that its own list names, or one replica could not grow to three under the final list. Once a command has found its cluster it keeps to it, however the replicas change.
+`init` and `rebuild` need an answer from every address, and refused a stranger already.
+
+The cost is that a command no longer works by a list that is mostly outdated. Test: `test_no_command_believes_a_stranger_when_its_own_replicas_are_down`.

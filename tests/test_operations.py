@@ -9,6 +9,7 @@ import signal
 import socket
 import termios
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.client import HTTPConnection
 from urllib.parse import urlencode
@@ -298,3 +299,20 @@ def test_a_crash_names_the_operation_to_skip(make_cluster, tmp_path):
         node.start()
     cluster.wait_until_serving()
     assert [node.client()("LRANGE", "done", 0, -1) for node in cluster.nodes] == [[b"earlier"]] * 2
+
+
+def test_no_command_believes_a_stranger_when_its_own_replicas_are_down(make_cluster, tmp_path):
+    down, stranger = make_cluster(form=False, nodes=0), make_cluster(logs=1, nodes=2)
+    mixed = ["--log", f"{down.log_list},{stranger.log_list}"]
+    assert json.loads(lockstep("status", "--json", *mixed).stdout)["leader"] is None
+    with ThreadPoolExecutor() as pool:
+        commands = (
+            ["status"],
+            ["backup", "--dir", tmp_path / "backup"],
+            ["export", "--to", tmp_path / "dump.rdb"],
+            ["remove-node", stranger.nodes[0].peer_address, "--force"],
+        )
+        for result in pool.map(lambda command: lockstep(*command, *mixed), commands):
+            assert result.returncode == 1 and f"give --log {stranger.log_list}" in result.stdout + result.stderr
+    assert not (tmp_path / "backup").exists() and not (tmp_path / "dump.rdb").exists()
+    assert stranger.nodes[0].client()("SET", "key", 1)

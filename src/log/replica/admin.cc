@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 namespace lockstep::log {
 namespace {
@@ -53,6 +54,41 @@ ClusterId cluster_in(const Survey& survey) {
     if (count >= most.second) most = {count > most.second ? cluster : 0, count};
   }
   return most.first;
+}
+
+// The rule by which a new node joins. An empty replica whose own list names the cluster is waiting to be of it.
+Status check_is_meant(ClusterId cluster, const Survey& listed) {
+  std::set<raft::Address> named;
+  for (const auto& [address, standing] : listed) {
+    if (standing.ok() && standing->cluster == cluster)
+      named.insert(standing->replicas.begin(), standing->replicas.end());
+  }
+  const auto is_named = [&](const raft::Address& address) { return named.contains(address); };
+  size_t own = 0;
+  size_t foreign = 0;
+  for (const auto& [address, standing] : listed) {
+    if (standing.ok() && standing->cluster != 0) {
+      ++(standing->cluster == cluster ? own : foreign);
+    } else if (is_named(address) || (standing.ok() && std::ranges::any_of(standing->replicas, is_named))) {
+      ++own;
+    }
+  }
+  if (2 * own > listed.size() || (2 * own == listed.size() && foreign == 0)) return {};
+  return absl::OutOfRangeError(fmt::format(
+      "only {} of the {} addresses in --log belong to cluster {:016x}. If that is the one meant, give --log {}", own,
+      listed.size(), cluster, fmt::join(named, ",")));
+}
+
+// Returns whether a cluster is left.
+bool drop_strangers(Survey& listed) {
+  while (const ClusterId cluster = cluster_in(listed)) {
+    const Status meant = check_is_meant(cluster, listed);
+    if (meant.ok()) return true;
+    for (auto& [address, standing] : listed) {
+      if (standing.ok() && standing->cluster == cluster) standing = meant;
+    }
+  }
+  return false;
 }
 
 // The leader's replicas. Failing that, whom the others follow: it may have been added since the list was written.
@@ -110,6 +146,15 @@ const Standing* leader_in(const Survey& survey) {
     return other.second.ok() && other.second->cluster == leader->cluster && other.second->term > leader->term;
   });
   return past >= raft::majority_of(leader->replicas.size()) ? nullptr : leader;
+}
+
+bool is_of_stranger(const Result<Standing>& answer) { return absl::IsOutOfRange(answer.status()); }
+
+Status lack_of_leader(const Survey& survey) {
+  for (const auto& [address, standing] : survey) {
+    if (is_of_stranger(standing)) return absl::UnavailableError(standing.status().message());
+  }
+  return absl::UnavailableError("there is no leader; see `lockstep status`");
 }
 
 void tell_room(std::unique_ptr<wire::Link> link, const Room& room) {
@@ -183,6 +228,7 @@ void Admin::inquire(const raft::Address& replica) {
           survey_.clear();
           return survey(std::exchange(surveyed_, nullptr));
         }
+        if (wary_) wary_ = !drop_strangers(survey_);
         for (const raft::Address& other : named_in(survey_)) {
           const auto is_it = [&](const auto& asked) {
             return asked.first == other || (asked.second.ok() && asked.second->address == other);
@@ -260,8 +306,7 @@ void Admin::command(AdminRequest request, Callback<void(View)> progress, Callbac
     static void step(const std::shared_ptr<Errand>& errand) {
       errand->admin.survey([errand](const Survey& survey) {
         const Standing* leader = leader_in(survey);
-        if (leader == nullptr)
-          return judge(errand, absl::UnavailableError("there is no leader; see `lockstep status`"));
+        if (leader == nullptr) return judge(errand, lack_of_leader(survey));
         const Status found = errand->begun ? Status() : find_subject(errand->request, *leader);
         if (!found.ok()) {
           const Status unsure =

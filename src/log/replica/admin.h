@@ -14,6 +14,8 @@ using Survey = std::vector<std::pair<raft::Address, Result<Standing>>>;
 
 // The leader of the latest term, unless a majority has moved past it; in the cluster that most answers are from.
 const Standing* leader_in(const Survey& survey);
+Status lack_of_leader(const Survey& survey);          // what to say if there is none
+bool is_of_stranger(const Result<Standing>& answer);  // see `Admin::beware_of_strangers`
 
 // A data node's side of `Admin::ask_room`.
 void tell_room(std::unique_ptr<wire::Link> link, const Room& room);
@@ -21,6 +23,10 @@ void tell_room(std::unique_ptr<wire::Link> link, const Room& room);
 class Admin {
  public:
   Admin(io::Loop& loop, wire::Endpoint& endpoint, std::vector<raft::Address> replicas);
+
+  // For one that does not know its cluster yet. A list may name a stranger, so a cluster's answers then count as
+  // failures until half of the list belongs to it.
+  void beware_of_strangers() { wary_ = true; }
 
   // Asks the listed replicas, and any others that those name.
   void survey(Callback<void(Survey)> done);
@@ -64,6 +70,7 @@ class Admin {
   std::list<Call> calls_;
   Survey survey_;
   size_t awaited_ = 0;
+  bool wary_ = false;
   bool far_ = false;  // no replica answered in the usual time, so they get longer
   Callback<void(Survey)> surveyed_;
   Task later_task_;

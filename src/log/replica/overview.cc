@@ -161,7 +161,9 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
   for (const auto& [address, standing] : survey_) {
     const bool member =
         best_ == nullptr || std::ranges::count(best_->replicas, standing.ok() ? standing->address : address) > 0;
-    if (!standing.ok()) {
+    if (is_of_stranger(standing)) {
+      problems.push_back(fmt::format("{} may be another cluster's: {}", address, message_of(standing.status())));
+    } else if (!standing.ok()) {
       const View cause = from_absl(absl::StripPrefix(standing.status().message(), address + ": "));
       problems.push_back(
           member ? fmt::format("Replica {} does not answer ({}). Start it again, on its old directory or an empty one.",

@@ -13,6 +13,7 @@ Result<int> command(Process& process, const log::AdminRequest& request, View don
   RETURN_IF_ERROR(process.open());
   io::Loop& loop = process.env().loop;
   log::Admin admin(loop, process.endpoint(), process.replicas());
+  admin.beware_of_strangers();
   Instant quiet_until = loop.now() + kProgressGap;
   const auto progress = [&](View line) {
     if (loop.now() < quiet_until) return;

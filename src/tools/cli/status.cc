@@ -24,6 +24,7 @@ class ShowStatus final : public Verb {
     RETURN_IF_ERROR(process_.open());
     io::Loop& loop = process_.env().loop;
     log::Admin admin(loop, process_.endpoint(), process_.replicas());
+    admin.beware_of_strangers();
     std::unique_ptr<log::Overview> latest;
     Instant latest_at;
     std::unique_ptr<io::Alarm> look = loop.alarm([&] {

@@ -168,7 +168,6 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
   if (archive.exists() && archive.contents().cluster != head.cluster)
     fail("{} is a backup of another cluster", directory);
   if (archive.whole() && archive.end().position > head.commit) must(forked());
-  origin.endpoint.set_cluster(head.cluster);
 
   if (!archive.whole()) archive.begin(head.cluster, head.commit);
   Recorder recorder(origin, archive);

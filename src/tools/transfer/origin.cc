@@ -29,6 +29,7 @@ const log::Standing* Origin::learn_from(const log::Survey& survey) {
 Origin::Head Origin::head() {
   for (const Instant deadline = errand.now() + kLeaderPatience;; errand.sleep(100ms)) {
     log::Admin admin(errand.env().loop, endpoint, replicas);
+    if (cluster == 0) admin.beware_of_strangers();
     std::optional<log::Survey> survey;
     admin.survey([&](log::Survey answers) {
       survey = std::move(answers);
@@ -36,11 +37,17 @@ Origin::Head Origin::head() {
     });
     errand.wait([&] { return survey.has_value(); });
     // A new leader may not know yet how much is committed, but all of that is in its log.
-    if (const log::Standing* leader = learn_from(*survey)) return {leader->cluster, leader->last.position};
+    if (const log::Standing* leader = learn_from(*survey)) {
+      endpoint.set_cluster(cluster = leader->cluster);
+      return {cluster, leader->last.position};
+    }
     for (const auto& [address, standing] : *survey) {
       if (absl::IsPermissionDenied(standing.status())) must(standing.status());
     }
-    if (errand.now() > deadline) fail("the log has no leader that answers; see `lockstep status`");
+    if (errand.now() <= deadline) continue;
+    if (std::ranges::any_of(*survey, log::is_of_stranger, &log::Survey::value_type::second))
+      must(log::lack_of_leader(*survey));
+    fail("the log has no leader that answers; see `lockstep status`");
   }
 }
 

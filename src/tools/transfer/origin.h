@@ -12,6 +12,7 @@ struct Origin {
   Errand& errand;
   wire::Endpoint& endpoint;
   std::vector<Bytes> replicas;
+  ClusterId cluster = 0;  // the first `head` finds it, and the endpoint then speaks to no other
 
   struct Head {
     ClusterId cluster = 0;
