@@ -444,18 +444,21 @@ def test_a_backup_that_has_lost_files_is_no_success(backed_up_board, lost):
     assert refused.returncode == 1 and "can restore" not in refused.stdout
 
 
-def test_an_export_is_not_harmed_by_another_to_the_same_file(make_cluster, tmp_path):
+@pytest.mark.parametrize("first_is_killed", [False, True])
+def test_two_exports_to_one_file_leave_it_whole_and_nothing_else(make_cluster, tmp_path, first_is_killed):
     cluster, folder = make_cluster(logs=1, nodes=2), tmp_path / "out"
     for key in range(60):
         cluster.client()("SET", key, os.urandom(1 << 20))
     command = ["export", *cluster.admin_flags, "--to", folder / "dump.rdb"]
     with Process([PROGRAM, *command], tmp_path / "first.log") as first:
-        while first.running and not list(folder.glob("*.partial*")):
+        while first.running and not list(folder.glob("*.partial*/file")):
             pass
-        first.signal(signal.SIGSTOP)
+        first.kill() if first_is_killed else first.signal(signal.SIGSTOP)
         lockstep(*command, check=True)
-        first.resume()
-        assert first.wait() == 0, first.output()
+        if not first_is_killed:
+            first.resume()
+            assert first.wait() == 0, first.output()
+    assert os.listdir(folder) == ["dump.rdb"]
     assert "has 60 keys" in lockstep("import", "--check", "--from", folder / "dump.rdb").stdout
 
 

@@ -1,7 +1,5 @@
 #include "tools/transfer/export.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <filesystem>
 
 #include "common/base/size.h"
@@ -10,48 +8,79 @@
 namespace lockstep::transfer {
 namespace {
 
-// One that no other export to that path uses.
-Bytes name_beside(Errand& errand, View path, View use) {
-  return fmt::format("{}.{}-{:016x}", path, use, errand.env().loop.entropy());
-}
+namespace fs = std::filesystem;
 
-}  // namespace
+// A directory beside the file, which no other export uses. It is locked, so one that a killed export left is known.
+class Scratch {
+ public:
+  Scratch(Errand& errand, View path)
+      : directory_(fmt::format("{}{}{:016x}", path, kInfix, errand.env().loop.entropy())) {
+    remove_abandoned(errand.env().disk, fs::path(".") / path);
+    must(errand.env().disk.make_directory(directory_));
+    must(errand.env().disk.lock_directory(directory_));
+  }
+  Scratch(const Scratch&) = delete;
+  Scratch& operator=(const Scratch&) = delete;
+  ~Scratch() { remove(directory_); }
 
-void write_rdb(Errand& errand, View store_directory, View path) {
+  Bytes path_of(View name) const { return fmt::format("{}/{}", directory_, name); }
+
+ private:
+  static constexpr View kInfix = ".partial-";
+  static constexpr size_t kDigits = 16;
+
+  static void remove(const fs::path& directory) {
+    std::error_code ignored;
+    fs::remove_all(directory, ignored);
+  }
+
+  // An empty one may be about to be locked.
+  static void remove_abandoned(io::Disk& disk, const fs::path& file) {
+    const Bytes prefix = file.filename().native() + Bytes(kInfix);
+    for (const Bytes& name : disk.list(file.parent_path().native()).value_or(std::vector<Bytes>())) {
+      if (!name.starts_with(prefix) || name.size() != prefix.size() + kDigits) continue;
+      if (name.find_first_not_of("0123456789abcdef", prefix.size()) != Bytes::npos) continue;
+      const Bytes other = file.parent_path() / name;
+      if (!disk.list(other).value_or(std::vector<Bytes>()).empty() && disk.lock_directory(other).ok()) remove(other);
+    }
+  }
+
+  Bytes directory_;
+};
+
+void write_through(Errand& errand, const Scratch& scratch, View store_directory, View path) {
   io::Disk& disk = errand.env().disk;
   const std::unique_ptr<store::Store> store = must(store::open(errand.env(), store_in(store_directory)));
   const std::shared_ptr<const store::Snapshot> snapshot = store->snapshot();
   const auto state = must(machine::Checkpoint::decode(snapshot->checkpoint()));
 
-  const Bytes partial = name_beside(errand, path, "partial");
+  const Bytes partial = scratch.path_of("file");
   const std::unique_ptr<io::File> file = must(disk.create(partial, io::Access::kBuffered));
-  absl::Cleanup remove = [&] { disk.remove(partial).IgnoreError(); };
   const auto go_on = [&](uint64_t keys) {
     errand.progress([&] { return fmt::format("writing: {} keys, {}", keys, rough_size(file->size())); });
     return Status();
   };
   const uint64_t keys = must(rdb::write_snapshot({*snapshot, state.catalog, state.time, go_on}, *file));
   must(disk.rename(partial, path));
-  std::move(remove).Cancel();
-  must(disk.sync_directory((std::filesystem::path(".") / path).parent_path().native()));
+  must(disk.sync_directory((fs::path(".") / path).parent_path().native()));
   fmt::print("wrote {} keys as of position {} to {} ({})\n", keys, state.position, path, rough_size(file->size()));
+}
+
+}  // namespace
+
+void write_rdb(Errand& errand, View store_directory, View path) {
+  write_through(errand, Scratch(errand, path), store_directory, path);
 }
 
 void run_export(Origin origin, View path) {
   io::Disk& disk = origin.errand.env().disk;
   if (disk.list(path).ok()) fail("{} is a directory; name a file", path);
   const Origin::Head head = origin.head();
-  origin.endpoint.set_cluster(head.cluster);
-  const Bytes scratch = name_beside(origin.errand, path, "copy");
-  must(disk.make_directory(scratch));
-  const absl::Cleanup remove = [&] {
-    for (const Bytes& name : disk.list(scratch).value_or(std::vector<Bytes>())) {
-      disk.remove(fmt::format("{}/{}", scratch, name)).IgnoreError();
-    }
-    disk.remove(scratch).IgnoreError();
-  };
-  origin.fetch(scratch, head.commit);
-  write_rdb(origin.errand, scratch, path);
+  const Scratch scratch(origin.errand, path);
+  const Bytes copy = scratch.path_of("copy");
+  must(disk.make_directory(copy));
+  origin.fetch(copy, head.commit);
+  write_through(origin.errand, scratch, copy, path);
 }
 
 }  // namespace lockstep::transfer

@@ -1,0 +1,18 @@
+# A killed export left its files
+
+## How it showed
+
+Each export that was killed left a partial file, and a directory with a whole copy of the data. A nightly job that a timeout kills would fill its disk.
+
+## The cause
+
+Both had random names, [so that two exports cannot mix](useless-backup-passes-for-good.md), and so no later export knew whether they were in use.
+
+## The fix
+
+Both now lie in one directory beside the file, which its export locks. An export first removes those of its file that it can lock. It leaves an empty one, which may be about to be locked.
+A file without a name would need no sweep, but the copy is a store of many files.
+
+## Test
+
+`test_two_exports_to_one_file_leave_it_whole_and_nothing_else`.
