@@ -256,6 +256,35 @@ def test_a_shard_flushes_only_its_own_keys(shards, shared_cluster, client, follo
     assert set(client("STRICT", "KEYS", "*")) == keys_of(shards[0])
 
 
+@pytest.mark.parametrize("mark", [None, "Redis", "Valkey"])
+def test_a_shards_file_does_not_flush_other_shards(shards, shared_cluster, client, tmp_path, mark):
+    def imported(file, flag):
+        return lockstep("import", "--from", file, "--to", addresses(shared_cluster), flag)
+
+    for shard in shards:
+        shard.client()("SAVE")
+    first, second = (shard.directory / "dump.rdb" for shard in shards)
+    if mark:  # too few keys to tell by, but with the mark that newer releases write
+        slot = {"Redis": b"\xf4\x01\x01\x00", "Valkey": b"\xfa\x09slot-info\x051,1,0"}[mark]
+        second.write_bytes(b"REDIS0011\xfe\x00" + slot + b"\x00\x01a\x011\xff" + bytes(8))
+    for _ in range(2):
+        assert imported(first, "--flush").returncode == 0
+    refused = imported(second, "--flush")
+    assert refused.returncode == 1 and "other shards'" in refused.stderr
+    assert set(client("STRICT", "KEYS", "*")) == keys_of(shards[0])
+    assert imported(second, "--replace").returncode == 0
+
+
+@pytest.mark.parametrize("count", [30, 100, 1000])
+@pytest.mark.parametrize("name", ["{}", "user:{}", "user:{}:gold", "{{tag}}{}"])
+def test_a_whole_servers_file_flushes_everything(redis_server, shared_cluster, client, name, count):
+    client.pipeline([("SET", f"old{key}", 1) for key in range(200)])
+    redis_server.client().pipeline([*(("SET", name.format(key), 1) for key in range(count)), ("SAVE",)])
+    file = redis_server.directory / "dump.rdb"
+    lockstep("import", "--from", file, "--to", addresses(shared_cluster), "--flush", check=True)
+    assert client("STRICT", "DBSIZE") == count
+
+
 def test_a_shard_whose_slots_have_changed_is_no_success(shards, following):
     with following(shards[0], "--replace", "--skip-unsupported") as importer:
         shards[0].client()("CLUSTER", "ADDSLOTS", 16000)

@@ -237,9 +237,6 @@ bool skip_hint(Input& in, Code code, Bytes& scratch) {
     case Code::kSizeHint:
       skip_lengths(in, 2);
       return true;
-    case Code::kSlotInfo:
-      skip_lengths(in, 3);
-      return true;
     case Code::kFrequency:
       in.raw(1);
       return true;
@@ -281,6 +278,9 @@ void read_file(Input& in, FileSink& sink) {
     } else if (code == Code::kProperty) {
       const Bytes name(in.string(text));
       sink.property(name, in.string(text));
+    } else if (code == Code::kSlotInfo) {
+      skip_lengths(in, 3);
+      sink.property("slot-info", {});  // as Valkey writes it
     } else if (code == Code::kModuleData) {
       sink.unsupported("data of " + values.skip_module_data(), false);
     } else if (code == Code::kSlotImport && version != kValkeyVersion) {

@@ -137,15 +137,28 @@ void flush(Uploader& uploader, const Share& share) {
   uploader.finish();
 }
 
+uint64_t count_keys_in(Uploader& uploader, const Source::Slots& slots) {
+  uint64_t keys = 0;
+  for (int database = 0; database < keyspace::kDatabases && slots.any(); ++database) {
+    uploader.scan(database, [&](View key) { keys += slots.test(server::slot_of(key)) ? 1 : 0; });
+  }
+  return keys;
+}
+
+// A file does not say which of the slots that it leaves empty are its shard's.
+void expect_no_other_shards(Uploader& uploader, const ShardFile& file, View name) {
+  const uint64_t keys = count_keys_in(uploader, file.foreign_slots());
+  if (keys == 0) return;
+  fail(
+      "nothing was imported: {} seems to be from one shard of a Redis Cluster, and --flush would delete {} keys that "
+      "may be other shards'. Give --replace instead; to start afresh, send FLUSHALL to the cluster first",
+      name, keys);
+}
+
 void expect_no_keys(Uploader& uploader, Source* source) {
   uint64_t keys = uploader.count_keys();
   const bool of_shard = keys > 0 && source != nullptr && source->ask_slots();
-  if (of_shard) {
-    keys = 0;
-    for (int database = 0; database < keyspace::kDatabases; ++database) {
-      uploader.scan(database, [&](View key) { keys += source->slots()->test(server::slot_of(key)) ? 1 : 0; });
-    }
-  }
+  if (of_shard) keys = count_keys_in(uploader, *source->slots());
   if (keys == 0) return;
   fail(
       "the cluster has {} keys{} already. --flush deletes them first, as when starting an interrupted import again; "
@@ -153,7 +166,7 @@ void expect_no_keys(Uploader& uploader, Source* source) {
       keys, of_shard ? " of this shard's slots" : "");
 }
 
-std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader* uploader, const Share& share,
+std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader* uploader, const Source* live,
                              const ImportOptions& options) {
   Pass check(errand, file, name);
   Inspector inspector([&] { check.show("checking", inspector.keys()); });
@@ -165,6 +178,8 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader
   }
 
   const Instant start = errand.now();
+  const Share share = live != nullptr ? live->slots() : std::nullopt;
+  if (options.flush && live == nullptr) expect_no_other_shards(*uploader, inspector.shard_file(), name);
   if (options.flush) flush(*uploader, share);
   Pass load(errand, file, name);
   Loader loader(errand, options, load, inspector, options.replace || share);
@@ -191,7 +206,7 @@ void run_import(Errand& errand, const ImportOptions& options) {
   Source source(errand, options.source, options.source_login);
   if (uploader && !options.flush && !options.replace) expect_no_keys(*uploader, live ? &source : nullptr);
   if (!live) {
-    copy(errand, **file, options.source, uploader ? &*uploader : nullptr, std::nullopt, options);
+    copy(errand, **file, options.source, uploader ? &*uploader : nullptr, nullptr, options);
     return;
   }
 
@@ -200,7 +215,7 @@ void run_import(Errand& errand, const ImportOptions& options) {
   if (source.slots()) source.ask_slots();
   if (!options.follow) link.hang_up();
   std::optional<Handover> handover = copy(errand, link.snapshot(), "the snapshot of " + options.source,
-                                          uploader ? &*uploader : nullptr, source.slots(), options);
+                                          uploader ? &*uploader : nullptr, &source, options);
   link.drop_snapshot();
   if (options.follow) mirror(errand, link, source, *uploader, options, *std::move(handover));
 }

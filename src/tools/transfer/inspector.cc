@@ -25,6 +25,7 @@ rdb::ValueSink& Inspector::key(const rdb::Key& key) {
   count_step();
   key_ = key;
   ++keys_;
+  shard_file_.note_key(key.database, key.name);
   rejected_.push_back(false);
   if (key.database >= keyspace::kDatabases) unsupported("the databases here are 0 to 15", true);
   if (key.name.size() > keyspace::kKeyBytesMax) unsupported("a name of over 64 KB", true);
@@ -54,6 +55,7 @@ void Inspector::library(View source) {
 }
 
 void Inspector::property(View name, View value) {
+  shard_file_.note_property(name);
   if (name == "aof-base" && value == "1")
     note("the later writes of an append-only file, of which this is only the base");
 }

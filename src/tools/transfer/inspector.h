@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/rdb/sink.h"
+#include "tools/transfer/shard_file.h"
 
 namespace lockstep::transfer {
 
@@ -17,6 +18,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   void library(View source) override;
   void property(View name, View value) override;
 
+  const ShardFile& shard_file() const { return shard_file_; }
   uint64_t keys() const { return keys_; }
   uint64_t problems() const { return problems_; }
   const std::vector<Bytes>& named() const { return named_; }  // the first few
@@ -40,6 +42,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   uint64_t problems_ = 0;
   std::vector<Bytes> named_;
   std::vector<bool> rejected_;
+  ShardFile shard_file_;
 };
 
 }  // namespace lockstep::transfer
