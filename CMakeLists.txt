@@ -40,7 +40,8 @@ foreach(symbol pow strcoll _Z10luaO_str2dPKcPd _Z12luaS_newlstrP9lua_StatePKcm _
                _Z8luaH_setP9lua_StateP5TablePK10lua_TValue _Z11luaH_setnumP9lua_StateP5Tablei lua_rawgeti
                _Z9luaH_nextP9lua_StateP5TableP10lua_TValue _Z8luaH_getP5TablePK10lua_TValue _Z9luaH_getnP5Table lua_getstack
                _Z10luaT_gettmP5Table3TMSP7TString _Z12luaD_poscallP9lua_StateP10lua_TValue _Z10luaD_throwP9lua_Statei
-               _Z15luaT_gettmbyobjP9lua_StatePK10lua_TValue3TMS _Z14luaF_findupvalP9lua_StateP10lua_TValue)
+               _Z15luaT_gettmbyobjP9lua_StatePK10lua_TValue3TMS _Z14luaF_findupvalP9lua_StateP10lua_TValue
+               _Z17luaF_getlocalnamePK5Protoii _Z12luaO_chunkidPcPKcm _Z9luaC_stepP9lua_State _Z9luaX_nextP8LexState)
   list(APPEND LIBRARIES -Wl,--wrap=${symbol})
 endforeach()
 

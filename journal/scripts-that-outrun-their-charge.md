@@ -48,8 +48,43 @@ mispredicted branches, and has none now. The worst of all 95 is now 2.3 times no
 `Timed.IsStoppedAboutAsSoonAsAnEmptyLoop` allows 10 times an empty loop. `Prices.OfBehaviour2AreThoseOfItsRelease` pins a figure that the program of 0.3.0 gave.
 `Runner.GivesUpOnWorkThatTakesLongWhateverItIsCharged` has the clock. A method call costs 4 ticks more and `#` up to 20, so a script that was close to the limit may now pass it.
 
+## What no single price could reach
+
+A second look found more, at 2 to 7 s for a full budget: random lookups in a table of 20 MB, errors at the end of a huge function, collecting beside a large heap, and denormal arithmetic.
+Guessing at scripts had now failed three times, so we wrote a search first (`prices_test.cc`). It pairs every instruction, and every function that it finds by walking `_G`, with some 60 odd operands, and
+walks 20 shapes of large heap in random order. It found far worse than was known: 38 times an empty loop for a chain of strings in one table, 6 µs a unit for `local a, b, c, ...`, and as much for errors in
+a chunk with a long source. These were three kinds, and each got a mechanism.
+
+| kind | option | outcome |
+| --- | --- | --- |
+| Misses of the processor's cache | A price of an instruction that rises with the heap | Not built. `x = x[1]` is one instruction and two misses, so the factor would be about 30, and a script that goes once through 100,000 elements would run out |
+| | Time heavy writes in a dry run | A refusal would depend on the machine's load, and a script can take another path in its turn |
+| | **A model of a 1 MB cache, by offsets in the heap** | A miss costs 20 ticks, and a step to a nearby line 1 to 17. Whatever is fetched from a table or reachable as an upvalue counts as reached, so instructions on registers need no probe. Heaps under 1 MB do not use it |
+| Instructions whose time depends on their operands | The processor's sticky flag for denormals | x86 only, and the C library sets it too |
+| | A hook at every instruction | Not built: a call for each, where the hook now costs next to nothing |
+| | **Price the instruction that the count hook happens upon, for all since the last** | The distances vary from 193 to 256 by the ticks so far, or a loop could hide between two looks. A new coroutine pays in advance |
+| Collecting that a few long strings set off | By the heap's bytes | Would multiply the price of `s = s .. x` |
+| | **By the blocks that are live when a collection starts** | The allocator counts them |
+
+Three loops got ordinary probes: naming a variable for a message, finding a source's first line, and the parser's search of enclosing scopes. The search missed the last, since its nested functions had no locals.
+
+The worst of 16,000 generated scripts is now 2.1 µs a unit, on a machine so busy that an empty loop took 0.25 to 0.5; nearly all are under 1.5. The table of 20 MB stops after 1.1 s where it took 7, and the
+five scripts tried under a `work-limit-bytes` of 1,000 MB after 0.2 to 1.0 s where they took up to 4.2.
+
+`Search.*` allows 15 times an empty loop. `Prices.OfDenormalArithmeticAreHighHoweverLongTheLoop` goes by units, as this processor is quick with denormals. `Prices.LeaveRoomForOrdinaryWork` has the cost, in thousands of units:
+
+| job | 0.3.0 | now | µs a unit now |
+| --- | --- | --- | --- |
+| fill and add up an array of a million | 166 | 232 | 0.38 |
+| sort 200,000 numbers | 179 | 343 | 0.45 |
+| sort 100,000 strings | 211 | 474 | 0.60 |
+| a set of 200,000 strings | 241 | 635 | 0.81 |
+| JSON of 40,000 objects, there and back | 135 | 262 | 0.46 |
+| 50,000 `HSET`s and `HGETALL` | 337 | 361 | 0.14 |
+| `fib(30)` | 221 | 242 | 0.36 |
+
+So scripts with large tables have lost up to three fifths of their room, which they had only by running longer than the limit is meant to allow.
+
 ## What is left
 
-A second search found more, at 5 to 17 times an empty loop, and these are open (`tests/known/test_slow_scripts.py`): random lookups in a table of 20 MB, which miss the processor's cache; an error at the end of a function of
-400,000 instructions, whose message Lua finds by going through them all; steady collecting beside a large live heap; and arithmetic on denormal numbers, which has no place for a probe. For the first, a small
-model of the cache in the meter, by heap offsets, would be the same on every node.
+Prices are estimates. The model does not see jumps through megabytes of code, nor bytes picked from a long string; the first was not tried, and the second comes with the price of a call.

@@ -38,10 +38,6 @@ times slower than Valkey's; the other cases measured are level or faster (docs/s
 - `pow`, `exp` and `sin` were going to get a warning in the docs, since glibc picks their code by processor. Rounding
   its 113-bit versions removes the difference, for 1 to 2.5 µs a call.
 
-## Still open
-
-Strings or numbers crafted to collide in a table's hash make lookups slower than they are charged.
-
 ## Speed in 0.1.0
 
 CPU time of the serving process for one call, in microseconds: the median of three alternating runs of

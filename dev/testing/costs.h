@@ -1,6 +1,7 @@
 // What a piece of code really takes.
 #pragma once
 
+#include <cstdlib>
 #include <ctime>
 
 #include "common/base/bytes.h"
@@ -13,6 +14,12 @@
 #endif
 
 namespace lockstep::testing {
+
+// For making a search longer or stricter.
+inline int from_environment(const char* name, int otherwise) {
+  const char* wanted = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return wanted != nullptr ? std::stoi(wanted) : otherwise;
+}
 
 // Of this thread, so other processes hardly count.
 inline double processor_microseconds() {

@@ -25,11 +25,6 @@ constexpr double kRequestBytesPerUnit = 32;  // as small allowances count them
 constexpr size_t kMemoryRatio = 5;           // a buffer that doubles is there three times, beside its source
 constexpr size_t kFreeBytes = 2 * kMiB;
 
-int from_environment(const char* name, int otherwise) {
-  const char* wanted = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return wanted != nullptr ? std::stoi(wanted) : otherwise;
-}
-
 // Elements of one shape differ only at their ends, so that comparing them takes longest.
 struct Shape {
   size_t elements;
@@ -131,7 +126,7 @@ Cost measure(const DryRun::Ground& ground, const Request& request) {
 class Costs : public ::testing::TestWithParam<int> {};
 
 TEST_P(Costs, AreCloseToWhatIsCharged) {
-  const int ratio = from_environment("COST_RATIO", 12);
+  const int ratio = testing::from_environment("COST_RATIO", 12);
   sim::World world(GetParam());
   testing::MachineRig rig(world, {});
   testing::WrittenLog log;
@@ -155,7 +150,7 @@ TEST_P(Costs, AreCloseToWhatIsCharged) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Costs, ::testing::Range(0, from_environment("COST_SEEDS", kShapes.size())));
+INSTANTIATE_TEST_SUITE_P(Seeds, Costs, ::testing::Range(0, testing::from_environment("COST_SEEDS", kShapes.size())));
 
 }  // namespace
 }  // namespace lockstep::machine

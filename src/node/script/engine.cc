@@ -66,7 +66,7 @@ class Engine::State {
   const Program& add(Kind kind, const Digest& digest, Program program, size_t bytes_max) {
     const Cached& added = programs_.emplace_front(kind, digest, std::move(program));
     index_.emplace(Key{kind, added.digest.view()}, programs_.begin());
-    bytes_ += added.program.image.size();
+    bytes_ += added.program.image.bytes.size();
     while (bytes_ > bytes_max && programs_.size() > 1) drop_oldest();
     return added.program;
   }
@@ -84,7 +84,7 @@ class Engine::State {
 
   void drop_oldest() {
     const Cached& oldest = programs_.back();
-    bytes_ -= oldest.program.image.size();
+    bytes_ -= oldest.program.image.bytes.size();
     index_.erase(Key{oldest.kind, oldest.digest.view()});
     programs_.pop_back();
   }
@@ -117,7 +117,7 @@ const Program& Engine::compile(Kind kind, const Digest& digest, View source, Ori
     refuse_as_too_large(kind);
   }
   if (paid) since3 ? pay(context.txn, program->compile_units) : context.txn.charge(program->compile_units);
-  if (unlisted) catalog.since3.programs.add(context.txn, name, program->image.size(), cache_bytes(catalog));
+  if (unlisted) catalog.since3.programs.add(context.txn, name, program->image.bytes.size(), cache_bytes(catalog));
   return *program;
 }
 

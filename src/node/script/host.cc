@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kRedisVersionNumber = 0x070204;
 constexpr uint64_t kCommandTicks = 32;
+constexpr uint64_t kRealTextTicks = 24;
 constexpr uint64_t kLogLineTicks = 200 * kTicksPerUnit;
 constexpr size_t kFunctionNameBytesMax = 1024;
 enum LogLevel : uint8_t { kDebug, kVerbose, kNotice, kWarning };
@@ -53,6 +54,7 @@ View take_arguments(lua_State* lua, Host& host) {
     } else if (type == LUA_TNUMBER) {
       // Adding 0 turns -0, which is no integer's text, into 0.
       const double number = lua_tonumber(lua, index);
+      surcharge(static_cast<double>(truncated(number)) == number ? 0 : kRealTextTicks);
       host.args.push_back(
           host.numbers.emplace_back(host.scope->context.catalog.behaviour >= 3 ? number + 0.0 : number).view());
     } else {

@@ -49,12 +49,18 @@ constexpr View kBadName =
     "ERR Library names can only contain letters, numbers, or underscores(_) and must be at least one character long";
 bool valid_name(View name);
 
+// A Lua heap, to be copied back.
+struct Image {
+  Bytes bytes;
+  size_t blocks = 0;
+};
+
 struct Program {
   Header header;
   std::vector<Function> functions;  // of a library, in the order in which it registered them
   uint64_t compile_units = 0;
   uint64_t compile_bytes = 0;
-  Bytes image;  // the Lua heap from which every run starts
+  Image image;  // from which every run starts
 };
 
 }  // namespace lockstep::script

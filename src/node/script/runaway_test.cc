@@ -91,6 +91,11 @@ constexpr auto kEndlessAndSlow = std::to_array<View>(
      "loadstring('local ' .. s .. ' local f = function() return ' .. table.concat(a, ',', 100) .. ' end "
      "while true do f = function() return ' .. table.concat(a, ',', 1, 59) .. ' end end')()",
      "local f = loadstring('local a ' .. ('a = 1 '):rep(10^5) .. 'return a.b') while true do pcall(f) end",
+     "local a = {} for i = 1, 190 do a[i] = 'v' .. i end local s = ('local ' .. table.concat(a, ',') .. ' return "
+     "function() '):rep(20) .. ('a=a '):rep(5000) .. (' end'):rep(20) while true do loadstring(s) end",
+     "local s = ('error(1) --'):rep(10^5) local f = loadstring(s) while true do pcall(f) end",
+     "local f = loadstring('local a ' .. ('if a then ' .. ('a=a '):rep(10^5) .. ' end '):rep(3) .. 'return a.b') "
+     "while true do pcall(f) end",
      "local x = 0 for i = 1, 10^12 do x = x + i % 7 end",
      "while true do local x = tonumber('1e-320') + tonumber('1.7e308') end",
      "local x = 1e-300 / 3 while true do local s = x .. '' end",
@@ -172,6 +177,42 @@ TEST(Prices, OfBehaviour2AreThoseOfItsRelease) {
   testing::Session redis;
   redis.catalog.behaviour = 2;
   EXPECT_EQ(redis({"EVAL", kMixed, "0"}), "3819");
+}
+
+// Some processors take 150 cycles for each such instruction, and others hardly longer than usual.
+TEST(Prices, OfDenormalArithmeticAreHighHoweverLongTheLoop) {
+  testing::Session redis;
+  redis.catalog.behaviour = machine::kBehaviourVersion;
+  for (int length = 1; length <= 8; ++length) {
+    Bytes source = "local a, b, x = 1 / ARGV[1], 1e-160 for i = 1, 1e5 do x = a * b";
+    for (int left = length; left > 0; --left) source += " x = a";
+    const auto units_with = [&](View divisor) {
+      EXPECT_EQ(redis({"EVAL", source + " end", "0", divisor}), "nil");
+      return redis.units();
+    };
+    EXPECT_GT(units_with("1e150"), 2 * units_with("1")) << length;
+  }
+}
+
+TEST(Prices, LeaveRoomForOrdinaryWork) {
+  constexpr auto kJobs = std::to_array<View>(
+      {"local t = {} for i = 1, 1e6 do t[i] = i end local sum = 0 for _, n in ipairs(t) do sum = sum + n end",
+       "local t = {} for i = 1, 2e5 do t[i] = math.random(1e9) end table.sort(t)",
+       "local t = {} for i = 1, 1e5 do t[i] = 'user:' .. math.random(1e9) end table.sort(t)",
+       "local t = {} for i = 1, 5e4 do t[i] = {id = i, score = math.random()} end "
+       "table.sort(t, function(a, b) return a.score < b.score end)",
+       "local seen = {} for i = 1, 2e5 do seen['item:' .. i] = true end for name in pairs(seen) do end",
+       "local t = {} for i = 1, 4e4 do t[i] = {id = i, name = 'n' .. i} end cjson.decode(cjson.encode(t))",
+       "for i = 1, 5e4 do redis.call('HSET', 'h', i, i) end local all = redis.call('HGETALL', 'h')",
+       "local s = '' for i = 1, 2e4 do s = s .. 'word ' end for word in s:gmatch('%a+') do end",
+       "local function fib(n) return n < 2 and n or fib(n - 1) + fib(n - 2) end fib(30)",
+       "local t = {} for i = 1, 3e6 do t[i % 100] = math.floor(i / 7) end"});
+  for (const View job : kJobs) {
+    testing::Session redis;
+    redis.catalog.settings.work.bytes = 48 * kMiB;
+    redis.catalog.behaviour = machine::kBehaviourVersion;
+    EXPECT_EQ(redis({"EVAL", job, "0"}), "nil") << job;
+  }
 }
 
 TEST(Prices, OnlyAReadCanBeGivenMoreThanTheDefault) {

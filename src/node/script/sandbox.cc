@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "node/script/convert.h"
 #include "node/script/lib/modules.h"
+#include "node/script/vm/instructions.h"
 #include "node/script/vm/probes.h"
 
 namespace lockstep::script {
@@ -11,7 +12,6 @@ namespace {
 constexpr size_t kImageBytesPerTick = 256;
 constexpr size_t kCachedImageBytes = 64 * kKiB;  // the rest comes from memory, and goes to fresh pages
 constexpr size_t kUncachedImageBytesPerTick = 16;
-constexpr size_t kCollectedBytesPerTick = 4;          // twice, for an image
 constexpr size_t kFirstCollectionBytes = 256 * kKiB;  // a script that allocates less never runs the collector
 constexpr int kCollectorPause = 150;                  // percent
 
@@ -77,10 +77,10 @@ void set_both_names(lua_State* lua, int table) {
 // One use of the state, from a given image.
 class Sandbox::Use {
  public:
-  Use(Sandbox& sandbox, View image) : sandbox_(sandbox) {
+  Use(Sandbox& sandbox, const Image& image) : sandbox_(sandbox) {
     CHECK(!sandbox.in_use_);
     sandbox.in_use_ = true;
-    sandbox.heap_.restore(image);
+    sandbox.heap_.restore(image.bytes, image.blocks);
     sandbox.heap_.set_guard(false);
     sandbox.host_.protocol = resp::Protocol::kResp2;
     sandbox.host_.random.reset();
@@ -151,7 +151,7 @@ void Sandbox::build_base() {
   lua_rawseti(lua_, LUA_REGISTRYINDEX, kWordsSlot);
 }
 
-Bytes Sandbox::take_image() {
+Image Sandbox::take_image() {
   lua_settop(lua_, 0);
   lua_gc(lua_, LUA_GCCOLLECT, 0);
   // The next collection is due at a percentage of what survives this one.
@@ -160,7 +160,7 @@ Bytes Sandbox::take_image() {
   lua_gc(lua_, LUA_GCCOLLECT, 0);
   lua_gc(lua_, LUA_GCSETPAUSE, kCollectorPause);
   count_instructions(lua_);
-  return Bytes(heap_.image());
+  return {Bytes(heap_.image()), heap_.blocks()};
 }
 
 // Leaves the compiled code on the stack. It goes through bytecode, so that the parser's garbage stays out of the image.
@@ -175,7 +175,7 @@ void Sandbox::load_code(Kind kind, View code) {
     return 0;
   };
   lua_dump(lua_, append, &bytecode);
-  heap_.restore(base_);
+  heap_.restore(base_.bytes, base_.blocks);
   const int status = luaL_loadbuffer(lua_, bytecode.data(), bytecode.size(), "");
   Meter::current()->check();
   if (status != 0) refuse(fmt::format("ERR Error compiling script: {}", view_at(lua_, -1)));
@@ -211,7 +211,7 @@ Program Sandbox::compile(Kind kind, View source) {
   }
   program.image = take_image();
   Meter& meter = *Meter::current();
-  meter.surcharge(heap_.image().size() / kCollectedBytesPerTick);
+  meter.surcharge(2 * heap_.collection_ticks() + heap_.image().size() / kUncachedImageBytesPerTick);
   if (meter.surcharges()) meter.settle();
   program.compile_units = meter.units();
   program.compile_bytes = meter.bytes();
@@ -231,9 +231,10 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
                .txn = &call.txn(),
                .txn_pays = true,
                .txn_pauses = true});
-  meter.surcharge((program.image.size() - std::min(program.image.size(), kCachedImageBytes)) /
-                  kUncachedImageBytesPerTick);
-  meter.charge(program.image.size() / kImageBytesPerTick);
+  const size_t image_bytes = program.image.bytes.size();
+  meter.note_heap(heap_.image());
+  meter.surcharge((image_bytes - std::min(image_bytes, kCachedImageBytes)) / kUncachedImageBytesPerTick);
+  meter.charge(image_bytes / kImageBytesPerTick);
 
   lua_rawgeti(lua_, LUA_REGISTRYINDEX, kHandlerSlot);
   lua_rawgeti(lua_, LUA_REGISTRYINDEX, kCodeSlot);

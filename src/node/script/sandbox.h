@@ -21,13 +21,13 @@ class Sandbox {
   void build_base();
   void load_code(Kind kind, View code);
   void load_library(Program& program);
-  Bytes take_image();
+  Image take_image();
   void reply_with_error(View name, resp::Reply& reply);
 
   Heap heap_;
   Host host_;
   lua_State* lua_ = nullptr;  // lies in the heap, and is never closed
-  Bytes base_;                // the image with the libraries alone
+  Image base_;                // with the libraries alone
   bool in_use_ = false;
 };
 

@@ -69,6 +69,7 @@ class Encoder {
     if (!std::isfinite(number) && options_.encode_invalid == 0) fail(index, "must not be NaN or Inf");
     if (!std::isfinite(number) && options_.encode_invalid == 2) return out_.add("null");
     if (std::isnan(number)) return out_.add("nan");
+    surcharge(24);
     charge(32);
     std::array<char, 32> digits;
     out_.add(View(digits.data(), fmt::format_to(digits.data(), "{:.{}g}", number, options_.precision)));

@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "node/script/lib/modules.h"
+#include "node/script/vm/instructions.h"
 #include "node/script/vm/probes.h"
 
 extern "C" {
@@ -55,13 +56,20 @@ int pcall(lua_State* lua) {
 // For xpcall and coroutine.resume, whose first result tells whether they caught something.
 int catching(lua_State* lua) {
   const int results = call_wrapped(lua);
+  surcharge(48);
   charge(16 + results);
   checked_status(lua_toboolean(lua, -results) != 0 ? 0 : LUA_ERRRUN);
   return results;
 }
 
-int create_coroutine(lua_State* lua) {
+// It may end before any of its instructions has been looked at, and they may all be slow ones.
+void charge_coroutine() {
+  surcharge(8 * kInstructionsPerCharge);
   charge(kInstructionsPerCharge);
+}
+
+int create_coroutine(lua_State* lua) {
+  charge_coroutine();
   return call_wrapped(lua);
 }
 
@@ -77,7 +85,7 @@ int resume_or_raise(lua_State* lua) {
 
 int wrap_coroutine(lua_State* lua) {
   luaL_argcheck(lua, lua_isfunction(lua, 1) && lua_iscfunction(lua, 1) == 0, 1, "Lua function expected");
-  charge(kInstructionsPerCharge);
+  charge_coroutine();
   lua_pushvalue(lua, lua_upvalueindex(1));
   lua_State* coroutine = lua_newthread(lua);
   lua_pushvalue(lua, 1);
@@ -140,7 +148,10 @@ int collectgarbage(lua_State* lua) {
     lua_pushinteger(lua, 200);
     return 1;
   }
-  if (option != "count") charge(heap_of(lua).image().size() / 8);
+  if (option != "count") {
+    surcharge(heap_of(lua).collection_ticks());
+    charge(heap_of(lua).image().size() / 8);
+  }
   if (option == "step") {
     lua_gc(lua, LUA_GCCOLLECT, 0);
     lua_pushboolean(lua, 1);

@@ -11,7 +11,6 @@ namespace lockstep::script {
 namespace {
 
 constexpr size_t kAlignment = 4 * kGiB;
-constexpr size_t kRangeBytes = 1 * kGiB;  // of addresses; the work limit bounds what is touched
 constexpr size_t kKeptBytes = 1 * kMiB;
 constexpr size_t kChargeStepBytes = 16 * kKiB;
 constexpr uint64_t kAllocationTicks = 6;  // with its share of collecting
@@ -21,21 +20,23 @@ constexpr size_t kBytesPerTick = 32;
 }  // namespace
 
 Heap::Heap() {
-  void* mapped = mmap(nullptr, kAlignment + kRangeBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* mapped =
+      mmap(nullptr, kAlignment + kHeapBytesMax, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapped == MAP_FAILED) DIE("cannot reserve 5 GB of addresses for scripts: remove the limit on virtual memory");
   const size_t before = -reinterpret_cast<uintptr_t>(mapped) % kAlignment;
   start_ = static_cast<char*>(mapped) + before;
   if (before != 0) munmap(mapped, before);
-  munmap(start_ + kRangeBytes, kAlignment - before);
-  CHECK(mprotect(start_, kRangeBytes, PROT_READ | PROT_WRITE) == 0);
-  madvise(start_, kRangeBytes, MADV_NOHUGEPAGE);
+  munmap(start_ + kHeapBytesMax, kAlignment - before);
+  CHECK(mprotect(start_, kHeapBytesMax, PROT_READ | PROT_WRITE) == 0);
+  madvise(start_, kHeapBytesMax, MADV_NOHUGEPAGE);
 }
 
-Heap::~Heap() { munmap(start_, kRangeBytes); }
+Heap::~Heap() { munmap(start_, kHeapBytesMax); }
 
-void Heap::restore(View image) {
+void Heap::restore(View image, size_t blocks) {
   std::memcpy(start_, image.data(), image.size());
   top_ = image.size();
+  blocks_ = blocks;
   paid_ = top_;
   touched_ = std::max(touched_, paid_);
   small_.fill(nullptr);
@@ -55,27 +56,34 @@ void* Heap::reallocate(void* heap, void* block, size_t old_bytes, size_t new_byt
   if (new_bytes != 0) {
     charge(kAllocationTicks + new_bytes / kBytesPerTick);
     moved = self.take(rounded(new_bytes));
+    reach(moved);
+    ++self.blocks_;
   }
   if (block != nullptr) {
     if (moved != nullptr) std::memcpy(moved, block, std::min(old_bytes, new_bytes));
     self.give_back(static_cast<char*>(block), rounded(old_bytes));
+    --self.blocks_;
   }
   return moved;
 }
+
+// Marking and sweeping reach each block in an order of their own.
+uint64_t Heap::collection_ticks() const { return blocks_ * (top_ > CacheModel::kBytes ? CacheModel::kMissTicks : 1); }
 
 char* Heap::take(size_t bytes) {
   if (bytes <= kSmallBytesMax && small_[bytes / kGrain] != nullptr) {
     char*& head = small_[bytes / kGrain];
     return std::exchange(head, *reinterpret_cast<char**>(head));
   }
-  if (!gaps_.empty() && bytes < kRangeBytes) {
+  if (!gaps_.empty() && bytes < kHeapBytesMax) {
     if (char* block = take_from_gap(bytes)) return block;
   }
   if (top_ + bytes > paid_) {
     const size_t more = std::max(top_ + bytes - paid_, kChargeStepBytes);
     Meter& meter = *Meter::current();
-    if (paid_ + more > kRangeBytes) meter.outside([] { throw cache::OverWorkLimit{}; });
+    if (paid_ + more > kHeapBytesMax) meter.outside([] { throw cache::OverWorkLimit{}; });
     meter.charge_memory(more);
+    meter.note_heap({start_, top_ + bytes});
     paid_ += more;
     touched_ = std::max(touched_, paid_);
   }

@@ -25,8 +25,10 @@ class Heap {
   static void* reallocate(void* heap, void* block, size_t old_bytes, size_t new_bytes);
 
   View image() const { return {start_, top_}; }
-  void restore(View image);  // the gaps inside an image are never used again
-  void release();            // gives the system back what a large script took. The contents are lost
+  size_t blocks() const { return blocks_; }
+  uint64_t collection_ticks() const;
+  void restore(View image, size_t blocks);  // the gaps inside an image are never used again
+  void release();                           // gives the system back what a large script took. The contents are lost
 
   // What has been allocated so far stays apart from everything later, so that an address tells which it is.
   void seal() { sealed_ = top_; }
@@ -49,6 +51,7 @@ class Heap {
   size_t sealed_ = 0;
   size_t guarded_ = 0;
   size_t top_ = 0;
+  size_t blocks_ = 0;
   size_t paid_ = 0;     // the running script has been charged for memory up to here
   size_t touched_ = 0;  // the most that `paid_` has been since the last release
   // Small blocks wait in a list for each size. Large ones merge with their neighbours, and the best fit is reused.

@@ -1,62 +1,10 @@
-// The only file that knows anything of Lua's insides, which are those of 5.1.5, the last release of its line.
 #include "node/script/vm/probes.h"
 
 #include <absl/strings/ascii.h>
 
+#include "node/script/vm/insides.h"
+
 namespace lockstep::script {
-
-static_assert(View(LUA_RELEASE) == "Lua 5.1.5");
-
-struct Slot {
-  double value;
-  int type;
-};
-
-struct Node {
-  Slot value;
-  Slot key;
-  Node* next;
-};
-
-struct Table {
-  void* next_object;
-  uint8_t type;
-  uint8_t marks;
-  uint8_t absent_metamethods;
-  uint8_t log2_nodes;
-  Table* metatable;
-  Slot* array;
-  Node* nodes;
-  Node* last_free;
-  void* next_gray;
-  int array_size;
-};
-
-struct String {
-  const String* next;  // in its bucket
-  uint8_t type;
-  uint8_t marks;
-  uint8_t reserved;
-  uint32_t hash;
-  size_t size;
-};
-
-// Of these two, only the beginning.
-struct Globals {
-  const String* const* buckets;
-  uint32_t strings;
-  int bucket_count;
-};
-struct Thread {
-  void* next_object;
-  std::array<uint8_t, 3> type_marks_status;
-  Slot* top;
-  Slot* base;
-  Globals* globals;
-  std::array<void*, 6> call_and_stack;
-  std::array<int, 2> their_sizes;
-  uint16_t c_calls;  // nested on the C stack, with the parser's levels
-};
 
 void run_error(lua_State* lua, const char* format, ...) asm("_Z13luaG_runerrorP9lua_StatePKcz");
 void resize_strings(lua_State* lua, int count) asm("_Z11luaS_resizeP9lua_Statei");
@@ -65,7 +13,25 @@ namespace {
 
 constexpr uint64_t kUnwoundCallTicks = 24 * kTicksPerUnit;
 
-const Thread& thread_of(lua_State* lua) { return *reinterpret_cast<const Thread*>(lua); }
+bool heap_is_large() { return Meter::current()->heap_is_large(); }
+
+// Whatever is fetched is taken to be used, so the instructions that work on registers need no probes.
+void reach_value(const Slot* slot) {
+  reach(slot);
+  if (slot->type >= LUA_TSTRING) reach(slot->as<void>());
+}
+
+void reach_function(const Closure& closure) {
+  surcharge(2 + closure.upvalue_count);
+  reach(closure.prototype);
+  reach(closure.prototype->code);
+  reach(closure.prototype->constants);
+  for (const Upvalue* const& upvalue : closure.upvalues()) {
+    reach(static_cast<const void*>(&upvalue));
+    reach(upvalue);
+    reach_value(upvalue->slot);
+  }
+}
 
 // Where the chain of nodes for a key begins.
 const Node* main_position(const Table& table, const Slot& key) {
@@ -84,25 +50,37 @@ const Node* main_position(const Table& table, const Slot& key) {
   }
 }
 
-bool may_have_long_chains(const Table& table) { return table.log2_nodes > 3 && Meter::current()->surcharges(); }
+bool may_be_slow(const Table& table) {
+  return (table.log2_nodes > 3 && Meter::current()->surcharges()) || heap_is_large();
+}
 
 // Keys with one hash share a chain, which a search has walked up to the slot that it found.
 void surcharge_search(const Table& table, const Slot& key, const Slot* found) {
-  constexpr uint64_t kFreeNodes = 3;
+  if (heap_is_large()) {
+    surcharge(2);
+    reach(&table);
+    reach(table.metatable);
+    reach_value(found);
+  }
   const auto place = reinterpret_cast<uintptr_t>(found) - reinterpret_cast<uintptr_t>(table.array);
   if (key.type == LUA_TNIL || place < table.array_size * sizeof(Slot)) return;
   uint64_t nodes = 0;
-  for (const Node* node = main_position(table, key); node != nullptr && &node->value != found; node = node->next)
+  for (const Node* node = main_position(table, key); node != nullptr && &node->value != found; node = node->next) {
+    reach(node);
     ++nodes;
-  if (nodes > kFreeNodes) surcharge(3 * (nodes - kFreeNodes));
+  }
+  if (key.type == LUA_TSTRING) reach(key.as<String>());
+  surcharge(2 * nodes + (key.type == LUA_TSTRING ? 0 : 2));
 }
 
 // Those with the same hash and size are compared, and may differ only at their ends.
 void surcharge_similar(const Globals& globals, const String* string) {
   uint64_t ticks = 0;
   bool passed = false;
-  for (const String* other = globals.buckets[string->hash & (globals.bucket_count - 1)]; other != nullptr;
-       other = other->next) {
+  const String* const* bucket = globals.buckets + (string->hash & (globals.bucket_count - 1));
+  reach(static_cast<const void*>(bucket));
+  for (const String* other = *bucket; other != nullptr; other = other->next) {
+    reach(other);
     passed = passed || other == string;
     if (!passed) ticks += 2;
     if (other != string && other->hash == string->hash && other->size == string->size) ticks += 1 + string->size / 32;
@@ -118,7 +96,10 @@ void surcharge_similar(const Globals& globals, const String* string) {
 PROBE(const String*, intern, "_Z12luaS_newlstrP9lua_StatePKcm", lua_State* lua, const char* data, size_t size) {
   const String* string = real_intern(lua, data, size);
   uint64_t ticks = 8 + size / 32;
-  if (size > 0 && size < 24 && (absl::ascii_isdigit(data[0]) || data[0] == '-')) ticks += 6 * size;
+  if (size > 0 && size < 24 && (absl::ascii_isdigit(data[0]) || data[0] == '-')) {
+    ticks += 6 * size;
+    surcharge(size > 5 && data[size - 5] == 'e' ? 128 : 8);  // an exponent of three digits
+  }
   for (const String* link = string->next; link != nullptr; link = link->next) ticks += 2;
   if (Meter::current()->surcharges()) surcharge_similar(*thread_of(lua).globals, string);
   charge(ticks);
@@ -137,8 +118,14 @@ PROBE(int, collate, "strcoll", const char* left, const char* right) {
   return std::strcmp(left, right);
 }
 
-// A call copies its arguments, which `...` can make very many.
+// A call copies its arguments, which `...` can make very many, and clears its frame.
 PROBE(int, call, "_Z12luaD_precallP9lua_StateP10lua_TValuei", lua_State* lua, Slot* function, int results) {
+  if (const Closure* closure = lua_closure_in(*function)) {
+    surcharge(closure->prototype->frame_size / 4);
+    if (heap_is_large()) reach_function(*closure);
+  }
+  reach(function);  // another coroutine has another stack
+  reach(thread_of(lua).frame);
   charge(4 + lua_gettop(lua) / 4);
   return real_call(lua, function, results);
 }
@@ -156,6 +143,33 @@ PROBE(void, unwind, "_Z10luaD_throwP9lua_Statei", lua_State* lua, int status) {
   real_unwind(lua, status);
 }
 
+// To name a variable or function in a message, Lua looks among the locals, and then goes through the code up to there.
+PROBE(const char*, name_local, "_Z17luaF_getlocalnamePK5Protoii", const Prototype* prototype, int local, int place) {
+  surcharge(prototype->local_count + 2 * std::max(place, 0));
+  return real_name_local(prototype, local, place);
+}
+
+// What loadstring compiles is named by its whole source, in which each message looks for the first line.
+PROBE(void, name_chunk, "_Z12luaO_chunkidPcPKcm", char* name, const char* source, size_t bytes_max) {
+  surcharge(std::strlen(source) / 32);
+  real_name_chunk(name, source, bytes_max);
+}
+
+// The parser looks for each name among the locals of every function around it.
+PROBE(void, read_token, "_Z9luaX_nextP8LexState", Lexer* lexer) {
+  if (lexer->token == Lexer::kName) {
+    for (const Draft* draft = lexer->draft; draft != nullptr; draft = draft->outer)
+      surcharge(2 + draft->locals_in_scope / 4);
+  }
+  real_read_token(lexer);
+}
+
+// An allocation pays for collecting as much as it takes. But a few long strings set off a collection of all the rest.
+PROBE(void, collect_some, "_Z9luaC_stepP9lua_State", lua_State* lua) {
+  if (thread_of(lua).globals->collector_phase == 0) surcharge(heap_of(lua).collection_ticks());
+  real_collect_some(lua);
+}
+
 // For getfenv, setfenv and error, which count their way down the calls.
 PROBE(int, find_level, "lua_getstack", lua_State* lua, int level, lua_Debug* place) {
   surcharge(std::clamp(level, 0, LUAI_MAXCALLS));
@@ -165,14 +179,15 @@ PROBE(int, find_level, "lua_getstack", lua_State* lua, int level, lua_Debug* pla
 // Every search of a table comes here, also one for a place to store, but for those by an index that are probed below.
 PROBE(const Slot*, get, "_Z8luaH_getP5TablePK10lua_TValue", Table* table, const Slot* key) {
   const Slot* found = real_get(table, key);
-  if (may_have_long_chains(*table)) surcharge_search(*table, *key, found);
+  surcharge(1);
+  if (may_be_slow(*table)) surcharge_search(*table, *key, found);
   return found;
 }
 
 // One instruction may follow a hundred metatables.
 PROBE(const Slot*, metamethod, "_Z10luaT_gettmP5Table3TMSP7TString", Table* table, int event, const String* name) {
   surcharge(4);
-  if (may_have_long_chains(*table)) probe_get(table, std::array{Slot{std::bit_cast<double>(name), LUA_TSTRING}}.data());
+  if (may_be_slow(*table)) probe_get(table, std::array{Slot{std::bit_cast<double>(name), LUA_TSTRING}}.data());
   return real_metamethod(table, event, name);
 }
 
@@ -192,7 +207,8 @@ PROBE(void*, find_upvalue, "_Z14luaF_findupvalP9lua_StateP10lua_TValue", lua_Sta
 PROBE(int, length, "_Z9luaH_getnP5Table", Table* table) {
   const int length = real_length(table);
   const bool in_array = length < table->array_size;
-  surcharge(in_array ? std::bit_width<unsigned>(table->array_size) : 4 * std::bit_width<unsigned>(length));
+  if (in_array) reach(table->array + length);
+  surcharge(1 + (in_array ? std::bit_width<unsigned>(table->array_size) : 4 * std::bit_width<unsigned>(length)));
   return length;
 }
 
@@ -200,7 +216,7 @@ namespace {
 
 void surcharge_index(Table* table, int index) {
   const Slot key{static_cast<double>(index), LUA_TNUMBER};
-  if (may_have_long_chains(*table)) probe_get(table, &key);
+  if (may_be_slow(*table)) probe_get(table, &key);
 }
 
 // A new key may rehash the table, which counts the whole array part even if that keeps its size.
@@ -252,17 +268,12 @@ PROBE(int, next, "_Z9luaH_nextP9lua_StateP5TableP10lua_TValue", lua_State* lua, 
   constexpr int64_t kFewSlots = 64;
   const int64_t slots = table->array_size + (int64_t{1} << table->log2_nodes);
   charge(6);
-  if (slots <= kFewSlots) return real_next(lua, table, key);
+  if (slots <= kFewSlots && !heap_is_large()) return real_next(lua, table, key);
   const std::optional<int64_t> from = key->type == LUA_TNIL ? 0 : slots_through(table, key);
   const int found = real_next(lua, table, key);
   const int64_t to = found != 0 ? slots_through(table, key).value_or(slots) : slots;
   if (from && to > *from) charge((to - *from) / 4);
   return found;
-}
-
-void count_instructions(lua_State* lua) {
-  lua_sethook(
-      lua, [](lua_State*, lua_Debug*) { charge(kInstructionsPerCharge); }, LUA_MASKCOUNT, kInstructionsPerCharge);
 }
 
 void check_writable(lua_State* lua, const void* table) {

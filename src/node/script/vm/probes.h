@@ -14,11 +14,6 @@
 
 namespace lockstep::script {
 
-// The instructions that may run between two charges. A new coroutine pays for as many in advance.
-constexpr int kInstructionsPerCharge = 256;
-
-void count_instructions(lua_State* lua);
-
 // Raises an error if the table belongs to the libraries.
 void check_writable(lua_State* lua, const void* table);
 
