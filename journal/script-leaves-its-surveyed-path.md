@@ -1,30 +1,49 @@
-# A script left the path that its survey had read
+# A script walked a cold chain while all writes waited
 
 ## How it showed
 
-On a disk of 5 ms, a script walked a chain of 800 cold keys. Another client switched the chain between the script's survey and its run, and every node then read the other 800 one by one while all writes waited
-(the case `admitted/path-changes-after-survey`). The manual admitted it.
+On a disk of 5 ms, a script walked a chain of 800 cold keys inside apply, and every node read them one by one for 4 s. There were many ways in:
+
+- Another client switched the chain between the script's survey and its run (the case `admitted/path-changes-after-survey`).
+- The script stood in a transaction with ordinary commands, or had 900 arguments, or declared 900 keys that did not exist.
+- It declared the chain's own keys, which nobody read ahead if it was first in the queue.
+- It called `RANDOMKEY` 800 times. Even with a plan that took 1 s, as the store lists four ranges at a time.
+- A hundred scripts each walked 30 links. Scouting gave each up after 8.
 
 ## The cause
 
-A plan allowed a *number* of records. The names were only fetched, and for a heavy write they were not even in its entry. A sibling: each ordinary command of a transaction added 4,096 records to
-the allowance, which a script beside it could spend on a chain without any survey.
+Apply allowed a *number* of records, summed from arguments, keys, steps and the plan, and a script could spend that number on any others.
+
+The first fix gave plans a filter of names, and capped the sum. But names alone starve honest scripts: thirty workers that each pop 500 jobs all survey the same 500. So a kind of script that had left
+its plan twice was held only to the number again, which was the old bug. Safety and progress hung on one knob.
 
 ## The fix
 
-From behaviour 3 a script's plan carries a filter of the names, a byte for each, and says how many others it may meet: its usual 32 and arguments, and an eighth of the plan up to 128. Past that it
-bounces and is surveyed again. Ordinary commands beside a script add two records an argument. A script with 900 arguments could still walk the chain unsurveyed, so all that is now capped at 128 beyond the declared keys.
+They now have one mechanism each.
 
-Names alone would starve honest scripts: thirty workers that each pop 500 jobs all survey the same 500, and a scan of a live keyspace never meets the same keys twice. So after a kind of script has
-left its plan twice in 30 s, its node holds it only to the number again. If its survey had to read one by one, it keeps the filter, with an eighth of the plan to spare. Only the plan is replicated; how it was chosen is the node's affair.
+**Safety is one rule,** `cache::Tether`: a request that may touch undeclared keys meets at most 64 records that neither its keys nor its plan name. Scans count by the stretches that they cross, before
+anything is read. The sums, the kinds that had strayed, and `Paths` are gone. Keys written since the survey do not count, as every node has just had them; else no scan of a live keyspace would end.
+The filter is salted, or a chain could be built of names that it lets through.
 
-Not taken: using the list of a heavy write's turn, which is in no checkpoint and so cannot decide an outcome; and counting only what is cold, which differs between nodes.
+**Progress is a turn in which all hold still.** A script that has left its plan calls for a turn. Each node says that it is ready and logs no more writes, so when the caller has applied all those words, the
+state is the one that the script will meet. It is surveyed then, and logged as any heavy write. Nodes go on by their own clocks after 0.4 s, and none of this decides an outcome.
+
+Besides, a cold script's declared keys are all read at once, and scouts follow a chain for as long as the tether does.
+
+| not taken | why |
+| --- | --- |
+| Count only what is cold | It differs between nodes |
+| Run the script in rounds, with all unnamed records hidden, and bound the rounds | It bounds just the dependent reads, and needs no turn. But what every command does around a missing record would become part of the replicated behaviour |
+| Let all nodes wait in the script for its own node's verdict, later in the log | Apply would depend on entries that a full backlog, a restore or a dead node may never bring |
+| More rope on a faster disk | The slowest node's disk counts, and it changes |
 
 ## Tests and cost
 
-`Admitted.AScriptWhosePathChangesAfterEachSurveyHoldsUpNobody` switches four times: bystanders waited 4.0 s, and now under 1.2 s. `AScriptCannotWalkOnWhatItsTransactionWasGiven` has the sibling, and
-`WorkersThatEmptyOneQueueAllGetThrough` the honest case. A plan grows by a byte a record, up to 256 KB. A restless script is surveyed twice more before it is let through.
+`Admitted.*` has each way in, on simulated time. `WorkersThatEmptyOneQueueAllGetThrough`, `AScriptWhoseWayEveryOtherWriteChangesGetsThrough` and `KeysThatAreNewSinceItsSurveyDoNotUndoAScript` have the honest scripts.
+
+Scripts that contend for over 64 undeclared records now run one at a time, in six rounds of the log each, and other writes wait for four of those. One that picks over 64 stored keys by the microseconds of `TIME` is refused.
 
 ## What is left
 
-A script whose path changes after three surveys in a row, each of which found its own path warm, is held only to the number, and can still walk a cold chain in apply. So can one that declares hundreds of keys which do not exist (`tests/known/test_slow_scripts.py`).
+The rule bounds one operation. A pipeline of scripts that each follow one link, from where the last one stopped, is still read link by link. To bound that, only a few hundred undeclared keys could be in the log at once, hot or not.
+A plan lists 8 MB of names at most, and the rest are allowed without being read ahead.

@@ -12,4 +12,7 @@
 
 We first took the first row for the whole of it, and then one good run for proof. The listing's units count toward no limit, or a script could scan only a ninth as many keys of 1 KB as before.
 
-`Admitted.ManyScriptsThatScanColdKeysHoldUpNobody` shows it on simulated time: 860 ms before, under 100 ms now. The cost: fewer scanning writes are in the log at once, also when their keys are hot.
+The case still failed 2 runs of 15. A scout is held to the allowance as it stands when it is scouted, but a request may have come too late by its turn. Apply then waited for the listing that its scout or its plan
+had asked for, and only afterwards bounced it; hundreds of those added up. Now a request that has come too late is run at once. Its scans count against its small allowance before they are read, so it bounces without the disk.
+
+`AdmittedScans.OfColdKeysByManyScriptsHoldUpNobody` shows it on simulated time: 860 ms before, under 100 ms now. The cost: fewer scanning writes are in the log at once, also when their keys are hot.

@@ -1,6 +1,7 @@
 """Costly work from one client or a hundred takes turns: it costs no lease, and other clients get no error."""
 
 import itertools
+import os
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,8 @@ from typing import Any
 
 import pytest
 
-from harness import Cluster, Error
+from harness import Cluster, Error, encode
+from harness.slow_disk import slow_disk
 
 # Spins for ARGV[1] steps, then notes its number. A million steps are about 25,000 units.
 SPIN = "local x = 0 for i = 1, ARGV[1] do x = x + i % 7 end "
@@ -82,3 +84,18 @@ def test_a_large_board_is_copied_and_trimmed_in_256_mb(make_cluster):
     assert client("ZRANGESTORE", "top", "board", -400_000, -1) == 400_000
     assert client("ZREMRANGEBYRANK", "board", 0, 299_999) == 300_000
     assert [client("ZRANK", key, "player:300000") for key in ("board", "top")] == [0, 100_000]
+
+
+def test_many_small_copies_at_once_cost_no_lease(make_cluster, tmp_path):
+    """The disk would need 16 s for these 330 MB. The test does not wait for them all."""
+    cluster = make_cluster(form=False, nodes=1, logs=1)
+    cluster.nodes[0].command[:0] = slow_disk(tmp_path)
+    cluster.form()
+    cluster.client()("SET", "source", os.urandom(28_000))
+    clients = [cluster.client() for _ in range(60)]
+    for number, client in enumerate(clients):
+        client.socket.sendall(b"".join(encode("COPY", "source", f"copy:{number}:{each}") for each in range(200)))
+    watcher, end = cluster.client(), time.monotonic() + 8
+    while time.monotonic() < end:
+        assert watcher.info("lockstep")["leases_lost"] == "0"
+        time.sleep(0.1)

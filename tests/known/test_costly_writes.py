@@ -7,12 +7,7 @@ import pytest
 
 from harness import Error
 
-WALK = "local key = redis.call('GET', 'head') while key do key = redis.call('GET', key) end return 1"
 SPIN = "local x = 0 for i = 1, ARGV[1] do x = x + i % 7 end "
-
-
-def chain(name, links):
-    return ["MSET", *(word for link in range(links) for word in (f"{name}:{link}", f"{name}:{link + 1}"))]
 
 
 def load_library(client, name, prices):
@@ -27,26 +22,6 @@ def seconds_to_write(client):
     start = time.monotonic()
     client.ask("SET", "bystander", 1)
     return time.monotonic() - start
-
-
-@pytest.mark.xfail(reason="a script that has left its surveyed way twice is held to a number of keys", strict=False)
-def test_a_script_whose_keys_change_after_each_survey_walks_no_cold_chain_in_apply(make_cluster):
-    cluster = make_cluster(nodes=1, logs=1, node_flags=["--read-delay-ms", "5"])
-    cluster.client()(*chain("cold", 500))
-    cluster.client()("LOCKSTEP", "DIGEST")  # makes a checkpoint
-    cluster.nodes[0].restart()
-    cluster.wait_until_serving()
-    walker, bystander = cluster.client(), cluster.client()
-    walker(*chain("left", 500))
-    walker(*chain("right", 500))
-    walker("SET", "head", "left:0")
-    walker("EVAL", WALK, 0)  # from now on it is surveyed as it arrives, so before the write ahead of it has run
-    for head in ("right:0", "left:0"):
-        assert walker.pipeline([("SET", "head", head), ("EVAL", WALK, 0)])[1] == 1
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(walker.pipeline, [("SET", "head", "cold:0"), ("EVAL", WALK, 0)])
-        time.sleep(0.1)
-        assert seconds_to_write(bystander) < 1.5  # the whole chain takes 2.5 s
 
 
 @pytest.mark.xfail(reason="compiling is not charged once a call's allowance reaches the work limit", strict=False)

@@ -1,7 +1,6 @@
 """Promises to a connection that are still broken."""
 
 import contextlib
-import os
 import socket
 import threading
 import time
@@ -10,7 +9,6 @@ import pytest
 
 from harness import Error, encode
 from harness.releases import release
-from harness.slow_disk import slow_disk
 
 
 @pytest.mark.xfail(reason="a reply that has no room in the spool leaves as it is made", strict=True)
@@ -44,22 +42,6 @@ def test_each_write_of_a_bulk_load_is_answered_within_two_seconds(make_cluster):
     answered_at = [[client.read() for _ in range(250)] and time.monotonic() for _ in range(200)]
     sender.join()
     assert max(answered - sent for answered, sent in zip(answered_at, sent_at)) < 2
-
-
-@pytest.mark.xfail(reason="admission bounds a write's units, and not the bytes that it gives the disk", strict=False)
-def test_many_small_copies_at_once_cost_no_lease(make_cluster, tmp_path):
-    """The disk would need 16 s for these 330 MB. The test does not wait for them all."""
-    cluster = make_cluster(form=False, nodes=1, logs=1)
-    cluster.nodes[0].command[:0] = slow_disk(tmp_path)
-    cluster.form()
-    cluster.client()("SET", "source", os.urandom(28_000))
-    clients = [cluster.client() for _ in range(60)]
-    for number, client in enumerate(clients):
-        client.socket.sendall(b"".join(encode("COPY", "source", f"copy:{number}:{each}") for each in range(200)))
-    watcher, end = cluster.client(), time.monotonic() + 8
-    while time.monotonic() < end:
-        assert watcher.info("lockstep")["leases_lost"] == "0"
-        time.sleep(0.1)
 
 
 @pytest.mark.xfail(reason="before behaviour 3, a logged read that outgrows the work limit cannot bounce", strict=False)

@@ -49,7 +49,7 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   if (state_.catalog.behaviour < 2 || request.connection == 0) return outbox.add(request, ticket);
   const bool surveyed = needs_survey(request);
-  if (surveyed || queues_.contains(request.connection)) {
+  if (surveyed || queues_.contains(request.connection) || turns_.is_still()) {
     Waiting waiting{Outbox::submission_of(request, ticket), operation_of(request)};
     if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
     waiting.submission.surveyed = surveyed;
@@ -98,7 +98,10 @@ Admission::Queue& Admission::queue_of(uint32_t connection) {
 void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, const Outcome& outcome) {
   ++counters_.bounces;
   own.surveyed = own.surveyed || outcome.strayed;
-  if (outcome.strayed && operation_.decode(operation)) paths_.on_strayed(operation_.request, loop_.now());
+  if (state_.catalog.behaviour >= 3) {
+    CHECK(operation_.decode(operation));
+    own.restless = (outcome.strayed && operation_.request.terms->plan) || chaos_.sometimes("a write seems restless");
+  }
   if (outcome.too_long_to_log) {
     own.expires = Instant::min();
   } else if (outcome.outgrew_room) {
@@ -108,7 +111,7 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
     const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
     own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));
   }
-  if (chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
+  if (own.restless || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
   Queue& queue = queue_of(own.connection);
   queue.cost = std::max(granted_units, Allowances::kSmallUnits) + 1;
   queue.bounced = true;
@@ -125,11 +128,16 @@ void Admission::on_voided(Outbox::Submission& own, View operation) {
   Queue& queue = queue_of(own.connection);
   if (!queue.bounced) return listener_.on_lost(*std::exchange(own.ticket, std::nullopt));
   Waiting waiting{std::exchange(own, {}), Bytes(operation)};
-  if (waiting.submission.surveyed) {
+  if (waiting.submission.surveyed && !waiting.submission.restless) {
     CHECK(operation_.decode(operation));
     waiting.survey = surveyor_.survey(operation_.request, queue.returned == 0 || names_many_keys(operation_.request));
   }
   wait(queue, queue.returned++, std::move(waiting));
+}
+
+void Admission::on_heavy(feed::Incarnation origin, Duration took) {
+  turns_.on_turn_over(origin, took);
+  if (!queues_.empty()) alarm_->this_turn();
 }
 
 void Admission::on_word(feed::Incarnation origin, Word word) {
@@ -200,13 +208,14 @@ void Admission::plan_first(Queue& queue) {
   }
   if (!first.survey || !first.survey->findings || std::exchange(first.planned, true)) return;
   const DryRun::Findings& found = *first.survey->findings;
-  const bool heavy = found.records > Allowances::kOrdinaryRecords || found.units > Allowances::kOrdinaryUnits ||
+  queue.cost = found.units + found.disk_units;
+  const uint64_t units = std::max(found.units, found.disk_units);
+  const bool heavy = found.records > Allowances::kOrdinaryRecords || units > Allowances::kOrdinaryUnits ||
                      found.footprint.size() > kLoggedFootprintBytesMax;
-  first.submission.scale =
-      std::max(first.submission.scale, heavy ? Terms::kUnlimitedScale : scale_above(found.units + 1));
-  queue.cost = found.units + found.listing_units;
+  first.submission.scale = std::max(first.submission.scale, heavy ? Terms::kUnlimitedScale : scale_above(units + 1));
   CHECK(operation_.decode(first.operation));
-  if (found.records > Allowances::unforeseen_records(operation_.request, state_.catalog.behaviour))
+  if (found.records > Allowances::unforeseen_records(operation_.request, state_.catalog.behaviour) ||
+      (state_.catalog.behaviour >= 3 && found.marks > cache::Tether::kOthersMax))
     strays_.went_deep(Depths::kind_of(operation_.request));
 }
 
@@ -251,6 +260,7 @@ Admission::Queue* Admission::longest_waiting(bool heavy) {
 }
 
 void Admission::send_ordinary() {
+  if (turns_.is_still()) return;
   const bool holds_back = turns_.has_right_of_way(loop_.now());
   // If all went up step by step, a crowd of heavy requests would run out of time before any had proved heavy.
   if (Queue* queue = !probing_ && !holds_back && longest_waiting(true) == nullptr ? longest_waiting(false) : nullptr) {
@@ -283,6 +293,31 @@ std::optional<Bytes> Admission::choose_heavy() {
   return survey ? survey->findings->footprint : Bytes();
 }
 
+bool Admission::next_is_restless() {
+  const Queue* queue = longest_waiting(true);
+  return queue != nullptr && queue->waiting.front().submission.restless;
+}
+
+void Admission::survey_restless() {
+  chosen_.reset();
+  Waiting* first = nullptr;
+  for (auto& [connection, queue] : queues_) {
+    if (!may_send(queue, true) || !queue.waiting.front().submission.restless) continue;
+    if (first == nullptr || queue.waiting.front().submission.expires < first->submission.expires)
+      first = &queue.waiting.front();
+  }
+  if (first == nullptr) return;
+  first->submission.restless = false;
+  CHECK(operation_.decode(first->operation));
+  chosen_ = first->survey = surveyor_.survey(operation_.request, true);
+}
+
+std::optional<Bytes> Admission::footprint_of_restless() {
+  const Surveyor::SurveyPtr chosen = chosen_.lock();
+  if (!chosen) return Bytes();
+  return chosen->findings ? std::optional(chosen->findings->footprint) : std::nullopt;
+}
+
 // One that has no footprint can use any turn.
 bool Admission::take_turn() {
   if (listener_.outbox() == nullptr) return false;
@@ -293,7 +328,8 @@ bool Admission::take_turn() {
   };
   for (auto& [connection, queue] : queues_) {
     refuse_if_late(connection, queue, loop_.now());
-    if (!may_send(queue, true) || (queue.waiting.front().survey && queue.waiting.front().survey != chosen)) continue;
+    if (!may_send(queue, true) || queue.waiting.front().submission.restless) continue;
+    if (queue.waiting.front().survey && queue.waiting.front().survey != chosen) continue;
     if (taker == nullptr || rank(queue) < rank(*taker)) taker = &queue;
   }
   if (taker == nullptr) return false;
@@ -323,7 +359,7 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
     const DryRun::Findings& found = *survey->findings;
     const bool fetched = operation_.request.terms->heavy();
     operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
-    if (state_.catalog.behaviour >= 3) paths_.hold_to(found, state_.catalog, loop_.now(), operation_.request);
+    if (state_.catalog.behaviour >= 3) operation_.request.terms->plan->survey = {found.filter, found.version};
     surveyor_.use_up(survey);
   }
   listener_.outbox()->add(operation_.request, submission);

@@ -2,13 +2,13 @@
 //
 // Nearly all go at once. When one bounces, its connection gets a *queue*, where it waits with those behind it. It is
 // sent again with a larger allowance, with the names of its records if it met too many (surveyor.h), or in a turn of
-// its own (turns.h) once it has proved heavy; or when its node has room for its reply. Queues are served cheapest
-// first, by what their requests were measured to cost, with a bounded amount of work on its way at a time.
+// its own (turns.h) once it has proved heavy or has left its plan; or when its node has room for its reply. Queues are
+// served cheapest first, by what their requests were measured to cost, with a bounded amount of work on its way at a
+// time.
 #pragma once
 
 #include "node/machine/depths.h"
 #include "node/machine/outbox.h"
-#include "node/machine/paths.h"
 #include "node/machine/surveyor.h"
 #include "node/machine/turns.h"
 
@@ -42,7 +42,7 @@ class Admission final : private Turns::Owner {
   }
   void on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, const Outcome& outcome);
   void on_voided(Outbox::Submission& own, View operation);
-  void on_heavy(feed::Incarnation origin, Duration took) { turns_.on_turn_over(origin, took); }
+  void on_heavy(feed::Incarnation origin, Duration took);
   void on_word(feed::Incarnation origin, Word word);
 
   size_t waiting_bytes() const { return waiting_bytes_; }
@@ -74,6 +74,9 @@ class Admission final : private Turns::Owner {
   bool say(const Word& word) override;
   feed::Incarnation incarnation() const override { return listener_.incarnation(); }
   std::optional<Bytes> choose_heavy() override;
+  bool next_is_restless() override;
+  void survey_restless() override;
+  std::optional<Bytes> footprint_of_restless() override;
   bool take_turn() override;
 
   void on_return(Outbox::Submission& own, std::optional<uint64_t> units);
@@ -102,7 +105,6 @@ class Admission final : private Turns::Owner {
   Surveyor surveyor_;
   std::weak_ptr<Surveyor::Survey> chosen_;  // of the write whose turn is coming
   Depths strays_;                           // kinds that had better be surveyed at once
-  Paths paths_;
   std::map<uint32_t, Queue> queues_;
   size_t waiting_bytes_ = 0;
   size_t waiting_operations_ = 0;

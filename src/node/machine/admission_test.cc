@@ -51,10 +51,20 @@ class Admitted : public ::testing::Test {
     return longest;
   }
 
+  // From now on another client sends such a write whenever its last has been answered.
+  void churn(std::function<Words(int round)> write) {
+    churner = rig.env.loop.alarm([this, write = std::move(write), last = uint64_t{0}, round = 0]() mutable {
+      if (replies.contains(last)) last = send({write(round++)});
+      churner->after(100us);
+    });
+    churner->this_turn();
+  }
+
   sim::World world{1};
   testing::WrittenLog log;
   testing::MachineRig rig{world, {}};
   std::unique_ptr<io::Alarm> commit = rig.env.loop.alarm([this] { rig.receive(log); });
+  std::unique_ptr<io::Alarm> churner;
   std::map<uint64_t, Bytes> replies;
   uint32_t tickets = 0;
 };
@@ -105,6 +115,94 @@ TEST_F(Admitted, AScriptCannotWalkOnWhatItsArgumentsWereGiven) {
   EXPECT_EQ(replies[walk], R"("a800")");
 }
 
+TEST_F(Admitted, AScriptCannotWalkOnWhatItsAbsentKeysWereGiven) {
+  fill_and_go_cold(kChains);
+  Words words{"EVAL", Bytes(kWalk), "900"};
+  for (int key = 0; key < 900; ++key) words.push_back(fmt::format("absent{}", key));
+  const uint64_t walk = send({words});
+  EXPECT_LT(bystanders_wait_for(walk), 500ms);
+  EXPECT_EQ(replies[walk], R"("a800")");
+}
+
+TEST_F(Admitted, AChainOfDeclaredKeysIsReadSideBySide) {
+  fill_and_go_cold(kChains);
+  Words words{"EVAL", Bytes(kWalk), "800"};
+  for (int key = 0; key < 800; ++key) words.push_back(fmt::format("a{}", key));
+  const uint64_t walk = send({words});
+  EXPECT_LT(bystanders_wait_for(walk), 100ms);
+  EXPECT_EQ(replies[walk], R"("a800")");
+}
+
+TEST_F(Admitted, AScriptCannotScanOnWhatItsAbsentKeysWereGiven) {
+  fill_and_go_cold("for i = 1, 50000 do redis.call('SET', i, 1) end");
+  Words words{"EVAL", "for i = 1, 800 do redis.call('RANDOMKEY') end", "900"};
+  for (int key = 0; key < 900; ++key) words.push_back(fmt::format("absent{}", key));
+  const uint64_t draw = send({words});
+  EXPECT_LT(bystanders_wait_for(draw), 500ms);
+  EXPECT_EQ(replies[draw], "nil");
+}
+
+TEST_F(Admitted, AScriptThatHasOftenLeftItsPlanIsStillHeldToIt) {
+  fill_and_go_cold(kChains);
+  for (const char chain : {'a', 'b', 'c'}) {
+    rig.outbox.add(testing::Parsed({{"SET", "head", fmt::format("{}0", chain)}}).request, 0);
+    bystanders_wait_for(send({{"EVAL", Bytes(kWalk), "0"}}));
+  }
+  for (const char chain : {'a', 'b', 'c', 'e'}) {  // surveyed on arrival, so before the write ahead of it has run
+    send({{"SET", "head", fmt::format("{}0", chain)}});
+    const uint64_t walk = send({{"EVAL", Bytes(kWalk), "0"}});
+    EXPECT_LT(bystanders_wait_for(walk), 500ms);
+    EXPECT_EQ(replies[walk], fmt::format(R"("{}800")", chain));
+  }
+}
+
+TEST_F(Admitted, TheShortChainsOfManyScriptsOverlap) {
+  fill_and_go_cold(kChains);
+  uint64_t last = 0;
+  for (int client = 0; client < 100; ++client) {
+    last = send({{"EVAL", "local key = ARGV[1] for i = 1, 30 do key = redis.call('GET', key) end return key", "0",
+                  fmt::format("{:c}{}", 'a' + client % 5, client / 5 * 40)}});
+  }
+  EXPECT_LT(bystanders_wait_for(last), 500ms);
+  EXPECT_EQ(replies[last], R"("e790")");
+}
+
+TEST_F(Admitted, AScriptWhoseWayEveryOtherWriteChangesGetsThrough) {
+  fill_and_go_cold("for i = 1, 15000 do redis.call('SET', i, 1) redis.call('RPUSH', 'ring', i) end");
+  churn([](int) {
+    return Words{"EVAL", "for i = 1, 300 do redis.call('RPOPLPUSH', KEYS[1], KEYS[1]) end", "1", "ring"};
+  });
+  const uint64_t sum = send({{"EVAL", R"(
+    local sum = 0
+    for _, key in ipairs(redis.call('LRANGE', 'ring', 0, 299)) do sum = sum + redis.call('GET', key) end
+    return sum)",
+                              "0"}});
+  const Duration start = world.now();
+  EXPECT_LT(bystanders_wait_for(sum), 500ms);
+  EXPECT_LT(world.now() - start, 1200ms);
+  EXPECT_EQ(replies[sum], "300");
+}
+
+TEST_F(Admitted, KeysThatAreNewSinceItsSurveyDoNotUndoAScript) {
+  fill_and_go_cold("for i = 1, 5000 do redis.call('SET', i, 1) end");
+  churn([](int round) {
+    Words words{"MSET"};
+    for (int key = 0; key < 200; ++key) words.insert(words.end(), {fmt::format("{}.{}", round, key), "1"});
+    return words;
+  });
+  const uint64_t sum = send({{"EVAL", R"(
+    local at = '0'
+    repeat
+      local step = redis.call('SCAN', at, 'COUNT', 1000)
+      at = step[1]
+      for _, key in ipairs(step[2]) do redis.call('GET', key) end
+    until at == '0')",
+                              "0"}});
+  bystanders_wait_for(sum);
+  EXPECT_EQ(replies[sum], "nil");
+  EXPECT_EQ(rig.machine->admission().surveys(), 1);
+}
+
 TEST_F(Admitted, WorkersThatEmptyOneQueueAllGetThrough) {
   constexpr View kWork = R"(
     local sum = 0
@@ -118,8 +216,13 @@ TEST_F(Admitted, WorkersThatEmptyOneQueueAllGetThrough) {
   EXPECT_LT(rig.machine->admission().surveys(), 3 * kWorkers);
 }
 
-TEST_F(Admitted, ManyScriptsThatScanColdKeysHoldUpNobody) {
-  const Bytes scan = "for _, cursor in ipairs(ARGV) do redis.call('SCAN', cursor, 'COUNT', ARGV[2] and 2000 or 10) end";
+// The keys of one scan: too many to run without a survey, and few enough.
+class AdmittedScans : public Admitted, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Counts, AdmittedScans, ::testing::Values(2000, 400));
+
+TEST_P(AdmittedScans, OfColdKeysByManyScriptsHoldUpNobody) {
+  const Bytes scan = fmt::format(
+      "for _, cursor in ipairs(ARGV) do redis.call('SCAN', cursor, 'COUNT', ARGV[2] and {} or 10) end", GetParam());
   fill_and_go_cold("for i = 1, 20000 do redis.call('SET', i, ('v'):rep(1000)) end");
   std::vector<Bytes> cursors{"0"};
   for (Bytes reply; cursors.size() < 150;) {
@@ -134,8 +237,23 @@ TEST_F(Admitted, ManyScriptsThatScanColdKeysHoldUpNobody) {
     last = send(
         {{"EVAL", scan, "0", cursors[world.rng().below(cursors.size())], cursors[world.rng().below(cursors.size())]}});
   }
-  EXPECT_LT(bystanders_wait_for(last), 100ms);
+  EXPECT_LT(bystanders_wait_for(last), GetParam() > 1000 ? 100ms : 400ms);  // a window holds more of the short ones
   EXPECT_EQ(replies[last], "nil");
+}
+
+TEST_F(Admitted, CopiesGiveTheDiskLittleAheadOfAnotherWrite) {
+  constexpr int kCopies = 3000;
+  fill_and_go_cold("redis.call('SET', 'source', ('v'):rep(28000))");
+  for (int copy = 1; copy <= kCopies; ++copy) send({{"COPY", "source", std::to_string(copy)}});
+  uint64_t stored_ahead = 0;
+  const uint64_t small = send({{"SET", "bystander", "1"}});
+  rig.on_reply = [&](uint64_t ticket, View reply) {
+    if (ticket == small) stored_ahead = rig.machine->cache().stored_bytes();
+    replies[ticket] = resp::describe(reply);
+  };
+  ASSERT_TRUE(world.run_until([&] { return replies.size() == kCopies + 2; }, 10s));
+  EXPECT_LT(stored_ahead, 20 * kMiB);  // of 80
+  for (int copy = 1; copy <= kCopies; ++copy) ASSERT_EQ(replies[copy], "1");
 }
 
 TEST_F(Admitted, EqualScriptsThatShareASurveyDrawApart) {

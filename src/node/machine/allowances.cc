@@ -1,7 +1,5 @@
 #include "node/machine/allowances.h"
 
-#include "node/machine/named_keys.h"
-
 namespace lockstep::machine {
 namespace {
 
@@ -11,41 +9,33 @@ uint64_t small_units(size_t request_bytes) { return Allowances::kSmallUnits + re
 // Bytes are charged for once they have been copied, so a small allowance has to bound them too.
 constexpr uint64_t kBytesPerUnit = 8 * kKiB;
 
-// A script may find each record's name in the one before, and so read them one at a time.
-constexpr uint64_t kScriptRecords = 32;
-constexpr uint64_t kRecordsPerArgument = 2;
-constexpr uint64_t kUnnamedRecordsMax = 128;  // however many arguments and steps it has
+constexpr uint64_t kScriptRecords = 32;  // until behaviour 3, which has a cache::Tether instead
 
 }  // namespace
 
 uint64_t Allowances::unforeseen_records(const Request& request, uint32_t behaviour) {
-  // A script can use up what the other commands of its transaction were given.
-  const bool frugal = behaviour >= 3 && hides_keys(request);
   uint64_t records = 0;
   for (const Step& step : request.steps) {
-    records += step.command->has(commands::kHidden) ? kScriptRecords + step.args.size()
-               : frugal                             ? kRecordsPerArgument * step.args.size()
-                                                    : kOrdinaryRecords;
-  }
-  uint64_t keys = 0;
-  if (frugal && records > kUnnamedRecordsMax) {
-    for (const Step& step : request.steps) commands::for_each_key(*step.command, step.args, [&](size_t) { ++keys; });
-    records = std::min(records, kUnnamedRecordsMax + keys);
+    const bool counted = behaviour < 3 && step.command->has(commands::kHidden);
+    records += counted ? kScriptRecords + step.args.size() : kOrdinaryRecords;
   }
   return std::min(records, kOrdinaryRecords) + request.watches.size();
 }
 
+bool Allowances::holds(const Terms& terms) const {
+  return terms.heavy() || static_cast<int16_t>(terms.until - mark()) >= 0;
+}
+
 uint64_t Allowances::grant(const Terms& terms, size_t request_bytes) const {
   if (terms.scale == 0) return 0;
-  const bool holds = terms.heavy() || static_cast<int16_t>(terms.until - mark()) >= 0;
-  return std::max(small_units(request_bytes), holds ? uint64_t{1} << terms.scale : 0);
+  return std::max(small_units(request_bytes), holds(terms) ? uint64_t{1} << terms.scale : 0);
 }
 
 cache::WorkLimit Allowances::grant(const Request& request, size_t request_bytes, uint32_t behaviour) const {
   const uint64_t units = grant(*request.terms, request_bytes);
   const uint64_t planned = request.terms->plan ? request.terms->plan->records : 0;
   return {units, units < kOrdinaryUnits ? units * kBytesPerUnit : UINT64_MAX,
-          unforeseen_records(request, behaviour) + planned + planned / 8};
+          unforeseen_records(request, behaviour) + planned + planned / 8, behaviour >= 3 ? units : UINT64_MAX};
 }
 
 void Allowances::spend(const Terms& terms, size_t request_bytes, uint64_t units) {

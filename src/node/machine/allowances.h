@@ -1,10 +1,11 @@
 // The replicated half of admission: it bounds the work that can pile up in the log, however many nodes send it.
 //
-// Every request gets a small allowance of units. It gets the larger one that it asks for only if little such work was
-// done between its sending and its turn, so the bound follows the speed of the nodes and needs no clock. A request that
-// runs out *bounces*: it is undone, and the later requests of its connection are void, until its node has logged a
-// *fence* behind them. So does one that meets many more records than its node foresaw, since they may be cold.
-// That node then sends them again (admission.h).
+// Every request gets a small allowance of units, for the processor and again for the disk. It gets the larger one that
+// it asks for only if little such work was done between its sending and its turn, so the bound follows the speed of the
+// nodes and needs no clock. A request that runs out *bounces*: it is undone, and the later requests of its connection
+// are void, until its node has logged a *fence* behind them. So does one that meets many more records than its node
+// foresaw, since they may be cold, and a script that leaves its cache::Tether. That node then sends them again
+// (admission.h).
 #pragma once
 
 #include "common/base/serial.h"
@@ -24,6 +25,7 @@ class Allowances {
   // For terms that hold while no more than `units` of other work comes first.
   uint16_t mark(uint64_t units = 0) const { return static_cast<uint16_t>((spent_ + units) / kUnitsPerMark); }
 
+  bool holds(const Terms& terms) const;  // else it has come too late for more than a small allowance
   uint64_t grant(const Terms& terms, size_t request_bytes) const;  // units
   cache::WorkLimit grant(const Request& request, size_t request_bytes,
                          uint32_t behaviour) const;                                // for one that has terms

@@ -25,6 +25,7 @@ constexpr Duration kSlicePerLateReply = 20us;
 constexpr int kOperationsPerClockReading = 8;
 constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the clock need not be read to end it
 constexpr uint64_t kScoutedAheadMax = 4096;
+constexpr int kScoutedWaitsMax = 2 * cache::Tether::kOthersMax;  // or the chains of queued scripts would add up
 constexpr size_t kScoutedAgainMax = 256;
 constexpr size_t kFetchedBytesMax = 512;
 constexpr size_t kRehearsedMax = 256;
@@ -174,11 +175,16 @@ void Applier::fetch_queue() const {
   if (later.own != nullptr) prefetch_bytes(later.own, sizeof *later.own);
 }
 
+// It is void, or may now bounce before it needs what was asked for.
+bool Applier::was_scouted_in_vain(const Queued& queued) {
+  if (!decode(queued) || !operation_.request.terms) return false;
+  return is_void(queued) || !state_.allowances.holds(*operation_.request.terms);
+}
+
 // Returns whether it is done, or else waits for the disk.
 bool Applier::step(Queued& queued) {
-  // What was scouted for a request that will not run is not worth waiting for.
-  const bool may_be_void = queued.hold && !suspended() && !state_.allowances.bounces_of(queued.origin).empty();
-  if (may_be_void && decode(queued) && is_void(queued)) queued.hold.reset();
+  if (!std::exchange(queued.is_first, true) && queued.hold && queued.hold->waiting() && was_scouted_in_vain(queued))
+    queued.hold.reset();
   if (queued.hold) queued.hold->make_urgent();
   if (queued.hold && queued.hold->waiting()) return false;
   if (const auto since = std::exchange(waiting_since_, std::nullopt); since && env_.loop.now() - *since > kLongWait) {
@@ -271,7 +277,8 @@ bool Applier::run_in_turn(Queued& queued) {
   const bool heavy = operation_.request.terms && operation_.request.terms->heavy();
   const Instant start = heavy ? env_.loop.now() : Instant();
   const auto make_hold = [&]() -> cache::Hold& { return hold_of(queued, state_.version + 1); };
-  const bool planned = operation_.request.terms && operation_.request.terms->plan;
+  const bool planned =
+      operation_.request.terms && operation_.request.terms->plan && state_.allowances.holds(*operation_.request.terms);
   if (planned && !heavy && !queued.hold && !runner_.load_keys(operation_.request, make_hold)) return false;
   queued.is_long = queued.is_long || is_like_last_long(queued) || heavy || stubborn ||
                    env_.chaos.sometimes("an operation seems long");
@@ -305,18 +312,19 @@ bool Applier::settle(Queued& queued) {
     precedent_->on_outcome(queued.operation_id, attempt_of(queued), outcome_);
   }
   uint64_t units = ran_in_->units();
-  const uint64_t listing_units = state_.catalog.behaviour >= 3 ? ran_in_->listing_units() : 0;
+  uint64_t disk_units = state_.catalog.behaviour >= 3 ? ran_in_->disk_units() : 0;
   if (const auto& terms = operation_.request.terms) {
     const uint64_t granted =
         outcome_.bounced && needs_checkpoint() ? 0 : state_.allowances.grant(*terms, queued.bytes.size());
     changed_in_entry_ += outcome_.changed_bytes;
     units = outcome_.bounced && !outcome_.strayed && !outcome_.outgrew_room ? granted : std::min(units, granted);
-    state_.allowances.spend(*terms, queued.bytes.size(), units + listing_units);
+    disk_units = std::min(disk_units, granted);
+    state_.allowances.spend(*terms, queued.bytes.size(), units + disk_units);
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
   }
   if (owed)
     outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, outcome_)
-                     : admission_.on_ran(*queued.own, units + listing_units);
+                     : admission_.on_ran(*queued.own, units + disk_units);
   return !outcome_.bounced;
 }
 
@@ -483,7 +491,7 @@ void Applier::look_over(Queued& queued) {
 
 void Applier::scout(keyspace::Version version) {
   Queued& queued = operations_[version - state_.version - 1];
-  if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= cache::Hold::kStubbornWaits)) return;
+  if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= kScoutedWaitsMax)) return;
   if (skipped_.contains(queued.operation_id) || !decode(queued)) return;
   if (operation_.kind != Kind::kRequest && !is_current_sweep()) return;
   ++counters_.scouted;
@@ -499,7 +507,7 @@ void Applier::scout(keyspace::Version version) {
   if (operation_.kind == Kind::kSweep) {
     dry_run();
   } else if (runner_.load_keys(request, [&]() -> cache::Hold& { return hold_of(queued, version); }) &&
-             !(request.terms && request.terms->plan) && depths_.spend(kind) && dry_run()) {
+             (!(request.terms && request.terms->plan) || hides_keys(request)) && depths_.spend(kind) && dry_run()) {
     depths_.went_deep(kind);
   }
   running_id = {};

@@ -91,6 +91,7 @@ class Applier {
     Lookahead::Keys keys;
     std::unique_ptr<cache::Hold> hold;
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
+    bool is_first = false;
     bool is_long = false;
     uint16_t lookups = 0;  // of records; known once it has been run dry, or has stalled
   };
@@ -104,6 +105,7 @@ class Applier {
   void end_entry();
   bool apply(Queued& queued);
   void fetch_queue() const;
+  bool was_scouted_in_vain(const Queued& queued);
   bool step(Queued& queued);
   bool is_current_sweep() const;
   Observer::Backlog reply_backlog() const;

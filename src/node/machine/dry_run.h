@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/machine/checkpoint.h"
+#include "node/machine/named_keys.h"
 #include "node/machine/runner.h"
 
 namespace lockstep::machine {
@@ -18,9 +19,11 @@ class DryRun {
     Bytes footprint;
     uint64_t records = 0;
     uint64_t units = 0;
-    uint64_t listing_units = 0;
-    uint64_t seed = 0;        // each run draws alike, or it would meet other records each time
-    bool one_by_one = false;  // it waited for the disk again and again
+    uint64_t disk_units = 0;
+    uint64_t seed = 0;  // each run draws alike, or it would meet other records each time
+    size_t marks = 0;   // these three are for a cache::Tether
+    Bytes filter;
+    keyspace::Version version = 0;
   };
 
   // `wake` is called from the loop when the records that a cold run missed have been read.
@@ -44,9 +47,15 @@ class DryRun {
     resp::Reply unwritten(nullptr, nullptr);
     Outcome outcome;
     const Runner::End end = runner.run(request, how, unwritten, outcome, [&]() -> cache::Hold& { return hold_; });
-    findings = {footprint.take(),     runner.txn().records_met(),
-                runner.txn().units(), runner.txn().listing_units(),
-                findings.seed,        hold_.waits() >= cache::Hold::kStubbornWaits};
+    findings = {.footprint = footprint.take(),
+                .records = runner.txn().records_met(),
+                .units = runner.txn().units(),
+                .disk_units = runner.txn().disk_units(),
+                .seed = findings.seed,
+                .marks = footprint.marks().size(),
+                .version = how.version - 1};
+    if (end == Runner::End::kDone && request != nullptr && hides_keys(*request))
+      findings.filter = cache::filter_of(footprint.marks(), findings.seed);
     return end;
   }
 

@@ -28,15 +28,14 @@ Terms::Plan decode_plan(Decoder& in) {
   if ((plan.records & kPlanGoesOn) == 0) return plan;
   plan.records &= ~kPlanGoesOn;
   plan.seed |= uint64_t{in.fixed<uint32_t>()} << 32;
-  plan.names = in.string();
-  plan.others_max = in.varint();
+  plan.survey = {in.string(), in.varint()};
   return plan;
 }
 
 void encode_plan(const Terms::Plan& plan, Encoder& out) {
-  const bool goes_on = plan.seed > UINT32_MAX || !plan.names.empty();
+  const bool goes_on = plan.seed > UINT32_MAX || !plan.survey.filter.empty();
   out.varint(plan.records | (goes_on ? kPlanGoesOn : 0)).fixed<uint32_t>(plan.seed).string(plan.footprint);
-  if (goes_on) out.fixed<uint32_t>(plan.seed >> 32).string(plan.names).varint(plan.others_max);
+  if (goes_on) out.fixed<uint32_t>(plan.seed >> 32).string(plan.survey.filter).varint(plan.survey.at);
 }
 
 Terms decode_terms(Decoder& in) {

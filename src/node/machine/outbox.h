@@ -19,6 +19,7 @@ class Outbox {
     uint8_t times_late = 0;  // for the allowance that it asked for
     bool probe = false;      // sent out of turn, to learn whether it is heavy
     bool surveyed = false;   // it is run dry each time before it is sent
+    bool restless = false;   // it has left its plan, so its next survey waits for a turn in which all hold still
     uint32_t connection = 0;
     uint32_t expected_units = 0;  // if it was sent from a lane
     Instant expires;

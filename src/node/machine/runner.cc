@@ -85,6 +85,13 @@ void Runner::open_keys(const Request& request) {
   }
 }
 
+void Runner::tether(const Request& request) {
+  tether_.reset(request.terms->plan ? request.terms->plan->survey : cache::Tether::Survey());
+  for_each_declared_key(request, catalog_,
+                        [&](store::Space space, View key) { tether_.name(store::Key::of(space, key)); });
+  txn_.keep_to(tether_);
+}
+
 bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold) {
   const View footprint = request.terms && request.terms->plan ? request.terms->plan->footprint : View();
   if (footprint.empty() && has_keys(request)) return true;
@@ -118,7 +125,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   keyspace::Context context = context_for(how);
   cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(context);
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
-           how.allowance.records};
+           how.allowance.records, how.allowance.disk_units};
   txn_.begin(limit, how.hold);
   txn_.set_passes_cost(catalog_.behaviour >= 2);
   txn_.set_huge_records_cost(catalog_.behaviour >= 3);
@@ -149,9 +156,12 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
       if (!how.lists_named_keys) open_keys(*request);
       txn_.note_into(*how.footprint);
     }
-    if (request->terms && request->terms->plan)
-      txn_.keep_to(request->terms->plan->names, request->terms->plan->others_max);
+    if (request->terms && catalog_.behaviour >= 3 && hides_keys(*request)) tether(*request);
     run_request(*request, context, reply, outcome);
+    if (txn_.cold() && how.purpose == Purpose::kApply && hides_keys(*request)) {
+      txn_.lift_limit();
+      open_keys(*request);  // it may stop at each
+    }
     if (how.reply_room > 0) hold_to_room(how.reply_room, outcome);
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
@@ -283,7 +293,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   const cache::WorkLimit& limit = txn_.limit();
   const cache::WorkLimit most = work_limit_of(context);
   outcome.strayed = over_limit && txn_.records_met() > limit.records;
-  outcome.bounced = outcome.strayed ||
+  outcome.bounced = outcome.strayed || (over_limit && txn_.disk_units() > limit.disk_units) ||
                     (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));
   outcome.too_long_to_log = over_limit && !outcome.bounced && !writes(request);
   reply.error(*error);

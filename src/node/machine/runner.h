@@ -72,6 +72,7 @@ class Runner {
  private:
   keyspace::Context context_for(const Run& how);
   void open_keys(const Request& request);
+  void tether(const Request& request);
   void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
                 Outcome& outcome);
@@ -84,6 +85,7 @@ class Runner {
   cache::Cache& cache_;
   cache::Txn txn_;
   keyspace::Catalog& catalog_;
+  cache::Tether tether_;
   script::Engine scripts_;
   resp::Reply::Growing reply_grows_ = [this](size_t bytes) { on_reply_growth(bytes); };
   struct Streaming {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "common/base/bytes.h"
+#include "node/storage/cache/tether.h"
 
 namespace lockstep::machine {
 
@@ -20,12 +20,9 @@ struct Terms {
   // What its node found by running it dry.
   struct Plan {
     uint64_t records = 0;
-    uint64_t seed = 0;  // it draws with this, as it did then. 32 bits until behaviour 3
-    View footprint;     // a heavy request's has been fetched in its turn instead
-    // From behaviour 3, for a request that may take another path: a cache::NameFilter of the records that it met, and
-    // how many others it may meet.
-    View names;
-    uint64_t others_max = 0;
+    uint64_t seed = 0;             // it draws with this, as it did then. 32 bits until behaviour 3
+    View footprint;                // a heavy request's has been fetched in its turn instead
+    cache::Tether::Survey survey;  // from behaviour 3, if it hides keys
   };
   std::optional<Plan> plan;
 

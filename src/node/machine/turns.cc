@@ -12,6 +12,8 @@ constexpr Duration kPatienceWithReader = 3 * kReadingPeriod;
 constexpr Duration kKept = 2s;
 constexpr Duration kKeptWhileOthersWait = 300ms;
 constexpr Duration kRightOfWayMax = 600ms;
+constexpr Duration kStillMax = 400ms;
+constexpr Duration kSurveyPollPeriod = 1ms;
 constexpr Duration kOfferPeriod = 5ms;
 constexpr Duration kSilenceMax = 3s;  // then the caller is taken to be gone
 
@@ -31,7 +33,8 @@ void Turns::claim_right_of_way() {
 
 void Turns::on_word(feed::Incarnation origin, Word word) {
   std::visit(Cases{[](const Fence&) {}, [&](const Call&) { calls_.push_back({origin, ground_.state.version + 1}); },
-                   [&](List& list) { on_list(std::move(list)); },
+                   [&](List& list) { on_list(std::move(list), false); },
+                   [&](const Still& still) { on_list({still.call, {}}, true); },
                    [&](const Reading& reading) {
                      if (!is_first(reading.call)) return;
                      turn_->reading.insert(origin);
@@ -51,11 +54,12 @@ void Turns::on_word(feed::Incarnation origin, Word word) {
 }
 
 // Its caller has given up on the calls before it.
-void Turns::on_list(List list) {
+void Turns::on_list(List list, bool stills) {
   if (std::ranges::count(calls_, list.call, &OpenCall::version) == 0) return;
   while (calls_.front().version != list.call) drop_first();
   Turn& turn = begin_turn();
   turn.announced = true;
+  turn.stills = stills;
   turn.listed_at = turn.heard_at;
   turn.unread = turn.footprint = std::move(list.footprint);
   turn.hold.emplace(ground_.cache, [this] { alarm_->this_turn(); }).set_apart();
@@ -63,7 +67,9 @@ void Turns::on_list(List list) {
 
 void Turns::on_turn_over(feed::Incarnation origin, Duration took) {
   right_of_way_until_ = {};
-  rested_at_ = std::max(rested_at_, ground_.env.loop.now() + std::min(took, kRestMax));
+  const Instant now = ground_.env.loop.now();
+  if (still_until_ != Instant()) took = std::max(took, now - (still_until_ - kStillMax));
+  rested_at_ = std::max(rested_at_, now + std::min(took, kRestMax));
   while (std::ranges::count(calls_, origin, &OpenCall::origin) > 0) drop_first();
   alarm_->this_turn();
 }
@@ -78,6 +84,7 @@ void Turns::drop_first() {
   if (calls_.front().origin == owner_.incarnation()) calling_ = false;
   calls_.pop_front();
   turn_.reset();
+  still_until_ = {};
 }
 
 void Turns::advance() {
@@ -91,17 +98,32 @@ void Turns::advance() {
 // Returns whether all that is left is to wait for a word from the caller.
 bool Turns::go_on(const OpenCall& call, Turn& turn) {
   const bool own = call.origin == owner_.incarnation();
-  if (own && !std::exchange(turn.announced, true)) {
-    std::optional<Bytes> footprint = owner_.choose_heavy();
-    turn.taken = !footprint;
-    owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});
-  }
+  if (own && !std::exchange(turn.announced, true)) announce(call, turn);
   if (!turn.listed_at) return true;
   if (!read(call, turn) || !has_come(rested_at_)) return false;
-  if (!std::exchange(turn.said_ready, true)) owner_.say(Ready{call.version});
+  if (!std::exchange(turn.said_ready, true)) {
+    owner_.say(Ready{call.version});
+    if (turn.stills) still_until_ = ground_.env.loop.now() + kStillMax;
+  }
   if (!turn.given_at && !await_others(turn)) return false;
-  if (own && !turn.taken) offer(turn);
+  if (own && !turn.taken) turn.stills ? survey(call, turn) : offer(turn);
   return !own || turn.taken;
+}
+
+void Turns::announce(const OpenCall& call, Turn& turn) {
+  if (owner_.next_is_restless()) return void(owner_.say(Still{call.version}));
+  std::optional<Bytes> footprint = owner_.choose_heavy();
+  turn.taken = !footprint;
+  owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});
+}
+
+// One that takes too long goes on by itself, and its write gets another turn.
+void Turns::survey(const OpenCall& call, Turn& turn) {
+  if (!std::exchange(turn.surveying, true)) owner_.survey_restless();
+  std::optional<Bytes> footprint = owner_.footprint_of_restless();
+  turn.taken = footprint || !is_still();
+  if (!turn.taken) return alarm_->after(kSurveyPollPeriod);
+  owner_.say(footprint ? Word(List{call.version, *std::move(footprint)}) : Pass{});
 }
 
 bool Turns::read(const OpenCall& call, Turn& turn) {

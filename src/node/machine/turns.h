@@ -4,6 +4,9 @@
 // Each node reads those records, rests for as long as the last heavy write took it, and says that it is ready. When all
 // have, the caller logs the write. A node that does not answer in time is not waited for again until it does. Nothing
 // here decides an outcome.
+//
+// A script whose way other writes keep changing is surveyed in its turn. Before that, every node says that it is ready
+// and holds *still*: it logs no write until the turn is over, or for a few hundred milliseconds.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -23,6 +26,9 @@ class Turns {
     virtual bool say(const Word& word) = 0;  // false if this node may not propose
     virtual feed::Incarnation incarnation() const = 0;
     virtual std::optional<Bytes> choose_heavy() = 0;  // the write for the coming turn: its footprint
+    virtual bool next_is_restless() = 0;              // then, instead, these two are called while all hold still
+    virtual void survey_restless() = 0;
+    virtual std::optional<Bytes> footprint_of_restless() = 0;  // once it is known
     // Logs that write and returns true, if it can. Asked again and again during this node's turn.
     virtual bool take_turn() = 0;
   };
@@ -35,6 +41,7 @@ class Turns {
   // Whether other costly writes should hold back. A turn takes several trips through the log, and if those were slow
   // for long, no heavy write would ever be in time.
   bool has_right_of_way(Instant now) const { return now < right_of_way_until_; }
+  bool is_still() const { return still_until_ != Instant() && ground_.env.loop.now() < still_until_; }
 
   // From the log.
   void on_word(feed::Incarnation origin, Word word);
@@ -50,6 +57,8 @@ class Turns {
   struct Turn {
     Instant heard_at;  // of it, last
     bool announced = false;
+    bool stills = false;  // and its list is yet to come
+    bool surveying = false;
     std::optional<Instant> listed_at;
     Bytes footprint;
     View unread;
@@ -63,12 +72,14 @@ class Turns {
     bool taken = false;
   };
 
-  void on_list(List list);
+  void on_list(List list, bool stills);
   void claim_right_of_way();
   void advance();
   bool go_on(const OpenCall& call, Turn& turn);
   bool read(const OpenCall& call, Turn& turn);
   bool await_others(Turn& turn);
+  void announce(const OpenCall& call, Turn& turn);
+  void survey(const OpenCall& call, Turn& turn);
   void offer(Turn& turn);
   bool has_come(Instant time);
   bool is_first(keyspace::Version call) const { return turn_ && calls_.front().version == call; }
@@ -81,6 +92,7 @@ class Turns {
   std::unique_ptr<Turn> turn_;
   Nodes absent_;
   Instant rested_at_;
+  Instant still_until_;
   Instant right_of_way_until_;
   Instant right_of_way_again_at_;
   bool calling_ = false;

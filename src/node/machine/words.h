@@ -30,8 +30,12 @@ struct Ready {
   keyspace::Version call = 0;
   FIELDS(call)
 };
+struct Still {  // from behaviour 3
+  keyspace::Version call = 0;
+  FIELDS(call)
+};
 struct Pass {};  // the caller has no use for its turn
 
-using Word = std::variant<Fence, Call, Ready, Pass, List, Reading>;
+using Word = std::variant<Fence, Call, Ready, Pass, List, Reading, Still>;
 
 }  // namespace lockstep::machine

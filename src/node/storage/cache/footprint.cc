@@ -10,6 +10,7 @@ constexpr uint64_t kRangeRecordsMax = 16'384;  // so that the parts of a long sc
 }  // namespace
 
 void Footprint::add(const store::Key& key) {
+  add(mark_of(key));
   if (bytes_.size() + key.name.size() < kBytesMax) Encoder(bytes_).varint(uint64_t{key.space} * 2).string(key.name);
 }
 

@@ -2,7 +2,7 @@
 // every node, so another can fetch them side by side (Hold::fetch). docs/formats/operations.md has the bytes.
 #pragma once
 
-#include "node/storage/cache/item.h"
+#include "node/storage/cache/tether.h"
 
 namespace lockstep::cache {
 
@@ -21,6 +21,8 @@ class Footprint {
   void add(const store::Key& key);
   void add(const Range& range, uint64_t next);  // `next` is where a scan would go on
   Bytes take();
+  void add(Mark mark) { marks_.push_back(mark); }  // of a scan
+  std::span<const Mark> marks() const { return marks_; }
 
   // Visits the first thing in `bytes`, and returns the rest. Safe on any input.
   static View read(View bytes, Visitor<void(const store::Key&)> on_record, Visitor<void(const Range&)> on_range);
@@ -29,24 +31,9 @@ class Footprint {
   void end_range();
 
   Bytes bytes_;
+  std::vector<Mark> marks_;
   std::optional<Range> range_;
   uint64_t next_ = 0;
-};
-
-// A set of names in a byte or less for each: one bit, chosen by the name's hash. It also holds some that were not
-// added.
-class NameFilter {
- public:
-  static constexpr size_t kBytesMax = 256 * kKiB;
-
-  explicit NameFilter(size_t names) : bytes_(std::clamp<size_t>(names, 64, kBytesMax), '\0') {}
-  void add(uint64_t hash) { bytes_[hash / 8 % bytes_.size()] |= static_cast<char>(1 << hash % 8); }
-  const Bytes& bytes() const { return bytes_; }
-
-  static bool holds(View bytes, uint64_t hash) { return (bytes[hash / 8 % bytes.size()] >> hash % 8 & 1) != 0; }
-
- private:
-  Bytes bytes_;
 };
 
 }  // namespace lockstep::cache

@@ -6,11 +6,11 @@ namespace lockstep::cache {
 namespace {
 
 constexpr size_t kBytesPerRecordListed = 48;
-constexpr size_t kOldBytesPerRecordListed = 96;  // in behaviour version 1
-constexpr size_t kListedPerRecordMet = 32;       // about as many as one disk read brings
-constexpr size_t kBytesPerPart = 256;            // of the table, even an empty one
-constexpr uint64_t kListedBytesPerUnit = 128;
-constexpr uint64_t kListedBytesMax = 4 * kKiB;  // of one record; the rest of a large one is skipped
+constexpr size_t kOldBytesPerRecordListed = 96;    // in behaviour version 1
+constexpr size_t kListedPerRecordMet = 32;         // about as many as one disk read brings
+constexpr size_t kBytesPerPart = 256;              // of the table, even an empty one
+constexpr uint64_t kDiskBytesPerScan = 32 * kKiB;  // the store makes only a few at a time
+constexpr uint64_t kListedBytesMax = 4 * kKiB;     // of one record; the rest of a large one is skipped
 constexpr size_t kListedMin = 32;
 constexpr uint64_t kLastHash = ~uint64_t{0};
 
@@ -58,9 +58,29 @@ const Item* Txn::seen(const store::Key& key, const Item* cached) const {
   return cached != nullptr && cached->slot != 0 ? slots_[cached->slot - 1].item : cached;
 }
 
-void Txn::expect_scan(Space space, uint64_t from, size_t count) {
+uint64_t Txn::expected_of_scan(Space space, uint64_t from, size_t count) const {
   const auto behind = static_cast<uint64_t>(__uint128_t{size(space).records} * (kLastHash - from) >> 64);
-  const uint64_t expected = std::min<uint64_t>(count, behind - behind / 8);  // hashes are not spread quite evenly
+  return std::min<uint64_t>(count, behind - behind / 8);  // hashes are not spread quite evenly
+}
+
+// Before the disk is read, so that a scan which is not allowed waits for nothing.
+void Txn::announce_scan(Space space, uint64_t from, size_t count) {
+  const auto [records, bytes] = size(space);
+  count = std::min<uint64_t>(count, records);
+  if (footprint_ != nullptr) {  // with some to spare, since a cursor moves when keys are added before it
+    visit_marks(space, records, from, count + count / 4, [&](Mark mark) { footprint_->add(mark); });
+  }
+  if (tether() != nullptr) {
+    visit_marks(space, records, from, count, [&](Mark mark) {
+      if (!tether_->allows(mark)) pass_records_max();
+    });
+  }
+  const uint64_t bytes_each = kDiskBytesPerUnit + std::min(bytes / records, kListedBytesMax);
+  count_for_disk(kDiskBytesPerScan + expected_of_scan(space, from, count) * bytes_each);
+}
+
+void Txn::expect_scan(Space space, uint64_t from, size_t count) {
+  const uint64_t expected = expected_of_scan(space, from, count);
   if (records_met_ + expected / kListedPerRecordMet > limit_.records) pass_records_max();
   if (units_ + expected > limit_.units) charge(expected);
 }
@@ -77,6 +97,7 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
   charge(HashIndex::kPartBits);
   if (size(space).records == 0) return 0;
   count = std::max<size_t>(count, 1);
+  announce_scan(space, from, count);
 
   static const Window kNothingMore;
   // Where about twice `count` records should end. Looking no further at first spares sorting a whole part for a few.
@@ -142,8 +163,6 @@ uint64_t Txn::scan(Space space, uint64_t from, size_t count, Visitor<void(View n
   charge_pass((((chosen.size() < count ? kLastHash : next - 1) - start) >> (64 - HashIndex::kPartBits)) *
               kBytesPerPart);
   if (footprint_ != nullptr) footprint_->add({space, start, chosen.size()}, next);
-  const uint64_t mean_bytes = size(space).bytes / size(space).records;
-  listing_units_ += chosen.size() * (1 + std::min(mean_bytes, kListedBytesMax) / kListedBytesPerUnit);
   records_met_ += 1 + chosen.size() / kListedPerRecordMet;
   if (records_met_ > limit_.records) throw OverWorkLimit{};
   chosen.visit(visit);

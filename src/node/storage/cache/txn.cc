@@ -53,7 +53,7 @@ void Txn::begin(const WorkLimit& limit, Hold* hold) {
   patience_ = {UINT64_MAX, UINT64_MAX};
   restart_limit(limit);
   footprint_ = nullptr;
-  filter_ = {};
+  tether_ = nullptr;
   unforeseen_ = 0;
   cold_ = gave_up_ = streams_ = reads_ahead_ = false;
   if (kind_ != Kind::kAside) return;
@@ -156,8 +156,7 @@ Record Txn::note_opened(Slot& slot, bool known_absent) {
     if (missed_.size() >= misses_max()) throw OverWorkLimit{};  // enough for this run; the next finds more
   }
   if (met && ++records_met_ > limit_.records) throw OverWorkLimit{};
-  const bool checked = met && !filter_.empty() && limit_.records != UINT64_MAX;
-  if (checked && !NameFilter::holds(filter_, item->hash) && others_left_-- == 0) pass_records_max();
+  if (met && tether() != nullptr && !tether_->allows(mark_of(item->key()))) pass_records_max();
   count_bytes(kBytesPerRecordTouched + item->name_bytes + item->value_bytes);
   return {this, &slot};
 }
@@ -240,6 +239,7 @@ void Txn::write(Slot& slot, size_t offset, size_t removed, View head, View tail,
   const size_t inserted = head.size() + tail.size();
   charge((inserted + (inserted != removed ? item.value_bytes - offset - removed : 0)) / kBytesMovedPerUnit);
   charge_pass(inserted);
+  count_for_disk(inserted);
   // To keep a large value for an undo, it is cheaper to leave it where it is.
   const bool moves = (slot.item == slot.cached && removed == item.value_bytes && removed > kCopiedBytesMax) ||
                      must_move(slot, item.value_bytes + inserted - removed);

@@ -33,8 +33,9 @@ constexpr size_t kValueBytesMax = 10 * kMiB;  // of one string or element; a rec
 // the same point on every node. A unit is about half a microsecond: an element handled, or a record looked up.
 struct WorkLimit {
   uint64_t units = 1'000'000;
-  uint64_t bytes = 32 * kMiB;     // of the distinct records touched, plus those written
-  uint64_t records = UINT64_MAX;  // see Txn::records_met
+  uint64_t bytes = 32 * kMiB;        // of the distinct records touched, plus those written
+  uint64_t records = UINT64_MAX;     // see Txn::records_met
+  uint64_t disk_units = UINT64_MAX;  // see Txn::disk_units
 };
 struct OverWorkLimit {};  // thrown; only the outermost runner catches it
 
@@ -141,13 +142,12 @@ class Txn {
   size_t misses() const { return missed_.size(); }            // distinct cold records met so far
   // That were there before it, or are cold; one that a scan only lists counts for a fraction. Lasts until `begin`.
   uint64_t records_met() const { return records_met_; }
-  // What its scans would have cost on disk, where they pass over whole records. No limit counts it. Likewise.
-  uint64_t listing_units() const { return listing_units_; }
-  // To its end, meeting more than so many records that a NameFilter lacks counts as meeting too many.
-  void keep_to(View filter, uint64_t others_max) {
-    filter_ = filter;
-    others_left_ = others_max;
-  }
+  // What its writes and scans may cost the disk, if none of it is in memory. The work limit does not count it.
+  // Likewise.
+  uint64_t disk_units() const { return disk_bytes_ / kDiskBytesPerUnit; }
+  // To its end, and unless its limit is lifted, meeting what that does not allow counts as meeting too many.
+  void keep_to(Tether& tether) { tether_ = &tether; }
+  Tether* tether() const { return limit_.records != UINT64_MAX ? tether_ : nullptr; }
   void note_into(Footprint& footprint) { footprint_ = &footprint; }  // what it meets from here to its end
   bool is_rerun() const { return hold_ != nullptr; }                 // an earlier run was cold
 
@@ -189,7 +189,7 @@ class Txn {
   const WorkLimit& limit() const { return limit_; }
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
   void restart_limit(const WorkLimit& limit) {
-    units_ = bytes_ = records_met_ = listing_units_ = 0;
+    units_ = bytes_ = records_met_ = disk_bytes_ = 0;
     set_limit(limit);
   }
 
@@ -246,6 +246,7 @@ class Txn {
   static constexpr size_t kQuietBytes = 256 * kKiB;
   static constexpr size_t kBytesPerRecordTouched = 128;  // its header and the transaction's notes of it
   static constexpr uint64_t kBytesPassedPerUnit = kKiB;
+  static constexpr uint64_t kDiskBytesPerUnit = 128;
   static constexpr uint64_t kUnitsBetweenLooks = 512;
 
   void set_limit(const WorkLimit& limit) {
@@ -263,6 +264,12 @@ class Txn {
     bytes_ += bytes;
     if (bytes_ > bytes_max_) pass_bytes_max();
   }
+  void count_for_disk(uint64_t bytes) {
+    disk_bytes_ += bytes;
+    if (disk_units() > limit_.disk_units) throw OverWorkLimit{};
+  }
+  uint64_t expected_of_scan(Space space, uint64_t from, size_t count) const;  // records
+  void announce_scan(Space space, uint64_t from, size_t count);
   [[noreturn]] void pass_bytes_max();
   [[noreturn]] void pass_records_max();
   void grow(size_t bytes);
@@ -304,8 +311,7 @@ class Txn {
   Hold* hold_ = nullptr;
   uint64_t* fingerprint_ = nullptr;
   Footprint* footprint_ = nullptr;
-  View filter_;
-  uint64_t others_left_ = 0;
+  Tether* tether_ = nullptr;
   Suspend suspend_;
   Suspend pause_;
   WorkLimit limit_;
@@ -316,7 +322,7 @@ class Txn {
   uint64_t bytes_ = 0;
   uint64_t bytes_max_ = 0;
   uint64_t records_met_ = 0;
-  uint64_t listing_units_ = 0;
+  uint64_t disk_bytes_ = 0;
   uint64_t holes_ = 0;
   bool cold_ = false;
   bool gave_up_ = false;
