@@ -42,10 +42,40 @@ The cases `losses/trim-while-growing` and `trim-after-rebuild` kill everything, 
 | **a note outside the disk, in memory that outlasts the process** | Chosen (`replica/memento.h`) |
 
 A trusted replica writes the stamp that it has stored into a mapped file in `/dev/shm`, before it tells anyone. If every replica's log reaches its note, no disk has
-gone back, and plain Raft is safe. A missing note only means the complete rule. The note expires 5 minutes after its replica last had a leader, because a process
-may have been replaced at its address by one on another machine. That leaves a gap: *every* replica is replaced so, and within those minutes all the addresses lead back to the
-old machines, whose processes restart, and no current node calls within 700 ms.
-`FormerLog.ReplicasThatWereAllReplacedAMinuteAgoDoNotLeadAStaleNode` shows the gap, and skips itself as a known fault.
+gone back, and plain Raft is safe. A missing note only means the complete rule.
+
+### No rule without it
+
+We wanted the note gone, since state outside the directory breeds bugs. Take any rule that sees only the directories, the messages and the clocks, and two runs.
+
+1. Three nodes serve, and every process is killed in state S. The replicas and node 0 start again at once. The two cases demand that they serve.
+2. The same up to S, whose replica directories are copied. The replicas and nodes 1 and 2 start, and acknowledge a write. (If they may not, let only node 0 die at S and
+   snapshot the others as they run: a cluster must outlive one node.) Everything is killed, the copies are put back, and the replicas and node 0 start.
+
+Node 0 and the replicas see the same in both but for the time that has passed, and run 2 takes as little as a restart does. So the rule serves stale data in run 2, or
+fails run 1. It can be safe only by something that putting a directory back does not put back. Two ways round looked promising:
+
+| idea | why not |
+| --- | --- |
+| Nodes that joined in the last seconds are not waited for, which is what the two cases have | It passes them, and run 2 forks with a copy taken in those seconds. It fits the cases, not the fault |
+| A time on the disk, trusted for a few seconds | Run 2 fits into those seconds, unless every write waits for them |
+
+### The note is a lease
+
+A note knows of its own machine only. At first it held for 5 minutes, and if *every* replica was replaced at its address by one on another machine, and
+the addresses led back within that time, the old machines led a stale node. No life is short enough by itself, for a replacement takes milliseconds. There are two ways to be replaced, and each now leaves a trace.
+
+- **One by one.** A trusted majority stores the entry that admits the first successor, so an old machine has it, and so has the best log. A note counts only if it
+  reaches the last admission in the candidate's log. This way had been overlooked; it forked in 5 seeds of 5.
+- **In a recovery.** If an old machine wins it, that notes the new epoch before it tells anyone. Otherwise the winner runs on a copied directory, which the file `home` shows, and it first waits
+  until the notes have expired (`replica/home.h`). That must fit into the 15 s for a recovery: the note lasts 7 s and the wait 8. A clone of a whole machine differs only in its boot id, so a
+  reboot waits too, except at a loopback address. A directory without the file is new or from a release that left no notes.
+
+Skipping the wait when every member node is in touch is unsound: the old machines would lead a new, empty node just as well.
+
+What remains is that the old replicas never stopped, or are resumed with their memory. They then hold no recovery at all, and to them it is a cluster that has lost two nodes, which must serve.
+
+### Removing notes
 
 Each start removes expired notes. At first it judged them by its own wall clock, so one replica that started with a clock an hour fast removed the notes of all on its machine, and
 `losses/trim-while-growing` failed once beside the clock tests. It now goes by the kernel's file times, and spares those that a running replica has locked.
@@ -56,11 +86,11 @@ Each start removes expired notes. At first it judged them by its own wall clock,
 `src/log/replica/former_logs_test.cc`.
 
 `ReplicasThatWereOnlyKilledNeedNoNodeUnlessADiskHasGoneBackOrLongHasPassed` and `test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_disks`
-show the note. `Chains.LoseNoneThoughNothingGivesAFormerSetAway` searches at random.
+show the note, and `ReplicasThatWereAllReplacedAtOnceDoNotLeadAStaleNode` and `NorDoThoseThatWereReplacedOneByOne` the lease. `Chains.LoseNoneThoughNothingGivesAFormerSetAway` searches at random.
 
 Two old tests asserted the rule that was given up. `AfterAPowerLossSoundReplicasNeedNoNode` now asserts that one node of three is not enough and two
 are, in the same 2 s. `OneSoundLogRepairsTwoDamagedOnes` starts two nodes where it started one.
 
 ## Cost
 
-After the replicas' machines restart there is no leader until half of the nodes run. If more than half are gone for good, it takes `lockstep rebuild`.
+After the replicas' machines restart, or all replicas were down for 7 s, there is no leader until half of the nodes run. After such a restart there is none for 8 s in any case. If more than half are gone for good, it takes `lockstep rebuild`.

@@ -26,8 +26,8 @@ the start before it. The top 24 bits of the nonce say which: a hash of the machi
 | a random id in a file | A copied directory passes |
 | **the identity of the directory itself** | Chosen. No file, no new field, and `cp` or `rsync` make a stranger |
 
-A block-level clone of a running machine with its machine id still passes. Nothing could tell it: the replicas and the hung node see
-just what they would see if the clone had never run, and then they must recover.
+A block-level clone of the machine, with its machine id, passed at first, and we listed that as beyond any fix. That was wrong. The *recovery* cannot tell, but the
+clone need not have been admitted: it is another boot. The boot id is now part of the hash, so a node whose machine has restarted waits like a copy.
 
 The seat's flag is derived from entries that exist already, so older replicas read the same log. It is not stored in the base, because a trimmed
 registration has been seen.
@@ -37,9 +37,10 @@ A node that testifies now also leaves its parent. Answers bear no epoch, and wit
 ## Tests
 
 `Addresses.AReplacedNodeIsNoWitnessForItsSuccessor` and `ANodeOnAnEmptyOrClonedDirectoryWaitsForAWitnessOrEveryReplica`, in
-`src/log/replica/identity_test.cc`; for the real directory, `test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits`.
+`src/log/replica/identity_test.cc`; for the real directory, `test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits`
+and `test_with_a_replica_down_a_clone_of_the_only_nodes_machine_waits`.
 
 ## Cost
 
-While a replica is down *and* no other node runs, a node on a new, moved or copied directory waits. So does a node of an older release, and one
+While a replica is down *and* no other node runs, a node on a new, moved or copied directory, or on a machine that has restarted, waits. So does a node of an older release, and one
 on its first start with this release.

@@ -1,11 +1,18 @@
 """Members as processes: which directory they run on, and which replicas they call."""
 
+import subprocess
 import time
+
+import pytest
 
 from harness import lockstep, wait_until
 from harness.clocks import WrongClocks
 from harness.cluster import Member
 from harness.ports import free_port
+
+
+def await_voters(cluster):
+    wait_until(lambda: all(log["state"] in ("leader", "follower") for log in cluster.status()["logs"]), "voters")
 
 
 def test_a_dropped_node_finds_the_log_where_it_has_moved(make_cluster):
@@ -30,7 +37,7 @@ def test_a_dropped_node_finds_the_log_where_it_has_moved(make_cluster):
 def test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits(make_cluster):
     cluster = make_cluster(nodes=1)
     node, down = cluster.nodes[0], next(log for log in cluster.logs if log is not cluster.leader())
-    wait_until(lambda: all(log["state"] != "recovering" for log in cluster.status()["logs"]), "all replicas to vote")
+    await_voters(cluster)
     down.kill()
     node.kill()
     node.start()
@@ -45,30 +52,73 @@ def test_with_a_replica_down_the_only_node_restarts_but_a_copy_of_it_waits(make_
     node.wait_for("serving")
 
 
+def test_with_a_replica_down_a_clone_of_the_only_nodes_machine_waits(make_cluster, tmp_path):
+    (boot_id := tmp_path / "boot_id").write_text("another boot")
+    mount = f'mount --bind {boot_id} /proc/sys/kernel/random/boot_id && exec "$@"'
+    as_clone = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, "sh"]
+    if subprocess.run([*as_clone, "true"], capture_output=True).returncode != 0:
+        pytest.skip("no mount namespace can be made here")
+    cluster = make_cluster(nodes=1)
+    node, down = cluster.nodes[0], next(log for log in cluster.logs if log is not cluster.leader())
+    await_voters(cluster)
+    down.kill()
+    node.kill()
+    node.command[:0] = as_clone
+    node.start()
+    wait_until(lambda: "waiting to be admitted" in " ".join(cluster.status()["problems"]), "the clone to register")
+    down.start()
+    node.wait_for("serving")
+
+
 def test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_disks(cluster, make_cluster, tmp_path):
     bystander, clocks = make_cluster(form=False, logs=1, nodes=0).logs[0], WrongClocks(tmp_path)
     bystander.command[:0] = clocks.wrapper(bystander.directory)
     clocks.set_error(bystander.directory, 3600)
 
-    def restart_replicas(disks=()):
-        wait_until(lambda: all(log["state"] in ("leader", "follower") for log in cluster.status()["logs"]), "voters")
-        for log in cluster.logs:
-            log.kill()
-        bystander.start()  # it must not take the others' mementos for expired
-        wait_until(lambda: "is empty" in bystander.output(), "the bystander to start")
-        bystander.kill()
-        copies = [log.copy_disk() for log in cluster.logs]
-        for log, disk in zip(cluster.logs, disks):
-            log.roll_back(disk)
+    def leads_with_one_node():
+        cluster.wait_until_serving()
+        await_voters(cluster)
+        for member in [*cluster.nodes[1:], *cluster.logs]:
+            member.kill()
+        killed, starts = time.monotonic(), bystander.output().count("is empty")
+        with bystander:  # it must not take the others' mementos for expired
+            wait_until(lambda: bystander.output().count("is empty") > starts, "the bystander to start")
         for log in cluster.logs:
             log.start()
-        return copies
+        wait_until(lambda: cluster.status()["leader"] or time.monotonic() > killed + 10, "a leader, or the expiry")
+        leader = cluster.status()["leader"]
+        for node in cluster.nodes[1:]:
+            node.start()
+        return leader
 
-    for node in cluster.nodes[1:]:
-        node.kill()
-    old = restart_replicas()
-    cluster.leader()
-    cluster.nodes[0].kill()
-    restart_replicas(old)
+    for log in cluster.logs:
+        log.pause()
+    old = [log.copy_disk() for log in cluster.logs]
+    for log in cluster.logs:
+        log.resume()
+    assert any(leads_with_one_node() for _ in range(5))  # on a busy machine, a restart can outlast the mementos
+    await_voters(cluster)
+    for member in cluster.members:
+        member.kill()
+    for log, disk in zip(cluster.logs, old):
+        log.roll_back(disk)
+    for log in cluster.logs:
+        log.start()
     time.sleep(2)
     assert cluster.status()["leader"] is None
+
+
+def test_replicas_on_copied_directories_wait_for_the_mementos_of_the_originals(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1)
+    log = cluster.logs[0]
+    log.kill()
+    copy = log.copy_disk()
+    log.directory.rename(log.directory.with_name("original"))
+    copy.rename(log.directory)
+    clocks = WrongClocks(cluster.directory)
+    clocks.set_error(log.directory, 10)  # so the memento on this machine has expired
+    log.command[:0] = clocks.wrapper(log.directory)
+    started = time.monotonic()
+    log.start()
+    cluster.leader()
+    assert time.monotonic() - started > 8

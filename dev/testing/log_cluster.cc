@@ -39,10 +39,11 @@ sim::Machine& LogCluster::add_replica() {
 }
 
 void LogCluster::boot_replica(size_t i) {
-  replicas_[i]->boot([this, i](io::Env& env) {
+  replicas_[i]->boot([this, i, directory_id = hash64(replicas_[i]->name())](io::Env& env) {
     const std::vector<Bytes>& list = frozen_lists_.contains(i) ? frozen_lists_[i] : addresses_;
     log::Options options{Bytes(kDirectory), addresses_[i],       list,
                          zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
+    if (shape_.labelled) options.directory_id = directory_id;
     if (shape_.mementos) options.memento = &mementos_[&env];
     return std::make_unique<ReplicaProgram>(env, options);
   });
@@ -58,8 +59,9 @@ sim::Machine& LogCluster::add_node() {
 void LogCluster::boot_node(size_t i) {
   const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort), .zone = zone(i)};
   nodes_[i]->boot([this, self, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
-    return std::make_unique<ToyNode>(
-        env, ledger_, feed::ClientOptions{.replicas = addresses_, .self = self, .directory_id = directory_id});
+    feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
+    if (shape_.labelled) options.directory = ToyNode::kDirectory;
+    return std::make_unique<ToyNode>(env, ledger_, std::move(options));
   });
 }
 

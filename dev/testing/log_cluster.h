@@ -25,6 +25,7 @@ class LogCluster {
     Duration drop_absent_after = 5min;
     Bytes planted;
     bool mementos = false;  // each machine keeps one, even without power
+    bool labelled = false;  // directories say where they were last used
   };
   static constexpr View kDirectory = "/log";
 

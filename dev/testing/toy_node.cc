@@ -6,7 +6,6 @@
 namespace lockstep::testing {
 namespace {
 
-constexpr View kDirectory = "/node";
 constexpr View kCheckpointName = "checkpoint";
 constexpr Duration kLease = 1900ms;
 

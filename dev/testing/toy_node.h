@@ -37,6 +37,8 @@ struct Ledger {
 
 class ToyNode final : private feed::LogClient::Listener {
  public:
+  static constexpr View kDirectory = "/node";
+
   ToyNode(io::Env& env, Ledger& ledger, feed::ClientOptions options);
   ~ToyNode() override;
 

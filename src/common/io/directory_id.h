@@ -5,6 +5,7 @@
 namespace lockstep::io {
 
 // A number that stays the same for a directory on one machine, whatever it holds, and that a copy of it does not have.
-Result<uint64_t> directory_id(View directory);
+// A clone of the whole machine differs only in being another boot, so it shows only in a number that ends with that.
+Result<uint64_t> directory_id(View directory, bool ends_with_boot);
 
 }  // namespace lockstep::io

@@ -17,6 +17,7 @@ struct Identity {
   std::vector<Address> nearby;    // followers in its zone, the best to read old entries from
   Caller caller;                  // it ignores epochs before `caller.epoch`
   Vitals vitals;
+  raft::AddressTag origin = 0;
   Duration round_trip{};  // to its last parent
 
   std::set<Address> named;  // as replicas, by the log. The others in `replicas` may be aliases

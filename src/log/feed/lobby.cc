@@ -50,7 +50,8 @@ void Lobby::greet() {
       line.call = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica,
                                                 static_cast<ServiceCall::Listener&>(*this));
     }
-    line.call->send(Hello{self_.caller, self_.vitals});
+    const bool understood = !self_.joined() || line.call->dialect() > 0;
+    line.call->send(Hello{self_.caller, self_.vitals, understood ? self_.origin : 0});
   }
   greet_->after(interval_ + Duration(self_.rng.below(interval_.count() / 4)));
   interval_ = std::min(interval_ * 2, kGreetLatest);

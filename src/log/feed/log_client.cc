@@ -6,6 +6,7 @@
 #include "log/feed/bypass.h"
 #include "log/feed/detour.h"
 #include "log/feed/inbox.h"
+#include "log/feed/origin.h"
 #include "log/feed/outbox.h"
 #include "log/feed/placer.h"
 #include "log/feed/pulse.h"
@@ -41,6 +42,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options, LogClient::Listener& listener)
       : listener_(listener),
         ring_bytes_(std::clamp<uint64_t>(options.memory_bytes / kMemoryBytesPerRingByte, kMiB, kRingBytesMax)),
+        is_new_(options.cluster == 0),
+        origin_(env.disk, options.directory),
         self_{.loop = env.loop,
               .endpoint = endpoint,
               .rng = Rng(env.loop.entropy()),
@@ -48,7 +51,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
               .caller = {.address = options.self.peer_address,
                          .zone = options.self.zone,
                          .nonce = raft::make_nonce(options.directory_id, env.loop.entropy()),
-                         .bookmark = options.bookmark}},
+                         .bookmark = options.bookmark},
+              .origin = origin_.tag()},
         donors_(self_),
         inbox_(self_, listener, [this](Status cause) { end(std::move(cause)); }),
         detour_(self_, inbox_.ring(), listener,
@@ -93,6 +97,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     const Report before = std::exchange(self_.vitals.report, report);
     if (gate_.on_epoch(self_.caller.epoch) || report.checkpointed < before.checkpointed) checkpoint_wanted_ = 0;
     gate_.on_checkpoint(report.checkpointed);
+    if (gate_.admits(report.checkpointed)) settle_origin();  // the log counts the copy at this address now
     if (uplink_ && (before.checkpointed != report.checkpointed || before.state != report.state)) ask_with_vitals();
   }
   bool may_serve_with(Position checkpoint) const override { return gate_.admits(checkpoint); }
@@ -118,6 +123,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   void on_registered(ClusterId cluster) override {
     if (ended_) return;
     self_.endpoint.set_cluster(cluster);
+    if (is_new_) settle_origin();
     inbox_.begin();
     outbox_.set_origin(self_.caller.incarnation);
     unreachable_ = false;
@@ -125,6 +131,11 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     placer_.seek({});
     watch_->after(kWatchInterval);
     listener_.on_joined(cluster, self_.caller.incarnation);
+  }
+
+  void settle_origin() {
+    origin_.set(self_.caller.address);
+    self_.origin = origin_.tag();
   }
 
   void end(Status cause) {
@@ -357,6 +368,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   LogClient::Listener& listener_;
   const size_t ring_bytes_;
+  const bool is_new_;  // to the cluster
+  Origin origin_;
   Identity self_;
   DonorSearch donors_;
   Inbox inbox_;

@@ -123,8 +123,8 @@ struct Caller {
 struct Hello {
   Caller caller;
   Vitals vitals;
-  UnixMs unused = 0;  // older releases send a time here
-  FIELDS(caller, vitals, unused)
+  raft::AddressTag origin = 0;  // releases up to 0.3.0 have a time here, which they heed from a node that has joined
+  FIELDS(caller, vitals, origin)
 };
 struct Testimony {
   raft::Incarnation candidate = 0;

@@ -74,12 +74,13 @@ void PreVoter::flush() {
   }
 }
 
-// A whole former set on its old disks shows no sign of it, so each disk must be known to be intact. But before the
-// first member there may be no node to wait for.
+// A whole former set on its old disks shows no sign of it, so each disk must be known to be intact, and no other
+// machine to have had its address since. But before the first member there may be no node to wait for.
 bool PreVoter::may_be_former_set() const {
   const auto intact = [&](const Address& replica) {
     const Opinion* opinion = opinion_of(replica);
-    return opinion != nullptr ? opinion->intact : state_.intact;
+    const std::optional<Stamp> vouched = opinion != nullptr ? opinion->vouched : state_.vouched;
+    return vouched >= state_.log.replica_admitted_at();
   };
   if (!state_.log.latest().seats.empty()) return !std::ranges::all_of(state_.replicas(), intact);
   size_t damaged = 0;
@@ -130,7 +131,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   }
   const bool election_likely = trusted >= state_.majority() && (outranked || waited < kStalemateAfter);
   if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
-  if (a_node_is_ahead(state_)) return std::nullopt;
+  if (a_node_is_ahead(state_) || state_.now.steady < state_.recover_from) return std::nullopt;
   if (unanimous(state_, willing, damaged)) {
     const bool is_new = last == state_.log.base().stamp && state_.log.latest().seats.empty();
     const bool certain = is_new || !nodes_to_hear(state_);

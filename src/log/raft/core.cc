@@ -157,7 +157,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [](const PreVote&) {},
                  [&](Opinion& opinion) {
                    opinion.trusted &= !replaced;
-                   opinion.intact = message.extra && message.extra->intact && !replaced;
+                   if (message.extra && !replaced) opinion.vouched = message.extra->vouched;
                    if (pre_voter_) pre_voter_->on_opinion(from, opinion);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
@@ -257,6 +257,7 @@ void Core::set_shown(Position position) {
 void Core::rebuild(uint32_t epoch, std::optional<Base> base, const Rebuild& order) {
   state_.enter({epoch, 0});
   state_.trimmable = state_.shown = 0;
+  state_.recover_from = {};
   if (base) state_.rebase(std::move(*base));
   const Stamp stamp{state_.term(), state_.log.last().position + 1};
   state_.append(make_record(stamp, state_.clock.floor(), state_.rng(), serialize(Control(order)), {}));

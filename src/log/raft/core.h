@@ -33,7 +33,8 @@ class Core {
   void on_testimony(const NodeStart& node, Incarnation candidate, const Witness& witness);
   void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
   void set_room(uint64_t bytes) { state_.room = bytes; }
-  void set_intact(bool intact) { state_.intact = intact; }
+  void set_vouched(std::optional<Stamp> stored) { state_.vouched = stored; }
+  void recover_no_sooner_than(Instant time) { state_.recover_from = time; }
   LogClock& clock() { return state_.clock; }
   Witnesses& witnesses_in_touch() { return state_.in_touch; }
   Copies& copies_in_touch() { return state_.copies; }

@@ -74,18 +74,19 @@ bool Log::has_named(View replica) const {
          });
 }
 
-Position Log::replicas_changed_at() const {
+template <typename... Kinds>
+Position Log::last_control(Position otherwise) const {
   const auto last = std::find_if(controls_.rbegin(), controls_.rend(), [](const auto& control) {
-    return std::holds_alternative<SetReplicas>(control.second);
+    return (std::holds_alternative<Kinds>(control.second) || ...);
   });
-  return last == controls_.rend() ? 0 : last->first;
+  return last == controls_.rend() ? otherwise : last->first;
 }
 
-Position Log::node_left_at() const {
-  const auto last = std::find_if(controls_.rbegin(), controls_.rend(),
-                                 [](const auto& control) { return std::holds_alternative<Remove>(control.second); });
-  return last == controls_.rend() ? base_.stamp.position : last->first;
-}
+Position Log::replicas_changed_at() const { return last_control<SetReplicas>(0); }
+
+Stamp Log::replica_admitted_at() const { return stamp_at(last_control<Lead, Rejoin>(base_.stamp.position)); }
+
+Position Log::node_left_at() const { return last_control<Remove, Rebuild>(base_.stamp.position); }
 
 std::vector<NodeStart> Log::witnesses_needed(Position shown) const {
   std::vector<NodeStart> starts;

@@ -36,7 +36,9 @@ class Log {
   Membership membership_at(Position position) const;
   bool has_named(View replica) const;    // it was one at some time since the base
   Position replicas_changed_at() const;  // or 0, if not since the base
-  Position node_left_at() const;         // when the last one was removed; the base, if none was since
+  // Each is the last such entry, or the base if there was none since.
+  Stamp replica_admitted_at() const;
+  Position node_left_at() const;
   // The members as of `shown`, and all that join later: those who must testify before a recovery.
   std::vector<NodeStart> witnesses_needed(Position shown) const;
   bool has_admitted() const;  // any node, ever
@@ -50,6 +52,8 @@ class Log {
   void evict(size_t bytes_max, Position through) { tail_.shrink(bytes_max, through); }
 
  private:
+  template <typename... Kinds>
+  Position last_control(Position otherwise) const;
   size_t replay(Membership& membership, Position after, Position through) const;
 
   Base base_;

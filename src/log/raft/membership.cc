@@ -16,7 +16,7 @@ void Membership::apply(Stamp stamp, const Control& control) {
                  [&](const SetReplicas& change) { replicas = change.replicas; },
                  [&](const Join& join) {
                    Seat& seat = seats[join.address];
-                   seat.usurper |= seat.admitted && (seat.nonce ^ join.nonce) >> kRandomNonceBits != 0;
+                   seat.usurper |= seat.admitted && !share_directory(seat.nonce, join.nonce);
                    seat.incarnation = stamp.position;
                    seat.nonce = join.nonce;
                    seat.description = join.description;

@@ -26,6 +26,7 @@ constexpr int kRandomNonceBits = 40;
 constexpr uint64_t make_nonce(uint64_t directory_id, uint64_t random) {
   return (directory_id << kRandomNonceBits) | (random >> (64 - kRandomNonceBits));
 }
+constexpr bool share_directory(uint64_t nonce, uint64_t other) { return (nonce ^ other) >> kRandomNonceBits == 0; }
 // One start of a data node. It replaces the member at that address, and the entry's position is its incarnation.
 struct Join {
   Address address;

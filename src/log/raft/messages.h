@@ -14,7 +14,7 @@ struct Opinion {
   bool trusted = false;
   Stamp last;
   std::optional<Stamp> lost;
-  bool intact = false;  // it travels as an `Extra`
+  std::optional<Stamp> vouched;  // it travels as an `Extra`
   FIELDS(led, trusted, last, lost)
 };
 
@@ -75,8 +75,8 @@ struct Extra {
   UnixMs no_later_than = 0;       // if it knows its wall clock to be fast
   std::vector<uint64_t> removed;  // of the base's membership
   std::optional<uint64_t> room;   // for entries on its disk, once that has been full
-  bool intact = false;
-  FIELDS(admitted, roll, removed, no_later_than, room, intact)
+  std::optional<Stamp> vouched;
+  FIELDS(admitted, roll, removed, no_later_than, room, vouched)
 };
 
 struct Message {

@@ -95,7 +95,7 @@ void State::on_synced(size_t writes) {
 }
 
 void State::send(const Address& to, Message::Body body, Incarnation asker, Records records) {
-  Extra extra{.admitted = admitted, .intact = intact};
+  Extra extra{.admitted = admitted, .vouched = vouched};
   if (room != UINT64_MAX) extra.room = room;
   if (clock.no_later_than() < now.wall) extra.no_later_than = clock.no_later_than();
   const auto is_control = [](const LogRecord& record) { return !record.control.empty(); };

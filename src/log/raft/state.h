@@ -42,8 +42,13 @@ struct Witness {
   FIELDS(epoch, seen)
 };
 using Witnesses = std::map<NodeStart, Witness>;
-// The last entry that each data node has, be it only in a checkpoint from before a restart.
-using Copies = std::map<NodeStart, Stamp>;
+
+using AddressTag = int64_t;  // stands for a node's address, and is never 0
+struct Copy {
+  Stamp last;             // be it only in a checkpoint from before a restart
+  AddressTag origin = 0;  // the member whose directory it is, if it knows
+};
+using Copies = std::map<NodeStart, Copy>;
 
 struct State {
   State(Address address, HardState stored_hard_state, Log stored_log, Now start, uint64_t seed);
@@ -59,15 +64,16 @@ struct State {
   bool trusted = false;
   Stamp admitted;  // the entry that made it trusted
   Roll roll;
-  bool intact = false;          // its disk is known not to have gone back in time
-  Position synced;              // the log is on this disk up to here
-  Position trimmable = 0;       // a majority of data nodes has checkpointed this far
-  Position shown = 0;           // a serving data node has seen this far, so no recovery will drop it
-  Witnesses in_touch;           // the data nodes that could be asked now
-  Copies copies;                // of all data nodes in touch
-  std::vector<Address> listed;  // the replicas as its command line has them
-  uint64_t room = UINT64_MAX;   // for entries on its disk, once that has been full
-  bool acks_unsynced = false;   // a planted bug
+  std::optional<Stamp> vouched;  // the last that it stored while trusted, if it is known still to have that
+  Instant recover_from;          // it stands in no recovery before
+  Position synced;               // the log is on this disk up to here
+  Position trimmable = 0;        // a majority of data nodes has checkpointed this far
+  Position shown = 0;            // a serving data node has seen this far, so no recovery will drop it
+  Witnesses in_touch;            // the data nodes that could be asked now
+  Copies copies;                 // of all data nodes in touch
+  std::vector<Address> listed;   // the replicas as its command line has them
+  uint64_t room = UINT64_MAX;    // for entries on its disk, once that has been full
+  bool acks_unsynced = false;    // a planted bug
   Effects effects;
 
   Term term() const { return hard_state.term; }

@@ -1,6 +1,9 @@
 #include "log/raft/succession.h"
 
 #include <algorithm>
+#include <set>
+
+#include "common/base/hash.h"
 
 namespace lockstep::raft {
 
@@ -10,35 +13,45 @@ std::optional<Stamp> admitted_loss(const State& state) {
   return kPerhapsOld;
 }
 
+AddressTag tag_of(View address) { return static_cast<AddressTag>(hash64(address) >> 1 | 1); }
+
 bool a_node_is_ahead(const State& state) {
   const std::vector<Stamp>& rebuilds = state.log.latest().rebuilds;
   return std::ranges::any_of(state.copies, [&](const auto& copy) {
-    const bool given_up = !rebuilds.empty() && copy.second.term < rebuilds.back().term;
-    return !given_up && !state.log.holds(copy.second);
+    const bool given_up = !rebuilds.empty() && copy.second.last.term < rebuilds.back().term;
+    return !given_up && !state.log.holds(copy.second.last);
   });
 }
 
 // Any half of the members includes one of the majority that checkpointed. An empty node tells nothing.
 std::optional<std::vector<Address>> nodes_to_hear(const State& state) {
-  std::map<View, Position> furthest;
-  for (const auto& [node, stamp] : state.copies)
-    furthest[node.address] = std::max(furthest[node.address], stamp.position);
-  std::vector<Address> absent;
-  size_t members = 0;
-  size_t copies = 0;
-  for (const auto& [address, seat] : state.log.latest().seats) {
-    if (!state.log.trims_by(seat)) continue;
-    ++members;
-    const auto found = furthest.find(address);
-    if (found == furthest.end()) absent.push_back(address);
-    copies += found != furthest.end() && found->second > 0 ? 1 : 0;
+  const Log& log = state.log;
+  std::map<AddressTag, const Seat*> members;
+  std::set<Address> absent;
+  for (const auto& [address, seat] : log.latest().seats) {
+    if (!log.trims_by(seat)) continue;
+    members[tag_of(address)] = &seat;
+    absent.insert(address);
   }
-  // A member may return at another address. A copy that has come past the last removal is not a former member's.
-  const Position left_at = std::max<Position>(state.log.node_left_at(), 1);
-  for (const auto& [address, position] : furthest)
-    copies += position >= left_at && state.log.latest().find_seat(address) == nullptr ? 1 : 0;
-  if (!state.copies.empty() && (absent.empty() || 2 * copies >= members)) return std::nullopt;
-  return absent;
+  const Position left_at = log.node_left_at();
+  std::set<const Seat*> heard;
+  size_t nameless = 0;
+  for (const auto& [node, copy] : state.copies) {
+    absent.erase(node.address);
+    if (copy.last.position == 0 || !log.holds(copy.last)) continue;
+    const Seat* here = log.latest().find_seat(node.address);
+    const bool seated = here != nullptr && here->nonce == node.nonce && log.trims_by(*here);
+    const auto member = members.find(seated || copy.origin == 0 ? tag_of(node.address) : copy.origin);
+    if (member == members.end()) {
+      // An older release left no origin. What has come past the last removal is at least not a removed member's.
+      nameless += copy.origin == 0 && copy.last.position >= left_at ? 1 : 0;
+    } else if (const Seat& seat = *member->second;
+               share_directory(seat.nonce, node.nonce) || copy.last.position >= seat.incarnation) {
+      heard.insert(&seat);  // and not a directory that the member has replaced
+    }
+  }
+  if (!state.copies.empty() && (absent.empty() || 2 * (heard.size() + nameless) >= members.size())) return std::nullopt;
+  return std::vector(absent.begin(), absent.end());
 }
 
 }  // namespace lockstep::raft

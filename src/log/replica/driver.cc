@@ -27,6 +27,7 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       storage_(storage),
       counters_(counters),
       damaged_(std::move(damaged)),
+      home_(env, options, storage.cluster()),
       core_(options.address, stored.hard_state, std::move(stored.log), now(), env.loop.entropy(), planted(env.chaos)),
       peers_(env.loop, endpoint, core_, [this] { wake(); }),
       branches_(env.loop, endpoint, options.zone, core_.log().tail(), kStrandedAfter),
@@ -35,6 +36,7 @@ Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, S
       timer_(env.loop.alarm([this] { wake(); })),
       epoch_(core_.state().term().epoch) {
   core_.set_listed(options.replicas);
+  core_.recover_no_sooner_than(home_.settled_at());
   wake();
 }
 
@@ -106,10 +108,12 @@ void Driver::keep_memento() {
   Memento& memento = *options_.memento;
   const raft::State& state = core_.state();
   if (state.trusted) {
-    memento.note(storage_.cluster(), state.log.stamp_at(std::max(state.synced, state.log.base().stamp.position)));
+    const raft::Stamp stored = state.log.stamp_at(std::max(state.synced, state.log.base().stamp.position));
+    // The winner of a recovery is trusted at once, and its voters can commit before it has stored anything.
+    memento.note(storage_.cluster(), std::max(stored, {.term = {.epoch = state.term().epoch}}));
     if (!core_.leader_address().empty()) memento.renew(state.now.wall);
   }
-  core_.set_intact(memento.vouches_for(storage_.cluster(), state.log.last(), state.now.wall));
+  core_.set_vouched(memento.vouch_for(storage_.cluster(), state.log.last(), state.now.wall));
 }
 
 void Driver::follow_role() {

@@ -5,6 +5,7 @@
 #include "log/feed/pulse.h"
 #include "log/replica/admin_protocol.h"
 #include "log/replica/forwarder.h"
+#include "log/replica/home.h"
 #include "log/replica/node_service.h"
 #include "log/replica/peers.h"
 #include "log/replica/sequencer.h"
@@ -51,6 +52,7 @@ class Driver final : private NodeService::Host {
   Storage& storage_;
   Counters& counters_;
   Task damaged_;
+  Home home_;
   raft::Core core_;
   Census census_;
   Peers peers_;

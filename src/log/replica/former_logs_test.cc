@@ -9,6 +9,10 @@ using ::testing::HasSubstr;
 
 class FormerLog : public lockstep::testing::LogStory {
  protected:
+  void begin(lockstep::testing::LogCluster::Shape shape = {}) {
+    shape.labelled = true;
+    LogStory::begin(std::move(shape));
+  }
   sim::Machine& node(size_t i) { return cluster().node_machine(i); }
 
   void keep_disks() {
@@ -60,23 +64,45 @@ class FormerLog : public lockstep::testing::LogStory {
     EXPECT_EQ(cluster().node(2)->applied(), applied);
   }
 
-  // Every replica goes on at its address on another machine, and takes writes that node 2 misses. Then the addresses
-  // lead back, the old processes restart, and only that node calls.
-  bool old_machines_lead_a_stale_node_after(Duration absence) {
-    begin({.mementos = true});
-    world().run_for(1s);
-    node(2).kill();
-    const std::array old{&replica(0), &replica(1), &replica(2)};
-    for (sim::Machine* machine : old) machine->kill();
-    for (size_t i = 0; i < 3; ++i) cluster().replace_replica(i, old[i]->disk().copy());
-    for (int writes = 0; writes < 10; ++writes) EXPECT_TRUE(cluster().settles_within(5s));
+  std::array<sim::Machine*, 3> replicas() { return {&replica(0), &replica(1), &replica(2)}; }
+  void move_to_another_machine(size_t i) {
+    replica(i).kill();
+    cluster().replace_replica(i, replica(i).disk().copy());
+  }
+  // The cluster takes writes that node 2 misses. Then the addresses lead back, the old processes restart, and only that
+  // node calls.
+  bool lead_a_stale_node_after(Duration absence, const std::array<sim::Machine*, 3>& old) {
+    for (int writes = 0; writes < 10; ++writes) EXPECT_TRUE(cluster().settles_within(10s));
     for (const size_t i : {0, 1}) node(i).kill();
     for (size_t i = 0; i < 3; ++i) replica(i).kill();
     world().run_for(absence);
     for (size_t i = 0; i < 3; ++i) cluster().reinstate_replica(i, *old[i]);
     for (sim::Machine* machine : old) machine->start();
     node(2).start();
-    return cluster().poll_until([&] { return cluster().node(2)->serving(); }, 10s);
+    return cluster().poll_until([&] { return cluster().node(2)->serving(); }, 20s);
+  }
+  void begin_without_one_node() {
+    begin({.mementos = true});
+    world().run_for(1s);
+    node(2).kill();
+  }
+
+  // The replicas move, and the first three run again on old disks.
+  void raise_a_former_set() {
+    keep_disks();
+    move_replicas();
+    for (size_t i = 0; i < cluster().nodes(); ++i) node(i).kill();
+    put_disks_back();
+  }
+  void start_a_node_on(sim::DiskImage disk) {
+    sim::Machine& machine = cluster().add_node();
+    machine.kill();
+    machine.disk().restore(std::move(disk));
+    machine.start();
+  }
+  void expect_that_it_has_no_leader() {
+    world().run_for(10s);
+    for (size_t i = 0; i < 3; ++i) EXPECT_EQ(cluster().standing(i)->leader, "");
   }
 
   std::map<sim::Machine*, sim::DiskImage> disks_;
@@ -111,20 +137,72 @@ TEST_P(FormerLog, ReplicasThatWereOnlyKilledNeedNoNodeUnlessADiskHasGoneBackOrLo
     for (size_t i = 0; i < 3; ++i) replica(i).start();
     return cluster().poll_until([&] { return cluster().leader().has_value(); }, 2s);
   };
-  EXPECT_TRUE(leads_after_restart(1min, {}));
-  EXPECT_FALSE(GetParam() % 2 == 0 ? leads_after_restart(0s, old) : leads_after_restart(6min, {}));
+  EXPECT_TRUE(leads_after_restart(5s, {}));
+  EXPECT_FALSE(GetParam() % 2 == 0 ? leads_after_restart(0s, old) : leads_after_restart(8s, {}));
   EXPECT_FALSE(leads_after_restart(0s, {}));
 }
 
-TEST_P(FormerLog, ReplicasThatWereAllReplacedLongAgoDoNotLeadAStaleNode) {
-  EXPECT_FALSE(old_machines_lead_a_stale_node_after(6min));
+TEST_P(FormerLog, ReplicasThatWereAllReplacedAtOnceDoNotLeadAStaleNode) {
+  for (const Duration absence : {0s, 60s, 360s}) {
+    begin_without_one_node();
+    const auto old = replicas();
+    for (sim::Machine* machine : old) machine->kill();
+    for (size_t i = 0; i < 3; ++i) move_to_another_machine(i);
+    EXPECT_FALSE(lead_a_stale_node_after(absence, old));
+    EXPECT_THAT(cluster().ledger().violations, ::testing::IsEmpty());
+  }
 }
 
-TEST_P(FormerLog, ReplicasThatWereAllReplacedAMinuteAgoDoNotLeadAStaleNode) {
-  if (!old_machines_lead_a_stale_node_after(1min)) return;
-  const auto violations = std::exchange(cluster().ledger().violations, {});
-  GTEST_SKIP() << "known fault: the mementos of replaced replicas still vouch for their logs: "
-               << ::testing::PrintToString(violations);
+TEST_P(FormerLog, NorDoThoseThatWereReplacedOneByOne) {
+  begin_without_one_node();
+  const auto old = replicas();
+  for (size_t i = 0; i < 3; ++i) {
+    move_to_another_machine(i);
+    ASSERT_TRUE(trusted_within(i, 2s));
+  }
+  EXPECT_FALSE(lead_a_stale_node_after(0s, old));
+}
+
+TEST_P(FormerLog, CopiedDirectoriesWaitForTheOriginalsMementosOnlyOnce) {
+  begin();
+  for (sim::Machine* machine : replicas()) machine->kill();
+  for (size_t i = 0; i < 3; ++i) move_to_another_machine(i);
+  ASSERT_TRUE(cluster().settles_within(10s));
+  world().run_for(1s);
+  for (sim::Machine* machine : replicas()) machine->restart();
+  EXPECT_TRUE(cluster().settles_within(2s));
+}
+
+TEST_P(FormerLog, TwoCopiesOfOneDirectoryAreNotHalfOfTheNodes) {
+  begin();
+  world().run_for(1s);
+  node(2).kill();
+  raise_a_former_set();
+  start_a_node_on(node(2).disk().copy());
+  if (GetParam() % 3 == 0) start_a_node_on(node(2).disk().copy());
+  if (GetParam() % 3 == 1) node(2).start();
+  if (GetParam() % 3 == 2) cluster().replace_node(1, node(2).disk().copy());
+  expect_that_it_has_no_leader();
+}
+
+TEST_P(FormerLog, TheDirectoryOfAReplacedNodeIsNotOneOfHalfOfTheNodes) {
+  begin();
+  world().run_for(1s);
+  sim::Machine& replaced = node(1);
+  replaced.kill();
+  cluster().replace_node(1);
+  ASSERT_TRUE(cluster().settles_within(2s));
+  world().run_for(1s);
+  node(2).kill();
+  raise_a_former_set();
+  node(2).start();
+  if (GetParam() % 2 == 0) {
+    start_a_node_on(replaced.disk().copy());
+  } else {
+    cluster().reinstate_node(1, replaced);
+    replaced.start();
+  }
+  expect_that_it_has_no_leader();
 }
 
 // From before the first member it has no node to wait for, and so it does get a leader.

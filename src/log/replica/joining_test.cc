@@ -74,7 +74,7 @@ TEST_P(Joining, ANodeThatMissedItsRemovalStopsThoughTheReplicasHaveTrimmedItAndR
 }
 
 TEST_P(Joining, AfterAPowerLossTheNodesMayReturnAtNewAddresses) {
-  begin();
+  begin({.labelled = GetParam() > 1});  // as those of older releases are not
   world().run_for(1s);
   for (size_t i = 0; i < 3; ++i) {
     replica(i).power_off();
@@ -87,6 +87,22 @@ TEST_P(Joining, AfterAPowerLossTheNodesMayReturnAtNewAddresses) {
     moved.disk().restore(cluster().node_machine(i).disk().copy());
     moved.start();
   }
+  EXPECT_TRUE(cluster().settles_within(3s));
+}
+
+TEST_P(Joining, NodesThatHaveJustJoinedAtNewAddressesStillCountForTheirOldOnes) {
+  begin({.labelled = true});
+  write_megabytes(10);
+  for (size_t i = 0; i < 3; ++i) cluster().node(i)->checkpoint();
+  for (size_t i = 0; i < 3; ++i) {
+    cluster().node_machine(i).kill();
+    sim::Machine& moved = cluster().add_node();
+    moved.kill();
+    moved.disk().restore(cluster().node_machine(i).disk().copy());
+    moved.start();
+  }
+  ASSERT_TRUE(world().run_until([&] { return cluster().standing(leader(), true)->nodes.size() == 6; }, 2s));
+  for (size_t i = 0; i < 3; ++i) replica(i).restart();
   EXPECT_TRUE(cluster().settles_within(3s));
 }
 

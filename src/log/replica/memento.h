@@ -6,8 +6,8 @@
 
 namespace lockstep::log {
 
-// A process that has been out of the cluster for longer may have been replaced at its address.
-constexpr Duration kMementoLife = 5min;
+// It is a lease on the address: a successor on another machine waits it out (home.h), within the time for a recovery.
+constexpr Duration kMementoLife = 7s;
 
 class Memento {
  public:
@@ -21,8 +21,10 @@ class Memento {
   bool expired(UnixMs now) const {
     return renewed_ < now - (kMementoLife / 1ms) || renewed_ > now + (kMementoLife / 1ms);
   }
-  bool vouches_for(ClusterId cluster, raft::Stamp last, UnixMs now) const {
-    return cluster == cluster_ && last >= stored_ && !expired(now);
+  bool is_live(ClusterId cluster, UnixMs now) const { return cluster == cluster_ && !expired(now); }
+  // What was noted, if the log reaches that far.
+  std::optional<raft::Stamp> vouch_for(ClusterId cluster, raft::Stamp last, UnixMs now) const {
+    return is_live(cluster, now) && last >= stored_ ? std::optional(stored_) : std::nullopt;
   }
 
  private:

@@ -114,7 +114,8 @@ void Node::join() {
                               .self = options_.self,
                               .cluster = identity_.cluster,
                               .memory_bytes = options_.memory_bytes,
-                              .directory_id = options_.directory_id};
+                              .directory_id = options_.directory_id,
+                              .directory = options_.directory};
   if (usable()) options.bookmark = copy_->machine().state().roster.bookmark();
   const bool as_restored = usable() && applied() > 0 && options.bookmark.stamp.position == 0;
   if (as_restored) options.restored_as = std::exchange(options.cluster, 0);

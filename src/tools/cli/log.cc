@@ -2,6 +2,8 @@
 #include <fmt/ranges.h>
 
 #include "common/base/logging.h"
+#include "common/io/address.h"
+#include "common/io/directory_id.h"
 #include "common/io/room.h"
 #include "log/replica/replica.h"
 #include "node/monitor/pages.h"
@@ -38,8 +40,12 @@ class Log final : public Verb {
     }
     RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kReplica));
     log_info("log replica {} starts, release {}", *address, LOCKSTEP_VERSION);
+    RETURN_IF_ERROR(process_.env().disk.make_directory(options_.directory));
+    const bool can_move = !io::Address::parse(*address).value_or(io::Address{}).is_loopback();  // to another machine
+    const Result<uint64_t> directory_id = io::directory_id(options_.directory, /*ends_with_boot=*/can_move);
+    RETURN_IF_ERROR(directory_id.status());
+    options_.directory_id = *directory_id;
     if (!retain_.given()) {
-      RETURN_IF_ERROR(process_.env().disk.make_directory(options_.directory));
       const Result<uint64_t> room = io::room_for(options_.directory);
       RETURN_IF_ERROR(room.status());
       options_.retain_bytes_max = std::min(*room / 4, log::kDefaultRetainBytesMax);
