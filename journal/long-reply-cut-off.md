@@ -1,4 +1,4 @@
-# A long reply was cut off when writes overtook its read
+# A long read was cut off, or refused for good, when writes overtook it
 
 **How it showed.** An `MGET` of 300 strings of 1 MB, beside a client that replaced 20 of them a second, got a part of its reply and then a closed connection (the case
 `admitted/long-read-beside-writes`).
@@ -6,21 +6,39 @@
 **Cause.** A long reply left as it was made, at the pace of its client. Its pinned state is lost when the history outgrows a quarter of the cache, or a flush or a replaced long string takes what
 it still wants. After the first byte there is no way to say so.
 
-| option | verdict |
-| --- | --- |
-| pin the store's snapshot too | Always answers. But it needs a second way to read the disk, or a checkpoint and a cold cache for each such read; and a slow client then holds disk space, so it has to be cut off after all. Not built |
-| make writers wait for the reader | one slow client stops the node |
-| **keep the reply back until it is whole** | chosen |
+## First half: no byte before the last
 
-**Fix.** The parts gather in a draft, in memory while that is plentiful and then in the spool. A read that is overtaken begins again, and the third time gets `TRYAGAIN`.
-The pin now lasts only as long as the node takes, not the client.
+The parts gather in a *draft*, in memory while that is plentiful and then in the spool. The pin lasts only as long as the node takes, not the client.
 
 The first version lost replies: a draft that joined a queue with unsent bytes moved a string onto itself, which emptied it. Every new test had one long read on an idle connection. An older one, with
 several in a pipeline, hung. `Pipeline.LongRepliesInARowAllArrive` now shows it.
 
-**Tests.** `Pipeline.NoPartOfALongReplyLeavesUntilItsReadIsSure`, and `test_a_reply_is_whole_though_its_keys_are_replaced_before_its_client_reads`.
+That made the case hold, but only by refusing: each try was overtaken like the last, so five reads of five got `TRYAGAIN`. And a reply with no room in the spool was still cut off.
 
-**Cost.** The first byte comes later, and what is over about 6 MB is written to disk and read back. In the case above all five reads are now refused, and none is answered: the strings are replaced unread, which takes them from any pin.
+## Second half: a state that no write can take
 
-**What is left.** A reply that has no room in the spool, 480 MB by default, leaves as it is made, and is still cut off if writes overtake it. Refusing it would end reads that work today, so that is done only if a write waits behind it.
-`test_a_reply_larger_than_the_spool_is_not_cut_off` shows it.
+| option | verdict |
+| --- | --- |
+| make writers wait for the reader | one slow client stops the node |
+| read a long string's pieces before erasing them | mends this case, and neither a flush nor a `KEYS` beside 50,000 writes a second |
+| spill the history to disk | each changed record still needs its mark in memory, so it only moves the limit |
+| refuse whatever has no room in the spool | ends reads that worked: 12 MB on a `--disk` of 256mb, or one largest string at the defaults |
+| **begin again on a checkpoint** | chosen |
+
+*Wrong guess: that needs a second way to read the disk.* We had turned it down for that. A snapshot's `get` and `scan` make a read-only store in 80 lines, and a second, small cache over it lets the same
+runner run any command or script unchanged. The pin is still tried first, since it finds hot records and costs no checkpoint.
+
+A reply with no room still has to leave as it is made, and a checkpoint removes only one way to fail: the read can also meet a deadline, or the work limit, after its first part. So it is *rehearsed*: run to its end
+with its parts thrown away, and then again with the same state, time and seed.
+
+A checkpoint that is held keeps disk space. It slows the writers by the brake that copies use, and gives way like them if the disk runs out all the same; a draft then begins again. A reply that has begun cannot, so it is refused
+beforehand unless the disk could hold all the data twice.
+
+**Tests.** `Sliced.NotEvenAFlushOvertakesAReadOfACheckpoint`, `ARehearsedReadHandsOverNothingIfItWouldFailLater`, `Pipeline.NoPartOfALongReplyLeavesUntilItsReadIsSure`, and in `tests/test_long_reads.py`
+`test_a_reply_larger_than_the_spool_is_not_cut_off` and `test_a_long_read_is_answered_with_one_state_beside_steady_writes`. The simulator now overtakes long reads at random. In the case, five reads of five arrive whole.
+
+**Cost.** The first byte comes later, and what is over about 6 MB is written to disk and read back. An overtaken read costs a checkpoint, a 32nd of the cache and four threads, and finds everything cold. A reply with no room is made
+up to three times. On a disk that is over about two fifths full of data it is refused, where it used to be sent.
+
+**What no fix can remove.** A node cannot keep a reply for ever. A client that all but stops reading is closed once others need what it holds: its turn, its share of the spool, or the disk that new data has filled meanwhile.
+So is one in mid-reply when its node replaces its copy.

@@ -104,6 +104,43 @@ def test_a_reply_is_whole_though_its_keys_are_replaced_before_its_client_reads(c
     assert reader.read() == [old] * len(keys)
 
 
+def test_a_reply_larger_than_the_spool_is_not_cut_off(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--disk", "256mb"])
+    writer, reader = cluster.client(), cluster.client(timeout=60)
+    keys, value = [f"save:{number}" for number in range(60)], b"a" * 1_000_000
+    for key in keys:
+        writer("SET", key, value)
+    reader.send("MGET", *keys)
+    reader.socket.recv(1, socket.MSG_PEEK)
+    writer("FLUSHALL")
+    assert reader.read() == [value] * len(keys)
+
+
+def test_a_long_read_is_answered_with_one_state_beside_steady_writes(make_cluster):
+    """Most values are cold, and a write drops the pieces of such a one without reading them."""
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", "64mb", "--disk", "4gb"])
+    client, keys, stop = cluster.client(timeout=60), [f"save:{number}" for number in range(400)], threading.Event()
+    for key in keys:
+        client("SET", key, bytes(200_000))
+
+    def save(writer):
+        for turn in itertools.count(1):
+            value = turn.to_bytes(4, "big") * 50_000
+            writer("MSET", keys[turn % 200], value, keys[-1 - turn % 200], value)
+            if stop.wait(0.005):
+                return
+
+    with ThreadPoolExecutor() as pool:
+        saving = pool.submit(save, cluster.client())
+        try:
+            for _ in range(3):
+                values = client("MGET", *keys)
+                assert len(values) == 400 and values == values[::-1]
+        finally:
+            stop.set()
+        saving.result()
+
+
 def test_a_long_read_is_whole_while_its_keys_expire(cluster):
     client, keys = cluster.client(), [f"session:{number}" for number in range(20_000)]
     client("MSET", *[word for key in keys for word in (key, "s" * 200)])

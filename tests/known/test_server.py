@@ -11,20 +11,6 @@ from harness import Error, encode
 from harness.releases import release
 
 
-@pytest.mark.xfail(reason="a reply that has no room in the spool leaves as it is made", strict=True)
-def test_a_reply_larger_than_the_spool_is_not_cut_off(make_cluster):
-    cluster = make_cluster(nodes=1, logs=1, node_flags=["--disk", "256mb"])
-    writer, reader = cluster.client(), cluster.client()
-    keys, value = [f"save:{number}" for number in range(60)], b"a" * 1_000_000
-    for key in keys:
-        writer("SET", key, value)
-    reader.send("MGET", *keys)
-    reader.socket.recv(1, socket.MSG_PEEK)
-    writer("FLUSHALL")
-    reply = reader.read()
-    assert isinstance(reply, Error) or reply == [value] * len(keys)
-
-
 @pytest.mark.xfail(reason="a bulk load is slowed, not refused, and its client's kernel holds 4 MB of it", strict=False)
 def test_each_write_of_a_bulk_load_is_answered_within_two_seconds(make_cluster):
     client = make_cluster(nodes=1, logs=1).client()

@@ -19,7 +19,7 @@ class ReadHold {
   virtual bool is_pinned() const { return false; }
   // Such a read has proved to be of a huge collection or a whole keyspace, and so has no deadline.
   virtual bool is_huge() const { return false; }
-  virtual bool keeps_others_waiting() const { return false; }  // for their turns
+  virtual bool keeps_others_waiting() const { return false; }  // for a turn, a lane or a checkpoint
   virtual size_t ready_bytes() const { return 0; }             // of such a read's reply
 };
 
@@ -73,6 +73,13 @@ class Backend {
     kPart,
     kBroken,     // it has failed after a part; its error can be had by running it without `takes_parts`
     kOvertaken,  // writes have taken the state that it needs; it may be run again
+    kCrowded,    // the disk has too little room to keep a checkpoint for as long as a client may take
+  };
+  // What a long read runs on.
+  enum class Footing : uint8_t {
+    kPin,         // the cache, for as long as writes leave it enough of what they replace
+    kCheckpoint,  // a new one, which is slower, and lost only if the node runs out of disk or replaces its copy
+    kRehearsed,   // the same, and it first runs to its end with no parts, so that it cannot fail after one
   };
   // `hold` is made if it is null and one is needed; then `wake` is called with `owner` each time it becomes ready.
   using Wake = void (*)(void* owner);
@@ -81,6 +88,7 @@ class Backend {
     void* owner = nullptr;
     std::unique_ptr<ReadHold> hold;
     bool takes_parts = false;
+    Footing footing = Footing::kPin;
 
     bool is_pinned() const { return hold && hold->is_pinned(); }
   };

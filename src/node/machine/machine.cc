@@ -10,6 +10,7 @@ constexpr int kReadWaitsMax = 16;
 constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
 constexpr cache::WorkLimit kPatienceOnTrial{.units = 2048, .bytes = kMiB};    // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
+constexpr size_t kFrozenCacheShare = 32;
 
 }  // namespace
 
@@ -32,7 +33,7 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
   runner_.give_up_by([this] { return env_.loop.now(); });
-  pinned_reads_.emplace(env, cache_, state_, runner_.counts());
+  pinned_reads_.emplace(env, cache_, state_, runner_.counts(), [this] { checkpoint([this](SnapshotPtr snapshot) { freeze(std::move(snapshot)); }); });
   admission_.emplace(ground(), listener);
   applier_.emplace(env, cache_, runner_, state_, *admission_, static_cast<Applier::Listener&>(*this));
 }
@@ -78,8 +79,27 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   if (end == Runner::End::kNeedsSweep) return await_sweep(waiter);
   if (end != Runner::End::kGaveUp) return end == Runner::End::kDone ? Backend::Read::kDone : Backend::Read::kNeedsLog;
   if (request.trial) return Backend::Read::kLong;
+  if (waiter.footing == Backend::Footing::kRehearsed && !could_keep_checkpoint()) return Backend::Read::kCrowded;
   pinned_reads_->begin(request, how, waiter);
   return Backend::Read::kCold;
+}
+
+// Though all that it holds be replaced meanwhile.
+bool Machine::could_keep_checkpoint() const {
+  const store::Usage usage = store_->usage();
+  return std::min(cache_.stored_bytes(), usage.disk_bytes) <= usage.room_bytes;
+}
+
+void Machine::freeze(SnapshotPtr snapshot) {
+  Result<Checkpoint> state = Checkpoint::decode(snapshot->checkpoint());
+  CHECK(state.ok());  // this process has just encoded it
+  const auto copy = std::make_shared<FrozenCopy>(env_, std::move(snapshot), *std::move(state),
+                                                 [this](const Status& cause) { listener_.on_damage(cause); });
+  copy->cache().set_budget(std::max(cache_.budget_bytes() / kFrozenCacheShare, kMiB));
+  copy->cache().set_work_bytes(keyspace::work_bytes_in(state_.catalog.capacity.memory_bytes));
+  copy->cache().on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
+  copy->cache().watch_allocations(allocated_much_);
+  pinned_reads_->on_frozen(copy);
 }
 
 Backend::Read Machine::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {

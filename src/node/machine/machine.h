@@ -27,7 +27,7 @@ class Machine final : private Applier::Listener {
   void set_cluster(ClusterId cluster) { state_.cluster = cluster; }
   void set_audited_to(uint64_t hash) { state_.audited_to = hash; }
   void set_memory(size_t bytes);  // for the cache and the store together
-  void watch_allocations(bool (*allocated_much)()) { cache_.watch_allocations(allocated_much); }
+  void watch_allocations(bool (*allocated_much)()) { cache_.watch_allocations(allocated_much_ = allocated_much); }
   void write_if_due();
 
   // As on Backend. `clock` is the node's estimate of log time.
@@ -56,6 +56,7 @@ class Machine final : private Applier::Listener {
   store::Usage usage() const { return store_->usage(); }
   store::Store& store() { return *store_; }
   uint64_t pinned_reads() const { return pinned_reads_->begun(); }
+  PinnedReads& long_reads() { return *pinned_reads_; }
   uint64_t checkpoints() const { return checkpoints_; }
 
  private:
@@ -95,6 +96,8 @@ class Machine final : private Applier::Listener {
   ColdRead& cold_read(Backend::Waiter& waiter, uint64_t seed);
   Backend::Read await_sweep(Backend::Waiter& waiter);
   static void release(ColdReads& reads);
+  bool could_keep_checkpoint() const;
+  void freeze(SnapshotPtr snapshot);
   void write_checkpoint();
 
   io::Env& env_;
@@ -108,6 +111,7 @@ class Machine final : private Applier::Listener {
   std::optional<PinnedReads> pinned_reads_;
   std::optional<Applier> applier_;
   Prefetcher prefetcher_{ground()};
+  bool (*allocated_much_)() = nullptr;
   int64_t clock_doubt_ms_ = 0;
   Rng rng_;
   ColdReads cold_reads_;

@@ -19,6 +19,7 @@ constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more w
 constexpr uint64_t kHugeRecords = 4096;
 constexpr size_t kIdleLanesMax = 2;
 constexpr size_t kRestingKeysMax = 64;
+constexpr size_t kFrozenCopiesMax = 4;
 
 // Most reads want only the keys that they name, and then writes to other keys need keep nothing for them.
 void rest_on_keys(cache::Version& version, const Request& request, const keyspace::Catalog& catalog) {
@@ -43,33 +44,49 @@ class PinnedReads::Read final : public ReadHold {
         bytes_(operation_of(request)),
         how_(how),
         takes_parts_(waiter.takes_parts),
+        rehearsing_(waiter.footing == Backend::Footing::kRehearsed),
         wake_(waiter.wake),
         owner_(waiter.owner) {
     CHECK(operation_.decode(bytes_));
     operation_.request.protocol = request.protocol;
-    pin_.emplace(reads.cache_, reads.state_, false, [this] { reads_->schedule(*this); });
-    pin_->keep_removals(reads.state_.catalog.removals, request.watches);
-    rest_on_keys(pin_->records, operation_.request, reads.state_.catalog);
-    make_hold();
     reads.all_.push_back(member_);
   }
   ~Read() override { leave(); }
+
+  // With no frozen copy, it is of the node's own state.
+  void pin(std::shared_ptr<FrozenCopy> frozen) {
+    frozen_ = std::move(frozen);
+    Checkpoint& state = frozen_ ? frozen_->state() : reads_->state_;
+    how_.now = state.time;
+    how_.clock = std::max(how_.clock, state.time);
+    how_.version = state.version;
+    pin_.emplace(cache(), state, false, [this] { reads_->schedule(*this); });
+    pin_->keep_removals(state.catalog.removals, operation_.request.watches);
+    rest_on_keys(pin_->records, operation_.request, state.catalog);
+    make_hold();
+    reads_->schedule(*this);
+  }
+  void on_checkpoint_begun() { huge_ = is_lone_command(); }
 
   bool waiting() const override { return progress_ == Progress::kWaiting; }
   bool is_pinned() const override { return true; }
   bool is_huge() const override { return huge_; }
   bool keeps_others_waiting() const override {
-    return reads_ != nullptr && !reads_->awaiting_turn_.empty() && (has_turn || (lane_ && reads_->lanes_are_taken()));
+    if (reads_ == nullptr) return false;
+    if (frozen_ && !reads_->wanting_checkpoint_.empty() && !reads_->freezing_) return true;
+    return !reads_->awaiting_turn_.empty() && (has_turn || (lane_ && reads_->lanes_are_taken()));
   }
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
 
   void step(Instant deadline) {
     if (pin_->records.lost()) return finish(Runner::End::kGaveUp);
     if (hold_->waiting() || progress_ == Progress::kPart) return;
+    if (!frozen_ && !lane_ && reads_->env_.chaos.sometimes("a long read is overtaken")) return abandon();
     if (!reads_->take_turn(*this)) return;
     if (!lane_) start();
     const Lane::Stop stop = lane_->advance(deadline);
     huge_ = huge_ || proves_huge();
+    if (frozen_) ++reads_->frozen_steps_;
     switch (stop) {
       case Lane::Stop::kOver:
         return on_end(end_);
@@ -119,17 +136,20 @@ class PinnedReads::Read final : public ReadHold {
   }
 
   bool has_lane() const { return lane_ != nullptr; }
+  bool is_frozen() const { return frozen_ != nullptr; }
 
-  Place place{.read = this};  // among those that are ready, or wait for a turn or for memory
+  Place place{.read = this};  // among those that are ready, or wait for a turn, memory or a checkpoint
   bool has_turn = false;
 
  private:
+  cache::Cache& cache() { return frozen_ ? frozen_->cache() : reads_->cache_; }
+
   void make_hold() {
-    hold_.emplace(reads_->cache_, [this] { reads_->schedule(*this); });
+    hold_.emplace(cache(), [this] { reads_->schedule(*this); });
   }
 
   void start() {
-    lane_ = reads_->take_lane();
+    lane_ = reads_->take_lane(frozen_.get());
     lane_->enter(*pin_);
     if (!std::exchange(set_apart_, true)) {
       // Unless it streams, it keeps its turn while it waits for the disk, so few such holds compete for room.
@@ -145,10 +165,14 @@ class PinnedReads::Read final : public ReadHold {
     if (txn.streams() && txn.bytes() + reply_.size() < kLightBytes) reads_->end_turn(*this);
   }
 
+  bool is_lone_command() const {
+    const Request& request = operation_.request;
+    return request.steps.size() == 1 && !request.steps[0].command->has(commands::kNoScript);
+  }
+
   // A lone command is long only for what it reads. A script may be so for computing, or for a chain of cold keys.
   bool proves_huge() const {
-    const Request& request = operation_.request;
-    if (request.steps.size() == 1 && !request.steps[0].command->has(commands::kNoScript)) return true;
+    if (is_lone_command()) return true;
     const cache::Txn& txn = lane_->runner().txn();
     return txn.records_met() >= kHugeRecords || txn.bytes() + reply_.size() >= kUnslicedWork.bytes;
   }
@@ -158,8 +182,13 @@ class PinnedReads::Read final : public ReadHold {
   Runner::End run() {
     Runner::Spill spill = [this] {
       lane_->suspend_at_misses();
-      progress_ = Progress::kPart;
-      return lane_->wait();
+      if (!rehearsing_) {
+        progress_ = Progress::kPart;
+        return lane_->wait();
+      }
+      reply_.clear();
+      has_sent_ = true;
+      return true;
     };
     Runner::Run how = how_;
     how.hold = &*hold_;
@@ -173,9 +202,13 @@ class PinnedReads::Read final : public ReadHold {
   }
 
   void on_end(Runner::End end) {
-    if (end == Runner::End::kDone) keep_outcome();
-    if (end != Runner::End::kCold || has_sent_) return finish(end);
-    reads_->give_back(std::move(lane_));
+    if (end == Runner::End::kDone && rehearsing_ && has_sent_) {
+      rehearsing_ = has_sent_ = false;
+    } else if (end != Runner::End::kCold || has_sent_) {
+      if (end == Runner::End::kDone) keep_outcome();
+      return finish(end);
+    }
+    reads_->give_back(std::move(lane_), frozen_.get());
     Bytes().swap(reply_);
     reads_->schedule(*this);
   }
@@ -188,10 +221,11 @@ class PinnedReads::Read final : public ReadHold {
   }
 
   void stop_running() {
-    if (lane_) reads_->give_back(std::move(lane_));
+    if (lane_) reads_->give_back(std::move(lane_), frozen_.get());
     hold_.reset();
     pin_.reset();
     place.unlink();
+    if (std::exchange(frozen_, nullptr)) reads_->runner_->next_turn();  // others may wait for its place
   }
 
   void leave() {
@@ -208,9 +242,11 @@ class PinnedReads::Read final : public ReadHold {
   Operation operation_;
   Runner::Run how_;
   bool takes_parts_;
+  bool rehearsing_;
   Backend::Wake wake_;
   void* owner_;
 
+  std::shared_ptr<FrozenCopy> frozen_;
   std::optional<Pin> pin_;
   std::optional<cache::Hold> hold_;
   std::unique_ptr<Lane> lane_;
@@ -226,11 +262,12 @@ class PinnedReads::Read final : public ReadHold {
   std::optional<commands::ScriptTrace> trace_;
 };
 
-PinnedReads::PinnedReads(io::Env& env, cache::Cache& cache, Checkpoint& state, keyspace::KeyCounts& counts)
+PinnedReads::PinnedReads(io::Env& env, cache::Cache& cache, Checkpoint& state, keyspace::KeyCounts& counts, Task freeze)
     : env_(env),
       cache_(cache),
       state_(state),
       counts_(counts),
+      freeze_(std::move(freeze)),
       runner_(env.loop.alarm([this] { run_some(); })),
       memory_poll_(env.loop.alarm([this] {
         while (!awaiting_memory_.empty()) schedule(*awaiting_memory_.front().read);
@@ -243,8 +280,39 @@ PinnedReads::~PinnedReads() {
 void PinnedReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {
   ++begun_;
   auto read = std::make_unique<Read>(*this, request, how, waiter);
-  schedule(*read);
+  if (waiter.footing == Backend::Footing::kPin) {
+    read->pin(nullptr);
+  } else {
+    wanting_checkpoint_.push_back(read->place);
+    runner_->next_turn();
+  }
   waiter.hold = std::move(read);
+}
+
+size_t PinnedReads::frozen_copies() const {
+  return std::ranges::count_if(frozen_, [](const auto& copy) { return !copy.expired(); });
+}
+
+void PinnedReads::freeze_if_wanted() {
+  if (wanting_checkpoint_.empty() || freezing_ || frozen_copies() >= kFrozenCopiesMax) return;
+  freezing_ = true;
+  awaiting_checkpoint_.swap(wanting_checkpoint_);
+  for (Place& place : awaiting_checkpoint_) place.read->on_checkpoint_begun();
+  freeze_();
+}
+
+void PinnedReads::on_frozen(const std::shared_ptr<FrozenCopy>& copy) {
+  freezing_ = false;
+  std::erase_if(frozen_, [](const auto& earlier) { return earlier.expired(); });
+  frozen_.push_back(copy);
+  while (!awaiting_checkpoint_.empty()) awaiting_checkpoint_.front().read->pin(copy);
+  runner_->next_turn();
+}
+
+void PinnedReads::give_up_checkpoints() {
+  for (auto next = all_.begin(); next != all_.end();) {
+    if (Read& read = *next++->read; read.is_frozen()) read.abandon();
+  }
 }
 
 PinnedReads::Progress PinnedReads::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
@@ -258,6 +326,7 @@ void PinnedReads::schedule(Read& read) {
 }
 
 void PinnedReads::run_some() {
+  freeze_if_wanted();
   const Instant start = env_.loop.now();
   const Instant deadline = start + std::clamp(start - rested_at_, kSliceMin, kSliceMax);
   // Each has one step at most, since the simulator's clock stands still meanwhile.
@@ -288,18 +357,19 @@ void PinnedReads::end_turn(Read& read) {
   while (!awaiting_turn_.empty()) schedule(*awaiting_turn_.front().read);
 }
 
-std::unique_ptr<Lane> PinnedReads::take_lane() {
+std::unique_ptr<Lane> PinnedReads::take_lane(FrozenCopy* frozen) {
   ++lanes_in_use_;
+  if (frozen != nullptr) return std::make_unique<Lane>(env_, frozen->cache());
   if (idle_lanes_.empty()) return std::make_unique<Lane>(env_, cache_);
   std::unique_ptr<Lane> lane = std::move(idle_lanes_.back());
   idle_lanes_.pop_back();
   return lane;
 }
 
-void PinnedReads::give_back(std::unique_ptr<Lane> lane) {
+void PinnedReads::give_back(std::unique_ptr<Lane> lane, const FrozenCopy* frozen) {
   --lanes_in_use_;
   lane->give_up();
-  if (idle_lanes_.size() < kIdleLanesMax) idle_lanes_.push_back(std::move(lane));
+  if (frozen == nullptr && idle_lanes_.size() < kIdleLanesMax) idle_lanes_.push_back(std::move(lane));
 }
 
 }  // namespace lockstep::machine

@@ -76,6 +76,67 @@ TEST(Sliced, AStreamedReplyIsOfOneStateWhateverIsWrittenBetweenItsParts) {
   EXPECT_TRUE(out == expected);
 }
 
+// Runs `between` after each part, and before the first.
+Backend::Read read_in_parts(sim::World& world, MachineRig& rig, const Bytes& command, Backend::Footing footing,
+                            Bytes& out, Visitor<void()> between) {
+  const testing::Parsed parsed({split(command)});
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  Backend::Waiter waiter{.wake = [](void*) {}, .takes_parts = true, .footing = footing};
+  Outcome outcome;
+  for (;;) {
+    const Backend::Read read = rig.machine->read(parsed.request, 0, reply, waiter, outcome);
+    if (read != Backend::Read::kPart && read != Backend::Read::kCold) return read;
+    if (read == Backend::Read::kPart) between();
+    if (!world.run_until([&] { return !waiter.hold->waiting(); }, 60s)) return read;
+  }
+}
+
+TEST(Sliced, NotEvenAFlushOvertakesAReadOfACheckpoint) {
+  using enum Backend::Footing;
+  for (const Bytes command : {"LRANGE list 0 -1", "KEYS *"}) {
+    for (const Backend::Footing footing : {kPin, kCheckpoint, kRehearsed}) {
+      WrittenLog log;
+      log.write({{"EVAL", "for i = 1, 30000 do redis.call('RPUSH', 'list', string.rep('a', 100) .. i) end", "0"}});
+      log.write({{"EVAL", "for i = 1, 30000 do redis.call('SET', string.rep('k', 100) .. i, 1) end", "0"}});
+      sim::World world(1);
+      MachineRig rig(world, {});
+      rig.play(log);
+      Bytes undisturbed;
+      ASSERT_EQ(read_in_parts(world, rig, command, kPin, undisturbed, [] {}), Backend::Read::kDone);
+      Bytes out;
+      const Backend::Read end = read_in_parts(world, rig, command, footing, out, [&] {
+        log.write({{"FLUSHALL"}, split("RPUSH list new")});
+        rig.play(log);
+        rig.checkpoint();
+      });
+      EXPECT_EQ(end, footing == kPin ? Backend::Read::kOvertaken : Backend::Read::kDone) << command;
+      EXPECT_TRUE(footing == kPin || out == undisturbed) << command;
+      EXPECT_FALSE(rig.machine->long_reads().holds_checkpoints());
+    }
+  }
+}
+
+TEST(Sliced, ARehearsedReadHandsOverNothingIfItWouldFailLater) {
+  WrittenLog log;
+  log.write({{"EVAL", "for i = 1, 6 do redis.call('SET', i, string.rep('a', 1e6)) end", "0"}});
+  log.write({split("SET due v PX 5")});
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.play(log);
+  const testing::Parsed parsed({split("MGET 1 2 3 4 5 6 due")});
+  Bytes out;
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  Backend::Waiter waiter{.wake = [](void*) {}, .takes_parts = true, .footing = Backend::Footing::kRehearsed};
+  Outcome outcome;
+  const auto read = [&] {
+    return rig.machine->read(parsed.request, rig.machine->state().time + 50, reply, waiter, outcome);
+  };
+  ASSERT_EQ(read(), Backend::Read::kCold);
+  ASSERT_TRUE(world.run_until([&] { return !waiter.hold->waiting(); }, 10s));
+  EXPECT_EQ(read(), Backend::Read::kNeedsLog);
+  EXPECT_TRUE(out.empty());
+}
+
 TEST(Sliced, KeysLetsAnotherLongReadPassWhileItWaitsForTheDisk) {
   WrittenLog log;
   log.write({{"EVAL", "for i = 1, 30000 do redis.call('SET', i, 1) end", "0"}});

@@ -36,11 +36,13 @@ void Node::fit_disk() {
     copy_->donor().hang_up();
     copy_->digests().abandon(absl::ResourceExhaustedError("writes needed the disk space that the digest held"));
     abandon_dump("the node is short of disk");
+    copy_->machine().long_reads().give_up_checkpoints();
   }
 
   const std::shared_ptr<machine::Dump> dump = dump_.lock();
-  if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()))) {
-    brake(usage->room_bytes, copy_->donor().chunks_sent() + (dump ? dump->steps() : 0));
+  const machine::PinnedReads* reads = copy_ ? &copy_->machine().long_reads() : nullptr;
+  if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()) || reads->holds_checkpoints())) {
+    brake(usage->room_bytes, copy_->donor().chunks_sent() + (dump ? dump->steps() : 0) + reads->frozen_steps());
   } else if (!copy_ && usage && tail_) {
     brake(tail_->room_bytes(), seeker_->chunks_received());
   } else {

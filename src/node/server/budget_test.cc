@@ -353,7 +353,7 @@ TEST(Limits, AReplyWithNoRoomLeavesAsItIsMadeUnlessAWriteIsBehindIt) {
     testing::Front::Node& node = front.node();
     node.reads_are_long = true;
     const Bytes element = fmt::format("+{}\r\n", Bytes(kMiB, 'v'));
-    for (int run = 0; run < 2; ++run) {  // the second has the log's time
+    for (int run = 0; run < 2; ++run) {  // the second is rehearsed
       node.parts.insert(node.parts.end(), {{Read::kPart, "*3\r\n" + element}, {Read::kPart, element}});
     }
     node.parts.emplace_back(Read::kDone, element);

@@ -199,6 +199,7 @@ void Connection::finish_request() {
   runs_alone_ = false;
   parts_failed_ = false;
   times_overtaken_ = 0;
+  waiter_.footing = machine::Backend::Footing::kPin;
   draft_.reset();
   preview_.on_request_done();
   waiter_.hold.reset();

@@ -209,7 +209,6 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Flow begin_again(machine::Backend::Read cause, const machine::Request& request);
   bool find_room_for_draft();
   void send_draft();
-  Flow release_draft();
   Flow continue_reply();
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
   bool admit_reply(Bytes& out, size_t start);

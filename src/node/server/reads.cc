@@ -2,7 +2,8 @@
 //
 // A long reply comes in parts, and its read may yet fail: writes take its state, or it meets a deadline. So the parts
 // gather in a *draft*, in memory or in the spool, and none leaves before the last has come. Nor does such a read then
-// keep its turn and its state for as long as its client takes. Only a reply that has no room leaves as it is made.
+// keep its turn and its state for as long as its client takes. A read that writes have overtaken begins again on a
+// checkpoint. So does one whose draft has no room: it is rehearsed there, and then leaves as it is made.
 #include "node/server/clients.h"
 #include "node/server/connection.h"
 
@@ -11,10 +12,13 @@ namespace {
 
 using machine::Refusal;
 using Read = machine::Backend::Read;
+using Footing = machine::Backend::Footing;
 
 constexpr size_t kQueuedReplyBytes = kMiB;
 constexpr uint8_t kOvertakenMax = 3;
 constexpr View kNoRoomForDraft = "this reply has no room in the spool; send the read with no write behind it";
+constexpr View kNoRoomForCheckpoint =
+    "this reply has no room in the spool, and the node's disk is too full to send it as it is made; read in ranges";
 
 }  // namespace
 
@@ -26,7 +30,8 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
   if (draft_ && !find_room_for_draft()) {
     // Once a part has left, the write could be neither refused nor, if this read failed, answered.
     if (preview_.write_may_follow()) return refuse(Refusal::kTryAgain, kNoRoomForDraft);
-    return is_timely() ? release_draft() : begin_again(Read::kNeedsLog, request);
+    waiter_.footing = Footing::kRehearsed;
+    return begin_again(Read::kPart, request);
   }
   if (waiter_.is_pinned()) needed_bytes_ = waiter_.hold->ready_bytes();
   if (needed_bytes_ > 0 && !clients_.memory.budget().admits(needed_bytes_))
@@ -58,6 +63,9 @@ std::optional<Flow> Connection::run_read(const machine::Request& request) {
     pinned_at_ = clients_.loop.now();
     note_read(request, {}, false);  // so that changes from now on invalidate its reply
   }
+  if (result == Read::kCrowded) return refuse(Refusal::kTryAgain, kNoRoomForCheckpoint);
+  mid_reply_ = result == Read::kPart && waiter_.footing == Footing::kRehearsed;
+  if (mid_reply_) return wait(Wait::kDisk);
   if (result == Read::kPart && !draft_) move_reply(bytes, start, *(draft_ = std::make_unique<PushQueue>()));
   if (result == Read::kPart || result == Read::kCold) return std::nullopt;
   if (result != Read::kDone) return begin_again(result, request);
@@ -93,8 +101,11 @@ Flow Connection::begin_again(Read cause, const machine::Request& request) {
   needed_bytes_ = 0;
   if (cause == Read::kNeedsLog) return learn_time(request);
   parts_failed_ = parts_failed_ || cause == Read::kBroken;
-  if (cause == Read::kOvertaken && ++times_overtaken_ == kOvertakenMax)
-    return refuse(Refusal::kTryAgain, "too much was changed while this read ran");
+  if (cause == Read::kOvertaken) {
+    if (++times_overtaken_ == kOvertakenMax)
+      return refuse(Refusal::kTryAgain, "writes needed the disk space that this read held");
+    waiter_.footing = std::max(waiter_.footing, Footing::kCheckpoint);
+  }
   return wait(Wait::kTurn);
 }
 
@@ -107,12 +118,6 @@ bool Connection::find_room_for_draft() {
 void Connection::send_draft() {
   start_queue();
   queue_->append(std::move(*std::exchange(draft_, nullptr)));
-}
-
-Flow Connection::release_draft() {
-  send_draft();
-  mid_reply_ = true;
-  return continue_reply();
 }
 
 // Nothing but the rest of the reply may follow its first part, so it is never refused.
