@@ -33,8 +33,9 @@ class Budget {
   bool fits(size_t bytes) const { return bytes <= kLeastBytes || calm() || used_ + bytes <= total_; }
   // What is left before even the quarter over is gone, which only replies from the log may take.
   size_t overdraft() const { return total_ + (total_ / 4) - std::min(used_, total_ + (total_ / 4)); }
-  // For a client that frees its replies' memory only once the rest of its pipeline has been taken.
-  bool takes_refusals() const { return used_ < 2 * total_; }
+  // For a client that frees its replies' memory only once the rest of its pipeline has been taken. It may never read,
+  // so those that it has already may take only a small part of what is left.
+  bool takes_refusals(size_t held_bytes) const { return used_ + 32 * held_bytes < total_ / 2 * 5; }
 
   bool idle() const { return used_ <= total_ / 8; }
   bool calm() const { return used_ <= total_ / 4; }

@@ -346,6 +346,28 @@ TEST(Limits, AWriterThatSendsBeforeItReadsComesToReadThoughAllRoomIsGone) {
   EXPECT_TRUE(front.world.run_until([&] { return client.replies.size() == count; }, 5s));
 }
 
+TEST(Limits, WritersThatNeverReadHoldUpNeitherOneThatReadsLateNorAnyOther) {
+  testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 4 * kMiB});
+  front.world.network().timing().window_bytes = 64 * kKiB;
+  const Bytes value(10 * kKiB, 'v');
+  front.data({"SET", "k", value});
+  size_t count = 0;
+  const auto send_unread = [&](View refused) -> Client& {
+    Client& client = front.connect();
+    client.stop_reading();
+    count = client.send("INCR n; " + repeated("GET k", 500) + "; " + repeated(refused, 100'000));
+    EXPECT_TRUE(front.world.run_until([&] { return client.unsent() == 0; }, 60s)) << refused;
+    return client;
+  };
+  send_unread("INCR n");
+  send_unread("MULTI; INCR n; EXEC");
+  Client& late = send_unread("INCR n; PING x");
+  EXPECT_EQ(front.connect()("GET k").size(), value.size() + 2);
+  late.stop_reading(false);
+  ASSERT_TRUE(front.world.run_until([&] { return late.replies.size() == count; }, 10s));
+  EXPECT_THAT(late.replies[count - 2], StartsWith("-NOTRUN"));
+}
+
 TEST(Limits, AReplyWithNoRoomLeavesAsItIsMadeUnlessAWriteIsBehindIt) {
   using Read = machine::Backend::Read;
   for (const Bytes behind : {"PING", "SET a 1"}) {

@@ -132,22 +132,29 @@ bool Connection::may_produce() {
       session_.logged_in ? std::min(unsent_bytes_max(), clients_.memory.budget().allowance()) : Budget::kLeastBytes;
   if (output_bytes() > usual) flush();
   if (output_bytes() <= usual) return true;
-  if (cornered_ && clients_.memory.budget().takes_refusals()) {
-    start_queue();
-    return true;
-  }
+  if (cornered_ && make_room_for_refusal()) return true;
   // Its allowance is too little to spool, and it will not be closed.
   if (was_jammed_ && usual <= 2 * Budget::kSmallBytes && spool_keeps_up() && owes_write()) {
     start_queue();
     spool_output();
     if (queue_->tail().size() <= Budget::kSmallBytes) return true;
   }
-  if (output_bytes() - spooled_bytes() <= inbox_.rest().size()) {
+  if (output_bytes() - stowed_bytes() <= inbox_.rest().size()) {
     if (unsent() > usual) start_queue();
     return true;
   }
   wait(unsent() > 0 ? Wait::kDrain : Wait::kReplies);
   return false;
+}
+
+// Behind a request in flight it could not be packed.
+bool Connection::make_room_for_refusal() {
+  if (!unanswered_.empty()) return false;
+  start_queue();
+  if (queue_->tail().size() > PushQueue::kPackBytesMax) spool_output();
+  queue_->pack();
+  held_when_cornered_ = std::min(held_when_cornered_, queue_->held_bytes());
+  return clients_.memory.budget().takes_refusals(queue_->held_bytes() - held_when_cornered_);
 }
 
 bool Connection::next_request() {
@@ -236,7 +243,7 @@ void Connection::flush() {
   if (!queue_) return socket_->flush();
   // Spooled bytes come a disk read at a time. Others may be for thousands of subscribers at once.
   const size_t allowance = clients_.memory.budget().allowance();
-  queue_->send(*socket_, std::min(spooled_bytes() > 0 ? kPieceBytes : Budget::kSmallBytes, allowance));
+  queue_->send(*socket_, std::min(stowed_bytes() > 0 ? kPieceBytes : Budget::kSmallBytes, allowance));
   if (queue_->damaged() && std::exchange(phase_, Phase::kDead) != Phase::kDead) wake();
   if (queue_->empty()) queue_.reset();
 }
@@ -252,7 +259,7 @@ bool Connection::spool_keeps_up() const {
 // The rest of the spool is for the replies to writes.
 bool Connection::may_spool() const {
   const Spool& spool = clients_.memory.spool();
-  return !spool.is_short() && spool.has_room(unsent() - spooled_bytes());
+  return !spool.is_short() && spool.has_room(unsent() - stowed_bytes());
 }
 
 bool Connection::spool(PushQueue& queue) {
@@ -372,7 +379,7 @@ void Connection::account() {
     clients_.memory.charge(std::exchange(charged_bytes_, held), held);
   }
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
-  const bool awaits_spool = spooled_bytes() > 0 && socket_->unsent() == 0;  // which will wake it
+  const bool awaits_spool = stowed_bytes() > 0 && socket_->unsent() == 0;  // which will wake it
   if (((output > kUncountedBytes && !leisurely) || wait_ == Wait::kDrain || ending) &&
       (unsent() > 0 || wait_ == Wait::kDrain) && !awaits_spool) {
     socket_->watch_drain();
@@ -398,7 +405,7 @@ bool Connection::may_read() {
     clients_.memory.end_upload(*this);
   if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen) return true;
   if (!session_.logged_in) return uploading;
-  if (backlog + output_bytes() - spooled_bytes() < clients_.memory.budget().allowance()) {
+  if (backlog + output_bytes() - stowed_bytes() < clients_.memory.budget().allowance()) {
     UploadHook::unlink();
     // A blocked connection reads on, or it would not learn that its client has gone.
     if (uploading || backlog < kBacklogBytes || blocked() || unsent() > Budget::kSmallBytes) return true;
@@ -428,7 +435,7 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   }
   moved_unsent_ = std::max(moved_unsent_, unsent);
   // A node that does not serve may need the spool's share of the disk to catch up.
-  const bool spools = spooled_bytes() > 0;
+  const bool spools = stowed_bytes() > 0;
   const bool deadlocked =
       (unsent > 0 && (paused_ || phase_ == Phase::kClosing || (spools && !serving)) && stalled(now, kDeadlock)) ||
       (spools && clients_.memory.spool().is_short() && stalled(now)) ||
@@ -441,6 +448,7 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   const bool cornered =
       (cornered_ || (paused_ && stalled(now) && (wait_ == Wait::kMemory || deadlocked || !may_spool()))) && deaf() &&
       owes_write();
+  if (!cornered) held_when_cornered_ = SIZE_MAX;
   if (std::exchange(cornered_, cornered) != cornered) return wake();
   if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - sent_at() >= kWriteWaitMax) abandon_upload();
   const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;

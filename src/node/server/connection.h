@@ -169,7 +169,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   // connection.cc
   Bytes& outgoing() { return queue_ ? queue_->tail() : socket_->output(); }
   size_t unsent() const { return socket_->unsent() + (queue_ ? queue_->bytes() : 0); }
-  size_t spooled_bytes() const { return queue_ ? queue_->spooled_bytes() : 0; }
+  size_t stowed_bytes() const { return queue_ ? queue_->stowed_bytes() : 0; }
   void start_queue();
   size_t unsent_bytes_max() const;  // that are produced ahead of the client
   void flush();
@@ -192,6 +192,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void keep_input();
   void run_requests();
   bool may_produce();
+  bool make_room_for_refusal();
   bool next_request();
   void reject_unparsed(resp::RequestParser::Found found);
   void finish_request();
@@ -263,6 +264,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Unanswered unanswered_;
   size_t charged_bytes_ = 0;
   size_t needed_bytes_ = 0;
+  size_t held_when_cornered_ = SIZE_MAX;  // by its queue
   std::unique_ptr<Job> job_;
   std::unique_ptr<Answer> answer_;
   machine::Backend::Waiter waiter_;

@@ -1,7 +1,10 @@
 #include "node/server/push_queue.h"
 
+#include <lz4.h>
+
 #include <ranges>
 
+#include "common/base/check.h"
 #include "node/server/client_memory.h"
 
 namespace lockstep::server {
@@ -31,16 +34,16 @@ void PushQueue::append(PushQueue other) {
   std::ranges::move(other.pieces_, std::back_inserter(pieces_));
   tail_.empty() ? tail_.swap(other.tail_) : void(tail_.append(other.tail_));
   own_bytes_ += other.own_bytes_;
-  spooled_bytes_ += other.spooled_bytes_;
+  stowed_bytes_ += other.stowed_bytes_;
 }
 
 bool PushQueue::move_to(Spool& spool, const std::function<void()>& wake) {
-  const size_t before = spooled_bytes_;
+  const size_t before = stowed_bytes_;
   const auto move = [&](Piece& piece, size_t& from) {
     if (piece.message || piece.own.size() <= from + Budget::kSmallBytes || !spool.has_room(piece.own.size())) return;
     own_bytes_ -= piece.own.size();
     piece.spooled = spool.put(std::exchange(piece.own, {}), std::exchange(from, 0), wake);
-    spooled_bytes_ += piece.spooled->left();
+    stowed_bytes_ += piece.spooled->left();
   };
   if (!pieces_.empty()) move(pieces_.front(), sent_bytes_);
   if (tail_.size() > Budget::kSmallBytes && spool.has_room(tail_.size())) {
@@ -48,7 +51,23 @@ bool PushQueue::move_to(Spool& spool, const std::function<void()>& wake) {
     size_t from = 0;
     move(pieces_.back(), from);
   }
-  return spooled_bytes_ > before;
+  return stowed_bytes_ > before;
+}
+
+void PushQueue::pack() {
+  if (tail_.size() < kPackBytesMax / 2) return;
+  if (tail_.size() > kPackBytesMax) return close_tail();
+  const auto plain_bytes = static_cast<int>(tail_.size());
+  Bytes room(LZ4_compressBound(plain_bytes), '\0');
+  const View compressed(room.data(), LZ4_compress_default(tail_.data(), room.data(), plain_bytes, std::ssize(room)));
+  if (!pieces_.empty() && pieces_.back().pack && pieces_.back().pack->compressed == compressed) {
+    ++pieces_.back().pack->repeats;
+  } else {
+    pieces_.push_back({.pack = std::make_unique<Pack>(Bytes(compressed), tail_.size())});
+    packs_bytes_ += pieces_.back().pack->held_bytes();
+  }
+  stowed_bytes_ += tail_.size();
+  tail_.clear();
 }
 
 bool PushQueue::drop_messages() {
@@ -59,7 +78,8 @@ bool PushQueue::drop_messages() {
     piece.own.pop_back();  // its first byte
     --own_bytes_;
   }
-  std::erase_if(pieces_, [](const Piece& piece) { return piece.own.empty() && !piece.message && !piece.spooled; });
+  std::erase_if(
+      pieces_, [](const Piece& piece) { return piece.own.empty() && !piece.message && !piece.spooled && !piece.pack; });
   return shared_bytes_ < before;
 }
 
@@ -78,8 +98,16 @@ bool PushQueue::give_first(io::Socket& socket, size_t bytes) {
   if (piece.spooled) {
     const size_t before = piece.spooled->left();
     piece.spooled->take(bytes, socket);
-    spooled_bytes_ -= before - piece.spooled->left();
+    stowed_bytes_ -= before - piece.spooled->left();
     if (piece.spooled->left() > 0) return piece.spooled->left() < before;
+  } else if (Pack* pack = piece.pack.get()) {
+    Bytes plain(pack->plain_bytes, '\0');
+    CHECK(LZ4_decompress_safe(pack->compressed.data(), plain.data(), std::ssize(pack->compressed), std::ssize(plain)) ==
+          std::ssize(plain));
+    socket.output().append(plain);
+    stowed_bytes_ -= plain.size();
+    if (--pack->repeats > 0) return true;
+    packs_bytes_ -= pack->held_bytes();
   } else {
     const View rest = sent_bytes_ < piece.own.size() ? View(piece.own).substr(sent_bytes_)
                                                      : View(*piece.message).substr(sent_bytes_ - piece.own.size());

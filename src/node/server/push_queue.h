@@ -37,15 +37,19 @@ class Broadcast {
   std::shared_ptr<Text> text_;
 };
 
-// What one connection has yet to give to its socket, in order: its own bytes, in memory or spooled, and shared
-// messages.
+// What one connection has yet to give to its socket, in order: its own bytes, which may be spooled or packed, and
+// shared messages.
 class PushQueue {
  public:
+  static constexpr size_t kPackBytesMax = 32 * kKiB;  // since a pack leaves whole
+
   Bytes& tail() { return tail_; }  // for its own bytes
   void add(std::shared_ptr<const Bytes> message);
-  void append(PushQueue other);  // which has sent nothing, and has no messages
+  void append(PushQueue other);  // which has sent nothing, and has no messages or packs
   // Moves its own bytes there, where many lie together. Returns whether it moved any.
   bool move_to(Spool& spool, const std::function<void()>& wake);
+  // Compresses its latest bytes, once there are enough. Refusals take next to no room then, and equal ones none.
+  void pack();
   bool drop_messages();  // all that have not begun to leave. Returns whether there were any
 
   // Sends until the socket takes no more, and leaves about `piece_bytes` in its buffer at most.
@@ -53,17 +57,25 @@ class PushQueue {
 
   bool empty() const { return pieces_.empty() && tail_.empty(); }
   bool damaged() const { return !pieces_.empty() && pieces_.front().spooled && pieces_.front().spooled->damaged(); }
-  size_t bytes() const { return shared_bytes_ + spooled_bytes_ + own_bytes_ + tail_.size() - sent_bytes_; }
-  size_t spooled_bytes() const { return spooled_bytes_; }
+  size_t bytes() const { return shared_bytes_ + stowed_bytes_ + own_bytes_ + tail_.size() - sent_bytes_; }
+  size_t stowed_bytes() const { return stowed_bytes_; }  // that are spooled or packed
   // In memory, by this queue alone.
-  size_t held_bytes() const { return own_bytes_ + tail_.size() + (pieces_.size() * sizeof(Piece)); }
+  size_t held_bytes() const { return own_bytes_ + packs_bytes_ + tail_.size() + (pieces_.size() * sizeof(Piece)); }
 
  private:
-  // Own bytes, with or without a message behind them; or a spooled run alone.
+  struct Pack {
+    Bytes compressed;
+    size_t plain_bytes = 0;
+    uint64_t repeats = 1;
+
+    size_t held_bytes() const { return sizeof(Piece) + sizeof(Pack) + compressed.size(); }
+  };
+  // Own bytes, with or without a message behind them; or a spooled run alone, or a pack.
   struct Piece {
     Bytes own;
     std::shared_ptr<const Bytes> message;
     std::shared_ptr<Spool::Run> spooled;
+    std::unique_ptr<Pack> pack;
 
     size_t message_bytes() const { return message ? message->size() : 0; }
   };
@@ -74,9 +86,10 @@ class PushQueue {
   std::deque<Piece> pieces_;
   Bytes tail_;
   size_t shared_bytes_ = 0;
-  size_t spooled_bytes_ = 0;
-  size_t own_bytes_ = 0;   // of the pieces
-  size_t sent_bytes_ = 0;  // of the first piece, unless that is spooled
+  size_t stowed_bytes_ = 0;
+  size_t packs_bytes_ = 0;  // in memory
+  size_t own_bytes_ = 0;    // of the pieces
+  size_t sent_bytes_ = 0;   // of the first piece, unless that is stowed
 };
 
 }  // namespace lockstep::server
