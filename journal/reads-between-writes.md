@@ -60,4 +60,4 @@ A pipeline of reads that take over a millisecond each, by turns with writes, tak
 ## What is left
 
 A logged read that is on its way as the log stops shares the `INDOUBT` of the write behind it. No scheme that sends that write early can avoid it, but short pipelines now do.
-While nodes of 0.3.0 are members, a logged read that an earlier write takes past the work limit gets "too much work", since they would not bounce it.
+While nodes of 0.3.0 are members, [no read is logged](replies-during-an-upgrade.md).

@@ -22,7 +22,7 @@ short, but had no room for the piece in hand.
 A third: four clients each sent a transaction of 170,000 `SET`s before they read. The open transactions left each an allowance of 1 KB, and less than 16 KB is never spooled, so their `QUEUED`s jammed them. 0.3.0 closed them after 10 s, and
 we now left them hanging. Such a connection may gather enough to spool (`Memory.AlsoWhileOthersHoldTheMemory`). Random pipelines on a node of 64 MB then showed a fourth: a read waited for memory, and its deadline
 never came, as time does not count while its client leaves replies unread. That too now ends in refusals (`NorDoesItsReadWaitForEverForTheMemoryThatItsOwnWritesHold`). And a fifth: with the spool full and the buffers overdrawn, the refusals themselves had no room. They may now take the buffers to twice their size
-(`AWriterThatSendsBeforeItReadsComesToReadThoughAllRoomIsGone`). A client that has some 200,000 further commands to send by then still waits, until its own timeout. Every close that was taken away had been hiding a deadlock.
+(`AWriterThatSendsBeforeItReadsComesToReadThoughAllRoomIsGone`). Past that it still hung, until they were [packed](writers-that-never-read-hang-others.md). Every close that was taken away had been hiding a deadlock.
 
 **Room first.** Each request's terms name the room that its node has set aside for the reply, in memory or in the spool. A reply's *weight* was already counted alike on every node,
 written or not, so a request that outgrows its room bounces everywhere. It is sent again when that much can be had, or refused at its deadline.
@@ -47,5 +47,5 @@ The spool's slots went from 256 KB to 16 KB. A reply of 20 KB took a whole one, 
 
 ## Cost
 
-Up to four bytes for each operation, from behaviour 3. Before that nothing bounces for room, and a reply that has none is kept in memory all the same.
+Up to four bytes for each operation, from behaviour 3. Before that, [allowances stand in](replies-during-an-upgrade.md).
 A client that writes and never reads keeps its share of the spool for as long as it stays connected. A reply's weight now decides outcomes at any size, so a change to any reply of over 1 KB needs a new behaviour version.

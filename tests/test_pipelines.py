@@ -5,6 +5,7 @@ import time
 import pytest
 
 from harness import Error, encode
+from harness.releases import release
 from harness.resp import Push
 
 MIB = 1024 * 1024
@@ -17,6 +18,17 @@ def pair(make_cluster):
     cluster = make_cluster(logs=1, nodes=2)
     yield cluster
     cluster.agreed_digest()
+
+
+def half_upgraded(make_cluster, **options):
+    """Its first node is of this build, and its second of 0.3.0. That one starts first, or it might come too late."""
+    cluster = make_cluster(form=False, logs=1, nodes=1, **options)
+    cluster.nodes[0].command[0] = release("0.3.0")
+    cluster.form()
+    cluster.add_node().start()
+    cluster.nodes.reverse()
+    cluster.wait_until_serving()
+    return cluster
 
 
 def answered(replies):
@@ -67,10 +79,13 @@ def test_a_long_read_between_writes_is_invalidated(pair):
     assert Push([b"invalidate", [b"price"]]) in replies[replies.index(b"10") :]
 
 
-@pytest.mark.parametrize("once", [False, True])
-def test_no_write_runs_whose_reply_has_no_room(make_cluster, once):
+@pytest.mark.parametrize("once, upgrading", [(False, False), (True, False), (False, True)])
+def test_no_write_runs_whose_reply_has_no_room(make_cluster, once, upgrading):
     """The replies are 100 MB, and the spool holds 4."""
-    cluster = make_cluster(logs=1, nodes=2, node_flags=["--disk", "64mb"])
+    flags = ["--disk", "64mb"]
+    cluster = (
+        half_upgraded(make_cluster, node_flags=flags) if upgrading else make_cluster(logs=1, nodes=2, node_flags=flags)
+    )
     value = b"v" * (MIB + 1)
     script = ("EVAL", "redis.call('INCR', KEYS[1]) return redis.call('GET', KEYS[2])", 2, "runs", "value")
     with cluster.client() as client:
@@ -82,3 +97,45 @@ def test_no_write_runs_whose_reply_has_no_room(make_cluster, once):
     with cluster.client(1) as client:
         assert int(client("STRICT", "GET", "runs")) == len(replies)
     cluster.agreed_digest()
+
+
+def test_a_read_between_writes_has_no_work_limit_during_an_upgrade(make_cluster):
+    client = half_upgraded(make_cluster).client()
+    for _ in range(30):
+        client("RPUSH", "big", *[b"v" * 10_000] * 100)
+    client("SET", "w", 0)
+    replies = client.pipeline([("RENAME", "big", "list"), ("LRANGE", "list", 0, -1), *MORE_WRITES])
+    if isinstance(replies[1], Error):
+        assert replies[1].prefix in ("TRYAGAIN", "NOTRUN"), str(replies[1])
+    else:
+        assert len(replies[1]) == 3000
+
+
+def test_large_pops_go_on_during_an_upgrade_on_the_smallest_disk(make_cluster):
+    client = half_upgraded(make_cluster, node_flags=["--disk", "64mb"]).client()
+    jobs = [bytes([number]) * size for number, size in enumerate([10, 300_000, 3_000_000, 10] * 2)]
+    for job in jobs:
+        client("RPUSH", "jobs", job)
+    assert client.pipeline([("LPOP", "jobs")] * len(jobs)) == jobs
+
+
+def send_without_reading(client, request):
+    """Raises socket.timeout if the node takes nothing for long."""
+    client.socket.settimeout(20)
+    rest = memoryview(request)
+    while rest:
+        rest = rest[client.socket.send(rest) :]
+
+
+def test_a_client_that_never_reads_does_not_hang_one_that_reads_late(make_cluster):
+    """The late reader's replies would fit the spool. Refusals would do too, if it came to read them."""
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--disk", "512mb", "--memory", "64mb"])
+    deaf, late = cluster.client(), cluster.client()
+    late("SET", "value", b"v" * 100_000)
+    large = encode("EVAL", "redis.call('INCR', KEYS[1]) return redis.call('GET', KEYS[2])", 2, "runs", "value")
+    small = encode("SET", "w", b"v" * 20)
+    send_without_reading(deaf, large * 400 + small * 1_000_000)
+    assert len(cluster.client()("GET", "value")) == 100_000
+    send_without_reading(late, large * 80 + small * 300_000)
+    for _ in range(80 + 300_000):
+        late.read()

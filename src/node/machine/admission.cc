@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "common/base/check.h"
+#include "node/commands/arguments.h"
 #include "node/machine/named_keys.h"
 
 namespace lockstep::machine {
@@ -33,6 +34,16 @@ bool names_many_keys(const Request& request) {
   return keys > Allowances::kOrdinaryRecords;
 }
 
+// Any other has a short reply, or one that is about as long as itself.
+bool may_return_data(const Step& step) {
+  static constexpr std::array<View, 7> kTelltales{"get", "pop", "move", "read", "claim", "sort", "radius"};
+  const commands::Command& command = *step.command;
+  if (!command.has(commands::kWrite) || command.has(commands::kHidden)) return true;
+  if (command.name == "set")
+    return std::ranges::any_of(step.args.subspan(3), [](View option) { return commands::is_word(option, "get"); });
+  return std::ranges::any_of(kTelltales, [&](View part) { return command.name.find(part) != View::npos; });
+}
+
 }  // namespace
 
 Admission::Admission(const DryRun::Ground& ground, Listener& listener)
@@ -49,7 +60,9 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   if (state_.catalog.behaviour < 2 || request.connection == 0) return outbox.add(request, ticket);
   const bool surveyed = needs_survey(request);
-  if (surveyed || queues_.contains(request.connection) || turns_.is_still()) {
+  const bool bounded = scale_bounds_reply(request);
+  const bool lacks_room = bounded && request.reply_room < Allowances::reply_bytes_max(0, state_.catalog);
+  if (surveyed || lacks_room || queues_.contains(request.connection) || turns_.is_still()) {
     Waiting waiting{Outbox::submission_of(request, ticket), operation_of(request)};
     if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
     waiting.submission.surveyed = surveyed;
@@ -60,9 +73,17 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
                    .scale = waiting_operations_ > 0 ? kModestScale : Terms::kOrdinaryScale,
                    .until = state_.allowances.mark(kWindowUnits),
                    .reply_room = room_in_terms(request.reply_room)};
+  if (bounded)
+    request.terms->scale =
+        std::min(request.terms->scale, Allowances::scale_for_reply(request.reply_room, state_.catalog));
   if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
   if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = room_in_terms(1);
   outbox.add(request, ticket);
+}
+
+// Before behaviour 3 the terms name no room for the reply. But an allowance bounds that too, though loosely.
+bool Admission::scale_bounds_reply(const Request& request) const {
+  return state_.catalog.behaviour < 3 && std::ranges::any_of(request.steps, may_return_data);
 }
 
 bool Admission::needs_survey(const Request& request) {
@@ -222,8 +243,11 @@ void Admission::plan_first(Queue& queue) {
 void Admission::find_room(Queue& queue) {
   if (queue.waiting.empty() || queue.fence || queue.bounced) return;
   Waiting& first = queue.waiting.front();
-  if (!first.reply_room)
-    first.reply_room = listener_.promise_room(*first.submission.ticket, first.submission.needed_room);
+  if (first.reply_room || (first.survey && !first.planned)) return;
+  uint64_t needed = first.submission.needed_room;
+  if (state_.catalog.behaviour < 3 && operation_.decode(first.operation) && scale_bounds_reply(operation_.request))
+    needed = Allowances::reply_bytes_max(first.submission.scale, state_.catalog);
+  first.reply_room = listener_.promise_room(*first.submission.ticket, needed);
 }
 
 void Admission::fence_bounces() {
@@ -281,6 +305,7 @@ void Admission::send_ordinary() {
     if (units_on_their_way_ + expected_units(queue) > kWindowUnits) return;
     send_first(queue, std::max(queue.waiting.front().submission.scale, scale_above(queue.cost + 1)));
     plan_first(queue);
+    find_room(queue);
     enqueue(connection, queue);
   }
 }
@@ -351,6 +376,8 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
   ++queue.sent;
   units_on_their_way_ += submission.expected_units = expected;
   CHECK(operation_.decode(operation));
+  if (*reply_room > 0 && scale_bounds_reply(operation_.request))
+    scale = std::min(scale, std::max(submission.scale, Allowances::scale_for_reply(*reply_room, state_.catalog)));
   const uint64_t windows_max = scale <= kModestScale + kScaleStep ? kWindowsMaxIfModest : kWindowsMax;
   const uint64_t windows = submission.probe ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
   operation_.request.terms = {submission.connection, scale, state_.allowances.mark(windows * kWindowUnits),

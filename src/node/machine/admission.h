@@ -89,6 +89,7 @@ class Admission final : private Turns::Owner {
   void plan_first(Queue& queue);
   void find_room(Queue& queue);
   uint64_t room_in_terms(uint64_t promised) const { return state_.catalog.behaviour >= 3 ? promised : 0; }
+  bool scale_bounds_reply(const Request& request) const;
   void fence_bounces();
   void refuse_if_late(uint32_t connection, Queue& queue, Instant now);
   Queue* longest_waiting(bool heavy);

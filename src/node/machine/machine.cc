@@ -33,7 +33,8 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
   runner_.give_up_by([this] { return env_.loop.now(); });
-  pinned_reads_.emplace(env, cache_, state_, runner_.counts(), [this] { checkpoint([this](SnapshotPtr snapshot) { freeze(std::move(snapshot)); }); });
+  pinned_reads_.emplace(env, cache_, state_, runner_.counts(),
+                        [this] { checkpoint([this](SnapshotPtr snapshot) { freeze(std::move(snapshot)); }); });
   admission_.emplace(ground(), listener);
   applier_.emplace(env, cache_, runner_, state_, *admission_, static_cast<Applier::Listener&>(*this));
 }

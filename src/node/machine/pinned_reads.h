@@ -3,9 +3,9 @@
 // One that writes have overtaken, or whose reply leaves at its client's pace, runs on a frozen copy instead. All that
 // wait for a checkpoint together share one.
 //
-// They run in slices, and since each may take as much memory as the work limit allows, only a few have a *turn* at once. A long reply of a lone command is handed
-// over in parts as it is made; such a read has no limit on its size. It holds little, so it gives up its turn after
-// each slice and whenever it waits for the disk or its client.
+// They run in slices, and since each may take as much memory as the work limit allows, only a few have a *turn* at
+// once. A long reply of a lone command is handed over in parts as it is made; such a read has no limit on its size. It
+// holds little, so it gives up its turn after each slice and whenever it waits for the disk or its client.
 #pragma once
 
 #include <boost/intrusive/list.hpp>

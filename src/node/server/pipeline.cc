@@ -50,6 +50,7 @@ Flow Connection::execute(const machine::Request& request, const Intent& intent) 
 }
 
 bool Connection::holds_up_writes() {
+  if (clients_.backend.behaviour() < 3) return false;  // older nodes would not bounce a read that passes the work limit
   if (now() >= clients_.in_flight.last_applied + kLogSilence || read_refusal()) return false;
   const size_t writes = preview_.writes_behind();
   return writes == Preview::kWritesCounted || (writes > 0 && now() - sent_at() >= kHoldUpMax);
