@@ -28,6 +28,6 @@ the kernel repeats its own attempt after 1 s. With every replica silent, `status
 
 **Missed at first,** and found in review: admin commands, reads of old entries, and that a parent which was paused while it was dialled looked far away for good.
 
-**Left as it is.** Replicas give each other 1 s, so with TLS they must be within 250 ms. An admin command that is near one replica gives the others 0.7 s.
+**Replicas** had [the same fault](far-replicas-never-connect.md).
 
 **Test.** `Reach.AFarNodeJoinsPastTheLogsStartAndStaysInPlace`, and `AFarOperatorFindsTheLeader`, at 440 ms, since simulated connections have no TLS.

@@ -17,7 +17,7 @@ protocol takes a loss only as a disconnection, and a leader that dialled again u
 
 **Cost.** When the disks of a majority hang together for over 3 s, reads now stop too, where before only writes did. A lone replica is not affected.
 
-**What is left.** A disk that takes just under 3 s for every fsync does not count as hung. When the leader then restarted, recovery took 5, 8 and 19 s in three simulated runs. That was not traced.
+**What is left.** A disk that takes just under 3 s for every fsync does not count as hung. That has [a file of its own](slow-disk-holds-up-recovery.md).
 
 **Tests.** `Disks.WithOneHungTheLogOutlastsARestartOfAnother` and `Disks.OneThatHangsDoesNotKeepTheOthersFromElectingALeader` in
 `src/log/replica/disks_test.cc`. The simulator now hangs replicas' disks, for a while or until every node serves beside them.

@@ -166,6 +166,8 @@ PreVoter::Awaited PreVoter::awaited() const {
 Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
     : state_(state),
       voters_expected_(plan.voters),
+      patience_(patience),
+      began_(state.now.steady),
       close_at_(state.now.steady + kCloseVotersAfter),
       give_up_at_(state.now.steady + patience),
       ask_at_(state.now.steady) {
@@ -177,6 +179,7 @@ Candidate::Candidate(State& state, PreVoter::Plan plan, Duration patience)
 
 void Candidate::on_vote(const Address& from, Incarnation incarnation, const Vote& vote) {
   if (!state_.log.latest().has_replica(from)) return;
+  syncing_.erase(from);
   state_.clock.raise_floor(vote.time_floor);
   state_.clock.hear_voter(from, vote.time_reckoned, vote.time_floor);
   if (phase_ == Phase::kVotes) {
@@ -185,6 +188,17 @@ void Candidate::on_vote(const Address& from, Incarnation incarnation, const Vote
     voter->second.confirmed |=
         phase_ == Phase::kConfirmations && vote.confirming && voter->second.incarnation == incarnation;
   }
+}
+
+void Candidate::on_vote_syncing(const Address& from) {
+  if (phase_ != Phase::kVotes) return;
+  syncing_.insert(from);
+  give_up_at_ = state_.now.steady + patience_;
+}
+
+std::vector<Address> Candidate::laggards() const {
+  if (phase_ != Phase::kVotes || state_.now.steady - began_ < kBackloggedAfter) return {};
+  return {syncing_.begin(), syncing_.end()};
 }
 
 void Candidate::on_testimony(const NodeStart& node, Stamp seen) {
@@ -198,8 +212,10 @@ void Candidate::enter(Phase phase) {
 
 void Candidate::flush() {
   const Instant now = state_.now.steady;
+  if (!state_.hard_state_synced() && voters_.size() >= state_.majority()) give_up_at_ = now + patience_;
+  // A late voter is left out only if the nodes can make up for it.
   if (phase_ == Phase::kVotes && recovering() && state_.hard_state_synced() && voters_.size() >= state_.majority() &&
-      (voters_.size() >= voters_expected_ || now >= close_at_)) {
+      (voters_.size() >= voters_expected_ || (now >= close_at_ && witnessed(state_.log, state_.in_touch)))) {
     const size_t damaged = std::ranges::count_if(voters_, [](const auto& voter) { return voter.second.damaged; });
     enter(unanimous(state_, voters_.size(), damaged) ? Phase::kConfirmations : Phase::kWitnesses);
   }

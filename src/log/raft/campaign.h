@@ -3,6 +3,8 @@
 // node.
 #pragma once
 
+#include <set>
+
 #include "log/raft/state.h"
 
 namespace lockstep::raft {
@@ -50,10 +52,11 @@ class PreVoter {
 
 class Candidate {
  public:
-  // Enters the plan's term. Gives up after `patience`.
+  // Enters the plan's term. Gives up after `patience`, not counting the time in which votes are being synced.
   Candidate(State& state, PreVoter::Plan plan, Duration patience);
 
   void on_vote(const Address& from, Incarnation incarnation, const Vote& vote);
+  void on_vote_syncing(const Address& from);
   void on_testimony(const NodeStart& node, Stamp seen);
   void flush();
   Instant deadline() const { return std::min(ask_at_, give_up_at_); }
@@ -61,6 +64,7 @@ class Candidate {
   bool won() const;
   bool gave_up() const { return state_.now.steady >= give_up_at_; }
   std::map<Address, Incarnation> recovered_voters() const;
+  std::vector<Address> laggards() const;  // whose votes have been too long in being synced
 
  private:
   enum class Phase : uint8_t { kVotes, kWitnesses, kConfirmations };
@@ -75,11 +79,14 @@ class Candidate {
 
   State& state_;
   size_t voters_expected_;
+  Duration patience_;
+  Instant began_;
   Instant close_at_;
   Instant give_up_at_;
   Instant ask_at_;
   Phase phase_ = Phase::kVotes;
   std::map<Address, Voter> voters_;
+  std::set<Address> syncing_;
   Witnesses testimony_;
   bool new_testimony_ = false;
 };

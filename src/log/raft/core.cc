@@ -12,6 +12,7 @@ constexpr size_t kTailBytesMax = 24 * kMiB;  // older entries are read from disk
 constexpr Duration kElectionPatience = 150ms;
 constexpr Duration kRecoveryPatience = 1s;
 constexpr Duration kCandidacyMax = 2s;
+constexpr Duration kShunnedFor = 3s;  // enough for a recovery, if the nodes are there
 // Followers hear the leader's last word at different moments, so each helps a rival a little before it holds a pre-vote
 // itself.
 constexpr int kHelpsEarlierDivisor = 5;
@@ -46,6 +47,19 @@ void Core::step_down(Duration pre_vote_after) {
   heeded_until_ = state_.now.steady;
   pre_vote_at_ = state_.now.steady + pre_vote_after;
   extension_left_ = 0us;
+}
+
+// With a trusted majority there is no recovery, however slow one of it is. So for a while they count as dead.
+void Core::shun(std::vector<Address> laggards) {
+  if (laggards.empty()) return;
+  shunned_ = std::move(laggards);
+  shunned_until_ = state_.now.steady + kShunnedFor;
+  step_down(0us);
+}
+
+bool Core::shuns(const Address& from, const Message::Body& body) const {
+  return (std::holds_alternative<PreVote>(body) || std::holds_alternative<Opinion>(body)) &&
+         state_.now.steady < shunned_until_ && std::ranges::count(shunned_, from) > 0;
 }
 
 void Core::heed(Duration patience) {
@@ -128,10 +142,12 @@ void Core::on_vote_request(const Address& from, Incarnation incarnation, const V
   const LogClock& clock = state_.clock;
   state_.promise(from, Vote{request.confirming, hard_state.lost > request.last, clock.floor(), clock.reckoned()},
                  incarnation);
+  if (!state_.hard_state_synced()) state_.send(from, opinion(), incarnation);  // so that the candidate waits
 }
 
 void Core::receive(const Address& from, Message message, Records records) {
   if (from == state_.self || (message.asker != 0 && message.asker != state_.incarnation)) return;
+  if (shuns(from, message.body)) return;
   const Incarnation incarnation = message.sender;
   state_.clock.hear_wall(from, message.wall, message.extra ? message.extra->no_later_than : 0);
   state_.vigil.on_message(from);
@@ -159,6 +175,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                    opinion.trusted &= !replaced;
                    if (message.extra && !replaced) opinion.vouched = message.extra->vouched;
                    if (pre_voter_) pre_voter_->on_opinion(from, opinion);
+                   if (candidate_ && message.term == state_.term()) candidate_->on_vote_syncing(from);
                  },
                  [&](const VoteRequest& request) { on_vote_request(from, incarnation, request); },
                  [&](const Vote& vote) {
@@ -211,6 +228,8 @@ void Core::retire() {
 
 void Core::advance() {
   if (leader_ && !leader_->has_quorum()) step_down(0us);
+  if (leader_) shun(leader_->laggards());
+  if (candidate_) shun(candidate_->laggards());
   if (candidate_ && candidate_->gave_up()) step_down(0us);
   if (follower_) {
     follower_->flush();

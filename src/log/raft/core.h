@@ -66,6 +66,8 @@ class Core {
   bool led() const;
   Opinion opinion() const;
   void step_down(Duration pre_vote_after);
+  void shun(std::vector<Address> laggards);
+  bool shuns(const Address& from, const Message::Body& body) const;
   void heed(Duration patience);
   Follower* follow(const Address& leader, UnixMs sent);
   void check_base(Stamp leaders);
@@ -83,6 +85,8 @@ class Core {
   Instant pre_vote_at_;
   Duration extension_left_{};  // by which this replica's own stalls may put those off
   int candidacies_ = 0;        // since the last leader
+  std::vector<Address> shunned_;
+  Instant shunned_until_;
   bool retired_ = false;
 };
 

@@ -82,6 +82,14 @@ uint64_t Leader::reached_by_majority(uint64_t own, Value value) const {
   return values[state_.majority() - 1];
 }
 
+std::vector<Address> Leader::heard() const {
+  std::vector<Address> addresses;
+  for (const Peer& peer : peers_) {
+    if (peer.incarnation != 0 && state_.now.steady - peer.heard < kQuorumLostAfter) addresses.push_back(peer.address);
+  }
+  return addresses;
+}
+
 Position Leader::stored_everywhere() const {
   Position position = std::min(state_.synced, state_.log.commit());
   for (const Peer& peer : peers_) {
@@ -111,6 +119,19 @@ bool Leader::has_quorum() const {
                peer.trusted || peer.incarnation == 0 || std::ranges::count(voters_, peer.incarnation) > 0;
            return counts && state_.now.steady - peer.heard < kQuorumLostAfter;
          }) != 0;
+}
+
+std::vector<Address> Leader::laggards() const {
+  const auto waiting = std::ranges::find_if(peers_, [&](const Peer& peer) {
+    return !peer.trusted && peer.named_at > state_.log.commit() &&
+           state_.now.steady - peer.named_since > kBackloggedAfter &&
+           reached_by_majority(state_.synced, &Peer::stored) >= peer.named_at;
+  });
+  std::vector<Address> addresses;
+  for (const Peer& peer : peers_) {
+    if (waiting != peers_.end() && peer.trusted && peer.stored < waiting->named_at) addresses.push_back(peer.address);
+  }
+  return addresses;
 }
 
 void Leader::on_heard(const Address& from) {
@@ -147,6 +168,7 @@ void Leader::on_disconnected(const Address& from) {
 void Leader::admit(Peer& peer, Incarnation incarnation, Position position) {
   peer.named = incarnation;
   peer.named_at = position;
+  peer.named_since = state_.now.steady;
   state_.roll.admit(peer.address, incarnation, {state_.term(), position});
 }
 

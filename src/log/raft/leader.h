@@ -24,6 +24,7 @@ class Leader {
     bool loading = false;
     Incarnation named = 0;  // the last that an entry of this term has admitted
     Position named_at = 0;
+    Instant named_since;
     Instant heard;
     Ack last_ack;
     uint64_t room = UINT64_MAX;
@@ -48,6 +49,7 @@ class Leader {
   bool established() const { return state_.log.commit() >= first_; }
   bool handing_over() const { return state_.now.steady < handover_until_; }
   const std::vector<Peer>& peers() const { return peers_; }
+  std::vector<Address> heard() const;  // the peers that answer
   Position stored_everywhere() const;
   // For entries on the replicas' disks, as far as any has been full.
   uint64_t least_room() const;
@@ -79,6 +81,8 @@ class Leader {
   void advance();  // log time, the commit position and the confirmed round
   void flush();
   bool has_quorum() const;
+  // Trusted peers that have long kept a restarted one from being trusted, though a majority has stored its admission.
+  std::vector<Address> laggards() const;
   Instant deadline() const;
 
  private:

@@ -10,6 +10,8 @@
 namespace lockstep::raft {
 
 constexpr Duration kQuorumLostAfter = 600ms;
+// A disk that does not count as hung stores a write within this, unless it has a backlog.
+constexpr Duration kBackloggedAfter = 6s;
 constexpr Duration kComplaintInterval = 200ms;
 constexpr Duration kHandoverPatience = 500ms;
 

@@ -9,6 +9,7 @@ namespace lockstep::log {
 namespace {
 
 constexpr Duration kInquiryPatience = 700ms;
+constexpr Duration kAnswersApart = 100ms;
 constexpr Duration kOrderPatience = 10s;
 constexpr Duration kListenPatience = 5s;
 constexpr Duration kProgressPatience = 15s;
@@ -132,6 +133,16 @@ bool is_followed(const Standing& leader, const Survey& survey) {
   return in_its_term >= raft::majority_of(leader.replicas.size());
 }
 
+// Whether another replica finds that one silent too, so that it is not merely far from here.
+bool is_missed(const raft::Address& replica, const Survey& survey) {
+  if (const Standing* leader = leader_in(survey))
+    return replica != leader->address && !(leader->heard && std::ranges::count(*leader->heard, replica) > 0);
+  return std::ranges::any_of(survey, [&](const auto& asked) {
+    const Result<Standing>& standing = asked.second;
+    return standing.ok() && standing->awaited && std::ranges::count(standing->awaited->replicas, replica) > 0;
+  });
+}
+
 }  // namespace
 
 const Standing* leader_in(const Survey& survey) {
@@ -167,6 +178,7 @@ void tell_room(std::unique_ptr<wire::Link> link, const Room& room) {
 
 Admin::Call::Call(Admin& owner, const raft::Address& to, wire::Service service, Callback<void(Result<AdminReply>)> then)
     : admin(owner),
+      callee(to),
       channel(owner.endpoint_.connect(to, service), *this),
       limit(owner.loop_.alarm([this] { finish(absl::UnavailableError(Bytes(kNoReply))); })),
       done(std::move(then)) {}
@@ -217,26 +229,36 @@ void Admin::inquire(const raft::Address& replica) {
   ++awaited_;
   survey_.emplace_back(replica, absl::UnavailableError("not asked yet"));
   ask(replica, Inquire{true}, far_ ? feed::kDialPatienceMax : kInquiryPatience,
-      [this, index = survey_.size() - 1](Result<AdminReply> reply) {
+      [this, index = survey_.size() - 1, asked = loop_.now()](Result<AdminReply> reply) {
         auto* standing = reply.ok() ? std::get_if<Standing>(&*reply) : nullptr;
         survey_[index].second = standing != nullptr ? Result<Standing>(std::move(*standing)) : lack_of_standing(reply);
-        if (--awaited_ > 0) return;
-        const auto answered = [](const auto& asked) { return asked.second.ok(); };
-        const auto late = [](const auto& asked) { return message_of(asked.second.status()) == kNoReply; };
-        if (std::ranges::none_of(survey_, answered) && std::ranges::any_of(survey_, late) &&
-            !std::exchange(far_, true)) {
-          survey_.clear();
-          return survey(std::exchange(surveyed_, nullptr));
+        if (standing != nullptr) slowest_ = std::max(slowest_, loop_.now() - asked);
+        for (Call& call : calls_) {
+          if (far_ && standing != nullptr && is_missed(call.callee, survey_))
+            call.limit->after(std::min(kAnswersApart + slowest_, kInquiryPatience));
         }
-        if (wary_) wary_ = !drop_strangers(survey_);
-        for (const raft::Address& other : named_in(survey_)) {
-          const auto is_it = [&](const auto& asked) {
-            return asked.first == other || (asked.second.ok() && asked.second->address == other);
-          };
-          if (std::ranges::none_of(survey_, is_it)) inquire(other);
-        }
-        if (awaited_ == 0) std::exchange(surveyed_, nullptr)(std::exchange(survey_, {}));
+        if (--awaited_ == 0) conclude_survey();
       });
+}
+
+void Admin::conclude_survey() {
+  const auto may_be_far = [&](const auto& asked) {
+    return message_of(asked.second.status()) == kNoReply && !is_missed(asked.first, survey_);
+  };
+  if (std::ranges::any_of(survey_, may_be_far) && !std::exchange(far_, true)) {
+    survey_.clear();
+    return survey(std::exchange(surveyed_, nullptr));
+  }
+  if (wary_) wary_ = !drop_strangers(survey_);
+  for (const raft::Address& other : named_in(survey_)) {
+    const auto is_it = [&](const auto& asked) {
+      return asked.first == other || (asked.second.ok() && asked.second->address == other);
+    };
+    if (std::ranges::none_of(survey_, is_it)) inquire(other);
+  }
+  if (awaited_ > 0) return;
+  far_ = false;
+  std::exchange(surveyed_, nullptr)(std::exchange(survey_, {}));
 }
 
 void Admin::survey_until(Instant deadline, Judge judge) {
@@ -254,7 +276,7 @@ void Admin::ask_room(std::vector<raft::Address> nodes, Callback<void(std::option
     const auto* room = reply.ok() ? std::get_if<Room>(&*reply) : nullptr;
     room != nullptr ? done(*room) : ask_room(std::move(nodes), std::move(done));
   };
-  calls_.emplace_back(*this, node, wire::Service::kRoom, std::move(then)).limit->after(kInquiryPatience);
+  calls_.emplace_back(*this, node, wire::Service::kRoom, std::move(then)).limit->after(kInquiryPatience + slowest_);
 }
 
 void Admin::init(Callback<void(Result<ClusterId>)> done) {

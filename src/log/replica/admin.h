@@ -52,6 +52,7 @@ class Admin {
     void finish(Result<AdminReply> reply);
 
     Admin& admin;
+    raft::Address callee;
     feed::Channel channel;
     std::unique_ptr<io::Alarm> limit;
     Callback<void(Result<AdminReply>)> done;
@@ -61,6 +62,7 @@ class Admin {
            Callback<void(Result<AdminReply>)> done);
   void order(const raft::Address& replica, const AdminRequest& request, Callback<void(Status)> done);
   void inquire(const raft::Address& replica);
+  void conclude_survey();
 
   void later(Task task);
 
@@ -71,7 +73,8 @@ class Admin {
   Survey survey_;
   size_t awaited_ = 0;
   bool wary_ = false;
-  bool far_ = false;  // no replica answered in the usual time, so they get longer
+  bool far_ = false;    // a replica that may be running did not answer in the usual time, so all are asked again
+  Duration slowest_{};  // of the answers
   Callback<void(Survey)> surveyed_;
   Task later_task_;
   std::unique_ptr<io::Alarm> later_;

@@ -93,8 +93,9 @@ struct Standing {
   std::vector<NodeStanding> nodes;
   std::vector<Waiter> waiters;
   std::vector<raft::Stamp> rebuilds;
+  Added<std::vector<raft::Address>> heard;  // on the leader: the other replicas that answer it
   FIELDS(address, zone, cluster, replicas, leader, term, trusted, full, first, commit, last, log_time, wall_time,
-         log_bytes, retain_bytes, checkpoint_wanted, awaited, counters, nodes, waiters, rebuilds)
+         log_bytes, retain_bytes, checkpoint_wanted, awaited, counters, nodes, waiters, rebuilds, heard)
 
   bool leads() const { return cluster != 0 && leader == address; }
 };

@@ -48,6 +48,50 @@ TEST_P(Disks, OneThatHangsDoesNotKeepTheOthersFromElectingALeader) {
   EXPECT_TRUE(cluster().settles_within(8s));
 }
 
+TEST_P(Disks, WithOneThatAlmostHangsTheLogSoonOutlastsARestartOfAnother) {
+  for (const Duration sync : {400ms, 900ms, 1400ms, 2000ms, 2900ms}) {
+    for (const auto& [slow, restarted] : {std::pair(1, 0), {2, 0}, {0, 1}, {1, 2}}) {
+      SCOPED_TRACE(fmt::format("{} ms on {}, and {} restarts", sync / 1ms, slow, restarted));
+      begin();
+      const size_t first = leader();
+      replica(first + slow).disk().timing().sync = {sync, sync};
+      ASSERT_TRUE(cluster().settles_within(1s));
+      world().run_for(GetParam() * 400ms);
+      replica(first + restarted).restart();
+      EXPECT_TRUE(cluster().settles_within(15s));
+    }
+  }
+}
+
+TEST_P(Disks, OneThatIsSlowAndFarBehindIsNotWaitedFor) {
+  for (const Duration sync : {1400ms, 2900ms}) {
+    for (const size_t restarted : {0, 2}) {
+      SCOPED_TRACE(fmt::format("{} ms, and {} restarts", sync / 1ms, restarted));
+      begin({.retain_bytes = 256 * kMiB});
+      const size_t first = leader();
+      replica(first + 1).disk().timing().sync = {sync, sync};
+      write_megabytes(40);
+      replica(first + restarted).restart();
+      EXPECT_TRUE(cluster().settles_within(15s));
+    }
+  }
+}
+
+TEST_P(Disks, ARecoveryThatNeedsASlowOnesVoteWaitsForIt) {
+  for (const Duration sync : {400ms, 1400ms, 2900ms}) {
+    for (const size_t slow : {0, 1, 2}) {
+      SCOPED_TRACE(fmt::format("{} ms on {}", sync / 1ms, slow));
+      begin();
+      for (size_t i = 0; i < 3; ++i) replica(i).kill();
+      for (size_t i = 0; i < 3; ++i) cluster().node(i)->checkpoint();
+      for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).restart();
+      for (size_t i = 0; i < 3; ++i) replica(i).start();
+      replica(slow).disk().timing().sync = {sync, sync};
+      EXPECT_TRUE(cluster().settles_within(12s));
+    }
+  }
+}
+
 TEST_P(Disks, WhenAllHaveHungTheLogGoesOnAfterwards) {
   begin();
   cluster().load(5ms, 100);

@@ -249,6 +249,7 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   standing.log_bytes = storage_.bytes();
   standing.awaited = core_.awaited();
   standing.counters.bytes_replicated = peers_.bytes_sent();
+  if (core_.leader() != nullptr) standing.heard = core_.leader()->heard();
   if (sequencer_) {
     standing.full = sequencer_->member_manager().outlook().full;
     standing.checkpoint_wanted = sequencer_->member_manager().outlook().checkpoint_wanted;

@@ -27,13 +27,13 @@ void Forwarder::watch() {
   watch_->after(kWatchInterval);
   if (!uplink_) {
     uplink_ = std::make_unique<feed::Uplink>(loop_, endpoint_, leader_, feed::Attach{.address = self_, .up_only = true},
-                                             static_cast<feed::Uplink::Listener&>(*this), kWatchInterval);
+                                             static_cast<feed::Uplink::Listener&>(*this));
     watches_failing_ = 0;
     return;
   }
   // A silent leader is for consensus to notice. Twice in a row, with no election, means that this link is stuck.
   watches_failing_ = uplink_->failing() ? watches_failing_ + 1 : 0;
-  if (watches_failing_ >= 2) return on_lost(*uplink_, {});
+  if (watches_failing_ >= (uplink_->attached() ? 2 : 1)) return on_lost(*uplink_, {});
   if (uplink_->attached()) ask();
 }
 

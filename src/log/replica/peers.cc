@@ -30,7 +30,8 @@ Peers::Line* Peers::find(View address, bool dialled) {
 Peers::Line* Peers::dial(const raft::Address& address) {
   const Instant now = loop_.now();
   Line* line = find(address, true);
-  if (line != nullptr && line->unanswered_since && now - *line->unanswered_since > kStuckAfter) {
+  if (line != nullptr && line->unanswered_since &&
+      now - *line->unanswered_since > (line->heard ? kStuckAfter : feed::kDialPatienceMax)) {
     close(*std::exchange(line, nullptr), {});
   } else if (line == nullptr && now < redial_at_[address]) {
     core_.on_requests_lost(address);

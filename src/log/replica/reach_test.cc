@@ -42,6 +42,62 @@ TEST_P(Reach, AFarOperatorFindsTheLeader) {
   EXPECT_NE(leader_in(cluster().survey()), nullptr);
 }
 
+// Simulated connections have no TLS, and are first answered after two round trips, not four.
+TEST_P(Reach, AFarReplicaCatchesUpAndHasAWayToTheLeader) {
+  begin();
+  const size_t far = (leader() + 1) % 3;
+  replica(far).kill();
+  ASSERT_TRUE(cluster().settles_within(2s));
+  const Position missed = cluster().standing(leader())->commit;
+  set_distance(replica(far).name(), 450ms);
+  replica(far).start();
+  ASSERT_TRUE(trusted_within(far, 15s));
+  EXPECT_GE(cluster().standing(far)->commit, missed);
+  world().run_for(5s);
+
+  // Only a replica that has a way to the leader can register a node.
+  cluster().node_machine(0).kill();
+  for (const size_t other : {far + 1, far + 2}) world().network().cut("node0", replica(other).name());
+  world().network().set_delay("node0", replica(far).name(), {});
+  world().network().set_delay(replica(far).name(), "node0", {});
+  const Position before = cluster().standing(leader())->commit;
+  cluster().node_machine(0).start();
+  EXPECT_TRUE(cluster().poll_until([&] { return cluster().standing(leader())->commit > before; }, 10s));
+}
+
+TEST_P(Reach, ReplicasThatAreAllFarApartFormAClusterAndFailOver) {
+  cluster_.emplace(GetParam(), lockstep::testing::LogCluster::Shape{.zones = 3});
+  for (const size_t i : {1, 2}) {
+    const Bytes &name = replica(i).name(), &node = cluster().node_machine(i).name();
+    set_distance(name, 200ms);
+    set_distance(node, 200ms);
+    world().network().set_delay(name, node, {});
+    world().network().set_delay(node, name, {});
+  }
+  ASSERT_EQ(cluster().init(), Status());
+  ASSERT_TRUE(cluster().settles_within(15s));
+  const Survey survey = cluster().survey();
+  EXPECT_TRUE(std::ranges::all_of(survey, [](const auto& answer) { return answer.second.ok(); }));
+  replica(leader()).restart();
+  EXPECT_TRUE(cluster().settles_within(15s));
+}
+
+TEST_P(Reach, AnOperatorHearsAFarReplicaAndDoesNotWaitLongForASilentOne) {
+  for (const size_t which : {0, 1}) {
+    begin();
+    sim::Machine& far = replica(leader() + which);
+    world().network().set_delay("admin", far.name(), {800ms, 800ms});
+    const Survey survey = cluster().survey();
+    EXPECT_TRUE(std::ranges::all_of(survey, [](const auto& answer) { return answer.second.ok(); }));
+
+    far.pause();
+    world().run_for(2s);
+    const Duration asked = world().now();
+    cluster().survey();
+    EXPECT_LT(world().now() - asked, 1s);
+  }
+}
+
 TEST_P(Reach, ALeaderThatNobodyCanCallHandsOver) {
   for (const size_t replicas : {3, 5}) {
     begin({.replicas = replicas});

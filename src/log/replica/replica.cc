@@ -167,7 +167,9 @@ class LogReplica final : public Replica {
         Cases{
             [&](const Inquire& inquire) {
               if (driver_ && driver_->disk_hangs()) return outcome(absl::UnavailableError("its disk hangs"));
-              return AdminReply(standing(inquire.with_nodes));
+              Standing own = standing(inquire.with_nodes);
+              if (caller.channel.link().peer_dialect() == 0) own.heard.reset();
+              return AdminReply(std::move(own));
             },
             [&](const Form& order) { return outcome(form(order)); },
             [&](const Restart& order) { return outcome(restart(order)); },
