@@ -26,6 +26,10 @@ strictly later than the last one's, so that an answer to an earlier round cannot
 | Ask a round for each arrival | Simplest, but rounds would follow each other without a pause under load. |
 | **One round for each batch** | Taken. |
 
+**A second cause** showed when one seed of the new test still lagged by 189 ms. The leader kept a follower's latest clock reading apart from the round that it had last answered. A follower has two connections to the
+leader, and an old pre-vote that arrived after the answer passed for that answer's reading. The reading is now kept with the answer: `LogClock.AnOldMessageFromAnotherConnectionDoesNotPassForAnAnswer`.
+We first blamed the test, for judging the entry of an election.
+
 ## Tests
 
 `Time.AWriteThatWaitedWhileTheLeadersMachineStoodStillIsStampedOnTime`, and `Clocks.WritesThatWaitedWhileTheLeaderStoodStillAreStampedOnTime`. The simulator now freezes a replica together with the nodes that share its machine.

@@ -17,7 +17,7 @@ One replica's disk takes just under 3 s for each sync, so it does not count as h
 
 1. A voter answers with an `Opinion` while its vote is being synced, and a candidate's patience starts anew with each. Older candidates ignore it, and no message changed.
 2. The list is closed early only if the nodes can make up for the missing voter.
-3. A leader or candidate that has waited 6 s for a trusted replica steps down, and ignores that replica's pre-votes and opinions for 3 s. The usual recovery then goes on without it. If the nodes cannot
+3. A leader or candidate that has waited 6 s for a trusted replica steps down, and ignores that replica's pre-votes and opinions for 3 s. If it is the slow one itself, it ignores everyone's. The usual recovery then goes on without it. If the nodes cannot
    testify, the election follows as before. Six seconds are two syncs that do not count as hung, so only a backlog sets this off.
 
 | option | verdict |
@@ -30,6 +30,7 @@ One replica's disk takes just under 3 s for each sync, so it does not count as h
 ## Tests
 
 `Disks.WithOneThatAlmostHangsTheLogSoonOutlastsARestartOfAnother`, `Disks.ARecoveryThatNeedsASlowOnesVoteWaitsForIt` and `Disks.OneThatIsSlowAndFarBehindIsNotWaitedFor`.
+The simulator now has a lasting slow disk. It showed that the first fix had missed a slow leader: `Disks.ALeaderWithABacklogOnItsOwnMakesWay`.
 
 ## Cost
 

@@ -197,7 +197,8 @@ void Candidate::on_vote_syncing(const Address& from) {
 }
 
 std::vector<Address> Candidate::laggards() const {
-  if (phase_ != Phase::kVotes || state_.now.steady - began_ < kBackloggedAfter) return {};
+  if (phase_ != Phase::kVotes || recovering() || state_.now.steady - began_ < kBackloggedAfter) return {};
+  if (!state_.hard_state_synced()) return {state_.self};
   return {syncing_.begin(), syncing_.end()};
 }
 

@@ -58,8 +58,9 @@ void Core::shun(std::vector<Address> laggards) {
 }
 
 bool Core::shuns(const Address& from, const Message::Body& body) const {
+  const auto parts_them = [&](const Address& laggard) { return laggard == from || laggard == state_.self; };
   return (std::holds_alternative<PreVote>(body) || std::holds_alternative<Opinion>(body)) &&
-         state_.now.steady < shunned_until_ && std::ranges::count(shunned_, from) > 0;
+         state_.now.steady < shunned_until_ && std::ranges::any_of(shunned_, parts_them);
 }
 
 void Core::heed(Duration patience) {

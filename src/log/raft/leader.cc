@@ -127,9 +127,11 @@ std::vector<Address> Leader::laggards() const {
            state_.now.steady - peer.named_since > kBackloggedAfter &&
            reached_by_majority(state_.synced, &Peer::stored) >= peer.named_at;
   });
+  if (waiting == peers_.end()) return {};
+  if (state_.synced < waiting->named_at) return {state_.self};
   std::vector<Address> addresses;
   for (const Peer& peer : peers_) {
-    if (waiting != peers_.end() && peer.trusted && peer.stored < waiting->named_at) addresses.push_back(peer.address);
+    if (peer.trusted && peer.stored < waiting->named_at) addresses.push_back(peer.address);
   }
   return addresses;
 }

@@ -81,7 +81,8 @@ class Leader {
   void advance();  // log time, the commit position and the confirmed round
   void flush();
   bool has_quorum() const;
-  // Trusted peers that have long kept a restarted one from being trusted, though a majority has stored its admission.
+  // Trusted replicas that have long kept a restarted one from being trusted, though a majority has stored its
+  // admission.
   std::vector<Address> laggards() const;
   Instant deadline() const;
 

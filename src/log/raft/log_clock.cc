@@ -54,6 +54,7 @@ void LogClock::hear_wall(const Address& replica, UnixMs wall, UnixMs no_later_th
 void LogClock::note_answer(const Address& replica, Instant asked) {
   Witness& witness = heard_[replica];
   witness.asked = asked;
+  witness.answered = witness.no_later_than;
   witness.trip = now_.steady - asked;
   unweighed_ = std::min(unweighed_.value_or(asked), asked);
 }
@@ -155,7 +156,7 @@ std::optional<UnixMs> LogClock::latest_at(Instant asked, const std::vector<Addre
   Times claims{no_later_than() - ((now_.steady - asked) / 1ms)};
   for (const Address& replica : replicas) {
     const Witness* other = witness(replica);
-    if (other != nullptr && other->asked >= asked) claims.push_back(other->no_later_than);
+    if (other != nullptr && other->asked >= asked) claims.push_back(other->answered);
   }
   return ranked(std::move(claims), majority_of(replicas.size()), std::less{});
 }

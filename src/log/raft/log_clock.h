@@ -78,6 +78,7 @@ class LogClock {
     UnixMs floor = 0;
     std::optional<Instant> asked;  // of its last answer
     Duration trip{};               // likewise
+    UnixMs answered = 0;           // its `no_later_than` then; a message that arrives later may be older
 
     UnixMs reached() const { return std::max(wall, reckoned); }
   };

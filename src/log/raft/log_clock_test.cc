@@ -409,6 +409,15 @@ std::vector<Setting> settings() {
 }
 INSTANTIATE_TEST_SUITE_P(All, WrongClock, ::testing::ValuesIn(settings()));
 
+TEST(LogClock, AnOldMessageFromAnotherConnectionDoesNotPassForAnAnswer) {
+  const std::vector<Address> replicas{"a", "b", "c"};
+  LogClock clock(kStart, {Instant(), kStart});
+  clock.hear_wall("b", kStart + 900, 0);
+  clock.note_answer("b", Instant());
+  clock.hear_wall("b", kStart + 100, 0);
+  EXPECT_EQ(clock.latest_at(Instant(), replicas), kStart + 900);
+}
+
 TEST(Reckoning, FollowsNoLeaderAwayFromARightWallClock) {
   for (const UnixMs wrong : {UnixMs{-2000}, kTimeLeadMax / 1ms}) {
     Reckoning reckoning;

@@ -77,6 +77,16 @@ TEST_P(Disks, OneThatIsSlowAndFarBehindIsNotWaitedFor) {
   }
 }
 
+TEST_P(Disks, ALeaderWithABacklogOnItsOwnMakesWay) {
+  begin();
+  const size_t first = leader();
+  replica(first).disk().timing().sync = {2900ms, 2900ms};
+  write_megabytes(3);
+  ASSERT_EQ(leader(), first);
+  replica(first + 1).restart();
+  EXPECT_TRUE(cluster().settles_within(12s));
+}
+
 TEST_P(Disks, ARecoveryThatNeedsASlowOnesVoteWaitsForIt) {
   for (const Duration sync : {400ms, 1400ms, 2900ms}) {
     for (const size_t slow : {0, 1, 2}) {
