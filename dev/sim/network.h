@@ -31,6 +31,7 @@ class Network {
   void cut(View from, View to) { cuts_.insert(route(from, to)); }
   void mend(View from, View to);
 
+  void forget_delays() { delays_.clear(); }
   void stall(View from, View to, Duration length);  // a cut that ends by itself
   void isolate(View name);                          // from all others, both ways, until `rejoin` or `heal`
   void rejoin(View name);

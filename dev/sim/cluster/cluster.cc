@@ -45,7 +45,7 @@ Member::Member(World& world, const Bytes& name, log::Options options)
     : machine(world.add_machine(name)), is_replica(true), world_(world) {
   machine.boot([this, options = std::move(options)](io::Env& env) {
     auto process = std::make_unique<ReplicaProcess>(wire::make_endpoint(env.loop, env.network));
-    CHECK(process->endpoint->listen(options.address).ok());
+    CHECK(process->endpoint->listen(Cluster::peer_address(machine.name())).ok());
     auto replica = log::open_replica(env, *process->endpoint, options);
     if (replica.ok()) {
       process->replica = *std::move(replica);
@@ -159,6 +159,7 @@ Cluster::Cluster(World& world, bool with_relays)
     log_options.address = peer_address(replica_name(index));
     members_.push_back(&replicas_.emplace_back(world, replica_name(index), log_options));
   }
+  log_options_ = log_options;
   replicas_.back().retire();
   addresses.push_back(log_options.address);
   for (int index = 0; index < node_count; ++index) {
@@ -187,6 +188,14 @@ Cluster::Cluster(World& world, bool with_relays)
 Bytes Cluster::client_address(size_t node) const { return fmt::format("node{}:{}", node, kClientPort); }
 
 Bytes Cluster::peer_address(View machine) { return fmt::format("{}:{}", machine, kPeerPort); }
+
+Member& Cluster::duplicate(const Member& replica, DiskImage disk) {
+  log_options_.address = peer_address(replica.machine.name());
+  Member& twin = duplicates_.emplace_back(world_, fmt::format("twin{}", duplicates_.size()), log_options_);
+  twin.lose_disk(false, std::move(disk));
+  twin.start();
+  return twin;
+}
 
 Member* Cluster::leader() {
   const auto found = std::ranges::find_if(replicas_, [](const Member& member) {

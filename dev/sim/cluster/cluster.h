@@ -70,6 +70,9 @@ class Cluster {
 
   const Disk::Timing& disk_timing() const { return disk_timing_; }
 
+  // Starts that replica once more, on another machine with this disk. It is none of the members.
+  Member& duplicate(const Member& replica, DiskImage disk);
+
   Member* leader();
   bool serves();   // every node takes reads and writes
   bool healthy();  // and every replica may vote
@@ -81,7 +84,9 @@ class Cluster {
   std::unique_ptr<wire::Endpoint> endpoint_;
   std::optional<log::Admin> admin_;
   Disk::Timing disk_timing_;
+  log::Options log_options_;
   std::deque<Member> replicas_;
+  std::deque<Member> duplicates_;
   std::deque<Member> nodes_;
   std::vector<Member*> members_;
 };

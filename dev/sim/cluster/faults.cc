@@ -1,5 +1,7 @@
 #include "sim/cluster/faults.h"
 
+#include "common/base/logging.h"
+
 namespace lockstep::sim {
 namespace {
 
@@ -41,7 +43,9 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
                           &Faults::fail_reads,
                           &Faults::hang_disk,
                           &Faults::block_ports,
-                          &Faults::misroute}) {
+                          &Faults::misroute,
+                          &Faults::duplicate,
+                          &Faults::strike_shared_machine}) {
     if (rng_.chance(0.5)) kinds_.insert(kinds_.end(), 1 + rng_.below(4), kind);
   }
   // Time is hardest to keep when a wrong clock meets a delay, and that must not be left to chance.
@@ -88,13 +92,24 @@ void Faults::strike_for(Duration length) {
 void Faults::disable_replica() {
   Member* member = &any();
   while (!member->is_replica) member = &any();
+  Network& network = world_.network();
   const Bytes& name = member->machine.name();
-  const uint64_t kind = rng_.below(4);
+  const uint64_t kind = rng_.below(9);
+  const Duration slowness = world_.between(10ms, rng_.chance(0.5) ? 700ms : 3s);
+  log_info("{} gets the lasting fault {}, of size {} ms", name, kind, slowness / 1ms);
   if (kind == 0) member->machine.disk().hang(true);
-  if (kind == 1) world_.network().block_ports(name);
+  if (kind == 1) network.block_ports(name);
+  if (kind == 2) member->machine.disk().timing().sync = {slowness / 2, slowness};
+  if (kind == 3) member->machine.loop().processor().limp(slowness, slowness + world_.between(20ms, 1s));
   for (const Member* other : cluster_.members()) {
-    if (kind == 2 && other != member) world_.network().cut(name, other->machine.name());
-    if (kind == 3 && other != member) world_.network().cut(other->machine.name(), name);
+    if (other == member) continue;
+    const Bytes& other_name = other->machine.name();
+    const bool both_ways = (kind == 4 && !other->is_replica) || (kind == 5 && rng_.chance(0.5));
+    if (kind == 6 || both_ways) network.cut(name, other_name);
+    if (kind == 7 || both_ways) network.cut(other_name, name);
+    if (kind != 8) continue;
+    network.set_delay(name, other_name, {slowness / 4, slowness / 4});
+    network.set_delay(other_name, name, {slowness / 4, slowness / 4});
   }
   world_.run_for(a_while());
   if (Member& other = any(); other.is_replica && &other != member) {
@@ -109,6 +124,8 @@ void Faults::heal() {
   for (const Member& replica : cluster_.replicas())
     world_.network().divert(replica.machine.name(), replica.machine.name());
   world_.network().heal();
+  world_.network().forget_delays();
+  end_duplicate();
   for (Member* member : cluster_.members()) {
     member->machine.disk().timing() = cluster_.disk_timing();
     mend(member->machine.disk());
@@ -245,6 +262,39 @@ void Faults::misroute() {
   world_.network().divert(name, any().machine.name());
   for (const Member* other : cluster_.members()) world_.network().reset(name, other->machine.name());
   later(2 * a_while(), [this, &name] { world_.network().divert(name, name); });
+}
+
+// A second process takes a replica's name and address, on a copy of its disk or an empty one, while the first runs on.
+void Faults::duplicate() {
+  Member* member = any_forgetful();
+  if (member == nullptr || !member->is_replica || member->spare || duplicate_ != nullptr) return;
+  duplicate_ = &cluster_.duplicate(*member, rng_.chance(0.5) ? member->machine.disk().copy() : DiskImage{});
+  const Bytes& name = member->machine.name();
+  log_info("{} runs as {}", duplicate_->machine.name(), name);
+  world_.network().divert(name, duplicate_->machine.name());
+  if (rng_.chance(0.5)) isolate(*member, a_while());
+  later(2 * a_while(), [this, &name] {
+    world_.network().divert(name, name);
+    end_duplicate();
+  });
+}
+
+void Faults::end_duplicate() {
+  if (duplicate_ != nullptr) std::exchange(duplicate_, nullptr)->crash(rng_.chance(0.5));
+}
+
+// A replica and a node meet one fate.
+void Faults::strike_shared_machine() {
+  Member& replica = any();
+  if (!replica.is_replica) return;
+  const uint64_t kind = rng_.below(3);
+  const Duration length = a_while();
+  for (Member* member : {&replica, &cluster_.node(rng_.below(cluster_.nodes().size()))}) {
+    if (kind == 0) member->crash(true);
+    if (kind == 1) member->pause();
+    if (kind == 2) isolate(*member, length);
+    if (kind < 2) later(length, [member, kind] { kind == 0 ? member->start() : member->resume(); });
+  }
 }
 
 void Faults::fail_writes() {

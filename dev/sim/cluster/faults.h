@@ -40,6 +40,8 @@ class Faults {
   void hang_disk();
   void block_ports();
   void misroute();
+  void duplicate();
+  void strike_shared_machine();
   void keep_disk_copy();
   void lose_disk();
   void flip_bit();
@@ -50,6 +52,7 @@ class Faults {
   void fail_reads();
 
   void isolate(const Member& member, Duration length);
+  void end_duplicate();
   Member& any();
   Member* any_forgetful();
   Duration a_while();
@@ -67,6 +70,7 @@ class Faults {
   std::map<const Member*, std::vector<DiskImage>> disk_copies_;
   std::set<const Member*> corrupted_;
   std::set<const Member*> told_to_stop_;  // in this round: by an operator, or by a disk that took no writes
+  Member* duplicate_ = nullptr;
   uint64_t round_ = 0;
 };
 
