@@ -88,3 +88,7 @@ def test_node_redis_in_cluster_mode_works_after_a_rolling_restart(cluster, run_s
             wait_until(lambda: b"cmd=exists" in node.client()("CLIENT", "LIST"), "the library's return")
 
     run_script("rolling_restart.js", cluster, restart_each_node)
+
+
+def test_a_long_wait_of_the_wrapper_outlasts_lost_connections(make_cluster, run_script):
+    run_script("once_long_wait.js", make_cluster(logs=1, nodes=1))

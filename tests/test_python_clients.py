@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 
+import lockstep_once
 from harness import ROOT, Process, encode, free_port, wait_until
 from harness.faults import kill_leader_and_each_node
 from lockstep_once import GaveUp, Lockstep
@@ -151,6 +152,33 @@ def test_wrappers_of_two_users_share_no_id(make_cluster, tmp_path):
     nodes = addresses(make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "root"}))
     assert Lockstep(nodes, password="root").incr("game:gold") == 1
     assert Lockstep(nodes, username="game", password="pw").incr("game:gold") == 2
+
+
+def test_wrappers_whose_users_come_from_a_callback_keep_an_id_each(make_cluster, tmp_path):
+    def connect(user):
+        def log_in(connection):  # as a credential provider does, which this release of redis-py lacks
+            connection.username, connection.password = user, "pw"
+            connection.on_connect()
+
+        return Lockstep(addresses(cluster), redis_connect_func=log_in)
+
+    (tmp_path / "users").write_text("default admin root\nuser a on >pw ~g* +@all\nuser b on >pw ~g* +@all\n")
+    flags = ["--password-file", tmp_path / "users"]
+    cluster = make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "root"})
+    assert [connect(user).incr("gold") for user in "abab"] == [1, 2, 3, 4]
+    assert [connect(user).pipeline().incr("gold").execute() for user in "ab"] == [[5], [6]]
+    assert len(lockstep_once._idle_ids[os.getpid(), (frozenset(addresses(cluster)), None)]) == 2
+
+
+def test_a_long_wait_outlasts_one_lost_connection_after_another(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1)
+    admin = cluster.client()
+    popped = ThreadPoolExecutor().submit(Lockstep(addresses(cluster), patience=1.9).blpop, "jobs", 60)
+    for _ in range(2):
+        wait_until(lambda: popped.done() or b" cmd=ping " in admin("CLIENT", "LIST"), "a probe, after 2 s")
+        admin("CLIENT", "KILL", "TYPE", "normal")
+    admin("RPUSH", "jobs", "one")
+    assert popped.result(60) == (b"jobs", b"one")
 
 
 def test_a_child_with_its_ancestors_pid_draws_new_ids(shared_cluster):

@@ -28,11 +28,12 @@ function hangUp(redis) {
 class Link {
   #blocking = 0;
   #probing = null;
+  signsOfLife = 0; // given while a command was blocked
   level = false; // whether its node is known to have all that the client has seen elsewhere
 
   constructor(address, options) {
     const [, host, port] = address.match(/^\[?(.*?)\]?:(\d+)$/);
-    const fixed = { host, port: Number(port), protocol: 2, retryStrategy: null, enableReadyCheck: false };
+    const fixed = { host, port: Number(port), protocol: 2, retryStrategy: null, enableReadyCheck: false, enableOfflineQueue: true };
     this.redis = new Redis({ connectTimeout: 2000, keepAlive: 5000, ...options, ...fixed });
     this.redis.on("error", (error) => (this.cause = error));
     this.flags = this.send([["COMMAND"]]).then(([table]) => {
@@ -46,11 +47,12 @@ class Link {
     let waiting = true;
     const timer = setTimeout(async () => {
       const alive = this.#blocking > 0 && (await (this.#probing ??= this.#probe()));
+      this.signsOfLife += alive;
       if (waiting) alive ? timer.refresh() : this.close();
     }, REPLY_MS);
     this.#blocking += blocks;
     try {
-      return await Promise.all(commands.map((words) => this.redis.callBuffer(...words)));
+      return await Promise.all(commands.map((words) => this.redis.callBuffer(words[0], words.slice(1))));
     } catch (error) {
       throw this.cause?.name === "ReplyError" ? this.cause : error; // such as a wrong password
     } finally {
@@ -258,6 +260,7 @@ class Lockstep extends Commands {
       for (let pause = 5; ; pause = Math.min(2 * pause, 250)) {
         if (this.#closed) throw new GaveUp("the client was disconnected");
         const link = (this.#link ??= new Link(this.#nodes[this.#next++ % this.#nodes.length], this.#options));
+        const { signsOfLife } = link;
         try {
           return await attempt(link, await link.flags, number);
         } catch (error) {
@@ -266,7 +269,7 @@ class Lockstep extends Commands {
           if (link === this.#link) this.#link = null;
           link.close();
           if (final) throw error;
-          deadline ??= Date.now() + this.#patience;
+          if (!deadline || link.signsOfLife > signsOfLife) deadline = Date.now() + this.#patience;
           if (Date.now() >= deadline) throw new GaveUp(`no node answered within ${this.#patience} ms`, { cause: error });
           await sleep(pause);
         }

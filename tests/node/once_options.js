@@ -27,6 +27,10 @@ main(async () => {
   assert.deepEqual(await calledBack((done) => admin.multi().rpush("bag", "potion", done).exec()), [null, 2]);
   assert.deepEqual(await calledBack((done) => admin.multi().llen("bag").exec(done)), [null, [[null, 2]]]);
 
+  const many = Array.from({ length: 200000 }, (_, i) => i);
+  assert.equal(await admin.rpush("many", many), many.length);
+  assert.equal(await connect({ enableOfflineQueue: false }).get("game:gold"), "7");
+
   assert.throws(() => admin.multi().select(1), /would not follow/);
   await assert.rejects(connect({ db: 16 }).set("astray", 1), /DB index/);
   assert.equal(await admin.exists("astray"), 0);

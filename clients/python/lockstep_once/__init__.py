@@ -13,6 +13,7 @@ import threading
 import time
 import uuid
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any, Callable, Iterator, Sequence
 
 import redis
@@ -26,6 +27,7 @@ _REPLY_SECONDS = 6  # a node that is alive answers sooner
 _PROBE_SECONDS = 2
 _KEEPALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _PASSING = ("CLUSTERDOWN", "TRYAGAIN", "NOTRUN", "INDOUBT")
+_OTHERS_ID = "ONCE id belongs to another user"
 _CONNECTION_STATE = {
     "auth",
     "consistency",
@@ -87,6 +89,17 @@ def _refuse_connection_state(words: list[Any]) -> None:
         raise redis.DataError(f"{words[0]} would not follow the client to another node; use options or pipeline()")
 
 
+def _send(node: Any, commands: list[list[Any]]) -> list[Any]:
+    pipeline = node.pipeline(transaction=False)
+    for command in commands:
+        pipeline.execute_command(*command)
+    replies = list(pipeline.execute(raise_on_error=False))
+    for reply in replies:
+        if isinstance(reply, Exception):
+            raise reply
+    return replies
+
+
 class _Node(redis.Redis):  # type: ignore[misc]
     """One node's replies as they come, with no retries. With the option `blocks`, it waits while the node lives."""
 
@@ -95,12 +108,14 @@ class _Node(redis.Redis):  # type: ignore[misc]
         super().__init__(**options)
         self.response_callbacks: dict[str, Any] = {}
         self._prober = redis.Redis(**{**options, "socket_timeout": _REPLY_SECONDS, "max_connections": None})
+        self.signs_of_life = 0  # given while a command was blocked
 
     def parse_response(self, connection: Any, command_name: Any, blocks: bool = False, **options: Any) -> Any:
         try:
             while blocks and not connection.can_read(timeout=_PROBE_SECONDS):
                 with suppress(redis.ResponseError):  # a refusal is a sign of life too
                     self._prober.ping()
+                self.signs_of_life += 1
         except BaseException:
             connection.disconnect()
             raise
@@ -136,6 +151,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         self._moves_caught_up = 0
         self._flags: dict[str, set[str]] = {}
         self._cluster = (frozenset(nodes), options.get("username"))
+        self._others_ids: set[str] = set()  # a credential provider does not tell which user it logs in as
 
     def execute_command(self, *args: Any, **options: Any) -> Any:
         return self._run(args, options, strict=False)
@@ -153,12 +169,12 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         words = _words(args)
         _refuse_connection_state(words)
         flags = self._flags_of(words)
-        sent = {**options, "blocks": "blocking" in flags}
+        blocks = "blocking" in flags
+        sent = {**options, "blocks": blocks}
         if "write" in flags:
-            with self._number() as once:
-                reply = self._retry(lambda node: node.execute_command(*once, *words, **sent))
+            reply = self._write(lambda node, once: node.execute_command(*once, *words, **sent), blocks)
         else:
-            reply = self._retry(lambda node: self._read(node, words, sent, strict, "readonly" in flags))
+            reply = self._retry(lambda node: self._read(node, words, sent, strict, "readonly" in flags), blocks)
         return self._convert(args[0], reply, options)
 
     def _read(
@@ -197,30 +213,49 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
         subcommand = f"{name}|{_text(words[1])[:32].lower()}" if len(words) > 1 else name
         return self._flags.get(subcommand, self._flags.get(name, {"write"}))  # it may be newer than the table
 
+    def _write(self, send: Callable[[Any, tuple[str, str, int]], Any], blocks: bool = False) -> Any:
+        def attempt(once: tuple[str, str, int], node: Any) -> Any:
+            sent.append(once)
+            return send(node, once)
+
+        sent: list[tuple[str, str, int]] = []
+        while True:
+            with self._number() as once:
+                try:
+                    return self._retry(partial(attempt, once), blocks)
+                except redis.exceptions.NoPermissionError as error:
+                    if _OTHERS_ID not in str(error):
+                        raise
+                    self._others_ids.add(once[1])
+                    if sent.count(once) > 1:  # the first may have run, under the user of that time
+                        raise GaveUp("the user was changed while a write was retried") from error
+
     @contextmanager
     def _number(self) -> Iterator[tuple[str, str, int]]:
         """An id has one write under way at a time, so a slow one never falls out of the server's window."""
         idle = _idle_ids.setdefault((os.getpid(), self._cluster), [])
-        try:
-            name, last = idle.pop()
-        except IndexError:
-            name, last = uuid.uuid4().hex, 0
+        with _lock:
+            at = next((at for at in reversed(range(len(idle))) if idle[at][0] not in self._others_ids), None)
+            name, last = (uuid.uuid4().hex, 0) if at is None else idle.pop(at)
         try:
             yield "ONCE", name, last + 1
         finally:
             idle.append((name, last + 1))
 
-    def _retry(self, attempt: Callable[[Any], Any]) -> Any:
+    def _retry(self, attempt: Callable[[Any], Any], blocks: bool = False) -> Any:
         deadline = None
         pause = 0.005
         while True:
             index = self._current
+            node = self._nodes[index]
+            signs_of_life = node.signs_of_life
             try:
-                return attempt(self._nodes[index])
+                return attempt(node)
             except redis.RedisError as error:
                 if not _may_pass(error):
                     raise
-                deadline = deadline or time.monotonic() + self._patience
+                if deadline is None or (blocks and node.signs_of_life > signs_of_life):
+                    deadline = time.monotonic() + self._patience
                 if time.monotonic() >= deadline:
                     raise GaveUp(f"no node answered within {self._patience} s") from error
                 with _lock:
@@ -255,7 +290,7 @@ class Transaction(redis.client.Pipeline):  # type: ignore[misc]
         self.reset()
 
     def watch(self, *names: Any) -> None:
-        point = self._send([["LOCKSTEP", "WATCH", *names], ["UNWATCH"]])[0]
+        point = self._client._retry(lambda node: _send(node, [["LOCKSTEP", "WATCH", *names], ["UNWATCH"]]))[0]
         self._watches.append(["LOCKSTEP", "REWATCH", point, *names])
 
     def unwatch(self) -> None:
@@ -276,8 +311,9 @@ class Transaction(redis.client.Pipeline):  # type: ignore[misc]
         watches, queued = self._watches, self._queued
         commands = [self._with_source(_words(args)) for args, _ in queued]
         self.reset()
-        with self._client._number() as once:
-            replies = self._send([*watches, ["MULTI"], *commands, [*once, "EXEC"]])[-1]
+        replies = self._client._write(
+            lambda node, once: _send(node, [*watches, ["MULTI"], *commands, [*once, "EXEC"]])
+        )[-1]
         if replies is None:
             raise redis.WatchError("Watched variable changed.")
         errors = [reply for reply in replies if isinstance(reply, Exception)]
@@ -291,16 +327,3 @@ class Transaction(redis.client.Pipeline):  # type: ignore[misc]
             if words[:2] == ["EVALSHA", script.sha]:
                 return ["EVAL", script.script, *words[2:]]
         return words
-
-    def _send(self, commands: list[list[Any]]) -> Any:
-        def attempt(node: Any) -> list[Any]:
-            pipeline = node.pipeline(transaction=False)
-            for command in commands:
-                pipeline.execute_command(*command)
-            replies = list(pipeline.execute(raise_on_error=False))
-            for reply in replies:
-                if isinstance(reply, Exception):
-                    raise reply
-            return replies
-
-        return self._client._retry(attempt)
