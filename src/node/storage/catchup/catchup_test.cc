@@ -25,6 +25,38 @@ std::shared_ptr<MemoryImage> image_of(int records, View checkpoint, size_t value
   return image;
 }
 
+// Simulated workers have no urgency, so this counts the jobs that would give way to a busy loop.
+class UrgencyWatch final : public io::Loop {
+ public:
+  explicit UrgencyWatch(io::Loop& loop) : loop_(loop) {}
+
+  Instant now() override { return loop_.now(); }
+  UnixMs wall_ms() override { return loop_.wall_ms(); }
+  uint64_t entropy() override { return loop_.entropy(); }
+  std::unique_ptr<io::Alarm> alarm(Task task) override { return loop_.alarm(std::move(task)); }
+  void let_threads_read() override { loop_.let_threads_read(); }
+  void stop(int status) override { loop_.stop(status); }
+  std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override {
+    std::unique_ptr<io::Worker> made = loop_.worker(name, urgency);
+    return urgency == io::Urgency::kPrompt ? std::move(made) : std::make_unique<Counted>(std::move(made), gentle_jobs);
+  }
+
+  int gentle_jobs = 0;
+
+ private:
+  struct Counted final : io::Worker {
+    Counted(std::unique_ptr<io::Worker> counted, int& count) : worker(std::move(counted)), jobs(count) {}
+    void run(Task job, Task done) override {
+      ++jobs;
+      worker->run(std::move(job), std::move(done));
+    }
+    std::unique_ptr<io::Worker> worker;
+    int& jobs;
+  };
+
+  io::Loop& loop_;
+};
+
 class CatchUp : public ::testing::Test {
  protected:
   struct Giver {
@@ -32,7 +64,8 @@ class CatchUp : public ::testing::Test {
         : address(name + ":1"),
           machine(test.world.add_machine(name)),
           endpoint(wire::make_endpoint(machine.env().loop, machine.env().network)),
-          donor(machine.env().loop,
+          loop(machine.env().loop),
+          donor(loop,
                 {.applied = [&test] { return test.applied; },
                  .checkpoint =
                      [this, &test](auto done) {
@@ -53,6 +86,7 @@ class CatchUp : public ::testing::Test {
     std::shared_ptr<MemoryImage> image;  // if it is not the original
     UnixMs time = kTime;
     std::unique_ptr<wire::Endpoint> endpoint;
+    UrgencyWatch loop;
     Donor donor;
   };
   static constexpr UnixMs kTime = 1000;
@@ -274,6 +308,15 @@ TEST_F(CatchUp, ABusyDonorGivesSmallDataAtFullSpeed) {
   start(image_of(0, ""));
   keep_donor_busy_for_a_second();
   EXPECT_GT(fetch->bytes_received(), 12 * kMiB);
+}
+
+TEST_F(CatchUp, OnlyLargeDataIsReadByAWorkerThatGivesWay) {
+  for (const uint64_t bytes : {20 * kMiB, 20 * kGiB}) {
+    stored_bytes = bytes;
+    start(image_of(0, ""));
+    EXPECT_TRUE(finish().ok());
+    EXPECT_EQ(givers[0].loop.gentle_jobs > 0, bytes > kGiB);
+  }
 }
 
 TEST_F(CatchUp, ABusyDonorGivesLess) {
