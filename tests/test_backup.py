@@ -123,6 +123,14 @@ def test_going_back_to_just_before_a_mistake(cluster, restore, tmp_path):
     assert steps() == [b"too late"]
 
 
+def test_a_subcommand_is_found_as_it_is_typed(shared_cluster, client, tmp_path):
+    for command in (("PING",), ("FUNCTION", "FLUSH")):
+        client(*command)
+        assert back_up(shared_cluster, tmp_path / "backup").returncode == 0
+    for name in ("FUNCTION FLUSH", "function|flush", "function"):
+        assert len(skips_of(tmp_path / "backup", name)) == 2
+
+
 def test_following_misses_nothing_while_members_die(cluster, restore, tmp_path):
     with following(cluster, tmp_path / "backup") as follower:
         with Counting(lambda thread: cluster.client(thread % 3)) as load:
@@ -460,6 +468,21 @@ def test_two_exports_to_one_file_leave_it_whole_and_nothing_else(make_cluster, t
             assert first.wait() == 0, first.output()
     assert os.listdir(folder) == ["dump.rdb"]
     assert "has 60 keys" in lockstep("import", "--check", "--from", folder / "dump.rdb").stdout
+
+
+def test_an_export_replaces_nothing_but_a_file(shared_cluster, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "file").touch()
+    (tmp_path / "link").symlink_to("file")
+    assert back_up(shared_cluster, tmp_path / "backup").returncode == 0
+    for command in (
+        ["export", *shared_cluster.admin_flags, "--to"],
+        ["restore", "--from", tmp_path / "backup", "--dir", tmp_path / "node", "--rdb"],
+    ):
+        assert "name a file" in refusal(*command, tmp_path / "pipe")
+        (tmp_path / "file").write_bytes(b"")
+        lockstep(*command, tmp_path / "link", check=True)
+        assert (tmp_path / "link").is_symlink() and (tmp_path / "file").read_bytes().startswith(b"REDIS")
 
 
 def test_a_full_disk_ends_each_tool(make_cluster, tmp_path):

@@ -1,5 +1,7 @@
 #include "tools/transfer/examine.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "common/base/logging.h"
 #include "tools/transfer/archive.h"
 
@@ -20,8 +22,10 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
   const Archive archive = Archive::open_whole(errand.env().disk, backup);
   fmt::print("{} can restore {}\n", backup, archive.describe());
   if (command.empty()) return;
-  const commands::Command* wanted = commands::find_command(command);
-  if (wanted == nullptr) fail("there is no command {}", quoted(command));
+  std::vector wanted(commands::subcommands(command).begin(), commands::subcommands(command).end());
+  if (const commands::Command* named = commands::find_command(absl::StrReplaceAll(to_absl(command), {{" ", "|"}})))
+    wanted.push_back(named);
+  if (wanted.empty()) fail("there is no command {}", quoted(command));
   feed::Roster roster = archive.snapshot().roster;
   machine::Operation operation;
   archive.replay([&](const feed::Entry& entry) {
@@ -29,9 +33,9 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
         entry, roster, [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View bytes) {
           if (!operation.decode(bytes) || operation.kind != machine::Kind::kRequest) return;
           for (const machine::Step& step : operation.request.steps) {
-            if (step.command != wanted) continue;
+            if (std::ranges::count(wanted, step.command) == 0) continue;
             Bytes line = fmt::format("{}.{}  {}  db {}  {}", operation_id.position, operation_id.index,
-                                     format_time(entry.time), operation.request.database, wanted->name);
+                                     format_time(entry.time), operation.request.database, step.command->name);
             for (const View argument : step.args.first(std::min(step.args.size(), kShownArguments)).subspan(1)) {
               line += " " + quoted(argument);
             }

@@ -68,13 +68,25 @@ void write_through(Errand& errand, const Scratch& scratch, View store_directory,
 
 }  // namespace
 
+Bytes file_to_replace(View path) {
+  std::error_code error;
+  const fs::file_status found = fs::status(path, error);
+  if (path.ends_with('/') || fs::is_directory(found)) fail("{} is a directory; name a file", path);
+  if (!fs::exists(found)) return Bytes(path);
+  if (!fs::is_regular_file(found)) fail("{} is a pipe or a device; name a file", path);
+  if (!fs::is_symlink(path, error)) return Bytes(path);
+  Bytes target = fs::canonical(path, error);
+  if (error) fail("cannot follow the link {}: {}", path, error.message());
+  return target;
+}
+
 void write_rdb(Errand& errand, View store_directory, View path) {
   write_through(errand, Scratch(errand, path), store_directory, path);
 }
 
-void run_export(Origin origin, View path) {
+void run_export(Origin origin, View to) {
   io::Disk& disk = origin.errand.env().disk;
-  if (disk.list(path).ok()) fail("{} is a directory; name a file", path);
+  const Bytes path = file_to_replace(to);
   const Origin::Head head = origin.head();
   const Scratch scratch(origin.errand, path);
   const Bytes copy = scratch.path_of("copy");

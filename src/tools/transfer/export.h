@@ -6,7 +6,10 @@
 namespace lockstep::transfer {
 
 // Needs room beside the file for a node's copy of the data.
-void run_export(Origin origin, View path);
+void run_export(Origin origin, View to);
+
+// Follows a link, and throws if something other than a file is there.
+Bytes file_to_replace(View path);
 
 // The file appears whole or not at all.
 void write_rdb(Errand& errand, View store_directory, View path);

@@ -162,6 +162,7 @@ Status run_restore(Errand& errand, const RestoreOptions& options) {
   io::Disk& disk = errand.env().disk;
   const Archive archive = Archive::open_whole(errand.env().disk, options.backup);
   check_range(archive, options);
+  const Bytes rdb_path = options.rdb_path.empty() ? Bytes() : file_to_replace(options.rdb_path);
   std::optional<Hindsight> hindsight;
   if (!options.skipped.empty()) hindsight.emplace(errand, archive, options.skipped);
   must(disk.make_directory(options.directory));
@@ -186,11 +187,11 @@ Status run_restore(Errand& errand, const RestoreOptions& options) {
   must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));
   must(io::write_sealed(disk, options.directory, node::Identity::kRestoredFileName, serialize(restored)));
   fmt::print("restored position {} ({}) into {}\n", restored.position, format_time(restored.time), options.directory);
-  if (options.rdb_path.empty()) {
+  if (rdb_path.empty()) {
     fmt::print("Next, start empty log replicas, run `lockstep init --from {0}`, and start a node with --dir {0}.\n",
                options.directory);
   } else {
-    write_rdb(errand, store.directory, options.rdb_path);
+    write_rdb(errand, store.directory, rdb_path);
   }
   return hindsight ? hindsight->verdict() : Status();
 }

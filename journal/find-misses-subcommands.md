@@ -1,0 +1,6 @@
+# `restore --find` did not know `FUNCTION FLUSH`
+
+It answered "there is no command" to `FUNCTION FLUSH`, `SCRIPT FLUSH` and `CONFIG SET`, which are among the mistakes that one restores for. The table knows a subcommand only as `function|flush`, and
+the manual does not say so. `--find` now takes a space too, and a bare `function` finds all its subcommands.
+
+Test: `test_a_subcommand_is_found_as_it_is_typed`.
