@@ -10,15 +10,14 @@ import signal
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
-from typing import Any
 
 from harness import Process, lockstep, wait_until
 
 from . import network
 from .check import check_files
-from .connection import ask_anew
+from .connection import Connection
 from .events import Span, Writer, now
 from .faults import Faults
 from .testbed import Testbed
@@ -40,25 +39,29 @@ def _play_game(options: argparse.Namespace, nodes: list[str], stop: threading.Ev
     assert finished, "the benchmark never ran"
 
 
-def _keep_full(bed: Testbed, stop: threading.Event) -> None:
+def _keep_full(bed: Testbed, stop: threading.Event, filled: threading.Event) -> None:
     """Fills the cluster until it refuses, and then frees a little, over and over."""
     bed.kept_full = True
     bed.spans.append(Span("full", now(), math.inf))
     pieces, ballast = 0, os.urandom(100_000).hex()
 
-    def ask(*command: object) -> list[Any]:
-        return asyncio.run(ask_anew(random.choice(bed.nodes).address, None, [command], 2))
+    async def ask(*command: object) -> str:
+        with suppress(OSError), closing(await Connection.open(random.choice(bed.nodes).address, None)) as connection:
+            return str((await connection.ask([command], 2))[0])
+        return ""
 
     while not stop.is_set():
-        if ask("SET", f"filling{pieces}", ballast):
-            pieces += 1
-        elif (
-            not stop.wait(random.random()) and pieces > 2 and ask("DEL", f"filling{pieces - 1}", f"filling{pieces - 2}")
-        ):
+        reply = asyncio.run(ask("SET", f"filling{pieces}", ballast))
+        pieces += reply == "OK"
+        if not reply.startswith("OOM"):
+            continue
+        filled.set()
+        stop.wait(random.random())
+        if pieces > 2 and asyncio.run(ask("DEL", f"filling{pieces - 1}", f"filling{pieces - 2}")).isdigit():
             pieces -= 2
             stop.wait(random.random())
     for piece in range(max(0, pieces - 20), pieces + 1):  # The benchmark's last check writes too.
-        ask("DEL", f"filling{piece}")
+        asyncio.run(ask("DEL", f"filling{piece}"))
 
 
 def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:
@@ -66,13 +69,14 @@ def _strike_under_load(options: argparse.Namespace, bed: Testbed) -> None:
     lockstep("bench", "load", *nodes, "--players", options.players, check=True, timeout=600)
     record = ["-m", "history.record", *nodes, "--out", options.dir / RECORD, "--seed", options.seed]
     record += ["--boost", options.boost]
-    faults, stop = Faults(bed, options.seed), threading.Event()
+    faults, stop, filled = Faults(bed, options.seed), threading.Event(), threading.Event()
     with Process([sys.executable, *record, "--seconds", 86400], options.dir / "recorder.log") as recorder:
         with ThreadPoolExecutor() as pool:
             game = pool.submit(_play_game, options, nodes, stop)
             try:
                 wait_until(lambda: "recording" in recorder.output(), "the recorder to start")
-                filling = pool.submit(_keep_full, bed, stop) if options.full else game
+                filling = pool.submit(_keep_full, bed, stop, filled) if options.full else game
+                assert not options.full or filled.wait(300), "the cluster did not fill: give a smaller --disk"
                 for fault in (fault for _ in range(options.rounds or 1) for fault in faults.draw(options.rounds > 0)):
                     if not options.only or fault.__name__ in options.only.split(","):
                         print(f"{now():.3f} {fault.__name__}", flush=True)
