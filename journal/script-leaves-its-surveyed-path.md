@@ -21,7 +21,7 @@ its plan twice was held only to the number again, which was the old bug. Safety 
 
 They now have one mechanism each.
 
-**Safety is one rule,** `cache::Tether`: a request that may touch undeclared keys meets at most 64 records that neither its keys nor its plan name. Scans count by the stretches that they cross, before
+**Safety is one rule,** `cache::Tether`: a request that may touch undeclared keys meets at most 32 records that its keys do not name, or with a plan, 96 that neither names. Scans count by the stretches that they cross, before
 anything is read. The sums, the kinds that had strayed, and `Paths` are gone. Keys written since the survey do not count, as every node has just had them; else no scan of a live keyspace would end.
 The filter is salted, or a chain could be built of names that it lets through.
 
@@ -41,7 +41,7 @@ Besides, a cold script's declared keys are all read at once, and scouts follow a
 
 `Admitted.*` has each way in, on simulated time. `WorkersThatEmptyOneQueueAllGetThrough`, `AScriptWhoseWayEveryOtherWriteChangesGetsThrough` and `KeysThatAreNewSinceItsSurveyDoNotUndoAScript` have the honest scripts.
 
-Scripts that contend for over 64 undeclared records now run one at a time, in six rounds of the log each, and other writes wait for four of those. One that picks over 64 stored keys by the microseconds of `TIME` is refused.
+Scripts that contend for over 100 undeclared records now run one at a time, in six rounds of the log each, and other writes wait for four of those. One that picks over 100 stored keys by the microseconds of `TIME` is refused.
 
 ## What is left
 

@@ -151,7 +151,7 @@ TEST_F(Admitted, AScriptThatHasOftenLeftItsPlanIsStillHeldToIt) {
   for (const char chain : {'a', 'b', 'c', 'e'}) {  // surveyed on arrival, so before the write ahead of it has run
     send({{"SET", "head", fmt::format("{}0", chain)}});
     const uint64_t walk = send({{"EVAL", Bytes(kWalk), "0"}});
-    EXPECT_LT(bystanders_wait_for(walk), 500ms);
+    EXPECT_LT(bystanders_wait_for(walk), 700ms);
     EXPECT_EQ(replies[walk], fmt::format(R"("{}800")", chain));
   }
 }

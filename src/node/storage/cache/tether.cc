@@ -64,7 +64,7 @@ bool Tether::allows(Mark mark) {
   if (!std::exchange(sorted_, true)) std::ranges::sort(named_);
   if (std::ranges::binary_search(named_, mark) || holds(survey_.filter, mark)) return true;
   last_other_ = mark;
-  return ++others_ <= kOthersMax;
+  return ++others_ <= (survey_.filter.empty() ? kOthersMax : kOthersMaxIfSurveyed);
 }
 
 void Tether::excuse_if_new(Space space, View name, uint64_t written_by) {

@@ -21,7 +21,9 @@ Bytes filter_of(std::span<const Mark> marks, uint64_t salt);
 
 class Tether {
  public:
-  static constexpr uint64_t kOthersMax = 64;  // read one by one from a disk of 5 ms, they take a third of a second
+  static constexpr uint64_t kOthersMax = 32;
+  // With those that the filter lets through, a batch of 100 jobs. From a disk of 5 ms, they may take half a second.
+  static constexpr uint64_t kOthersMaxIfSurveyed = 96;
 
   // What a dry run of the transaction met, in the state after operation `at`.
   struct Survey {
