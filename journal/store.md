@@ -133,7 +133,7 @@ none of 8 after, but once in a later run: the margin is thin. A thread of their 
 - Against the compressed size, disk use peaked at 1.9 to 2.0 times on that small data, and 1.4 to 1.7 times on 1 to 2 GB.
   The margin under twice is thin for a few hundred MB of values that do not compress.
 - Loading 40 million keys killed the node for memory once, while writes were stalled for seconds. A second load, with
-  the writer at normal priority, finished with a peak of 261 MB resident. We did not find what grew. A third, at
+  the writer at normal priority, finished with a peak of 261 MB resident. We did not find what grew, though [the index could](index-outgrows-the-memory.md). A third, at
   c55c614, finished at 209,000 keys a second with a peak of 247 MB; none of its slow batches had waited for merges.
 - A merge interrupted by a restart is whole but starts again from the first key. At 3 TB that can waste an hour of
   background work. Indexes also load on one thread, which by extrapolation takes a minute or so there. [36 GB](../docs/scaling.md) is the most that was run.

@@ -14,7 +14,7 @@ constexpr size_t kMergesMax = 4;
 constexpr std::pair<double, double> kGarbageShares{0.55, 0.7};
 constexpr std::pair<double, double> kRunCounts{40, 56};
 // A wait ends after this long, and the longer the more waits in a row have not been enough. The node must keep applying
-// the log even on a disk that is far too slow, so only a full disk or this many runs hold a write without limit.
+// the log even on a disk that is far too slow, so only a full disk or memory, or this many runs, hold a write longer.
 constexpr Duration kPatienceMin = 60ms;
 constexpr Duration kPatienceMax = 240ms;
 constexpr size_t kRunsMax = 160;
@@ -36,6 +36,11 @@ uint64_t table_bytes_min(const Options& options) {
 // For the live data. Rounding doubles their number at worst, and so do garbage and a snapshot.
 uint64_t tables_max(const Options& options) { return std::max<uint64_t>(options.files_max / 8, 8); }
 uint64_t small_run_bytes(const Options& options) { return std::min(options.scale_bytes() / 1024, kMiB); }
+
+// The most that the cluster's capacity counts on. Replaced records and erasures can take an index past it.
+uint64_t index_bytes_max(const Options& options) {
+  return (options.memory_bytes - std::min(options.memory_bytes / 4, 24 * kMiB)) / 2;
+}
 
 }  // namespace
 
@@ -59,7 +64,7 @@ bool Merger::admits(uint64_t write_bytes) {
   if (first_asked && short_of_disk()) plan();
   if (first_asked && any_overdue()) patience_alarm_->after(patience_);
 
-  const bool patient = patience_alarm_->pending() || stack_.runs()->size() > kRunsMax;
+  const bool patient = patience_alarm_->pending() || stack_.runs()->size() > kRunsMax || short_of_memory();
   const bool space_is_coming = planning_ || !merges_.empty() || leaving_bytes() > 0;
   if (!failed_ && ((any_overdue() && patient) || (short_of_disk() && space_is_coming))) {
     if (!stepping_) next_step_->next_turn();
@@ -71,11 +76,15 @@ bool Merger::admits(uint64_t write_bytes) {
   return true;
 }
 
-void Merger::on_write(uint64_t stored_bytes) {
+void Merger::on_write(uint64_t stored_bytes, uint64_t index_bytes) {
   recent_write_bytes_ += stored_bytes;
   // Tiny runs add little garbage but slow every read, so they count for more than their size.
-  const uint64_t debt_bytes = debt_for(std::max(stored_bytes, small_run_bytes(options_)));
+  const uint64_t debt_for_disk = debt_for(std::max(stored_bytes, small_run_bytes(options_)));
+  // What is written during a merge has no part in it, so the merge has to end before that has used up the memory.
+  const uint64_t memory_left = index_bytes_max(options_) - std::min(index_bytes_max(options_), stack_.memory_bytes());
+  const uint64_t room = std::max({memory_left, options_.memory_bytes / 16, index_bytes});
   for (const auto& merge : merges_) {
+    const uint64_t debt_bytes = std::max<uint64_t>(debt_for_disk, __uint128_t{merge->input_bytes} * index_bytes / room);
     merge->debt_bytes += debt_bytes;
     merge->overdue_bytes = behind() ? debt_bytes : 0;
   }
@@ -197,6 +206,8 @@ bool Merger::waits_for_snapshot(const Merge& merge) const {
   });
 }
 
+bool Merger::short_of_memory() const { return stack_.memory_bytes() > index_bytes_max(options_); }
+
 double Merger::pressure() const {
   const auto way_through = [](double value, std::pair<double, double> range) {
     return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
@@ -241,10 +252,11 @@ void Merger::step() {
     return;
   }
   Merge& merge = *next;
+  const RunSpan below = RunSpan(*stack_.runs()).subspan(stack_.index_of(merge.output_id) + 1);
+  const RunSpan older = below.subspan(merge.input_count);
   if (!merge.leg) {
-    const RunSpan below = RunSpan(*stack_.runs()).subspan(stack_.index_of(merge.output_id) + 1);
     const RunSpan inputs = below.first(merge.input_count);
-    const Depth depth = inputs.size() == below.size() ? Depth::kOldest : Depth::kNewer;
+    const Depth depth = older.empty() ? Depth::kOldest : Depth::kNewer;
     merge.leg = std::make_unique<MergeLeg>(factory_, Runs(inputs.begin(), inputs.end()), depth, table_bytes(),
                                            merge.output_bytes, std::move(merge.windows));
   }
@@ -252,10 +264,13 @@ void Merger::step() {
   stepping_ = true;
   auto status = std::make_shared<Status>();
   io::Worker& worker = behind() || waiting_write_bytes_ ? *hurried_worker_ : *worker_;
-  worker.run([status, leg = merge.leg.get(), bytes = step_bytes(options_)] { *status = leg->step(bytes); },
-             [this, status, &merge, read_before = merge.leg->bytes_read(), started = env_.loop.now()] {
-               on_step(merge, *status, merge.leg->bytes_read() - read_before, started);
-             });
+  worker.run(
+      [status, leg = merge.leg.get(), bytes = step_bytes(options_), older] { *status = leg->step(bytes, older); },
+      [this, status, &merge, runs = stack_.runs(), read_before = merge.leg->bytes_read(),
+       started = env_.loop.now()]() mutable {
+        runs.reset();  // `older` was a part of them
+        on_step(merge, *status, merge.leg->bytes_read() - read_before, started);
+      });
 }
 
 void Merger::on_step(Merge& merge, const Status& status, uint64_t bytes_read, Instant started) {

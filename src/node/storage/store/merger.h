@@ -30,7 +30,7 @@ class Merger {
 
   // Whether a write may start now. After a no, merges run flat out until the yes.
   bool admits(uint64_t write_bytes);
-  void on_write(uint64_t stored_bytes);
+  void on_write(uint64_t stored_bytes, uint64_t index_bytes);
   void on_second();
   void on_snapshot(std::weak_ptr<const Snapshot> snapshot);
   void resume();  // disk space has come back
@@ -61,7 +61,8 @@ class Merger {
   uint64_t leaving_bytes() const { return stack_.leaving_bytes() + factory_.spares.bytes(); }
   bool waits_for_snapshot(const Merge& merge) const;
   double pressure() const;  // of garbage and runs, from 0 to 1
-  bool behind() const { return pressure() >= 1; }
+  bool short_of_memory() const;
+  bool behind() const { return pressure() >= 1 || short_of_memory(); }
   uint64_t debt_for(uint64_t written_bytes) const;
   bool any_overdue() const;
 

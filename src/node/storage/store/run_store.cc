@@ -170,14 +170,18 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   void on_tables_written(Tables tables) {
     const Batch& batch = *write_->batch;
     uint64_t stored_bytes = 0;
-    for (const auto& table : tables) stored_bytes += table->data_bytes();
+    uint64_t index_bytes = 0;
+    for (const auto& table : tables) {
+      stored_bytes += table->data_bytes();
+      index_bytes += table->memory_bytes();
+    }
     stack_.spill(std::move(tables), batch.dropped);
     const bool changed = !stack_.spilled().empty() || stack_.has_spilled_drops();
     if (batch.checkpoint) {
       stack_.checkpoint();
       checkpoint_ = std::make_shared<const Bytes>(*batch.checkpoint);
     }
-    if (changed) merger_.on_write(stored_bytes);
+    if (changed) merger_.on_write(stored_bytes, index_bytes);
     batch.checkpoint ? save([this] { end_write(); }) : end_write();
   }
 

@@ -348,6 +348,36 @@ TEST(RunStore, FindsASmallKeyInOneReadWithTwoBytesOfMemory) {
   EXPECT_LT(absent_passed, present.size() / 40);
 }
 
+// Tiny records take far more index for their bytes than the large ones that a merge of everything has to copy.
+class BesideLargeValues : public ::testing::Test {
+ protected:
+  BesideLargeValues() {
+    for (uint64_t first = 0; first < 3000; first += 20) node_.put(1, first, 20, 20'000);
+    node_.world.run_for(60s);
+  }
+  void put(uint64_t first, std::optional<size_t> value_bytes) {
+    node_.put(2, first, 4000, value_bytes);
+    most_memory_bytes_ = std::max(most_memory_bytes_, node_.store().usage().memory_bytes);
+  }
+
+  Node node_{1};
+  uint64_t most_memory_bytes_ = 0;
+};
+
+TEST_F(BesideLargeValues, KeysThatCameAndWentLeaveNoIndexBehind) {
+  const uint64_t before = node_.store().usage().memory_bytes;
+  for (uint64_t first = 0; first < 600'000; first += 4000) {
+    put(first, 1);
+    put(first, std::nullopt);
+  }
+  EXPECT_LT(most_memory_bytes_ - before, node_.options.memory_bytes / 4);
+}
+
+TEST_F(BesideLargeValues, RewritingTinyKeysKeepsTheIndexWithinTheMemory) {
+  for (uint64_t first = 0; first < 1'600'000; first += 4000) put(first % 240'000, 1);
+  EXPECT_LT(most_memory_bytes_, node_.options.memory_bytes / 4 * 3);
+}
+
 TEST(RunStore, WritesALoadInKeyOrderOnce) {
   Node node(1);
   Records records;

@@ -94,14 +94,13 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
 MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes,
                    std::vector<Window> windows)
     : inputs_(std::move(inputs)),
-      depth_(depth),
       table_bytes_(table_bytes),
       cursor_(
           inputs_, {},
           windows.empty() ? windows_for(inputs_, std::min(kMergeBufferBytes, table_bytes / 2)) : std::move(windows)),
       writer_(factory, depth, std::min(table_bytes, output_bytes)) {}
 
-Status MergeLeg::step(uint64_t bytes) {
+Status MergeLeg::step(uint64_t bytes, RunSpan older) {
   const uint64_t step_end = bytes_read() + bytes;
   uint64_t read = bytes_read();
   uint64_t unlooked_bytes = 0;
@@ -115,7 +114,7 @@ Status MergeLeg::step(uint64_t bytes) {
     previous_ = point;
 
     const BlockEntry& record = at->record();
-    if (!record.erased() || depth_ != Depth::kOldest) {
+    if (!record.erased() || may_hold(older, point)) {
       writer_.add(point, record.encoded, record.outside_bytes());
       if (!at->copy_outside([&](View piece) { writer_.add_outside(piece); })) return at->status();
     }

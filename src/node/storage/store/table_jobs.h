@@ -18,8 +18,9 @@ class MergeLeg {
   MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes,
            std::vector<Window> windows);
 
-  // Reads about this much. DataLoss: an input is damaged. Any other failure is the output's.
-  Status step(uint64_t bytes);
+  // Reads about this much. `older` is what lies below the inputs now: an erasure that hides nothing there is left out.
+  // DataLoss: an input is damaged. Any other failure is the output's.
+  Status step(uint64_t bytes, RunSpan older);
 
   uint64_t bytes_read() const { return cursor_.bytes_read(); }
   bool finished() const { return finished_; }
@@ -31,7 +32,6 @@ class MergeLeg {
   Status finish(std::optional<Point> rest);
 
   Runs inputs_;
-  Depth depth_;
   uint64_t table_bytes_;
   MergedCursor cursor_;
   TableWriter writer_;
