@@ -115,7 +115,10 @@ void store_result(Call& call, View event, Visitor<void(Collection&)> fill) {
   const bool existed = static_cast<bool>(old);
   if (existed) call.db.erase(old);
   Collection result(call.db, key);
+  keyspace::Events* const events = call.context().events;
+  const size_t events_before = events != nullptr ? events->size() : 0;
   fill(result);
+  if (existed && events != nullptr) events->truncate(events_before);  // the key is not `new`
   if (result) {
     result.changed(event);
   } else if (existed) {

@@ -77,6 +77,17 @@ TEST_P(Collections, RotatingAListOfOneKeepsItsDeadline) {
   EXPECT_EQ(redis("TTL l"), "100");
 }
 
+TEST_P(Collections, AKeyIsNewWhenRedisSaysSo) {
+  redis("LOCKSTEP SET notify-keyspace-events EAn");
+  redis("SADD s a");
+  EXPECT_THAT(events_of("SUNIONSTORE t s"), ElementsAre("new t", "sunionstore t"));
+  EXPECT_THAT(events_of("SUNIONSTORE t s"), ElementsAre("sunionstore t"));
+  EXPECT_THAT(events_of("ZUNIONSTORE t 1 s"), ElementsAre("zunionstore t"));
+  EXPECT_THAT(events_of("SORT s ALPHA STORE t"), ElementsAre("sortstore t"));
+  EXPECT_THAT(events_of("COPY s t REPLACE"), ElementsAre("new t", "copy_to t"));
+  EXPECT_THAT(events_of("RENAME s t"), ElementsAre("new t", "rename_from s", "rename_to t"));
+}
+
 TEST_P(Collections, EventsFollowRedis) {
   EXPECT_THAT(events_of("SADD s a"), ElementsAre("sadd s"));
   EXPECT_THAT(events_of("SADD s a"), ElementsAre());

@@ -33,6 +33,12 @@ void type(Call& call) {
   call.reply.status(object ? name_of(object.type()) : "none");
 }
 
+// In Redis the key that a RENAME or COPY replaces is deleted first, so that which takes its name is new.
+void note_replaced(const Database& db, View key) {
+  if ((db.context().catalog.settings.notified_events & keyspace::kNewKey) != 0)
+    db.notify(keyspace::kNewKey, "new", key);
+}
+
 // Returns whether the key moved.
 bool rename_key(Call& call, bool replace) {
   const View from = call.args[1];
@@ -41,6 +47,7 @@ bool rename_key(Call& call, bool replace) {
   const bool taken = static_cast<bool>(call.db.find(to));
   if (!object) refuse(kNoSuchKey);
   if (from == to || (taken && !replace)) return false;
+  if (taken) note_replaced(call.db, to);
   values::rename(call.db, object, to);
   call.db.notify(kGeneric, "rename_from", from);
   call.db.notify(kGeneric, "rename_to", to);
@@ -69,7 +76,9 @@ void copy(Call& call) {
   const View to = call.args[2];
   if (destination.index() == call.db.index() && call.args[1] == to) refuse(kSameObject);
   const Object source = call.db.find(call.args[1]);
-  if ((destination.find(to) && !replace) || !source) return call.reply.integer(0);
+  const bool taken = static_cast<bool>(destination.find(to));
+  if ((taken && !replace) || !source) return call.reply.integer(0);
+  if (taken) note_replaced(destination, to);
   values::copy(call.db, source, destination, to);
   destination.notify(kGeneric, "copy_to", to);
   call.reply.integer(1);
