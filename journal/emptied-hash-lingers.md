@@ -11,6 +11,9 @@ Keeping the time of its end in the key's header would spare scans a lookup. It w
 
 **A bug that the fix nearly made.** `KEYS` lets go of all records after each step, which was safe in the main transaction only because a scan opened none. Now it may, so letting go applies only to transactions that run aside.
 
+**A bug that it did make.** `EXEC` failed if a watched hash had lost its last field before `WATCH` and was removed after it, although the client had seen no hash. The removal was noted as a write of that moment. It is now noted as an expiry
+at the last field's deadline, with the hash's last write, just as for a key that expires (`Keyspace.WatchCountsTheEndOfAHashOnlyIfAFieldWasAlive`).
+
 **Tests.** `FieldDeadlines.AHashIsGoneWithItsLastFieldEvenBeforeASweep` and `FieldDeadlines.KeysLooksIntoOverdueHashesAmongManyKeys`.
 
 **Cost.** While a hash is overdue, each command on it reads one more path, and a scan reads its key.

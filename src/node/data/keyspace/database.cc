@@ -91,8 +91,9 @@ bool Database::is_emptied(Object& object) {
 
 void Database::remove_emptied(Object& hash) {
   const Bytes key(hash.record_.name());
+  const UnixMs end = FieldDeadlines(*this, hash).end_of_hash();
   notify(kExpired, "hexpired", key);
-  erase(hash);
+  erase(hash, end);
   notify(kGeneric, "del", key);
 }
 
@@ -121,19 +122,20 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   return object;
 }
 
-void Database::erase(Object& object) {
+void Database::erase(Object& object, UnixMs ended) {
   if (!object.record_.exists()) return;
   const Header header = object.header();
   if (header.indexed != 0) ExpiryIndex(*this).erase(header.indexed, object.record_.name());
-  remove(object, header);
+  remove(object, header, ended);
 }
 
 // The key is out of the expiry index already.
-void Database::remove(Object& object, Header header) {
+void Database::remove(Object& object, Header header, UnixMs ended) {
   const View key = object.record_.name();
   if (header.expired(context_->now)) note_expiry(key);
   if (header.paged) free_pages(*this, header.type, object.body());
   if (header.deadline != kNoDeadline) assign(txn(), contents().deadlines, contents().deadlines - 1);
+  if (ended != kNoDeadline) header.deadline = ended;  // to WATCH, it expired then
   note_removal(key, header);
   object.record_.erase();
 }
@@ -285,10 +287,11 @@ void Database::note_removal_of_all(Database destination) {
 }
 
 bool Database::changed_since(View key, Version version, UnixMs time) {
-  const Object object = find(key);
-  const Header header = object.header();
+  Object object = find(key);
+  Header header = object.header();
   const Catalog& catalog = context_->catalog;
-  if (header.version > version || object.emptied_) return true;
+  if (header.version > version) return true;
+  if (object.emptied_) header.deadline = FieldDeadlines(*this, object).end_of_hash();
   if (object) return catalog.upheavals[index_].swap > version;
   if (header.deadline != kNoDeadline && !header.expired(time)) return true;
   return catalog.upheavals[index_].unlisted_removal > version || catalog.removals.any_since(index_, key, version, time);

@@ -65,8 +65,8 @@ class Database {
   Object find(View key, Type type);  // throws WRONGTYPE
   // Replaces whatever was there, its deadline included.
   Object create(View key, Type type, View body, UnixMs deadline = kNoDeadline);
-  void erase(Object& object);             // in constant time, whatever its size
-  void rename(Object& object, View key);  // likewise; `key` is another key, and is replaced
+  void erase(Object& object) { erase(object, kNoDeadline); }  // in constant time, whatever its size
+  void rename(Object& object, View key);                      // likewise; `key` is another key, and is replaced
   void set_deadline(Object& object, UnixMs deadline);
   void sweep_by(Object& object, UnixMs time);  // has a sweep look at it once that time has passed, or sooner
   uint64_t new_id();                           // never given out before
@@ -98,7 +98,8 @@ class Database {
   bool is_emptied(Object& object);
   void remove_emptied(Object& hash);
   void expire_fields(Object& hash, Visitor<bool()> go_on);
-  void remove(Object& object, Header header);
+  void erase(Object& object, UnixMs ended);  // the last deadline of a hash whose fields have all expired
+  void remove(Object& object, Header header, UnixMs ended = kNoDeadline);
   void note_expiry(View key);
   void note_removal(View key, const Header& header);
   void note_removal_of_all(Database destination);

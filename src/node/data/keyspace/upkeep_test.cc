@@ -216,6 +216,38 @@ TEST_P(Keyspace, WatchCountsAnExpiryOnlyIfTheKeyWasAlive) {
   }
 }
 
+TEST_P(Keyspace, WatchCountsTheEndOfAHashOnlyIfAFieldWasAlive) {
+  redis.catalog.behaviour = 3;
+  redis("HSETEX k PX 10 FIELDS 1 a 1");
+  redis("HSETEX k PX 20 FIELDS 1 b 1");
+  redis("EXPIRE k 1000");
+  redis.now += 20;
+  const Watch alive = watch("k");
+  redis.now += 1;
+  const Watch dead = watch("k");
+  const auto stops_a_read = [&](const Watch& watched) {
+    const std::array<View, 2> args{"EXISTS", "k"};
+    const machine::Step step{commands::lookup(args), args};
+    return redis.run({.steps = {&step, 1}, .transaction = true, .watches = {&watched, 1}}) == "*-1\r\n";
+  };
+  for (int removed = 0; removed < 2; ++removed) {  // by the first write that looks
+    EXPECT_TRUE(stops_a_read(alive));
+    EXPECT_FALSE(stops_a_read(dead));
+    EXPECT_FALSE(changed(dead));
+    EXPECT_TRUE(changed(alive));
+  }
+
+  redis("HSETEX k PX 10 FIELDS 1 a 1");
+  redis("HSET k b 1");
+  const Watch before_its_last_field_went = watch("k");
+  redis("HDEL k b");
+  redis.now += 11;
+  const Watch after = watch("k");
+  redis.sweep();
+  EXPECT_TRUE(changed(before_its_last_field_went));
+  EXPECT_FALSE(changed(after));
+}
+
 TEST_P(Keyspace, WatchSeesTheFlushOfALargeDatabase) {
   set_many(1000, 100'000);
   const Watch watched = watch("k1");
