@@ -43,4 +43,6 @@ while the set is written, renamed, copied and swapped. 100 seeds were run once; 
 **Cost.** Once, after the upgrade: a listing of all keys, and a read of every sorted set, with a random read of the order for each member. Until the sweeps reach a
 damaged set, it answers as before. During a rolling upgrade the fault can still strike, since nodes must agree.
 
-**Left as it is.** A small set is mended within the `RENAME` or `COPY` that moves it during the listing. If that operation is then undone, its log line comes early, and again later.
+**A repair was logged twice.** A small set is mended within the `RENAME` or `COPY` that moves it during the listing, and its line was logged at once. If that operation was then undone, the line came again later, and an
+operator who adds lost scores back would have added one twice. The lines now wait in the transaction, which drops them at a rollback and logs them at its commit (`Board.LogsNoRepairThatIsUndone`). A node that restarts applies entries again, and no
+memory of lines would outlast that, so each line ends with the repair's number, which is replicated.

@@ -85,10 +85,10 @@ const Command* named_by(const NameIndex::Entry& entry, Args args) {
 }
 
 // A pop drops an element that fills a page unread, so if pops are not undone, one cold run of many finds all their
-// pages. They leave each tree sound whatever is missing, as all commands on lists do; a sorted set's index may keep the
-// member.
+// pages. The same goes for a trim by rank. They leave each tree sound whatever is missing, as all commands on lists do;
+// a sorted set's index may keep the member.
 bool may_stay_in_a_cold_run(const Command& command) {
-  if (command.name.find("pop") != View::npos) return true;
+  if (command.name.find("pop") != View::npos || command.name == "zremrangebyrank") return true;
   const auto all = families();
   return std::ranges::count(std::ranges::find(all, "list", &Family::group)->commands, command.name, &Command::name) > 0;
 }

@@ -76,8 +76,8 @@ class Repair {
 
   void finish() {
     keyspace::assign(context_.txn, context_.catalog.since3.repair, state_);
+    for (Bytes& line : lines_) context_.txn.warn_on_commit(std::move(line));
     if (context_.dry || context_.txn.cold()) return;
-    for (const Bytes& line : lines_) log_line(Severity::kWarning, line);
     if (!state_.under_way()) log_info("all sorted sets are checked, with {} repairs", state_.repaired_members);
   }
 
@@ -145,9 +145,9 @@ class Repair {
   }
 
   void report(const Database& db, View key, View member, View what) {
-    ++state_.repaired_members;
-    lines_.push_back(fmt::format("repaired the sorted set {} in database {}: the member {} {}", quoted(key), db.index(),
-                                 quoted(member), what));
+    // Every node logs it, and again if it applies the entry again, so the number says which lines are one repair.
+    lines_.push_back(fmt::format("repaired the sorted set {} in database {}: the member {} {} (repair {})", quoted(key),
+                                 db.index(), quoted(member), what, ++state_.repaired_members));
   }
 
   Context& context_;

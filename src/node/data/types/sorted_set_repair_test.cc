@@ -1,5 +1,7 @@
 #include "node/data/types/sorted_set_repair.h"
+#include "common/base/logging.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -191,6 +193,25 @@ TEST_P(Board, KeepsTheScoreThatWasFound) {
   while (repairing()) sweep_once();
   EXPECT_EQ(run({"ZCARD", "z"}), std::to_string(members.size()));
   EXPECT_TRUE(run(read) == scores);
+}
+
+TEST_P(Board, LogsNoRepairThatIsUndone) {
+  start(2);
+  run({"ZADD", "small", "1", "ada", "2", "adb"});
+  hot_.transact([](keyspace::Context& context) {
+    keyspace::Object set = keyspace::Database(context, 0).find("small");
+    set.splice(set.body().rfind('b'), 1, "a");
+  });
+  upgrade();
+  set_least_severity(Severity::kWarning);
+  ::testing::internal::CaptureStderr();
+  EXPECT_THAT(hot_({"EVAL", "redis.call('rename', 'small', 'undone') return #string.rep('x', 6e7)", "0"}),
+              ::testing::HasSubstr("too much work"));
+  hot_("RENAME small kept");
+  hot_.sweep();
+  const Bytes lines = ::testing::internal::GetCapturedStderr();
+  EXPECT_EQ(std::ranges::count(lines, '\n'), 1) << lines;
+  EXPECT_THAT(lines, ::testing::HasSubstr(R"("kept" in database 0: the member "ada" was listed twice: it loses 2)"));
 }
 
 TEST_P(Board, IsRepairedWhileItIsWrittenRenamedAndCopied) {

@@ -19,6 +19,7 @@
 #include "node/storage/cache/heap.h"
 #include "node/storage/cache/hold.h"
 #include "node/storage/cache/queue.h"
+#include "node/storage/cache/streaks.h"
 #include "node/storage/cache/trickle.h"
 #include "node/storage/cache/version.h"
 
@@ -206,6 +207,7 @@ class Cache final : private store::Store::Reader {
   size_t load_bytes_ = 0;
   int lately_found_ = 0;  // rises while the records that are looked for in the store are there
   Trickle trickle_;
+  Streaks streaks_;
   absl::flat_hash_map<uint64_t, uint32_t> pins_;  // by hash, since an item moves when it changes
   size_t held_bytes_ = 0;
   size_t held_apart_bytes_ = 0;

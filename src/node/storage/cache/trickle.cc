@@ -55,8 +55,10 @@ void Trickle::on_read(const Load& load, size_t bytes) {
 
 void Trickle::let_out() {
   let_out(waiting_, under_way_, under_way_max_);
-  let_out(held_back_, huge_under_way_, std::max<size_t>(kHugeBytesAtOnce / huge_bytes_, 2));
+  let_out(held_back_, huge_under_way_, huge_at_once());
 }
+
+size_t Trickle::huge_at_once() const { return std::max<size_t>(kHugeBytesAtOnce / huge_bytes_, 2); }
 
 void Trickle::let_out(Loads& loads, size_t& under_way, size_t under_way_max) {
   while (!loads.empty() && under_way < under_way_max) {

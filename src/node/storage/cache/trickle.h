@@ -38,6 +38,7 @@ class Trickle {
   void issue(Load& load);  // ahead of its turn, unless it has been issued
   // For one that may take megabytes. Only a few of those are under way at once, fewer the larger the last have been.
   void hold_back(Load& load);
+  size_t huge_at_once() const;
   void on_read(const Load& load, size_t bytes);
 
  private:

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/base/check.h"
+#include "common/base/logging.h"
 #include "common/base/random.h"
 
 namespace lockstep::cache {
@@ -81,13 +82,14 @@ Record Txn::find_maybe_huge(Space space, View name) {
 
 Record Txn::fresh(Space space, View name) { return open(space, name, true, 0); }
 
-bool Txn::read_ahead(Space space, View name) {
+bool Txn::read_ahead(Space space, View name, bool may_be_huge) {
   const store::Key key = store::Key::of(space, name);
   if (kind_ == Kind::kShared || cache_.find_space(space) == nullptr) return false;
   if ((cache_.much_is_held() && !streams_) || cache_.find(key) != nullptr ||
       cache_.admit(cache_.space(space), key, false)->loading == 0)
     return false;
-  cache_.trickle_.issue(cache_.loads_.find(key)->second);
+  Load& load = cache_.loads_.find(key)->second;
+  may_be_huge ? cache_.trickle_.hold_back(load) : cache_.trickle_.issue(load);
   return true;
 }
 
@@ -117,6 +119,7 @@ Record Txn::open(Space space, View name, bool known_absent, size_t expected_byte
 // Starts the read, and returns whether to suspend for it.
 bool Txn::await_load(const store::Key& key, bool known_absent) {
   Load& load = cache_.loads_.find(key)->second;
+  if (fingerprint_ != nullptr) ++misses_in_turn_;
   // Reads that were not foreseen are made one by one, and running on cold finds the rest sooner. But no hold keeps what
   // was only glanced at, so only waiting is sure to end.
   if (const int runs = hold_ != nullptr ? hold_->waits() : 0; reads_ahead_ && !load.issued && runs < kRunsOnMax)
@@ -372,6 +375,7 @@ void Txn::rollback(Savepoint savepoint) {
   ++stretch_;
   words_.restore_to(marked_words_ = savepoint.words);
   dropped_.resize(savepoint.drops);
+  while (!warnings_.empty() && warnings_.back().first > savepoint.records) warnings_.pop_back();
   for (; unread_.size() > savepoint.erasures; unread_.pop_back()) {
     counted_space(unread_.back().space).size.add(unread_.back().size);
     counted_total().add(unread_.back().size);
@@ -397,6 +401,7 @@ void Txn::rollback(Savepoint savepoint) {
 
 void Txn::commit() {
   CHECK(!cold_);
+  for (const auto& [undos, line] : warnings_) log_line(Severity::kWarning, line);
   end(true);
 }
 
@@ -466,6 +471,7 @@ void Txn::end(bool committed) {
   const bool was_large = slot_count_ > kSlotsKept || undo_bytes_.size() + undo_.size() * sizeof(Undo) > 256 * kKiB;
   slot_count_ = 0;
   dropped_.clear();
+  warnings_.clear();
   missed_.clear();
   wanted_.clear();
   undo_.clear();

@@ -136,7 +136,10 @@ class Txn {
   View glance(Space space, View name);
   std::optional<View> peek(const store::Key& key);  // likewise, but it is nothing unless the record is in memory
   // For a later transaction: it is not charged, and leaves this one warm. Returns whether a read began.
-  bool read_ahead(Space space, View name);
+  bool read_ahead(Space space, View name, bool may_be_huge = false);
+  size_t huge_reads_at_once() const { return cache_.trickle_.huge_at_once(); }
+  uint64_t misses_in_turn() const { return misses_in_turn_; }  // grows when the log has to wait for a record
+  Streaks& streaks() { return cache_.streaks_; }
   bool cold() const { return cold_; }
   uint64_t holes() const { return holes_ + wanted_.size(); }  // grows whenever it is given one, or a scan is cold
   size_t misses() const { return missed_.size(); }            // distinct cold records met so far
@@ -218,6 +221,8 @@ class Txn {
   void release(Savepoint savepoint) { words_.forget_repeats_after(marked_words_ = savepoint.outer_words); }
   // For replicated state that is not in records: a rollback restores it.
   void save(std::span<std::byte> part) { words_.save(part); }
+  // A warning about what it has just written, for the process's log. A rollback takes it back.
+  void warn_on_commit(Bytes line) { warnings_.emplace_back(undo_.size(), std::move(line)); }
 
  private:
   friend class Record;
@@ -324,6 +329,7 @@ class Txn {
   uint64_t records_met_ = 0;
   uint64_t disk_bytes_ = 0;
   uint64_t holes_ = 0;
+  uint64_t misses_in_turn_ = 0;
   bool cold_ = false;
   bool gave_up_ = false;
   bool streams_ = false;
@@ -344,7 +350,8 @@ class Txn {
   SavedWords words_;
   size_t marked_words_ = 0;  // at the latest savepoint that has not been released
   std::vector<Space> dropped_;
-  std::vector<UnreadErasure> unread_;  // counted as erased, and carried out by the commit
+  std::vector<UnreadErasure> unread_;               // counted as erased, and carried out by the commit
+  std::vector<std::pair<size_t, Bytes>> warnings_;  // each with the number of undos before it
 
   Version* version_ = nullptr;
   Hold::Kept kept_at_start_;

@@ -173,6 +173,8 @@ class Inner {
 };
 
 cache::Record open_child(const Home& home, Inner parent, uint32_t child);
+// For a leaf that the log has to wait for. Only an operation's first miss can be the next step of a streak.
+void note_missed_leaf(const Home& home, Inner parent, uint32_t child, bool is_first_miss);
 
 void shift_ends(std::span<char> ends, uint16_t by);  // adds to each 16-bit number
 std::vector<Child> children_of(View page);

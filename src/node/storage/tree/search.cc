@@ -133,11 +133,9 @@ class Walk {
   size_t largest_leaf_bytes_ = 0;
 };
 
-}  // namespace
-
 // Each step of a search depends on the last, so the lines of a page would otherwise come from memory one by one. The
 // pages further up are few, and so are near the processor already.
-cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
+cache::Record find_child(const Home& home, Inner parent, uint32_t child) {
   if (parent.height() == 1 && parent.count(child) == 1)
     return home.txn().find_maybe_huge(home.space(), parent.name(child));
   if (parent.height() > 2) return home.txn().find(home.space(), parent.name(child));
@@ -147,6 +145,16 @@ cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
   const cache::Record record = home.txn().find(home.space(), parent.name(child), kUsualLeafBytes);
   const View page = record.value().substr(0, kInnerBytes);
   fetch_lines(page.substr(std::min(page.size(), kUsualLeafBytes - kLineBytes)));
+  return record;
+}
+
+}  // namespace
+
+cache::Record open_child(const Home& home, Inner parent, uint32_t child) {
+  const uint64_t misses = home.txn().misses_in_turn();
+  const bool was_warm = !home.txn().cold();
+  const cache::Record record = find_child(home, parent, child);
+  if (home.txn().misses_in_turn() != misses && parent.height() == 1) note_missed_leaf(home, parent, child, was_warm);
   return record;
 }
 
