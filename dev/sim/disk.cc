@@ -54,15 +54,18 @@ class Disk::File final : public io::File {
     check_aligned(offset, bytes);
     RETURN_IF_ERROR(make_room(offset + bytes.size()));
     spend(disk_.timing_.write);
+    const Status status = disk_.luck(path_);
+    if (!status.ok()) bytes = bytes.substr(0, disk_.loop_.timeline().rng().below(bytes.size() + 1));
     contents().write(offset, bytes);
     mend(offset, offset + bytes.size());
     disk_.note_change();
-    return absl::OkStatus();
+    return status;
   }
 
   Status sync() override {
     if (disk_.syncs_fail_) return absl::InternalError(fmt::format("cannot sync {}: Input/output error", path_));
     spend(disk_.timing_.sync);
+    RETURN_IF_ERROR(disk_.luck(path_));
     contents().sync();
     disk_.note_change();
     return absl::OkStatus();
@@ -105,6 +108,7 @@ class Disk::File final : public io::File {
     const auto [first_bad, end_bad] = bad_sectors(offset, offset + into.size());
     if (disk_.reads_fail_ || first_bad != end_bad)
       return absl::InternalError(fmt::format("cannot read {}: Input/output error", path_));
+    RETURN_IF_ERROR(disk_.luck(path_, true));
     return contents().read(offset, into);
   }
 
@@ -127,6 +131,7 @@ std::unique_ptr<io::File> Disk::handle(uint64_t number, View path, io::Access ac
 }
 
 Result<std::unique_ptr<io::File>> Disk::open(View path, io::Access access) {
+  RETURN_IF_ERROR(luck(path, true));
   const auto found = image_.names.find(normal(path));
   if (found == image_.names.end()) return missing(path);
   return handle(found->second, path, access);
@@ -135,6 +140,7 @@ Result<std::unique_ptr<io::File>> Disk::open(View path, io::Access access) {
 Result<std::unique_ptr<io::File>> Disk::create(View path, io::Access access) {
   const Bytes name = normal(path);
   if (!image_.directories.contains(parent_of(name))) return missing(path);
+  RETURN_IF_ERROR(luck(path));
   if (!image_.names.contains(name)) {
     image_.files[++files_made_] = {};
     change_name({.directory = parent_of(name), .to = name, .file = files_made_});
@@ -149,11 +155,13 @@ Status Disk::rename(View from, View to) {
   const Bytes directory = parent_of(normal(to));
   if (found == image_.names.end()) return missing(from);
   if (!image_.directories.contains(directory)) return missing(to);
+  RETURN_IF_ERROR(luck(from));
   change_name({directory, found->first, normal(to), found->second});
-  return absl::OkStatus();
+  return luck(from);
 }
 
 Status Disk::remove(View path) {
+  RETURN_IF_ERROR(luck(path));
   const Bytes name = normal(path);
   if (const auto found = image_.names.find(name); found != image_.names.end()) {
     change_name({.directory = parent_of(name), .from = name, .file = found->second});
@@ -170,6 +178,7 @@ Status Disk::remove(View path) {
 Result<std::vector<Bytes>> Disk::list(View directory) {
   const Bytes name = normal(directory);
   if (!image_.directories.contains(name)) return missing(directory);
+  RETURN_IF_ERROR(luck(directory, true));
   std::vector<Bytes> found;
   const auto consider = [&](const Bytes& path) {
     if (path != name && parent_of(path) == name) found.push_back(std::filesystem::path(path).filename());
@@ -189,6 +198,7 @@ Status Disk::sync_directory(View path) {
   const Bytes name = normal(path);
   if (!image_.directories.contains(name)) return missing(path);
   loop_.spend(loop_.timeline().draw(timing_.sync));
+  RETURN_IF_ERROR(luck(path));
   for (const DiskImage::Renaming& renaming : image_.unsynced) {
     if (renaming.directory == name) carry_out(renaming, image_.saved_names);
   }
@@ -249,6 +259,14 @@ void Disk::change_name(DiskImage::Renaming renaming) {
   carry_out(renaming, image_.names);
   image_.unsynced.push_back(std::move(renaming));
   note_change();
+}
+
+Status Disk::luck(View path, bool reads) {
+  const auto [chance, reads_too] = flakiness_;
+  Rng& rng = loop_.timeline().rng();
+  if (chance == 0 || (reads && !reads_too) || !rng.chance(chance)) return {};
+  if (!reads && rng.chance(0.5)) return absl::ResourceExhaustedError(fmt::format("{}: No space left on device", path));
+  return absl::InternalError(fmt::format("{}: Input/output error", path));
 }
 
 void Disk::note_change() {

@@ -50,6 +50,9 @@ class Disk final : public io::Disk {
   void set_capacity(uint64_t bytes) { capacity_bytes_ = bytes; }  // past it, files cannot grow: ResourceExhausted
   void fail_reads(bool failing) { reads_fail_ = failing; }
   void fail_syncs(bool failing) { syncs_fail_ = failing; }
+  // Each call of any kind then fails with this chance. A write that does leaves a part, and a file may have been
+  // renamed all the same.
+  void fail_at_random(double chance, bool reads_too = true) { flakiness_ = {chance, reads_too}; }
   void hang(bool hung) { loop_.set_disk_hung(hung); }  // for calls on workers
   void spoil_sector(View path, uint64_t offset);       // it cannot be read until it is written or cut off
   void flip_bit(View path, uint64_t offset, int bit = 0);
@@ -70,6 +73,7 @@ class Disk final : public io::Disk {
   std::unique_ptr<io::File> handle(uint64_t number, View path, io::Access access);
   void change_name(DiskImage::Renaming renaming);
   void note_change();
+  Status luck(View path, bool reads = false);  // an error, if this call is to fail at random
   void forget_unreachable();
 
   Loop& loop_;
@@ -80,6 +84,7 @@ class Disk final : public io::Disk {
   uint64_t files_made_ = 0;
   uint64_t changes_ = 0;
   uint64_t capacity_bytes_ = UINT64_MAX;
+  std::pair<double, bool> flakiness_;  // the arguments of `fail_at_random`
   bool reads_fail_ = false;
   bool syncs_fail_ = false;
   std::optional<uint64_t> doomed_after_;  // the count of changes at which `interrupt` began

@@ -8,6 +8,7 @@ namespace {
 void mend(Disk& disk) {
   disk.fail_reads(false);
   disk.fail_syncs(false);
+  disk.fail_at_random(0);
   disk.hang(false);
   disk.set_capacity(UINT64_MAX);
 }
@@ -41,6 +42,8 @@ Faults::Faults(Cluster& cluster, const Workload& workload)
                           &Faults::remove_node,
                           &Faults::fail_writes,
                           &Faults::fail_reads,
+                          &Faults::flaky_disk,
+                          &Faults::cut_power_at_a_step,
                           &Faults::hang_disk,
                           &Faults::block_ports,
                           &Faults::misroute,
@@ -313,6 +316,28 @@ void Faults::fail_reads() {
   later(a_while(), [member] { mend(member->machine.disk()); });
 }
 
+void Faults::flaky_disk() {
+  Member& member = cluster_.node(rng_.below(cluster_.nodes().size()));
+  if (member.spare) return;
+  const bool reads_too = std::ranges::count(forgetful_, &member) > 0 && rng_.chance(0.7);
+  member.machine.disk().fail_at_random(0.3 / static_cast<double>(1 << rng_.below(9)), reads_too);
+  (reads_too ? corrupted_ : told_to_stop_).insert(&member);
+  later(3 * a_while(), [&member] { mend(member.machine.disk()); });
+}
+
+// After so many calls to its disk, and again as it recovers: in a flush, a merge or a copy of a peer.
+void Faults::cut_power_at_a_step() {
+  Member& member = cluster_.node(rng_.below(cluster_.nodes().size()));
+  if (member.spare) return;
+  for (uint64_t times = 1 + rng_.below(5); times > 0; --times) {
+    member.start();
+    const uint64_t step = member.machine.disk().changes() + 1 + rng_.below(rng_.chance(0.5) ? 8 : 60);
+    world_.run_until([&] { return member.machine.disk().changes() >= step; }, 1s);
+    member.crash(rng_.chance(0.8));
+  }
+  member.start();
+}
+
 void Faults::remove_node() {
   const Member* member = any_forgetful();
   if (member == nullptr || member->is_replica) return;
@@ -358,7 +383,8 @@ void Faults::flip_bit() {
   const std::vector<Bytes> paths = disk.paths();
   if (paths.empty()) return;
   const Bytes& path = paths[rng_.below(paths.size())];
-  const uint64_t size = (*disk.open(path, io::Access::kBuffered))->size();
+  const auto file = disk.open(path, io::Access::kBuffered);
+  const uint64_t size = file.ok() ? (*file)->size() : 0;
   if (size == 0) return;
   if (member->is_replica && rng_.chance(0.3)) {
     disk.spoil_sector(path, rng_.below(size));

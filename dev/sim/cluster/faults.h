@@ -50,6 +50,8 @@ class Faults {
   void grow();
   void fail_writes();
   void fail_reads();
+  void flaky_disk();
+  void cut_power_at_a_step();
 
   void isolate(const Member& member, Duration length);
   void end_duplicate();
