@@ -1,6 +1,7 @@
 """A node's --skip, for an operation that some node has got past."""
 
 import re
+import time
 
 import pytest
 
@@ -209,6 +210,23 @@ def test_a_node_takes_the_data_of_an_old_one_that_is_past(make_cluster, tmp_path
     upgrade(old)
     incident.skip(spots, old)
     incident.expect(5000 if has_flag else 0, gold)
+
+
+def test_a_node_goes_back_to_its_own_data_if_the_old_one_that_was_past_gives_none(make_cluster, tmp_path):
+    incident = incident_on("0.3.0", make_cluster, tmp_path)
+    new, old = incident.cluster.nodes
+    old.client()("DEL", "board")
+    gold = count_and_earn(old.client(), "board")
+    spots = incident.find("del")
+    upgrade(new)
+    old.pause()
+    incident.skip(spots, new)
+    wait_until(lambda: f"or are removed: {old.peer_address}" in new.output())
+    time.sleep(0.5)  # in which the log names it as a donor, unless it has been silent for long
+    old.kill()
+    lockstep("remove-node", old.peer_address, "--force", *incident.cluster.admin_flags, check=True)
+    new.wait_for("serving")
+    assert new.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
 
 
 def test_a_restore_does_not_run_what_the_nodes_skipped(incident, tmp_path):
