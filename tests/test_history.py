@@ -10,6 +10,7 @@ from dataclasses import replace
 import pytest
 
 from harness import ROOT, Process, wait_until
+from harness.cgroup import MemoryCgroup
 from history.check import check_files, violations
 from history.events import CLOSED, CONFLICT, OK, Call, Digest, Final, Span, read_events
 from history.model import History
@@ -18,10 +19,35 @@ from history.model import History
 FLAGS = os.environ.get("HISTORY_FLAGS", "").split()
 
 
+def run_history(tmp_path, *flags):
+    command = [sys.executable, "-m", "history.run", "--dir", tmp_path / "run", *flags]
+    assert subprocess.run(["setpriv", "--pdeathsig", "KILL", *command], cwd=ROOT / "tests").returncode == 0
+
+
 @pytest.mark.timeout(0 if FLAGS else 600)
 def test_promises_hold_while_real_processes_fail(tmp_path):
-    command = [sys.executable, "-m", "history.run", "--dir", tmp_path / "run", *FLAGS]
-    assert subprocess.run(["setpriv", "--pdeathsig", "KILL", *command], cwd=ROOT / "tests").returncode == 0
+    run_history(tmp_path, *FLAGS)
+
+
+def some_faults(names):
+    return "--rounds", "1", "--only", names
+
+
+@pytest.mark.timeout(600)
+def test_promises_hold_at_capacity_and_beside_a_wrong_clock(tmp_path):
+    full = "--full", "--players", "5000", "--node-flags", "--memory 64mb --disk 128mb"
+    run_history(
+        tmp_path, *full, "--wrong-clock", *some_faults("kill_minority,kill_everything,pause_leader,node_forgets")
+    )
+
+
+@pytest.mark.timeout(600)
+def test_promises_hold_in_a_memory_cgroup(tmp_path):
+    MemoryCgroup(1 << 30).remove()  # or the test is skipped
+    if b"tmpfs" in subprocess.check_output(["stat", "--file-system", "--format=%T", tmp_path]):
+        pytest.skip("files in memory would count against the cgroup")
+    confined = "--cgroup-mb", "128", "--node-flags", "--memory 128mb --disk 700mb"
+    run_history(tmp_path, *confined, *some_faults("kill_node,kill_in_checkpoint,node_forgets"))
 
 
 def test_promises_hold_while_the_cluster_fills_and_empties(make_cluster, tmp_path):
