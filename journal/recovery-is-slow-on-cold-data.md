@@ -19,5 +19,5 @@ The deletions now recover in 1 s, and the draws in 9, which is the processor tim
 
 **Cost.** One pass over the store, in slow starts only.
 
-**Not taken.** A new checkpoint to read from: it waits for the end of the entry, and in the test one entry held the whole chain. Scouting sweeps: each needs the one before to have run. Preloading at every start: most have nothing to apply. Fewer slices in
-a fetch, to save their seeks: not measured.
+**Not taken.** A new checkpoint to read from: it waits for the end of the entry, and in the test one entry held the whole chain. Scouting sweeps: each needs the one before to have run. Preloading at every start: most have nothing to apply. Slow fetches have
+[a file of their own](catch-up-is-slow-on-a-busy-disk.md).

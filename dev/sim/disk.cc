@@ -210,6 +210,19 @@ Status Disk::sync_directory(View path) {
 
 Status Disk::lock_directory(View path) { return list(path).status(); }
 
+void Disk::overlap(size_t count, Visitor<void(size_t)> call) {
+  constexpr size_t kAtOnce = 16;
+  std::array<Duration, kAtOnce> lanes{};
+  for (size_t index = 0; index < count; ++index) {
+    const Duration before = loop_.spent();
+    call(index);
+    const Duration taken = loop_.spent() - before;
+    *std::ranges::min_element(lanes) += taken;
+    loop_.spend(-taken);
+  }
+  loop_.spend(std::ranges::max(lanes));
+}
+
 void Disk::flip_bit(View path, uint64_t offset, int bit) {
   image_.files.at(image_.names.at(normal(path))).flip_bit(offset, bit);
 }

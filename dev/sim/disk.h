@@ -45,6 +45,7 @@ class Disk final : public io::Disk {
   Status make_directory(View path) override;
   Status sync_directory(View path) override;
   Status lock_directory(View path) override;
+  void overlap(size_t count, Visitor<void(size_t)> call) override;
 
   Timing& timing() { return timing_; }
   void set_capacity(uint64_t bytes) { capacity_bytes_ = bytes; }  // past it, files cannot grow: ResourceExhausted

@@ -47,6 +47,7 @@ class Loop final : public io::Loop {
   void post_aside(Task step);  // of a client thread: runs in this turn or the next, at any `let_threads_read`
   void send_later(Task send);  // runs at the end of the turn
   void spend(Duration time) { spent_ += time; }  // a blocking call took this long, which delays its job's `done`
+  Duration spent() const { return spent_; }
   // While the disk hangs, a job that has used it does not end.
   void set_disk_hung(bool hung);
   void when_disk_answers(Task task);

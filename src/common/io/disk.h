@@ -44,6 +44,9 @@ class Disk {
   virtual Status sync_directory(View path) = 0;
   virtual Status lock_directory(View path) = 0;  // until the process ends; fails if another process holds it
 
+  // Makes `call(0)` and on, perhaps from other threads, so that their waits for the disk pass together.
+  virtual void overlap(size_t count, Visitor<void(size_t index)> call) = 0;
+
   // From the loop only. On a busy one, asynchronous reads may wait a moment for others; those issued up to the end of
   // this turn do not.
   virtual void hurry_reads() {}

@@ -18,6 +18,14 @@ Result<Bytes> read_file(Disk& disk, View path, size_t bytes_max) {
   return contents;
 }
 
+Status remove_files(Disk& disk, View directory, std::span<const Bytes> names) {
+  std::vector<Status> outcomes(names.size());
+  disk.overlap(names.size(),
+               [&](size_t index) { outcomes[index] = disk.remove(fmt::format("{}/{}", directory, names[index])); });
+  for (const Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
+  return {};
+}
+
 Status write_sealed(Disk& disk, View directory, View name, View contents) {
   const Bytes path = fmt::format("{}/{}", directory, name);
   const Bytes draft = path + ".new";

@@ -11,4 +11,6 @@ Result<Bytes> read_file(Disk& disk, View path, size_t bytes_max = kGiB);
 Status write_sealed(Disk& disk, View directory, View name, View contents);
 Result<Bytes> read_sealed(Disk& disk, View directory, View name);
 
+Status remove_files(Disk& disk, View directory, std::span<const Bytes> names);  // as many as it can
+
 }  // namespace lockstep::io

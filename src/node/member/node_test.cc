@@ -49,6 +49,20 @@ class Nodes : public ::testing::Test {
     }
   }
 
+  void write_to_every_database() {
+    for (int round = 0; round < 4; ++round) {
+      for (int database = 0; database < keyspace::kDatabases; ++database) {
+        sim::Connection connection(cluster, verdict, 1);
+        connection.send({"SELECT", std::to_string(database)});
+        for (int key = 0; key < 40; ++key) {
+          connection.send({"SET", std::to_string(world.rng().below(200)), testing::random_bytes(world.rng(), 3000)});
+        }
+        ASSERT_TRUE(world.run_until([&] { return connection.idle(); }, 10s));
+        world.run_for(50ms);
+      }
+    }
+  }
+
   void expect_repair_of(size_t wrong) {
     sim::Member& member = cluster.node(wrong);
     ASSERT_TRUE(world.run_until([&] { return member.node()->state() == feed::NodeState::kDiverged; }, 10s));
@@ -222,14 +236,38 @@ TEST_F(ThreeNodes, AFlippedBitInARecordThatIsAlsoOnDiskIsFoundAndRepaired) {
   EXPECT_EQ(get(wrong, "gold"), "value");
 }
 
-TEST_F(ThreeNodes, BothPeersGiveToOneThatFellOffTheLogWhileWritesGoOn) {
+TEST_F(ThreeNodes, APeerGivesToOneThatFellOffTheLogWhileWritesGoOn) {
   cluster.node(0).crash(false);
   write_past_the_logs_start();
   cluster.node(0).start();
   for (int write = 0; write < 1000; ++write) ask(1, {"INCR", "counter"});
   ASSERT_TRUE(heals());
   EXPECT_EQ(get(0, "counter"), "1000");
-  for (const size_t peer : {1, 2}) EXPECT_GT(cluster.node(peer).figure("snapshot_bytes_sent"), kMiB);
+  EXPECT_GT(cluster.node(1).figure("snapshot_bytes_sent") + cluster.node(2).figure("snapshot_bytes_sent"), 2 * kMiB);
+}
+
+TEST_F(ThreeNodes, OneWithAnOldOrEmptyDiskCatchesUpInTimeThoughAllDisksAreSlow) {
+  sim::Member& member = cluster.node(0);
+  write_to_every_database();
+  const sim::DiskImage old = member.machine.disk().copy();
+  write_to_every_database();
+  for (sim::Member& each : cluster.nodes()) each.machine.disk().timing() = {{20ms, 20ms}, {2ms, 2ms}, {20ms, 20ms}};
+  for (const sim::DiskImage& disk : {old, sim::DiskImage()}) {
+    member.lose_disk(false, disk);
+    member.start();
+    EXPECT_TRUE(world.run_until([&] { return cluster.healthy(); }, 10s));
+    EXPECT_EQ(member.figure("snapshots_installed"), 1);
+  }
+}
+
+TEST_F(ThreeNodes, OneTurnsToAnotherPeerWhenItsDonorsDiskHangs) {
+  write_to_every_database();
+  sim::Member& member = cluster.node(0);
+  member.lose_disk(false);
+  member.start();
+  ASSERT_TRUE(world.run_until([&] { return member.figure("snapshot_bytes_received") > 0; }, 5s));
+  cluster.node(cluster.node(1).figure("snapshot_bytes_sent") > 0 ? 1 : 2).machine.disk().hang(true);
+  EXPECT_TRUE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 10s));
 }
 
 // The log may have trimmed on the word of that copy, which is then one of the few that it relies on.

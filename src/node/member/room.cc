@@ -74,9 +74,9 @@ Status Node::check_memory_for(View checkpoint) {
   seeker_->limit_chunks(keyspace::work_bytes_in(options_.memory_bytes) / 2 + kChunkSlackBytes);
   keyspace::Capacity own;
   own.fit_memory(options_.memory_bytes);
-  cache::SpaceSize total;
-  for (const auto& [space, size] : state->sizes) total.add(size);
-  return own.share(keyspace::Share::kCeiling).holds(total) ? Status() : absl::OutOfRangeError("its index is too large");
+  return own.share(keyspace::Share::kCeiling).holds(seeker_->offered_size())
+             ? Status()
+             : absl::OutOfRangeError("its index is too large");
 }
 
 void Node::refuse_as_too_small(View flag, uint64_t bytes) {

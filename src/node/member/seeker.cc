@@ -1,6 +1,7 @@
 #include "node/member/seeker.h"
 
 #include "common/base/logging.h"
+#include "node/machine/checkpoint.h"
 
 namespace lockstep::node {
 namespace {
@@ -8,6 +9,9 @@ namespace {
 constexpr Duration kPauseBetweenRounds = 200ms;  // every donor was busy or gone
 constexpr Duration kPatience = 4s;
 constexpr UnixMs kNoticeMs = 80;  // for the request to reach all donors before the entry that they are to stop at
+// With a donor that owes its offer, or the next chunk. They double whenever a fetch fails for them.
+constexpr Duration kDonorPatience = 30s;
+constexpr Duration kDonorPatienceOnSmallData = 3s;
 
 }  // namespace
 
@@ -27,6 +31,14 @@ Seeker::Seeker(io::Loop& loop, wire::Endpoint& endpoint, feed::LogClient& log, f
   patience_->after(kPatience);
 }
 
+cache::SpaceSize Seeker::offered_size() const {
+  cache::SpaceSize total;
+  if (const auto state = machine::Checkpoint::decode(offer()); state.ok()) {
+    for (const auto& [space, size] : state->sizes) total.add(size);
+  }
+  return total;
+}
+
 void Seeker::try_next() {
   bytes_received_ = bytes_received();
   fetch_.reset();
@@ -43,6 +55,10 @@ void Seeker::try_next() {
   }
   const auto open_store = [this] {
     log_info("fetching the data from {}", asked_[fetch_->first_donor()]);
+    if (offered_size().stored_bytes() < catchup::kLargeDataBytes) {
+      fetch_->take_in_one_slice();
+      fetch_->set_patience(kDonorPatienceOnSmallData * patience_factor_);
+    }
     return open_store_();
   };
   const auto done = [this](const Status& status) { fetched(status); };
@@ -50,14 +66,15 @@ void Seeker::try_next() {
     asked_ = {std::move(donors_.front())};
     donors_.pop_front();
     fetch_.emplace(loop_, endpoint_.connect(asked_.front(), wire::Service::kSnapshot), open_store, at_least_, done);
-    return;
+  } else {
+    asked_ = donors_;
+    std::vector<std::unique_ptr<wire::Link>> links;
+    links.reserve(asked_.size());
+    for (const Bytes& donor : asked_) links.push_back(endpoint_.connect(donor, wire::Service::kShare));
+    fetch_.emplace(loop_, std::move(links), open_store,
+                   catchup::AskShare{{at_least_}, log_time_() + kNoticeMs, self_.zone}, done);
   }
-  asked_ = donors_;
-  std::vector<std::unique_ptr<wire::Link>> links;
-  links.reserve(asked_.size());
-  for (const Bytes& donor : asked_) links.push_back(endpoint_.connect(donor, wire::Service::kShare));
-  fetch_.emplace(loop_, std::move(links), open_store,
-                 catchup::AskShare{{at_least_}, log_time_() + kNoticeMs, self_.zone}, done);
+  fetch_->set_patience(kDonorPatience * patience_factor_);
 }
 
 void Seeker::fetched(const Status& status) {
@@ -69,6 +86,7 @@ void Seeker::fetched(const Status& status) {
   if (fetch_->offered()) {
     log_warning("fetching the data from {} failed: {}", asked_[fetch_->first_donor()], message_of(status));
   }
+  if (absl::IsDeadlineExceeded(status)) patience_factor_ *= 2;
   if (absl::IsOutOfRange(status)) return tell_(Result::kTooLarge);
   if (const auto usage = store_usage(); absl::IsResourceExhausted(status) && usage && usage->overfull)
     return tell_(Result::kNoRoom);

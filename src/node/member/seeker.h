@@ -3,6 +3,7 @@
 #pragma once
 
 #include "log/feed/log_client.h"
+#include "node/storage/cache/version.h"
 #include "node/storage/catchup/fetch.h"
 
 namespace lockstep::node {
@@ -24,6 +25,7 @@ class Seeker {
   uint64_t bytes_received() const { return bytes_received_ + (fetch_ ? fetch_->bytes_received() : 0); }
   // Of the fetch that is under way.
   View offer() const { return fetch_->offer(); }
+  cache::SpaceSize offered_size() const;
   void limit_chunks(size_t bytes) { fetch_->limit_chunks(bytes); }
   uint64_t chunks_received() const { return fetch_ ? fetch_->chunks_received() : 0; }
   std::optional<store::Usage> store_usage() const { return fetch_ ? fetch_->store_usage() : std::nullopt; }
@@ -46,6 +48,7 @@ class Seeker {
   std::deque<Bytes> donors_;
   std::deque<Bytes> asked_;
   bool tried_together_ = false;
+  int64_t patience_factor_ = 1;
   uint64_t bytes_received_ = 0;
   std::optional<catchup::Fetch> fetch_;
   std::unique_ptr<io::Alarm> retry_;

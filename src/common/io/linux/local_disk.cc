@@ -1,11 +1,13 @@
 #include "common/io/linux/local_disk.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -22,6 +24,10 @@ namespace fs = std::filesystem;
 constexpr mode_t kFileMode = 0640;
 constexpr mode_t kDirectoryMode = 0750;
 constexpr size_t kPipeBytesMax = kMiB;
+constexpr Duration kSlowCall = 1ms;
+constexpr int kQuickCallsToRecover = 16;
+constexpr size_t kOverlapMax = 24;
+constexpr size_t kOverlapStackBytes = kMiB;  // so that the C library keeps them all for the next time
 
 Status outcome(int returned, View action, View path) {
   return returned == 0 ? absl::OkStatus() : system_error(action, path);
@@ -162,6 +168,39 @@ class LocalDisk final : public Disk {
     return absl::OkStatus();
   }
 
+  // A thread costs far less than a wait for a busy disk, but about as much as one for a quick disk.
+  void overlap(size_t count, Visitor<void(size_t)> call) override {
+    std::atomic<size_t> next = 0;
+    const auto call_next = [&] {
+      const size_t index = next++;
+      if (index >= count) return false;
+      const auto began = std::chrono::steady_clock::now();
+      call(index);
+      slowness_ =
+          std::chrono::steady_clock::now() - began > kSlowCall ? kQuickCallsToRecover : std::max(slowness_ - 1, 0);
+      return true;
+    };
+    while (slowness_ == 0 && call_next()) continue;
+    auto work = [&] {
+      while (call_next()) continue;
+    };
+    const auto start = [](void* argument) -> void* {
+      (*static_cast<decltype(work)*>(argument))();
+      return nullptr;
+    };
+    pthread_attr_t small;
+    pthread_attr_init(&small);
+    pthread_attr_setstacksize(&small, kOverlapStackBytes);
+    std::vector<pthread_t> threads;
+    for (pthread_t thread{}; threads.size() + 1 < std::min(count, kOverlapMax) && next + 1 < count &&
+                             pthread_create(&thread, &small, start, &work) == 0;) {
+      threads.push_back(thread);
+    }
+    pthread_attr_destroy(&small);
+    work();
+    for (const pthread_t thread : threads) pthread_join(thread, nullptr);
+  }
+
   void hurry_reads() override { reader_.hurry(); }
 
   int reserve_files(int wanted) override {
@@ -194,6 +233,7 @@ class LocalDisk final : public Disk {
   }
 
   AsyncReader& reader_;
+  std::atomic<int> slowness_ = 0;  // how many quick calls in a row it takes before no more threads are used
   std::mutex mutex_;
   std::map<Bytes, Descriptor> pipes_;
   std::vector<std::pair<Bytes, Descriptor>> locks_;

@@ -19,8 +19,8 @@ constexpr Duration kIdleAfter = 150ms;  // if no entry of the time asked for has
 // for this many times that.
 constexpr int kRestPerLateness = 8;
 constexpr Duration kLatenessMax = 5ms;
-// Less is given without rests: it disturbs clients only briefly, and with them a recovery would miss its 15 seconds.
-constexpr uint64_t kRestfulBytesMin = 512 * kMiB;
+// Read at a time from small data, which goes without rests: each job also waits for two turns of a busy loop.
+constexpr size_t kHurriedBytes = kMiB;
 
 }  // namespace
 
@@ -29,7 +29,7 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
   Transfer(Donor& donor, std::unique_ptr<wire::Link> link)
       : Conversation(donor.loop_, std::move(link)),
         donor_(donor),
-        rests_(donor.source_.stored_bytes() >= kRestfulBytesMin),
+        rests_(donor.source_.stored_bytes() >= kLargeDataBytes),
         poll_(donor.loop_.alarm([this] { checkpoint_if_due(); })),
         rest_(donor.loop_.alarm([this] { await_turn(); })) {}
 
@@ -118,7 +118,8 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
   void give(Message message) {
     const size_t bytes = send(std::move(message));
     donor_.bytes_sent_ += bytes;
-    paced_until_ = std::max(paced_until_, now() - kPoll) + Duration(bytes * 1'000'000 / donor_.bytes_per_second_);
+    if (rests_)
+      paced_until_ = std::max(paced_until_, now() - kPoll) + Duration(bytes * 1'000'000 / donor_.bytes_per_second_);
   }
 
   void advance() {
@@ -136,41 +137,50 @@ class Donor::Transfer final : public Conversation, public std::enable_shared_fro
     donor_.give_turn();
   }
 
-  void read_chunk() {
+  void read_chunks() {
     const Instant began = now();
-    auto chunk = std::make_shared<Chunk>();
+    auto chunks = std::make_shared<Chunks>();
     io::Worker& worker = rests_ ? *donor_.worker_ : *donor_.prompt_worker_;
-    worker.run([chunk, snapshot = snapshot_, slice = slice_, from = *from_,
-                salt = ask_->salt] { chunk->read(*snapshot, slice, from, salt); },
-               [&donor = donor_, weak = weak_from_this(), chunk, began, lateness = lateness_] {
-                 donor.reading_ = false;
-                 donor.turn_->this_turn();
-                 const auto self = weak.lock();
-                 if (!self) return;
-                 // It also rests for as long as it read, which leaves the disk to the clients for half the
-                 // time.
-                 const Instant ended = self->now();
-                 const Duration rest = self->rests_ ? ended - began + kRestPerLateness * lateness : 0us;
-                 self->rested_at_ = ended + rest * std::min(chunk->bytes(), Chunk::kBytesEnough) / Chunk::kBytesEnough;
-                 self->offer(chunk);
-               });
+    worker.run(
+        [chunks, snapshot = snapshot_, slice = slice_, from = from_, salt = ask_->salt,
+         enough_bytes = rests_ ? 0 : kHurriedBytes]() mutable {
+          size_t bytes = 0;
+          do {
+            Chunk& chunk = *chunks->emplace_back(std::make_shared<Chunk>());
+            chunk.read(*snapshot, slice, *from, salt);
+            bytes += chunk.bytes();
+            from = chunk.status().ok() ? chunk.next() : std::nullopt;
+          } while (from && bytes < enough_bytes);
+        },
+        [&donor = donor_, weak = weak_from_this(), chunks, began] {
+          donor.reading_ = false;
+          donor.turn_->this_turn();
+          if (const auto self = weak.lock()) self->on_read(*chunks, began);
+        });
+  }
+
+  void on_read(const Chunks& chunks, Instant began) {
+    busy_ = false;
+    read_at_ = now();
+    if (const Status& status = chunks.back()->status(); !status.ok()) {
+      donor_.source_.on_damage(status);
+      return end(status);
+    }
+    // It also rests for as long as it read, which leaves the disk to the clients for half the time.
+    const Duration rest = rests_ ? read_at_ - began + kRestPerLateness * lateness_ : 0us;
+    rested_at_ = read_at_ + rest * std::min(chunks.back()->bytes(), Chunk::kBytesEnough) / Chunk::kBytesEnough;
+    for (const auto& chunk : chunks) offer(chunk);
+    if (!from_ && !share_) snapshot_.reset();
+    advance();
   }
 
   void offer(const std::shared_ptr<Chunk>& chunk) {
-    busy_ = false;
-    read_at_ = now();
-    if (!chunk->status().ok()) {
-      donor_.source_.on_damage(chunk->status());
-      return end(chunk->status());
-    }
     if (chunk->bytes() > kMiB && donor_.source_.on_large_chunk) donor_.source_.on_large_chunk(chunk->bytes());
     const bool grouped = share_ && chunk->worth_grouping();
     grouped ? give(chunk->sums()) : give(Marks{chunk->last(), chunk->marks()});
     (grouped ? summed_ : marked_).push_back(chunk);
     bytes_in_flight_ += chunk->bytes();
     from_ = chunk->next();
-    if (!from_ && !share_) snapshot_.reset();
-    advance();
   }
 
   Donor& donor_;
@@ -213,7 +223,7 @@ void Donor::give_turn() {
   for (const auto& transfer : transfers_) held_bytes += transfer->held_bytes();
   if (held_bytes > kHeldBytesMax) return turn_->after(kTurnPoll);
   reading_ = true;
-  due_.front().lock()->read_chunk();
+  due_.front().lock()->read_chunks();
   due_.pop_front();
 }
 

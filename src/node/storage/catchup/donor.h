@@ -21,7 +21,7 @@ class Donor {
     Callback<void(size_t bytes)> on_large_chunk;  // more may follow, and each is copied on its way. May be null
   };
 
-  // `bytes_per_second` is the most that one receiver gets. Of large data, a busier node gives less.
+  // `bytes_per_second` is the most that one receiver gets of large data. A busier node gives less.
   Donor(io::Loop& loop, Source source, uint64_t bytes_per_second);
   ~Donor();
 

@@ -52,6 +52,10 @@ Fetch::Fetch(io::Loop& loop, std::vector<std::unique_ptr<wire::Link>> donors, Op
   }
 }
 
+void Fetch::set_patience(Duration patience) {
+  for (Lane& lane : lanes_) lane.set_patience(patience);
+}
+
 uint64_t Fetch::bytes_received() const {
   uint64_t bytes = 0;
   for (const Lane& lane : lanes_) bytes += lane.bytes_received();

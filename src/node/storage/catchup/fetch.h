@@ -28,7 +28,11 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   bool offered() const { return checkpoint_.has_value(); }
   View offer() const { return *checkpoint_; }
   void limit_chunks(size_t bytes) { chunk_bytes_max_ = bytes; }  // a larger one ends it with OutOfRange
-  size_t first_donor() const { return first_donor_; }            // to offer, by its place among them
+  // From inside `open_store`. Each slice costs both sides a seek in every space, and the store here a merge.
+  void take_in_one_slice() { jobs_.assign(1, {}); }
+  // A donor that owes a message for so long is given up, with DeadlineExceeded. It may only have a hung disk.
+  void set_patience(Duration patience);
+  size_t first_donor() const { return first_donor_; }  // to offer, by its place among them
   size_t donors_used() const { return donors_used_; }
   uint64_t bytes_received() const;
   uint64_t chunks_received() const { return chunks_received_; }

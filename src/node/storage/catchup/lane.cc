@@ -7,19 +7,32 @@ Lane::Lane(io::Loop& loop, std::unique_ptr<wire::Link> donor, const Message& req
       owner_(owner),
       salt_(salt),
       shares_(std::holds_alternative<AskShare>(request)),
+      overdue_(loop.alarm([this] { end(absl::DeadlineExceededError("the donor made no progress")); })),
       worker_(loop.worker("fetch", io::Urgency::kPrompt)) {
   send(request);
+}
+
+void Lane::set_patience(Duration patience) {
+  patience_ = patience;
+  wait_afresh();
+}
+
+void Lane::wait_afresh() {
+  const bool donors_turn = !offered_ || (job_ && to_compare_.empty());
+  patience_&& donors_turn ? overdue_->after(*patience_) : overdue_->cancel();
 }
 
 void Lane::begin(Job job) {
   job_ = job;
   from_ = Point{};
   if (shares_) send(job.slice);
+  wait_afresh();
 }
 
 void Lane::on_received(Message message) {
   if (!take(std::move(message))) return end(failure("the donor spoke out of turn"));
   if (!from_ && to_compare_.empty() && narrowing_.empty() && kept_.empty()) job_.reset();
+  wait_afresh();
   owner_.on_progress();
 }
 
@@ -93,6 +106,7 @@ void Lane::compared(bool summed) {
     kept_.push_back(std::move(comparison.kept));
     to_compare_.pop_front();
   }
+  wait_afresh();
   owner_.on_progress();
 }
 

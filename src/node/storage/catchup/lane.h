@@ -31,6 +31,7 @@ class Lane final : private Conversation {
 
   using Conversation::end;
   void set_base(std::shared_ptr<const store::Snapshot> base) { base_ = std::move(base); }
+  void set_patience(Duration patience);
   void begin(Job job);
   void compare();  // the next chunk, if one waits and there is a base
 
@@ -46,6 +47,7 @@ class Lane final : private Conversation {
   bool take(Message message);
   Comparison* next_chunk(Point last);
   void compared(bool summed);
+  void wait_afresh();
 
   Owner& owner_;
   const uint64_t salt_;
@@ -61,6 +63,8 @@ class Lane final : private Conversation {
   std::deque<Bytes> kept_;                             // the names kept of each chunk whose records are on their way
   bool comparing_ = false;
   std::shared_ptr<const store::Snapshot> base_;
+  std::optional<Duration> patience_;
+  std::unique_ptr<io::Alarm> overdue_;
   std::unique_ptr<io::Worker> worker_;
 };
 

@@ -5,8 +5,8 @@
 // An empty receiver asks for everything, and one that was interrupted already has most of it, so one exchange serves
 // for a first copy, an old one, a drifted one and a resumption with another donor.
 //
-// A node shares that work among several donors. They make their checkpoints at the same position, so those are equal,
-// and each is given one slice of the records after another.
+// A node shares the work on large data among several donors. They make their checkpoints at the same position, so those
+// are equal, and each is given one slice of the records after another.
 #pragma once
 
 #include "common/base/serial.h"
@@ -14,6 +14,9 @@
 #include "node/storage/store/store.h"
 
 namespace lockstep::catchup {
+
+// Less must be copied within the 15 seconds of a recovery, so it is given at full speed, and in one slice.
+constexpr uint64_t kLargeDataBytes = 512 * kMiB;
 
 // A point in the store's order.
 struct Point {

@@ -1,13 +1,34 @@
 #include "node/storage/catchup/tail.h"
 
+#include "common/base/hash.h"
 #include "common/io/files.h"
 #include "node/storage/catchup/entries.h"
+#include "node/storage/store/aligned_buffer.h"
 
 namespace lockstep::catchup {
 namespace {
 
 constexpr size_t kFileBytes = kMiB;
 constexpr int kWritesMax = 8;
+
+// It need not outlast the process, so it is not synced. Its checksum and length stay in memory.
+Status write_file(io::Disk& disk, View path, View bytes) {
+  const store::AlignedBuffer buffer(store::align_up(bytes.size(), io::kBlockBytes));
+  std::fill(std::ranges::copy(bytes, buffer.data()).out, buffer.data() + buffer.size(), '\0');
+  const auto file = disk.create(path, io::Access::kDirect);
+  return file.ok() ? (*file)->write(0, {buffer.data(), buffer.size()}) : file.status();
+}
+
+Result<Bytes> read_file(io::Disk& disk, View path, size_t length, uint64_t checksum) {
+  const store::AlignedBuffer buffer(store::align_up(length, io::kBlockBytes));
+  const auto file = disk.open(path, io::Access::kDirect);
+  RETURN_IF_ERROR(file.status());
+  const Result<size_t> size = (*file)->read(0, buffer.first(buffer.size()));
+  RETURN_IF_ERROR(size.status());
+  const View bytes(buffer.data(), std::min(*size, length));
+  if (hash64(bytes) == checksum) return Bytes(bytes);
+  return absl::DataLossError(fmt::format("{} is damaged: its checksum does not match", path));
+}
 
 }  // namespace
 
@@ -22,9 +43,8 @@ Tail::Tail(io::Env& env, Bytes directory, uint64_t disk_bytes_max, Task on_chang
 }
 
 void Tail::clear(io::Disk& disk, View directory) {
-  for (const Bytes& name : disk.list(directory).value_or(std::vector<Bytes>())) {
-    disk.remove(fmt::format("{}/{}", directory, name)).IgnoreError();  // it will be overwritten, or cleared next time
-  }
+  // What stays will be overwritten, or cleared next time.
+  io::remove_files(disk, directory, disk.list(directory).value_or(std::vector<Bytes>())).IgnoreError();
 }
 
 bool Tail::full() const { return writes_ >= kWritesMax || (room_bytes() == 0 && newest_bytes_ >= kFileBytes); }
@@ -47,15 +67,18 @@ void Tail::append(feed::Entry entry) {
 
 void Tail::write_if_due() {
   if (newest_bytes_ < kFileBytes || room_bytes() == 0) return;
-  const File file = files_.emplace_back(File{files_made_++, std::exchange(newest_bytes_, 0)});
-  file_bytes_ += file.bytes;
+  const auto file = files_.emplace_back(
+      std::make_shared<File>(fmt::format("{}/{}", directory_, files_made_++), std::exchange(newest_bytes_, 0)));
+  file_bytes_ += file->bytes;
   ++writes_;
   auto status = std::make_shared<Status>();
   worker_->run(
       [this, file, status, entries = std::exchange(newest_, {})] {
         Bytes bytes;
         for (const feed::Entry& entry : entries) encode_entry(entry, bytes);
-        *status = io::write_sealed(disk_, directory_, std::to_string(file.number), bytes);
+        file->length = bytes.size();
+        file->checksum = hash64(bytes);
+        *status = write_file(disk_, file->path, bytes);
       },
       [this, status] {
         --writes_;
@@ -71,21 +94,21 @@ std::vector<feed::Entry> Tail::take() {
   }
   std::vector<feed::Entry> taken = std::exchange(oldest_, {});
   if (!taken.empty()) {
-    file_bytes_ -= files_.front().bytes;
+    file_bytes_ -= files_.front()->bytes;
     files_.pop_front();
     write_if_due();
   }
-  if (!reading_ && !files_.empty()) read_file();
+  if (!reading_ && !files_.empty()) read_oldest();
   return taken;
 }
 
-void Tail::read_file() {
+void Tail::read_oldest() {
   reading_ = true;
   auto contents = std::make_shared<Result<Bytes>>();
   worker_->run(
-      [this, contents, name = std::to_string(files_.front().number)] {
-        *contents = io::read_sealed(disk_, directory_, name);
-        disk_.remove(fmt::format("{}/{}", directory_, name)).IgnoreError();
+      [this, contents, file = files_.front()] {
+        *contents = read_file(disk_, file->path, file->length, file->checksum);
+        disk_.remove(file->path).IgnoreError();
       },
       [this, contents] {
         reading_ = false;

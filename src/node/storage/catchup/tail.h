@@ -29,12 +29,15 @@ class Tail {
 
  private:
   struct File {
-    uint64_t number = 0;
-    size_t bytes = 0;
+    Bytes path;
+    size_t bytes = 0;  // at most
+    // The worker's.
+    size_t length = 0;
+    uint64_t checksum = 0;
   };
 
   void write_if_due();
-  void read_file();
+  void read_oldest();
 
   io::Disk& disk_;
   Bytes directory_;
@@ -44,7 +47,7 @@ class Tail {
 
   std::vector<feed::Entry> newest_;
   size_t newest_bytes_ = 0;
-  std::deque<File> files_;
+  std::deque<std::shared_ptr<File>> files_;
   uint64_t files_made_ = 0;
   uint64_t file_bytes_ = 0;
   int writes_ = 0;

@@ -21,6 +21,7 @@ RunCursor::RunCursor(const Run& run, Point from, Window window)
   if (parts_.empty()) return;
   const Segment& segment = *parts_.front().segment;
   offset_ = from_ > segment.first() ? segment.seek(from_.hash) : segment.extent().offset;
+  window_.begin_at(*parts_.front().table, offset_);
 }
 
 void RunCursor::expect_end_near(uint64_t hash) {
@@ -128,13 +129,6 @@ MergedCursor::MergedCursor(RunSpan runs, Point from, std::vector<Window> windows
   for (size_t age = 0; age < runs.size(); ++age) {
     cursors_.push_back(std::make_unique<RunCursor>(*runs[age], from, std::move(windows[age])));
   }
-}
-
-std::vector<Window> MergedCursor::take_windows() {
-  std::vector<Window> windows;
-  windows.reserve(cursors_.size());
-  for (const auto& cursor : cursors_) windows.push_back(cursor->take_window());
-  return windows;
 }
 
 void MergedCursor::expect_end_near(uint64_t hash) {

@@ -13,8 +13,7 @@ class RunCursor {
   void expect_end_near(uint64_t hash);  // before `next`, so that one read brings all that is wanted
   bool next();                          // to the first record, then on. False at the end, or on damage
   const Status& status() const { return status_; }
-  uint64_t bytes_read() const { return window_.bytes_read() - read_before_; }
-  Window take_window() { return std::move(window_); }  // which ends it
+  uint64_t bytes_read() const { return window_.bytes_read(); }
 
   // All that these return lasts until `next`, and the calls that can fail set `status`.
   const Key& key() const { return key_; }
@@ -31,7 +30,6 @@ class RunCursor {
   std::span<const Run::Part> parts_;
   Point from_;
   Window window_;
-  uint64_t read_before_ = window_.bytes_read();
   uint64_t offset_ = 0;  // of the next block
   Decoder block_{{}};
   Key key_;
@@ -47,8 +45,6 @@ std::vector<Window> windows_for(RunSpan runs, size_t buffer_bytes);
 class MergedCursor {
  public:
   MergedCursor(RunSpan runs, Point from, std::vector<Window> windows);
-  // Ends it. A cursor that goes on from here with these need not read again what they hold.
-  std::vector<Window> take_windows();
 
   void expect_end_near(uint64_t hash);
   RunCursor* next();  // null at the end, or on damage

@@ -83,13 +83,18 @@ Status save_manifest(io::Disk& disk, View directory, const Manifest& manifest) {
 }
 
 Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest) {
+  std::vector<TableId> ids;
+  for (const Manifest::RunEntry& entry : manifest.runs) ids.insert(ids.end(), entry.tables.begin(), entry.tables.end());
+  std::vector<Result<std::shared_ptr<Table>>> tables(ids.size());
+  disk.overlap(ids.size(), [&](size_t index) { tables[index] = Table::open(disk, directory, ids[index]); });
+
   Runs runs;
+  auto table = tables.begin();
   for (const Manifest::RunEntry& entry : manifest.runs) {
     Run::Contents contents{.id = runs.size(), .floor = entry.floor, .dropped = entry.dropped};
-    for (const TableId& id : entry.tables) {
-      Result<std::shared_ptr<Table>> table = Table::open(disk, directory, id);
-      RETURN_IF_ERROR(table.status());
-      contents.tables.push_back(std::move(*table));
+    for (; contents.tables.size() < entry.tables.size(); ++table) {
+      RETURN_IF_ERROR(table->status());
+      contents.tables.push_back(std::move(**table));
     }
     runs.push_back(std::make_shared<Run>(std::move(contents)));
   }
@@ -105,10 +110,12 @@ Status remove_strays(io::Disk& disk, View directory, const Manifest& manifest) {
   }
   const Result<std::vector<Bytes>> names = disk.list(directory);
   RETURN_IF_ERROR(names.status());
+  std::vector<Bytes> strays;
   for (const Bytes& name : *names) {
     const std::optional<uint64_t> number = table_number(name);
-    if (number && !named.contains(*number)) RETURN_IF_ERROR(disk.remove(fmt::format("{}/{}", directory, name)));
+    if (number && !named.contains(*number)) strays.push_back(name);
   }
+  RETURN_IF_ERROR(io::remove_files(disk, directory, strays));
   // Their numbers will be used again.
   return disk.sync_directory(directory);
 }

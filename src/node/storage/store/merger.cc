@@ -258,7 +258,7 @@ void Merger::step() {
     const RunSpan inputs = below.first(merge.input_count);
     const Depth depth = older.empty() ? Depth::kOldest : Depth::kNewer;
     merge.leg = std::make_unique<MergeLeg>(factory_, Runs(inputs.begin(), inputs.end()), depth, table_bytes(),
-                                           merge.output_bytes, std::move(merge.windows));
+                                           merge.output_bytes, std::move(merge.ahead));
   }
 
   stepping_ = true;
@@ -291,7 +291,7 @@ void Merger::on_step(Merge& merge, const Status& status, uint64_t bytes_read, In
 
 void Merger::end_leg(Merge& merge) {
   const std::unique_ptr<MergeLeg> leg = std::move(merge.leg);
-  merge.windows = leg->take_windows();
+  merge.ahead = leg->take_ahead();
   if (leg->table()) merge.output_bytes -= std::min(merge.output_bytes, leg->table()->data_bytes());
   const bool checkpointed = stack_.index_of(merge.output_id) >= stack_.spilled().size();
   stack_.advance_merge(merge.output_id, merge.input_count, leg->table(), leg->rest());

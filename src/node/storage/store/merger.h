@@ -52,7 +52,7 @@ class Merger {
     uint64_t debt_bytes = 0;
     uint64_t overdue_bytes = 0;  // to be read before the next write
     std::unique_ptr<MergeLeg> leg;
-    std::vector<Window> windows;  // between legs
+    std::unique_ptr<ReadAhead> ahead;  // between legs
   };
 
   void plan();

@@ -14,6 +14,7 @@ namespace lockstep::store {
 namespace {
 
 constexpr size_t kWriterMemoryBytes = 3 * kMiB;
+constexpr size_t kScanAheadBytesMax = 4 * kMiB;
 constexpr Duration kSlowWrite = 3s;
 
 class RunStore final : public Store, PointReads::Owner, Merger::Owner {
@@ -27,7 +28,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
                   merger_.resume();
                   on_progress();
                 }),
-        factory_{env.disk, options_.directory, spares_, next_table_number},
+        factory_{env.disk, options_.directory, spares_, next_table_number, 0, !options_.snapshots_are_brief},
         reads_(env.loop, *this, options_.read_delay),
         stack_(runs, options_.files_max / 4),
         checkpoint_(std::make_shared<const Bytes>(std::move(checkpoint))),
@@ -89,7 +90,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   std::shared_ptr<const Snapshot> snapshot() override {
     const RunSpan runs = stack_.checkpointed();
-    auto snapshot = make_snapshot({runs.begin(), runs.end()}, checkpoint_);
+    const size_t ahead_bytes = std::min(options_.memory_bytes / 32, kScanAheadBytesMax);
+    auto snapshot = make_snapshot(env_.disk, {runs.begin(), runs.end()}, checkpoint_, ahead_bytes);
     if (!options_.snapshots_are_brief) merger_.on_snapshot(snapshot);
     return snapshot;
   }

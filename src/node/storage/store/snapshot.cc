@@ -4,16 +4,18 @@
 #include <mutex>
 
 #include "node/storage/store/cursor.h"
+#include "node/storage/store/read_ahead.h"
 
 namespace lockstep::store {
 namespace {
 
-constexpr size_t kScanBufferBytes = kMiB;
+constexpr size_t kParkedValueBytesMax = kMiB;
 constexpr size_t kParkedWalksMax = 2;
 
 class RunsSnapshot final : public Snapshot {
  public:
-  RunsSnapshot(Runs runs, SharedBytes checkpoint) : runs_(std::move(runs)), checkpoint_(std::move(checkpoint)) {}
+  RunsSnapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes)
+      : disk_(disk), runs_(std::move(runs)), checkpoint_(std::move(checkpoint)), ahead_bytes_(ahead_bytes) {}
 
   View checkpoint() const override { return *checkpoint_; }
 
@@ -37,7 +39,9 @@ class RunsSnapshot final : public Snapshot {
     const Point from{space, hash};
     Walk walk = resume(from);
     if (!walk.cursor) {
-      walk.cursor = std::make_unique<MergedCursor>(runs_, from, windows_for(runs_, kScanBufferBytes));
+      walk.ahead = std::make_unique<ReadAhead>(disk_, runs_, ahead_bytes_);
+      walk.cursor = std::make_unique<MergedCursor>(runs_, from, walk.ahead->windows(runs_));
+      walk.began = from;
       walk.at = walk.cursor->next();
     }
     Bytes scratch;
@@ -47,7 +51,7 @@ class RunsSnapshot final : public Snapshot {
         const std::optional<View> value = walk.at->value(scratch);
         if (!value) break;
         if (!visit(key, *value)) {
-          if (value->size() <= kScanBufferBytes) park(std::move(walk));
+          if (value->size() <= kParkedValueBytesMax) park(std::move(walk));
           return absl::OkStatus();
         }
       }
@@ -60,13 +64,16 @@ class RunsSnapshot final : public Snapshot {
   // A long scan comes in many calls. Going on from where the last one stopped saves a seek in every run, and keeps
   // what was read ahead.
   struct Walk {
+    std::unique_ptr<ReadAhead> ahead;
     std::unique_ptr<MergedCursor> cursor;
+    Point began;
     RunCursor* at = nullptr;
     std::optional<Point> passed;  // of the record before `at`
 
     bool leads_to(Point from) const {
       const Point here = Point::of(at->key());
-      return passed && *passed < from && (from <= here || (from.space == here.space && from.hash - here.hash == 1));
+      return (passed ? *passed < from : began <= from) &&
+             (from <= here || (from.space == here.space && from.hash - here.hash == 1));
     }
   };
 
@@ -85,16 +92,18 @@ class RunsSnapshot final : public Snapshot {
     parked_.push_back(std::move(walk));
   }
 
+  io::Disk& disk_;
   Runs runs_;
   SharedBytes checkpoint_;
+  size_t ahead_bytes_;
   mutable std::mutex mutex_;
   mutable std::vector<Walk> parked_;
 };
 
 }  // namespace
 
-std::shared_ptr<const Snapshot> make_snapshot(Runs runs, SharedBytes checkpoint) {
-  return std::make_shared<RunsSnapshot>(std::move(runs), std::move(checkpoint));
+std::shared_ptr<const Snapshot> make_snapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes) {
+  return std::make_shared<RunsSnapshot>(disk, std::move(runs), std::move(checkpoint), ahead_bytes);
 }
 
 }  // namespace lockstep::store

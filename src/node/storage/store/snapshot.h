@@ -4,6 +4,7 @@
 
 namespace lockstep::store {
 
-std::shared_ptr<const Snapshot> make_snapshot(Runs runs, SharedBytes checkpoint);
+// Each scan reads about `ahead_bytes` at a time.
+std::shared_ptr<const Snapshot> make_snapshot(io::Disk& disk, Runs runs, SharedBytes checkpoint, size_t ahead_bytes);
 
 }  // namespace lockstep::store

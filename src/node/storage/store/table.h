@@ -53,8 +53,20 @@ class Table {
 // Blocking reads of tables through one buffer. It reads further ahead the longer that the reads stay in sequence.
 class Window {
  public:
-  explicit Window(size_t ahead_bytes_max) : ahead_bytes_max_(ahead_bytes_max) {}
+  // What it reads in place of the files.
+  class Source {
+   public:
+    virtual ~Source() = default;
+    virtual void seek(const Table& table, uint64_t offset) = 0;  // no read will begin before that block
+    virtual Result<size_t> read(const Table& table, uint64_t offset, std::span<char> into) = 0;
+  };
 
+  explicit Window(size_t ahead_bytes_max, Source* source = nullptr)
+      : ahead_bytes_max_(ahead_bytes_max), source_(source) {}
+
+  void begin_at(const Table& table, uint64_t offset) {
+    if (source_ != nullptr) source_->seek(table, offset);
+  }
   void expect(size_t bytes) { expected_bytes_ = bytes; }  // sizes the next read from the disk
   Result<View> read(const Table& table, Extent extent);   // the view lasts until the next call
   void prefetch(Extent extent) const;                     // the part of it that is in the buffer
@@ -62,6 +74,7 @@ class Window {
 
  private:
   size_t ahead_bytes_max_;
+  Source* source_;
   size_t ahead_bytes_ = 0;
   size_t expected_bytes_ = 0;
   AlignedBuffer buffer_;

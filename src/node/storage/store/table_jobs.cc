@@ -5,7 +5,7 @@
 namespace lockstep::store {
 namespace {
 
-constexpr size_t kMergeBufferBytes = 3 * kMiB;
+constexpr size_t kMergeBufferBytes = 2 * kMiB;
 constexpr uint64_t kReadsPerTableByteMax = 4;  // a leg through garbage ends too, so that its inputs can go
 constexpr size_t kChangesPrefetched = 16;
 constexpr size_t kValuesPrefetched = 3;
@@ -92,12 +92,12 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
 }
 
 MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes,
-                   std::vector<Window> windows)
+                   std::unique_ptr<ReadAhead> ahead)
     : inputs_(std::move(inputs)),
       table_bytes_(table_bytes),
-      cursor_(
-          inputs_, {},
-          windows.empty() ? windows_for(inputs_, std::min(kMergeBufferBytes, table_bytes / 2)) : std::move(windows)),
+      ahead_(ahead ? std::move(ahead)
+                   : std::make_unique<ReadAhead>(factory.disk, inputs_, std::min(kMergeBufferBytes, table_bytes / 2))),
+      cursor_(inputs_, {}, ahead_->windows(inputs_)),
       writer_(factory, depth, std::min(table_bytes, output_bytes)) {}
 
 Status MergeLeg::step(uint64_t bytes, RunSpan older) {

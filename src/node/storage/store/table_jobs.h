@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/storage/store/cursor.h"
+#include "node/storage/store/read_ahead.h"
 #include "node/storage/store/table_writer.h"
 
 namespace lockstep::store {
@@ -14,9 +15,9 @@ Result<Tables> write_batch(TableFactory& factory, const Batch& batch, const Runs
 // The stretch of a merge that makes one table, in steps so that it can be paced.
 class MergeLeg {
  public:
-  // `output_bytes` is about what the merge has yet to write. `windows` are the last leg's, or none.
+  // `output_bytes` is about what the merge has yet to write. `ahead` is the last leg's, or null.
   MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t table_bytes, uint64_t output_bytes,
-           std::vector<Window> windows);
+           std::unique_ptr<ReadAhead> ahead);
 
   // Reads about this much. `older` is what lies below the inputs now: an erasure that hides nothing there is left out.
   // DataLoss: an input is damaged. Any other failure is the output's.
@@ -24,15 +25,16 @@ class MergeLeg {
 
   uint64_t bytes_read() const { return cursor_.bytes_read(); }
   bool finished() const { return finished_; }
-  const std::shared_ptr<Table>& table() const { return table_; }  // null if no record was left
-  std::optional<Point> rest() const { return rest_; }             // where the next leg starts, if there is one
-  std::vector<Window> take_windows() { return cursor_.take_windows(); }
+  const std::shared_ptr<Table>& table() const { return table_; }         // null if no record was left
+  std::optional<Point> rest() const { return rest_; }                    // where the next leg starts, if there is one
+  std::unique_ptr<ReadAhead> take_ahead() { return std::move(ahead_); }  // which ends it
 
  private:
   Status finish(std::optional<Point> rest);
 
   Runs inputs_;
   uint64_t table_bytes_;
+  std::unique_ptr<ReadAhead> ahead_;
   MergedCursor cursor_;
   TableWriter writer_;
   std::optional<Point> previous_;

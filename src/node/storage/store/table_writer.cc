@@ -21,7 +21,9 @@ TableWriter::TableWriter(TableFactory& factory, Depth depth, uint64_t expected_b
       depth_(depth),
       expected_bytes_(expected_bytes),
       number_(factory.next_number++),
-      buffer_(std::clamp(std::bit_floor(expected_bytes / kWritesPerTableMin), kWriteBytesMin, kWriteBytesMax)) {}
+      buffer_(factory.has_readers
+                  ? std::clamp(std::bit_floor(expected_bytes / kWritesPerTableMin), kWriteBytesMin, kWriteBytesMax)
+                  : kWriteBytesMax) {}
 
 void TableWriter::add(Point point, View record, uint64_t outside_bytes) {
   const std::vector<uint64_t>& hashes = contents_.hashes;

@@ -16,6 +16,7 @@ struct TableFactory {
   Spares& spares;
   std::atomic<uint64_t> next_number = 1;
   std::atomic<uint64_t> bytes_written = 0;
+  bool has_readers = true;  // who may have to wait behind a long write
 };
 
 class TableWriter {

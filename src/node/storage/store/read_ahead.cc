@@ -1,0 +1,108 @@
+#include "node/storage/store/read_ahead.h"
+
+namespace lockstep::store {
+namespace {
+
+constexpr size_t kWindowBytes = 16 * kKiB;
+constexpr size_t kSpareBytes =
+    64 * kKiB;  // on top of each share, or by chance one of the small runs would always be out
+constexpr size_t kFirstShareBytesMin = 32 * kKiB;
+constexpr size_t kPieceBytesMax = kMiB;  // a cold read may have to wait behind it
+constexpr size_t kFirstDivisor = 16;
+
+}  // namespace
+
+ReadAhead::ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes) : disk_(disk), divisor_(kFirstDivisor) {
+  double total = 1;
+  for (const auto& run : runs) total += static_cast<double>(run->data_bytes());
+  for (const auto& run : runs) {
+    const double share = static_cast<double>(buffer_bytes) * static_cast<double>(run->data_bytes()) / total;
+    streams_.emplace_back(*this, static_cast<size_t>(share) + kSpareBytes);
+  }
+}
+
+std::vector<Window> ReadAhead::windows(RunSpan runs) {
+  std::vector<Window> windows;
+  for (Stream& stream : streams_) {
+    stream.follow(*runs[windows.size()]);
+    windows.emplace_back(kWindowBytes, &stream);
+  }
+  return windows;
+}
+
+// What cannot be read is left out: the walk may not need it, and reads it for itself if it does.
+void ReadAhead::fill(Visitor<void()> beside) {
+  std::vector<Piece*> pieces;
+  for (Stream& stream : streams_) stream.plan(divisor_, pieces);
+  divisor_ = std::max<size_t>(divisor_ / 4, 1);
+  disk_.overlap(pieces.size() + 1, [&](size_t index) {
+    if (index == pieces.size()) return beside();
+    auto& [table, extent, buffer] = *pieces[index];
+    extent.bytes =
+        align_down(table->file().read(extent.offset, buffer.first(extent.bytes)).value_or(0), io::kBlockBytes);
+  });
+}
+
+void ReadAhead::Stream::follow(const Run& run) {
+  tables_ = &run.contents().tables;
+  if (place() == tables_->end()) table_ = nullptr;
+}
+
+void ReadAhead::Stream::seek(const Table& table, uint64_t offset) {
+  const auto holds = [&](const Piece& piece) {
+    return piece.table == &table && offset >= piece.extent.offset && offset < piece.extent.end();
+  };
+  pieces_.erase(pieces_.begin(), std::ranges::find_if(pieces_, holds));
+  passed_bytes_ = pieces_.empty() ? 0 : offset - pieces_.front().extent.offset;
+  if (!pieces_.empty()) return;
+  table_ = &table;
+  offset_ = align_down(offset, io::kBlockBytes);
+}
+
+Result<size_t> ReadAhead::Stream::read(const Table& table, uint64_t offset, std::span<char> into) {
+  seek(table, offset);
+  size_t copied = copy(table, offset, into);
+  if (copied < into.size() && into.size() <= kFirstShareBytesMin / 4 * 3) {
+    owner_.fill([] {});
+    copied = copy(table, offset, into);
+  }
+  if (copied == into.size()) return copied;
+
+  // It is a long value, which goes straight to its place.
+  Result<size_t> rest;
+  seek(table, offset + into.size() - 1);  // the next read may begin in the last block of this one
+  owner_.fill([&] { rest = table.file().read(offset + copied, into.subspan(copied)); });
+  return rest.ok() ? copied + *rest : rest;
+}
+
+size_t ReadAhead::Stream::copy(const Table& table, uint64_t offset, std::span<char> into) const {
+  size_t copied = 0;
+  for (const Piece& piece : pieces_) {
+    const uint64_t at = offset + copied;
+    if (piece.table != &table || at < piece.extent.offset || at >= piece.extent.end()) break;
+    copied += View(piece.buffer.data(), piece.extent.bytes)
+                  .copy(into.data() + copied, into.size() - copied, at - piece.extent.offset);
+  }
+  return copied;
+}
+
+void ReadAhead::Stream::plan(size_t divisor, std::vector<Piece*>& planned) {
+  const uint64_t wanted_bytes = std::max(share_bytes_ / divisor, kFirstShareBytesMin);
+  uint64_t held_bytes = 0;
+  for (const Piece& piece : pieces_) held_bytes += piece.extent.bytes;
+  held_bytes -= passed_bytes_;
+  if (held_bytes > wanted_bytes / 4 * 3) return;
+  while (held_bytes < wanted_bytes && table_ != nullptr) {
+    const uint64_t end = align_up(table_->id().index.end(), io::kBlockBytes);
+    const uint64_t bytes =
+        std::min({align_up(wanted_bytes - held_bytes, io::kBlockBytes), kPieceBytesMax, end - offset_});
+    planned.push_back(&pieces_.emplace_back(table_, Extent{offset_, bytes}, AlignedBuffer(bytes)));
+    held_bytes += bytes;
+    if (offset_ += bytes; offset_ < end) continue;
+    const auto next = std::next(place());
+    table_ = next == tables_->end() ? nullptr : next->get();
+    offset_ = 0;
+  }
+}
+
+}  // namespace lockstep::store

@@ -1,0 +1,59 @@
+// Reads ahead for a walk through many runs, in all of them at once.
+//
+// A busy disk is slow to answer, whatever is asked of it and however many ask. Hashes are evenly spread, so runs whose
+// shares of the buffer follow their sizes use them up at about the same time. When one has, all are filled again
+// together, and the walk waits for the disk once for each buffer of data, however many the runs are.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "node/storage/store/run.h"
+
+namespace lockstep::store {
+
+// It must outlive its windows.
+class ReadAhead {
+ public:
+  ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes);
+
+  // One for each of the runs, which must outlive them. A later walk may go on through what is left of the same runs.
+  std::vector<Window> windows(RunSpan runs);
+
+ private:
+  struct Piece {
+    const Table* table;
+    Extent extent;  // shortened to what could be read
+    AlignedBuffer buffer;
+  };
+
+  class Stream final : public Window::Source {
+   public:
+    Stream(ReadAhead& owner, size_t share_bytes) : owner_(owner), share_bytes_(share_bytes) {}
+
+    void follow(const Run& run);
+    void seek(const Table& table, uint64_t offset) override;
+    Result<size_t> read(const Table& table, uint64_t offset, std::span<char> into) override;
+    void plan(size_t divisor, std::vector<Piece*>& planned);
+
+   private:
+    Tables::const_iterator place() const { return std::ranges::find(*tables_, table_, &Tables::value_type::get); }
+    size_t copy(const Table& table, uint64_t offset, std::span<char> into) const;
+
+    ReadAhead& owner_;
+    const size_t share_bytes_;
+    const Tables* tables_ = nullptr;
+    const Table* table_ = nullptr;  // with `offset_`, where the next piece begins
+    uint64_t offset_ = 0;
+    std::deque<Piece> pieces_;
+    uint64_t passed_bytes_ = 0;  // of the first piece
+  };
+
+  void fill(Visitor<void()> beside);
+
+  io::Disk& disk_;
+  std::deque<Stream> streams_;
+  size_t divisor_;  // of the shares, since a walk may well be short
+};
+
+}  // namespace lockstep::store

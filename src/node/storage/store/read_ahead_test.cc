@@ -1,0 +1,48 @@
+#include <gtest/gtest.h>
+
+#include "sim/world.h"
+#include "testing/store_driver.h"
+
+namespace lockstep::store {
+namespace {
+
+class Scan : public ::testing::Test {
+ protected:
+  // One run a round, the first much the largest.
+  void fill(int rounds, size_t value_bytes_max) {
+    const size_t names = 48 * kMiB / value_bytes_max;
+    for (int round = 0; round < rounds; ++round) {
+      OwnedBatch batch;
+      for (size_t name = 0; name < names; ++name) {
+        if (round > 0 && !world.rng().chance(0.03)) continue;
+        batch.add({Key::of(2 + (name % 3), std::to_string(name)),
+                   testing::random_bytes(world.rng(), world.rng().below(value_bytes_max))});
+      }
+      batch.checkpoint = "checkpoint";
+      testing::apply(batch, records);
+      driver.write(batch);
+    }
+  }
+
+  sim::World world{1};
+  sim::Machine& machine = world.add_machine("node");
+  testing::StoreDriver driver{open(machine.env(), {.directory = "store", .memory_bytes = 64 * kMiB}).value(),
+                              [this](Visitor<bool()> done) { return world.run_until(done, 60s); }};
+  testing::Records records;
+};
+
+TEST_F(Scan, WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns) {
+  fill(12, 16 * kKiB);
+  machine.disk().timing().read = {1ms, 1ms};
+  const Duration before = machine.loop().spent();
+  EXPECT_TRUE(testing::all_records(*driver.store().snapshot()).value() == records);
+  EXPECT_LT((machine.loop().spent() - before) / 1ms, 60);
+}
+
+TEST_F(Scan, GivesValuesThatAreLongerThanWhatItReadsAhead) {
+  fill(12, 400 * kKiB);
+  EXPECT_TRUE(testing::all_records(*driver.store().snapshot()).value() == records);
+}
+
+}  // namespace
+}  // namespace lockstep::store
