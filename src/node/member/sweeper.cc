@@ -8,6 +8,7 @@ constexpr UnixMs kGapMs = 20;
 constexpr UnixMs kWaitMsMax = 3'600'000;
 constexpr UnixMs kLookAheadMs = 50;    // more keys come due while it reads and proposes
 constexpr Duration kWarmSpan = 100ms;  // between dry runs, while they find nothing cold
+constexpr int kSlackDivisor = 2;
 
 }  // namespace
 
@@ -52,7 +53,8 @@ void Sweeper::read() {
     cold_ = hold.waits() > 0;
     if (hold.waiting()) return;
   }
-  chore_.due_in(0us, ground_.state.roster.seats().size());
+  // The others read the same keys meanwhile, and one that is not done by then holds up its clients.
+  chore_.due_in(run_ && cold_ ? (now - tried_at_) / kSlackDivisor : 0us, ground_.state.roster.seats().size());
 }
 
 }  // namespace lockstep::node
