@@ -10,7 +10,8 @@ Both had random names, [so that two exports cannot mix](useless-backup-passes-fo
 
 ## The fix
 
-Both now lie in one directory beside the file, which its export locks. An export first removes those of its file that it can lock. It leaves an empty one, which may be about to be locked.
+Both now have the same random suffix, and the export locks the directory. An export first removes each pair of its file whose directory it can lock. It leaves an empty one, which may be about to be locked.
+At first the partial file lay inside the directory. The case `operating/exports-overlap` then no longer saw it grow, and held without ever overlapping two exports.
 A file without a name would need no sweep, but the copy is a store of many files.
 
 ## Test

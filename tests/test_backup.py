@@ -459,7 +459,7 @@ def test_two_exports_to_one_file_leave_it_whole_and_nothing_else(make_cluster, t
         cluster.client()("SET", key, os.urandom(1 << 20))
     command = ["export", *cluster.admin_flags, "--to", folder / "dump.rdb"]
     with Process([PROGRAM, *command], tmp_path / "first.log") as first:
-        while first.running and not list(folder.glob("*.partial*/file")):
+        while first.running and not list(folder.glob("*.partial*")):
             pass
         first.kill() if first_is_killed else first.signal(signal.SIGSTOP)
         lockstep(*command, check=True)

@@ -10,42 +10,47 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A directory beside the file, which no other export uses. It is locked, so one that a killed export left is known.
+// A directory and a partial file beside the file, which no other export uses. The directory is locked, so those that a
+// killed export left are known.
 class Scratch {
  public:
-  Scratch(Errand& errand, View path)
-      : directory_(fmt::format("{}{}{:016x}", path, kInfix, errand.env().loop.entropy())) {
-    remove_abandoned(errand.env().disk, fs::path(".") / path);
-    must(errand.env().disk.make_directory(directory_));
-    must(errand.env().disk.lock_directory(directory_));
+  Scratch(Errand& errand, View path) : path_(path), id_(fmt::format("{:016x}", errand.env().loop.entropy())) {
+    io::Disk& disk = errand.env().disk;
+    remove_abandoned(disk);
+    must(disk.make_directory(directory(id_)));
+    must(disk.lock_directory(directory(id_)));
+    must(disk.make_directory(store_directory()));
   }
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
-  ~Scratch() { remove(directory_); }
+  ~Scratch() { remove(id_); }
 
-  Bytes path_of(View name) const { return fmt::format("{}/{}", directory_, name); }
+  Bytes store_directory() const { return directory(id_) + "/store"; }
+  Bytes partial_file() const { return partial_file(id_); }
 
  private:
-  static constexpr View kInfix = ".partial-";
-  static constexpr size_t kDigits = 16;
+  Bytes directory(View id) const { return fmt::format("{}.copy-{}", path_, id); }
+  Bytes partial_file(View id) const { return fmt::format("{}.partial-{}", path_, id); }
 
-  static void remove(const fs::path& directory) {
+  void remove(View id) const {
     std::error_code ignored;
-    fs::remove_all(directory, ignored);
+    fs::remove(partial_file(id), ignored);
+    fs::remove_all(directory(id), ignored);
   }
 
-  // An empty one may be about to be locked.
-  static void remove_abandoned(io::Disk& disk, const fs::path& file) {
-    const Bytes prefix = file.filename().native() + Bytes(kInfix);
-    for (const Bytes& name : disk.list(file.parent_path().native()).value_or(std::vector<Bytes>())) {
-      if (!name.starts_with(prefix) || name.size() != prefix.size() + kDigits) continue;
-      if (name.find_first_not_of("0123456789abcdef", prefix.size()) != Bytes::npos) continue;
-      const Bytes other = file.parent_path() / name;
-      if (!disk.list(other).value_or(std::vector<Bytes>()).empty() && disk.lock_directory(other).ok()) remove(other);
+  // One that has no store yet may be about to be locked.
+  void remove_abandoned(io::Disk& disk) const {
+    const fs::path prefix = fs::path(".") / directory("");
+    for (const Bytes& name : disk.list(prefix.parent_path().native()).value_or(std::vector<Bytes>())) {
+      if (!name.starts_with(prefix.filename().native())) continue;
+      const View id = View(name).substr(prefix.filename().native().size());
+      if (id.size() != id_.size() || id.find_first_not_of("0123456789abcdef") != View::npos) continue;
+      if (disk.list(directory(id) + "/store").ok() && disk.lock_directory(directory(id)).ok()) remove(id);
     }
   }
 
-  Bytes directory_;
+  Bytes path_;
+  Bytes id_;
 };
 
 void write_through(Errand& errand, const Scratch& scratch, View store_directory, View path) {
@@ -54,7 +59,7 @@ void write_through(Errand& errand, const Scratch& scratch, View store_directory,
   const std::shared_ptr<const store::Snapshot> snapshot = store->snapshot();
   const auto state = must(machine::Checkpoint::decode(snapshot->checkpoint()));
 
-  const Bytes partial = scratch.path_of("file");
+  const Bytes partial = scratch.partial_file();
   const std::unique_ptr<io::File> file = must(disk.create(partial, io::Access::kBuffered));
   const auto go_on = [&](uint64_t keys) {
     errand.progress([&] { return fmt::format("writing: {} keys, {}", keys, rough_size(file->size())); });
@@ -85,14 +90,11 @@ void write_rdb(Errand& errand, View store_directory, View path) {
 }
 
 void run_export(Origin origin, View to) {
-  io::Disk& disk = origin.errand.env().disk;
   const Bytes path = file_to_replace(to);
   const Origin::Head head = origin.head();
   const Scratch scratch(origin.errand, path);
-  const Bytes copy = scratch.path_of("copy");
-  must(disk.make_directory(copy));
-  origin.fetch(copy, head.commit);
-  write_through(origin.errand, scratch, copy, path);
+  origin.fetch(scratch.store_directory(), head.commit);
+  write_through(origin.errand, scratch, scratch.store_directory(), path);
 }
 
 }  // namespace lockstep::transfer
