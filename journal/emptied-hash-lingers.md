@@ -17,3 +17,6 @@ at the last field's deadline, with the hash's last write, just as for a key that
 **Tests.** `FieldDeadlines.AHashIsGoneWithItsLastFieldEvenBeforeASweep` and `FieldDeadlines.KeysLooksIntoOverdueHashesAmongManyKeys`.
 
 **Cost.** While a hash is overdue, each command on it reads one more path, and a scan reads its key.
+
+**Another that it made.** An import stopped with "Bad data format" at a hash whose fields had all expired since the file was saved, or at one such piece of a large hash; with `--flush`, after it had emptied the cluster. `RESTORE` told an empty
+payload by looking for the key afterwards, and now did not find it. It asks that only of a payload without timed fields now (`Dump.APieceOfAHashMayHaveOnlyExpiredFields`). Found by importing files of Valkey 9 and Redis 8 a second late.

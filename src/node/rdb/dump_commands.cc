@@ -92,7 +92,7 @@ void restore(Call& call) {
   if (existed) call.db.erase(old);
   rdb::add_value(call.db, key, contents);
   keyspace::Object object = call.db.find(key);
-  if (!object) return;  // the transaction is cold
+  if (!object) return call.reply.ok();  // all its fields have expired, or the transaction is cold
   if (lifetime != 0 && deadline < call.context().now) {
     call.db.erase(object);
     if (existed) call.db.notify(keyspace::kGeneric, "del", key);

@@ -105,6 +105,24 @@ Bytes set_of(std::initializer_list<View> members) {
   return writer.take_payload();
 }
 
+TEST_P(Dump, APieceOfAHashMayHaveOnlyExpiredFields) {
+  const auto piece = [](std::optional<UnixMs> deadline) {
+    Writer writer(kRedis70Version);
+    writer.begin_timed_hash();
+    if (deadline) writer.timed_field("field", "value", *deadline);
+    writer.end();
+    return writer.take_payload();
+  };
+  redis.catalog.behaviour = 3;
+  redis("SET k old");
+  EXPECT_EQ(redis({"RESTORE", "k", "0", piece(std::nullopt), "REPLACE"}), "-ERR Bad data format");
+  EXPECT_EQ(redis({"RESTORE", "k", "5000", piece(1), "REPLACE"}), "OK");
+  EXPECT_EQ(redis({"LOCKSTEP", "EXTEND", "k", piece(1)}), "OK");
+  EXPECT_EQ(redis("EXISTS k"), "0");
+  EXPECT_EQ(redis({"LOCKSTEP", "EXTEND", "k", piece(keyspace::kNoDeadline)}), "OK");
+  EXPECT_EQ(redis("HGET k field"), "value");
+}
+
 TEST_P(Dump, ABadPayloadLeavesTheOldValue) {
   redis("SET k old");
   EXPECT_EQ(redis({"RESTORE", "k", "0", set_of({"a", "a"}), "REPLACE"}), "-ERR Bad data format");

@@ -119,7 +119,7 @@ class Adder final : public ValueSink {
 
   void end() override {
     if (too_new_) refuse("ERR a hash whose fields have deadlines is not supported");
-    expect(static_cast<bool>(db_.find(key_)));
+    expect(db_.find(key_) || may_have_expired_);
   }
 
   // Behaviour 1 reads the whole payload before it refuses.
@@ -130,6 +130,7 @@ class Adder final : public ValueSink {
 
   void timed_field(View field, View value, UnixMs deadline) override {
     if (too_new_) return;
+    may_have_expired_ = true;
     element(field, value);
     std::get<types::Hash>(value_).set_deadline(field, deadline);
   }
@@ -153,6 +154,7 @@ class Adder final : public ValueSink {
   View key_;
   Type type_ = Type::kString;
   bool too_new_ = false;
+  bool may_have_expired_ = false;  // a hash goes with its last field
   std::variant<std::monostate, types::List, types::Set, types::SortedSet, types::Hash, streams::Stream> value_;
 };
 
