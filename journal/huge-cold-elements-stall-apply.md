@@ -14,6 +14,11 @@ of the operation whose turn it is goes ahead. From behaviour 3, such a page of o
 
 The store knows a record's size before it reads it, but only compressed: these take 16 KB there. Sizing all loads by the last ones seen comes too late for the first burst.
 
-**Tests.** `HugeFields.*`, one for each cause.
+**Long strings had the second cause too.** An attempt to break the fix tried 14 loads on 500 cold values of 4 MB: fields of separate hashes, list elements, trims, sorted-set members with long common starts, stream entries, field deadlines and strings. One did
+harm. A pipeline of `INCR`s on the strings, which all fail, held a bystander for 1.8 s and cost the lease: each read 129 pieces, and was charged a sixth of what an element of that size is. `BITPOS` in a script paid only for the bits before its find. From behaviour 3,
+a write that reads over 64 KB of a string pays a unit for each KB of the pieces that it meets first, whatever it then does with them. So a long `GET` in a script costs about twice what it did.
+That alone left the bystander 1.1 s, since scouting still asked for the pieces of all 500. They now go through the queue for huge pages, 64 at a time, and the wait is 0.3 s.
+
+**Tests.** `HugeFields.*`, one for each cause, `LongString.CostsAWriteAllThatItReadsFromTheDisk` and `LongString.IsReadForWritesOnlyAFewPiecesAtATime`.
 
 **Cost.** Collections whose elements each fill a page (over 1 KB) get 64 reads at once, where they had over 1,000. That shows on a slow disk. A write on a huge element leaves the class that always runs at once.

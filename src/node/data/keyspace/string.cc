@@ -6,6 +6,7 @@ namespace {
 constexpr size_t kPieceBytes = String::kPieceBytes;
 
 constexpr uint64_t kPiecesPassedPerUnit = 32;
+constexpr uint64_t kFreeBytesMax = 64 * kKiB;  // as for a huge element
 constexpr std::array<char, kPieceBytes> kZeros{};
 
 View zeros(size_t count) { return {kZeros.data(), count}; }
@@ -125,8 +126,18 @@ std::span<const View> String::read_parts(uint64_t offset, uint64_t count) {
   parts_.clear();
   const Pieces pieces = Pieces::of(object_.body());
   cache::Txn& txn = db_.context().txn;
-  split_range(offset, std::min(count, length - offset), [&](uint64_t index, size_t within, size_t taken) {
-    const View piece = pieces.is_hole(index) ? View() : txn.find(pages_of(db_), pieces.name(index)).value();
+  count = std::min(count, length - offset);
+  // They may all be cold, however little of them the command then uses. Each is paid for once in an operation.
+  const bool is_long_write = count > kFreeBytesMax && db_.context().writable;
+  const bool pieces_cost = is_long_write && db_.context().catalog.behaviour >= 3;
+  split_range(offset, count, [&](uint64_t index, size_t within, size_t taken) {
+    const uint64_t met = txn.records_met();
+    View piece;
+    if (!pieces.is_hole(index)) {
+      const auto name = pieces.name(index);
+      piece = (is_long_write ? txn.find_maybe_huge(pages_of(db_), name) : txn.find(pages_of(db_), name)).value();
+    }
+    if (pieces_cost && txn.records_met() > met) txn.charge_pass(taken);
     parts_.push_back(piece.size() < within + taken ? zeros(taken) : piece.substr(within, taken));  // or it is cold
   });
   txn.charge(parts_.size() / kPiecesPassedPerUnit);

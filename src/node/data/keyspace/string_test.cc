@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "node/data/values/digest.h"
+#include "testing/machine_rig.h"
 #include "testing/session.h"
 
 namespace lockstep::keyspace {
@@ -136,6 +137,39 @@ TEST(LongStrings, AreReadOnlyAsFarAsACommandNeedsThem) {
   redis({"SET", "middling", Bytes(String::kWholeBytesMax, 'v')});
   redis("GET middling");
   EXPECT_EQ(redis.restarts, 1);
+}
+
+TEST(LongString, IsReadForWritesOnlyAFewPiecesAtATime) {
+  sim::World world(1);
+  testing::WrittenLog log;
+  log.upgrade();
+  std::vector<testing::Words> increments;
+  for (int key = 0; key < 30; ++key) {
+    log.write({{"SET", std::to_string(key), Bytes(kMiB, 'v')}});
+    increments.push_back({"INCR", std::to_string(key)});
+  }
+  testing::MachineRig rig(world, {});
+  rig.play(log);
+  rig.go_cold();
+  log.write(increments);
+  rig.receive(log);
+  world.run_for(4 * rig.options.read_delay);
+  EXPECT_LT(rig.machine->cache().memory_bytes(), 10 * kMiB);
+}
+
+TEST(LongString, CostsAWriteAllThatItReadsFromTheDisk) {
+  for (const bool cold : {false, true}) {
+    testing::Session redis({.all_cold = cold});
+    redis.catalog.behaviour = 3;
+    redis({"SET", "k", Bytes(4 * kMiB, 'v')});
+    const std::vector<std::vector<Bytes>> commands{
+        {"INCR", "k"}, {"INCRBYFLOAT", "k", "1"}, {"EVAL", "for i = 1, 9 do redis.call('bitpos', 'k', 1) end", "0"}};
+    for (const std::vector<Bytes>& command : commands) {
+      redis(command);
+      EXPECT_GT(redis.units(), 4096) << command[0];
+      EXPECT_LT(redis.units(), 2 * 4096) << command[0];
+    }
+  }
 }
 
 }  // namespace
