@@ -60,6 +60,7 @@ Bytes Session::run(const machine::Request* request) {
                   .hold = &hold,
                   .events = &emitted_};
   if (writes) how.allowance.units = allowance;
+  if (writes && catalog.behaviour >= 3) how.allowance.disk_units = allowance;
   how.purpose = writes ? Runner::Purpose::kApply : Runner::Purpose::kRead;
   Bytes out;
   resp::Reply reply(out, options.protocol);

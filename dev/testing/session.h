@@ -41,7 +41,8 @@ class Session {
   cache::Cache& cache() { return cache_; }
   MemoryStore& store() { return store_; }
   uint64_t fingerprint() const { return runner_.fingerprint(); }
-  uint64_t units() { return runner_.txn().units(); }  // that the last command was charged
+  uint64_t units() { return runner_.txn().units(); }                 // that the last command was charged
+  uint64_t allowance_units() { return runner_.txn().disk_units(); }  // and toward its allowance alone
 
   Options options;
   keyspace::Catalog catalog;

@@ -1,5 +1,7 @@
 #include "node/machine/runner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "node/data/keyspace/cluster_mode.h"
 #include "node/data/keyspace/subscribers.h"
 #include "node/data/types/sorted_set_repair.h"
@@ -39,8 +41,7 @@ cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   const keyspace::Catalog& catalog = context.catalog;
   cache::WorkLimit limit = catalog.settings.work;
   if (catalog.behaviour >= 3 && context.writable) limit.units = std::min(limit.units, kLoggedUnitsMax);
-  if (catalog.behaviour >= 2)
-    limit.bytes = std::min(limit.bytes, keyspace::work_bytes_in(catalog.capacity.memory_bytes));
+  if (catalog.behaviour >= 2) limit.bytes = catalog.work_bytes();
   return limit;
 }
 
@@ -323,7 +324,7 @@ void Runner::on_reply_growth(size_t bytes) {
 }
 
 void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
-  scripts_.begin_operation();
+  const absl::Cleanup ends = [this] { scripts_.end_operation(); };
   commands::Scope scope{.context = context,
                         .scripts = scripts_,
                         .privilege = request.privilege,

@@ -69,7 +69,9 @@ Surveyor::Survey* Surveyor::choose_long(Instant now) {
   long_.remove_if([&](const SurveyPtr& survey) { return now - survey->wanted_at_ > (is_begun(survey) ? kKept : 0us); });
   if (!std::ranges::all_of(long_, is_begun)) {
     const auto least_wanted = std::ranges::min_element(long_, {}, &Survey::wanted_at_);
-    const auto has_room = [&] { return std::ranges::count_if(long_, is_begun) < std::ptrdiff_t{kLongBegunMax}; };
+    const auto has_room = [&] {
+      return std::ranges::count_if(long_, is_begun) < std::ptrdiff_t{kLongBegunMax} && bulky() == nullptr;
+    };
     if (!has_room() && now - (*least_wanted)->wanted_at_ > kKeptWhileOthersWait) long_.erase(least_wanted);
     if (has_room()) {
       Survey& newest = **std::find_if_not(long_.rbegin(), long_.rend(), is_begun);
@@ -77,12 +79,24 @@ Surveyor::Survey* Surveyor::choose_long(Instant now) {
       CHECK(newest.aside_->operation.decode(newest.operation_));
     }
   }
+  if (Survey* alone = bulky()) return alone->run_->hold().waiting() ? nullptr : alone;
+  const auto rank = [](const Survey& survey) { return std::pair(survey.aside_->lane.running(), survey.wanted_at_); };
   Survey* chosen = nullptr;
   for (const SurveyPtr& survey : long_) {
     if (!survey->aside_ || survey->run_->hold().waiting()) continue;
-    if (chosen == nullptr || survey->wanted_at_ > chosen->wanted_at_) chosen = survey.get();
+    if (chosen == nullptr || rank(*survey) > rank(*chosen)) chosen = survey.get();
   }
   return chosen;
+}
+
+// A run may take as much memory as the work limit allows, and the node has room for only one such.
+Surveyor::Survey* Surveyor::bulky() const {
+  const uint64_t bytes_max = ground_.state.catalog.work_bytes() / kLongBegunMax;
+  for (const SurveyPtr& survey : long_) {
+    if (survey->aside_ && survey->aside_->lane.running() && survey->aside_->lane.runner().txn().bytes() > bytes_max)
+      return survey.get();
+  }
+  return nullptr;
 }
 
 void Surveyor::run_a_slice(Survey& survey, Instant deadline) {

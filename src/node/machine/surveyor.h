@@ -56,6 +56,7 @@ class Surveyor {
   void advance();
   void run_short(const SurveyPtr& survey);
   Survey* choose_long(Instant now);
+  Survey* bulky() const;
   void run_a_slice(Survey& survey, Instant deadline);
   void finish(Survey& survey);
 

@@ -1,15 +1,12 @@
 #include "node/script/engine.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include <list>
-
+#include "node/script/program_cache.h"
 #include "node/script/sandbox.h"
 
 namespace lockstep::script {
 namespace {
 
-// The most that compiled programs take, beyond the one in use. Past it the least recently used are dropped.
+// The most that compiled programs take between operations, unless a single one is larger.
 constexpr size_t kCacheBytes = 6 * kMiB;
 constexpr uint64_t kMemoryBytesPerCachedByte = 40;
 // Not all that compiling may take, so that there is room left to run the program, or to tell the error.
@@ -18,6 +15,11 @@ constexpr uint64_t kUnitsPerPausedMiss = 2000;
 
 size_t cache_bytes(const keyspace::Catalog& catalog) {
   return std::min<size_t>(catalog.capacity.memory_bytes / kMemoryBytesPerCachedByte, kCacheBytes);
+}
+
+// What an operation may keep beyond that, out of its own bytes.
+size_t borrowed_bytes_max(const keyspace::Catalog& catalog) {
+  return catalog.behaviour >= 3 ? catalog.work_bytes() / 2 : 0;
 }
 
 // A stored program must compile at any later time, whatever the prices and the nodes' sizes are by then.
@@ -29,71 +31,147 @@ cache::WorkLimit limit_for(Origin origin, const keyspace::Catalog& catalog) {
           std::min(kCompileLimit.bytes, keyspace::work_bytes_in(catalog.capacity.memory_bytes) / 2)};
 }
 
-uint64_t units_left(const cache::Txn& txn) { return txn.limit().units - std::min(txn.units(), txn.limit().units); }
-
-// Whether a call pays for a stored program depends on other clients, so one such charge may slow it down but not fail
-// it.
-bool can_bounce(const keyspace::Context& context) {
-  return context.txn.limit().units < std::min(context.catalog.settings.work.units, cache::WorkLimit().units);
-}
-
-// A node that has the program knows all of its cost, and one that compiles stops once it cannot be paid. Both must
-// end with the same count.
-void pay(cache::Txn& txn, uint64_t units) {
-  units = std::min(units, kCompileChargeMax);
-  txn.charge(units > units_left(txn) ? units_left(txn) + 1 : units);
-}
-
 [[noreturn]] void refuse_as_too_large(Kind kind) {
   refuse(kind == Kind::kLibrary ? "ERR FUNCTION LOAD timeout: the library takes too much work or memory to load"
                                 : "ERR Error compiling script (new function): it is too large");
 }
 
+// What an operation owes for compiling a program, the first time that it uses it.
+//
+// A new program is work like any other. Whether a stored one has to be compiled depends on other clients, so that may
+// slow an operation down but not fail it: the first units of all its stored programs count toward its allowance alone,
+// and only if they are not among the recent ones.
+class Bill {
+ public:
+  Bill(cache::Txn& txn, Origin origin, bool paced, uint64_t& free_units)
+      : txn_(txn), origin_(origin), paced_(paced), free_units_(free_units) {}
+
+  // The most that compiling may take before paying for it ends the operation.
+  uint64_t affordable() const {
+    const uint64_t most = bounces_first() ? allowance_left() : free_units() + units_left();
+    return most < units_max() ? most : UINT64_MAX;
+  }
+
+  // A node that has the program knows all of its cost, and one that compiles stops once it cannot be paid. Both must
+  // end with the same counts.
+  void pay(uint64_t units) {
+    units = std::min(units, units_max());
+    if (units > affordable()) units = affordable() + 1;
+    const uint64_t free = std::min(units, free_units());
+    free_units_ -= free;
+    if (paced_) txn_.charge_allowance(free);
+    txn_.charge(units - free);
+  }
+
+ private:
+  uint64_t units_max() const { return origin_ == Origin::kNew ? kCompileChargeMax : kCompileLimit.units; }
+  uint64_t free_units() const { return origin_ == Origin::kNew ? 0 : free_units_; }
+  uint64_t units_left() const {
+    return std::min(txn_.limit().units - std::min(txn_.units(), txn_.limit().units), units_max());
+  }
+  uint64_t allowance_left() const { return txn_.limit().disk_units - txn_.disk_units(); }
+  bool bounces_first() const { return paced_ && allowance_left() < free_units(); }
+
+  cache::Txn& txn_;
+  Origin origin_;
+  bool paced_;
+  uint64_t& free_units_;
+};
+
 }  // namespace
 
 class Engine::State {
  public:
-  const Program* find(Kind kind, const Digest& digest, bool surcharges) {
-    if (std::exchange(surcharges_, surcharges) != surcharges) {
-      while (!programs_.empty()) drop_oldest();
-    }
-    const auto found = index_.find(Key{kind, digest.view()});
-    if (found == index_.end()) return nullptr;
-    programs_.splice(programs_.begin(), programs_, found->second);
-    return &programs_.front().program;
-  }
-
-  const Program& add(Kind kind, const Digest& digest, Program program, size_t bytes_max) {
-    const Cached& added = programs_.emplace_front(kind, digest, std::move(program));
-    index_.emplace(Key{kind, added.digest.view()}, programs_.begin());
-    bytes_ += added.program.image.bytes.size();
-    while (bytes_ > bytes_max && programs_.size() > 1) drop_oldest();
-    return added.program;
-  }
+  const Program& compile(Kind kind, const Digest& digest, View source, Origin origin, keyspace::Context& context);
+  void end_operation();
 
   Sandbox sandbox;
-  uint64_t misses_to_pause = 0;
 
  private:
-  struct Cached {
-    Kind kind;
-    Digest digest;
-    Program program;
-  };
-  using Key = std::pair<Kind, View>;
+  Program build(Kind kind, View source, cache::WorkLimit limit, bool paid, Bill& bill, keyspace::Context& context);
+  void borrow_room(const keyspace::Context& context);
 
-  void drop_oldest() {
-    const Cached& oldest = programs_.back();
-    bytes_ -= oldest.program.image.bytes.size();
-    index_.erase(Key{oldest.kind, oldest.digest.view()});
-    programs_.pop_back();
-  }
-
-  std::list<Cached> programs_;  // the most recently used first
-  absl::flat_hash_map<Key, std::list<Cached>::iterator> index_;
-  size_t bytes_ = 0;
+  ProgramCache programs_;
   bool surcharges_ = false;  // are in their costs
+  uint64_t misses_to_pause_ = 0;
+
+  // Of the running operation.
+  uint64_t free_units_ = kCompileChargeMax;
+  size_t borrowed_bytes_ = 0;
+  size_t kept_bytes_ = 0;       // afterwards
+  bool keeps_largest_ = false;  // even if it is larger than that
 };
+
+const Program& Engine::State::compile(Kind kind, const Digest& digest, View source, Origin origin,
+                                      keyspace::Context& context) {
+  keyspace::Catalog& catalog = context.catalog;
+  const bool since3 = catalog.behaviour >= 3;
+  if (std::exchange(surcharges_, since3) != since3) programs_.clear();
+  kept_bytes_ = cache_bytes(catalog);
+  keeps_largest_ = context.txn.kind() == cache::Txn::Kind::kMain || (context.writable && !context.dry);
+  const uint64_t name = hash64(digest.view(), static_cast<uint64_t>(kind));
+  const bool unlisted = since3 && context.writable && !catalog.since3.programs.lists(name);
+  const cache::WorkLimit limit = limit_for(origin, catalog);
+  Bill bill(context.txn, origin, unlisted, free_units_);
+
+  ProgramCache::Entry* entry = programs_.find(kind, digest);
+  if (entry == nullptr) {
+    entry = &programs_.add(kind, digest, build(kind, source, limit, origin == Origin::kNew || unlisted, bill, context));
+  }
+  const Program& program = entry->program;
+  if (program.compile_units > limit.units || program.compile_bytes > limit.bytes) {
+    bill.pay(UINT64_MAX);
+    refuse_as_too_large(kind);
+  }
+  const bool is_first_use = !programs_.is_used(*entry);
+  programs_.use(*entry);
+  programs_.fit(kept_bytes_, kept_bytes_ + borrowed_bytes_max(catalog));
+  if (!since3 && origin == Origin::kNew) context.txn.charge(program.compile_units);
+  if (since3 && is_first_use) bill.pay(program.compile_units);
+  borrow_room(context);
+  if (unlisted) catalog.since3.programs.add(context.txn, name, program.image.bytes.size(), kept_bytes_);
+  return program;
+}
+
+void Engine::State::borrow_room(const keyspace::Context& context) {
+  const size_t beyond = programs_.used_bytes() - std::min(programs_.used_bytes(), kept_bytes_);
+  const size_t bytes = std::min(beyond, borrowed_bytes_max(context.catalog));
+  if (bytes > borrowed_bytes_) context.txn.charge_bytes(bytes - std::exchange(borrowed_bytes_, bytes));
+}
+
+// Charges only if it fails.
+Program Engine::State::build(Kind kind, View source, cache::WorkLimit limit, bool paid, Bill& bill,
+                             keyspace::Context& context) {
+  cache::Txn& txn = context.txn;
+  const bool since3 = context.catalog.behaviour >= 3;
+  if (since3) limit.units = std::min(limit.units, bill.affordable());
+  // If the main transaction always gave up on a stored program, its engine would never have it. If it never did, reads
+  // that push each other's programs out would hold up the node.
+  const bool pauses = paid || txn.kind() == cache::Txn::Kind::kAside || (!context.writable && misses_to_pause_ > 0);
+  if (misses_to_pause_ > 0) --misses_to_pause_;
+  const Meter meter({.limit = limit, .surcharges = since3, .txn = &txn, .txn_pauses = pauses});
+  try {
+    Program program = sandbox.compile(kind, source);
+    if (!pauses) misses_to_pause_ += program.compile_units / kUnitsPerPausedMiss;
+    return program;
+  } catch (const cache::OverWorkLimit&) {
+    if (txn.gave_up()) throw;
+    since3 ? bill.pay(UINT64_MAX) : txn.charge(std::min(meter.units(), kCompileLimit.units) / 2);
+    refuse_as_too_large(kind);
+  } catch (const CommandError&) {
+    since3 ? bill.pay(meter.units()) : txn.charge(meter.units());
+    throw;
+  }
+}
+
+// A node has a dozen engines, and only the two that apply the log can afford a program that is larger than the cache.
+void Engine::State::end_operation() {
+  programs_.end_operation();
+  programs_.fit(kept_bytes_, 0);
+  if (!keeps_largest_ && programs_.bytes() > kept_bytes_) programs_.clear();
+  free_units_ = kCompileChargeMax;
+  borrowed_bytes_ = 0;
+}
 
 Engine::Engine() = default;
 Engine::~Engine() = default;
@@ -101,53 +179,14 @@ Engine::~Engine() = default;
 const Program& Engine::compile(Kind kind, const Digest& digest, View source, Origin origin,
                                keyspace::Context& context) {
   if (state_ == nullptr) state_ = std::make_unique<State>();
-  keyspace::Catalog& catalog = context.catalog;
-  const bool since3 = catalog.behaviour >= 3;
-  const uint64_t name = hash64(digest.view(), static_cast<uint64_t>(kind));
-  const bool unlisted = since3 && context.writable && !catalog.since3.programs.lists(name);
-  const bool paid = origin == Origin::kNew || (unlisted && (can_bounce(context) || std::exchange(has_forgiven_, true)));
-  const cache::WorkLimit limit = limit_for(origin, catalog);
-
-  const Program* program = state_->find(kind, digest, since3);
-  if (program == nullptr) {
-    program = &state_->add(kind, digest, build(kind, source, limit, paid, context), cache_bytes(catalog));
-  }
-  if (program->compile_units > limit.units || program->compile_bytes > limit.bytes) {
-    pay(context.txn, kCompileChargeMax);
-    refuse_as_too_large(kind);
-  }
-  if (paid) since3 ? pay(context.txn, program->compile_units) : context.txn.charge(program->compile_units);
-  if (unlisted) catalog.since3.programs.add(context.txn, name, program->image.bytes.size(), cache_bytes(catalog));
-  return *program;
-}
-
-// Charges only if it fails.
-Program Engine::build(Kind kind, View source, cache::WorkLimit limit, bool paid, keyspace::Context& context) {
-  cache::Txn& txn = context.txn;
-  const bool since3 = context.catalog.behaviour >= 3;
-  if (since3 && paid && units_left(txn) < kCompileChargeMax) limit.units = units_left(txn);
-  // If the main transaction always gave up on a stored program, its engine would never have it. If it never did, reads
-  // that push each other's programs out would hold up the node.
-  const bool pauses =
-      paid || txn.kind() == cache::Txn::Kind::kAside || (!context.writable && state_->misses_to_pause > 0);
-  if (state_->misses_to_pause > 0) --state_->misses_to_pause;
-  const Meter meter({.limit = limit, .surcharges = since3, .txn = &txn, .txn_pauses = pauses});
-  try {
-    Program program = state_->sandbox.compile(kind, source);
-    if (!pauses) state_->misses_to_pause += program.compile_units / kUnitsPerPausedMiss;
-    return program;
-  } catch (const cache::OverWorkLimit&) {
-    if (txn.gave_up()) throw;
-    since3 ? pay(txn, kCompileChargeMax) : txn.charge(std::min(meter.units(), kCompileLimit.units) / 2);
-    refuse_as_too_large(kind);
-  } catch (const CommandError&) {
-    since3 ? pay(txn, meter.units()) : txn.charge(meter.units());
-    throw;
-  }
+  is_used_ = true;
+  return state_->compile(kind, digest, source, origin, context);
 }
 
 void Engine::run(const Program& program, const Invocation& invocation, commands::Call& call) {
   state_->sandbox.run(program, invocation, call);
 }
+
+void Engine::forget_operation() { state_->end_operation(); }
 
 }  // namespace lockstep::script

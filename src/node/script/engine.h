@@ -28,7 +28,9 @@ class Engine {
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
 
-  void begin_operation() { has_forgiven_ = false; }
+  void end_operation() {
+    if (std::exchange(is_used_, false)) forget_operation();
+  }
 
   // Valid until the next call of `compile`. Throws CommandError for a bad source. What it charges does not depend on
   // whether this engine has the program already.
@@ -40,9 +42,9 @@ class Engine {
  private:
   class State;
 
-  Program build(Kind kind, View source, cache::WorkLimit limit, bool paid, keyspace::Context& context);
+  void forget_operation();
 
-  bool has_forgiven_ = false;     // the compiling of one stored program, in this operation
+  bool is_used_ = false;          // by the running operation
   std::unique_ptr<State> state_;  // made for the first script
 };
 

@@ -26,7 +26,7 @@ class Node : public testing::Session {
   }
   uint64_t units_of(View words) {
     EXPECT_FALSE((*this)(words).starts_with('-')) << words;
-    return units();
+    return units() + allowance_units();
   }
 };
 
@@ -37,7 +37,7 @@ TEST(Compiling, IsChargedWhenLibrariesPushEachOtherOutOfTheCache) {
     for (const View name : {"shop", "forge"}) redis({"FUNCTION", "LOAD", library(name, 25'000)});
     for (const View call : {"FCALL shop 0", "FCALL forge 0", "FCALL shop 0"}) {
       EXPECT_EQ(redis.units_of(call) > 30'000, behaviour == 3);
-      EXPECT_LT(redis.units_of(call), 3000);
+      EXPECT_LT(redis.units_of(call), 10'000);
     }
     EXPECT_EQ(serialize(keyspace::Catalog::decode(redis.catalog.encode())->since3), serialize(redis.catalog.since3));
   }
@@ -50,21 +50,49 @@ TEST(Compiling, IsChargedOnceForProgramsThatFit) {
   for (const View call : {"FCALL shop 0", "FCALL forge 0", "FCALL shop 0"}) EXPECT_LT(redis.units_of(call), 1000);
 }
 
-TEST(Compiling, OfAStoredProgramMayBounceACallAndFailsItOnlyFromTheSecondOn) {
+TEST(Compiling, OfAStoredProgramMayBounceACallWhateverTheWorkLimitButDoesNotFailIt) {
   Node redis;
   for (const View name : {"shop", "forge"}) redis({"FUNCTION", "LOAD", library(name, 25'000)});
   redis.catalog.settings.work.units = 20'000;
-  redis.allowance = 4096;
+  redis.allowance = 32'768;
   redis("FCALL shop 0");
   EXPECT_TRUE(redis.outcome.bounced);
-  redis.allowance = 32'768;
+  redis.allowance = 131'072;
   EXPECT_EQ(redis("FCALL shop 0"), "25000");
+}
 
-  redis.catalog.settings.work.units = 200'000;
-  redis.allowance = UINT64_MAX;
+Bytes transaction(Node& redis, const std::vector<testing::Words>& calls) {
+  return redis.run(testing::Parsed(calls, true).request);
+}
+
+TEST(Compiling, CountsTowardTheWorkLimitAlikeWhateverOthersHaveCalled) {
+  Node redis;
+  for (const View name : {"shop", "forge", "other"}) redis({"FUNCTION", "LOAD", library(name, 15'000)});
+  const auto units = [&] {
+    EXPECT_THAT(transaction(redis, {{"FCALL", "shop", "0"}, {"FCALL", "forge", "0"}}), StartsWith("*2"));
+    return redis.units();
+  };
+  const uint64_t when_pushed_out = units();
+  units();
+  EXPECT_EQ(units(), when_pushed_out);
+}
+
+TEST(Compiling, IsDoneOnceForATransactionThatCallsLargeLibrariesByTurns) {
+  Node redis;
+  for (const View name : {"shop", "forge"}) redis({"FUNCTION", "LOAD", library(name, 25'000)});
   std::vector<testing::Words> calls;
-  for (int call = 0; call < 20; ++call) calls.push_back({"FCALL", call % 2 == 0 ? "forge" : "shop", "0"});
-  EXPECT_THAT(redis.run(testing::Parsed(calls, true).request), StartsWith("-ERR too much work"));
+  for (int call = 0; call < 120; ++call) calls.push_back({"FCALL", call % 2 == 0 ? "forge" : "shop", "0"});
+  EXPECT_THAT(transaction(redis, calls), StartsWith("*120\r\n:25000"));
+
+  redis.catalog.settings.work.bytes = 2 * kMiB;  // too little to keep both
+  EXPECT_THAT(transaction(redis, calls), StartsWith("-ERR too much work"));
+}
+
+TEST(Scripts, InOneTransactionTakeTurnsAtItsMemory) {
+  Node redis;
+  std::vector<testing::Words> calls;
+  for (int call = 0; call < 5000; ++call) calls.push_back({"EVAL", fmt::format("return {}", call), "0"});
+  for (int round = 0; round < 2; ++round) EXPECT_THAT(transaction(redis, calls), StartsWith("*5000"));
 }
 
 // One node's clients read in between, so its engine has other programs than its peer's.
@@ -83,7 +111,11 @@ TEST(Compiling, CostsTheSameWhateverAnEngineHas) {
     quiet.catalog.settings.work.units = busy.catalog.settings.work.units =
         rng.chance(0.5) ? 1'000'000 : 1000 + rng.below(20'000);
     quiet.allowance = busy.allowance = rng.chance(0.2) ? UINT64_MAX : 1000 + rng.below(30'000);
-    ASSERT_EQ(quiet(command), busy(command));
+    std::vector<testing::Words> calls{command};
+    while (rng.chance(0.5)) calls.push_back({"FCALL", any_name(), "0"});
+    ASSERT_EQ(transaction(quiet, calls), transaction(busy, calls));
+    ASSERT_EQ(quiet.outcome.bounced, busy.outcome.bounced);
+    ASSERT_EQ(quiet.allowance_units(), busy.allowance_units());
     ASSERT_EQ(quiet.units(), busy.units());
     ASSERT_EQ(serialize(quiet.catalog.since3), serialize(busy.catalog.since3));
   }

@@ -219,6 +219,11 @@ Program Sandbox::compile(Kind kind, View source) {
 }
 
 void Sandbox::run(const Program& program, const Invocation& invocation, commands::Call& call) {
+  const size_t image_bytes = program.image.bytes.size();
+  const keyspace::Catalog& catalog = call.context().catalog;
+  // Whatever its size, a stored program must have room to run.
+  const size_t copy_bytes = std::min(image_bytes - std::min(image_bytes, Heap::kKeptBytes), catalog.work_bytes() / 4);
+  if (catalog.behaviour >= 3 && copy_bytes > 0) call.txn().charge_bytes(copy_bytes);
   const Use use(*this, program.image);
   // A scope of its own: SELECT does not outlast the script, and nothing blocks.
   commands::Scope scope{call.scope.context, call.scope.scripts, call.scope.privilege, call.scope.rules,
@@ -227,11 +232,10 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
   host_.scope = &scope;
   host_.read_only = invocation.read_only;
   Meter meter({.limit = call.txn().limit(),
-               .surcharges = call.context().catalog.behaviour >= 3,
+               .surcharges = catalog.behaviour >= 3,
                .txn = &call.txn(),
                .txn_pays = true,
                .txn_pauses = true});
-  const size_t image_bytes = program.image.bytes.size();
   meter.note_heap(heap_.image());
   meter.surcharge((image_bytes - std::min(image_bytes, kCachedImageBytes)) / kUncachedImageBytesPerTick);
   meter.charge(image_bytes / kImageBytesPerTick);
@@ -252,6 +256,8 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
     reply_with_error(invocation.name, call.reply);
   }
   meter.settle();
+  if (meter.surcharges())
+    call.txn().refund_bytes(copy_bytes + heap_.paid_bytes() - image_bytes);  // the next script has the same heap
 }
 
 void Sandbox::reply_with_error(View name, resp::Reply& reply) {

@@ -118,6 +118,9 @@ struct Catalog {
 
   Capacity capacity;  // not encoded: the applier derives it
 
+  uint64_t work_bytes() const {
+    return std::min(settings.work.bytes, work_bytes_in(capacity.memory_bytes));
+  }  // from behaviour 2
   Space new_space(cache::Txn& txn);
   bool exceeds(const cache::Txn& txn, Space space, Share share) const {
     return behaviour >= 2 && !capacity.share(share).holds(txn.size(space));

@@ -1,8 +1,8 @@
 // The scripts and libraries that logged operations have lately used, and that fit in a node's cache of compiled ones.
 //
 // Whether a node has to compile a program depends on its past, so that cannot be charged. This list is the same on all
-// nodes, and a call pays for compiling unless its program is on it. It is emptied whenever it is full, so a cache of
-// that size which drops the least recently used has all that are on it.
+// nodes, and a call is paced for compiling unless its program is on it. It is emptied whenever it is full, so a cache
+// of that size which drops the least recently used has all that are on it.
 #pragma once
 
 #include <algorithm>

@@ -11,7 +11,6 @@ namespace lockstep::script {
 namespace {
 
 constexpr size_t kAlignment = 4 * kGiB;
-constexpr size_t kKeptBytes = 1 * kMiB;
 constexpr size_t kChargeStepBytes = 16 * kKiB;
 constexpr uint64_t kAllocationTicks = 6;  // with its share of collecting
 constexpr uint64_t kGapTicks = 32;

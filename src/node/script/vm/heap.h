@@ -16,6 +16,8 @@ namespace lockstep::script {
 
 class Heap {
  public:
+  static constexpr size_t kKeptBytes = 1 * kMiB;  // by `release`
+
   Heap();
   ~Heap();
   Heap(const Heap&) = delete;
@@ -25,6 +27,7 @@ class Heap {
   static void* reallocate(void* heap, void* block, size_t old_bytes, size_t new_bytes);
 
   View image() const { return {start_, top_}; }
+  size_t paid_bytes() const { return paid_; }  // the image included
   size_t blocks() const { return blocks_; }
   uint64_t collection_ticks() const;
   void restore(View image, size_t blocks);  // the gaps inside an image are never used again

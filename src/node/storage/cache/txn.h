@@ -148,6 +148,7 @@ class Txn {
   // What its writes and scans may cost the disk, if none of it is in memory. The work limit does not count it.
   // Likewise.
   uint64_t disk_units() const { return disk_bytes_ / kDiskBytesPerUnit; }
+  void charge_allowance(uint64_t units) { count_for_disk(units * kDiskBytesPerUnit); }  // other work that counts so
   // To its end, and unless its limit is lifted, meeting what that does not allow counts as meeting too many.
   void keep_to(Tether& tether) { tether_ = &tether; }
   Tether* tether() const { return limit_.records != UINT64_MAX ? tether_ : nullptr; }
