@@ -111,8 +111,9 @@ void Faults::disable_replica() {
     if (kind == 6 || both_ways) network.cut(name, other_name);
     if (kind == 7 || both_ways) network.cut(other_name, name);
     if (kind != 8) continue;
-    network.set_delay(name, other_name, {slowness / 4, slowness / 4});
-    network.set_delay(other_name, name, {slowness / 4, slowness / 4});
+    const Duration one_way = 300ms + slowness / 4;  // a nearer leader stays, and serves slowly
+    network.set_delay(name, other_name, {one_way, one_way});
+    network.set_delay(other_name, name, {one_way, one_way});
   }
   world_.run_for(a_while());
   if (Member& other = any(); other.is_replica && &other != member) {

@@ -16,6 +16,7 @@ constexpr Duration kDeferToBetterFor = 200ms;  // a better-placed replica gets t
 // one without the nodes, since a later set of replicas may be about to call.
 constexpr Duration kWitnessesAfter = 700ms;
 // Replicas that lack the latest change of the list may not see themselves as a majority, and so hold no election.
+// Nor do those that cannot hear each other.
 constexpr Duration kStalemateAfter = 2s;
 constexpr Duration kCloseVotersAfter = 300ms;
 
@@ -129,7 +130,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
     if (outranked_by_trusted && waited < kDeferToBetterFor) return std::nullopt;
     return Plan{{term.epoch, term.round + 1}, trusted_willing};
   }
-  const bool election_likely = trusted >= state_.majority() && (outranked || waited < kStalemateAfter);
+  const bool election_likely = trusted >= state_.majority() && waited < (outranked ? 2 : 1) * kStalemateAfter;
   if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
   if (a_node_is_ahead(state_) || state_.now.steady < state_.recover_from) return std::nullopt;
   if (unanimous(state_, willing, damaged)) {

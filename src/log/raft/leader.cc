@@ -11,6 +11,8 @@ constexpr size_t kAppendBytes = 512 * kKiB;
 constexpr size_t kInFlightBytesMax = 8 * kMiB;  // to one follower; when full, entries wait in the log
 constexpr size_t kInFlightAppendsMax = 1024;
 constexpr Duration kYieldRetryAfter = 30s;  // a handover that fails stops writes for a while
+constexpr Duration kRoundTripMax = 500ms;   // a write may take three
+constexpr Duration kFarFor = 3s;
 constexpr size_t kRoundsMax = 256;
 constexpr size_t kRoundStartsMax = 4096;
 constexpr Duration kPresumedLeadMax = 2s;  // more comes from a jump of this clock, and would only slow the nodes' reads
@@ -112,7 +114,19 @@ void Leader::on_room(const Address& from, uint64_t bytes) {
   if (Peer* peer = find(from)) peer->room = bytes;
 }
 
+void Leader::time_majority() {
+  const uint64_t answered = reached_by_majority(round_, [](const Peer& peer) { return peer.last_ack.round; });
+  const size_t unanswered = std::min<uint64_t>(round_ - std::min(answered, round_), round_starts_.size());
+  const Instant now = state_.now.steady;
+  if (unanswered == 0 || now - round_starts_[round_starts_.size() - unanswered] < kRoundTripMax) {
+    far_since_.reset();
+  } else if (!far_since_) {
+    far_since_ = now;
+  }
+}
+
 bool Leader::has_quorum() const {
+  if (far_since_ && state_.now.steady - *far_since_ > kFarFor) return false;
   // A voter in a recovery may need long to reach the entry that makes it trusted. A peer not yet heard gets one period.
   return reached_by_majority(1, [&](const Peer& peer) {
            const bool counts =
@@ -317,6 +331,7 @@ Instant Leader::deadline() const {
 }
 
 void Leader::advance() {
+  time_majority();
   state_.clock.advance(state_.replicas());
   Log& log = state_.log;
   if (const Position position = reached_by_majority(state_.synced, &Peer::counted); position >= first_) {

@@ -93,6 +93,7 @@ class Leader {
   template <typename Value>
   uint64_t reached_by_majority(uint64_t own, Value value) const;
   void start_round();
+  void time_majority();
   void time_answer(const Peer& peer, uint64_t round);
   Position synced_for(const Peer& peer) const;
   Beat beat_for(Peer& peer);
@@ -118,6 +119,7 @@ class Leader {
   enum class Demand : uint8_t { kNone, kPatient, kUrgent } demand_ = Demand::kNone;
   uint64_t round_ = 0;
   std::deque<Instant> round_starts_;  // of the newest rounds
+  std::optional<Instant> far_since_;  // a majority answers, but too late for any write
   struct Round {
     uint64_t number;
     Instant began;

@@ -98,6 +98,27 @@ TEST_P(Reach, AnOperatorHearsAFarReplicaAndDoesNotWaitLongForASilentOne) {
   }
 }
 
+TEST_P(Reach, ALeaderThatDriftsOutOfReachStepsDown) {
+  begin();
+  const size_t first = leader();
+  for (Duration one_way = 0ms; one_way <= 500ms; one_way += 10ms) {
+    set_distance(replica(first).name(), one_way);
+    world().run_for(20ms);
+  }
+  world().run_for(8s);
+  EXPECT_NE(leader(), first);
+  EXPECT_TRUE(cluster().settles_within(1s));
+}
+
+TEST_P(Reach, AReplicaThatReachesAllRecoversThoughABetterPlacedOneCannot) {
+  begin({.nodes = 1});
+  const size_t first = leader();
+  for (const Bytes& other : {replica(first + 1).name(), Bytes("node0")})
+    world().network().partition({replica(first).name()}, {other});
+  replica(first + 2).restart();
+  EXPECT_TRUE(cluster().settles_within(10s));
+}
+
 TEST_P(Reach, ALeaderThatNobodyCanCallHandsOver) {
   for (const size_t replicas : {3, 5}) {
     begin({.replicas = replicas});
