@@ -1,6 +1,6 @@
 # One replica with bad paths left the log without a useful leader
 
-Both faults showed in the simulator, once it had a replica that stays far away, or stays cut off from only some members.
+These faults showed in the simulator, once it had a replica that stays far away, or stays cut off from only some members.
 
 ## A leader that had become far away stayed
 
@@ -14,6 +14,18 @@ Both faults showed in the simulator, once it had a replica that stays far away, 
 The simulator's lasting distance therefore begins at 600 ms, since its measure of service is a number of writes in 15 s.
 
 **Test.** `Reach.ALeaderThatDriftsOutOfReachStepsDown`.
+
+## Elections were won in vain
+
+**How it showed.** One replica is 650 ms away, and another restarts. Leaders came and went, and none committed anything.
+
+**Cause.** The two trusted replicas could win an election, but not keep a quorum. While they can win one, there is no recovery.
+
+**Fix.** A leader that loses its quorum before its first commit [passes over](slow-disk-holds-up-recovery.md) the replicas that it never heard for 3 s; if it heard none, it stands aside itself.
+
+**Cost.** If those replicas were needed and only paused, the next election comes up to 3 s later.
+
+**Test.** `Reach.AVoterTooFarToKeepALeaderInOfficeIsPassedOver`.
 
 ## A replica deferred for ever to one that could not win
 

@@ -228,8 +228,8 @@ void Core::retire() {
 }
 
 void Core::advance() {
-  if (leader_ && !leader_->has_quorum()) step_down(0us);
   if (leader_) shun(leader_->laggards());
+  if (leader_ && !leader_->has_quorum()) step_down(0us);
   if (candidate_) shun(candidate_->laggards());
   if (candidate_ && candidate_->gave_up()) step_down(0us);
   if (follower_) {

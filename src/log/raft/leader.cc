@@ -136,6 +136,15 @@ bool Leader::has_quorum() const {
 }
 
 std::vector<Address> Leader::laggards() const {
+  // Its voters are too far away to keep it in office, and the next election would go the same way.
+  if (!established() && !has_quorum()) {
+    if (std::ranges::all_of(peers_, [](const Peer& peer) { return peer.incarnation == 0; })) return {state_.self};
+    std::vector<Address> unheard;
+    for (const Peer& peer : peers_) {
+      if (peer.incarnation == 0) unheard.push_back(peer.address);
+    }
+    return unheard;
+  }
   const auto waiting = std::ranges::find_if(peers_, [&](const Peer& peer) {
     return !peer.trusted && peer.named_at > state_.log.commit() &&
            state_.now.steady - peer.named_since > kBackloggedAfter &&

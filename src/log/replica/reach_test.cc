@@ -98,6 +98,16 @@ TEST_P(Reach, AnOperatorHearsAFarReplicaAndDoesNotWaitLongForASilentOne) {
   }
 }
 
+TEST_P(Reach, AVoterTooFarToKeepALeaderInOfficeIsPassedOver) {
+  for (const size_t far : {1, 2}) {
+    begin();
+    const size_t first = leader();
+    set_distance(replica(first + far).name(), 325ms);
+    replica(first).restart();
+    EXPECT_TRUE(cluster().settles_within(15s));
+  }
+}
+
 TEST_P(Reach, ALeaderThatDriftsOutOfReachStepsDown) {
   begin();
   const size_t first = leader();
