@@ -32,7 +32,7 @@ We first blamed the test, for judging the entry of an election.
 
 ## Tests
 
-`Time.AWriteThatWaitedWhileTheLeadersMachineStoodStillIsStampedOnTime`, and `Clocks.WritesThatWaitedWhileTheLeaderStoodStillAreStampedOnTime`. The simulator now freezes a replica together with the nodes that share its machine.
+`Time.AWriteThatWaitedWhileTheLeadersMachineStoodStillIsStampedOnTime`, and `Clocks.WritesThatWaitedWhileTheLeaderStoodStillAreStampedOnTime`.
 
 ## Cost
 
@@ -50,3 +50,6 @@ to the answers, one round takes 800 ms, and so does the longest wait. The tests 
 ## What is left
 
 The frozen node's own plain reads are behind until it hears the log. Only a barrier for each read could change that, and that is what a strict read is.
+
+For a while the simulator froze a replica together with the nodes on its machine. No stamp was wrong, but in one seed a node that had stood for 549 ms was then cut off, and served for longer than 2 s.
+That is outside the assumption on a node's monotonic clock, and a node's clock no longer bears on a stamp, so only replicas are frozen again.

@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kDelayMax = 450ms;
 constexpr int kDelaySteps = 10;
 constexpr double kDriftMax = 0.04;
-constexpr Duration kShortFreezeMax = 600ms;
 
 }  // namespace
 
@@ -60,22 +59,16 @@ void ClockFaults::drift() {
   for (Member* member : sharing_) member->machine.loop().set_drift(rate);
 }
 
-// A node's lease rests on its clock running through a pause, so the nodes beside a replica share only short freezes.
+// A node's lease rests on its clock running through a pause, so only a replica's stands still.
 void ClockFaults::freeze() {
-  if (!wrong_->is_replica) return;
-  const Duration length = world_.between(0us, rng_.chance(0.7) ? kShortFreezeMax : 3s);
+  if (!wrong_->is_replica || !wrong_->machine.running() || wrong_->machine.paused()) return;
+  wrong_->pause();
+  const Instant frozen_at = wrong_->machine.loop().now();
+  const Duration length = world_.between(0us, rng_.chance(0.7) ? 600ms : 3s);
   log_info("{} and its clocks stand still for {} ms", wrong_->machine.name(), length / 1ms);
-  std::vector<std::pair<Member*, Instant>> frozen;
-  for (Member* member : length <= kShortFreezeMax ? sharing_ : std::vector{wrong_}) {
-    if (!member->machine.running() || member->machine.paused()) continue;
-    member->pause();
-    frozen.emplace_back(member, member->machine.loop().now());
-  }
   world_.run_for(length);
-  for (const auto& [member, since] : frozen) {
-    member->machine.loop().step_clocks(since - member->machine.loop().now());
-    member->resume();
-  }
+  wrong_->machine.loop().step_clocks(frozen_at - wrong_->machine.loop().now());
+  wrong_->resume();
 }
 
 // The delay grows by steps, so that no connection is given up, and then ends at once.
