@@ -120,7 +120,7 @@ TEST_P(Dump, APieceOfAHashMayHaveOnlyExpiredFields) {
   EXPECT_EQ(redis({"LOCKSTEP", "EXTEND", "k", piece(1)}), "OK");
   EXPECT_EQ(redis("EXISTS k"), "0");
   EXPECT_EQ(redis({"LOCKSTEP", "EXTEND", "k", piece(keyspace::kNoDeadline)}), "OK");
-  EXPECT_EQ(redis("HGET k field"), "value");
+  EXPECT_EQ(redis("HGET k field"), R"("value")");
 }
 
 TEST_P(Dump, ABadPayloadLeavesTheOldValue) {
