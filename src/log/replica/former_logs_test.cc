@@ -76,6 +76,10 @@ class FormerLog : public lockstep::testing::LogStory {
     for (const size_t i : {0, 1}) node(i).kill();
     for (size_t i = 0; i < 3; ++i) replica(i).kill();
     world().run_for(absence);
+    for (const auto& [machine, disk] : disks_) {
+      machine->disk().hang(false);
+      machine->disk().restore(disk);
+    }
     for (size_t i = 0; i < 3; ++i) cluster().reinstate_replica(i, *old[i]);
     for (sim::Machine* machine : old) machine->start();
     node(2).start();
@@ -160,6 +164,18 @@ TEST_P(FormerLog, NorDoThoseThatWereReplacedOneByOne) {
     move_to_another_machine(i);
     ASSERT_TRUE(trusted_within(i, 2s));
   }
+  EXPECT_FALSE(lead_a_stale_node_after(0s, old));
+}
+
+TEST_P(FormerLog, NorDoesOneThatLedTheSuccessorsOfTheOthersAndStoredNothing) {
+  begin_without_one_node();
+  const auto old = replicas();
+  for (sim::Machine* machine : old) machine->kill();
+  replica(0).start();
+  for (const size_t i : {1, 2}) move_to_another_machine(i);
+  ASSERT_TRUE(world().run_until([&] { return cluster().standing(0)->trusted; }, 2s));
+  disks_[&replica(0)] = replica(0).disk().copy();
+  replica(0).disk().hang(true);
   EXPECT_FALSE(lead_a_stale_node_after(0s, old));
 }
 

@@ -76,13 +76,11 @@ Bytes describe_risk(const Evidence& found) {
 }
 
 // Unavailable if it is too early to tell.
-Result<RebuildPlan> plan_from(const Survey& survey) {
-  const auto found = gather(survey);
-  if (!found.ok()) return found.status();
-  const Standing& best = *found->best_log->second;
-  const Waiter& furthest = *found->furthest;
+Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
+  const Standing& best = *found.best_log->second;
+  const Waiter& furthest = *found.furthest;
   const Position position = furthest.bookmark.stamp.position;
-  RebuildPlan plan{found->best_log->first, {.cluster = *found->clusters.begin(), .epoch = found->epoch + kEpochMargin}};
+  RebuildPlan plan{found.best_log->first, {.cluster = *found.clusters.begin(), .epoch = found.epoch + kEpochMargin}};
   for (const auto& [address, standing] : survey) plan.order.order.replicas.push_back(standing->address);
 
   const auto its_view = std::ranges::find(best.waiters, furthest.address, &Waiter::address);
@@ -107,17 +105,24 @@ Result<RebuildPlan> plan_from(const Survey& survey) {
         "behind it will copy from a peer.\n",
         furthest.address, position);
   }
-  plan.account += describe_risk(*found);
+  plan.account += describe_risk(found);
   return plan;
 }
 
 }  // namespace
 
 void plan_rebuild(io::Loop& loop, Admin& admin, Callback<void(Result<RebuildPlan>)> done) {
-  admin.survey_until(loop.now() + kPatience, [&loop, settled_at = loop.now() + kNodesCallWithin,
-                                              done = std::move(done)](const Survey& survey, bool last) mutable {
-    Result<RebuildPlan> plan = plan_from(survey);
-    if (plan.ok() ? loop.now() < settled_at : absl::IsUnavailable(plan.status()) && !last) return false;
+  admin.survey_until(loop.now() + kPatience, [&loop, settled_at = Instant(), nodes = size_t{0}, done = std::move(done)](
+                                                 const Survey& survey, bool last) mutable {
+    // The replicas or the nodes may only just have started, and the first node to call need not be the furthest.
+    const Result<Evidence> found = gather(survey);
+    const size_t in_touch = found.ok() ? found->nodes.size() : 0;
+    if (in_touch > nodes) settled_at = loop.now() + kNodesCallWithin;
+    nodes = found.ok() ? std::max(nodes, in_touch) : 0;
+    Result<RebuildPlan> plan = found.ok() ? plan_from(survey, *found) : found.status();
+    if (plan.ok() && loop.now() < settled_at)
+      plan = absl::UnavailableError("data nodes are still getting in touch; try again");
+    if (absl::IsUnavailable(plan.status()) && !last) return false;
     done(std::move(plan));
     return true;
   });

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kHandoverPoll = 1ms;
 constexpr Duration kRetentionPeriod = 1s;
+constexpr Duration kNodesHeardAfter = 1s;     // a plan to rebuild takes longer than this
 constexpr size_t kCallersMax = 2048;          // past it, the oldest is hung up on
 constexpr size_t kUnsentBytesMax = 1 * kMiB;  // so is one that asks without reading
 
@@ -89,6 +90,7 @@ class LogReplica final : public Replica {
     Serve serve;
     feed::Channel channel;
     std::optional<Waiter> waiter;
+    UnixMs time = 0;  // of the waiter's last barrier
   };
 
   void take_call(std::unique_ptr<wire::Link> link, Serve serve) {
@@ -147,11 +149,18 @@ class LogReplica final : public Replica {
     if (hello == nullptr) return false;
     caller.waiter = {hello->caller.address, caller.channel.link().peer_cluster(), hello->caller.epoch,
                      hello->caller.bookmark, hello->vitals.report.checkpointed};
+    caller.time = hello->caller.time;
     caller.channel.send(feed::FromService(feed::Offer{.replicas = options_.replicas}));
     return true;
   }
 
-  Status restart(const Restart& request) {
+  Status restart(Restart request) {
+    if (env_.loop.now() - started_ < kNodesHeardAfter)
+      return absl::FailedPreconditionError(fmt::format("{} has restarted meanwhile; try again", options_.address));
+    for (const Caller& caller : callers_) {
+      if (request.base && caller.waiter && caller.waiter->cluster == request.cluster)
+        request.base->time = std::max(request.base->time, caller.time);
+    }
     if (!driver_) RETURN_IF_ERROR(form({request.cluster}));
     return driver_->restart(request);
   }
@@ -202,6 +211,7 @@ class LogReplica final : public Replica {
   std::list<Caller> callers_;
   std::unique_ptr<io::Alarm> reopen_;
   std::unique_ptr<io::Alarm> stop_;
+  const Instant started_ = env_.loop.now();
   Instant stop_at_;
 };
 

@@ -509,6 +509,24 @@ TEST_P(Story, ARebuildWithNoLogLeftRefusesANodeThatWasAheadOfIt) {
   EXPECT_THAT(message_of(cluster().node(2)->refusal()), HasSubstr("entries that the log does not have"));
 }
 
+TEST_P(Story, ARebuildThatHadToWaitForTheReplicasStillGivesTheNodesTimeToCall) {
+  begin({.nodes = 2});
+  world().network().isolate("node0");
+  world().network().reset_all("node0");
+  ASSERT_TRUE(cluster().node(1)->write(10));
+  ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(1)->idle(); }, 2s));
+  for (size_t i = 0; i < 3; ++i) {
+    replica(i).kill();
+    replica(i).disk().wipe();
+    world().after(5s, [this, i] { replica(i).start(); });
+  }
+  world().network().heal();
+  world().after(4900ms, [this] { cluster().node_machine(1).pause(); });
+  world().after(5800ms, [this] { cluster().node_machine(1).resume(); });
+  EXPECT_THAT(rebuild(), HasSubstr("The data of the node node1"));
+  EXPECT_TRUE(cluster().settles_within(3s));
+}
+
 TEST_P(Story, ARebuildDoesNotListOneReplicaTwice) {
   begin();
   replace_disks({0, 1, 2});
@@ -538,6 +556,17 @@ TEST_P(Story, ARebuildAfterAnIdleTimeStampsNothingEarlierThanTheLastBarrier) {
   replica(0).restart();  // it forgets the time, of which the node must remind it
   world().run_for(5s);
   ASSERT_THAT(rebuild(), HasSubstr("is kept"));
+  ASSERT_TRUE(cluster().settles_within(3s));
+  EXPECT_GE(cluster().ledger().history[last + 1].time, promised);
+}
+
+TEST_P(Story, ARebuildWithNoLogLeftStampsNothingEarlierThanTheLastBarrier) {
+  begin();
+  world().run_for(10s);
+  const UnixMs promised = cluster().node(0)->barrier_time();
+  const Position last = cluster().node(0)->applied();
+  replace_disks({0, 1, 2});
+  ASSERT_THAT(rebuild(), HasSubstr("The data of the node"));
   ASSERT_TRUE(cluster().settles_within(3s));
   EXPECT_GE(cluster().ledger().history[last + 1].time, promised);
 }
