@@ -11,6 +11,7 @@ from typing import Any
 import pytest
 
 from harness import Cluster, Error, encode
+from harness.busy_machine import Starvation
 from harness.slow_disk import slow_disk
 
 # Spins for ARGV[1] steps, then notes its number. A million steps are about 25,000 units.
@@ -27,6 +28,11 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 def leases_lost(cluster: Cluster) -> list[str]:
     return [node.client().info("lockstep")["leases_lost"] for node in cluster.nodes]
+
+
+def refusals(starvation: Starvation) -> set[str]:
+    """A node that is not let run cannot apply in time what it has logged."""
+    return {"TRYAGAIN", "NOTRUN", *(["INDOUBT"] if starvation.seen else [])}
 
 
 def beside_bystanders(cluster: Cluster, pipelines: Sequence[Sequence[Any]]) -> list[list[Any]]:
@@ -53,16 +59,36 @@ def test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged(cluster, clie
     cluster.client()("FLUSHALL")
     pipelines = [[("EVAL", NOTE, 1, f"ran:{c}", steps, n) for n in range(depth)] for c in range(clients)]
     acknowledged = 0
-    for number, replies in enumerate(beside_bystanders(cluster, pipelines)):
+    with Starvation(cluster) as starvation:
+        answers = beside_bystanders(cluster, pipelines)
+    for number, replies in enumerate(answers):
         done = list(itertools.takewhile(lambda reply: not isinstance(reply, Error), replies))
         errors = [reply.prefix for reply in replies[len(done) :]]
         ran = cluster.client(strict=True)("LRANGE", f"ran:{number}", 0, -1)
         assert done == list(range(1, len(done) + 1))
-        assert set(errors) <= {"TRYAGAIN", "NOTRUN", "INDOUBT"}
+        assert set(errors) <= refusals(starvation)
         assert ran == [b"%d" % n for n in range(len(ran))]
         assert len(done) <= len(ran) <= len(done) + errors.count("INDOUBT")
         acknowledged += len(done)
-    assert acknowledged > 0
+    assert acknowledged > 0 or starvation.seen
+
+
+def test_writes_of_a_costly_crowd_that_never_ran_are_refused(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1)
+    for attempt in range(4):  # about every second one showed the fault
+        crowd = [cluster.client() for _ in range(200)]
+        keys = [f"{attempt}:{number}" for number in range(len(crowd))]
+        with Starvation(cluster) as starvation:
+            for client, key in zip(crowd, keys):
+                client.send("EVAL", SPIN + "return redis.call('INCR', KEYS[1])", 1, key, 10_000_000)
+                time.sleep(0.005)  # so that their deadlines pass at different moments of the turns
+            replies = [client.read() for client in crowd]
+        for client in crowd:
+            client.close()
+        runs = cluster.client(strict=True)("MGET", *keys)
+        never_ran = [reply for reply, ran in zip(replies, runs) if ran is None]
+        assert all(isinstance(reply, Error) for reply in never_ran)
+        assert {reply.prefix for reply in never_ran} <= refusals(starvation)
 
 
 def test_long_reads_from_many_clients_are_all_answered(cluster):

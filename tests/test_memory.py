@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, wait_until
+from harness.busy_machine import outcome
 
 BIG = 10 << 20
 
@@ -95,9 +96,8 @@ def test_little_memory_holds_whatever_scripts_make_beside_a_listener(make_cluste
     listener = cluster.client()
     listener("SUBSCRIBE", "unused")
     for script in SCRIPTS:
-        while str(reply := cluster.client().ask("EVAL", script, 0)).startswith("TRYAGAIN"):
-            pass  # it has not run: the last one is still under way
-        assert reply is None or "too much work" in str(reply) or str(reply).startswith("INDOUBT")
+        reply = outcome(client, "EVAL", script, 0)
+        assert reply is None or "too much work" in str(reply)
     assert wait_until(lambda: cluster.client()("PUBLISH", "unused", "still there")) == 1
     assert wait_until(lambda: cluster.client()("GET", "1499999")) == b"v"
 

@@ -265,6 +265,15 @@ def test_every_node_can_be_told_to_skip_an_operation(make_cluster):
     assert [node.client()("LRANGE", "done", 0, -1) for node in cluster.nodes] == [[b"later"]] * 2
 
 
+def skip_what_is_named(cluster, outputs):
+    (spot,) = {re.search(r"give --skip (\S+)", output)[1] for output in outputs}
+    for node in cluster.nodes:
+        node.command += ["--skip", spot]
+        node.start()
+    cluster.wait_until_serving()
+    assert all(node.client()("LRANGE", "done", 0, -1) == [b"earlier"] for node in cluster.nodes)
+
+
 def test_a_crash_names_the_operation_to_skip(make_cluster, tmp_path):
     cluster = make_cluster(nodes=2)
     cluster.client()("RPUSH", "done", "earlier")
@@ -293,12 +302,24 @@ def test_a_crash_names_the_operation_to_skip(make_cluster, tmp_path):
         with open(pipe) as output:
             outputs.append(output.read())
         node.wait()
-    (spot,) = {re.search(r"give --skip (\S+)", output)[1] for output in outputs}
-    for node in cluster.nodes:
-        node.command += ["--skip", spot]
-        node.start()
+    skip_what_is_named(cluster, outputs)
+
+
+def test_a_crash_between_the_slices_of_an_operation_names_it(make_cluster):
+    """The script sleeps at each link of a cold chain, for 10 s in all, and the node's loop goes on meanwhile."""
+    cluster = make_cluster(nodes=1, node_flags=["--read-delay-ms", "200"])
+    (node,) = cluster.nodes
+    node.client()("MSET", *(word for link in range(60) for word in (link, link + 1)))
+    node.client()("LOCKSTEP", "DIGEST")  # makes a checkpoint
+    node.restart()
     cluster.wait_until_serving()
-    assert [node.client()("LRANGE", "done", 0, -1) for node in cluster.nodes] == [[b"earlier"]] * 2
+    node.client()("RPUSH", "done", "earlier")
+    walk = "local key = 0 while key do for i = 1, 20000 do end key = redis.call('GET', key) end"
+    node.client().send("EVAL", f"redis.call('RPUSH', 'done', 'poison') {walk}", 0)
+    wait_until(lambda: node.client().info("lockstep")["apply_suspensions"] == "1")
+    node.signal(signal.SIGABRT)
+    node.wait()
+    skip_what_is_named(cluster, [node.output()])
 
 
 def test_no_command_believes_a_stranger_when_its_own_replicas_are_down(make_cluster, tmp_path):

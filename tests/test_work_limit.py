@@ -5,7 +5,8 @@ from contextlib import closing
 
 import pytest
 
-from harness import Cluster, Error
+from harness import Cluster
+from harness.busy_machine import outcome
 
 KEYS = 100_000
 FILL = "for i = 1, ARGV[1] do redis.call('SADD', KEYS[1], i) end return redis.call('SCARD', KEYS[1])"
@@ -29,14 +30,16 @@ def test_just_under_the_limit_all_of_it_happens_and_just_over_nothing(cluster):
     under, over = KEYS, 10 * KEYS
     while over - under > 1:
         middle = (under + over) // 2
-        under, over = (under, middle) if isinstance(client.ask("EVAL", FILL, 1, "s", middle), Error) else (middle, over)
+        reply = outcome(client, "EVAL", FILL, 1, "s", middle)
+        assert reply == middle or "too much work" in str(reply)
+        under, over = (middle, over) if reply == middle else (under, middle)
         client("DEL", "s")
 
     for node in cluster.nodes:
         client = node.client(strict=True)
-        assert "too much work" in str(client.ask("EVAL", FILL, 1, "s", over))
+        assert "too much work" in str(outcome(client, "EVAL", FILL, 1, "s", over))
         assert client("EXISTS", "s") == 0
-        assert client("EVAL", FILL, 1, "s", under) == under
+        assert outcome(client, "EVAL", FILL, 1, "s", under) == under
         cluster.agreed_digest()
         client("DEL", "s")
     assert figures(cluster, "leases_lost") == before
@@ -53,8 +56,7 @@ def test_a_script_adds_up_cold_keys_that_it_does_not_declare(cluster):
 
     add_up = "local n = 0 for i = 0, ARGV[1] - 1 do n = n + redis.call('GET', 'k' .. i) end redis.call('SET', 'sum', n)"
     before = figures(cluster, "leases_lost")
-    while "for its data to be read" in str(cluster.client().ask("EVAL", add_up, 0, KEYS)):
-        pass
+    assert outcome(cluster.client(), "EVAL", add_up, 0, KEYS) is None
     cluster.agreed_digest()
     assert cluster.client(strict=True)("GET", "sum") == b"%d" % KEYS
     assert figures(cluster, "apply_suspensions") == [0, 0, 0]  # each would be 100,000 disk reads in a row

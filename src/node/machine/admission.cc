@@ -16,7 +16,8 @@ constexpr uint8_t kScaleStep = 3;
 constexpr uint64_t kWindowsMax = 3;
 constexpr uint64_t kWindowsMaxIfModest = 5;
 constexpr Duration kHandicapPerUnit = 4us;  // how long a dearer request lets cheaper ones pass
-constexpr Duration kHeavyRun = 300ms;       // a heavy request is refused that much sooner, or it would end in doubt
+constexpr Duration kLastMoment = Margins::kGrace - 50ms;
+constexpr Duration kHeldUpMax = 300ms;
 constexpr Duration kLinger = 200ms;  // a costly connection keeps its empty queue, so that its next burst is paced
 constexpr size_t kLoggedFootprintBytesMax = 256 * kKiB;
 constexpr Duration kPeriod = 25ms;
@@ -58,6 +59,7 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
 }
 
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
+  outbox_ = &outbox;
   if (state_.catalog.behaviour < 2 || request.connection == 0) return outbox.add(request, ticket);
   const bool surveyed = needs_survey(request);
   const bool bounded = scale_bounds_reply(request);
@@ -99,6 +101,8 @@ void Admission::abandon() {
 
 void Admission::on_return(Outbox::Submission& own, std::optional<uint64_t> units) {
   if (std::exchange(own.probe, false)) probing_ = false;
+  if (own.expected_units > 0 && own.scale <= Terms::kOrdinaryScale)
+    margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
   units_on_their_way_ -= std::min<uint64_t>(units_on_their_way_, own.expected_units);
   alarm_->this_turn();
   const auto found = queues_.find(own.connection);
@@ -158,6 +162,8 @@ void Admission::on_voided(Outbox::Submission& own, View operation) {
 
 void Admission::on_heavy(feed::Incarnation origin, Duration took) {
   turns_.on_turn_over(origin, took);
+  const Instant now = loop_.now();
+  margins_.on_heavy(std::max(took, now - held_up_since_.value_or(now)), now);
   if (!queues_.empty()) alarm_->this_turn();
 }
 
@@ -170,11 +176,8 @@ void Admission::on_word(feed::Incarnation origin, Word word) {
 void Admission::on_fence(const Fence& fence) {
   const auto found = queues_.find(fence.connection);
   if (found == queues_.end() || state_.allowances.voids(incarnation(), fence.connection)) return;
-  Queue& queue = found->second;
-  if (queue.fence != fence.bounced && !queue.bounced) return;
-  queue.fence.reset();
-  queue.bounced = false;
-  queue.quiet = true;
+  found->second.fence.reset();
+  found->second.bounced = false;
 }
 
 bool Admission::say(const Word& word) {
@@ -200,20 +203,19 @@ Admission::Waiting Admission::take_first(Queue& queue) {
 }
 
 void Admission::advance() {
+  for (auto& [connection, queue] : queues_) plan_first(queue);
+  refuse_the_late();
   if (listener_.outbox() != nullptr) {
     const Instant now = loop_.now();
     fence_bounces();
-    for (auto& [connection, queue] : queues_) {
-      plan_first(queue);
-      find_room(queue);
-      refuse_if_late(connection, queue, now);
-    }
+    for (auto& [connection, queue] : queues_) find_room(queue);
     if (longest_waiting(true) != nullptr) turns_.call();
     send_ordinary();
+    const Duration linger = kLinger + margins_.of_ordinary(now);
     std::erase_if(queues_, [&](const auto& entry) {
       const Queue& queue = entry.second;
       return queue.waiting.empty() && !queue.fence &&
-             (queue.cost <= Allowances::kSmallUnits || (queue.sent == 0 && now - queue.moved_at > kLinger));
+             (queue.cost <= Allowances::kSmallUnits || (queue.sent == 0 && now - queue.moved_at > linger));
     });
   }
   const bool idle = queues_.empty() && state_.allowances.bounces_of(incarnation()).empty();
@@ -256,16 +258,46 @@ void Admission::fence_bounces() {
   }
 }
 
-// Answers keep their order, so a fence first shows that all which the connection sent before has been answered.
-void Admission::refuse_if_late(uint32_t connection, Queue& queue, Instant now) {
-  if (queue.waiting.empty() || queue.fence) return;
-  if (now + (may_send(queue, true) ? kHeavyRun : 0us) < queue.waiting.front().submission.expires) return;
-  if (!queue.quiet) return void(say(Fence{connection, queue.fence.emplace(state_.version | Fence::kNoBounce)}));
-  while (!queue.waiting.empty()) listener_.on_refused(*take_first(queue).submission.ticket);
+bool Admission::holds_writes(Instant now) const { return held_up_since_ && now - *held_up_since_ > kHeldUpMax; }
+
+// A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.
+Duration Admission::margin_of(const Queue& queue, Instant now) const {
+  if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) return margins_.of_heavy(now);
+  return queue.cost > Allowances::kSmallUnits ? margins_.of_ordinary(now) : 0us;
+}
+
+// It needs nothing of the log, which may be held up. Answers keep their order, so what a connection has there goes
+// first. After a bounce all that is void, and else it is waited for until it is about to be in doubt.
+void Admission::refuse_the_late() {
+  const Instant now = loop_.now();
+  std::map<uint32_t, bool> late;  // and whether it has to wait
+  for (auto& [connection, queue] : queues_) {
+    queue.late = !queue.waiting.empty() &&
+                 (queue.late || now + margin_of(queue, now) >= queue.waiting.front().submission.expires);
+    if (queue.late) late.emplace(connection, false);
+  }
+  if (late.empty()) return;
+  if (outbox_ != nullptr) {
+    outbox_->visit_unanswered([&](Outbox::Submission& own) {
+      const auto found = late.find(own.connection);
+      if (found == late.end()) return;
+      Queue& queue = queues_.at(own.connection);
+      if (!queue.bounced) return void(found->second = now - kLastMoment < queue.waiting.front().submission.expires);
+      on_return(own, std::nullopt);
+      wait(queue, queue.returned++, {std::exchange(own, {})});
+    });
+  }
+  for (const auto& [connection, waits] : late) {
+    if (waits) continue;
+    Queue& queue = queues_.at(connection);
+    while (!queue.waiting.empty()) listener_.on_refused(*take_first(queue).submission.ticket);
+    queue.returned = 0;
+    queue.late = false;
+  }
 }
 
 bool Admission::may_send(const Queue& queue, bool heavy) {
-  if (queue.waiting.empty() || queue.fence || queue.bounced) return false;
+  if (queue.waiting.empty() || queue.fence || queue.bounced || queue.late) return false;
   const Waiting& first = queue.waiting.front();
   return first.reply_room && (!first.survey || first.planned) &&
          (first.submission.scale > Terms::kOrdinaryScale) == heavy;
@@ -284,7 +316,7 @@ Admission::Queue* Admission::longest_waiting(bool heavy) {
 }
 
 void Admission::send_ordinary() {
-  if (turns_.is_still()) return;
+  if (turns_.is_still() || holds_writes(loop_.now())) return;
   const bool holds_back = turns_.has_right_of_way(loop_.now());
   // If all went up step by step, a crowd of heavy requests would run out of time before any had proved heavy.
   if (Queue* queue = !probing_ && !holds_back && longest_waiting(true) == nullptr ? longest_waiting(false) : nullptr) {
@@ -346,13 +378,13 @@ std::optional<Bytes> Admission::footprint_of_restless() {
 // One that has no footprint can use any turn.
 bool Admission::take_turn() {
   if (listener_.outbox() == nullptr) return false;
+  refuse_the_late();
   const Surveyor::SurveyPtr chosen = chosen_.lock();
   Queue* taker = nullptr;
   const auto rank = [&](const Queue& queue) {
     return std::pair(queue.waiting.front().survey != chosen, queue.moved_at);
   };
   for (auto& [connection, queue] : queues_) {
-    refuse_if_late(connection, queue, loop_.now());
     if (!may_send(queue, true) || queue.waiting.front().submission.restless) continue;
     if (queue.waiting.front().survey && queue.waiting.front().survey != chosen) continue;
     if (taker == nullptr || rank(queue) < rank(*taker)) taker = &queue;
@@ -372,7 +404,7 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
   const uint64_t expected = expected_units(queue);
   auto [submission, operation, survey, planned, reply_room] = take_first(queue);
   if (submission.scale == 0) queue.moved_at = loop_.now();
-  queue.quiet = false;
+  submission.sent_at = loop_.now();
   ++queue.sent;
   units_on_their_way_ += submission.expected_units = expected;
   CHECK(operation_.decode(operation));

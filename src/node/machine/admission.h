@@ -8,6 +8,7 @@
 #pragma once
 
 #include "node/machine/depths.h"
+#include "node/machine/margins.h"
 #include "node/machine/outbox.h"
 #include "node/machine/surveyor.h"
 #include "node/machine/turns.h"
@@ -44,6 +45,11 @@ class Admission final : private Turns::Owner {
   void on_voided(Outbox::Submission& own, View operation);
   void on_heavy(feed::Incarnation origin, Duration took);
   void on_word(feed::Incarnation origin, Word word);
+  void set_held_up(bool held_up) {  // by the next operation
+    if (held_up != held_up_since_.has_value()) held_up_since_ = held_up ? std::optional(loop_.now()) : std::nullopt;
+  }
+  // A write that waits outside the log can be refused. In it, behind an operation that does not end, it is in doubt.
+  bool holds_writes(Instant now) const;
 
   size_t waiting_bytes() const { return waiting_bytes_; }
   size_t waiting_operations() const { return waiting_operations_; }
@@ -65,7 +71,7 @@ class Admission final : private Turns::Owner {
     size_t returned = 0;                     // at its front, since the last bounce
     std::optional<keyspace::Version> fence;  // that it waits for
     bool bounced = false;                    // and the request that did is at its front
-    bool quiet = false;                      // it has nothing in the log
+    bool late = false;                       // so it is refused, once those before it have been answered
     size_t sent = 0;                         // from here, and not yet back
     uint64_t cost = 0;                       // of its last request that ran, or the least that it can be
     Instant moved_at;                        // a request that bounces keeps its place among the queues
@@ -91,7 +97,8 @@ class Admission final : private Turns::Owner {
   uint64_t room_in_terms(uint64_t promised) const { return state_.catalog.behaviour >= 3 ? promised : 0; }
   bool scale_bounds_reply(const Request& request) const;
   void fence_bounces();
-  void refuse_if_late(uint32_t connection, Queue& queue, Instant now);
+  Duration margin_of(const Queue& queue, Instant now) const;
+  void refuse_the_late();
   Queue* longest_waiting(bool heavy);
   void send_ordinary();
   void send_first(Queue& queue, uint8_t scale);
@@ -111,6 +118,9 @@ class Admission final : private Turns::Owner {
   size_t waiting_operations_ = 0;
   uint64_t units_on_their_way_ = 0;  // expected of what the queues have sent
   bool probing_ = false;
+  Outbox* outbox_ = nullptr;  // also while the node may not propose
+  std::optional<Instant> held_up_since_;
+  Margins margins_;
   Operation operation_;
   std::unique_ptr<io::Alarm> alarm_;
   Counters counters_;

@@ -25,7 +25,8 @@ constexpr Duration kSlicePerLateReply = 20us;
 constexpr int kOperationsPerClockReading = 8;
 constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the clock need not be read to end it
 constexpr uint64_t kScoutedAheadMax = 4096;
-constexpr int kScoutedWaitsMax = 2 * cache::Tether::kOthersMaxIfSurveyed;  // or the chains of queued scripts would add up
+constexpr int kScoutedWaitsMax =
+    2 * cache::Tether::kOthersMaxIfSurveyed;  // or the chains of queued scripts would add up
 constexpr size_t kScoutedAgainMax = 256;
 constexpr size_t kFetchedBytesMax = 512;
 constexpr size_t kRehearsedMax = 256;
@@ -83,6 +84,14 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
   entry_bytes_ += entry.bytes + sizeof(QueuedEntry);
   entries_.push_back({std::move(entry), state_.version + operations_.size()});
   if (!pump_->pending()) pump_->this_turn();
+}
+
+Position Applier::vouched(feed::Incarnation self) const {
+  Vouchers vouchers(voucher());
+  for (const Queued& queued : operations_) {
+    if (queued.origin != self) vouchers.note(queued.operation_id.position, queued.origin, queued.bytes);
+  }
+  return vouchers.vouched();
 }
 
 void Applier::pump() {
@@ -157,7 +166,9 @@ bool Applier::decode(const Queued& queued) { return operation_.decode(queued.byt
 bool Applier::apply(Queued& queued) {
   fetch_queue();
   lookahead_.prepare_to_run(queued.keys);
-  if (!step(queued)) return false;
+  const bool done = step(queued);
+  admission_.set_held_up(!done);
+  if (!done) return false;
   ++state_.version;
   ++counters_.operations;
   operations_.pop_front();

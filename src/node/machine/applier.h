@@ -18,6 +18,7 @@
 #include "node/machine/outbox.h"
 #include "node/machine/precedent.h"
 #include "node/machine/sliced.h"
+#include "node/machine/vouchers.h"
 
 namespace lockstep::machine {
 
@@ -65,6 +66,8 @@ class Applier {
   std::optional<UnixMs> next_time() const {
     return entries_.empty() ? std::nullopt : std::optional(entries_.front().entry.time);
   }
+  Voucher voucher() const { return {state_.version, state_.position + entries_.size()}; }
+  Position vouched(feed::Incarnation self) const;  // see Vouchers
   size_t backlog_bytes() const {
     return entry_bytes_ + operations_.size() * sizeof(Queued) + lookahead_.memory_bytes();
   }

@@ -112,10 +112,12 @@ bool writes(const Request& request) {
          std::ranges::any_of(request.steps, [](const Step& step) { return step.command->has(commands::kWrite); });
 }
 
+Kind kind_of(View operation) { return static_cast<Kind>(Decoder(operation).fixed<uint8_t>() & kKindMask); }
+
 bool Operation::decode(View bytes) {
   Decoder in(bytes);
   const auto flags = in.fixed<uint8_t>();
-  kind = static_cast<Kind>(flags & kKindMask);
+  kind = kind_of(bytes);
   request = {};
   detail = in.rest();
   if (kind != Kind::kRequest) return true;

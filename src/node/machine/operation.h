@@ -22,6 +22,7 @@ void encode_request(const Request& request, Bytes& out);
 Bytes operation_of(const Request& request);  // the same without its length
 void encode_signal(Kind kind, View detail, Bytes& out);
 bool writes(const Request& request);
+Kind kind_of(View operation);
 
 // Reused from one operation to the next, so that decoding allocates nothing.
 class Operation {

@@ -56,6 +56,16 @@ std::span<Outbox::Submission> Outbox::of(const feed::Proposal& proposal) {
   return index < sent_.size() ? sent_[index].submissions : std::span<Submission>();
 }
 
+void Outbox::visit_unanswered(Visitor<void(Submission&)> visit) {
+  const auto visit_all = [&](Batch& batch) {
+    for (Submission& submission : batch.submissions) {
+      if (submission.ticket) visit(submission);
+    }
+  };
+  std::ranges::for_each(sent_, visit_all);
+  visit_all(open_);
+}
+
 void Outbox::forget(const Batch& batch, Visitor<void(uint64_t ticket)> lost) {
   bytes_ -= batch.bytes;
   operations_ -= batch.submissions.size();

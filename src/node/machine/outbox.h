@@ -21,8 +21,9 @@ class Outbox {
     bool surveyed = false;   // it is run dry each time before it is sent
     bool restless = false;   // it has left its plan, so its next survey waits for a turn in which all hold still
     uint32_t connection = 0;
-    uint32_t expected_units = 0;  // if it was sent from a lane
+    uint32_t expected_units = 0;  // if it was sent from a queue
     Instant expires;
+    Instant sent_at;           // if it was sent from a queue
     uint64_t needed_room = 0;  // for its reply, as far as that has proved large
   };
   static Submission submission_of(const Request& request, uint64_t ticket);
@@ -36,6 +37,7 @@ class Outbox {
 
   // One for each of a proposal's operations, where they stay until it is settled. None, if it is another node's.
   std::span<Submission> of(const feed::Proposal& proposal);
+  void visit_unanswered(Visitor<void(Submission&)> visit);  // in order
   // Forgets the proposals below `next_sequence`, and passes on the tickets of any that were never answered.
   void settle(uint64_t next_sequence, Visitor<void(uint64_t ticket)> lost);
   void abandon(Visitor<void(uint64_t ticket)> lost);  // all of them, sent or not

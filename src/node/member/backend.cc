@@ -66,7 +66,9 @@ std::optional<machine::Refusal> Node::refusal() {
   if (current != feed::NodeState::kServing) return machine::Refusal::kLoading;
   const feed::LogClient::Intake intake = log_->intake();
   if (intake == feed::LogClient::Intake::kUnreachable) return machine::Refusal::kClusterDown;
-  if (outgoing_bytes() > kOutgoingBytesMax || copy_->holds_writes(now_) || intake == feed::LogClient::Intake::kFull)
+  const bool is_behind = now_ >= lease_.until();  // it serves only since others vouch for it
+  if (outgoing_bytes() > kOutgoingBytesMax || copy_->holds_writes(now_) || is_behind ||
+      intake == feed::LogClient::Intake::kFull)
     return machine::Refusal::kTryAgain;
   return std::nullopt;
 }

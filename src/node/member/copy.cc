@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kSlowStart = 300ms;
 constexpr uint64_t kStallsOfSlowStart = 32;
+constexpr Duration kLagToVouch = 500ms;
 constexpr size_t kBackloggedBytes = kMiB;
 constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
 // A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
@@ -119,14 +120,17 @@ void Copy::pace() {
   const machine::Outbox* outbox = owner_.outbox();
   const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
                         (outbox != nullptr && outbox->bytes() > kBulkBytes);
-  if (pacer_.sample({loop_.now(), lag, applier.counters().busy, pressing})) propose(machine::Kind::kStrain);
+  if (pacer_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
+    propose(machine::Kind::kStrain, serialize(applier.voucher()));
+  if (lag > kLagToVouch) owner_.on_vouched(applier.vouched(owner_.incarnation()));
   if (at < now || holds_writes(loop_.now())) pace_->after(Pacer::kPeriod);
   owner_.on_room();
 }
 
 void Copy::on_rest() {
-  if (!pace_->pending() && machine_->applier().counters().operations != paced_operations_) {
-    paced_operations_ = machine_->applier().counters().operations;
+  const machine::Applier& applier = machine_->applier();
+  if (!pace_->pending() && (applier.counters().operations != paced_operations_ || applier.next_time())) {
+    paced_operations_ = applier.counters().operations;
     pace_->after(Pacer::kPeriod);
   }
   sweeper_->schedule();

@@ -23,7 +23,8 @@ class Copy final : private machine::Machine::Listener {
     virtual void lose(uint64_t ticket) = 0;
     virtual void on_entry_applied() = 0;
     virtual void on_rest() = 0;
-    virtual void on_room() = 0;  // writes that were held back may be taken again
+    virtual void on_room() = 0;                      // writes that were held back may be taken again
+    virtual void on_vouched(Position position) = 0;  // see machine::Vouchers
     virtual void on_damage(const Status& cause) = 0;
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
     virtual void on_growth(size_t bytes) = 0;
@@ -50,8 +51,10 @@ class Copy final : private machine::Machine::Listener {
   // Whether the newest behaviour that all nodes know has been put in force, and this node's memory counted, since the
   // copy was opened. No client may be served before: its commands would run under the old rules and limits.
   bool is_introduced() const { return introduced_; }
-  // A write had better wait outside the log than in it: once apply has to pause, the lease runs out and reads stop too.
-  bool holds_writes(Instant now) const { return pacer_.holds(now) || machine_->cache().nearly_congested(); }
+  // A write had better wait outside the log than in it, where it would end in doubt.
+  bool holds_writes(Instant now) const {
+    return pacer_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
+  }
 
  private:
   Copy(io::Env& env, const Options& options, Owner& owner);

@@ -2,7 +2,7 @@
 //
 // A barrier that was asked for at local time t and has been applied proves that the copy holds every write
 // acknowledged before t. Time runs from the asking: an answer that sat in a socket through a pause proves nothing
-// newer.
+// newer. A barrier that has not been applied proves the same if its writes had not been acknowledged (vouchers.h).
 #pragma once
 
 #include <deque>
@@ -43,18 +43,25 @@ class Lease {
     return number;
   }
 
+  // No write that the copy lacks was acknowledged while the log ended at or before this position.
+  void on_vouched(Position position) {
+    for (const feed::Barrier& barrier : unapplied_) {
+      if (barrier.commit <= position) vouched_until_ = std::min(barrier.asked + kLength, until_ + kVouchedMax);
+    }
+  }
+
   void set_withheld(bool withheld) { withheld_ = withheld; }  // for a cause other than the copy's age
 
   // For a copy that is being replaced: only barriers asked from now on count, and those cover all that it has shown.
   void revoke(Instant now) {
     unapplied_.clear();
-    until_ = {};
+    until_ = vouched_until_ = {};
     begun_ = false;
     begin_by_ = Instant::max();
     valid_from_ = now;
   }
 
-  bool is_current(Instant now) const { return begun_ && now < until_; }
+  bool is_current(Instant now) const { return begun_ && now < std::max(until_, vouched_until_); }
   feed::NodeState state(Instant now) const {
     if (is_current(now) && !withheld_) return feed::NodeState::kServing;
     return now < last_contact_ + kLength ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
@@ -76,6 +83,7 @@ class Lease {
   // A copy that is catching up could serve while still most of a lease behind, but its clients' writes would then wait
   // that long. So it first closes in on the log's end, if it can.
   static constexpr Duration kClosingInMax = 1s;
+  static constexpr Duration kVouchedMax = 30s;  // a node that is stuck alone must not seem well for ever
   static constexpr int64_t kRoundingMs = 5;
   static constexpr int kDriftDivisor = 16;  // this machine's clock may run so much slow
   static constexpr size_t kUnappliedMax = 4096;
@@ -84,6 +92,7 @@ class Lease {
   Instant valid_from_;
   Instant last_contact_;
   Instant until_;
+  Instant vouched_until_;
   bool begun_ = false;
   bool withheld_ = false;
   Instant begin_by_ = Instant::max();

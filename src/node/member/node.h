@@ -72,6 +72,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_entry_applied() override;
   void on_rest() override;
   void on_room() override;
+  void on_vouched(Position position) override { lease_.on_vouched(position); }
   void on_growth(size_t bytes) override { fit_memory(bytes); }
   void on_large_message(size_t bytes) override {
     large_entry_bytes_ = std::max(large_entry_bytes_, bytes);

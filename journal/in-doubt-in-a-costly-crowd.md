@@ -1,0 +1,19 @@
+# A healthy cluster left writes in doubt
+
+**How it showed.** In a crowd of costly writes many got `INDOUBT`, also ones that never ran: 254 of 1,000 in the case `admitted/queued-scripts-scan-cold-keys`. Two of our tests accepted it.
+
+| cause | fix |
+| --- | --- |
+| To refuse a waiting write, its node logged a fence and waited for it, to keep the answers in order. That stood behind the same crowd | The node looks into its own outbox. What it sent behind a bounce is void, and is refused along with it. Other writes ahead are waited for until they are about to be in doubt |
+| A node without a lease refused nothing that waited | It does |
+| A write was sent up to 300 ms before its deadline, into a log that held a second of work | `machine::Margins`: a costly one is refused sooner, by five times what such writes have lately taken |
+| New writes entered the log behind an operation that had been running for a second | After 300 ms they wait outside |
+
+The first margin was three times the longest delay of 2 s. Delays jumped from 200 to 980 ms when all nodes sent their largest windows at once, and the estimate collapsed each time that it was renewed. One margin for all was wrong too:
+a bystander that had been held for 0.9 s was refused though it would have run, and heavy writes, for which the log is drained first, never got their turn.
+
+**Tests.** `HeldUp.WritesThatHaveBouncedOrAreVoidAreRefused`, on simulated time. `test_heavy_work.py` takes `INDOUBT` only if the kernel shows that a member waited for a core a fifth of the time, or a sync took 200 ms.
+With three nodes and four busy loops on two cores, deep pipelines still get it: a write that is in the log cannot be called back, and the machine's speed cannot be foreseen.
+`test_work_limit.py` took any error for "too much work", so one `TRYAGAIN` on a starved machine misled its search. It and `test_memory.py` now ask again under `ONCE` until they have the write's own reply, and judge that.
+
+**Cost.** A crowd's writes are refused after as little as 0.5 s, where some would have run by 1.5 s. Of 60,000 pipelined scripts about 13,000 ran, against 18,000.

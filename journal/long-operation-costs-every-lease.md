@@ -1,0 +1,19 @@
+# One long write stopped all reads
+
+**How it showed.** A write that took over 1.6 s cost every node its lease, so all reads got `LOADING`. It did so under a raised `work-limit-bytes`, on a starved machine, and with each piece of work that was charged too little.
+
+**Cause.** Long work already paused by the clock, and reads did run between its slices. But a lease needs a barrier that has been *applied*, and nothing is applied behind a long operation. Pricing each such operation
+better had failed three times.
+
+**Fix.** The promise is about writes that have been *acknowledged*, and only the node that logged a write acknowledges it, after applying it. When all are stuck in one operation, none is stale.
+A node that falls behind already said so through the log every 40 ms. It now adds how far it has applied and the last entry that it has received. The second dates the word without a clock: it was said
+after every barrier that ended before that entry. A node looks through its queue for those words, and a barrier counts for the lease once each node with a queued write has vouched past it (`machine::Vouchers`).
+A node that has no write in the queue need not speak, so a dead one costs nothing.
+
+Strict reads still wait, since a faster node may have *shown* a later state. A node on such a lease takes no new writes. It lasts 30 s at most, or a node whose disk has hung would seem well for ever.
+
+Not taken: the positions that nodes report to the leader, which come too late to prove anything about the present; and holding back a fast node's answers, which would let one slow node slow all.
+
+**Tests.** `HeldUp.EverywhereItStopsNoReadAndLaterWritesAreRefused`, and `OnOneNodeItStopsThatNodesReads` for the other side. `Vouching.*` has the rule.
+
+**Cost.** An idle cluster now logs those words during a long write too. A node that is 1.8 s slower than one with a queued write still loses its lease, as it must; so do all until the last has left 0.3.0.

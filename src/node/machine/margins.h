@@ -1,0 +1,54 @@
+// Says how long before it expires a waiting request had better be refused. If it were sent and not applied in time,
+// its client would be left in doubt. It goes by what requests have lately taken, so it follows the machines' speed.
+#pragma once
+
+#include <algorithm>
+
+#include "common/base/bytes.h"
+
+namespace lockstep::machine {
+
+class Margins {
+ public:
+  static constexpr Duration kGrace = 300ms;  // from when a request expires until it is in doubt
+
+  // From sending it to applying it.
+  void on_ordinary(Duration delay, Instant now) { ordinary_.note(delay, now); }
+  void on_heavy(Duration run, Instant now) {
+    heavy_.note(run, now);
+    ordinary_.note(run / 2, now);  // others may come behind one, though not behind several
+  }
+
+  Duration of_heavy(Instant now) const { return std::clamp<Duration>(2 * heavy_.at(now) - kGrace, 300ms, kMax); }
+  Duration of_ordinary(Instant now) const {
+    return std::clamp<Duration>(kWindowsAhead * ordinary_.at(now) - kGrace, 0us, kMax);
+  }
+
+ private:
+  static constexpr Duration kMax = 1s;
+  static constexpr int kWindowsAhead = 5;  // where one request waited for a window of work, the next may for so many
+
+  // The longest of late. It fades.
+  class Peak {
+   public:
+    Duration at(Instant now) const {
+      return value_ * (std::max<Duration>(kFade - (now - since_), 0us) / 1ms) / (kFade / 1ms);
+    }
+    void note(Duration value, Instant now) {
+      if (value < at(now)) return;
+      value_ = value;
+      since_ = now;
+    }
+
+   private:
+    static constexpr Duration kFade = 3s;
+
+    Duration value_{0};
+    Instant since_;
+  };
+
+  Peak ordinary_;
+  Peak heavy_;
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,101 @@
+// One write holds up apply for seconds, in a simulated cluster. A slow disk read stands for any long work.
+#include <gtest/gtest.h>
+
+#include "common/base/logging.h"
+#include "sim/cluster/connection.h"
+#include "sim/cluster/seeds.h"
+
+namespace lockstep::node {
+namespace {
+
+using Kind = sim::Answer::Kind;
+
+class HeldUp : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    set_least_severity(Severity::kFatal);
+    heal();
+    ask(0, {"EVAL", "for i = 0, 999 do redis.call('SET', 'cold' .. i, ('v'):rep(1000)) end", "0"});
+    for (sim::Member& member : cluster.nodes()) member.stop();
+    world.run_for(2s);
+    for (sim::Member& member : cluster.nodes()) member.start();
+    heal();
+    ask(0, {"SET", "hot", "old"});
+    world.run_for(100ms);
+  }
+  void TearDown() override { EXPECT_EQ(verdict.text(), ""); }
+
+  void heal() {
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  }
+  void slow_down(size_t node, Duration read = 5s) { cluster.node(node).machine.disk().timing().read = {read, read}; }
+  void slow_down_all(Duration read = 5s) {
+    for (size_t node = 0; node < 3; ++node) slow_down(node, read);
+  }
+
+  // On a new connection. The answers are there once it is idle.
+  std::vector<sim::Answer>& send(size_t node, const std::vector<sim::Words>& pipeline) {
+    std::vector<sim::Answer>& got = answers.emplace_back();
+    sim::Connection& connection = connections.emplace_back(cluster, verdict, node);
+    for (const sim::Words& words : pipeline) connection.send(words, [&got](const auto& each) { got.push_back(each); });
+    return got;
+  }
+  sim::Answer ask(size_t node, const sim::Words& words) {
+    const std::vector<sim::Answer>& got = send(node, {words});
+    EXPECT_TRUE(world.run_until([&] { return !got.empty(); }, 10s));
+    return got.at(0);
+  }
+
+  sim::World world{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
+  sim::Verdict verdict{world};
+  sim::Cluster cluster{world};
+  std::deque<std::vector<sim::Answer>> answers;
+  std::deque<sim::Connection> connections;
+};
+
+TEST_F(HeldUp, EverywhereItStopsNoReadAndLaterWritesAreRefused) {
+  slow_down_all();
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(100ms);
+  send(1, {{"SET", "other", "1"}});
+  world.run_for(500ms);
+  const auto& late = send(2, {{"SET", "late", "1"}});
+  for (size_t round = 0; round < 40; ++round) {
+    EXPECT_EQ(ask(round % 3, {"GET", "hot"}).value.text, "old");
+    world.run_for(100ms);
+  }
+  EXPECT_EQ(late.at(0).kind, Kind::kRefused);
+  for (const sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
+}
+
+TEST_F(HeldUp, OnOneNodeItStopsThatNodesReads) {
+  slow_down(2);
+  send(2, {{"APPEND", "cold0", "!"}});
+  world.run_for(500ms);
+  EXPECT_EQ(ask(0, {"SET", "hot", "new"}).value.text, "OK");
+  world.run_for(2s);
+  EXPECT_EQ(ask(2, {"GET", "hot"}).kind, Kind::kRefused);
+}
+
+// The script bounces just before the write that holds up all, so its fence waits, and so does what was sent behind it.
+TEST_F(HeldUp, WritesThatHaveBouncedOrAreVoidAreRefused) {
+  slow_down_all(200ms);
+  send(0, {{"APPEND", "cold1", "!"}});  // the rest queue behind it
+  world.run_for(50ms);
+  slow_down_all();
+  const auto& costly = send(0, {{"EVAL", "for i = 1, 2e7 do end return redis.call('SET', 'hot', 'new')", "0"}});
+  sim::Connection& connection = connections.back();
+  world.run_for(20ms);
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(20ms);
+  std::optional<Kind> behind;
+  connection.send({"SET", "hot", "newer"}, [&](const sim::Answer& answer) { behind = answer.kind; });
+  world.run_for(2s);
+  EXPECT_EQ(costly.at(0).kind, Kind::kRefused);
+  EXPECT_EQ(behind, Kind::kRefused);
+  world.run_for(10s);
+  EXPECT_EQ(ask(0, {"STRICT", "GET", "hot"}).value.text, "old");
+}
+
+}  // namespace
+}  // namespace lockstep::node
