@@ -75,7 +75,11 @@ size_t Connection::appetite() const {
 void Connection::advance() {
   WaitHook::unlink();
   now_.reset();
-  if (wait_ == Wait::kPause) restart_clock();
+  if (wait_ == Wait::kPause) {
+    restart_clock();
+    // One that cannot read on would not learn that its client has gone, and would keep its memory for the whole pause.
+    if (paused_ && clients_.pause.active()) refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());
+  }
   if (queue_) flush();
   wait_ = Wait::kInput;
   serving_ = false;

@@ -68,15 +68,6 @@ bool would_overtake_waiter(Call& call) {
   return any && call.connection.waited() < kHandOverWaitMax;
 }
 
-// One that cannot read on would not learn that its client has gone, and would keep its memory for the whole pause.
-// The command has not started, so a client that loses its connection here can safely send it again.
-Flow sit_out_pause(Call& call) {
-  Connection& connection = call.connection;
-  if (connection.reading() && !connection.hung_up() && !call.clients.draining()) return connection.wait(Wait::kPause);
-  connection.close();
-  return Flow::kLater;
-}
-
 // A library that is told MOVED asks for the whole map again. The address is this node's own, so that no slot changes
 // hands but by a map.
 bool send_for_new_map(Call& call) {
@@ -112,7 +103,8 @@ Flow route(Call& call) {
   if (call.connection.first_try()) {
     if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now()) && send_for_new_map(call))
       return Flow::kDone;
-    if (call.clients.pause.active() && call.clients.pause.holds(call)) return sit_out_pause(call);
+    if (call.clients.pause.active() && call.clients.pause.holds(call) && call.connection.can_be_held())
+      return call.connection.wait(Wait::kPause);
     ++route.tally.calls;
     call.clients.hot_keys.note(*call.command, call.args, call.session.database);
     call.session.last_command = call.command;

@@ -96,7 +96,38 @@ TEST(Dispatch, APauseHoldsWritesPastTheirDeadlineAndRunsEachOnce) {
   EXPECT_EQ(writer.receive(2), R"(1; "1")");
   EXPECT_EQ(transactor.receive(), "[1]");
   EXPECT_EQ(admin("GET n"), R"("1")");
-  EXPECT_THAT(admin("INFO commandstats"), HasSubstr("cmdstat_incr:calls=2,"));
+  EXPECT_THAT(admin("INFO commandstats"), HasSubstr("cmdstat_incr:calls=3,")) << "one was refused";
+}
+
+Bytes many_increments(size_t count) {
+  Bytes all = "INCR n";
+  while (--count > 0) all += "; INCR n";
+  return all;
+}
+
+TEST(Dispatch, APauseHoldsAPipelineThatIsUnderWay) {
+  testing::Front front;
+  auto& writer = front.connect();
+  front.requests_per_commit = 100;
+  const size_t count = writer.send(many_increments(30'000));
+  front.world.run_for(20ms);
+  front.connect()("CLIENT PAUSE 3000 WRITE");
+  ASSERT_TRUE(front.world.run_until([&] { return writer.replies.size() == count; }, 10s));
+  EXPECT_EQ(writer.replies.back(), ":30000\r\n");
+}
+
+TEST(Dispatch, APauseRefusesWhatItCannotHoldAndClosesNothingInPlaceOfAnAnswer) {
+  testing::Front front(1, {.buffer_bytes = kMiB});
+  auto& large = front.connect();
+  auto& finished = front.connect();
+  front.connect()("CLIENT PAUSE 60000 ALL");
+  const size_t count = large.send("MULTI; " + many_increments(100) + "; EXEC; " + many_increments(50'000));
+  finished.send("MULTI; INCR n; EXEC");
+  finished.finish_sending();
+  EXPECT_THAT(finished.receive(3), StartsWith("OK; QUEUED; -TRYAGAIN"));
+  ASSERT_TRUE(front.world.run_until([&] { return large.replies.size() == count; }, 10s));
+  EXPECT_THAT(large.replies.back(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(front.data("EXISTS n"), "0");
 }
 
 TEST(Dispatch, APauseOfEverythingEndsInTimeOrOnRequest) {

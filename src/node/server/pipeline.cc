@@ -104,6 +104,11 @@ std::optional<Refusal> Connection::read_refusal() {
   return cause;
 }
 
+bool Connection::can_be_held() {
+  if (hung_up() || clients_.draining()) refusals_.cover(Refusal::kTryAgain, inbox_.received());
+  return !refusals_.covering(inbox_.offset());
+}
+
 // One barrier serves all that had arrived when it was asked for.
 bool Connection::strict_barrier_passed() {
   if (inbox_.offset() + request_bytes_ > barrier_until_) {
