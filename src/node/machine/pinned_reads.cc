@@ -73,7 +73,7 @@ class PinnedReads::Read final : public ReadHold {
   bool is_huge() const override { return huge_; }
   bool keeps_others_waiting() const override {
     if (reads_ == nullptr) return false;
-    if (frozen_ && !reads_->wanting_checkpoint_.empty() && !reads_->freezing_) return true;
+    if (frozen_ && !reads_->wanting_checkpoint_.empty() && reads_->frozen_copies() >= kFrozenCopiesMax) return true;
     return !reads_->awaiting_turn_.empty() && (has_turn || (lane_ && reads_->lanes_are_taken()));
   }
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
