@@ -37,3 +37,6 @@ node, and forgets it. The quick restart is the harmful one.
 node-redis 4 leaves a dead node after 10 s instead of half a second, and does not follow changes of weight or use an added node until then.
 A client that has been told, and later meets a quick restart, is still caught by the library's fault. No server can both move it and spare it, so
 the manual gives the option that avoids it.
+
+`cluster_mode.js` keeps new requests coming for node-redis, which it did not at first. We read the library again to see whether that can go. It fetches a map only after `MOVED` or `ASK`, or for a shard channel, and not when a connection
+fails or is closed. Fixed players with keys on all nodes are all waiting for the dead one within milliseconds, long before any node can know that it is dead. So it stays.
