@@ -180,6 +180,12 @@ void Clients::wake(Connection& connection) {
   woken_alarm_->this_turn();
 }
 
+void Clients::hurry(Connection& connection) {
+  connection.WaitHook::unlink();
+  deferred_.push_front(connection);
+  yielded_alarm_->next_turn();
+}
+
 void Clients::enqueue(Connection& connection, Wait reason) {
   if (connection.WaitHook::is_linked()) return;  // it was woken while it ran
   switch (reason) {

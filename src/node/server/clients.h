@@ -104,7 +104,8 @@ class Clients final : private machine::Submitter, private machine::Observer {
   // Requests run for only so long in one turn of the loop, however many connections have some.
   bool turn_is_over() const;
   void spend(Duration length) { turn_spent_ += length; }
-  void wake(Connection& connection);  // it advances later in this turn
+  void wake(Connection& connection);   // it advances later in this turn
+  void hurry(Connection& connection);  // it waits for a turn, and is the first to have the next
   void enqueue(Connection& connection, Wait reason);
   void follow(Connection& connection) {
     if (!connection.SweepHook::is_linked()) start_following(connection);

@@ -12,6 +12,7 @@ using Found = resp::RequestParser::Found;
 constexpr Duration kSlice = 500us;
 constexpr unsigned kSliceRequests = 1024;
 constexpr unsigned kRequestsPerLeaseCheck = 8;
+constexpr Duration kWriteTurnWaitMax = kWriteWaitMax / 3 * 2;
 
 constexpr size_t kBacklogBytes = 32 * kKiB;  // read ahead of a request that waits
 constexpr size_t kPieceBytes = 256 * kKiB;   // of its queue, for a socket that has just taken all that it had
@@ -124,6 +125,14 @@ void Connection::run_requests() {
   const Duration took = clients_.loop.now() - started;
   was_quick_ = took <= kSlice;
   clients_.spend(took);
+}
+
+// The wait behind costly connections has no bound, so one whose deadline is near has to pass them.
+bool Connection::is_pressed() {
+  if (inbox_.rest().empty() || !session_.logged_in) return false;
+  const Duration age = now() - sent_at();
+  if (age < kWriteTurnWaitMax) return false;
+  return preview_.write_may_follow() || (age >= kReplyMax && !preview_.begins_with_slow_local());
 }
 
 // Some clients read nothing until they have sent a whole pipeline. So behind unsent replies the connection goes on
@@ -455,6 +464,7 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   if (!cornered) held_when_cornered_ = SIZE_MAX;
   if (std::exchange(cornered_, cornered) != cornered) return wake();
   if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - sent_at() >= kWriteWaitMax) abandon_upload();
+  if ((wait_ == Wait::kTurn || wait_ == Wait::kNextTurn) && is_pressed()) return clients_.hurry(*this);
   const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;
   if ((timed && now - sent_at() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
   was_jammed_ = (was_jammed_ && deaf()) || jammed();

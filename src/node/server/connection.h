@@ -116,7 +116,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void restart_clock() { send_times_.restart(now()); }  // after a wait that the client asked for
   bool hung_up() const { return hung_up_ || phase_ != Phase::kOpen; }
   bool is_hanging_up() const { return socket_->peer_has_finished(); }  // perhaps before the loop has heard of it
-  bool can_be_held();  // by CLIENT PAUSE. If not, it is to go on, and is refused
+  bool can_be_held();                        // by CLIENT PAUSE. If not, it is to go on, and is refused
   bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
   void end_doubt() { doubted_ = false; }
   template <typename T, typename... A>
@@ -191,6 +191,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void append_push(char first, View rest);
   void keep_input();
   void run_requests();
+  bool is_pressed();
   bool may_produce();
   bool make_room_for_refusal();
   bool next_request();

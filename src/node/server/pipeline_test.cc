@@ -285,6 +285,19 @@ TEST_F(Pipeline, ReadsOfManyClientsDoNotAllRunInOneTurnOfTheLoop) {
   EXPECT_LE(most, 20);
 }
 
+TEST_F(Pipeline, AWriteIsAnsweredInTimeThoughItsConnectionComesBehindManyCostlyOnes) {
+  node_.cold = {"a"};
+  for (int count = 0; count < 400; ++count) front_.connect().send("GET a");
+  front_.world.run_for(10ms);
+  client_.send("GET a; INCR n");
+  front_.world.run_for(10ms);
+  node_.read_time = 10ms;
+  node_.warm("a");
+  const Instant start = front_.host.loop().now();
+  ASSERT_TRUE(front_.world.run_until([&] { return node_.submitted == 1; }, 10s));
+  EXPECT_LT(front_.host.loop().now() - start, 1500ms);
+}
+
 TEST_F(Pipeline, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
   using Read = machine::Backend::Read;
   node_.reads_are_long = true;

@@ -41,6 +41,16 @@ bool Preview::write_may_follow() {
   return writes_behind() > 0 || searched_until_ + Budget::kLeastBytes <= inbox_.received();
 }
 
+bool Preview::begins_with_slow_local() {
+  bool slow = false;
+  uint64_t offset = 0;
+  visit_from(offset, [&](const commands::Command* command, resp::Args /*args*/) {
+    slow = command != nullptr && command->has(commands::kLocal) && !command->has(commands::kFast);
+    return false;
+  });
+  return slow;
+}
+
 void Preview::warm(const Session& session) {
   if (warmed_until_ > start()) return;
   std::array<uint64_t, kWarmedTogether> hashes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
