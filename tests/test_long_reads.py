@@ -116,6 +116,25 @@ def test_a_reply_larger_than_the_spool_is_not_cut_off(make_cluster):
     assert reader.read() == [value] * len(keys)
 
 
+@pytest.mark.parametrize("megabytes", [30, 62])
+def test_such_a_reply_begins_only_if_the_disk_can_keep_its_state_beside_writes(make_cluster, megabytes):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--disk", "128mb"])
+    writer = cluster.client()
+    values = [os.urandom(500_000) for _ in range(2 * megabytes)]
+    for key, value in enumerate(values):
+        writer("SET", key, value)
+    cluster.nodes[0].stop()  # so that all of it is on the disk
+    cluster.nodes[0].start()
+    cluster.wait_until_serving()
+    reader = cluster.client(timeout=60)
+    reader.send("MGET", *range(60))
+    reader.socket.recv(1, socket.MSG_PEEK)
+    for key in range(40):
+        cluster.client().ask("SET", key, os.urandom(500_000))
+    reply = reader.read()
+    assert reply == values if megabytes == 30 else reply.prefix == "TRYAGAIN"
+
+
 def test_a_long_read_is_answered_with_one_state_beside_steady_writes(make_cluster):
     """Most values are cold, and a write drops the pieces of such a one without reading them."""
     cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", "64mb", "--disk", "4gb"])
