@@ -3,7 +3,7 @@
 A search, which found no fault. The simulator had failed all of a disk's syncs or reads at once, or filled it, but no single write, rename, removal or opening, and it cut power by time, not by step.
 
 **On simulated disks.** Two kinds of fault were added, and stay. In `flaky_disk` any call of a node fails with a chance between 0.1% and 30%; a write leaves a part, and a rename may have happened all the same. Reads fail only on the minority that may lose data.
-`cut_power_at_a_step` ends a node after a drawn number of changes to its disk, up to five times in a row, so that it strikes inside flushes, merges, copies and recoveries. Over 600 seeds with mostly these, lost disks and flipped bits, passed.
+`cut_power_at_a_step` ends a node after a drawn number of changes to its disk, up to five times in a row, so that it strikes inside flushes, merges, copies and recoveries. 600 seeds with mostly these, lost disks and flipped bits, passed.
 
 A first version made a failed sync tear the file at once. A merge then read the torn table before the node had stopped, and the node replaced its copy. That is right, but the simulator took it for drift, so a failed sync now only saves nothing.
 

@@ -16,4 +16,7 @@ is used up. Past half of the memory, writes wait for their share without the usu
 **Is it what killed that node?** We do not know. That load had only new keys, and it could not be made to happen again: a node of 64 MB, before this fix, was loaded with 9.6 million keys, near its limit, and had all rewritten beside one `LOCKSTEP DIGEST` after another. Its peak was 55 MB resident.
 A snapshot keeps the index of the tables that it holds, so that rose from 14 to 22 MB at times.
 
+**On a real node the overflow was not reached.** With 64 MB, 1.2 GB of large values, and 40,000 tiny keys set and deleted a second for 3 minutes, 0.3.0's index rose to 14 MB and this release's to 11 MB, with peaks of 50 and 53 MB resident. Merges kept up at that size.
+Each of a dozen runs may still hold the keys that were alive at its start and at its end, which is what the 11 MB are likely to be. The fault needs a merge of everything that takes many minutes.
+
 **Cost.** A look at the filters for each erasure in a merge. On a node whose index is at half of its memory, tiny writes go no faster than the disk can merge everything once for each 16th of the memory that they index.
