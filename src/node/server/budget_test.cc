@@ -140,6 +140,19 @@ TEST_F(Memory, AlsoWhileOthersHoldTheMemory) {
   EXPECT_TRUE(run_until([&] { return client.replies.size() == count; }, 20s));
 }
 
+// What is left of the pool decides its allowance, which here is about what its socket holds.
+class LittleMemory : public Memory, public ::testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(KiBLeft, LittleMemory, ::testing::Range<size_t>(80, 200, 8));
+
+TEST_P(LittleMemory, LetsAClientSendAPipelineBeforeItReads) {
+  crowd(8, "MULTI; SET a " + large_.substr(0, (kBudgetBytes / 2 - GetParam() * kKiB) / 8));
+  run_for(100ms);
+  Client& client = front_.connect();
+  client.stop_reading();
+  client.send(repeated("INCR n", 40'000));
+  EXPECT_TRUE(run_until([&] { return client.unsent() == 0; }, kDeadlock / 2));
+}
+
 TEST_F(Memory, NorDoesItsReadWaitForEverForTheMemoryThatItsOwnWritesHold) {
   front_.data({"SET", "big", large_});
   front_.data({"SET", "k", large_.substr(0, 200 * kKiB)});

@@ -146,8 +146,8 @@ bool Connection::may_produce() {
   if (output_bytes() > usual) flush();
   if (output_bytes() <= usual) return true;
   if (cornered_ && make_room_for_refusal()) return true;
-  // Its allowance is too little to spool, and it will not be closed.
-  if (was_jammed_ && usual <= 2 * Budget::kSmallBytes && spool_keeps_up() && owes_write()) {
+  // What its socket holds and cannot spool may fill its allowance, and it will not be closed.
+  if (was_jammed_ && spool_keeps_up() && owes_write()) {
     start_queue();
     spool_output();
     if (queue_->tail().size() <= Budget::kSmallBytes) return true;
