@@ -73,7 +73,7 @@ the addresses led back within that time, the old machines led a stale node. No l
 
 Skipping the wait when every member node is in touch is unsound: the old machines would lead a new, empty node just as well.
 
-What remains is that the old replicas never stopped, or are resumed with their memory. They then hold no recovery at all, and to them it is a cluster that has lost two nodes, which must serve.
+A `rebuild` does not wait: it rests on the operator's word that the old replicas are gone. Beyond that, what remains is that the old replicas never stopped, or are resumed with their memory. They then hold no recovery at all, and to them it is a cluster that has lost two nodes, which must serve.
 
 ### Removing notes
 
@@ -86,7 +86,7 @@ Each start removes expired notes. At first it judged them by its own wall clock,
 `src/log/replica/former_logs_test.cc`.
 
 `ReplicasThatWereOnlyKilledNeedNoNodeUnlessADiskHasGoneBackOrLongHasPassed` and `test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_disks`
-show the note, and `ReplicasThatWereAllReplacedAtOnceDoNotLeadAStaleNode` and `NorDoThoseThatWereReplacedOneByOne` the lease. `Chains.LoseNoneThoughNothingGivesAFormerSetAway` searches at random.
+show the note, and `ReplicasThatWereAllReplacedAtOnceDoNotLeadAStaleNode` and the two stories after it the lease. `Chains.LoseNoneThoughNothingGivesAFormerSetAway` searches at random.
 
 Two old tests asserted the rule that was given up. `AfterAPowerLossSoundReplicasNeedNoNode` now asserts that one node of three is not enough and two
 are, in the same 2 s. `OneSoundLogRepairsTwoDamagedOnes` starts two nodes where it started one.
