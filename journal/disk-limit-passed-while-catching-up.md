@@ -20,5 +20,7 @@ would give every write `OOM` until it was dropped.
 
 **Cost.** More merging during a catch-up on a crowded disk. The cases peak at 58 MB of 64, and 115 of 128.
 
-**Still open.** Members are remembered by address, so a node that is too small and starts at a member's address counts at once, and writes get `OOM` until it is started
-with more or removed. `tests/known/test_nodes.py` shows it. Mending it needs each member's counted disk in the replicated state.
+**A replacement.** Members are remembered by address, so at first a node that was too small and started at a member's address counted at once, and writes got
+`OOM` until it was started with more or removed. The disk that each member counts with is now in the replicated state, beside its memory, and changes only
+when the node says that it is current. So a larger disk counts a little later too. The tests are `test_a_replacement_whose_disk_is_too_small_is_refused_and_stops_no_writes`
+and `test_the_capacity_follows_a_member_that_returns_with_another_disk`.

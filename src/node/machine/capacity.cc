@@ -3,41 +3,50 @@
 namespace lockstep::machine {
 namespace {
 
-const Bytes* address_to_note(const Checkpoint& state, feed::Incarnation member) {
+const feed::Member* member_to_note(const Checkpoint& state, feed::Incarnation member) {
   const auto seat = state.roster.seats().find(member);
-  return state.catalog.behaviour < 2 || seat == state.roster.seats().end() ? nullptr
-                                                                           : &seat->second.member.peer_address;
+  return state.catalog.behaviour < 2 || seat == state.roster.seats().end() ? nullptr : &seat->second.member;
+}
+
+bool differs(const std::map<Bytes, uint64_t>& counted, const Bytes& address, uint64_t bytes) {
+  const auto found = counted.find(address);
+  return found == counted.end() || found->second != bytes;
 }
 
 }  // namespace
 
-// A member that restarts counts with the memory that it had, until it says otherwise. A new one counts once it has the
-// data, or one that is too small for that would stop all writes before it is refused.
+// A node counts as it is only once it has the data, or one that is too small for that would stop all writes before it
+// is refused. Until then it counts as the member that it replaces did, if any.
 void measure_capacity(Checkpoint& state) {
   keyspace::Capacity& capacity = state.catalog.capacity = {};
-  auto said = std::exchange(state.catalog.since2.memory_bytes, {});
+  auto memories = std::exchange(state.catalog.since2.memory_bytes, {});
+  auto disks = std::exchange(state.catalog.since3.disk_bytes, {});
   for (const auto& [incarnation, seat] : state.roster.seats()) {
-    if (state.catalog.behaviour < 3 || said.contains(seat.member.peer_address)) {
-      capacity.fit_disk(seat.member.disk_bytes);
-    }
-    if (auto memory = said.extract(seat.member.peer_address)) {
-      capacity.fit_memory(memory.mapped());
-      state.catalog.since2.memory_bytes.insert(std::move(memory));
-    }
+    const Bytes& address = seat.member.peer_address;
+    if (state.catalog.behaviour < 3) capacity.fit_disk(seat.member.disk_bytes);
+    auto memory = memories.extract(address);
+    if (!memory) continue;
+    capacity.fit_memory(memory.mapped());
+    state.catalog.since2.memory_bytes.insert(std::move(memory));
+    if (state.catalog.behaviour < 3) continue;
+    disks.try_emplace(address, seat.member.disk_bytes);
+    capacity.fit_disk(state.catalog.since3.disk_bytes[address] = disks[address]);
   }
 }
 
 bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t memory_bytes) {
-  const Bytes* address = address_to_note(state, member);
-  if (address == nullptr) return false;
-  const auto said = state.catalog.since2.memory_bytes.find(*address);
-  return said == state.catalog.since2.memory_bytes.end() || said->second != memory_bytes;
+  const feed::Member* own = member_to_note(state, member);
+  if (own == nullptr) return false;
+  return differs(state.catalog.since2.memory_bytes, own->peer_address, memory_bytes) ||
+         (state.catalog.behaviour >= 3 && differs(state.catalog.since3.disk_bytes, own->peer_address, own->disk_bytes));
 }
 
 void note_memory(Checkpoint& state, feed::Incarnation member, View detail) {
-  const Bytes* address = address_to_note(state, member);
-  const std::optional<uint64_t> bytes = deserialize<uint64_t>(detail);
-  if (address != nullptr && bytes) state.catalog.since2.memory_bytes[*address] = *bytes;
+  const feed::Member* own = member_to_note(state, member);
+  if (const std::optional<uint64_t> bytes = deserialize<uint64_t>(detail); own != nullptr && bytes) {
+    state.catalog.since2.memory_bytes[own->peer_address] = *bytes;
+    state.catalog.since3.disk_bytes.erase(own->peer_address);
+  }
   measure_capacity(state);
 }
 

@@ -13,7 +13,7 @@ inline bool is_smaller_than_all(const Checkpoint& state, uint64_t memory_bytes) 
   return state.catalog.behaviour >= 2 && memory_bytes < state.catalog.capacity.memory_bytes;
 }
 
-// Whether that member should say how much memory it has.
+// Whether that member should say how much memory it has, which also makes its disk count.
 bool wants_memory(const Checkpoint& state, feed::Incarnation member, uint64_t memory_bytes);
 void note_memory(Checkpoint& state, feed::Incarnation member, View detail);
 

@@ -113,7 +113,8 @@ struct Catalog {
     RecentPrograms programs;
     Skips skips;
     ToldTime told_time;
-    FIELDS(repair, programs, skips, told_time)
+    std::map<Bytes, uint64_t> disk_bytes;  // that each member counts with, by its peer address
+    FIELDS(repair, programs, skips, told_time, disk_bytes)
   } since3;
 
   Capacity capacity;  // not encoded: the applier derives it
