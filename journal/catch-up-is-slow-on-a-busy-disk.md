@@ -36,6 +36,9 @@ data, and the time doubles whenever that ends a fetch. The messages are unchange
 
 One run each, on a busy machine. The last step halved the waits: with shares in exact proportion, one of the small runs was always out by chance.
 
+Under a heavier load on that disk a receiver of 64 MB then peaked at 65.8 MB. So the runs' extras together are no more than the buffer, a single
+slice is written in batches of 4 MB, and a node without a copy has its allocator give back what is free.
+
 **Tests.** `ThreeNodes.OneWithAnOldOrEmptyDiskCatchesUpInTimeThoughAllDisksAreSlow`, `OneTurnsToAnotherPeerWhenItsDonorsDiskHangs`, and
 `Scan.WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns`.
 

@@ -12,4 +12,6 @@ be stopped. For the same reason, closing the copy waited for the job, on the loo
 
 **Cost.** On a crowded disk under heavy writes a digest may not finish. It is a check, so it does not slow the writers as a copy does.
 
-**Left as it is.** A digest whose client has gone still runs to its end in the background, unless writes need its space, and later digests wait for it.
+**When its client leaves.** At first such a digest still ran to its end, and later ones waited for it. Each asker is now a weak reference, and a digest
+with none left is withdrawn. A client that has left looks like one that has only closed its sending side, as `nc` does, so it first gets the usual
+time of a read, and then `TRYAGAIN` (`test_a_digest_does_not_wait_for_one_that_nobody_wants`).

@@ -14,4 +14,7 @@ larger than its own largest request, or an index larger than it can hold, or if 
 
 **Cost.** None for a node as large as the smallest member.
 
-**Not covered.** A member that restarts on its own data with less memory fetches nothing, so large values that it already holds are not looked for.
+**Without a fetch.** A member that restarted on its own data with less memory, or a new one that could apply the whole log, was at first not checked,
+and then lowered the cluster's limits below values that were stored. Now any node that is smaller than all vets its data before it says how much memory it has:
+the index by the checkpoint's sizes, and the records by one scan, if it has under 137 MB and more data than its largest record. That scan delays its first
+serving. A large value that is written between the scan's checkpoint and the lowering of the limits is still not seen.

@@ -153,3 +153,39 @@ def test_a_new_node_whose_disk_is_too_small_is_refused_and_stops_no_writes(make_
     assert "--disk 16mb is too little" in small.output()
     assert max(sizes) <= 16 * MB
     assert cluster.client()("SET", "more", "data") == "OK"
+
+
+def test_a_replacement_whose_disk_is_too_small_is_refused_and_stops_no_writes(make_cluster):
+    cluster = make_cluster(nodes=2, logs=1)
+    load(cluster, 20)
+    small = cluster.nodes[1]
+    small.kill()
+    small.wipe()
+    small.command += ["--disk", "16mb"]
+    small.start()
+    assert small.wait() > 0
+    assert "--disk 16mb is too little" in small.output()
+    assert cluster.client()("SET", "more", "data") == "OK"
+
+
+def test_the_capacity_follows_a_member_that_returns_with_another_disk(make_cluster):
+    cluster = make_cluster(nodes=2, logs=1)
+    node, command = cluster.nodes[1], list(cluster.nodes[1].command)
+    for disk_mb in (64, 256):
+        node.stop()
+        node.command = [*command, "--disk", f"{disk_mb}mb"]
+        node.start()
+        node.wait_for("serving")
+        assert 0.4 < int(node.client().info("lockstep")["stored_limit_bytes"]) / (disk_mb * MB) < 0.54
+
+
+def test_a_digest_does_not_wait_for_one_that_nobody_wants(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1)
+    with cluster.client() as leaver:
+        for first in range(0, 10_000, 100):  # 5 TB of zeros to digest
+            leaver.pipeline([("SETBIT", first + day, 4_000_000_000, 1) for day in range(100)])
+        leaver.send("LOCKSTEP", "DIGEST")
+        time.sleep(0.5)
+    client = cluster.client(timeout=20)
+    client("FLUSHALL")
+    assert len(client("LOCKSTEP", "DIGEST")) == 2

@@ -32,6 +32,8 @@ class Disk::File final : public io::File {
     disk_.open_.insert(number_);
   }
   ~File() override {
+    if (!pending_->empty() || !disk_.image_.names.contains(normal(path_)))
+      disk_.loop_.note_wait("the closing of " + path_);
     disk_.open_.erase(disk_.open_.find(number_));
     const auto saved = disk_.image_.saved_names.find(path_);
     if (saved == disk_.image_.saved_names.end() || saved->second != number_) disk_.forget_unreachable();
@@ -72,6 +74,7 @@ class Disk::File final : public io::File {
   }
 
   Status resize(uint64_t size) override {
+    disk_.loop_.note_wait(path_);
     RETURN_IF_ERROR(make_room(size));
     contents().resize(size);
     mend(size, UINT64_MAX);
@@ -86,7 +89,10 @@ class Disk::File final : public io::File {
   using Pending = std::map<uint64_t, Callback<void(Result<size_t>)>>;
 
   FileContents& contents() { return disk_.image_.files[number_]; }
-  void spend(const Delay& delay) { disk_.loop_.spend(disk_.loop_.timeline().draw(delay)); }
+  void spend(const Delay& delay) {
+    disk_.loop_.note_wait(path_);
+    disk_.loop_.spend(disk_.loop_.timeline().draw(delay));
+  }
 
   using Sectors = decltype(Disk::bad_sectors_)::iterator;
   std::pair<Sectors, Sectors> bad_sectors(uint64_t from, uint64_t to) {
@@ -131,6 +137,7 @@ std::unique_ptr<io::File> Disk::handle(uint64_t number, View path, io::Access ac
 }
 
 Result<std::unique_ptr<io::File>> Disk::open(View path, io::Access access) {
+  loop_.note_wait(path);
   RETURN_IF_ERROR(luck(path, true));
   const auto found = image_.names.find(normal(path));
   if (found == image_.names.end()) return missing(path);
@@ -138,6 +145,7 @@ Result<std::unique_ptr<io::File>> Disk::open(View path, io::Access access) {
 }
 
 Result<std::unique_ptr<io::File>> Disk::create(View path, io::Access access) {
+  loop_.note_wait(path);
   const Bytes name = normal(path);
   if (!image_.directories.contains(parent_of(name))) return missing(path);
   RETURN_IF_ERROR(luck(path));
@@ -151,6 +159,7 @@ Result<std::unique_ptr<io::File>> Disk::create(View path, io::Access access) {
 }
 
 Status Disk::rename(View from, View to) {
+  loop_.note_wait(from);
   const auto found = image_.names.find(normal(from));
   const Bytes directory = parent_of(normal(to));
   if (found == image_.names.end()) return missing(from);
@@ -161,6 +170,7 @@ Status Disk::rename(View from, View to) {
 }
 
 Status Disk::remove(View path) {
+  loop_.note_wait(path);
   RETURN_IF_ERROR(luck(path));
   const Bytes name = normal(path);
   if (const auto found = image_.names.find(name); found != image_.names.end()) {
@@ -176,6 +186,7 @@ Status Disk::remove(View path) {
 }
 
 Result<std::vector<Bytes>> Disk::list(View directory) {
+  loop_.note_wait(directory);
   const Bytes name = normal(directory);
   if (!image_.directories.contains(name)) return missing(directory);
   RETURN_IF_ERROR(luck(directory, true));
@@ -190,11 +201,13 @@ Result<std::vector<Bytes>> Disk::list(View directory) {
 }
 
 Status Disk::make_directory(View path) {
+  loop_.note_wait(path);
   for (Bytes name = normal(path); image_.directories.insert(name).second;) name = parent_of(name);
   return absl::OkStatus();
 }
 
 Status Disk::sync_directory(View path) {
+  loop_.note_wait(path);
   const Bytes name = normal(path);
   if (!image_.directories.contains(name)) return missing(path);
   loop_.spend(loop_.timeline().draw(timing_.sync));

@@ -2,12 +2,18 @@
 
 #include <cmath>
 
+#include "common/base/check.h"
+
 namespace lockstep::sim {
 namespace {
 
 constexpr Duration kWorldBegins = std::chrono::seconds(1'700'000'000);  // as Unix time
 
 }  // namespace
+
+Loop::Worker::~Worker() {
+  if (!jobs_.empty() && is_linked()) loop_.note_wait("a worker's job");
+}
 
 void Loop::Worker::run(Task job, Task done) {
   jobs_.emplace_back(std::move(job), std::move(done));
@@ -27,7 +33,9 @@ Task Loop::Worker::if_alive(void (Worker::*step)()) {
 void Loop::Worker::work() {
   if (jobs_.empty() || std::exchange(worked_, true)) return;
   loop_.spent_ = {};
+  loop_.working_ = true;
   if (Task& job = jobs_.front().first) job();
+  loop_.working_ = false;
   if (loop_.spent_ == 0us) return loop_.post_after(0us, if_alive(&Worker::finish));
   loop_.post_after(loop_.spent_, [&loop = loop_, finish = if_alive(&Worker::finish)]() mutable {
     loop.when_disk_answers(std::move(finish));
@@ -143,6 +151,10 @@ void Loop::send_later(Task send) {
   if (!running_) return;
   sends_.push_back(std::move(send));
   wake();
+}
+
+void Loop::note_wait(View what) const {
+  if (waits_forbidden_ && running_ && turning_ && !working_) DIE("the loop waits for " + Bytes(what));
 }
 
 void Loop::set_disk_hung(bool hung) {

@@ -33,6 +33,8 @@ class Loop final : public io::Loop {
   void step_wall_clock(Duration step) { wall_offset_ += step; }
   void set_wall_error(Duration error);  // against true time, as of now
 
+  void forbid_waits() { waits_forbidden_ = true; }  // for a disk or a worker, inside a turn
+
   // The rest is for the machine and its other fakes.
   Timeline& timeline() { return timeline_; }
   bool running() const { return running_; }
@@ -47,6 +49,7 @@ class Loop final : public io::Loop {
   void post_aside(Task step);  // of a client thread: runs in this turn or the next, at any `let_threads_read`
   void send_later(Task send);  // runs at the end of the turn
   void spend(Duration time) { spent_ += time; }  // a blocking call took this long, which delays its job's `done`
+  void note_wait(View what) const;
   Duration spent() const { return spent_; }
   // While the disk hangs, a job that has used it does not end.
   void set_disk_hung(bool hung);
@@ -57,6 +60,7 @@ class Loop final : public io::Loop {
   class Worker final : public io::Worker, public io::ChainLink {
    public:
     explicit Worker(Loop& loop) : loop_(loop) {}
+    ~Worker() override;
     void run(Task job, Task done) override;
     void work();
 
@@ -90,6 +94,8 @@ class Loop final : public io::Loop {
   bool running_ = true;
   bool paused_ = false;
   bool turning_ = false;
+  bool working_ = false;
+  bool waits_forbidden_ = false;
   bool turn_planned_ = false;
   uint64_t life_ = 0;  // counts processes
   Duration timer_planned_ = Duration::max();

@@ -102,7 +102,8 @@ uint64_t Front::Node::request_barrier() {
   return ++barriers;
 }
 
-void Front::Node::digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) {
+void Front::Node::digest(std::optional<Position> at, std::weak_ptr<void> /*asker*/,
+                         Callback<void(Result<Digest>)> done) {
   front_.world.after(kCommitTime, [position = at.value_or(applied()), done = std::move(done)]() mutable {
     done(Digest{position, "00"});
   });

@@ -32,7 +32,7 @@ class Front {
     uint64_t request_barrier() override;
     Position applied() const override { return front_.position_; }
     Position shown() const override { return front_.position_; }
-    void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) override;
+    void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
     feed::Incarnation incarnation() const override { return index_ + 1; }
     uint32_t behaviour() const override { return behaviour_in_force; }
     ClusterId cluster() const override { return 1; }

@@ -2,6 +2,7 @@
 
 #include "common/base/hash.h"
 #include "common/base/logging.h"
+#include "log/feed/origin.h"
 
 namespace lockstep::testing {
 namespace {
@@ -60,7 +61,9 @@ void LogCluster::boot_node(size_t i) {
   const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort), .zone = zone(i)};
   nodes_[i]->boot([this, self, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
-    if (shape_.labelled) options.directory = ToyNode::kDirectory;
+    if (shape_.labelled)
+      options.origin =
+          std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
     return std::make_unique<ToyNode>(env, ledger_, std::move(options));
   });
 }

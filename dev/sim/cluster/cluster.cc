@@ -58,6 +58,7 @@ Member::Member(World& world, const Bytes& name, log::Options options)
 
 Member::Member(World& world, const Bytes& name, node::Options options)
     : machine(world.add_machine(name)), is_replica(false), world_(world) {
+  machine.loop().forbid_waits();
   machine.boot([this, options = std::move(options)](io::Env& env) {
     auto process = std::make_unique<NodeProcess>(*this, env, options);
     CHECK(process->endpoint->listen(options.self.peer_address).ok() && process->server.start().ok());

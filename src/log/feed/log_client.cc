@@ -43,7 +43,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
       : listener_(listener),
         ring_bytes_(std::clamp<uint64_t>(options.memory_bytes / kMemoryBytesPerRingByte, kMiB, kRingBytesMax)),
         is_new_(options.cluster == 0),
-        origin_(env.disk, options.directory),
+        origin_(options.origin ? options.origin : std::make_shared<Origin>()),
         self_{.loop = env.loop,
               .endpoint = endpoint,
               .rng = Rng(env.loop.entropy()),
@@ -52,7 +52,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
                          .zone = options.self.zone,
                          .nonce = raft::make_nonce(options.directory_id, env.loop.entropy()),
                          .bookmark = options.bookmark},
-              .origin = origin_.tag()},
+              .origin = origin_->tag()},
         donors_(self_),
         inbox_(self_, listener, [this](Status cause) { end(std::move(cause)); }),
         detour_(self_, inbox_.ring(), listener,
@@ -134,8 +134,8 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
 
   void settle_origin() {
-    origin_.set(self_.caller.address);
-    self_.origin = origin_.tag();
+    origin_->set(self_.caller.address);
+    self_.origin = origin_->tag();
   }
 
   void end(Status cause) {
@@ -369,7 +369,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   LogClient::Listener& listener_;
   const size_t ring_bytes_;
   const bool is_new_;  // to the cluster
-  Origin origin_;
+  std::shared_ptr<Origin> origin_;
   Identity self_;
   DonorSearch donors_;
   Inbox inbox_;

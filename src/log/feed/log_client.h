@@ -84,6 +84,8 @@ class LogClient {
   }  // where the log is now, for a client that takes this one's place
 };
 
+class Origin;
+
 struct ClientOptions {
   std::vector<Bytes> replicas;
   Member self;
@@ -92,7 +94,7 @@ struct ClientOptions {
   uint64_t memory_bytes = UINT64_MAX;  // the node's, of which recent entries take a part
   uint64_t directory_id = 0;           // equal only for processes that cannot run at the same time
   ClusterId restored_as = 0;           // in place of `cluster`, for a restored copy that no node has used (lineage.h)
-  Bytes directory;                     // the node's, in which the client keeps one small file (origin.h)
+  std::shared_ptr<Origin> origin;      // of the node's directory. May be null
 };
 
 std::unique_ptr<LogClient> make_log_client(io::Env& env, wire::Endpoint& endpoint, ClientOptions options,

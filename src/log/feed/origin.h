@@ -9,14 +9,16 @@ namespace lockstep::feed {
 
 class Origin {
  public:
-  // Without a directory it remembers nothing. Both calls may block.
-  Origin(io::Disk& disk, Bytes directory) : disk_(disk), directory_(std::move(directory)) {
-    if (!directory_.empty()) address_ = io::read_sealed(disk_, directory_, kFileName).value_or("");
-  }
+  Origin() = default;  // which remembers nothing
+  // This blocks. So does the write that `set` hands to `run`, after which this need not exist.
+  Origin(io::Disk& disk, Bytes directory, Callback<void(Task)> run)
+      : address_(io::read_sealed(disk, directory, kFileName).value_or("")),
+        save_([&disk, directory = std::move(directory), run = std::move(run)](const raft::Address& address) mutable {
+          // If it fails, the next start tries again.
+          run([&disk, directory, address] { io::write_sealed(disk, directory, kFileName, address).IgnoreError(); });
+        }) {}
   void set(View address) {
-    if (address == address_ || directory_.empty()) return;
-    address_ = address;
-    io::write_sealed(disk_, directory_, kFileName, address_).IgnoreError();  // the next start tries again
+    if (address != address_ && save_) save_(address_ = address);
   }
 
   raft::AddressTag tag() const { return address_.empty() ? 0 : raft::tag_of(address_); }
@@ -24,9 +26,8 @@ class Origin {
  private:
   static constexpr View kFileName = "origin";
 
-  io::Disk& disk_;
-  Bytes directory_;
   raft::Address address_;
+  Callback<void(const raft::Address&)> save_;
 };
 
 }  // namespace lockstep::feed

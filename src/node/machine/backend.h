@@ -123,7 +123,8 @@ class Backend {
     Position position = 0;
     Bytes hex;
   };
-  virtual void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) = 0;
+  // It is given up soon after `asker` has expired.
+  virtual void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) = 0;
   // Of all that has been applied, while serving. There is one at a time.
   virtual Result<std::shared_ptr<Dump>> dump(Task /*wake*/) { return failure("this node keeps no checkpoints"); }
 

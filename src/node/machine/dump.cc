@@ -2,36 +2,63 @@
 
 #include "common/base/check.h"
 #include "node/machine/checkpoint.h"
+#include "node/machine/fiber.h"
 #include "node/rdb/snapshot_file.h"
 
 namespace lockstep::machine {
 namespace {
 
 constexpr Duration kPatience = 60s;
-constexpr uint64_t kRecordsPerStep = 4096;  // stopping waits for a step, and expired keys add nothing to the file
+constexpr uint64_t kRecordsPerStep =
+    4096;  // the snapshot is held to the end of a step, and expired keys add nothing to the file
 
 struct Stopped {};  // thrown, since a walk through one collection asks nobody whether to go on
 
 }  // namespace
 
-Dump::Dump(io::Loop& loop, Task wake, Callback<void(const Status&)> on_damage)
+// The worker's, during a step.
+class Dump::Work {
+ public:
+  explicit Work(std::shared_ptr<const store::Snapshot> snapshot)
+      : fiber_([this, snapshot = std::move(snapshot)] {
+          try {
+            if (!stopping_) outcome = write(*snapshot);
+          } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): nobody wants the outcome
+          }
+        }) {}
+  ~Work() {
+    stopping_ = true;
+    if (!finished) CHECK(fiber_.resume());
+  }
+
+  void step() { finished = fiber_.resume(); }
+
+  bool finished = false;
+  bool wanted = true;  // the loop's
+  Piece made;
+  Status outcome;
+
+ private:
+  Status write(const store::Snapshot& snapshot);
+  void hand_over(Piece piece);
+
+  bool stopping_ = false;
+  Fiber fiber_;
+};
+
+Dump::Dump(io::Loop& loop, io::Worker& worker, Task wake, Callback<void(const Status&)> on_damage)
     : wake_(std::move(wake)),
       on_damage_(std::move(on_damage)),
       impatience_(loop.alarm([this] { abandon(failure("the client has stopped reading")); })),
-      worker_(loop.worker("dump", io::Urgency::kBackground)) {}
+      worker_(worker) {}
 
 void Dump::begin(std::shared_ptr<const store::Snapshot> snapshot) {
   if (!status_.ok()) return;
-  fiber_.emplace([this, snapshot = std::move(snapshot)] {
-    try {
-      if (!stopping_) outcome_ = write(*snapshot);
-    } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): nobody wants the outcome
-    }
-  });
+  work_ = std::make_shared<Work>(std::move(snapshot));
   step();
 }
 
-Status Dump::write(const store::Snapshot& snapshot) {
+Status Dump::Work::write(const store::Snapshot& snapshot) {
   const Result<Checkpoint> state = Checkpoint::decode(snapshot.checkpoint());
   RETURN_IF_ERROR(state.status());
   uint64_t records = 0;
@@ -47,26 +74,27 @@ Status Dump::write(const store::Snapshot& snapshot) {
   });
 }
 
-void Dump::hand_over(Piece piece) {
-  made_ = std::move(piece);
-  fiber_->yield();
+void Dump::Work::hand_over(Piece piece) {
+  made = std::move(piece);
+  fiber_.yield();
   if (stopping_) throw Stopped{};
 }
 
 void Dump::step() {
-  worker_->run([this] { finished_ = fiber_->resume(); },
-               [this] {
-                 ++steps_;
-                 done_ = finished_;
-                 if (finished_) {
-                   status_ = outcome_;
-                   if (absl::IsDataLoss(status_)) on_damage_(status_);
-                 } else {
-                   ready_ = std::move(made_);
-                 }
-                 impatience_->after(kPatience);
-                 wake_();
-               });
+  worker_.run([work = work_] { work->step(); },
+              [this, work = work_] {
+                if (!work->wanted) return;
+                ++steps_;
+                done_ = work->finished;
+                if (done_) {
+                  status_ = work->outcome;
+                  if (absl::IsDataLoss(status_)) on_damage_(status_);
+                } else {
+                  ready_ = std::move(work->made);
+                }
+                impatience_->after(kPatience);
+                wake_();
+              });
 }
 
 Result<std::optional<Dump::Piece>> Dump::take() {
@@ -82,10 +110,7 @@ void Dump::abandon(Status cause) {
 }
 
 void Dump::stop() {
-  worker_.reset();
-  stopping_ = true;
-  if (fiber_ && !finished_) CHECK(fiber_->resume());
-  fiber_.reset();
+  if (work_) std::exchange(work_, nullptr)->wanted = false;
 }
 
 }  // namespace lockstep::machine

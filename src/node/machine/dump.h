@@ -2,7 +2,6 @@
 #pragma once
 
 #include "common/io/loop.h"
-#include "node/machine/fiber.h"
 #include "node/storage/store/store.h"
 
 namespace lockstep::machine {
@@ -16,19 +15,20 @@ class Dump {
   };
 
   // `wake` says that `take` is worth calling again, and must not destroy the dump. DataLoss goes to `on_damage` too.
-  Dump(io::Loop& loop, Task wake, Callback<void(const Status&)> on_damage);
+  // It must be abandoned before `worker` ends.
+  Dump(io::Loop& loop, io::Worker& worker, Task wake, Callback<void(const Status&)> on_damage);
   ~Dump() { stop(); }
 
   void begin(std::shared_ptr<const store::Snapshot> snapshot);
-  void abandon(Status cause);  // lets go of the snapshot at once, as it does by itself if nothing is taken for long
+  void abandon(Status cause);  // lets go of the snapshot soon, as it does by itself if nothing is taken for long
 
   Result<std::optional<Piece>> take();
-  bool holds_snapshot() const { return fiber_.has_value() && !done_; }
+  bool holds_snapshot() const { return work_ != nullptr && !done_; }
   uint64_t steps() const { return steps_; }
 
  private:
-  Status write(const store::Snapshot& snapshot);
-  void hand_over(Piece piece);
+  class Work;
+
   void step();
   void stop();
 
@@ -39,15 +39,8 @@ class Dump {
   uint64_t steps_ = 0;
   bool done_ = false;
   std::unique_ptr<io::Alarm> impatience_;
-
-  // The worker's, during a step.
-  std::optional<Fiber> fiber_;
-  bool finished_ = false;
-  bool stopping_ = false;
-  Piece made_;
-  Status outcome_;
-
-  std::unique_ptr<io::Worker> worker_;
+  io::Worker& worker_;
+  std::shared_ptr<Work> work_;  // a step that is under way keeps it
 };
 
 }  // namespace lockstep::machine

@@ -7,7 +7,7 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr size_t kWorkers = 4;
+constexpr size_t kWorkers = std::tuple_size_v<FrozenCopy::Workers>;
 constexpr size_t kReadsUnderWayMax = 4 * kWorkers;
 constexpr size_t kListedBytesMax = kMiB;  // with the values, which a scan reads
 
@@ -30,8 +30,11 @@ Result<store::Listing> listing_of(const store::Snapshot& snapshot, store::Space 
 
 class SnapshotStore final : public store::Store {
  public:
-  SnapshotStore(io::Loop& loop, std::shared_ptr<const store::Snapshot> snapshot) : snapshot_(std::move(snapshot)) {
-    for (auto& worker : workers_) worker = loop.worker("frozen-read", io::Urgency::kPrompt);
+  SnapshotStore(io::Loop& loop, FrozenCopy::Workers& workers, std::shared_ptr<const store::Snapshot> snapshot)
+      : snapshot_(std::move(snapshot)), workers_(workers) {
+    for (auto& worker : workers_) {
+      if (!worker) worker = loop.worker("frozen-read", io::Urgency::kPrompt);
+    }
   }
 
   void start(Reader& reader) override { reader_ = &reader; }
@@ -44,10 +47,10 @@ class SnapshotStore final : public store::Store {
 
   void list(store::Space space, uint64_t from, size_t count, Callback<void(store::Listing)> done) override {
     auto listing = std::make_shared<Result<store::Listing>>();
-    next_worker().run([=, this] { *listing = listing_of(*snapshot_, space, from, count); },
-                      [this, listing, done = std::move(done)]() mutable {
-                        listing->ok() ? done(std::move(**listing)) : reader_->on_damage(listing->status());
-                      });
+    run([=, snapshot = snapshot_] { *listing = listing_of(*snapshot, space, from, count); },
+        [this, listing, done = std::move(done)]() mutable {
+          listing->ok() ? done(std::move(**listing)) : reader_->on_damage(listing->status());
+        });
   }
 
   void write(const store::Batch& /*batch*/, Task /*done*/) override { DIE("a frozen copy is only read"); }
@@ -56,19 +59,25 @@ class SnapshotStore final : public store::Store {
   store::Usage usage() const override { return {}; }
 
  private:
-  io::Worker& next_worker() { return *workers_[jobs_++ % kWorkers]; }
+  void run(Task job, Task done) {
+    workers_[jobs_++ % kWorkers]->run(std::move(job),
+                                      [alive = std::weak_ptr(alive_), done = std::move(done)]() mutable {
+                                        if (!alive.expired()) done();
+                                      });
+  }
 
   void start_waiting() {
     for (; !waiting_.empty() && under_way_ < kReadsUnderWayMax; waiting_.pop_front()) {
       const store::Key key = waiting_.front();
       auto value = std::make_shared<Result<std::optional<Bytes>>>();
       ++under_way_;
-      next_worker().run([this, key, value] { *value = snapshot_->get(key); },
-                        [this, key, value] {
-                          --under_way_;
-                          start_waiting();
-                          value->ok() ? reader_->on_read(key, **value) : reader_->on_damage(value->status());
-                        });
+      run([snapshot = snapshot_, space = key.space, name = Bytes(key.name),
+           value] { *value = snapshot->get(store::Key::of(space, name)); },
+          [this, key, value] {
+            --under_way_;
+            start_waiting();
+            value->ok() ? reader_->on_read(key, **value) : reader_->on_damage(value->status());
+          });
     }
   }
 
@@ -77,15 +86,16 @@ class SnapshotStore final : public store::Store {
   std::deque<store::Key> waiting_;
   size_t under_way_ = 0;
   size_t jobs_ = 0;
-  std::array<std::unique_ptr<io::Worker>, kWorkers> workers_;
+  FrozenCopy::Workers& workers_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
 
 }  // namespace
 
-FrozenCopy::FrozenCopy(io::Env& env, std::shared_ptr<const store::Snapshot> snapshot, Checkpoint state,
-                       Callback<void(const Status&)> on_damage)
+FrozenCopy::FrozenCopy(io::Env& env, Workers& workers, std::shared_ptr<const store::Snapshot> snapshot,
+                       Checkpoint state, Callback<void(const Status&)> on_damage)
     : state_(std::move(state)),
-      store_(std::make_unique<SnapshotStore>(env.loop, std::move(snapshot))),
+      store_(std::make_unique<SnapshotStore>(env.loop, workers, std::move(snapshot))),
       cache_(env, *store_, state_.sizes, std::move(on_damage)) {}
 
 }  // namespace lockstep::machine

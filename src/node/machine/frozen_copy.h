@@ -9,8 +9,10 @@ namespace lockstep::machine {
 
 class FrozenCopy {
  public:
+  using Workers = std::array<std::unique_ptr<io::Worker>, 4>;  // they outlive it, so that its end waits for no read
+
   // `state` is the snapshot's. A read that meets damage never goes on.
-  FrozenCopy(io::Env& env, std::shared_ptr<const store::Snapshot> snapshot, Checkpoint state,
+  FrozenCopy(io::Env& env, Workers& workers, std::shared_ptr<const store::Snapshot> snapshot, Checkpoint state,
              Callback<void(const Status&)> on_damage);
   FrozenCopy(const FrozenCopy&) = delete;
   FrozenCopy& operator=(const FrozenCopy&) = delete;

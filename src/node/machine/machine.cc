@@ -46,6 +46,7 @@ Machine::~Machine() {
   release(cold_reads_);
   release(awaiting_sweep_);
   pinned_reads_.reset();
+  frozen_workers_ = {};
   store_.reset();
 }
 
@@ -94,7 +95,7 @@ bool Machine::could_keep_checkpoint() const {
 void Machine::freeze(SnapshotPtr snapshot) {
   Result<Checkpoint> state = Checkpoint::decode(snapshot->checkpoint());
   CHECK(state.ok());  // this process has just encoded it
-  const auto copy = std::make_shared<FrozenCopy>(env_, std::move(snapshot), *std::move(state),
+  const auto copy = std::make_shared<FrozenCopy>(env_, frozen_workers_, std::move(snapshot), *std::move(state),
                                                  [this](const Status& cause) { listener_.on_damage(cause); });
   copy->cache().set_budget(std::max(cache_.budget_bytes() / kFrozenCacheShare, kMiB));
   copy->cache().set_work_bytes(keyspace::work_bytes_in(state_.catalog.capacity.memory_bytes));

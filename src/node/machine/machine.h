@@ -108,6 +108,7 @@ class Machine final : private Applier::Listener {
   Runner runner_;
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
   std::optional<Admission> admission_;
+  FrozenCopy::Workers frozen_workers_;
   std::optional<PinnedReads> pinned_reads_;
   std::optional<Applier> applier_;
   Prefetcher prefetcher_{ground()};

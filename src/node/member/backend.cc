@@ -26,7 +26,9 @@ void Node::detach() {
 
 feed::NodeState Node::state() {
   now_ = env_.loop.now();
-  return damaged_ || disputed() ? feed::NodeState::kDiverged : lease_.state(now_);
+  if (!damaged_ && !disputed()) return lease_.state(now_);
+  // It says so only once a restart would not make it forget.
+  return saved_health_ == Identity::Health::kSound ? feed::NodeState::kCatchingUp : feed::NodeState::kDiverged;
 }
 
 machine::Outbox* Node::outbox() { return state() == feed::NodeState::kServing ? &*outbox_ : nullptr; }
@@ -96,15 +98,16 @@ uint64_t Node::request_barrier() {
   return number;
 }
 
-void Node::digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) {
+void Node::digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) {
   if (!usable()) return done(absl::UnavailableError("this node is replacing its copy of the data"));
-  copy_->digests().request(at, std::move(done));
+  copy_->digests().request(at, std::move(asker), std::move(done));
 }
 
 Result<std::shared_ptr<machine::Dump>> Node::dump(Task wake) {
   if (!usable()) return failure("this node is replacing its copy of the data");
   if (!dump_.expired()) return failure("this node is sending an RDB file already");
-  auto made = std::make_shared<machine::Dump>(env_.loop, std::move(wake), [this](auto& cause) { on_damage(cause); });
+  auto made = std::make_shared<machine::Dump>(env_.loop, copy_->dump_worker(), std::move(wake),
+                                              [this](auto& cause) { on_damage(cause); });
   copy_->machine().checkpoint([weak = dump_ = made](machine::Machine::SnapshotPtr snapshot) {
     if (const auto alive = weak.lock()) alive->begin(std::move(snapshot));
   });

@@ -17,20 +17,21 @@ constexpr uint64_t kTransferBytesPerSecondMin = 64 * kMiB;
 
 }  // namespace
 
-Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, const store::Options& store,
-                                         Owner& owner) {
-  Result<std::unique_ptr<store::Store>> opened = store::open(env, store);
-  RETURN_IF_ERROR(opened.status());
-  if ((*opened)->snapshot()->checkpoint() == catchup::kUnfinished) {
+Status Copy::check(store::Store& store) {
+  const auto snapshot = store.snapshot();
+  if (snapshot->checkpoint() == catchup::kUnfinished) {
     return absl::AbortedError("fetching a copy of the data was interrupted");
   }
-  std::unique_ptr<Copy> copy(new Copy(env, options, owner));
-  Result<std::unique_ptr<machine::Machine>> machine = machine::Machine::open(env, *std::move(opened), *copy);
-  RETURN_IF_ERROR(machine.status());
+  return machine::Checkpoint::decode(snapshot->checkpoint()).status();
+}
 
+std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<store::Store> store,
+                                 const Options& options, Owner& owner) {
+  io::Env& env = gate->env();
+  std::unique_ptr<Copy> copy(new Copy(std::move(gate), options, owner));
   Copy* self = copy.get();
   const auto damaged = [self](const Status& cause) { self->on_damage(cause); };
-  self->machine_ = *std::move(machine);
+  self->machine_ = machine::Machine::open(env, std::move(store), *copy).value();
   if (options.cache_bytes_max != 0) self->machine_->ground().cache.cap_budget(options.cache_bytes_max);
   self->machine_->ground().cache.set_work_bytes(keyspace::work_bytes_in(options.memory_bytes));
   self->machine_->applier().set_memory(options.memory_bytes);
@@ -63,16 +64,22 @@ Result<std::unique_ptr<Copy>> Copy::open(io::Env& env, const Options& options, c
   return copy;
 }
 
-Copy::Copy(io::Env& env, const Options& options, Owner& owner)
-    : loop_(env.loop),
-      chaos_(env.chaos),
+Copy::Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner)
+    : gate_(std::move(gate)),
       owner_(owner),
       memory_bytes_(options.memory_bytes),
       audit_interval_(options.audit_interval),
-      audits_(env.loop, [this] { return propose(machine::Kind::kAudit); }),
-      pace_(env.loop.alarm([this] { pace(); })) {}
+      audits_(loop_, [this] { return propose(machine::Kind::kAudit); }),
+      pace_(loop_.alarm([this] { pace(); })) {}
 
 Copy::~Copy() = default;
+
+std::shared_ptr<Gate> Copy::close() {
+  donor_->close();
+  digests_->close();
+  machine_->admission().abandon();
+  return gate_;
+}
 
 bool Copy::propose(machine::Kind kind, View detail) {
   machine::Outbox* outbox = owner_.outbox();
@@ -136,7 +143,8 @@ void Copy::on_rest() {
   sweeper_->schedule();
   owner_.on_rest();
   if (!introduced_ || upgrade_unchecked_) introduce();
-  introduced_ ? preloader_.reset() : preload_if_slow();
+  if (!introduced_) return preload_if_slow();
+  if (preloader_) preloader_->stop();
 }
 
 void Copy::preload_if_slow() {
@@ -148,9 +156,20 @@ void Copy::preload_if_slow() {
   preloader_.emplace(*machine_, loop_.worker("preload", io::Urgency::kPrompt));
 }
 
+bool Copy::awaits_vetting() {
+  if (vetting_) return !vetted_;
+  if (introduced_ || !Vetting::is_needed(*machine_, memory_bytes_)) return false;
+  vetting_.emplace(*machine_, loop_.worker("vet", io::Urgency::kPrompt), memory_bytes_, [this](const Status& status) {
+    if (!status.ok()) return absl::IsOutOfRange(status) ? owner_.on_too_large() : on_damage(status);
+    vetted_ = true;
+    machine_->applier().resume();
+  });
+  return true;
+}
+
 void Copy::introduce() {
   machine::Outbox* outbox = owner_.outbox_if_current();
-  if (outbox == nullptr) return;
+  if (outbox == nullptr || awaits_vetting()) return;
   upgrade_unchecked_ = false;
   const machine::Checkpoint& state = machine_->state();
   if (machine::can_upgrade(state) || machine::wants_memory(state, owner_.incarnation(), memory_bytes_)) {

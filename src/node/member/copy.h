@@ -4,11 +4,13 @@
 #include "node/member/auditor.h"
 #include "node/member/chore.h"
 #include "node/member/digests.h"
+#include "node/member/gate.h"
 #include "node/member/lease.h"
 #include "node/member/options.h"
 #include "node/member/pacer.h"
 #include "node/member/preloader.h"
 #include "node/member/sweeper.h"
+#include "node/member/vetting.h"
 #include "node/storage/catchup/donor.h"
 
 namespace lockstep::node {
@@ -27,6 +29,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_vouched(Position position) = 0;  // see machine::Vouchers
     virtual void on_damage(const Status& cause) = 0;
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
+    virtual void on_too_large() = 0;  // for this node's memory
     virtual void on_growth(size_t bytes) = 0;
     virtual void on_large_message(size_t bytes) = 0;
     // Null unless the node is serving, and so may propose.
@@ -38,11 +41,15 @@ class Copy final : private machine::Machine::Listener {
     virtual bool awaits_entries() const = 0;  // it knows of committed ones that it has not applied
   };
 
-  // Aborted: the store holds an unfinished copy.
-  static Result<std::unique_ptr<Copy>> open(io::Env& env, const Options& options, const store::Options& store,
-                                            Owner& owner);
+  static Status check(store::Store& store);  // Aborted: it holds an unfinished copy
+  // `store` is built on `gate`, and has been checked.
+  static std::unique_ptr<Copy> open(std::shared_ptr<Gate> gate, std::unique_ptr<store::Store> store,
+                                    const Options& options, Owner& owner);
   ~Copy() override;
 
+  std::shared_ptr<Gate> close();  // to all who wait for it. Shutting its gate does the rest
+
+  io::Worker& dump_worker() { return *dump_worker_; }
   machine::Machine& machine() { return *machine_; }
   Digests& digests() { return *digests_; }
   catchup::Donor& donor() { return *donor_; }
@@ -57,7 +64,7 @@ class Copy final : private machine::Machine::Listener {
   }
 
  private:
-  Copy(io::Env& env, const Options& options, Owner& owner);
+  Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner);
 
   machine::Observer* observer() override { return owner_.observer(); }
   void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override {
@@ -81,12 +88,14 @@ class Copy final : private machine::Machine::Listener {
 
   void pace();
   void introduce();
+  bool awaits_vetting();
   void preload_if_slow();
   bool propose(machine::Kind kind, View detail = {});
   size_t members() const { return machine_->state().roster.seats().size(); }
 
-  io::Loop& loop_;
-  io::Chaos& chaos_;
+  std::shared_ptr<Gate> gate_;
+  io::Loop& loop_ = gate_->env().loop;
+  io::Chaos& chaos_ = gate_->env().chaos;
   Owner& owner_;
   const Instant opened_at_ = loop_.now();
   uint64_t memory_bytes_;
@@ -97,11 +106,14 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<catchup::Donor> donor_;
   std::unique_ptr<Sweeper> sweeper_;
   std::optional<Preloader> preloader_;
+  std::optional<Vetting> vetting_;
+  std::unique_ptr<io::Worker> dump_worker_ = loop_.worker("dump", io::Urgency::kBackground);
   Chore audits_;
   Pacer pacer_;
   std::unique_ptr<io::Alarm> pace_;
   uint64_t paced_operations_ = 0;
   bool audit_due_ = false;
+  bool vetted_ = false;
   bool introduced_ = false;
   bool upgrade_unchecked_ = false;  // since the last upgrade, or this node last asked for an audit
   bool upgrade_proposed_ = false;

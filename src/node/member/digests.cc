@@ -37,7 +37,7 @@ Result<Bytes> digest_of(const store::Snapshot& snapshot) {
 Digests::Digests(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(const Status&)> on_damage)
     : machine_(machine), on_damage_(std::move(on_damage)), worker_(std::move(worker)) {}
 
-Digests::~Digests() {
+void Digests::close() {
   for (auto& [position, wanted] : std::exchange(wanted_, {})) {
     fail(std::move(wanted), absl::UnavailableError("this node is replacing its copy of the data"));
   }
@@ -45,7 +45,7 @@ Digests::~Digests() {
 
 void Digests::fail(Wanted wanted, const Status& cause) {
   if (wanted.abandoned) *wanted.abandoned = true;
-  for (Done& done : wanted.waiters) done(cause);
+  for (auto& [asker, done] : wanted.waiters) done(cause);
 }
 
 void Digests::abandon(const Status& cause) {
@@ -54,12 +54,12 @@ void Digests::abandon(const Status& cause) {
   }
 }
 
-void Digests::request(std::optional<Position> at, Done done) {
+void Digests::request(std::optional<Position> at, std::weak_ptr<void> asker, Done done) {
   const Position next = machine_.applier().shown();
   const Position position = at.value_or(next);
   const bool known = wanted_.contains(position);
   if (!known && position < next) return done(failure("this node is already past that position, at {}", next));
-  wanted_[position].waiters.push_back(std::move(done));
+  wanted_[position].waiters.emplace_back(std::move(asker), std::move(done));
   // The furthest gives way, since the log may never get there. It has not been started: it is either new or ahead.
   if (wanted_.size() > kPositionsMax) {
     auto furthest = wanted_.extract(std::prev(wanted_.end()));
@@ -69,13 +69,23 @@ void Digests::request(std::optional<Position> at, Done done) {
   if (!known && position == machine_.state().position) start(position);
 }
 
+void Digests::drop_unwanted() {
+  for (auto next = wanted_.begin(); next != wanted_.end();) {
+    const auto at = next++;
+    std::erase_if(at->second.waiters, [](const auto& waiter) { return waiter.first.expired(); });
+    if (at->second.waiters.empty()) fail(std::move(wanted_.extract(at).mapped()), {});
+  }
+}
+
 void Digests::on_entry_applied() {
   if (!wanted_.empty() && wanted_.contains(machine_.state().position)) start(machine_.state().position);
 }
 
 void Digests::start(Position position) {
   machine_.checkpoint([this, position](machine::Machine::SnapshotPtr snapshot) {
-    const auto abandoned = wanted_.at(position).abandoned = std::make_shared<std::atomic<bool>>();
+    const auto found = wanted_.find(position);
+    if (found == wanted_.end() || found->second.abandoned) return;  // it was dropped, and perhaps asked for again
+    const auto abandoned = found->second.abandoned = std::make_shared<std::atomic<bool>>();
     auto hex = std::make_shared<Result<Bytes>>();
     worker_->run(
         [hex, abandoned, snapshot = std::move(snapshot)] { *hex = digest_of(Abandonable(*snapshot, *abandoned)); },
@@ -83,7 +93,7 @@ void Digests::start(Position position) {
           if (*abandoned) return;
           if (!hex->ok()) return on_damage_(hex->status());
           auto wanted = wanted_.extract(position);
-          for (Done& done : wanted.mapped().waiters) done(machine::Backend::Digest{position, **hex});
+          for (auto& [asker, done] : wanted.mapped().waiters) done(machine::Backend::Digest{position, **hex});
         });
   });
 }

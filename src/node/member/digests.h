@@ -13,9 +13,11 @@ class Digests {
   using Done = Callback<void(Result<machine::Backend::Digest>)>;
 
   Digests(machine::Machine& machine, std::unique_ptr<io::Worker> worker, Callback<void(const Status&)> on_damage);
-  ~Digests();  // those unanswered get an error
+  ~Digests() { close(); }
+  void close();  // those unanswered get an error
 
-  void request(std::optional<Position> at, Done done);
+  void request(std::optional<Position> at, std::weak_ptr<void> asker, Done done);
+  void drop_unwanted();  // those whose askers have all gone
   void on_entry_applied();
   void abandon(const Status& cause);  // those that hold snapshots
 
@@ -25,7 +27,7 @@ class Digests {
   machine::Machine& machine_;
   Callback<void(const Status&)> on_damage_;
   struct Wanted {
-    std::vector<Done> waiters;
+    std::vector<std::pair<std::weak_ptr<void>, Done>> waiters;
     std::shared_ptr<std::atomic<bool>> abandoned;  // once it has its snapshot
   };
   static void fail(Wanted wanted, const Status& cause);

@@ -3,6 +3,7 @@
 
 #include "common/base/logging.h"
 #include "common/base/planted.h"
+#include "log/feed/origin.h"
 #include "log/replica/admin.h"
 #include "node/machine/behaviour.h"
 
@@ -55,11 +56,17 @@ Status Node::start() {
   }
   RETURN_IF_ERROR(identity.status());
   identity_ = *identity;
+  saved_health_ = identity_.health;
+  origin_ = std::make_shared<feed::Origin>(env_.disk, options_.directory,
+                                           [this](Task write) { caretaker_.run_at_once(std::move(write), nullptr); });
   damaged_ = identity_.health != Identity::Health::kSound && !disputed();
   must_salvage_ = identity_.health == Identity::Health::kUnreadable;
   if (disputed()) explain_dispute();
   catchup::Tail::clear(env_.disk, options_.directory + "/tail");
-  if (!damaged_) RETURN_IF_ERROR(open_copy());
+  if (!damaged_) {
+    const auto gate = std::make_shared<Gate>(env_);
+    RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
+  }
   if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
   for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
     endpoint_.serve(service, [this](std::unique_ptr<wire::Link> link) {
@@ -77,23 +84,43 @@ Status Node::start() {
 }
 
 void Node::stop(Task done) {
-  if (!usable()) return done();
   on_stopped_ = std::move(done);
+  if (!usable()) return finish_stopping();
   copy_->machine().checkpoint([this](const auto& /*snapshot*/) { finish_stopping(); });
 }
 
+// After any change of the node's identity has been written.
 void Node::finish_stopping() {
-  if (on_stopped_) std::exchange(on_stopped_, nullptr)();
+  if (!on_stopped_) return;
+  caretaker_.run_at_once(nullptr, std::exchange(on_stopped_, nullptr));
+}
+
+void Node::work_on_files(Callback<Status()> job, Task done) {
+  caretaker_.run(std::move(job), [this, done = std::move(done)](const Status& status) mutable {
+    status.ok() ? done() : on_fatal_(status);
+  });
+}
+
+void Node::open_copy(Task done) {
+  const auto gate = std::make_shared<Gate>(env_);
+  caretaker_.open_store(gate, store_options(), [this, gate, done = std::move(done)](Caretaker::Opened store) mutable {
+    const Status adopted = adopt_copy(gate, std::move(store));
+    adopted.ok() ? done() : on_fatal_(adopted);
+  });
 }
 
 // Leaves no copy, and no error, if what is on disk has to be replaced first.
-Status Node::open_copy() {
-  Result<std::unique_ptr<Copy>> copy = Copy::open(env_, options_, store_options(), *this);
-  if (absl::IsDataLoss(copy.status())) on_damage(copy.status());
-  if (absl::IsDataLoss(copy.status()) || absl::IsAborted(copy.status())) return {};
-  RETURN_IF_ERROR(copy.status());
-  RETURN_IF_ERROR(prepare_to_skip((*copy)->machine()));
-  copy_ = *std::move(copy);
+Status Node::adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store) {
+  if (const Status sound = store.ok() ? Copy::check(**store) : store.status(); !sound.ok()) {
+    if (store.ok()) caretaker_.retire(std::move(gate), *std::move(store));
+    if (absl::IsDataLoss(sound)) on_damage(sound);
+    return absl::IsDataLoss(sound) || absl::IsAborted(sound) ? Status() : sound;
+  }
+  copy_ = Copy::open(std::move(gate), *std::move(store), options_, *this);
+  if (const Status prepared = prepare_to_skip(copy_->machine()); !prepared.ok()) {
+    close_copy();
+    return prepared;
+  }
   received_ = applied();
   lease_.revoke(env_.loop.now());
   fit_memory();
@@ -105,7 +132,8 @@ void Node::close_copy() {
   abandon_dump("the node is replacing its copy of the data");
   if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
   lease_.revoke(env_.loop.now());
-  std::exchange(copy_, nullptr).reset();
+  caretaker_.forget_outcomes();
+  if (std::shared_ptr<Copy> copy = std::move(copy_)) caretaker_.retire(copy->close(), copy);
   finish_stopping();  // its last checkpoint will never be made
 }
 
@@ -115,7 +143,7 @@ void Node::join() {
                               .cluster = identity_.cluster,
                               .memory_bytes = options_.memory_bytes,
                               .directory_id = options_.directory_id,
-                              .directory = options_.directory};
+                              .origin = origin_};
   if (usable()) options.bookmark = copy_->machine().state().roster.bookmark();
   const bool as_restored = usable() && applied() > 0 && options.bookmark.stamp.position == 0;
   if (as_restored) options.restored_as = std::exchange(options.cluster, 0);
@@ -126,13 +154,16 @@ void Node::join() {
 void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   log_info("joined cluster {:016x} at position {}, with a copy as of position {}", cluster, incarnation, applied());
   if (std::exchange(identity_.cluster, cluster) != cluster) remember(identity_.health);
-  env_.disk.remove(fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName))
-      .IgnoreError();  // most have none
   endpoint_.set_cluster(cluster);
   incarnation_ = incarnation;
   outbox_.emplace(env_.loop, *log_, incarnation);
   if (const Status announced = announce_skips(); !announced.ok()) return on_fatal_(announced);
-  follow();
+  work_on_files(
+      [&disk = env_.disk, path = fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName)] {
+        disk.remove(path).IgnoreError();  // most have none
+        return Status();
+      },
+      [this] { follow(); });
 }
 
 void Node::follow() {
@@ -146,7 +177,9 @@ void Node::follow() {
 
 void Node::pace_entries() {
   const size_t backlog = copy_ ? copy_->machine().applier().backlog_bytes() : 0;
-  const bool pause = tail_ ? tail_->full() : backlog > (paused_ ? backlog_bytes_max() / 2 : backlog_bytes_max());
+  const bool awaits_copy = replacing_ == Replacing::kClearing || replacing_ == Replacing::kInstalling;
+  const bool pause =
+      tail_ ? tail_->full() : awaits_copy || backlog > (paused_ ? backlog_bytes_max() / 2 : backlog_bytes_max());
   if (pause != paused_) log_->pause_entries(paused_ = pause);
 }
 
@@ -160,7 +193,7 @@ void Node::on_expelled() {
 void Node::rejoin() {
   close_copy();
   stepper_->cancel();
-  seeker_.reset();
+  stop_seeking();
   discard_tail();
   replacing_ = Replacing::kNo;
   paused_ = false;
@@ -171,12 +204,11 @@ void Node::rejoin() {
   options_.replicas = log_->replicas();
   log_.reset();
   barriers_before_ = last_barrier_;
-  if (const Status opened = damaged_ ? Status() : open_copy(); !opened.ok()) return on_fatal_(opened);
-  join();
+  damaged_ ? join() : open_copy([this] { join(); });
 }
 
 void Node::on_entry(feed::Entry entry) {
-  if (replacing_ == Replacing::kTryingLog && entry.position == 1) rebuild_from_log();
+  if (replacing_ == Replacing::kTryingLog && entry.position == 1) return rebuild_from_log();
   // On a small disk, far less than a tick's writes can fill what room there is.
   if (bytes_since_disk_fit_ += entry.bytes; bytes_since_disk_fit_ > options_.self.disk_bytes / 256) fit_disk();
   if (tail_) {
@@ -280,6 +312,7 @@ void Node::tick() {
   fit_memory();
   fit_disk();
   if (tail_) pace_entries();
+  if (copy_) copy_->digests().drop_unwanted();
   seek_peer_past_skip();
   if (usable()) copy_->machine().write_if_due();
   if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
@@ -295,7 +328,11 @@ void Node::make_room_for_clients(size_t unseen_bytes) {
 // The cache gets what everything else leaves, by measurement: that covers buffers, scripts and the allocator's waste.
 void Node::fit_memory(size_t coming_bytes) {
   bytes_since_fit_ = 0;
-  if (!copy_) return;
+  if (!copy_) {  // there is no cache to shrink, but the allocator can give back what the last one and a fetch have
+                 // freed
+    if (options_.memory_in_use) memory_in_use_ = options_.memory_in_use(options_.memory_bytes / 2);
+    return;
+  }
   machine::Machine& machine = copy_->machine();
   const store::Usage usage = machine.usage();
   const auto counted = [&] {

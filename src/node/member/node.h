@@ -3,6 +3,7 @@
 
 #include "node/machine/foresight.h"
 #include "node/member/brake.h"
+#include "node/member/caretaker.h"
 #include "node/member/copy.h"
 #include "node/member/identity.h"
 #include "node/member/last_resort.h"
@@ -35,7 +36,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Position applied() const override { return copy_ ? copy_->machine().state().position : 0; }
   Position shown() const override { return copy_ ? copy_->machine().applier().shown() : 0; }
   bool has_served() const override { return lease_.until() != Instant(); }
-  void digest(std::optional<Position> at, Callback<void(Result<Digest>)> done) override;
+  void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
   Result<std::shared_ptr<machine::Dump>> dump(Task wake) override;
   feed::Incarnation incarnation() const override { return incarnation_; }
   uint32_t behaviour() const override { return copy_ ? copy_->machine().state().catalog.behaviour : 0; }
@@ -73,6 +74,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_rest() override;
   void on_room() override;
   void on_vouched(Position position) override { lease_.on_vouched(position); }
+  void on_too_large() override { refuse_as_too_small("--memory", options_.memory_bytes); }
   void on_growth(size_t bytes) override { fit_memory(bytes); }
   void on_large_message(size_t bytes) override {
     large_entry_bytes_ = std::max(large_entry_bytes_, bytes);
@@ -90,10 +92,12 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   bool disputed() const { return identity_.health == Identity::Health::kDisputed; }
   size_t outgoing_bytes() { return outbox_->bytes() + copy_->machine().admission().waiting_bytes(); }
   store::Options store_options() const;
-  Status open_copy();
+  Status adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store);
+  void open_copy(Task done);
   void close_copy();
   void abandon_dump(View cause);
   void finish_stopping();
+  void work_on_files(Callback<Status()> job, Task done);
   void join();
   void rejoin();
   void follow();
@@ -111,6 +115,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void begin_replacement(Position commit);
   void on_sought(Seeker::Result result);
   void finish_replacement();
+  void on_installed(bool repaired);
+  void stop_seeking();
   void rebuild_from_log();
   void try_log();
   void consider_own_copy();
@@ -120,7 +126,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void drop_tail();
   void discard_tail();
   void empty_store();
-  Result<std::unique_ptr<store::Store>> open_store_to_fill();
+  Result<store::Options> prepare_to_fill();
   void salvage();
   void remember(Identity::Health health);
   void distrust(Identity::Health health);
@@ -148,7 +154,9 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   machine::Observer* observer_ = nullptr;
 
   size_t files_max_ = 0;
+  std::shared_ptr<feed::Origin> origin_;
   Identity identity_;
+  Identity::Health saved_health_ = Identity::Health::kSound;
   feed::Incarnation incarnation_ = 0;  // 0 until joined
   std::unique_ptr<feed::LogClient> log_;
   std::optional<machine::Outbox> outbox_;
@@ -157,6 +165,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::set<machine::OperationId> announced_skips_;
   enum class PeerPastSkip : uint8_t { kNotSought, kSought, kFound };
   PeerPastSkip peer_past_skip_ = PeerPastSkip::kNotSought;
+  Caretaker caretaker_{env_};
   std::unique_ptr<Copy> copy_;
   std::weak_ptr<machine::Dump> dump_;
   Lease lease_;
@@ -170,16 +179,18 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Task on_stopped_;
   std::vector<uint64_t> lost_;  // tickets submitted while there was no log to send them to
 
-  enum class Replacing : uint8_t { kNo, kAwaitingBarrier, kSeeking, kTryingLog };
+  enum class Replacing : uint8_t { kNo, kAwaitingBarrier, kSeeking, kTryingLog, kClearing, kInstalling };
   Replacing replacing_ = Replacing::kNo;
   bool log_is_trimmed_ = false;
+  std::optional<Position> trimmed_while_installing_;
   bool must_salvage_ = false;
   bool emptied_ = false;   // the store, for lack of room
   bool outgrown_ = false;  // by an operation in the log
   bool refused_ = false;
+  std::unique_ptr<io::Worker> tail_worker_ = env_.loop.worker("tail", io::Urgency::kPrompt);
+  size_t tails_leaving_ = 0;           // whose files are still there
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;
-  std::unique_ptr<io::Worker> salvager_;
   std::optional<LastResort> last_resort_;
   Brake brake_;
   Instant braked_at_;

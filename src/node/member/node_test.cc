@@ -260,6 +260,24 @@ TEST_F(ThreeNodes, OneWithAnOldOrEmptyDiskCatchesUpInTimeThoughAllDisksAreSlow) 
   }
 }
 
+// The simulator also ends any run in which a node's loop would wait for its disk.
+TEST_F(ThreeNodes, OneGoesOnAnsweringWhereverInItsCatchUpItsDiskHangs) {
+  sim::Member& member = cluster.node(0);
+  member.pause();
+  write_past_the_logs_start();
+  write_past_the_logs_start();
+  member.machine.disk().hang(true);
+  member.resume();
+  for (int step = 0; step < 1000 && member.figure("snapshots_installed") == 0; ++step) {
+    member.machine.disk().hang(true);
+    world.run_for(20ms);
+    ASSERT_THAT(ask(0, {"INCR", "gold"}), ::testing::ContainsRegex("^(LOADING|CLUSTERDOWN)"));
+    member.machine.disk().hang(false);
+    world.run_for(1ms);
+  }
+  EXPECT_TRUE(heals());
+}
+
 TEST_F(ThreeNodes, OneTurnsToAnotherPeerWhenItsDonorsDiskHangs) {
   write_to_every_database();
   sim::Member& member = cluster.node(0);
@@ -465,7 +483,9 @@ TEST_F(ThreeNodes, OneThatSkipsEntriesClosesItsSubscribers) {
 }
 
 TEST_F(ThreeNodes, DigestsOfPositionsFarAheadDoNotKeepOthersOut) {
-  for (Position ahead = 1'000'000; ahead < 1'000'100; ++ahead) cluster.node(0).node()->digest(ahead, [](auto) {});
+  const auto asker = std::make_shared<int>();
+  for (Position ahead = 1'000'000; ahead < 1'000'100; ++ahead)
+    cluster.node(0).node()->digest(ahead, asker, [](auto) {});
   EXPECT_EQ(ask(0, {"LOCKSTEP", "DIGEST"}), ask(1, {"LOCKSTEP", "DIGEST"}));
 }
 

@@ -32,7 +32,7 @@ void Preloader::read(const machine::Machine::SnapshotPtr& snapshot, catchup::Poi
         snapshot->scan(from.space, from.hash, visit).IgnoreError();  // whoever needs a damaged record reports it
       },
       [this, step, snapshot] {
-        if (adopt(step->records) && step->next) read(snapshot, *step->next);
+        if (!stopped_ && adopt(step->records) && step->next) read(snapshot, *step->next);
       });
 }
 

@@ -14,11 +14,14 @@ class Preloader {
   // It goes on until it is destroyed, has read all, or the cache is full.
   Preloader(machine::Machine& machine, std::unique_ptr<io::Worker> worker);
 
+  void stop() { stopped_ = true; }
+
  private:
   void read(const machine::Machine::SnapshotPtr& snapshot, catchup::Point from);
   bool adopt(View records);
 
   cache::Cache& cache_;
+  bool stopped_ = false;
   std::unique_ptr<io::Worker> worker_;
 };
 

@@ -16,7 +16,14 @@ void Node::soon(void (Node::*step)()) {
 
 void Node::remember(Identity::Health health) {
   identity_.health = health;
-  if (const Status written = identity_.write(env_.disk, options_.directory); !written.ok()) on_fatal_(written);
+  auto written = std::make_shared<Status>();
+  caretaker_.run_at_once([&disk = env_.disk, written, identity = identity_,
+                          directory = options_.directory] { *written = identity.write(disk, directory); },
+                         [this, written, health] {
+                           if (!written->ok()) return on_fatal_(*written);
+                           saved_health_ = health;
+                           announce();
+                         });
 }
 
 void Node::distrust(Identity::Health health) {
@@ -26,6 +33,10 @@ void Node::distrust(Identity::Health health) {
 }
 
 void Node::on_trimmed(Position first) {
+  if (replacing_ == Replacing::kInstalling) {
+    trimmed_while_installing_ = first;
+    return;
+  }
   // A fetched checkpoint may be ahead of the entries that were being kept, and the log may have trimmed on its word.
   if (usable() && received_ + 1 >= first) return soon(&Node::follow);
   log_info("the log starts at position {}, so this node needs a peer's data", first);
@@ -55,12 +66,17 @@ void Node::explain_dispute() const {
       "start them");
 }
 
-void Node::replace_copy() {
-  close_copy();
+void Node::stop_seeking() {
   if (seeker_) snapshot_bytes_ += seeker_->bytes_received();
   seeker_.reset();
+}
+
+void Node::replace_copy() {
+  if (incarnation_ == 0 && !copy_) return;  // it follows once the node has joined
+  close_copy();
+  stop_seeking();
   discard_tail();
-  if (incarnation_ == 0 || salvager_) return;
+  if (incarnation_ == 0) return;
   if (disputed()) return log_->pause_entries(paused_ = true);
   replacing_ = Replacing::kAwaitingBarrier;
   log_->pause_entries(paused_ = true);
@@ -70,40 +86,37 @@ void Node::replace_copy() {
 
 void Node::begin_replacement(Position commit) {
   replacing_ = Replacing::kSeeking;
-  tail_.emplace(env_, options_.directory + "/tail", 0, [this] { drain_tail(); });
+  tail_.emplace(env_.disk, *tail_worker_, options_.directory + "/tail", 0, [this] { drain_tail(); });
   fit_disk();
   log_->read_from(commit + 1);
   pace_entries();
   seeker_.emplace(
-      env_.loop, endpoint_, *log_, options_.self, commit, [this] { return log_time(); },
-      [this] { return open_store_to_fill(); }, [this](Seeker::Result result) { on_sought(result); });
+      env_, caretaker_, endpoint_, *log_, options_.self, commit, [this] { return log_time(); },
+      [this] { return prepare_to_fill(); }, [this](Seeker::Result result) { on_sought(result); });
 }
 
-Result<std::unique_ptr<store::Store>> Node::open_store_to_fill() {
+Result<store::Options> Node::prepare_to_fill() {
   RETURN_IF_ERROR(check_memory_for(seeker_->offer()));
   store::Options options = store_options();
   options.disk_bytes -= tail_bytes_max();
   options.snapshots_are_brief = true;
-  if (!must_salvage_) return store::open(env_, options);
+  if (!must_salvage_) return options;
   soon(&Node::salvage);
   return failure("the damaged files must go first");
 }
 
 // Keeps the files that are intact, so that the fetch has little to move.
 void Node::salvage() {
-  seeker_.reset();
-  salvager_ = env_.loop.worker("salvage", io::Urgency::kPrompt);
-  auto status = std::make_shared<Status>();
-  salvager_->run(
-      [this, status, store = store_options()] {
-        *status = store::salvage(env_.disk, store.directory, catchup::kUnfinished);
+  stop_seeking();
+  replacing_ = Replacing::kClearing;
+  work_on_files(
+      [&disk = env_.disk, directory = store_options().directory] {
+        return store::salvage(disk, directory, catchup::kUnfinished);
       },
-      [this, status] {
-        salvager_.reset();
-        if (!status->ok()) return on_fatal_(*status);
+      [this] {
         must_salvage_ = false;
         remember(Identity::Health::kDoubted);
-        soon(&Node::replace_copy);
+        replace_copy();
       });
 }
 
@@ -112,7 +125,7 @@ void Node::on_sought(Seeker::Result result) {
   if (result == Seeker::Result::kInstalled) return soon(&Node::finish_replacement);
   if (result == Seeker::Result::kStoreDamaged) return distrust(Identity::Health::kUnreadable);
   if (result == Seeker::Result::kNoRoom) return soon(&Node::empty_store);
-  if (result == Seeker::Result::kTooLarge || outgrown_) return refuse_as_too_small("--memory", options_.memory_bytes);
+  if (result == Seeker::Result::kTooLarge || outgrown_) return on_too_large();
   if (std::exchange(peer_past_skip_, PeerPastSkip::kNotSought) == PeerPastSkip::kFound)
     return rejoiner_->this_turn();  // with its own copy
   log_is_trimmed_ ? consider_own_copy() : soon(&Node::try_log);
@@ -120,17 +133,18 @@ void Node::on_sought(Seeker::Result result) {
 
 // Part of an old state and part of the new can take more room than either.
 void Node::empty_store() {
-  seeker_.reset();
+  stop_seeking();
   if (std::exchange(emptied_, true)) return refuse_as_too_small("--disk", options_.self.disk_bytes);
-  if (const Status wiped = store::destroy(env_, store_options()); !wiped.ok()) return on_fatal_(wiped);
-  replace_copy();
+  replacing_ = Replacing::kClearing;
+  work_on_files([&env = env_, options = store_options()] { return store::destroy(env, options); },
+                [this] { replace_copy(); });
 }
 
 void Node::consider_own_copy() {
   if (!damaged_ || identity_.health >= Identity::Health::kOutvoted) return;
   if (!last_resort_) {
     last_resort_.emplace(env_, endpoint_, options_, store_options().directory, [this] {
-      if (damaged_ && replacing_ == Replacing::kSeeking && !salvager_ && !stepper_->pending()) take_back_own_copy();
+      if (damaged_ && replacing_ == Replacing::kSeeking && !stepper_->pending()) take_back_own_copy();
     });
   }
   last_resort_->consider();
@@ -138,14 +152,13 @@ void Node::consider_own_copy() {
 
 void Node::take_back_own_copy() {
   log_warning("no member has a sound copy, and this node's files are intact, so it goes on with its own");
-  seeker_.reset();
+  stop_seeking();
   discard_tail();
   finish_replacement();
-  if (copy_) follow();
 }
 
 void Node::try_log() {
-  seeker_.reset();
+  stop_seeking();
   discard_tail();
   replacing_ = Replacing::kTryingLog;
   log_->read_from(1);
@@ -154,33 +167,39 @@ void Node::try_log() {
 
 void Node::rebuild_from_log() {
   log_info("no peer offers the data; applying the log from its start");
-  if (const Status wiped = store::destroy(env_, store_options()); !wiped.ok()) return on_fatal_(wiped);
-  finish_replacement();
+  replacing_ = Replacing::kClearing;
+  pace_entries();
+  work_on_files([&env = env_, options = store_options()] { return store::destroy(env, options); },
+                [this] { finish_replacement(); });
 }
 
 void Node::finish_replacement() {
-  if (seeker_) {
-    ++snapshots_installed_;
-    snapshot_bytes_ += seeker_->bytes_received();
-  }
-  seeker_.reset();
-  replacing_ = Replacing::kNo;
+  snapshots_installed_ += seeker_ ? 1 : 0;
+  stop_seeking();
+  replacing_ = Replacing::kInstalling;
+  trimmed_while_installing_.reset();
   must_salvage_ = emptied_ = outgrown_ = false;
   const bool repaired = std::exchange(damaged_, false);
   if (repaired) remember(Identity::Health::kSound);
-  if (const Status opened = open_copy(); !opened.ok()) return on_fatal_(opened);
+  open_copy([this, repaired] { on_installed(repaired); });
+}
+
+void Node::on_installed(bool repaired) {
+  replacing_ = Replacing::kNo;
   if (!copy_) return soon(&Node::replace_copy);
   if (submitter_ != nullptr && copy_->machine().state().version > observed_) submitter_->on_gap();
   repairs_ += repaired ? 1 : 0;
   log_info("{} the data as of position {}", repaired ? "repaired" : "installed", applied());
   copy_->machine().set_cluster(identity_.cluster);
   settle();
+  if (trimmed_while_installing_) return on_trimmed(*trimmed_while_installing_);
+  if (!tail_) return follow();
   log_->request_barrier();
   drain_tail();
 }
 
 void Node::drain_tail() {
-  if (tail_ && !tail_->status().ok()) {
+  if (tail_ && !tail_->status().ok() && replacing_ != Replacing::kInstalling) {
     log_warning("could not keep the log's tail: {}", message_of(tail_->status()));
     return soon(&Node::follow);
   }
@@ -194,8 +213,10 @@ void Node::drain_tail() {
 }
 
 void Node::discard_tail() {
-  if (tail_) tail_->discard();
+  if (!tail_) return;
   tail_.reset();
+  ++tails_leaving_;
+  tail_worker_->run(nullptr, [this] { --tails_leaving_; });
 }
 
 void Node::drop_tail() {

@@ -10,7 +10,6 @@ namespace lockstep::node {
 namespace {
 
 constexpr uint64_t kTailShareOfDisk = 8;
-constexpr size_t kChunkSlackBytes = 512 * kKiB;  // for the records before a largest one
 
 }  // namespace
 
@@ -28,7 +27,7 @@ void Node::fit_disk() {
     const uint64_t taken = (usage ? usage->disk_bytes : disk_bytes / 32 * 29) + disk_bytes / 32;
     tail_->set_limit(std::min(tail_bytes_max(), disk_bytes - std::min(disk_bytes, taken)));
   }
-  if (copy_) copy_->machine().store().leave_room(tail_ ? tail_bytes_max() : 0);
+  if (copy_) copy_->machine().store().leave_room(tail_ || tails_leaving_ > 0 ? tail_bytes_max() : 0);
   if (copy_ && usage->overfull && copy_->machine().cache().stored_bytes() > disk_bytes / 32 * 17) {
     return refuse_as_too_small("--disk", disk_bytes);
   }
@@ -65,18 +64,14 @@ void Node::seek_later_state() {
   soon(&Node::replace_copy);
 }
 
-// The members' limits bound what they have stored, so only a node that is smaller than all can be too small.
 Status Node::check_memory_for(View checkpoint) {
   Result<machine::Checkpoint> state = machine::Checkpoint::decode(checkpoint);
-  if (!state.ok() || options_.memory_bytes < keyspace::kMemoryBytesMin) return {};
+  if (!state.ok()) return {};
   machine::measure_capacity(*state);
   if (!machine::is_smaller_than_all(*state, options_.memory_bytes)) return {};
-  seeker_->limit_chunks(keyspace::work_bytes_in(options_.memory_bytes) / 2 + kChunkSlackBytes);
-  keyspace::Capacity own;
-  own.fit_memory(options_.memory_bytes);
-  return own.share(keyspace::Share::kCeiling).holds(seeker_->offered_size())
-             ? Status()
-             : absl::OutOfRangeError("its index is too large");
+  seeker_->limit_chunks(record_bytes_max(options_.memory_bytes));
+  return index_fits(total_of(state->sizes), options_.memory_bytes) ? Status()
+                                                                   : absl::OutOfRangeError("its index is too large");
 }
 
 void Node::refuse_as_too_small(View flag, uint64_t bytes) {

@@ -1,7 +1,7 @@
 #include "node/member/seeker.h"
 
 #include "common/base/logging.h"
-#include "node/machine/checkpoint.h"
+#include "node/member/vetting.h"
 
 namespace lockstep::node {
 namespace {
@@ -15,33 +15,46 @@ constexpr Duration kDonorPatienceOnSmallData = 3s;
 
 }  // namespace
 
-Seeker::Seeker(io::Loop& loop, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self, Position at_least,
-               Callback<UnixMs()> log_time, catchup::Fetch::OpenStore open_store, Callback<void(Result)> tell)
-    : loop_(loop),
+Seeker::Seeker(io::Env& env, Caretaker& caretaker, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self,
+               Position at_least, Callback<UnixMs()> log_time, Prepare prepare, Callback<void(Result)> tell)
+    : env_(env),
+      caretaker_(caretaker),
       endpoint_(endpoint),
       log_(log),
       self_(std::move(self)),
       at_least_(at_least),
       log_time_(std::move(log_time)),
-      open_store_(std::move(open_store)),
+      prepare_(std::move(prepare)),
       tell_(std::move(tell)),
-      retry_(loop.alarm([this] { try_next(); })),
-      patience_(loop.alarm([this] { check_patience(); })) {
+      retry_(env.loop.alarm([this] { try_next(); })),
+      patience_(env.loop.alarm([this] { check_patience(); })) {
   retry_->this_turn();
   patience_->after(kPatience);
 }
 
-cache::SpaceSize Seeker::offered_size() const {
-  cache::SpaceSize total;
-  if (const auto state = machine::Checkpoint::decode(offer()); state.ok()) {
-    for (const auto& [space, size] : state->sizes) total.add(size);
+void Seeker::retire_fetch() {
+  if (!fetch_) return;
+  bytes_received_ = bytes_received();
+  fetch_->abandon();
+  caretaker_.forget_outcomes();
+  caretaker_.retire(std::move(gate_), std::move(fetch_));
+}
+
+Status Seeker::open_store() {
+  log_info("fetching the data from {}", asked_[fetch_->first_donor()]);
+  const auto state = machine::Checkpoint::decode(offer());
+  if (state.ok() && total_of(state->sizes).stored_bytes() < catchup::kLargeDataBytes) {
+    fetch_->take_in_one_slice();
+    fetch_->set_patience(kDonorPatienceOnSmallData * patience_factor_);
   }
-  return total;
+  const auto options = prepare_();
+  RETURN_IF_ERROR(options.status());
+  caretaker_.open_store(gate_, *options, [this](Caretaker::Opened store) { fetch_->fill(std::move(store)); });
+  return {};
 }
 
 void Seeker::try_next() {
-  bytes_received_ = bytes_received();
-  fetch_.reset();
+  retire_fetch();
   if (donors_.empty()) {
     return log_.find_donors([weak = std::weak_ptr(alive_)](const std::vector<Bytes>& donors) {
       const auto alive = weak.lock();
@@ -53,26 +66,25 @@ void Seeker::try_next() {
       self.retry_->after(self.donors_.empty() ? kPauseBetweenRounds : 0ms);
     });
   }
-  const auto open_store = [this] {
-    log_info("fetching the data from {}", asked_[fetch_->first_donor()]);
-    if (offered_size().stored_bytes() < catchup::kLargeDataBytes) {
-      fetch_->take_in_one_slice();
-      fetch_->set_patience(kDonorPatienceOnSmallData * patience_factor_);
-    }
-    return open_store_();
+  gate_ = std::make_shared<Gate>(env_);
+  const auto open = [this]() -> Caretaker::Opened {
+    RETURN_IF_ERROR(open_store());
+    return nullptr;
   };
   const auto done = [this](const Status& status) { fetched(status); };
   if (std::exchange(tried_together_, true)) {
     asked_ = {std::move(donors_.front())};
     donors_.pop_front();
-    fetch_.emplace(loop_, endpoint_.connect(asked_.front(), wire::Service::kSnapshot), open_store, at_least_, done);
+    fetch_ = std::make_shared<catchup::Fetch>(
+        gate_->env().loop, endpoint_.connect(asked_.front(), wire::Service::kSnapshot), open, at_least_, done);
   } else {
     asked_ = donors_;
     std::vector<std::unique_ptr<wire::Link>> links;
     links.reserve(asked_.size());
     for (const Bytes& donor : asked_) links.push_back(endpoint_.connect(donor, wire::Service::kShare));
-    fetch_.emplace(loop_, std::move(links), open_store,
-                   catchup::AskShare{{at_least_}, log_time_() + kNoticeMs, self_.zone}, done);
+    fetch_ =
+        std::make_shared<catchup::Fetch>(gate_->env().loop, std::move(links), open,
+                                         catchup::AskShare{{at_least_}, log_time_() + kNoticeMs, self_.zone}, done);
   }
   fetch_->set_patience(kDonorPatience * patience_factor_);
 }

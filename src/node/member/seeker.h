@@ -3,7 +3,7 @@
 #pragma once
 
 #include "log/feed/log_client.h"
-#include "node/storage/cache/version.h"
+#include "node/member/caretaker.h"
 #include "node/storage/catchup/fetch.h"
 
 namespace lockstep::node {
@@ -18,30 +18,35 @@ class Seeker {
     kNoDonor,       // none has made an offer for a while; it goes on
   };
 
+  using Prepare = Callback<lockstep::Result<store::Options>()>;  // for the store to be filled, once there is an offer
+
   // `tell` must not destroy this.
-  Seeker(io::Loop& loop, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self, Position at_least,
-         Callback<UnixMs()> log_time, catchup::Fetch::OpenStore open_store, Callback<void(Result)> tell);
+  Seeker(io::Env& env, Caretaker& caretaker, wire::Endpoint& endpoint, feed::LogClient& log, feed::Member self,
+         Position at_least, Callback<UnixMs()> log_time, Prepare prepare, Callback<void(Result)> tell);
+  ~Seeker() { retire_fetch(); }
 
   uint64_t bytes_received() const { return bytes_received_ + (fetch_ ? fetch_->bytes_received() : 0); }
   // Of the fetch that is under way.
   View offer() const { return fetch_->offer(); }
-  cache::SpaceSize offered_size() const;
   void limit_chunks(size_t bytes) { fetch_->limit_chunks(bytes); }
   uint64_t chunks_received() const { return fetch_ ? fetch_->chunks_received() : 0; }
   std::optional<store::Usage> store_usage() const { return fetch_ ? fetch_->store_usage() : std::nullopt; }
 
  private:
   void try_next();
+  void retire_fetch();
+  Status open_store();
   void fetched(const Status& status);
   void check_patience();
 
-  io::Loop& loop_;
+  io::Env& env_;
+  Caretaker& caretaker_;
   wire::Endpoint& endpoint_;
   feed::LogClient& log_;
   feed::Member self_;
   Position at_least_;
   Callback<UnixMs()> log_time_;
-  catchup::Fetch::OpenStore open_store_;
+  Prepare prepare_;
   Callback<void(Result)> tell_;
 
   std::shared_ptr<Seeker*> alive_ = std::make_shared<Seeker*>(this);
@@ -50,7 +55,8 @@ class Seeker {
   bool tried_together_ = false;
   int64_t patience_factor_ = 1;
   uint64_t bytes_received_ = 0;
-  std::optional<catchup::Fetch> fetch_;
+  std::shared_ptr<Gate> gate_;
+  std::shared_ptr<catchup::Fetch> fetch_;
   std::unique_ptr<io::Alarm> retry_;
   std::unique_ptr<io::Alarm> patience_;
 };

@@ -42,12 +42,16 @@ Flow digest(Call& call) {
   auto& state = call.connection.job<DigestJob>().state;
   if (!state) {
     state = std::make_shared<DigestJob::State>(DigestJob::State{call.connection});
-    call.clients.backend.digest(at, [weak = std::weak_ptr(state)](Result<machine::Backend::Digest> result) {
+    call.clients.backend.digest(at, state, [weak = std::weak_ptr(state)](Result<machine::Backend::Digest> result) {
       if (const auto alive = weak.lock()) {
         alive->digest = std::move(result);
         alive->connection.wake();
       }
     });
+  }
+  // One that has only finished sending looks the same as one that has left, so it still gets the usual time.
+  if (!state->digest && call.connection.hung_up()) {
+    return call.connection.wait_in_time(Wait::kProgress, "a long digest needs a connection that stays open");
   }
   if (!state->digest) return call.connection.wait(Wait::kSignal);
   call.connection.restart_clock();

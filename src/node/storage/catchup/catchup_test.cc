@@ -392,7 +392,8 @@ TEST_F(CatchUp, OnePercentOfSmallRecordsChangedMovesUnderFivePercent) {
 TEST(Tail, KeepsWithinItsLimitThoughEntriesGoOnArriving) {
   sim::World world(1);
   sim::Machine& machine = world.add_machine("node");
-  Tail tail(machine.env(), "tail", 4 * kMiB, [] {});
+  const auto worker = machine.env().loop.worker("tail", io::Urgency::kPrompt);
+  Tail tail(machine.disk(), *worker, "tail", 4 * kMiB, [] {});
   const auto payload = std::make_shared<const Bytes>(kMiB, 'p');
   for (Position position = 1; position <= 7; ++position) {
     tail.append({.position = position, .proposals = {{7, position, *payload}}, .storage = payload, .bytes = kMiB + 64});
@@ -406,7 +407,9 @@ TEST(Tail, KeepsWithinItsLimitThoughEntriesGoOnArriving) {
 
 TEST(Tail, GivesBackEveryEntryInOrderWhileMoreArrive) {
   sim::World world(1);
-  Tail tail(world.add_machine("node").env(), "tail", kGiB, [] {});
+  io::Env& env = world.add_machine("node").env();
+  const auto worker = env.loop.worker("tail", io::Urgency::kPrompt);
+  Tail tail(env.disk, *worker, "tail", kGiB, [] {});
   Position appended = 0;
   Position taken = 0;
   for (int round = 0; round < 400 || !tail.empty(); ++round) {

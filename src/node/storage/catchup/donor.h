@@ -29,6 +29,7 @@ class Donor {
   void accept(std::unique_ptr<wire::Link> link);
   void on_entry_applied();
   void hang_up();  // on the receivers that have snapshots, which frees the disk space that those keep
+  void close() { transfers_.clear(); }
   uint64_t bytes_sent() const { return bytes_sent_; }
   uint64_t chunks_sent() const { return chunks_sent_; }
   bool is_giving() const;  // so it holds a snapshot

@@ -4,6 +4,7 @@ namespace lockstep::catchup {
 namespace {
 
 constexpr size_t kBatchBytes = 8 * kMiB;
+constexpr size_t kBatchBytesInOrder = 4 * kMiB;       // those of a single slice join into one run, however many
 constexpr size_t kSlicesPerDonor = 8;                 // so that a busy donor ends up with fewer
 constexpr uint64_t kBytesPerCheckpoint = 256 * kMiB;  // what an interruption can cost
 constexpr Duration kSlowWrite = 100ms;
@@ -67,18 +68,23 @@ void Fetch::on_offer(Lane& lane, Bytes checkpoint) {
   ++donors_used_;
   if (std::exchange(checkpoint_, std::move(checkpoint))) return;
   while (&lanes_[first_donor_] != &lane) ++first_donor_;
-  if (const Status opened = open(); !opened.ok()) finish(opened);
+  fill(open_store_());
 }
 
-Status Fetch::open() {
-  Result<std::unique_ptr<store::Store>> store = open_store_();
-  RETURN_IF_ERROR(store.status());
+void Fetch::fill(Result<std::unique_ptr<store::Store>> store) {
+  if (!store.ok()) return finish(store.status());
+  if (*store == nullptr) return;
   store_ = *std::move(store);
   store_->start(*this);
   const auto base = store_->snapshot();
   unfinished_ = base->checkpoint().empty() || base->checkpoint() == kUnfinished;
   renew_bases();
-  return {};
+  on_progress();
+}
+
+void Fetch::abandon() {
+  done_ = [](const Status& /*outcome*/) {};
+  finish({});
 }
 
 // One for each lane, since a snapshot remembers where only a few scans have stopped.
@@ -113,7 +119,8 @@ void Fetch::on_progress() {
     }
     complete &= !lane.job();
   }
-  const uint64_t batch_bytes = std::min<uint64_t>(kBatchBytes, store_->batch_bytes_max());
+  const uint64_t batch_bytes =
+      std::min<uint64_t>(in_order_ ? kBatchBytesInOrder : kBatchBytes, store_->batch_bytes_max());
   if (!writing_ && (complete || gathering_->bytes() >= batch_bytes)) write(complete);
   if (gathering_->bytes() >= batch_bytes) return;
   for (Lane& lane : lanes_) lane.compare();

@@ -13,7 +13,7 @@ constexpr View kUnfinished = "\xff unfinished copy";
 
 class Fetch final : private Lane::Owner, private store::Store::Reader {
  public:
-  using OpenStore = Callback<Result<std::unique_ptr<store::Store>>()>;
+  using OpenStore = Callback<Result<std::unique_ptr<store::Store>>()>;  // null: `fill` will follow
 
   // The store is opened only once the donor has made its offer, and is closed with this. `done` is called once, and
   // must not destroy this: with OK when the donor's checkpoint is durable here, with DataLoss if the local store
@@ -25,11 +25,17 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   Fetch(io::Loop& loop, std::vector<std::unique_ptr<wire::Link>> donors, OpenStore open_store, AskShare request,
         Callback<void(const Status&)> done);
 
+  void fill(Result<std::unique_ptr<store::Store>> store);
+  void abandon();  // hangs up, and `done` is not called
+
   bool offered() const { return checkpoint_.has_value(); }
   View offer() const { return *checkpoint_; }
   void limit_chunks(size_t bytes) { chunk_bytes_max_ = bytes; }  // a larger one ends it with OutOfRange
   // From inside `open_store`. Each slice costs both sides a seek in every space, and the store here a merge.
-  void take_in_one_slice() { jobs_.assign(1, {}); }
+  void take_in_one_slice() {
+    jobs_.assign(1, {});
+    in_order_ = true;
+  }
   // A donor that owes a message for so long is given up, with DeadlineExceeded. It may only have a hung disk.
   void set_patience(Duration patience);
   size_t first_donor() const { return first_donor_; }  // to offer, by its place among them
@@ -62,7 +68,6 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   void on_read(const store::Key& /*key*/, std::optional<View> /*value*/) override {}
   void on_damage(const Status& cause) override { finish(absl::DataLossError(cause.message())); }
 
-  Status open();
   void renew_bases();
   void write(bool last);
   void on_slow_write();
@@ -76,6 +81,7 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   size_t donors_used_ = 0;
   uint64_t chunks_received_ = 0;
   size_t chunk_bytes_max_ = SIZE_MAX;
+  bool in_order_ = false;
   bool ended_ = false;
 
   bool unfinished_ = false;  // the store's checkpoint is not a state worth keeping

@@ -32,14 +32,37 @@ Result<Bytes> read_file(io::Disk& disk, View path, size_t length, uint64_t check
 
 }  // namespace
 
-Tail::Tail(io::Env& env, Bytes directory, uint64_t disk_bytes_max, Task on_change)
-    : disk_(env.disk),
+Tail::Tail(io::Disk& disk, io::Worker& worker, Bytes directory, uint64_t disk_bytes_max, Task on_change)
+    : disk_(disk),
+      worker_(worker),
       directory_(std::move(directory)),
       disk_bytes_max_(disk_bytes_max),
-      on_change_(std::move(on_change)),
-      status_(disk_.make_directory(directory_)),
-      worker_(env.loop.worker("tail", io::Urgency::kPrompt)) {
-  clear(disk_, directory_);
+      on_change_(std::move(on_change)) {
+  run(
+      [directory = directory_](io::Disk& on) {
+        clear(on, directory);
+        return on.make_directory(directory);
+      },
+      [] {});
+}
+
+Tail::~Tail() {
+  *ended_ = true;
+  worker_.run([&disk = disk_, directory = directory_] { clear(disk, directory); }, nullptr);
+}
+
+void Tail::run(Callback<Status(io::Disk&)> job, Task done) {
+  auto status = std::make_shared<Status>();
+  worker_.run(
+      [&disk = disk_, ended = ended_, status, job = std::move(job)]() mutable {
+        if (!*ended) *status = job(disk);
+      },
+      [this, ended = ended_, status, done = std::move(done)]() mutable {
+        if (*ended) return;
+        status_.Update(*status);
+        done();
+        on_change_();
+      });
 }
 
 void Tail::clear(io::Disk& disk, View directory) {
@@ -54,11 +77,6 @@ void Tail::set_limit(uint64_t disk_bytes_max) {
   write_if_due();
 }
 
-void Tail::discard() {
-  worker_.reset();
-  clear(disk_, directory_);
-}
-
 void Tail::append(feed::Entry entry) {
   newest_bytes_ += entry.bytes + sizeof entry;
   newest_.push_back(std::move(entry));
@@ -71,20 +89,15 @@ void Tail::write_if_due() {
       std::make_shared<File>(fmt::format("{}/{}", directory_, files_made_++), std::exchange(newest_bytes_, 0)));
   file_bytes_ += file->bytes;
   ++writes_;
-  auto status = std::make_shared<Status>();
-  worker_->run(
-      [this, file, status, entries = std::exchange(newest_, {})] {
+  run(
+      [file, entries = std::exchange(newest_, {})](io::Disk& disk) {
         Bytes bytes;
         for (const feed::Entry& entry : entries) encode_entry(entry, bytes);
         file->length = bytes.size();
         file->checksum = hash64(bytes);
-        *status = write_file(disk_, file->path, bytes);
+        return write_file(disk, file->path, bytes);
       },
-      [this, status] {
-        --writes_;
-        status_.Update(*status);
-        on_change_();
-      });
+      [this] { --writes_; });
 }
 
 std::vector<feed::Entry> Tail::take() {
@@ -105,16 +118,15 @@ std::vector<feed::Entry> Tail::take() {
 void Tail::read_oldest() {
   reading_ = true;
   auto contents = std::make_shared<Result<Bytes>>();
-  worker_->run(
-      [this, contents, file = files_.front()] {
-        *contents = read_file(disk_, file->path, file->length, file->checksum);
-        disk_.remove(file->path).IgnoreError();
+  run(
+      [contents, file = files_.front()](io::Disk& disk) {
+        *contents = read_file(disk, file->path, file->length, file->checksum);
+        disk.remove(file->path).IgnoreError();
+        return contents->status();
       },
       [this, contents] {
         reading_ = false;
-        status_.Update(contents->status());
         if (status_.ok()) oldest_ = decode_entries(std::make_shared<const Bytes>(std::move(**contents)));
-        on_change_();
       });
 }
 

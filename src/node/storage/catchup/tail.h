@@ -2,6 +2,7 @@
 // however little the log retains. It lasts no longer than the process.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "common/io/env.h"
@@ -11,16 +12,17 @@ namespace lockstep::catchup {
 
 class Tail {
  public:
-  // `on_change` is called when there may be more to take or more room. `directory` is emptied.
-  Tail(io::Env& env, Bytes directory, uint64_t disk_bytes_max, Task on_change);
-  static void clear(io::Disk& disk, View directory);
+  // `on_change` is called when there may be more to take or more room. `directory` is emptied, and again
+  // after this has ended, so all that use it must have the same worker.
+  Tail(io::Disk& disk, io::Worker& worker, Bytes directory, uint64_t disk_bytes_max, Task on_change);
+  ~Tail();
+  static void clear(io::Disk& disk, View directory);  // blocks
 
   void append(feed::Entry entry);
   bool full() const;                              // pause the entries for now
   void set_limit(uint64_t disk_bytes_max);        // what arrives past it stays in memory
   uint64_t bytes() const { return file_bytes_; }  // on disk, at most
   uint64_t room_bytes() const { return disk_bytes_max_ - std::min(disk_bytes_max_, file_bytes_ + newest_bytes_); }
-  void discard();  // its files, before it is destroyed
 
   // The oldest entries, some megabytes at most. None if they must first be read, and then `on_change` follows.
   std::vector<feed::Entry> take();
@@ -36,10 +38,12 @@ class Tail {
     uint64_t checksum = 0;
   };
 
+  void run(Callback<Status(io::Disk&)> job, Task done);
   void write_if_due();
   void read_oldest();
 
   io::Disk& disk_;
+  io::Worker& worker_;
   Bytes directory_;
   uint64_t disk_bytes_max_;
   Task on_change_;
@@ -53,7 +57,7 @@ class Tail {
   int writes_ = 0;
   bool reading_ = false;
   std::vector<feed::Entry> oldest_;  // the first file's, once read
-  std::unique_ptr<io::Worker> worker_;
+  std::shared_ptr<std::atomic<bool>> ended_ = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace lockstep::catchup

@@ -15,9 +15,10 @@ constexpr size_t kFirstDivisor = 16;
 ReadAhead::ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes) : disk_(disk), divisor_(kFirstDivisor) {
   double total = 1;
   for (const auto& run : runs) total += static_cast<double>(run->data_bytes());
+  const size_t spare_bytes = std::min(kSpareBytes, buffer_bytes / std::max<size_t>(runs.size(), 1));
   for (const auto& run : runs) {
     const double share = static_cast<double>(buffer_bytes) * static_cast<double>(run->data_bytes()) / total;
-    streams_.emplace_back(*this, static_cast<size_t>(share) + kSpareBytes);
+    streams_.emplace_back(*this, static_cast<size_t>(share) + spare_bytes);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "node/storage/store/lister.h"
 #include "node/storage/store/manifest.h"
 #include "node/storage/store/merger.h"
+#include "node/storage/store/opening.h"
 #include "node/storage/store/point_reads.h"
 #include "node/storage/store/snapshot.h"
 #include "node/storage/store/store.h"
@@ -264,23 +265,34 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
 }  // namespace
 
-Result<std::unique_ptr<Store>> open(io::Env& env, const Options& options) {
-  RETURN_IF_ERROR(env.disk.make_directory(options.directory));
-  Result<Manifest> manifest = load_manifest(env.disk, options.directory);
+Result<Loaded> load(io::Disk& disk, const Options& options) {
+  RETURN_IF_ERROR(disk.make_directory(options.directory));
+  Result<Manifest> manifest = load_manifest(disk, options.directory);
   if (absl::IsNotFound(manifest.status())) {
     manifest = Manifest();
-    RETURN_IF_ERROR(save_manifest(env.disk, options.directory, *manifest));
+    RETURN_IF_ERROR(save_manifest(disk, options.directory, *manifest));
   }
   RETURN_IF_ERROR(manifest.status());
-  Result<Runs> runs = open_runs(env.disk, options.directory, *manifest);
+  Result<Runs> runs = open_runs(disk, options.directory, *manifest);
   RETURN_IF_ERROR(runs.status());
-  RETURN_IF_ERROR(remove_strays(env.disk, options.directory, *manifest));
+  RETURN_IF_ERROR(remove_strays(disk, options.directory, *manifest));
 
   uint64_t last_number = 0;
   for (const Manifest::RunEntry& run : manifest->runs) {
     for (const TableId& id : run.tables) last_number = std::max(last_number, id.number);
   }
-  return std::make_unique<RunStore>(env, options, std::move(*runs), std::move(manifest->checkpoint), last_number + 1);
+  return Loaded{std::move(*runs), std::move(manifest->checkpoint), last_number + 1};
+}
+
+std::unique_ptr<Store> open(io::Env& env, const Options& options, Loaded loaded) {
+  return std::make_unique<RunStore>(env, options, std::move(loaded.runs), std::move(loaded.checkpoint),
+                                    loaded.next_table_number);
+}
+
+Result<std::unique_ptr<Store>> open(io::Env& env, const Options& options) {
+  Result<Loaded> loaded = load(env.disk, options);
+  RETURN_IF_ERROR(loaded.status());
+  return open(env, options, *std::move(loaded));
 }
 
 Status destroy(io::Env& env, const Options& options) {

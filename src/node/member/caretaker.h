@@ -1,0 +1,44 @@
+// Does what blocks in a node's directory, so that the loop can go on answering: it closes the store, works on its
+// files, and opens it again, one after another.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "node/member/gate.h"
+#include "node/storage/store/store.h"
+
+namespace lockstep::node {
+
+class Caretaker {
+ public:
+  using Opened = Result<std::unique_ptr<store::Store>>;
+
+  explicit Caretaker(io::Env& env) : worker_(env.loop.worker("caretaker", io::Urgency::kPrompt)) {}
+
+  // Shuts the gate, and destroys `user`, which is built on it, once that takes no wait.
+  void retire(std::shared_ptr<Gate> gate, std::shared_ptr<void> user);
+
+  // These begin once all that has been retired is gone.
+  void run(Callback<Status()> job, Callback<void(const Status&)> done);
+  void open_store(std::shared_ptr<Gate> gate, const store::Options& options, Callback<void(Opened)> done);
+  void forget_outcomes() { ++round_; }  // of those given so far, which are still carried out
+
+  // For files other than the store's. It comes before all that has not begun, and its outcome is not forgotten.
+  void run_at_once(Task job, Task done) { worker_->run(std::move(job), std::move(done)); }
+
+ private:
+  struct Retired {
+    std::shared_ptr<Gate> gate;
+    std::shared_ptr<void> user;
+  };
+
+  void start_waiting();
+
+  uint64_t round_ = 0;
+  std::list<Retired> retired_;
+  std::deque<Task> waiting_;
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,58 @@
+// Lets something that uses the disk be ended without a wait on the loop.
+//
+// Destroying a worker waits for its job, and destroying a file for its reads. What is built on a gate's `env` can first
+// be brought to a stand: once the gate is shut its alarms are silent, no further job starts, and no outcome is
+// delivered. When the disk has answered what was under way, it can be destroyed at once.
+#pragma once
+
+#include <atomic>
+#include <set>
+
+#include "common/io/env.h"
+
+namespace lockstep::node {
+
+// It must outlive all that is built on it.
+class Gate final : private io::Loop, private io::Disk {
+ public:
+  explicit Gate(io::Env& outer) : outer_(outer), env_{*this, outer.network, *this, outer.chaos} {}
+
+  io::Env& env() { return env_; }
+  void shut(Task on_still);  // which is called on a later turn, and may destroy this
+
+ private:
+  class Worker;
+  class File;
+
+  Instant now() override { return outer_.loop.now(); }
+  UnixMs wall_ms() override { return outer_.loop.wall_ms(); }
+  uint64_t entropy() override { return outer_.loop.entropy(); }
+  Duration idle_time() const override { return outer_.loop.idle_time(); }
+  std::unique_ptr<io::Alarm> alarm(Task task) override;
+  std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
+  void let_threads_read() override { outer_.loop.let_threads_read(); }
+  void stop(int status) override { outer_.loop.stop(status); }
+
+  Result<std::unique_ptr<io::File>> open(View path, io::Access access) override;
+  Result<std::unique_ptr<io::File>> create(View path, io::Access access) override;
+  Status rename(View from, View to) override { return outer_.disk.rename(from, to); }
+  Status remove(View path) override { return outer_.disk.remove(path); }
+  Result<std::vector<Bytes>> list(View directory) override { return outer_.disk.list(directory); }
+  Status make_directory(View path) override { return outer_.disk.make_directory(path); }
+  Status sync_directory(View path) override { return outer_.disk.sync_directory(path); }
+  Status lock_directory(View path) override { return outer_.disk.lock_directory(path); }
+  void overlap(size_t count, Visitor<void(size_t)> call) override { outer_.disk.overlap(count, call); }
+  void hurry_reads() override { outer_.disk.hurry_reads(); }
+
+  Result<std::unique_ptr<io::File>> wrap(Result<std::unique_ptr<io::File>> file);
+  bool passes(size_t ended);  // takes note of calls that have ended, and says whether their outcomes are wanted
+
+  io::Env& outer_;
+  io::Env env_;
+  std::atomic<bool> shut_ = false;
+  size_t under_way_ = 0;  // jobs and reads
+  std::set<Worker*> workers_;
+  std::unique_ptr<io::Alarm> still_;
+};
+
+}  // namespace lockstep::node

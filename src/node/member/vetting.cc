@@ -1,0 +1,71 @@
+#include "node/member/vetting.h"
+
+#include "node/machine/capacity.h"
+
+namespace lockstep::node {
+namespace {
+
+constexpr size_t kSlackBytes = 512 * kKiB;           // for names, and for the records before a largest one in a chunk
+constexpr uint64_t kLargestRecordBytes = 12 * kMiB;  // of a request to the largest node
+constexpr size_t kStepBytes = 16 * kMiB;
+
+bool may_hold_too_large(cache::SpaceSize total, uint64_t memory_bytes) {
+  return record_bytes_max(memory_bytes) < std::min(total.bytes, kLargestRecordBytes);
+}
+
+}  // namespace
+
+uint64_t record_bytes_max(uint64_t memory_bytes) { return (keyspace::work_bytes_in(memory_bytes) / 2) + kSlackBytes; }
+
+cache::SpaceSize total_of(const cache::SpaceSizes& sizes) {
+  cache::SpaceSize total;
+  for (const auto& [space, size] : sizes) total.add(size);
+  return total;
+}
+
+bool index_fits(cache::SpaceSize total, uint64_t memory_bytes) {
+  keyspace::Capacity own;
+  own.fit_memory(memory_bytes);
+  return memory_bytes < keyspace::kMemoryBytesMin || own.share(keyspace::Share::kCeiling).holds(total);
+}
+
+// The members' limits bound what they have stored, so only a node that is smaller than all can be too small.
+bool Vetting::is_needed(const machine::Machine& machine, uint64_t memory_bytes) {
+  if (!machine::is_smaller_than_all(machine.state(), memory_bytes)) return false;
+  const cache::SpaceSize total = total_of(machine.cache().sizes());
+  return !index_fits(total, memory_bytes) || may_hold_too_large(total, memory_bytes);
+}
+
+Vetting::Vetting(machine::Machine& machine, std::unique_ptr<io::Worker> worker, uint64_t memory_bytes,
+                 Callback<void(const Status&)> done)
+    : record_bytes_max_(record_bytes_max(memory_bytes)), done_(std::move(done)), worker_(std::move(worker)) {
+  if (index_fits(total_of(machine.cache().sizes()), memory_bytes)) {
+    machine.checkpoint([this](const machine::Machine::SnapshotPtr& snapshot) { read(snapshot, {}); });
+  } else {
+    worker_->run(nullptr, [this] { done_(absl::OutOfRangeError("its index is too large")); });
+  }
+}
+
+void Vetting::read(const machine::Machine::SnapshotPtr& snapshot, store::Key from) {
+  struct Step {
+    Status status;
+    std::optional<store::Key> next;  // without its name
+  };
+  auto step = std::make_shared<Step>();
+  worker_->run(
+      [step, snapshot, from, bytes_max = record_bytes_max_] {
+        size_t bytes = 0;
+        store::Key previous = from;
+        const Status scanned = snapshot->scan(from.space, from.hash, [&](const store::Key& key, View value) {
+          const store::Key here{key.space, key.hash};
+          if (std::exchange(previous, here) != here && bytes >= kStepBytes) step->next = here;
+          bytes += key.name.size() + value.size();
+          if (key.name.size() + value.size() > bytes_max) step->status = absl::OutOfRangeError("a record is too large");
+          return step->status.ok() && !step->next;
+        });
+        step->status.Update(scanned);
+      },
+      [this, step, snapshot] { step->status.ok() && step->next ? read(snapshot, *step->next) : done_(step->status); });
+}
+
+}  // namespace lockstep::node
