@@ -32,7 +32,8 @@ struct Member::NodeProcess {
   }
   Position checkpoint() {
     if (node.state() == feed::NodeState::kDiverged) return 0;
-    return node.machine() != nullptr ? node.machine()->checkpointed() : owner.last_checkpoint_;  // it failed to start
+    if (node.machine() != nullptr) owner.last_checkpoint_ = node.machine()->checkpointed();
+    return owner.last_checkpoint_;  // a copy that is closed is still on disk
   }
 
   Member& owner;
