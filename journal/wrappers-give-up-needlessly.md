@@ -14,6 +14,9 @@ By reading them, and then with the tests below.
 Sharing ids by the provider object was rejected: a provider may change its user, and a program that makes one for each request would use up a new id each time. If the user
 changes between two attempts of one write, the first may have run, so that ends in `GaveUp` and not in a new number.
 
+The first version chose its id under the module's lock, so a write from a signal handler could hang for good; a review hit that within 5 s. A shorter stretch under that lock had the same fault before.
+Ids are taken without it again, and it is reentrant (`test_a_signal_handler_may_write_at_any_line_of_another_write`).
+
 ## Tests
 
 `test_a_long_wait_*` in `test_python_clients.py` and `test_node_clients.py`, `test_wrappers_whose_users_come_from_a_callback_keep_an_id_each`, and `once_options.js`. Debian's redis-py is older than credential

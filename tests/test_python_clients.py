@@ -181,6 +181,25 @@ def test_a_long_wait_outlasts_one_lost_connection_after_another(make_cluster):
     assert popped.result(60) == (b"jobs", b"one")
 
 
+def test_a_signal_handler_may_write_at_any_line_of_another_write(shared_cluster):
+    program = """if True:
+        import sys
+        import lockstep_once
+        client, handler = (lockstep_once.Lockstep(sys.argv[1:]) for _ in range(2))
+        def interrupt(frame, event, _):
+            if frame.f_code.co_filename == lockstep_once.__file__:
+                interrupt.count += 1
+                assert handler.incr("signals") == interrupt.count
+                return interrupt
+        interrupt.count = 0
+        client.incr("gold")
+        sys.settrace(interrupt)
+        assert client.incr("gold") == 2 and interrupt.count > 0
+    """
+    environment = {**os.environ, "PYTHONPATH": str(ROOT / "clients/python")}
+    subprocess.run([sys.executable, "-c", program, *addresses(shared_cluster)], env=environment, check=True, timeout=60)
+
+
 def test_a_child_with_its_ancestors_pid_draws_new_ids(shared_cluster):
     program = """if True:
         import os, sys

@@ -44,14 +44,14 @@ _CONNECTION_STATE = {
 # Ids with no write under way, each with its last number. A cluster remembers an id for good, so all clients of this
 # process with the same nodes and user share theirs. They are kept by pid too, for a fork that passes Python by.
 _idle_ids: dict[tuple[int, object], list[tuple[str, int]]] = {}
-_lock = threading.Lock()
+_lock = threading.RLock()  # a signal handler may write too
 
 
 def _start_child() -> None:
     """It must use no ancestor's numbers, though it may have a dead one's pid."""
     global _lock
     _idle_ids.clear()
-    _lock = threading.Lock()
+    _lock = threading.RLock()
 
 
 if hasattr(os, "register_at_fork"):
@@ -234,9 +234,14 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
     def _number(self) -> Iterator[tuple[str, str, int]]:
         """An id has one write under way at a time, so a slow one never falls out of the server's window."""
         idle = _idle_ids.setdefault((os.getpid(), self._cluster), [])
-        with _lock:
-            at = next((at for at in reversed(range(len(idle))) if idle[at][0] not in self._others_ids), None)
-            name, last = (uuid.uuid4().hex, 0) if at is None else idle.pop(at)
+        others = []
+        try:
+            while (taken := idle.pop())[0] in self._others_ids:
+                others.append(taken)
+        except IndexError:
+            taken = uuid.uuid4().hex, 0
+        idle[:0] = others
+        name, last = taken
         try:
             yield "ONCE", name, last + 1
         finally:
