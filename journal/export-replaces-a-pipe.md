@@ -8,6 +8,6 @@ As root, `--to /dev/stdout` would have done the same to that link.
 ## The cause and the fix
 
 The file is written beside its place and renamed, and only a directory was refused there. Now a link to a file is followed, and anything else but a file is refused before the work begins, also by `restore --rdb`.
-The format cannot go down a pipe, since lengths are filled in afterwards.
+The new file takes the old one's permissions, which it used to widen. The format cannot go down a pipe, since lengths are filled in afterwards.
 
 Test: `test_an_export_replaces_nothing_but_a_file`.

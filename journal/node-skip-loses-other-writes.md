@@ -64,7 +64,13 @@ got past, so the operation does not crash all: they can start without the flag. 
 
 A node with the flag and an empty directory now copies a peer where it replayed an old log. A donor that turns out to be dead costs it 4 s.
 
+## A copy that returns
+
+A review broke "no member has a copy past it" with a *former* member: a node of 0.3.0 ran the operation, was removed, and came back upgraded, with the flag. It served other data for 10 s, and then the audit tied and both nodes stopped.
+A node without the flag did the same in any log. Looking for the horizon would not do, since whether there is one can depend on a fence before that node's checkpoint. So each node that finds a horizon logs a *confirmation*, ahead of its first write. A node that
+receives one for an operation that it does not skip exits before it applies that entry, so no checkpoint gets past it. It does not replace its copy by itself, which may be the only one. The cost is a look at the first byte of every operation.
+Test: `test_a_former_member_that_ran_it_does_not_serve`.
+
 ## What stays
 
 Later writes run on data that the skipped one has not changed, so they may do something else than their replies said, or find the cluster full. That is what skipping means.
-Nothing stops a node without the flag from running the operation; the audit finds that.

@@ -58,5 +58,5 @@ runs is still named, with status 1. It costs up to a second replay. The `test_sk
 
 ## A restore without the flag
 
-If the nodes had skipped an operation and the restore was not told, it ran the operation, decided bounces anew, and ended with 0. It now stops when the log has a horizon for an operation
+If the nodes had skipped an operation and the restore was not told, it ran the operation, decided bounces anew, and ended with 0. It now stops at the nodes' [confirmation](node-skip-loses-other-writes.md#a-copy-that-returns) of an operation
 that it was not told to skip. Test: `test_a_restore_does_not_run_what_the_nodes_skipped`.

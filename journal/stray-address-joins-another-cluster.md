@@ -31,4 +31,4 @@ an outdated one in which a single replica is left, since a cluster does not reme
 An empty replica counts for the cluster that its own list names, or one replica could not grow to three under the final list. Once a command has found its cluster it keeps to it, however the replicas change.
 `init` and `rebuild` need an answer from every address, and refused a stranger already.
 
-The cost is that a command no longer works by a list that is mostly outdated. Test: `test_no_command_believes_a_stranger_when_its_own_replicas_are_down`.
+The cost is that a command no longer works by a list that is mostly outdated. A list that is exactly half a stranger's, with the rest down, still passes for both sets of a move. Test: `test_no_command_believes_a_stranger_when_its_own_replicas_are_down`.

@@ -472,7 +472,7 @@ def test_two_exports_to_one_file_leave_it_whole_and_nothing_else(make_cluster, t
 
 def test_an_export_replaces_nothing_but_a_file(shared_cluster, tmp_path):
     os.mkfifo(tmp_path / "pipe")
-    (tmp_path / "file").touch()
+    (tmp_path / "file").touch(0o600)
     (tmp_path / "link").symlink_to("file")
     assert back_up(shared_cluster, tmp_path / "backup").returncode == 0
     for command in (
@@ -483,6 +483,7 @@ def test_an_export_replaces_nothing_but_a_file(shared_cluster, tmp_path):
         (tmp_path / "file").write_bytes(b"")
         lockstep(*command, tmp_path / "link", check=True)
         assert (tmp_path / "link").is_symlink() and (tmp_path / "file").read_bytes().startswith(b"REDIS")
+        assert (tmp_path / "file").stat().st_mode & 0o777 == 0o600
 
 
 def test_a_full_disk_ends_each_tool(make_cluster, tmp_path):

@@ -148,7 +148,7 @@ def test_a_node_refuses_what_its_data_has_run_or_the_log_lacks(incident):
 
 def incident_on(version, make_cluster, tmp_path):
     cluster = make_cluster(form=False, logs=1, nodes=2)
-    for node in cluster.nodes:
+    for node in cluster.nodes if version else []:
         node.command[0] = release(version)
     cluster.form()
     return Incident(cluster, tmp_path / "backup")
@@ -229,6 +229,28 @@ def test_a_node_goes_back_to_its_own_data_if_the_old_one_that_was_past_gives_non
     assert new.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
 
 
+@pytest.mark.parametrize("version, has_flag", [("0.3.0", True), (None, False)])
+def test_a_former_member_that_ran_it_does_not_serve(make_cluster, tmp_path, version, has_flag):
+    incident = incident_on(version, make_cluster, tmp_path)
+    first, former = incident.cluster.nodes
+    former.client()("DEL", "board")
+    gold = count_and_earn(former.client(), "board")
+    spots = incident.find("del")
+    former.stop()
+    upgrade(first, former)
+    incident.skip(spots, first)
+    lockstep("remove-node", former.peer_address, "--force", *incident.cluster.admin_flags, check=True)
+    first.wait_for("serving")
+    wait_until(lambda: first.client()("SET", "later", 1))
+    former.command += ["--skip", spots] * has_flag
+    former.start()
+    assert former.wait() == 1 and f"with --skip {spots} on an empty directory" in former.output()
+    former.wipe()
+    former.command += ["--skip", spots]
+    former.start()
+    incident.expect(5000, gold)
+
+
 def test_a_restore_does_not_run_what_the_nodes_skipped(incident, tmp_path):
     cluster = incident.cluster
     cluster.client()("DEL", "board")
@@ -236,6 +258,7 @@ def test_a_restore_does_not_run_what_the_nodes_skipped(incident, tmp_path):
     spots = incident.find("del")
     incident.skip(spots, *cluster.nodes)
     cluster.wait_until_serving()
+    wait_until(lambda: cluster.client()("SET", "later", 1))
     incident.back_up()
     refused = lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "without")
     assert refused.returncode == 1 and f"give --skip {spots}" in refused.stderr

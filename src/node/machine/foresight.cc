@@ -1,11 +1,12 @@
 #include "node/machine/foresight.h"
 
+#include "common/base/codec.h"
 #include "common/base/numbers.h"
 
 namespace lockstep::machine {
 namespace {
 
-constexpr View kAnnouncement = "skip ";
+constexpr View kConfirmation = "skipped ";
 
 }  // namespace
 
@@ -28,16 +29,26 @@ bool Foresight::has_passed(const Checkpoint& state, OperationId skipped) {
 }
 
 Bytes Foresight::announcement_of(OperationId skipped) {
-  return fmt::format("{}{}.{}", kAnnouncement, skipped.position, skipped.index);
+  return fmt::format("skip {}.{}", skipped.position, skipped.index);
 }
 
-std::optional<OperationId> Foresight::announced_in(const Operation& operation) {
-  if (operation.kind != Kind::kPlace || !operation.detail.starts_with(kAnnouncement)) return std::nullopt;
-  const View text = operation.detail.substr(kAnnouncement.size());
-  const std::optional<int64_t> position = parse_integer(text.substr(0, text.find('.')));
-  const std::optional<int64_t> index = parse_integer(text.substr(text.find('.') + 1));
-  if (!position || !index) return std::nullopt;
-  return OperationId{static_cast<Position>(*position), static_cast<uint32_t>(*index)};
+Bytes Foresight::confirmation_of(OperationId skipped) {
+  return fmt::format("{}{}.{}", kConfirmation, skipped.position, skipped.index);
+}
+
+std::vector<OperationId> Foresight::confirmed_in(const feed::Entry& entry) {
+  std::vector<OperationId> confirmed;
+  for (const feed::Proposal& proposal : entry.proposals) {
+    for (Decoder in(proposal.payload); !in.empty();) {
+      const View bytes = in.string();
+      if (!bytes.starts_with(static_cast<char>(Kind::kPlace)) || !bytes.substr(1).starts_with(kConfirmation)) continue;
+      const View text = bytes.substr(1 + kConfirmation.size());
+      const std::optional<int64_t> position = parse_integer(text.substr(0, text.find('.')));
+      const std::optional<int64_t> index = parse_integer(text.substr(text.find('.') + 1));
+      if (position && index) confirmed.push_back({static_cast<Position>(*position), static_cast<uint32_t>(*index)});
+    }
+  }
+  return confirmed;
 }
 
 Foresight::Foresight(const Checkpoint& state, const std::set<OperationId>& skipped)
@@ -64,7 +75,7 @@ void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
       if (operation_id < id || skip.horizon != 0) continue;
       if (skip.version == 0) skip.version = version_;
       if (fence && fence->bounced >= skip.version && has_vague_fences(roster_, origin)) skip.obscured = true;
-      if (announced_in(operation) == id) skip.announcers.insert(origin);
+      if (operation.kind == Kind::kPlace && operation.detail == announcement_of(id)) skip.announcers.insert(origin);
     }
   });
   for (auto& [id, skip] : skips_) {

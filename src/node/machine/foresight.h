@@ -3,7 +3,7 @@
 // The log does not say whether one did. So each process whose copy is before the operation *announces* that it skips
 // it, and the operation's *horizon* is the first position at which every member has. Up to there a request bounces if a
 // fence names it, and otherwise runs. That takes reading ahead, and no node goes past the operation before the horizon
-// is in the log.
+// is in the log. Each that finds it logs a *confirmation*, which stops any copy that has run the operation.
 #pragma once
 
 #include <set>
@@ -18,14 +18,17 @@ class Foresight final : public Precedent {
   static Status check(const Checkpoint& state, const std::set<OperationId>& skipped);  // fails if the copy has run one
   // Whether the copy is past it, and not by way of its horizon. An older release may have skipped it.
   static bool has_passed(const Checkpoint& state, OperationId skipped);
-  static Bytes announcement_of(OperationId skipped);  // the detail of a place, which every release ignores
-  static std::optional<OperationId> announced_in(const Operation& operation);
+  // The details of places, which every release ignores.
+  static Bytes announcement_of(OperationId skipped);
+  static Bytes confirmation_of(OperationId skipped);
+  static std::vector<OperationId> confirmed_in(const feed::Entry& entry);
 
   Foresight(const Checkpoint& state, const std::set<OperationId>& skipped);
 
   // Ignores an entry that it has had. `own` is this process.
   void read(const feed::Entry& entry, feed::Incarnation own);
   bool is_needed() const { return !skips_.empty(); }
+  bool skips(OperationId operation_id) const { return skips_.contains(operation_id); }
   bool is_reading() const { return reading_; }
   bool admits(Position position) const { return !reading_ || position < first_held_; }
   std::vector<Bytes> awaited() const;  // the peer addresses of the members that have yet to announce

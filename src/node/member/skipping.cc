@@ -35,11 +35,27 @@ Status Node::announce_skips() {
 
 // Returns whether the entry is not for the copy now. It will then be read again.
 bool Node::reads_ahead(const feed::Entry& entry) {
+  if (refused_) return true;
+  for (const machine::OperationId& id : machine::Foresight::confirmed_in(entry)) {
+    const machine::Checkpoint& state = copy_->machine().state();
+    const bool is_past = id.position <= state.position;
+    if (is_past ? !machine::Foresight::has_passed(state, id) : foresight_ && foresight_->skips(id)) continue;
+    refused_ = true;
+    on_fatal_(
+        failure("the other nodes have skipped operation {0}.{1}, and this one has not. Start it with --skip {0}.{1} on "
+                "an empty "
+                "directory",
+                id.position, id.index));
+    return true;
+  }
   if (!foresight_) return false;
   if (!foresight_->is_reading()) return entry.position != received_ + 1;
   const bool admitted = foresight_->admits(entry.position);
   foresight_->read(entry, incarnation_);
   if (!foresight_->is_reading()) {
+    for (const machine::OperationId& id : options_.skipped) {
+      if (foresight_->skips(id)) outbox_->add_signal(machine::Kind::kPlace, machine::Foresight::confirmation_of(id));
+    }
     soon(&Node::follow);
   } else if (entry.position > incarnation_) {
     const std::vector<Bytes> awaited = foresight_->awaited();

@@ -61,6 +61,9 @@ void write_through(Errand& errand, const Scratch& scratch, View store_directory,
 
   const Bytes partial = scratch.partial_file();
   const std::unique_ptr<io::File> file = must(disk.create(partial, io::Access::kBuffered));
+  std::error_code absent;
+  if (const fs::file_status old = fs::status(path, absent); !absent)
+    fs::permissions(partial, old.permissions(), absent);
   const auto go_on = [&](uint64_t keys) {
     errand.progress([&] { return fmt::format("writing: {} keys, {}", keys, rough_size(file->size())); });
     return Status();

@@ -1,7 +1,6 @@
 #include "tools/transfer/hindsight.h"
 
 #include "common/base/logging.h"
-#include "node/machine/foresight.h"
 #include "node/member/auditor.h"
 
 namespace lockstep::transfer {
@@ -99,20 +98,6 @@ Status Hindsight::verdict() const {
       "if the nodes were given the same --skip, the result is exact. If they ran what was skipped, writes may be lost "
       "or doubled, so use --before instead. Operations in doubt: {}, from {}",
       doubts_, first_doubt_);
-}
-
-void check_not_skipped(Errand& errand, const Archive& archive, machine::OperationId announced) {
-  machine::Foresight foresight(archive.snapshot(), {announced});
-  if (!foresight.is_needed()) return;
-  read_log(errand, archive, [&](const feed::Entry& entry) {
-    foresight.read(entry, 0);
-    return foresight.is_reading();
-  }).IgnoreError();
-  if (foresight.is_reading()) return;
-  fail(
-      "the nodes skipped operation {0}.{1}, and running it could lose or double later writes. Empty the directory, "
-      "and give --skip {0}.{1} here too",
-      announced.position, announced.index);
 }
 
 }  // namespace lockstep::transfer

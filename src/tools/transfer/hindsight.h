@@ -35,7 +35,4 @@ class Hindsight final : public machine::Precedent {
   Bytes first_doubt_;
 };
 
-// Throws if the backup's log shows that the nodes skipped the operation, which one of them has announced.
-void check_not_skipped(Errand& errand, const Archive& archive, machine::OperationId announced);
-
 }  // namespace lockstep::transfer

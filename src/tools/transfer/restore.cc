@@ -76,10 +76,16 @@ class Replay final : private machine::Machine::Listener {
   // Returns whether to go on.
   bool take(feed::Entry entry, const RestoreOptions& options) {
     if (entry.time > options.time.value_or(INT64_MAX)) return false;
+    for (const machine::OperationId& id : machine::Foresight::confirmed_in(entry)) {
+      if (options.skipped.contains(id) || id.position <= archive_.snapshot().position) continue;
+      fail(
+          "the nodes skipped operation {0}.{1}, and running it could lose or double later writes. Empty the directory, "
+          "and give --skip {0}.{1} here too",
+          id.position, id.index);
+    }
     std::set<machine::OperationId> left_out = options.skipped;
     machine::each_operation(entry, roster_,
-                            [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View bytes) {
-                              check_announcement(bytes, options);
+                            [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View /*bytes*/) {
                               if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
                             });
     machine_->applier().skip(std::move(left_out));
@@ -93,12 +99,6 @@ class Replay final : private machine::Machine::Listener {
 
   bool done(const RestoreOptions& options) const {
     return received_ == options.position || (options.before && received_ == options.before->position);
-  }
-
-  void check_announcement(View bytes, const RestoreOptions& options) {
-    const auto id = operation_.decode(bytes) ? machine::Foresight::announced_in(operation_) : std::nullopt;
-    if (id && !options.skipped.contains(*id) && announced_.insert(*id).second)
-      check_not_skipped(errand_, archive_, *id);
   }
 
   void await(Visitor<bool()> reached) {
@@ -119,8 +119,6 @@ class Replay final : private machine::Machine::Listener {
   std::unique_ptr<machine::Machine> machine_;
   feed::Roster roster_;
   Position received_;
-  machine::Operation operation_;
-  std::set<machine::OperationId> announced_;
   Status damage_;
 };
 
