@@ -34,6 +34,9 @@ with its parts thrown away, and then again with the same state, time and seed.
 A checkpoint that is held keeps disk space. It slows the writers by the brake that copies use, and gives way like them if the disk runs out all the same; a draft then begins again. A reply that has begun cannot, so it is refused
 beforehand unless the disk could hold all the data twice.
 
+The first version passed `--memory`: 171 MB of 128 under six such readers. A read's cold runs gather up to a whole operation's records, and it keeps them while it streams and shares its turn. The node's cache bounds that for all reads
+together, but each checkpoint's cache allowed it anew, 31 MB each. There a lone command now waits at each miss from the start, and the peak was 88 MB (`test_reads_of_several_checkpoints_keep_within_the_memory`).
+
 **Tests.** `Sliced.NotEvenAFlushOvertakesAReadOfACheckpoint`, `ARehearsedReadHandsOverNothingIfItWouldFailLater`, `Pipeline.NoPartOfALongReplyLeavesUntilItsReadIsSure`, and in `tests/test_long_reads.py`
 `test_a_reply_larger_than_the_spool_is_not_cut_off` and `test_a_long_read_is_answered_with_one_state_beside_steady_writes`. The simulator now overtakes long reads at random. In the case, five reads of five arrive whole.
 

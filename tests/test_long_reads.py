@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, wait_until
+from test_rescue_scripts import peak_mb
 
 MEMBERS = 500_000
 SPIN = "for i = 1, 2e7 do end"
@@ -158,6 +159,18 @@ def test_a_long_read_is_answered_with_one_state_beside_steady_writes(make_cluste
         finally:
             stop.set()
         saving.result()
+
+
+def test_reads_of_several_checkpoints_keep_within_the_memory(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", "128mb", "--disk", "256mb"])
+    writer, keys, value = cluster.client(), [f"save:{number}" for number in range(80)], b"v" * 500_000
+    for key in keys:
+        writer("SET", key, value)
+    readers = [cluster.client(timeout=60) for _ in range(4)]
+    for reader in readers:
+        reader.send("MGET", *keys)
+        assert reader.socket.recv(1, socket.MSG_PEEK) == b"*"
+    assert peak_mb(cluster.nodes[0]) < 128
 
 
 def test_a_long_read_is_whole_while_its_keys_expire(cluster):

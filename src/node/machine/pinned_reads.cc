@@ -19,7 +19,8 @@ constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more w
 constexpr uint64_t kHugeRecords = 4096;
 constexpr size_t kIdleLanesMax = 2;
 constexpr size_t kRestingKeysMax = 64;
-constexpr size_t kFrozenCopiesMax = 4;
+constexpr uint64_t kFrozenCopiesMax = 4;
+constexpr uint64_t kMemoryBytesPerFrozenCopy = 32 * kMiB;
 
 // Most reads want only the keys that they name, and then writes to other keys need keep nothing for them.
 void rest_on_keys(cache::Version& version, const Request& request, const keyspace::Catalog& catalog) {
@@ -73,7 +74,7 @@ class PinnedReads::Read final : public ReadHold {
   bool is_huge() const override { return huge_; }
   bool keeps_others_waiting() const override {
     if (reads_ == nullptr) return false;
-    if (frozen_ && !reads_->wanting_checkpoint_.empty() && reads_->frozen_copies() >= kFrozenCopiesMax) return true;
+    if (frozen_ && !reads_->wanting_checkpoint_.empty() && reads_->frozen_copies_are_taken()) return true;
     return !reads_->awaiting_turn_.empty() && (has_turn || (lane_ && reads_->lanes_are_taken()));
   }
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
@@ -177,7 +178,12 @@ class PinnedReads::Read final : public ReadHold {
     return txn.records_met() >= kHugeRecords || txn.bytes() + reply_.size() >= kUnslicedWork.bytes;
   }
 
-  bool suspends() const { return hold_->waits() > kWaitsBeforeSuspending || hold_->is_stubborn(); }
+  // A read that streams keeps what its cold runs have gathered, though it shares its turn. The node's cache bounds that
+  // for all reads together, which the frozen copies' caches cannot. So on those it has no cold runs.
+  bool suspends() const {
+    if (frozen_ && takes_parts_ && is_lone_command()) return true;
+    return hold_->waits() > kWaitsBeforeSuspending || hold_->is_stubborn();
+  }
 
   Runner::End run() {
     Runner::Spill spill = [this] {
@@ -225,7 +231,11 @@ class PinnedReads::Read final : public ReadHold {
     hold_.reset();
     pin_.reset();
     place.unlink();
-    if (std::exchange(frozen_, nullptr)) reads_->runner_->next_turn();  // others may wait for its place
+    if (const std::shared_ptr<FrozenCopy> frozen = std::exchange(frozen_, nullptr)) {
+      frozen->cache().set_budget(
+          frozen->cache().budget_bytes());  // or what it held would stay for as long as an idle read shares the copy
+      reads_->runner_->next_turn();         // others may wait for its place
+    }
   }
 
   void leave() {
@@ -293,8 +303,13 @@ size_t PinnedReads::frozen_copies() const {
   return std::ranges::count_if(frozen_, [](const auto& copy) { return !copy.expired(); });
 }
 
+bool PinnedReads::frozen_copies_are_taken() const {
+  const uint64_t affordable = state_.catalog.capacity.memory_bytes / kMemoryBytesPerFrozenCopy;
+  return frozen_copies() >= std::clamp<uint64_t>(affordable, 1, kFrozenCopiesMax);
+}
+
 void PinnedReads::freeze_if_wanted() {
-  if (wanting_checkpoint_.empty() || freezing_ || frozen_copies() >= kFrozenCopiesMax) return;
+  if (wanting_checkpoint_.empty() || freezing_ || frozen_copies_are_taken()) return;
   freezing_ = true;
   awaiting_checkpoint_.swap(wanting_checkpoint_);
   for (Place& place : awaiting_checkpoint_) place.read->on_checkpoint_begun();

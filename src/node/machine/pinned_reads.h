@@ -55,6 +55,7 @@ class PinnedReads {
   void schedule(Read& read);
   void run_some();
   size_t frozen_copies() const;
+  bool frozen_copies_are_taken() const;
   void freeze_if_wanted();
   bool lanes_are_taken() const;
   bool take_turn(Read& read);
