@@ -57,6 +57,7 @@ class PushQueue {
 
   bool empty() const { return pieces_.empty() && tail_.empty(); }
   bool damaged() const { return !pieces_.empty() && pieces_.front().spooled && pieces_.front().spooled->damaged(); }
+  bool awaits_disk() const { return !pieces_.empty() && pieces_.front().spooled && pieces_.front().spooled->busy(); }
   size_t bytes() const { return shared_bytes_ + stowed_bytes_ + own_bytes_ + tail_.size() - sent_bytes_; }
   size_t stowed_bytes() const { return stowed_bytes_; }  // that are spooled or packed
   // In memory, by this queue alone.

@@ -57,6 +57,7 @@ class Spool::Run : public std::enable_shared_from_this<Run> {
 
   size_t left() const { return size_ - taken_; }
   bool damaged() const { return damaged_; }
+  bool busy() const { return busy_; }
   // Gives the socket about `bytes` of what is left, or else starts to read them.
   void take(size_t bytes, io::Socket& socket);
 
