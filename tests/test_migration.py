@@ -93,6 +93,23 @@ def test_what_cannot_be_taken_is_named_first(target, client, tmp_path):
     assert client("STRICT", "KEYS", "*") == [b"fine"]
 
 
+def test_what_small_nodes_cannot_take_is_named_first_too(redis_server, make_cluster):
+    cluster, source = make_cluster(logs=1, nodes=1, node_flags=["--memory", "64mb"]), redis_server.client()
+    cluster.client()("SET", "mine", 1)
+    source("SET", "string", os.urandom(6 << 20))
+    for key, size in (("fits", 4_760_000), ("too large", 6 << 20)):
+        source("RPUSH", key, os.urandom(100_000), os.urandom(size))
+        source("HSET", f"hash that {key}", "field", os.urandom(size))
+        source("XADD", f"stream that {key}", "*", "field", os.urandom(size))
+    command = ["import", "--from", saved(redis_server), "--to", addresses(cluster), "--flush"]
+    refused = lockstep(*command)
+    assert refused.returncode == 1 and refused.stderr.count("more --memory") == 3
+    assert cluster.client()("KEYS", "*") == [b"mine"]
+    lockstep(*command, "--skip-unsupported", check=True)
+    source("DEL", *source("KEYS", "*too large"))
+    assert held(cluster) == contents(source)
+
+
 def test_existing_keys_are_overwritten_only_when_asked(redis_server, target, client):
     redis_server.client()("RPUSH", "both", "theirs")
     client("MSET", "both", "mine", "mine", 1)

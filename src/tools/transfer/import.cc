@@ -169,7 +169,8 @@ void expect_no_keys(Uploader& uploader, Source* source) {
 std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader* uploader, const Source* live,
                              const ImportOptions& options) {
   Pass check(errand, file, name);
-  Inspector inspector([&] { check.show("checking", inspector.keys()); });
+  Inspector inspector(uploader != nullptr ? uploader->element_bytes_max() : kElementBytesMax,
+                      [&] { check.show("checking", inspector.keys()); });
   check.run(inspector);
   judge(inspector, options);
   if (uploader == nullptr) {

@@ -1,14 +1,13 @@
 #include "tools/transfer/inspector.h"
 
 #include "common/base/logging.h"
+#include "common/base/size.h"
 #include "node/data/keyspace/string.h"
-#include "node/machine/request.h"
 #include "node/script/program.h"
 
 namespace lockstep::transfer {
 namespace {
 
-constexpr size_t kPairBytesMax = machine::kRequestBytesMax - kMiB;  // the rest is for its piece's other elements
 constexpr size_t kStreamNameBytesMax = 4 * kKiB;
 
 }  // namespace
@@ -19,6 +18,13 @@ void Inspector::note(Bytes problem) {
 
 void Inspector::count_step() {
   if (++steps_ % 256 == 0) tick_();
+}
+
+size_t Inspector::value_bytes_max() const { return std::min(cache::kValueBytesMax, element_bytes_max_); }
+
+Bytes Inspector::over_limit(View what) const {
+  if (value_bytes_max() == cache::kValueBytesMax) return fmt::format("{} of over 10 MB", what);
+  return fmt::format("{} of over {}, which needs nodes with more --memory", what, rough_size(value_bytes_max()));
 }
 
 rdb::ValueSink& Inspector::key(const rdb::Key& key) {
@@ -46,7 +52,7 @@ void Inspector::left_out(View what) {
 void Inspector::library(View source) {
   rejected_.push_back(false);
   try {
-    if (source.size() > cache::kValueBytesMax) refuse("over 10 MB of code");
+    if (source.size() > value_bytes_max()) refuse(over_limit("code"));
     script::Header::parse(script::Kind::kLibrary, source);
   } catch (const CommandError& error) {
     rejected_.back() = true;
@@ -65,8 +71,8 @@ void Inspector::element(View element, View detail) {
   if (type_ == rdb::Type::kString) {
     if (element.size() > keyspace::String::kGrownBytesMax) unsupported("a string of over 512 MB", true);
   } else if (std::max(element.size(), detail.size()) > cache::kValueBytesMax ||
-             element.size() + detail.size() > kPairBytesMax) {
-    unsupported("an element of over 10 MB", true);
+             element.size() + detail.size() > element_bytes_max_) {
+    unsupported(over_limit("an element"), true);
   }
 }
 
@@ -74,7 +80,7 @@ void Inspector::entry(streams::Id /*id*/, std::span<const View> strings) {
   count_step();
   size_t bytes = 0;
   for (const View string : strings) bytes += string.size() + sizeof(uint32_t);
-  if (bytes > cache::kValueBytesMax) unsupported("a stream entry of over 10 MB", true);
+  if (bytes > value_bytes_max()) unsupported(over_limit("a stream entry"), true);
 }
 
 void Inspector::group(const rdb::Group& group) {

@@ -11,7 +11,7 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   static constexpr size_t kNamedMax = 20;
 
   // `tick` is called every so many keys or elements.
-  explicit Inspector(Task tick) : tick_(std::move(tick)) {}
+  Inspector(size_t element_bytes_max, Task tick) : element_bytes_max_(element_bytes_max), tick_(std::move(tick)) {}
 
   rdb::ValueSink& key(const rdb::Key& key) override;
   void unsupported(View what, bool of_key) override;
@@ -33,7 +33,10 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   void left_out(View what) override;
   void note(Bytes problem);
   void count_step();
+  size_t value_bytes_max() const;
+  Bytes over_limit(View what) const;
 
+  size_t element_bytes_max_;
   Task tick_;
   uint64_t steps_ = 0;
   rdb::Key key_;

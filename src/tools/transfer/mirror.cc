@@ -9,7 +9,6 @@
 #include "common/base/logging.h"
 #include "common/base/size.h"
 #include "node/commands/arguments.h"
-#include "node/machine/request.h"
 #include "node/rdb/reader.h"
 #include "tools/transfer/effect.h"
 #include "tools/transfer/inspector.h"
@@ -24,7 +23,6 @@ using commands::is_word;
 constexpr size_t kKeysPerFetch = 128;
 constexpr size_t kFetchedBytesMax = 64 * kMiB;  // past it, the other doubts wait for the next round
 constexpr size_t kWholeFetchBytesMax = kMiB;    // more than this is replaced in pieces
-constexpr size_t kCommandBytesMax = machine::kRequestBytesMax - kMiB;
 
 bool is_here(int database) { return database >= 0 && database < keyspace::kDatabases; }
 
@@ -143,7 +141,7 @@ class Mirror {
   void replace(int database, const Source::Value& value) {
     awaited_.erase({database, value.key});
     const rdb::Key key{static_cast<uint64_t>(database), value.key, value.deadline};
-    Inspector inspector([] {});
+    Inspector inspector(uploader_.element_bytes_max(), [] {});
     rdb::ValueSink& inspected = inspector.key(key);
     if (!value.payload.empty()) {
       if (const auto what = read_payload(value, inspected)) inspector.unsupported(*what, true);
@@ -211,7 +209,7 @@ class Mirror {
     if (name.starts_with("function")) return uploader_.add(0, args);
 
     const Effect effect(*command, database_, args);
-    bool runs = exists(database_) && bytes <= kCommandBytesMax;
+    bool runs = exists(database_) && bytes <= uploader_.element_bytes_max();
     for (const Effect::Key& key : effect.keys) {
       if (source_.slots() && !source_.slots()->test(server::slot_of(key.name))) Source::fail_for_moving_slots();
       runs = runs && exists(key.database) && !left_out_[key.database].contains(key.name);

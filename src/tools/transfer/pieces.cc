@@ -51,7 +51,7 @@ void Pieces::element(View element, View detail) {
     ++elements_;
     return writer_.element(element, detail);
   }
-  if (element.size() > cache::kValueBytesMax) return send_long_string(element);
+  if (element.size() > std::min(cache::kValueBytesMax, uploader_.element_bytes_max())) return send_long_string(element);
   const IntegerText deadline(key_.deadline.value_or(0));
   const std::array<View, 5> set = {"SET", key_.name, element, "PXAT", deadline.view()};
   uploader_.add(static_cast<int>(key_.database), resp::Args(set).first(key_.deadline ? 5 : 3));

@@ -3,7 +3,6 @@
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "node/data/keyspace/catalog.h"
-#include "node/machine/request.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -42,8 +41,14 @@ Uploader::Uploader(Errand& errand, Destination destination)
     const Result<Bytes> info = client().receive();
     if (info.ok() && info->starts_with('-')) fail("{} answered {}", client().address(), quoted(parse(*info).text));
     if (info.ok() && info_field(*info, "state").empty()) fail("{} is not a Lockstep node", client().address());
-    if (info.ok()) return;
+    if (info.ok()) break;
     if (++node_ == destination_.nodes.size()) must(info.status());
+  }
+  client().send({"CONFIG", "GET", "client-query-buffer-limit"});
+  const Bytes setting = client().receive().value_or("");
+  if (const resp::Value pair = parse(setting); pair.items.size() == 2) {  // its user may have no right to ask
+    const size_t request_bytes = parse_integer(pair.items[1].text).value_or(0);
+    if (request_bytes > kBytesBesideElement) element_bytes_max_ = request_bytes - kBytesBesideElement;
   }
 }
 

@@ -2,6 +2,7 @@
 // in flight while the next is gathered.
 #pragma once
 
+#include "node/machine/request.h"
 #include "tools/transfer/client.h"
 
 namespace lockstep::transfer {
@@ -10,6 +11,9 @@ struct Destination {
   std::vector<Bytes> nodes;
   Login login;
 };
+
+constexpr size_t kBytesBesideElement = 256 * kKiB;  // in a request: for its key, and its piece's other elements
+constexpr size_t kElementBytesMax = machine::kRequestBytesMax - kBytesBesideElement;
 
 class Uploader {
  public:
@@ -32,6 +36,9 @@ class Uploader {
     next_bond_ = Bond::kNone;
   }
   void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
+
+  // For an element, with its field or member, or a string that is sent whole. It is less if a node has little memory.
+  size_t element_bytes_max() const { return element_bytes_max_; }
 
   uint64_t count_keys();
   // After all that was added. A key may come more than once, and `visit` may add commands.
@@ -67,6 +74,7 @@ class Uploader {
   Destination destination_;
   Report report_;
   Bytes id_;
+  size_t element_bytes_max_ = kElementBytesMax;
   uint64_t last_number_ = 0;
   size_t node_ = 0;
   std::optional<Client> client_;
