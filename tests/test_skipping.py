@@ -1,5 +1,7 @@
 """A node's --skip, for an operation that some node has got past."""
 
+import itertools
+import os
 import re
 import time
 
@@ -61,6 +63,13 @@ def count_and_earn(client, key):
     return client("STRICT", "GET", "gold")
 
 
+def fill_flush_and_write(client):
+    keys = itertools.count()
+    wait_until(lambda: "OOM" in str(client.pipeline([("SET", next(keys), os.urandom(100_000)) for _ in range(10)])))
+    wait_until(lambda: client("FLUSHALL"))
+    wait_until(lambda: client("SET", "gold", os.urandom(500_000)))
+
+
 @pytest.mark.parametrize(
     "mistake, counted",
     [(("DEL", "board"), "board"), (("RENAME", "board", "archive"), "archive")],
@@ -119,6 +128,14 @@ def test_a_node_goes_on_once_a_dead_member_is_removed(incident):
     lockstep("remove-node", dead.peer_address, "--force", *cluster.admin_flags, check=True)
     first.wait_for("serving")
     assert first.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
+
+
+def test_a_node_tells_of_a_write_that_then_finds_no_room(make_cluster, tmp_path):
+    cluster = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"])
+    incident, (node,) = Incident(cluster, tmp_path / "backup"), cluster.nodes
+    fill_flush_and_write(node.client())
+    incident.skip(incident.find("flushall"), node)
+    wait_until(lambda: "finds the cluster full" in node.output())
 
 
 def test_a_second_operation_may_be_skipped_later(incident):

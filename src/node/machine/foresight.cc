@@ -1,6 +1,7 @@
 #include "node/machine/foresight.h"
 
 #include "common/base/codec.h"
+#include "common/base/logging.h"
 #include "common/base/numbers.h"
 
 namespace lockstep::machine {
@@ -115,6 +116,15 @@ Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& atte
       return fenced_.contains(attempt) ? Fate::kBounced : Fate::kRan;
   }
   return Fate::kOpen;
+}
+
+void Foresight::on_outcome(OperationId operation_id, const Attempt& attempt, const Outcome& outcome) {
+  if (!outcome.refused_as_full || fate_of(operation_id, attempt) != Fate::kRan || std::exchange(has_met_full_, true))
+    return;
+  log_error(
+      "with --skip, operation {}.{} finds the cluster full, and later ones may too. If a node had run what is skipped, "
+      "those writes may have been acknowledged, and are lost",
+      operation_id.position, operation_id.index);
 }
 
 void Foresight::on_entry_applied(Position position, keyspace::Skips& skips) {

@@ -45,6 +45,7 @@ class Foresight final : public Precedent {
   };
 
   Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
+  void on_outcome(OperationId operation_id, const Attempt& attempt, const Outcome& outcome) override;
   void on_entry_applied(Position position, keyspace::Skips& skips) override;
 
   feed::Roster roster_;
@@ -52,6 +53,7 @@ class Foresight final : public Precedent {
   keyspace::Version version_;  // of the last operation read
   Position first_held_ = UINT64_MAX;
   bool reading_ = true;
+  bool has_met_full_ = false;
   std::map<OperationId, Skip> skips_;
   std::set<Attempt> fenced_;
 };
