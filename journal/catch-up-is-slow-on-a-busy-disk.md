@@ -36,11 +36,16 @@ data, and the time doubles whenever that ends a fetch. The messages are unchange
 
 One run each, on a busy machine. The last step halved the waits: with shares in exact proportion, one of the small runs was always out by chance.
 
-Under a heavier load on that disk a receiver of 64 MB then peaked at 65.8 MB. So the runs' extras together are no more than the buffer, a single
-slice is written in batches of 4 MB, and a node without a copy has its allocator give back what is free.
+**On busy cores** the fetch still took 15 s, of which the donor waited 3 for its disk. The receiver compared one chunk a job, so each 256 KB waited twice
+for a core. That is from reading, and shown on simulated time: it now compares all that have come in one job.
 
-**Tests.** `ThreeNodes.OneWithAnOldOrEmptyDiskCatchesUpInTimeThoughAllDisksAreSlow`, `OneTurnsToAnotherPeerWhenItsDonorsDiskHangs`, and
-`Scan.WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns`.
+**A bug that the fix made.** Nodes of 64 MB peaked at 66 to 69 MB under faults, where they had 48. Each piece that was read ahead had a new buffer, which the allocator
+keeps for a while after it is freed; a piece was held until all of it was passed; and the runs' extras came on top of the buffer. Now each run has one
+buffer, and those add up to the limit. A snapshot keeps two walks at most, a single slice is written in batches of 4 MB, and a node without a copy has its allocator
+give back what is free. The same run then peaked at 55 MB.
+
+**Tests.** `ThreeNodes.OneWithAnOldOrEmptyDiskCatchesUpInTimeThoughAllDisksAreSlow`, `OneTurnsToAnotherPeerWhenItsDonorsDiskHangs`,
+`CatchUp.SmallDataComesQuicklyThoughEachThreadWaitsLongForACore`, `Scan.WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns` and `Scan.AllocatesItsBuffersOnce`.
 
 **Cost.** A scan holds a 32nd of the memory, 4 MB at most, where it held 1 MB. Scans and merges copy their bytes once more. While the disk takes over
 1 ms, each wait starts up to 23 short threads. One donor bears all of a small copy, and if it fails another starts from the beginning.

@@ -44,7 +44,7 @@ Status Seeker::open_store() {
   log_info("fetching the data from {}", asked_[fetch_->first_donor()]);
   const auto state = machine::Checkpoint::decode(offer());
   if (state.ok() && total_of(state->sizes).stored_bytes() < catchup::kLargeDataBytes) {
-    fetch_->take_in_one_slice();
+    if (!env_.chaos.sometimes("a small copy is shared")) fetch_->take_in_one_slice();
     fetch_->set_patience(kDonorPatienceOnSmallData * patience_factor_);
   }
   const auto options = prepare_();

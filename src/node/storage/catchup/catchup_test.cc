@@ -319,6 +319,15 @@ TEST_F(CatchUp, OnlyLargeDataIsReadByAWorkerThatGivesWay) {
   }
 }
 
+TEST_F(CatchUp, SmallDataComesQuicklyThoughEachThreadWaitsLongForACore) {
+  stored_bytes = 20 * kMiB;
+  for (const char* name : {"donor", "receiver"}) world.machine(name).loop().timing().job = {10ms, 10ms};
+  const Duration began = world.now();
+  start(image_of(0, ""));
+  ASSERT_TRUE(finish().ok());
+  EXPECT_LT(world.now() - began, 500ms);  // there are over 80 chunks
+}
+
 TEST_F(CatchUp, ABusyDonorGivesLess) {
   start(image_of(0, ""));
   keep_donor_busy_for_a_second();

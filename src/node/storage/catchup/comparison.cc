@@ -3,8 +3,6 @@
 namespace lockstep::catchup {
 namespace {
 
-constexpr size_t kErasedBytesPerStep = 512 * kKiB;
-
 Mark mark_at(View marks, size_t place) { return load<Mark>(&marks[place * sizeof(Mark)]); }
 
 }  // namespace
@@ -21,6 +19,7 @@ void Comparison::sum_up(const store::Snapshot& base) {
     if (own[group] == mark_at(sums, group)) groups->bits.clear(group);
   }
   sums.clear();
+  summed = true;
 }
 
 void Comparison::step(const store::Snapshot& base) {

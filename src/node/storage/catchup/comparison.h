@@ -9,6 +9,8 @@ namespace lockstep::catchup {
 
 // Both `step` and `sum_up` block.
 struct Comparison {
+  static constexpr size_t kErasedBytesPerStep = 512 * kKiB;
+
   Slice slice;
   Point from;
   Point last;
@@ -17,6 +19,7 @@ struct Comparison {
 
   Bytes sums;                    // if there are any, `sum_up` comes first, and the marks are of the groups that differ
   std::optional<Groups> groups;  // those
+  bool summed = false;           // just now
   void sum_up(const store::Snapshot& base);
 
   Bytes marks;

@@ -83,29 +83,39 @@ Comparison* Lane::next_chunk(Point last) {
   return to_compare_.emplace_back(std::make_shared<Comparison>(std::move(comparison))).get();
 }
 
+// All in one job: on a busy machine, each passage between threads takes longer than a chunk does.
 void Lane::compare() {
   if (ended_ || !base_ || comparing_ || to_compare_.empty()) return;
   comparing_ = true;
-  worker_->run([comparison = to_compare_.front(),
-                base = base_] { comparison->sums.empty() ? comparison->step(*base) : comparison->sum_up(*base); },
-               [this, summing = !to_compare_.front()->sums.empty()] { compared(summing); });
+  auto count = std::make_shared<size_t>(0);
+  worker_->run(
+      [count, waiting = to_compare_, base = base_] {
+        for (size_t erased_bytes = 0; *count < waiting.size() && erased_bytes < Comparison::kErasedBytesPerStep;) {
+          Comparison& comparison = *waiting[(*count)++];
+          comparison.sums.empty() ? comparison.step(*base) : comparison.sum_up(*base);
+          erased_bytes += comparison.erased.size();  // which ends the job at one that is not finished
+        }
+      },
+      [this, count] { compared(*count); });
 }
 
-void Lane::compared(bool summed) {
+void Lane::compared(size_t count) {
   comparing_ = false;
-  if (ended_) return;
-  Comparison& comparison = *to_compare_.front();
-  if (!comparison.status.ok()) return owner_.on_damage(comparison.status);
-  owner_.erase(std::exchange(comparison.erased, {}));
-  if (summed) {
-    send(*comparison.groups);
-    narrowing_.push_back(std::move(to_compare_.front()));
-    to_compare_.pop_front();
-  } else if (comparison.finished) {
-    send(std::move(comparison.want));
-    kept_.push_back(std::move(comparison.kept));
-    to_compare_.pop_front();
+  for (; count > 0 && !ended_; --count) {
+    Comparison& comparison = *to_compare_.front();
+    if (!comparison.status.ok()) return owner_.on_damage(comparison.status);
+    owner_.erase(std::exchange(comparison.erased, {}));
+    if (std::exchange(comparison.summed, false)) {
+      send(*comparison.groups);
+      narrowing_.push_back(std::move(to_compare_.front()));
+      to_compare_.pop_front();
+    } else if (comparison.finished) {
+      send(std::move(comparison.want));
+      kept_.push_back(std::move(comparison.kept));
+      to_compare_.pop_front();
+    }
   }
+  if (ended_) return;
   wait_afresh();
   owner_.on_progress();
 }

@@ -33,7 +33,7 @@ class Lane final : private Conversation {
   void set_base(std::shared_ptr<const store::Snapshot> base) { base_ = std::move(base); }
   void set_patience(Duration patience);
   void begin(Job job);
-  void compare();  // the next chunk, if one waits and there is a base
+  void compare();  // the chunks that wait, if there is a base
 
   bool usable() const { return offered_ && !ended_; }
   bool ended() const { return ended_; }
@@ -46,7 +46,7 @@ class Lane final : private Conversation {
 
   bool take(Message message);
   Comparison* next_chunk(Point last);
-  void compared(bool summed);
+  void compared(size_t count);
   void wait_afresh();
 
   Owner& owner_;

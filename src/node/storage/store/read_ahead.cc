@@ -1,24 +1,29 @@
 #include "node/storage/store/read_ahead.h"
 
+#include <cstring>
+
 namespace lockstep::store {
 namespace {
 
 constexpr size_t kWindowBytes = 16 * kKiB;
 constexpr size_t kSpareBytes =
     64 * kKiB;  // on top of each share, or by chance one of the small runs would always be out
-constexpr size_t kFirstShareBytesMin = 32 * kKiB;
+constexpr size_t kShareBytesMin = 32 * kKiB;
 constexpr size_t kPieceBytesMax = kMiB;  // a cold read may have to wait behind it
-constexpr size_t kFirstDivisor = 16;
+constexpr size_t kFirstDivisor = 8;
 
 }  // namespace
 
 ReadAhead::ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes) : disk_(disk), divisor_(kFirstDivisor) {
   double total = 1;
   for (const auto& run : runs) total += static_cast<double>(run->data_bytes());
-  const size_t spare_bytes = std::min(kSpareBytes, buffer_bytes / std::max<size_t>(runs.size(), 1));
+  const size_t spare_bytes =
+      std::clamp(buffer_bytes / 2 / std::max<size_t>(runs.size(), 1), kShareBytesMin, kSpareBytes);
+  const auto shared_bytes = static_cast<double>(buffer_bytes - std::min(buffer_bytes, spare_bytes * runs.size()));
   for (const auto& run : runs) {
-    const double share = static_cast<double>(buffer_bytes) * static_cast<double>(run->data_bytes()) / total;
-    streams_.emplace_back(*this, static_cast<size_t>(share) + spare_bytes);
+    const auto share =
+        static_cast<size_t>(std::min(shared_bytes / total, 1.0) * static_cast<double>(run->data_bytes()));
+    streams_.emplace_back(*this, align_down(share + spare_bytes, io::kBlockBytes));
   }
 }
 
@@ -35,12 +40,11 @@ std::vector<Window> ReadAhead::windows(RunSpan runs) {
 void ReadAhead::fill(Visitor<void()> beside) {
   std::vector<Piece*> pieces;
   for (Stream& stream : streams_) stream.plan(divisor_, pieces);
-  divisor_ = std::max<size_t>(divisor_ / 4, 1);
+  divisor_ = std::max<size_t>(divisor_ / 2, 1);
   disk_.overlap(pieces.size() + 1, [&](size_t index) {
     if (index == pieces.size()) return beside();
-    auto& [table, extent, buffer] = *pieces[index];
-    extent.bytes =
-        align_down(table->file().read(extent.offset, buffer.first(extent.bytes)).value_or(0), io::kBlockBytes);
+    auto& [table, extent, bytes] = *pieces[index];
+    extent.bytes = align_down(table->file().read(extent.offset, {bytes, extent.bytes}).value_or(0), io::kBlockBytes);
   });
 }
 
@@ -54,16 +58,21 @@ void ReadAhead::Stream::seek(const Table& table, uint64_t offset) {
     return piece.table == &table && offset >= piece.extent.offset && offset < piece.extent.end();
   };
   pieces_.erase(pieces_.begin(), std::ranges::find_if(pieces_, holds));
-  passed_bytes_ = pieces_.empty() ? 0 : offset - pieces_.front().extent.offset;
-  if (!pieces_.empty()) return;
-  table_ = &table;
-  offset_ = align_down(offset, io::kBlockBytes);
+  offset = align_down(offset, io::kBlockBytes);
+  if (pieces_.empty()) {
+    table_ = &table;
+    offset_ = offset;
+  } else {
+    Piece& first = pieces_.front();
+    first.bytes += offset - first.extent.offset;
+    first.extent = {offset, first.extent.end() - offset};
+  }
 }
 
 Result<size_t> ReadAhead::Stream::read(const Table& table, uint64_t offset, std::span<char> into) {
   seek(table, offset);
   size_t copied = copy(table, offset, into);
-  if (copied < into.size() && into.size() <= kFirstShareBytesMin / 4 * 3) {
+  if (copied < into.size() && into.size() <= kShareBytesMin / 4 * 3) {
     owner_.fill([] {});
     copied = copy(table, offset, into);
   }
@@ -81,23 +90,26 @@ size_t ReadAhead::Stream::copy(const Table& table, uint64_t offset, std::span<ch
   for (const Piece& piece : pieces_) {
     const uint64_t at = offset + copied;
     if (piece.table != &table || at < piece.extent.offset || at >= piece.extent.end()) break;
-    copied += View(piece.buffer.data(), piece.extent.bytes)
+    copied += View(piece.bytes, piece.extent.bytes)
                   .copy(into.data() + copied, into.size() - copied, at - piece.extent.offset);
   }
   return copied;
 }
 
 void ReadAhead::Stream::plan(size_t divisor, std::vector<Piece*>& planned) {
-  const uint64_t wanted_bytes = std::max(share_bytes_ / divisor, kFirstShareBytesMin);
+  const uint64_t wanted_bytes = std::max(align_down(buffer_.size() / divisor, io::kBlockBytes), kShareBytesMin);
   uint64_t held_bytes = 0;
   for (const Piece& piece : pieces_) held_bytes += piece.extent.bytes;
-  held_bytes -= passed_bytes_;
   if (held_bytes > wanted_bytes / 4 * 3) return;
+  char* front = buffer_.data();
+  for (Piece& piece : pieces_) {
+    piece.bytes = static_cast<char*>(std::memmove(front, piece.bytes, piece.extent.bytes));
+    front += piece.extent.bytes;
+  }
   while (held_bytes < wanted_bytes && table_ != nullptr) {
     const uint64_t end = align_up(table_->id().index.end(), io::kBlockBytes);
-    const uint64_t bytes =
-        std::min({align_up(wanted_bytes - held_bytes, io::kBlockBytes), kPieceBytesMax, end - offset_});
-    planned.push_back(&pieces_.emplace_back(table_, Extent{offset_, bytes}, AlignedBuffer(bytes)));
+    const uint64_t bytes = std::min({wanted_bytes - held_bytes, kPieceBytesMax, end - offset_});
+    planned.push_back(&pieces_.emplace_back(table_, Extent{offset_, bytes}, buffer_.data() + held_bytes));
     held_bytes += bytes;
     if (offset_ += bytes; offset_ < end) continue;
     const auto next = std::next(place());

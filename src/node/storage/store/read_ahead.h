@@ -15,6 +15,7 @@ namespace lockstep::store {
 // It must outlive its windows.
 class ReadAhead {
  public:
+  // It takes no more than `buffer_bytes`, unless that is under 32 KB a run.
   ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes);
 
   // One for each of the runs, which must outlive them. A later walk may go on through what is left of the same runs.
@@ -24,12 +25,12 @@ class ReadAhead {
   struct Piece {
     const Table* table;
     Extent extent;  // shortened to what could be read
-    AlignedBuffer buffer;
+    char* bytes;
   };
 
   class Stream final : public Window::Source {
    public:
-    Stream(ReadAhead& owner, size_t share_bytes) : owner_(owner), share_bytes_(share_bytes) {}
+    Stream(ReadAhead& owner, size_t share_bytes) : owner_(owner), buffer_(share_bytes) {}
 
     void follow(const Run& run);
     void seek(const Table& table, uint64_t offset) override;
@@ -41,12 +42,11 @@ class ReadAhead {
     size_t copy(const Table& table, uint64_t offset, std::span<char> into) const;
 
     ReadAhead& owner_;
-    const size_t share_bytes_;
+    const AlignedBuffer buffer_;  // the pieces lie in it in order
     const Tables* tables_ = nullptr;
     const Table* table_ = nullptr;  // with `offset_`, where the next piece begins
     uint64_t offset_ = 0;
     std::deque<Piece> pieces_;
-    uint64_t passed_bytes_ = 0;  // of the first piece
   };
 
   void fill(Visitor<void()> beside);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/io/memory.h"
 #include "sim/world.h"
 #include "testing/store_driver.h"
 
@@ -37,6 +38,17 @@ TEST_F(Scan, WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns) {
   const Duration before = machine.loop().spent();
   EXPECT_TRUE(testing::all_records(*driver.store().snapshot()).value() == records);
   EXPECT_LT((machine.loop().spent() - before) / 1ms, 60);
+}
+
+TEST_F(Scan, AllocatesItsBuffersOnce) {
+  fill(12, 16 * kKiB);
+  int megabytes = 0;
+  const auto count = [&](const Key& /*key*/, View /*value*/) {
+    megabytes += io::allocated_much() ? 1 : 0;
+    return true;
+  };
+  ASSERT_TRUE(driver.store().snapshot()->scan(0, 0, count).ok());
+  EXPECT_LT(megabytes, 6);
 }
 
 TEST_F(Scan, GivesValuesThatAreLongerThanWhatItReadsAhead) {

@@ -80,7 +80,10 @@ class RunsSnapshot final : public Snapshot {
   Walk resume(Point from) const {
     const std::lock_guard lock(mutex_);
     const auto found = std::ranges::find_if(parked_, [&](const Walk& walk) { return walk.leads_to(from); });
-    if (found == parked_.end()) return {};
+    if (found == parked_.end()) {
+      if (parked_.size() == kParkedWalksMax) parked_.erase(parked_.begin());  // before the new one takes memory
+      return {};
+    }
     Walk walk = std::move(*found);
     parked_.erase(found);
     return walk;
