@@ -15,6 +15,10 @@ files and read every table's index. Nothing said that a node which does not serv
 no job or read starts, and when those under way have ended they are destroyed with no wait. The `Caretaker` then does the blocking work on one worker, in
 order. Tails, dumps and frozen copies use workers that outlive them. A node says `diverged` only once that mark is on disk.
 
+**A bug that the fix made.** A lone donor, as in another zone, sends its first chunk unasked. If that came before the store was open, the receiver took it to be
+out of turn, and on a slow disk never caught up. A review found it: no simulated node took that path. They do at random now, and
+`CatchUp.ALoneDonorMayBeginBeforeTheStoreIsOpen` shows it.
+
 **Tests.** The simulator ends any run in which a node's loop calls the disk, closes a file that has reads under way or no name, or destroys a worker
 that has a job (`sim::Loop::forbid_waits`). So every test of whole nodes, and every seed, checks it. Also
 `ThreeNodes.OneGoesOnAnsweringWhereverInItsCatchUpItsDiskHangs`.

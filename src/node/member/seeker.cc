@@ -72,7 +72,7 @@ void Seeker::try_next() {
     return nullptr;
   };
   const auto done = [this](const Status& status) { fetched(status); };
-  if (std::exchange(tried_together_, true)) {
+  if (std::exchange(tried_together_, true) || env_.chaos.sometimes("a copy comes from a lone donor")) {
     asked_ = {std::move(donors_.front())};
     donors_.pop_front();
     fetch_ = std::make_shared<catchup::Fetch>(

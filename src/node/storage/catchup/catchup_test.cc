@@ -107,6 +107,13 @@ class CatchUp : public ::testing::Test {
         receiver_.loop, receiver_endpoint_->connect("donor:1", wire::Service::kSnapshot),
         [=, this] { return store::open(receiver_, options); }, 5, [this](const Status& status) { result = status; });
   }
+  void start_with_a_store_that_opens_late(const std::shared_ptr<MemoryImage>& into) {
+    fetch.emplace(
+        receiver_.loop, receiver_endpoint_->connect("donor:1", wire::Service::kSnapshot),
+        [] { return std::unique_ptr<store::Store>(); }, 5, [this](const Status& status) { result = status; });
+    world.run_for(1s);
+    fetch->fill(opener(into, false)());
+  }
   void start_from_all(const std::shared_ptr<MemoryImage>& into, bool wants_checkpoints = false, Bytes zone = "east") {
     result.reset();
     std::vector<std::unique_ptr<wire::Link>> links;
@@ -164,6 +171,13 @@ TEST_F(CatchUp, AnEmptyStoreGetsEverythingOnceTheDonorIsFarEnough) {
   world.run_for(5s);
   EXPECT_FALSE(fetch->offered());
   applied = 5;
+  ASSERT_TRUE(finish().ok());
+  expect_same(*copy);
+}
+
+TEST_F(CatchUp, ALoneDonorMayBeginBeforeTheStoreIsOpen) {
+  const auto copy = image_of(100, "old", 10);
+  start_with_a_store_that_opens_late(copy);
   ASSERT_TRUE(finish().ok());
   expect_same(*copy);
 }

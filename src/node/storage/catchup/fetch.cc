@@ -109,7 +109,7 @@ void Fetch::finish(const Status& outcome) {
 }
 
 void Fetch::on_progress() {
-  if (ended_ || !store_) return;
+  if (ended_) return;
   bool complete = jobs_.empty();
   for (Lane& lane : lanes_) {
     if (!lane.usable()) continue;
@@ -119,6 +119,7 @@ void Fetch::on_progress() {
     }
     complete &= !lane.job();
   }
+  if (!store_) return;  // a lone donor does not wait for it, so its lane has begun
   const uint64_t batch_bytes =
       std::min<uint64_t>(in_order_ ? kBatchBytesInOrder : kBatchBytes, store_->batch_bytes_max());
   if (!writing_ && (complete || gathering_->bytes() >= batch_bytes)) write(complete);
