@@ -9,3 +9,5 @@ loop that waits for the time cannot push it ahead. It can run ahead of the log's
 A read gives the later of its node's estimate and that last microsecond, so time never goes back between a script and a read. Two reads in one millisecond still agree: giving them digits of their own could put them ahead of the next script.
 
 `Time.RisesWithEachLoggedScriptAndStandsStillWithinOne` shows both versions. It costs 16 bytes of the catalog.
+
+Scripts in one transaction share their microsecond. So they do in Valkey 9.1, where three scripts and a `TIME` in one `MULTI` all gave the same.

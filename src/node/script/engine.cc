@@ -149,7 +149,7 @@ Program Engine::State::build(Kind kind, View source, cache::WorkLimit limit, boo
   // that push each other's programs out would hold up the node.
   const bool pauses = paid || txn.kind() == cache::Txn::Kind::kAside || (!context.writable && misses_to_pause_ > 0);
   if (misses_to_pause_ > 0) --misses_to_pause_;
-  const Meter meter({.limit = limit, .surcharges = since3, .txn = &txn, .txn_pauses = pauses});
+  const Meter meter({.limit = limit, .since3 = since3, .txn = &txn, .txn_pauses = pauses});
   try {
     Program program = sandbox.compile(kind, source);
     if (!pauses) misses_to_pause_ += program.compile_units / kUnitsPerPausedMiss;

@@ -212,7 +212,7 @@ Program Sandbox::compile(Kind kind, View source) {
   program.image = take_image();
   Meter& meter = *Meter::current();
   meter.surcharge(2 * heap_.collection_ticks() + heap_.image().size() / kUncachedImageBytesPerTick);
-  if (meter.surcharges()) meter.settle();
+  if (meter.since3()) meter.settle();
   program.compile_units = meter.units();
   program.compile_bytes = meter.bytes();
   return program;
@@ -232,7 +232,7 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
   host_.scope = &scope;
   host_.read_only = invocation.read_only;
   Meter meter({.limit = call.txn().limit(),
-               .surcharges = catalog.behaviour >= 3,
+               .since3 = catalog.behaviour >= 3,
                .txn = &call.txn(),
                .txn_pays = true,
                .txn_pauses = true});
@@ -256,7 +256,7 @@ void Sandbox::run(const Program& program, const Invocation& invocation, commands
     reply_with_error(invocation.name, call.reply);
   }
   meter.settle();
-  if (meter.surcharges())
+  if (meter.since3())
     call.txn().refund_bytes(copy_bytes + heap_.paid_bytes() - image_bytes);  // the next script has the same heap
 }
 

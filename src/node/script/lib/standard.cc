@@ -94,11 +94,14 @@ int wrap_coroutine(lua_State* lua) {
   return 1;
 }
 
-int load_results(lua_State* lua, View source, const char* name) {
-  if (load_source(lua, source, name) == 0) return 1;
+int load_failure(lua_State* lua) {
   lua_pushnil(lua);
   lua_insert(lua, -2);
   return 2;
+}
+
+int load_results(lua_State* lua, View source, const char* name) {
+  return load_source(lua, source, name) == 0 ? 1 : load_failure(lua);
 }
 
 int loadstring(lua_State* lua) {
@@ -113,7 +116,11 @@ int load(lua_State* lua) {
   for (;; lua_pop(lua, 1)) {
     lua_pushvalue(lua, 1);
     charge(16);
-    lua_call(lua, 0, 1);
+    if (!Meter::current()->since3()) {
+      lua_call(lua, 0, 1);
+    } else if (protected_call(lua, 0, 1, 0) != 0) {
+      return load_failure(lua);
+    }
     if (!lua_isnil(lua, -1) && lua_isstring(lua, -1) == 0) raise(lua, "reader function must return a string");
     if (view_at(lua, -1).empty()) return load_results(lua, source.view(), name);
     source.add(view_at(lua, -1));

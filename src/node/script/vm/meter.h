@@ -19,7 +19,7 @@ class Meter {
  public:
   struct Terms {
     cache::WorkLimit limit;
-    bool surcharges = false;    // from behaviour 3
+    bool since3 = false;        // behaviour 3, which has the surcharges
     cache::Txn* txn = nullptr;  // is told of memory
     bool txn_pays = false;      // else the work may be done on some nodes only
     bool txn_pauses = false;
@@ -37,8 +37,8 @@ class Meter {
     if (owed_ticks_ >= credit_ticks_) settle();
   }
   // For work that behaviour 2 does not count. It is settled with the next charge, so it never throws.
-  void surcharge(uint64_t ticks) { owed_ticks_ += terms_.surcharges ? ticks : 0; }
-  bool surcharges() const { return terms_.surcharges; }
+  void surcharge(uint64_t ticks) { owed_ticks_ += terms_.since3 ? ticks : 0; }
+  bool since3() const { return terms_.since3; }
   // Once the heap has outgrown a processor's cache, there is a surcharge for reaching places in it.
   void note_heap(View heap);
   bool heap_is_large() const { return cache_ != nullptr; }

@@ -50,9 +50,7 @@ const Node* main_position(const Table& table, const Slot& key) {
   }
 }
 
-bool may_be_slow(const Table& table) {
-  return (table.log2_nodes > 3 && Meter::current()->surcharges()) || heap_is_large();
-}
+bool may_be_slow(const Table& table) { return (table.log2_nodes > 3 && Meter::current()->since3()) || heap_is_large(); }
 
 // Keys with one hash share a chain, which a search has walked up to the slot that it found.
 void surcharge_search(const Table& table, const Slot& key, const Slot* found) {
@@ -101,7 +99,7 @@ PROBE(const String*, intern, "_Z12luaS_newlstrP9lua_StatePKcm", lua_State* lua, 
     surcharge(size > 5 && data[size - 5] == 'e' ? 128 : 8);  // an exponent of three digits
   }
   for (const String* link = string->next; link != nullptr; link = link->next) ticks += 2;
-  if (Meter::current()->surcharges()) surcharge_similar(*thread_of(lua).globals, string);
+  if (Meter::current()->since3()) surcharge_similar(*thread_of(lua).globals, string);
   charge(ticks);
   return string;
 }
