@@ -128,8 +128,12 @@ std::vector<std::pair<View, const commands::Command*>> eligible() {
 std::vector<Bytes> random_command(Choose choose) {
   static const auto all = eligible();
   const auto& [group, command] = all[choose(all.size())];
-  std::vector<Bytes> words = absl::StrSplit(to_absl(command->name), '|');
-  Writer(group, choose, words).expand(command->syntax);
+  return random_call(group, *command, choose);
+}
+
+std::vector<Bytes> random_call(View group, const commands::Command& command, Choose choose) {
+  std::vector<Bytes> words = absl::StrSplit(to_absl(command.name), '|');
+  Writer(group, choose, words).expand(command.syntax);
   return words;
 }
 

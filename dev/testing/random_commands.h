@@ -9,5 +9,6 @@ namespace lockstep::testing {
 
 // `choose(n)` gives a number below n. Never a local command or a script; often a malformed one.
 std::vector<Bytes> random_command(Visitor<uint64_t(uint64_t bound)> choose);
+std::vector<Bytes> random_call(View group, const commands::Command& command, Visitor<uint64_t(uint64_t bound)> choose);
 
 }  // namespace lockstep::testing

@@ -271,8 +271,12 @@ Overflow to_overflow(View argument) {
   refuse("ERR Invalid OVERFLOW type specified");
 }
 
+constexpr size_t kArgumentsPerStep = 3;  // at least
+constexpr size_t kStepBytes = 40;
+
 std::vector<FieldStep> parse_field_steps(Args args) {
   std::vector<FieldStep> steps;
+  steps.reserve(args.size() / kArgumentsPerStep);
   FieldStep step;
   for (Options options(args, 2); options.more();) {
     if (options.take("overflow", 1)) {
@@ -300,6 +304,7 @@ template <bool kMayWrite>
 void bitfield(Call& call) {
   const View key = call.args[1];
   call.txn().charge(call.args.size() / 4);
+  if (call.context().catalog.behaviour >= 3) call.txn().charge_bytes(call.args.size() / kArgumentsPerStep * kStepBytes);
   const std::vector<FieldStep> steps = parse_field_steps(call.args);
   uint64_t written_end = 0;
   for (const FieldStep& step : steps) {

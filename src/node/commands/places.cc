@@ -30,7 +30,10 @@ double to_unit_m(View argument) {
 void reply_distance(resp::Reply& reply, double distance) { reply.bulk(fmt::format("{:.4f}", distance)); }
 
 // Unlike a score, a coordinate is printed with 17 decimals.
-void reply_point(resp::Reply& reply, Point point) {
+void reply_point(Call& call, Point point) {
+  constexpr uint64_t kPrintingUnits = 6;
+  if (call.context().catalog.behaviour >= 3) call.txn().charge(kPrintingUnits);
+  resp::Reply& reply = call.reply;
   reply.array(2);
   for (const double degrees : {point.longitude, point.latitude}) {
     const Bytes text = format_long_double(degrees);
@@ -84,7 +87,7 @@ void geopos(Call& call) {
     if (kAsHash) {
       score ? call.reply.bulk(geo::geohash_of(geo::point_of(*score))) : call.reply.null();
     } else {
-      score ? reply_point(call.reply, geo::point_of(*score)) : call.reply.null_array();
+      score ? reply_point(call, geo::point_of(*score)) : call.reply.null_array();
     }
   }
 }
@@ -268,7 +271,7 @@ class Search {
       out.bulk(match.member);
       if (with_distance_) reply_distance(out, match.distance);
       if (with_score_) out.integer(static_cast<int64_t>(match.score));
-      if (with_point_) reply_point(out, geo::point_of(match.score));
+      if (with_point_) reply_point(call_, geo::point_of(match.score));
     }
   }
 

@@ -158,7 +158,10 @@ void sort(Call& call) {
   if (options.gets.empty()) options.gets = {"#"};
   std::vector<std::optional<Bytes>> results;
   for (const Bytes& element : ordered_elements(call, options)) {
-    for (const View pattern : options.gets) results.push_back(look_up(call, pattern, element));
+    for (const View pattern : options.gets) {
+      results.push_back(look_up(call, pattern, element));
+      if (!results.back() && call.context().catalog.behaviour >= 3) keep(call.txn(), {});  // a null takes a place too
+    }
   }
   if (!options.destination) {
     call.reply.array(results.size());

@@ -2,13 +2,18 @@
 //
 // Random commands are blown up in the ways that hide work: huge or very many elements, long names, repeated arguments,
 // and loops in scripts and transactions. A pipeline costs what its operations do, so it needs no case of its own.
+// Every command in the table is also run with each of its options, cold and hot, so none can forget to charge.
 // COST_SEEDS makes the search longer and COST_RATIO stricter. The worst seen on a busy machine is half the default.
-#include <gtest/gtest.h>
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+#include <set>
 
 #include "node/machine/behaviour.h"
 #include "testing/costs.h"
 #include "testing/machine_rig.h"
 #include "testing/random_commands.h"
+#include "testing/session.h"
 
 #if COSTS_ARE_REAL
 
@@ -18,12 +23,16 @@ namespace {
 using testing::Words;
 
 constexpr int kOperationsPerSeed = 400;
+constexpr int kCallsPerCommand = 30;
+constexpr int kCallsMax = 50'000;  // to have each option accepted once
+constexpr uint64_t kUnitsPerCommand = 40'000;
 constexpr uint64_t kAllowance = 60'000;
 constexpr double kMicrosecondsPerUnit = 0.5;
 constexpr double kFreeMicroseconds = 300;
 constexpr double kRequestBytesPerUnit = 32;  // as small allowances count them
-constexpr size_t kMemoryRatio = 5;           // a buffer that doubles is there three times, beside its source
-constexpr size_t kFreeBytes = 2 * kMiB;
+constexpr size_t kMemoryRatio = 4;           // a buffer that doubles is there three times, beside its source
+constexpr size_t kFreeBytes = 256 * kKiB;
+constexpr size_t kFreeColdBytes = 4 * kMiB;  // for the cache, which counts its own
 
 // Elements of one shape differ only at their ends, so that comparing them takes longest.
 struct Shape {
@@ -49,6 +58,11 @@ std::vector<Words> fillings(const Shape& shape, const Bytes& suffix) {
     commands.push_back({"PFADD", "hyperloglog" + suffix, element});
     commands.push_back({"XADD", "stream" + suffix, fmt::format("{}-1", number), "a", element});
   }
+  for (size_t number = 0; number < shape.elements && suffix == "2"; number += 2) {
+    commands.push_back({"HEXPIRE", "hash2", "1000", "FIELDS", "1", shape.element(number)});
+    commands.push_back(
+        {"SET", "string:" + shape.element(number).substr(shape.element_bytes / 100 * 99), "1", "EX", "1000"});
+  }
   commands.push_back({"XREADGROUP", "GROUP", "g", "h", "COUNT", std::to_string(shape.elements / 2), "STREAMS",
                       "stream" + suffix, ">"});
   return commands;
@@ -56,16 +70,22 @@ std::vector<Words> fillings(const Shape& shape, const Bytes& suffix) {
 
 Words blown_up(Words words, const Shape& shape, Rng& rng) {
   if (words.size() > 1 && rng.chance(0.4)) words[1 + rng.below(words.size() - 1)] = shape.element(rng.below(6));
-  if (words.size() > 2 && rng.chance(0.2)) words[2 + rng.below(words.size() - 2)] = rng.chance(0.5) ? "9999" : "-9999";
+  if (words.size() > 2 && rng.chance(0.2))
+    words[2 + rng.below(words.size() - 2)] = rng.chance(0.5) ? "99999" : "-99999";
   if (words.size() > 2 && words.size() < 100 && rng.chance(0.4)) {
-    const Words tail(words.end() - static_cast<ptrdiff_t>(1 + rng.below(std::min<size_t>(words.size() - 2, 3))),
-                     words.end());
+    Words tail(words.end() - static_cast<ptrdiff_t>(1 + rng.below(std::min<size_t>(words.size() - 2, 3))), words.end());
     size_t bytes = 0;
     for (const Bytes& word : tail) bytes += word.size() + 8;
-    const size_t copies = std::min<size_t>(3000, kMiB / bytes);
-    for (size_t copy = 0; copy < copies; ++copy) words.insert(words.end(), tail.begin(), tail.end());
-    for (const size_t place : {1, 2}) {  // where a count of keys may be
-      if (words[place] == "1" || words[place] == "2") words[place] = std::to_string(words.size() - place - 1);
+    const size_t varied = rng.below(2 * tail.size());
+    if (varied < tail.size()) bytes += shape.element_bytes;
+    for (size_t copy = std::min<size_t>(rng.chance(0.5) ? 3000 : 20'000, kMiB / bytes); copy > 0; --copy) {
+      if (varied < tail.size()) tail[varied] = shape.element(copy);
+      words.insert(words.end(), tail.begin(), tail.end());
+    }
+    for (size_t place = 1; place < std::min<size_t>(words.size(), 8); ++place) {  // where a count may be
+      const bool is_count = place < 3 || words[place - 1] == "FIELDS";
+      if (is_count && (words[place] == "1" || words[place] == "2"))
+        words[place] = std::to_string(words.size() - place - 1);
     }
   }
   return words;
@@ -96,58 +116,142 @@ struct Cost {
   double charged_microseconds = 0;
   size_t bytes = 0;
   size_t charged_bytes = 0;
+  bool was_cold = false;
+  bool was_refused = false;
+  Bytes reply;
 };
 
-Cost measure(const DryRun::Ground& ground, const Request& request) {
+Cost measure(const DryRun::Ground& ground, const Request& request, uint64_t allowance, cache::Hold& hold) {
   Bytes out;
   resp::Reply reply(out, resp::Protocol::kResp2);
   Outcome outcome;
-  const Runner::Run how{.purpose = Runner::Purpose::kPrepare,
+  const Runner::Run how{.purpose = writes(request) ? Runner::Purpose::kPrepare : Runner::Purpose::kRead,
                         .now = ground.state.time,
                         .clock = ground.state.time,
                         .version = ground.state.version + 1,
-                        .allowance = {kAllowance, UINT64_MAX}};
-  cache::Hold hold(ground.cache, [] {});
+                        .hold = &hold,
+                        .allowance = {allowance, UINT64_MAX}};
   Cost cost;
   cost.bytes = testing::peak_bytes([&] {
     const double start = testing::processor_microseconds();
-    ground.runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return hold; });
+    cost.was_cold =
+        ground.runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return hold; }) == Runner::End::kCold;
     cost.microseconds = testing::processor_microseconds() - start;
   });
 
   const size_t request_bytes = operation_of(request).size();
-  const double units = static_cast<double>(std::min(ground.runner.txn().units(), kAllowance)) +
+  cost.was_refused = outcome.failed;
+  const double units = static_cast<double>(std::min(ground.runner.txn().units(), allowance)) +
                        static_cast<double>(request_bytes) / kRequestBytesPerUnit;
   cost.charged_microseconds = kFreeMicroseconds + kMicrosecondsPerUnit * units;
   cost.charged_bytes = ground.runner.txn().bytes() + out.capacity() + request_bytes;
+  cost.reply = std::move(out);
   return cost;
 }
 
-class Costs : public ::testing::TestWithParam<int> {};
+// The words of a syntax line that are given as they stand.
+std::set<Bytes> options_of(const commands::Command& command) {
+  std::set<Bytes> options = absl::StrSplit(to_absl(command.syntax), absl::ByAnyChar(" []<>|"), absl::SkipEmpty());
+  std::erase_if(options, [](const Bytes& word) { return word[0] < 'A' || word[0] > 'Z'; });
+  return options;
+}
 
-TEST_P(Costs, AreCloseToWhatIsCharged) {
-  const int ratio = testing::from_environment("COST_RATIO", 12);
-  sim::World world(GetParam());
-  testing::MachineRig rig(world, {});
-  testing::WrittenLog log;
-  const std::array shapes{kShapes[GetParam() % kShapes.size()], kShapes[world.rng().below(kShapes.size())]};
-  log.upgrade();
-  log.write(fillings(shapes[0], "1"));
-  log.write(fillings(shapes[1], "2"));
-  rig.play(log);
-  ASSERT_EQ(rig.machine->state().catalog.behaviour, kBehaviourVersion);
-
-  for (int left = kOperationsPerSeed; left > 0; --left) {
-    const std::vector<Words> steps = random_steps(shapes[world.rng().below(2)], world.rng());
-    const testing::Parsed parsed(steps, steps.size() > 1);
-    Cost cost = measure(rig.machine->ground(), parsed.request);
-    // The run is undone, so it can be made again: a page fault or an interrupt is not its own doing.
-    for (int again = 0; again < 4 && cost.microseconds > ratio * cost.charged_microseconds; ++again) {
-      cost.microseconds = std::min(cost.microseconds, measure(rig.machine->ground(), parsed.request).microseconds);
-    }
-    EXPECT_LT(cost.microseconds / cost.charged_microseconds, ratio) << "time of " << described(steps);
-    EXPECT_LT(cost.bytes, kFreeBytes + kMemoryRatio * cost.charged_bytes) << "memory of " << described(steps);
+class Costs : public ::testing::TestWithParam<int> {
+ protected:
+  void fill(const Shape& first, const Shape& second) {
+    testing::WrittenLog log;
+    log.upgrade();
+    log.write(fillings(first, "1"));
+    log.write(fillings(second, "2"));
+    rig_.play(log);
+    ASSERT_EQ(rig_.machine->state().catalog.behaviour, kBehaviourVersion);
   }
+
+  // Each cold run is held to its own charge. Returns the cost of the last run.
+  Cost expect_charged(const std::vector<Words>& steps, uint64_t allowance) {
+    const int ratio = testing::from_environment("COST_RATIO", 12);
+    const testing::Parsed parsed(steps, steps.size() > 1);
+    const DryRun::Ground ground = rig_.machine->ground();
+    cache::Hold hold(ground.cache, [] {});
+    for (;;) {
+      Cost cost = measure(ground, parsed.request, allowance, hold);
+      const size_t bytes_max = (cost.was_cold ? kFreeColdBytes : kFreeBytes) + kMemoryRatio * cost.charged_bytes;
+      // The run is undone, so it can be made again. An interrupt is not its own doing, nor a buffer that is kept.
+      const auto seems_dear = [&] {
+        return cost.microseconds > ratio * cost.charged_microseconds || cost.bytes > bytes_max;
+      };
+      for (int again = 0; again < 4 && !cost.was_cold && seems_dear(); ++again) {
+        const Cost other = measure(ground, parsed.request, allowance, hold);
+        cost.microseconds = std::min(cost.microseconds, other.microseconds);
+        cost.bytes = std::min(cost.bytes, other.bytes);
+      }
+      EXPECT_LE(cost.bytes, bytes_max) << "memory of " << described(steps);
+      if (cost.was_cold) {
+        EXPECT_TRUE(world_.run_until([&] { return !hold.waiting(); }, 60s));
+        continue;
+      }
+      EXPECT_LT(cost.microseconds / cost.charged_microseconds, ratio) << "time of " << described(steps);
+      return cost;
+    }
+  }
+
+  // RESTORE needs a real payload.
+  Words large_call(View group, const commands::Command& command, const Shape& shape) {
+    Rng& rng = world_.rng();
+    Words words = testing::random_call(group, command, [&](uint64_t bound) { return rng.below(bound); });
+    const size_t payload = command.name == "restore" || command.name == "lockstep|extend" ? 3 : 0;
+    if (command.name == "zrange" && std::ranges::count(words, "BYLEX") != 0)
+      std::tie(words[2], words[3]) = std::pair("-", "+");
+    if (payload == 0) return rng.chance(0.3) ? words : blown_up(words, shape, rng);
+    Bytes& key = words[command.keys.first];
+    const Bytes reply = expect_charged({{"DUMP", key}}, UINT64_MAX).reply;
+    words[payload] = View(reply).substr(0, reply.size() - 2).substr(std::min(reply.find('\n') + 1, reply.size() - 2));
+    if (command.name == "restore") key = "restored";
+    return words;
+  }
+
+  sim::World world_{static_cast<uint64_t>(GetParam())};
+  testing::MachineRig rig_{world_, {.read_delay = 100us}};
+};
+
+TEST_P(Costs, OfLoopsAreCloseToWhatIsCharged) {
+  const std::array shapes{kShapes[GetParam() % kShapes.size()], kShapes[world_.rng().below(kShapes.size())]};
+  fill(shapes[0], shapes[1]);
+  for (int left = kOperationsPerSeed; left > 0; --left)
+    expect_charged(random_steps(shapes[world_.rng().below(2)], world_.rng()), kAllowance);
+}
+
+TEST_P(Costs, OfEveryCommandAndOptionAreCloseToWhatIsCharged) {
+  const Shape& shape = kShapes[GetParam() % kShapes.size()];
+  fill(shape, shape);
+  for (const commands::Family& family : commands::families()) {
+    rig_.go_cold();
+    for (const commands::Command& command : family.commands) {
+      if (command.run == nullptr || command.has(commands::kAdmin) || family.group == "scripting") continue;
+      std::set<Bytes> untried = options_of(command);
+      untried.emplace(command.name.substr(0, command.name.find('|')));
+      uint64_t units = 0;
+      for (int call = 0;
+           (call < kCallsPerCommand && units < kUnitsPerCommand) || (call < kCallsMax && !untried.empty()); ++call) {
+        const Words words = large_call(family.group, command, shape);
+        if (commands::lookup(std::vector<View>(words.begin(), words.end())) == nullptr) continue;
+        const Cost cost = expect_charged({words, {"DBSIZE"}}, cache::WorkLimit().units);
+        units += static_cast<uint64_t>(cost.charged_microseconds / kMicrosecondsPerUnit);
+        for (const Bytes& word : cost.was_refused ? std::span<const Bytes>() : words) untried.erase(word);
+      }
+      EXPECT_THAT(untried, ::testing::IsEmpty()) << "were never accepted by " << command.name;
+    }
+  }
+}
+
+TEST(Cost, OfSortCountsTheNullsThatItHolds) {
+  testing::Session redis;
+  redis.catalog.behaviour = kBehaviourVersion;
+  redis.catalog.settings.work.bytes = 2 * kMiB;
+  redis({"EVAL", "for i = 1, 1000 do redis.call('RPUSH', 'list', i) end", "0"});
+  Words sort{"SORT_RO", "list"};
+  for (int get = 0; get < 900; ++get) sort.insert(sort.end(), {"GET", "none"});
+  EXPECT_LT(testing::peak_bytes([&] { redis(sort); }), kMemoryRatio * 2 * kMiB);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Costs, ::testing::Range(0, testing::from_environment("COST_SEEDS", kShapes.size())));

@@ -96,6 +96,13 @@ constexpr auto kEndlessAndSlow = std::to_array<View>(
      "local s = ('error(1) --'):rep(10^5) local f = loadstring(s) while true do pcall(f) end",
      "local f = loadstring('local a ' .. ('if a then ' .. ('a=a '):rep(10^5) .. ' end '):rep(3) .. 'return a.b') "
      "while true do pcall(f) end",
+     "redis.call('RPUSH', 'l', ('x'):rep(2^21)) while true do redis.call('LPUSH', 'l', 1) redis.call('LPOP', 'l') end",
+     "redis.call('ZADD', 'z', 1, ('x'):rep(2^21)) while true do redis.call('ZADD', 'z', 2, 1) redis.call('ZREM', 'z', "
+     "1) end",
+     "redis.call('HSET', 'h', 1, ('x'):rep(2^21)) while true do redis.call('HSET', 'h', 2, 1) redis.call('HDEL', 'h', "
+     "2) end",
+     "for i = 1, 1000 do redis.call('GEOADD', 'g', 1, 1, i) end while true do redis.call('GEORADIUS', 'g', 1, 1, 1, "
+     "'km', 'WITHCOORD') end",
      "local x = 0 for i = 1, 10^12 do x = x + i % 7 end",
      "while true do local x = tonumber('1e-320') + tonumber('1.7e308') end",
      "local x = 1e-300 / 3 while true do local s = x .. '' end",

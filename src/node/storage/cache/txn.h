@@ -180,6 +180,7 @@ class Txn {
     if (bytes >= kBytesPassedPerUnit && passes_cost_) charge(bytes / kBytesPassedPerUnit);
   }
   void set_passes_cost(bool cost) { passes_cost_ = cost; }
+  bool huge_records_cost() const { return huge_records_cost_; }
   void set_huge_records_cost(bool cost) { huge_records_cost_ = cost; }  // from behaviour 3
   void charge_bytes(uint64_t bytes) {  // for memory that a command takes besides records
     charge_pass(bytes);
