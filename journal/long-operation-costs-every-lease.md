@@ -12,6 +12,8 @@ A node that has no write in the queue need not speak, so a dead one costs nothin
 
 Strict reads still wait, since a faster node may have *shown* a later state. A node on such a lease takes no new writes. It lasts 30 s at most, or a node whose disk has hung would seem well for ever.
 
+`KEYS`, `SCAN` and `DBSIZE` go by the last entry's time, and had relied on the lease to keep that recent. At first they showed keys long after their deadlines. They now wait for the log if that can be so.
+
 Not taken: the positions that nodes report to the leader, which come too late to prove anything about the present; and holding back a fast node's answers, which would let one slow node slow all.
 
 **Tests.** `HeldUp.EverywhereItStopsNoReadAndLaterWritesAreRefused`, and `OnOneNodeItStopsThatNodesReads` for the other side. `Vouching.*` has the rule.

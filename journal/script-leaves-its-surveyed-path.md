@@ -28,6 +28,8 @@ The filter is salted, or a chain could be built of names that it lets through.
 **Progress is a turn in which all hold still.** A script that has left its plan calls for a turn. Each node says that it is ready and logs no more writes, so when the caller has applied all those words, the
 state is the one that the script will meet. It is surveyed then, and logged as any heavy write. Nodes go on by their own clocks after 0.4 s, and none of this decides an outcome.
 
+A script that seeds its draws with `TIME` takes another way even then, and at first could never run. It is now told the time of that survey, which lies between its sending and its reply.
+
 Besides, a cold script's declared keys are all read at once, and scouts follow a chain for as long as the tether does.
 
 | not taken | why |
@@ -40,10 +42,13 @@ Besides, a cold script's declared keys are all read at once, and scouts follow a
 ## Tests and cost
 
 `Admitted.*` has each way in, on simulated time. `WorkersThatEmptyOneQueueAllGetThrough`, `AScriptWhoseWayEveryOtherWriteChangesGetsThrough` and `KeysThatAreNewSinceItsSurveyDoNotUndoAScript` have the honest scripts.
+`AdmittedCrowd` sends random commands on cold collections from many clients, and found nothing in 48 seeds.
 
-Scripts that contend for over 100 undeclared records now run one at a time, in six rounds of the log each, and other writes wait for four of those. One that picks over 100 stored keys by the microseconds of `TIME` is refused.
+Scripts that contend for over 100 undeclared records now run one at a time, in six rounds of the log each, and other writes wait for four of those.
 
 ## What is left
 
-The rule bounds one operation. A pipeline of scripts that each follow one link, from where the last one stopped, is still read link by link. To bound that, only a few hundred undeclared keys could be in the log at once, hot or not.
+The rule bounds one operation. A pipeline of scripts that each follow one link, from where the last one stopped, is still read link by link: 800 hold up other writes for 4 s, though reads now go on
+(`Admitted.KnownFaultScriptsThatFollowOneLinkEachHoldUpOthers`). No node can foresee it, and to the log it looks like 800 scripts that read a hot setting. To bound it, only about 250 undeclared keys could be in the log at once, hot or not;
+the benchmark's undeclared trades need ten times that. Sparing keys that were lately written does not help, as settings are only read. This was not built.
 A plan lists 8 MB of names at most, and the rest are allowed without being read ahead.

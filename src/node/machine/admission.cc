@@ -365,6 +365,7 @@ void Admission::survey_restless() {
   }
   if (first == nullptr) return;
   first->submission.restless = false;
+  first->still_at = state_.version;
   CHECK(operation_.decode(first->operation));
   chosen_ = first->survey = surveyor_.survey(operation_.request, true);
 }
@@ -402,7 +403,7 @@ bool Admission::take_turn() {
 
 void Admission::send_first(Queue& queue, uint8_t scale) {
   const uint64_t expected = expected_units(queue);
-  auto [submission, operation, survey, planned, reply_room] = take_first(queue);
+  auto [submission, operation, survey, planned, reply_room, still_at] = take_first(queue);
   if (submission.scale == 0) queue.moved_at = loop_.now();
   submission.sent_at = loop_.now();
   ++queue.sent;
@@ -419,6 +420,7 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
     const bool fetched = operation_.request.terms->heavy();
     operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
     if (state_.catalog.behaviour >= 3) operation_.request.terms->plan->survey = {found.filter, found.version};
+    if (found.version >= still_at) operation_.request.terms->plan->time = found.time;  // else older than the request
     surveyor_.use_up(survey);
   }
   listener_.outbox()->add(operation_.request, submission);

@@ -61,8 +61,9 @@ class Admission final : private Turns::Owner {
     Outbox::Submission submission;
     Bytes operation;
     Surveyor::SurveyPtr survey;
-    bool planned = false;                // its survey's findings have been taken into account
-    std::optional<uint64_t> reply_room;  // promised, once it is first
+    bool planned = false;                     // its survey's findings have been taken into account
+    std::optional<uint64_t> reply_room;       // promised, once it is first
+    keyspace::Version still_at = UINT64_MAX;  // when all held still for its survey
 
     size_t bytes() const { return sizeof *this + operation.size(); }
   };

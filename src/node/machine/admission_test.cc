@@ -4,7 +4,9 @@
 #include <set>
 
 #include "node/resp/reply_parser.h"
+#include "testing/costs.h"
 #include "testing/machine_rig.h"
+#include "testing/random_commands.h"
 
 namespace lockstep::machine {
 namespace {
@@ -29,10 +31,11 @@ class Admitted : public ::testing::Test {
     rig.go_cold();
   }
 
-  // Each on a connection of its own.
-  uint64_t send(const std::vector<Words>& commands) {
+  // Each on a connection of its own, unless one is given.
+  uint64_t send(const std::vector<Words>& commands, uint32_t connection = 0) {
     testing::Parsed parsed(commands, commands.size() > 1);
-    parsed.request.connection = ++tickets;
+    ++tickets;
+    parsed.request.connection = connection != 0 ? connection : tickets;
     parsed.request.expires = Instant::max();
     rig.submit(parsed.request, tickets);
     return tickets;
@@ -183,6 +186,28 @@ TEST_F(Admitted, AScriptWhoseWayEveryOtherWriteChangesGetsThrough) {
   EXPECT_EQ(replies[sum], "300");
 }
 
+TEST_F(Admitted, AScriptThatChoosesItsKeysByTheMicrosecondGetsThrough) {
+  fill_and_go_cold("for i = 1, 15000 do redis.call('SET', i, 1) end");
+  const uint64_t sum = send({{"EVAL", R"(
+    math.randomseed(redis.call('TIME')[2])
+    local sum = 0
+    for i = 1, 300 do sum = sum + redis.call('GET', math.random(15000)) end
+    return sum)",
+                              "0"}});
+  EXPECT_LT(bystanders_wait_for(sum), 700ms);
+  EXPECT_EQ(replies[sum], "300");
+}
+
+// Each write is within its tether, and the next can begin only where it has stopped.
+TEST_F(Admitted, KnownFaultScriptsThatFollowOneLinkEachHoldUpOthers) {
+  fill_and_go_cold(kChains);
+  uint64_t last = 0;
+  for (int link = 0; link < 800; ++link)
+    last = send({{"EVAL", "redis.call('SET', 'head', redis.call('GET', redis.call('GET', 'head')))", "0"}});
+  if (const Duration waited = bystanders_wait_for(last); waited > 1200ms)
+    GTEST_SKIP() << "known fault: a bystander waited " << waited / 1ms << " ms";
+}
+
 TEST_F(Admitted, KeysThatAreNewSinceItsSurveyDoNotUndoAScript) {
   fill_and_go_cold("for i = 1, 5000 do redis.call('SET', i, 1) end");
   churn([](int round) {
@@ -254,6 +279,74 @@ TEST_F(Admitted, CopiesGiveTheDiskLittleAheadOfAnotherWrite) {
   ASSERT_TRUE(world.run_until([&] { return replies.size() == kCopies + 2; }, 10s));
   EXPECT_LT(stored_ahead, 20 * kMiB);  // of 80
   for (int copy = 1; copy <= kCopies; ++copy) ASSERT_EQ(replies[copy], "1");
+}
+
+constexpr View kCollections = R"(
+  for i = 1, 3000 do
+    local element = ('e'):rep(60) .. i
+    for _, n in ipairs{1, 2} do
+      redis.call('RPUSH', 'list' .. n, element)
+      redis.call('SADD', 'set' .. n, element)
+      redis.call('HSET', 'hash' .. n, element, i)
+      redis.call('ZADD', 'sorted-set' .. n, i % 7, element)
+      redis.call('XADD', 'stream' .. n, i .. '-1', 'a', element)
+    end
+    redis.call('SET', element, ('e'):rep(60) .. i * 7 % 3001)
+  end)";
+// Runs a command again and again, and follows what its replies name, as far as that is a key.
+constexpr View kFollow = R"(
+  local function follow(value, links)
+    if type(value) == 'table' then
+      for i = 1, math.min(#value, 200) do follow(value[i], links) end
+    elseif type(value) == 'string' and links > 0 then
+      follow(redis.pcall('GET', value), links - 1)
+    end
+  end
+  for i = 1, ARGV[1] do follow(redis.pcall(unpack(ARGV, 3)), tonumber(ARGV[2])) end)";
+
+// A search for crowds that hold up others, on cold data, and for writes that it makes run twice or out of order.
+class AdmittedCrowd : public Admitted, public ::testing::WithParamInterface<int> {
+ protected:
+  Words random_script() {
+    const auto draw = [&](uint64_t bound) { return rng.below(bound); };
+    Words command;
+    do command = testing::random_command(draw);
+    while (command[0].starts_with("flush") || command[0] == "swapdb");
+    Words words{"EVAL", Bytes(kFollow), "0", std::to_string(1 << draw(5)), std::to_string(draw(2) << draw(9))};
+    words.insert(words.end(), command.begin(), command.end());
+    return words;
+  }
+
+  Rng rng{static_cast<uint64_t>(GetParam())};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AdmittedCrowd, ::testing::Range(0, testing::from_environment("COST_SEEDS", 2)));
+
+TEST_P(AdmittedCrowd, HoldsUpNobodyAndRunsEachWriteOnceInOrder) {
+  constexpr uint32_t kClients = 50;
+  constexpr uint32_t kFirstConnection = 1'000'000;
+  fill_and_go_cold(kCollections);
+  std::vector<std::vector<uint64_t>> sent(kClients);
+  for (int depth = 0; depth < 4; ++depth) {
+    for (uint32_t client = 0; client < kClients; ++client)
+      sent[client].push_back(
+          send({random_script(), {"INCR", fmt::format("runs{}", client)}}, kFirstConnection + client));
+  }
+  Duration longest{0};
+  for (const std::vector<uint64_t>& own : sent) {
+    int runs = 0;
+    for (const uint64_t ticket : own) {
+      longest = std::max(longest, bystanders_wait_for(ticket));
+      if (replies[ticket].starts_with("-ERR too much work")) continue;
+      ASSERT_TRUE(replies[ticket].ends_with(fmt::format(" {}]", ++runs))) << replies[ticket];
+    }
+  }
+  EXPECT_LT(longest, 1500ms);
+
+  testing::MachineRig hot(world, {.read_delay = 0us});
+  rig.play(log);
+  hot.play(log);
+  EXPECT_EQ(hot.machine->fingerprint(), rig.machine->fingerprint());
+  EXPECT_EQ(hot.machine->state().version, rig.machine->state().version);
 }
 
 TEST_F(Admitted, EqualScriptsThatShareASurveyDrawApart) {

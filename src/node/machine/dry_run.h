@@ -24,6 +24,7 @@ class DryRun {
     size_t marks = 0;   // these three are for a cache::Tether
     Bytes filter;
     keyspace::Version version = 0;
+    UnixMs time = 0;
   };
 
   // `wake` is called from the loop when the records that a cold run missed have been read.
@@ -53,7 +54,8 @@ class DryRun {
                 .disk_units = runner.txn().disk_units(),
                 .seed = findings.seed,
                 .marks = footprint.marks().size(),
-                .version = how.version - 1};
+                .version = how.version - 1,
+                .time = how.now};
     if (end == Runner::End::kDone && request != nullptr && hides_keys(*request))
       findings.filter = cache::filter_of(footprint.marks(), findings.seed);
     return end;

@@ -17,6 +17,7 @@ constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
 
 // A logged operation holds up all others, and more than the default would outlast the nodes' leases.
 constexpr uint64_t kLoggedUnitsMax = cache::WorkLimit().units;
+constexpr UnixMs kSurveyAgeMsMax = 1000;
 constexpr Duration kUnslicedTime =
     10ms;  // far more than a run's patience takes, unless something is charged too little
 
@@ -43,6 +44,13 @@ cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   if (catalog.behaviour >= 3 && context.writable) limit.units = std::min(limit.units, kLoggedUnitsMax);
   if (catalog.behaviour >= 2) limit.bytes = catalog.work_bytes();
   return limit;
+}
+
+// Or a script that chooses its keys by the microsecond could never follow its plan.
+void keep_time_of_survey(const Terms& terms, keyspace::Context& context) {
+  if (!terms.plan || context.now - terms.plan->time > kSurveyAgeMsMax) return;
+  keyspace::ToldTime& told = context.catalog.since3.told_time;
+  keyspace::assign(context.txn, told, {context.version, std::max(terms.plan->time * 1000, told.microseconds + 1)});
 }
 
 bool is_dry(Runner::Purpose purpose) {
@@ -157,7 +165,10 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
       if (!how.lists_named_keys) open_keys(*request);
       txn_.note_into(*how.footprint);
     }
-    if (request->terms && catalog_.behaviour >= 3 && hides_keys(*request)) tether(*request);
+    if (request->terms && catalog_.behaviour >= 3 && hides_keys(*request)) {
+      tether(*request);
+      keep_time_of_survey(*request->terms, context);
+    }
     run_request(*request, context, reply, outcome);
     if (txn_.cold() && how.purpose == Purpose::kApply && hides_keys(*request)) {
       txn_.lift_limit();

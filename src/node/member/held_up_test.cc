@@ -68,6 +68,18 @@ TEST_F(HeldUp, EverywhereItStopsNoReadAndLaterWritesAreRefused) {
   for (const sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
 }
 
+TEST_F(HeldUp, NoKeyIsSeenLongAfterItsDeadline) {
+  ask(0, {"EVAL", "redis.call('SELECT', 1) redis.call('SET', 'brief', 1, 'PX', 500)", "0"});
+  slow_down_all();
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(3s);
+  const auto& counted = send(1, {{"SELECT", "1"}, {"DBSIZE"}});
+  const auto& listed = send(1, {{"SELECT", "1"}, {"KEYS", "*"}});
+  world.run_for(5s);
+  EXPECT_EQ(counted.at(1).value.number, 0);  // or it is refused
+  EXPECT_TRUE(listed.at(1).value.items.empty());
+}
+
 TEST_F(HeldUp, OnOneNodeItStopsThatNodesReads) {
   slow_down(2);
   send(2, {{"APPEND", "cold0", "!"}});
