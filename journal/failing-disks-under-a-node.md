@@ -11,4 +11,7 @@ A first version made a failed sync tear the file at once. A merge then read the 
 It ended 293 times, always with status 1 and the cause, and served at most 2.5 s after each spell. Its 10,000 answers were right, none of 195,000 acknowledged writes was lost, and its peers never repaired. Reads through io_uring pass the library by, so those
 met only the damage that was on the disk.
 
+The same errors, without the silent ones, then struck all three nodes at once, and a cluster's only node, for 170 s each and with a log of 4 MB. Both served again within 5 s of each spell, with every acknowledged write. That is more than is promised. It holds
+because a node drops no file until a peer that serves has offered its data.
+
 **What it rests on.** A node ends when a write fails, so something has to start it again, as the packaged service does. A disk that stays too small for `--disk` ends it again each time.
