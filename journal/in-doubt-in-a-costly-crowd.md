@@ -13,7 +13,8 @@ The first margin was three times the longest delay of 2 s. Delays jumped from 20
 a bystander that had been held for 0.9 s was refused though it would have run, and heavy writes, for which the log is drained first, never got their turn.
 
 **Tests.** `HeldUp.WritesThatHaveBouncedOrAreVoidAreRefused`, on simulated time. `test_heavy_work.py` takes `INDOUBT` only if the kernel shows that a member waited for a core a fifth of the time, or a sync took 200 ms.
-With three nodes and four busy loops on two cores, deep pipelines still get it: a write that is in the log cannot be called back, and the machine's speed cannot be foreseen.
+With three nodes and four busy loops on two cores, 100 heavy scripts got 0 to 98 of them before, and in two runs of six none was acknowledged, which is how the test failed. Now they get 0 to 10, and one or two run.
+Deep pipelines still get it there: a write that is in the log cannot be called back, and the machine's speed cannot be foreseen.
 `test_work_limit.py` took any error for "too much work", so one `TRYAGAIN` on a starved machine misled its search. It and `test_memory.py` now ask again under `ONCE` until they have the write's own reply, and judge that.
 
 **Cost.** A crowd's writes are refused after as little as 0.5 s, where some would have run by 1.5 s. Of 60,000 pipelined scripts about 13,000 ran, against 18,000.

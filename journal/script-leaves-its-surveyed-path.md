@@ -44,7 +44,8 @@ Besides, a cold script's declared keys are all read at once, and scouts follow a
 `Admitted.*` has each way in, on simulated time. `WorkersThatEmptyOneQueueAllGetThrough`, `AScriptWhoseWayEveryOtherWriteChangesGetsThrough` and `KeysThatAreNewSinceItsSurveyDoNotUndoAScript` have the honest scripts.
 `AdmittedCrowd` sends random commands on cold collections from many clients, and found nothing in 48 seeds.
 
-Scripts that contend for over 100 undeclared records now run one at a time, in six rounds of the log each, and other writes wait for four of those.
+Scripts that contend for over 100 undeclared records now run one at a time, in six rounds of the log each, and other writes wait for four of those. Twelve workers on three nodes took 150,000 cold jobs, 300 at a time, from a disk of 5 ms
+in 15 s, where it had been 7.6 s (one run each, on two cores). Other writes waited 0.12 s at most, and 0.41 s when a node was killed; every job was done once. Batches of 50 needed no turn.
 
 ## What is left
 

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from harness import Cluster, Error, encode
-from harness.busy_machine import Starvation
+from harness.busy_machine import Starvation, outcome
 from harness.slow_disk import slow_disk
 
 # Spins for ARGV[1] steps, then notes its number. A million steps are about 25,000 units.
@@ -70,7 +70,9 @@ def test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged(cluster, clie
         assert ran == [b"%d" % n for n in range(len(ran))]
         assert len(done) <= len(ran) <= len(done) + errors.count("INDOUBT")
         acknowledged += len(done)
-    assert acknowledged > 0 or starvation.seen
+    if acknowledged == 0:  # a starved node may need all of a crowd's time for one, but it must take that one alone
+        assert starvation.seen
+        assert outcome(cluster.client(), "EVAL", NOTE, 1, "alone", steps, 0) == 1
 
 
 def test_writes_of_a_costly_crowd_that_never_ran_are_refused(make_cluster):

@@ -5,7 +5,7 @@ import threading
 import time
 import uuid
 from pathlib import Path
-from typing import Any
+from typing import Any, Optional
 
 from .cluster import Cluster
 from .resp import Argument, Client, Error
@@ -48,7 +48,7 @@ class Starvation:
                     self.seen = True
 
 
-def outcome(client: Client, *command: Argument) -> Any:
+def outcome(client: Client, *command: Argument, passing_errors: Optional[list[Error]] = None) -> Any:
     """A write's own reply, however long it takes: it is sent again under ONCE while it is refused or in doubt."""
     name, end = str(uuid.uuid4()), time.monotonic() + 60
     while True:
@@ -57,3 +57,5 @@ def outcome(client: Client, *command: Argument) -> Any:
         if not isinstance(reply, Error) or reply.prefix not in ("TRYAGAIN", "INDOUBT"):
             return reply
         assert time.monotonic() < end, reply
+        if passing_errors is not None:
+            passing_errors.append(reply)
