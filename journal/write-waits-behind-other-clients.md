@@ -11,4 +11,7 @@ A deadline is looked at only when its request is dispatched, and nothing bounded
 
 **Test.** `Pipeline.AWriteIsAnsweredInTimeThoughItsConnectionComesBehindManyCostlyOnes`. In the two runs the slowest answers were then 1.1 and 1.6 s.
 
-**Cost.** Costly pipelines with a write in them go first during their last half second. A command for the node itself, such as `CLIENT LIST`, is neither hurried nor refused, so thousands of those at once wait for each other.
+**Cost.** Costly pipelines with a write in them go first during their last half second.
+
+The crowd itself was late too: of 3,000 `CLIENT LIST`s, 1,137 had an answer after 12 s, since commands for the node itself were never refused. Those that take milliseconds (`CLIENT LIST`, `CONFIG GET` and `COMMAND`) now are, after 3.5 s, since at 4.5 the last answer still came after 5.2
+(`Pipeline.ALongReportThatIsLateIsRefusedAndOtherCommandsForTheNodeStillRun`).

@@ -9,6 +9,7 @@ namespace lockstep::server {
 namespace {
 
 constexpr Duration kHandOverWaitMax = 100ms;
+constexpr Duration kReportWaitMax = kReplyMax - 1s;  // a node is slow to see such a crowd arrive, and to refuse it
 
 // Whatever is wrong with it, its client takes the transaction to be over.
 bool is_exec(resp::Args args) {
@@ -87,6 +88,9 @@ bool is_strict_look(const Call& call, const Handler& handler) {
   return handler.has(kShowsCluster) && (call.strict || (call.session.strict && call.command->name != "info"));
 }
 
+// These take milliseconds, so a crowd of them has to end at its deadline, as reads do.
+bool is_long_report(View name) { return name == "client|list" || name == "config|get" || name.starts_with("command"); }
+
 Flow route(Call& call) {
   call.command = commands::lookup(call.args);
   if (call.command == nullptr) return reject_unknown(call);
@@ -115,6 +119,8 @@ Flow route(Call& call) {
   if (!call.command->has(commands::kLocal) && would_overtake_waiter(call)) return call.connection.wait(Wait::kProgress);
   if (!handler.exists()) return call.pass_on();
   if (call.connection.in_flight() > 0 && !handler.has(kEager)) return call.connection.wait(Wait::kReplies);
+  if (is_long_report(call.command->name) && call.connection.first_try() && call.connection.waited() >= kReportWaitMax)
+    return call.connection.refuse(machine::Refusal::kTryAgain);
   if (awaits_barrier) {
     const std::optional<Answer> passed = call.connection.ask(call.request(), {.strict = true});
     if (!passed) return Flow::kLater;

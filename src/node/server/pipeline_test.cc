@@ -298,6 +298,11 @@ TEST_F(Pipeline, AWriteIsAnsweredInTimeThoughItsConnectionComesBehindManyCostlyO
   EXPECT_LT(front_.host.loop().now() - start, 1500ms);
 }
 
+TEST_F(Pipeline, ALongReportThatIsLateIsRefusedAndOtherCommandsForTheNodeStillRun) {
+  node_.read_time = 5s;
+  EXPECT_EQ(codes("GET a; CLIENT SETNAME me; CLIENT LIST; COMMAND DOCS"), "nil OK TRYAGAIN TRYAGAIN");
+}
+
 TEST_F(Pipeline, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
   using Read = machine::Backend::Read;
   node_.reads_are_long = true;

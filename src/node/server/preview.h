@@ -20,7 +20,7 @@ class Preview {
   static constexpr size_t kWritesCounted = 4;
   size_t writes_behind();   // up to that many
   bool write_may_follow();  // also in a request that is too long to be seen whole
-  // One for the node itself, which may take long and is not refused for being late. Before the first is parsed.
+  // One for the node itself, which may take long. Before the first is parsed.
   bool begins_with_slow_local();
 
   void warm(const Session& session);      // has the processor fetch the keys of the next reads
