@@ -31,4 +31,4 @@ covers, and when it has bounced, it waits for room that covers the next.
 
 The last row takes a round of the log for each pair, so it is lower still on a real disk. A busy multiplexing client can be refused during an upgrade.
 
-**What is left.** Behaviour 1 has no allowances, so while a node of 0.2.0 is a member, a reply with no room is still kept in memory.
+**From 0.2.0.** Behaviour 1 has no allowances, so there the first option is taken: each such write is promised the largest reply. The same tests run beside a node of 0.2.0.

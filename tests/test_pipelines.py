@@ -5,7 +5,7 @@ import time
 import pytest
 
 from harness import Error, encode
-from harness.releases import release
+from harness.releases import VERSIONS, release
 from harness.resp import Push
 
 MIB = 1024 * 1024
@@ -20,10 +20,10 @@ def pair(make_cluster):
     cluster.agreed_digest()
 
 
-def half_upgraded(make_cluster, **options):
-    """Its first node is of this build, and its second of 0.3.0. That one starts first, or it might come too late."""
+def half_upgraded(make_cluster, version="0.3.0", **options):
+    """Its first node is of this build, and its second is old. That one starts first, or it might come too late."""
     cluster = make_cluster(form=False, logs=1, nodes=1, **options)
-    cluster.nodes[0].command[0] = release("0.3.0")
+    cluster.nodes[0].command[0] = release(version)
     cluster.form()
     cluster.add_node().start()
     cluster.nodes.reverse()
@@ -79,12 +79,14 @@ def test_a_long_read_between_writes_is_invalidated(pair):
     assert Push([b"invalidate", [b"price"]]) in replies[replies.index(b"10") :]
 
 
-@pytest.mark.parametrize("once, upgrading", [(False, False), (True, False), (False, True)])
+@pytest.mark.parametrize("once, upgrading", [(False, None), (True, None), *[(False, version) for version in VERSIONS]])
 def test_no_write_runs_whose_reply_has_no_room(make_cluster, once, upgrading):
     """The replies are 100 MB, and the spool holds 4."""
     flags = ["--disk", "64mb"]
     cluster = (
-        half_upgraded(make_cluster, node_flags=flags) if upgrading else make_cluster(logs=1, nodes=2, node_flags=flags)
+        half_upgraded(make_cluster, upgrading, node_flags=flags)
+        if upgrading
+        else make_cluster(logs=1, nodes=2, node_flags=flags)
     )
     value = b"v" * (MIB + 1)
     script = ("EVAL", "redis.call('INCR', KEYS[1]) return redis.call('GET', KEYS[2])", 2, "runs", "value")
@@ -92,8 +94,10 @@ def test_no_write_runs_whose_reply_has_no_room(make_cluster, once, upgrading):
         client("SET", "value", value)
         client.socket.sendall(b"".join(encode(*(("ONCE", "me", n) if once else ()), *script) for n in range(1, 101)))
         time.sleep(3)
+        assert int(cluster.client(1)("STRICT", "GET", "runs")) < 50
         replies = answered([client.read() for _ in range(100)])
-    assert 0 < len(replies) < 100 and all(reply == value for reply in replies)
+    assert replies and all(reply == value for reply in replies)
+    assert len(replies) < 100 or upgrading == "0.2.0"  # where they wait for their client to read, and then run
     with cluster.client(1) as client:
         assert int(client("STRICT", "GET", "runs")) == len(replies)
     cluster.agreed_digest()
@@ -111,8 +115,9 @@ def test_a_read_between_writes_has_no_work_limit_during_an_upgrade(make_cluster)
         assert len(replies[1]) == 3000
 
 
-def test_large_pops_go_on_during_an_upgrade_on_the_smallest_disk(make_cluster):
-    client = half_upgraded(make_cluster, node_flags=["--disk", "64mb"]).client()
+@pytest.mark.parametrize("version", VERSIONS)
+def test_large_pops_go_on_during_an_upgrade_on_the_smallest_disk(make_cluster, version):
+    client = half_upgraded(make_cluster, version, node_flags=["--disk", "64mb"]).client()
     jobs = [bytes([number]) * size for number, size in enumerate([10, 300_000, 3_000_000, 10] * 2)]
     for job in jobs:
         client("RPUSH", "jobs", job)

@@ -3,8 +3,8 @@
 #include <queue>
 
 #include "common/base/check.h"
-#include "node/commands/arguments.h"
 #include "node/machine/named_keys.h"
+#include "node/machine/returns_data.h"
 
 namespace lockstep::machine {
 namespace {
@@ -33,16 +33,6 @@ bool names_many_keys(const Request& request) {
   size_t keys = 0;
   for (const Step& step : request.steps) commands::for_each_key(*step.command, step.args, [&](size_t) { ++keys; });
   return keys > Allowances::kOrdinaryRecords;
-}
-
-// Any other has a short reply, or one that is about as long as itself.
-bool may_return_data(const Step& step) {
-  static constexpr std::array<View, 7> kTelltales{"get", "pop", "move", "read", "claim", "sort", "radius"};
-  const commands::Command& command = *step.command;
-  if (!command.has(commands::kWrite) || command.has(commands::kHidden)) return true;
-  if (command.name == "set")
-    return std::ranges::any_of(step.args.subspan(3), [](View option) { return commands::is_word(option, "get"); });
-  return std::ranges::any_of(kTelltales, [&](View part) { return command.name.find(part) != View::npos; });
 }
 
 }  // namespace
@@ -85,7 +75,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
 
 // Before behaviour 3 the terms name no room for the reply. But an allowance bounds that too, though loosely.
 bool Admission::scale_bounds_reply(const Request& request) const {
-  return state_.catalog.behaviour < 3 && std::ranges::any_of(request.steps, may_return_data);
+  return state_.catalog.behaviour < 3 && may_return_data(request);
 }
 
 bool Admission::needs_survey(const Request& request) {

@@ -8,6 +8,7 @@
 // What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
 // behind a read while the log is silent, since that read would have to be refused.
 #include "node/commands/arguments.h"
+#include "node/machine/returns_data.h"
 #include "node/server/clients.h"
 #include "node/server/connection.h"
 
@@ -40,8 +41,14 @@ Bytes Connection::error_reply(View text) {
 Flow Connection::execute(const machine::Request& request, const Intent& intent) {
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) {
-    const std::optional<Flow> flow = hold_back(intent);
-    return flow ? *flow : submit(request, intent);
+    if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
+    if (clients_.backend.behaviour() >= 2 || !machine::may_return_data(request)) return submit(request, intent);
+    // Behaviour 1 has no terms, so only the work limit bounds a reply.
+    const size_t longest = clients_.backend.settings().work.bytes / 2;
+    if (!room_for_reply(longest)) return wait(unanswered_.empty() ? Wait::kProgress : Wait::kReplies);
+    submit(request, intent);
+    unanswered_.promise(unanswered_.last(), longest);
+    return Flow::kDone;
   }
   if (unanswered_.empty()) return read(request, intent);
   if (!runs_alone_ && holds_up_writes()) return log_read(request, intent);
