@@ -44,4 +44,6 @@ together, but each checkpoint's cache allowed it anew, 31 MB each. There a lone 
 up to three times. On a disk that is over about two fifths full of data it is refused, where it used to be sent.
 
 **What no fix can remove.** A node cannot keep a reply for ever. A client that all but stops reading is closed once others need what it holds: its turn, its share of the spool, or the disk that new data has filled meanwhile.
-So is one in mid-reply when its node replaces its copy.
+
+**Still open.** A reply with no room in the spool is cut off if its node falls behind the log and replaces its copy meanwhile, since the checkpoint ends with the store
+(`test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy`, expected to fail). Keeping it would take disk space from the catch-up; we have not tried.
