@@ -12,6 +12,11 @@ be stopped. For the same reason, closing the copy waited for the job, on the loo
 
 **Cost.** On a crowded disk under heavy writes a digest may not finish. It is a check, so it does not slow the writers as a copy does.
 
+**Giving way at the last moment was too late.** The second case still failed at times, with waits of 6 s. A write waits for space at 7/8 of the disk. Merges then have only
+the last 32nds to work in, and must save the manifest every few tables. With 6 ms added to each disk call and 12 MB of writes a second, one write to the store waited 8 s.
+Now a digest is withdrawn once writes have taken half of the room that it began with, and a 16th of the disk. In the same run the disk then peaked at 202 MB of 300, not 287, and no client
+waited over 0.24 s (`ThreeNodes.ADigestGivesWayWhileMergesStillHaveRoomToWorkIn`). At 35 MB a second that disk fell behind with no digest at all.
+
 **When its client leaves.** At first such a digest still ran to its end, and later ones waited for it. Each asker is now a weak reference, and a digest
 with none left is withdrawn. A client that has left looks like one that has only closed its sending side, as `nc` does, so it first gets the usual
 time of a read, and then `TRYAGAIN` (`test_a_digest_does_not_wait_for_one_that_nobody_wants`).

@@ -48,9 +48,15 @@ void Digests::fail(Wanted wanted, const Status& cause) {
   for (auto& [asker, done] : wanted.waiters) done(cause);
 }
 
-void Digests::abandon(const Status& cause) {
-  while (!wanted_.empty() && wanted_.begin()->second.abandoned != nullptr) {
-    fail(std::move(wanted_.extract(wanted_.begin()).mapped()), cause);
+// Once a write has to wait for room it is too late, since merges then have none to work in and take seconds.
+void Digests::give_way(const store::Usage& usage, uint64_t disk_bytes) {
+  const auto is_in_the_way = [&](const Wanted& wanted) {
+    const uint64_t taken = wanted.room_bytes - std::min(wanted.room_bytes, usage.room_bytes);
+    return usage.short_of_disk || taken > std::max(usage.room_bytes, disk_bytes / 16);
+  };
+  while (!wanted_.empty() && wanted_.begin()->second.abandoned != nullptr && is_in_the_way(wanted_.begin()->second)) {
+    fail(std::move(wanted_.extract(wanted_.begin()).mapped()),
+         absl::ResourceExhaustedError("writes needed the disk space that the digest held"));
   }
 }
 
@@ -86,6 +92,7 @@ void Digests::start(Position position) {
     const auto found = wanted_.find(position);
     if (found == wanted_.end() || found->second.abandoned) return;  // it was dropped, and perhaps asked for again
     const auto abandoned = found->second.abandoned = std::make_shared<std::atomic<bool>>();
+    found->second.room_bytes = machine_.usage().room_bytes;
     auto hex = std::make_shared<Result<Bytes>>();
     worker_->run(
         [hex, abandoned, snapshot = std::move(snapshot)] { *hex = digest_of(Abandonable(*snapshot, *abandoned)); },

@@ -19,7 +19,7 @@ class Digests {
   void request(std::optional<Position> at, std::weak_ptr<void> asker, Done done);
   void drop_unwanted();  // those whose askers have all gone
   void on_entry_applied();
-  void abandon(const Status& cause);  // those that hold snapshots
+  void give_way(const store::Usage& usage, uint64_t disk_bytes);  // to writes that need what their snapshots hold
 
  private:
   void start(Position position);
@@ -29,6 +29,7 @@ class Digests {
   struct Wanted {
     std::vector<std::pair<std::weak_ptr<void>, Done>> waiters;
     std::shared_ptr<std::atomic<bool>> abandoned;  // once it has its snapshot
+    uint64_t room_bytes = 0;                       // on the disk, then
   };
   static void fail(Wanted wanted, const Status& cause);
 

@@ -489,6 +489,22 @@ TEST_F(ThreeNodes, DigestsOfPositionsFarAheadDoNotKeepOthersOut) {
   EXPECT_EQ(ask(0, {"LOCKSTEP", "DIGEST"}), ask(1, {"LOCKSTEP", "DIGEST"}));
 }
 
+TEST_F(ThreeNodes, ADigestGivesWayWhileMergesStillHaveRoomToWorkIn) {
+  ask(0, {"SET", "gold", "value"});
+  machine::Machine& machine = *cluster.node(0).node()->machine();
+  cluster.node(0).machine.disk().timing().read = {5s, 5s};
+  ASSERT_TRUE(world.run_until([&] { return machine.applier().between_entries(); }, 1s));
+  Digests digests(machine, cluster.node(0).machine.loop().worker("digest", io::Urgency::kBackground), nullptr);
+  std::optional<Status> outcome;
+  digests.request(std::nullopt, {}, [&](const auto& digest) { outcome = digest.status(); });
+  world.run_for(1s);
+  const uint64_t room_bytes = machine.usage().room_bytes;
+  digests.give_way({.room_bytes = room_bytes / 8 * 5}, kGiB);
+  EXPECT_FALSE(outcome);
+  digests.give_way({.room_bytes = room_bytes / 8 * 3}, kGiB);
+  EXPECT_TRUE(absl::IsResourceExhausted(outcome.value_or(Status())));
+}
+
 TEST_F(ThreeNodes, OneThatIsStoppingStopsThoughItsCopyIsFoundWrongMeanwhile) {
   ask(1, {"SET", "gold", "value"});
   const sim::Member& member = cluster.node(flip_in_memory("gold"));

@@ -31,9 +31,9 @@ void Node::fit_disk() {
   if (copy_ && usage->overfull && copy_->machine().cache().stored_bytes() > disk_bytes / 32 * 17) {
     return refuse_as_too_small("--disk", disk_bytes);
   }
+  if (copy_) copy_->digests().give_way(*usage, disk_bytes);
   if (copy_ && usage->short_of_disk) {
     copy_->donor().hang_up();
-    copy_->digests().abandon(absl::ResourceExhaustedError("writes needed the disk space that the digest held"));
     abandon_dump("the node is short of disk");
     copy_->machine().long_reads().give_up_checkpoints();
   }
