@@ -31,7 +31,7 @@ All are charged from behaviour 3.
 The last showed only as `ZINCRBY` at 4.7 times its charge, under the test's limit. Beside an element of 5 MB, a script that pushes and pops took 0.4 to 1.5 s for a fiftieth of its budget, in a list, set, hash or sorted set. It
 is now under a second for the whole, as are 40 other loops around huge elements.
 
-`Cost.OfSortCountsTheNullsThatItHolds` and four more scripts of `Timed.*` show them. The cost: 6 units a coordinate pair, and 2 for each KB of a huge neighbour.
+`Cost.*` and three more scripts of `Timed.*` show them. A timed script for coordinates passed without the fix, so that test goes by units. The cost: 6 units a coordinate pair, and 2 for each KB of a huge neighbour.
 
 ## What is left
 

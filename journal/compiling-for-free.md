@@ -46,14 +46,14 @@ A test of 2,000 different scripts in a transaction then failed, and had before: 
 ## Memory
 
 20 clients that called three libraries of 4 MB got a node of 64 MB killed in 2 of 2 runs, at 75 MB. Every engine kept its last program however large, a run's copy of the image was not charged, and four long surveys could each hold a whole
-heap. Mending the first alone left it at 70 to 74 MB. Now only the engines that apply the log keep a program larger than the cache, the copy counts toward the run's bytes, and a survey that holds over a quarter of the work limit's bytes goes on alone: 60 MB in
+heap. Mending the first alone left it at 70 to 74 MB. Now only the engines that apply the log keep a program of over a quarter of the work limit's bytes, the copy counts toward the run's bytes, and a survey that holds over a quarter of the work limit's bytes goes on alone: 60 MB in
 3 runs, with the program's own file.
 
 ## Tests and cost
 
 `Compiling.*`, of which `CostsTheSameWhateverAnEngineHas` runs two nodes with different pasts, and `tests/test_large_libraries.py`. A call searches up to 256 numbers. Programs that do not fit together are paced like other costly writes: of the 24,000 calls
 that went round 200 scripts, 20,700 were refused at their deadline, and bystanders waited 0.1 s. A call into a library of 4 MB costs 6,000 units. One that takes over 500,000 units to load pays the rest at every call. A long read
-compiles a library that is larger than the cache each time.
+compiles a library of over that quarter each time.
 
 ## What is left
 

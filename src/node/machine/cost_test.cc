@@ -254,6 +254,16 @@ TEST(Cost, OfSortCountsTheNullsThatItHolds) {
   EXPECT_LT(testing::peak_bytes([&] { redis(sort); }), kMemoryRatio * 2 * kMiB);
 }
 
+TEST(Cost, OfCoordinatesCountsTheirPrinting) {
+  testing::Session redis;
+  redis.catalog.behaviour = kBehaviourVersion;
+  redis({"EVAL", "for i = 1, 1000 do redis.call('GEOADD', 'places', 1, 1, i) end", "0"});
+  redis("GEORADIUS_RO places 1 1 1 km");
+  const uint64_t without = redis.units();
+  redis("GEORADIUS_RO places 1 1 1 km WITHCOORD");
+  EXPECT_GT(redis.units(), without + 4000);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Costs, ::testing::Range(0, testing::from_environment("COST_SEEDS", kShapes.size())));
 
 }  // namespace

@@ -98,8 +98,8 @@ class Engine::State {
   // Of the running operation.
   uint64_t free_units_ = kCompileChargeMax;
   size_t borrowed_bytes_ = 0;
-  size_t kept_bytes_ = 0;       // afterwards
-  bool keeps_largest_ = false;  // even if it is larger than that
+  size_t kept_bytes_ = 0;        // afterwards
+  size_t kept_alone_bytes_ = 0;  // for a single program
 };
 
 const Program& Engine::State::compile(Kind kind, const Digest& digest, View source, Origin origin,
@@ -108,7 +108,9 @@ const Program& Engine::State::compile(Kind kind, const Digest& digest, View sour
   const bool since3 = catalog.behaviour >= 3;
   if (std::exchange(surcharges_, since3) != since3) programs_.clear();
   kept_bytes_ = cache_bytes(catalog);
-  keeps_largest_ = context.txn.kind() == cache::Txn::Kind::kMain || (context.writable && !context.dry);
+  // A node has a dozen engines, and only the two that apply the log can afford a program of any size.
+  const bool applies = context.txn.kind() == cache::Txn::Kind::kMain || (context.writable && !context.dry);
+  kept_alone_bytes_ = applies ? SIZE_MAX : std::max(kept_bytes_, catalog.work_bytes() / 4);
   const uint64_t name = hash64(digest.view(), static_cast<uint64_t>(kind));
   const bool unlisted = since3 && context.writable && !catalog.since3.programs.lists(name);
   const cache::WorkLimit limit = limit_for(origin, catalog);
@@ -164,11 +166,10 @@ Program Engine::State::build(Kind kind, View source, cache::WorkLimit limit, boo
   }
 }
 
-// A node has a dozen engines, and only the two that apply the log can afford a program that is larger than the cache.
 void Engine::State::end_operation() {
   programs_.end_operation();
   programs_.fit(kept_bytes_, 0);
-  if (!keeps_largest_ && programs_.bytes() > kept_bytes_) programs_.clear();
+  if (programs_.bytes() > kept_alone_bytes_) programs_.clear();
   free_units_ = kCompileChargeMax;
   borrowed_bytes_ = 0;
 }

@@ -101,8 +101,6 @@ constexpr auto kEndlessAndSlow = std::to_array<View>(
      "1) end",
      "redis.call('HSET', 'h', 1, ('x'):rep(2^21)) while true do redis.call('HSET', 'h', 2, 1) redis.call('HDEL', 'h', "
      "2) end",
-     "for i = 1, 1000 do redis.call('GEOADD', 'g', 1, 1, i) end while true do redis.call('GEORADIUS', 'g', 1, 1, 1, "
-     "'km', 'WITHCOORD') end",
      "local x = 0 for i = 1, 10^12 do x = x + i % 7 end",
      "while true do local x = tonumber('1e-320') + tonumber('1.7e308') end",
      "local x = 1e-300 / 3 while true do local s = x .. '' end",
