@@ -7,10 +7,12 @@ better had failed three times.
 
 **Fix.** The promise is about writes that have been *acknowledged*, and only the node that logged a write acknowledges it, after applying it. When all are stuck in one operation, none is stale.
 A node that falls behind already said so through the log every 40 ms. It now adds how far it has applied and the last entry that it has received. The second dates the word without a clock: it was said
-after every barrier that ended before that entry. A node looks through its queue for those words, and a barrier counts for the lease once each node with a queued write has vouched past it (`machine::Vouchers`).
-A node that has no write in the queue need not speak, so a dead one costs nothing.
+after every barrier that ended before that entry. A node looks through its queue for those words, and a barrier counts for the lease once every other member has vouched past it (`machine::Vouchers`).
 
-Strict reads still wait, since a faster node may have *shown* a later state. A node on such a lease takes no new writes. It lasts 30 s at most, or a node whose disk has hung would seem well for ever.
+At first only nodes with a write in the queue had to speak, which is all that the promise needs, and spares waiting for a dead one. But a node whose disk had hung then vouched for itself, and served old values for 30 s
+while the others showed its write. The simulator holds a serving node to all that another has *applied*, and we kept that.
+
+Strict reads still wait. A node on such a lease takes no new writes. It lasts 30 s at most, or a node whose disk has hung would seem well for ever.
 
 `KEYS`, `SCAN` and `DBSIZE` go by the last entry's time, and had relied on the lease to keep that recent. At first they showed keys long after their deadlines. They now wait for the log if that can be so.
 
@@ -18,4 +20,4 @@ Not taken: the positions that nodes report to the leader, which come too late to
 
 **Tests.** `HeldUp.EverywhereItStopsNoReadAndLaterWritesAreRefused`, and `OnOneNodeItStopsThatNodesReads` for the other side. `Vouching.*` has the rule.
 
-**Cost.** An idle cluster now logs those words during a long write too. A node that is 1.8 s slower than one with a queued write still loses its lease, as it must; so do all until the last has left 0.3.0.
+**Cost.** An idle cluster now logs those words during a long write too. A node that is 1.8 s slower than another still loses its lease. So do all while a member is down, or runs 0.3.0.

@@ -2,19 +2,17 @@
 
 namespace lockstep::machine {
 
-void Vouchers::note(Position position, feed::Incarnation origin, View operation) {
-  const Kind kind = kind_of(operation);
-  if (kind == Kind::kRequest) writers_.try_emplace(origin, position - 1);
-  if (kind != Kind::kStrain) return;
-  const auto writer = writers_.find(origin);
+void Vouchers::note(feed::Incarnation origin, View operation) {
+  if (kind_of(operation) != Kind::kStrain) return;
+  const auto member = others_.find(origin);
   const std::optional<Voucher> voucher = deserialize<Voucher>(operation.substr(1));
-  if (writer != writers_.end() && voucher && voucher->applied <= own_.applied && voucher->received > writer->second)
-    writer->second = voucher->received - 1;
+  if (member != others_.end() && voucher && voucher->applied <= own_.applied && voucher->received > member->second)
+    member->second = voucher->received - 1;
 }
 
 Position Vouchers::vouched() const {
   Position least = own_.received;
-  for (const auto& [origin, position] : writers_) least = std::min(least, position);
+  for (const auto& [member, position] : others_) least = std::min(least, position);
   return least;
 }
 

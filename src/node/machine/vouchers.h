@@ -1,8 +1,8 @@
-// Shows that a copy which is behind the log lacks no acknowledged write, as when one operation holds up every node.
+// Shows that a copy which is behind the log lacks nothing that another has, as when one operation holds up every node.
 //
-// Only the node that logged a write acknowledges it, and only after applying it. A node that falls behind says, through
-// the log, how far it has applied and which entry it has last received. So until that entry was committed, it had
-// acknowledged nothing beyond. Others read that as they receive it, long before its turn to be applied.
+// A node that falls behind says, through the log, how far it has applied and which entry it has last received. So until
+// that entry was committed, it had acknowledged and shown nothing beyond. Others read that as they receive it, long
+// before its turn to be applied.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,14 +24,14 @@ class Vouchers {
  public:
   explicit Vouchers(Voucher own) : own_(own) {}
 
-  // Each operation of another node that has been received and not applied, in order.
-  void note(Position position, feed::Incarnation origin, View operation);
-  // While the log was committed no further than this, no write was acknowledged that this copy lacks.
+  void await(feed::Incarnation member) { others_.try_emplace(member, 0); }  // each other one, before its operations
+  void note(feed::Incarnation origin, View operation);                      // each that is received and not applied
+  // While the log was committed no further than this, no member had applied anything that this copy lacks.
   Position vouched() const;
 
  private:
   Voucher own_;
-  absl::flat_hash_map<feed::Incarnation, Position> writers_;  // the same, for the writes of each
+  absl::flat_hash_map<feed::Incarnation, Position> others_;  // the same, for each
 };
 
 }  // namespace lockstep::machine

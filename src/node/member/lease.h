@@ -2,7 +2,7 @@
 //
 // A barrier that was asked for at local time t and has been applied proves that the copy holds every write
 // acknowledged before t. Time runs from the asking: an answer that sat in a socket through a pause proves nothing
-// newer. A barrier that has not been applied proves the same if its writes had not been acknowledged (vouchers.h).
+// newer. A barrier that has not been applied proves the same if no other node had applied it either (vouchers.h).
 #pragma once
 
 #include <deque>
@@ -43,7 +43,7 @@ class Lease {
     return number;
   }
 
-  // No write that the copy lacks was acknowledged while the log ended at or before this position.
+  // No node had applied anything that the copy lacks while the log ended at or before this position.
   void on_vouched(Position position) {
     for (const feed::Barrier& barrier : unapplied_) {
       if (barrier.commit <= position) vouched_until_ = std::min(barrier.asked + kLength, until_ + kVouchedMax);
@@ -83,7 +83,7 @@ class Lease {
   // A copy that is catching up could serve while still most of a lease behind, but its clients' writes would then wait
   // that long. So it first closes in on the log's end, if it can.
   static constexpr Duration kClosingInMax = 1s;
-  static constexpr Duration kVouchedMax = 30s;  // a node that is stuck alone must not seem well for ever
+  static constexpr Duration kVouchedMax = 30s;  // a node that is stuck must not seem well for ever
   static constexpr int64_t kRoundingMs = 5;
   static constexpr int kDriftDivisor = 16;  // this machine's clock may run so much slow
   static constexpr size_t kUnappliedMax = 4096;
