@@ -87,4 +87,5 @@ So scripts with large tables have lost up to three fifths of their room, which t
 
 ## What is left
 
-Prices are estimates. The model does not see jumps through megabytes of code, nor bytes picked from a long string; the first was not tried, and the second comes with the price of a call.
+Prices are estimates. We first thought that a byte picked from a long string came with the price of its call, but picking at random from 20 MB took 2.3 s. The model now sees the place that a library call
+names in a string: 1.2 s. It does not see jumps through megabytes of code, of which the worst that we could build took 1.2 s too.

@@ -199,6 +199,19 @@ TEST(Prices, OfDenormalArithmeticAreHighHoweverLongTheLoop) {
   }
 }
 
+TEST(Prices, OfJumpingAboutALongStringAreHigherThanOfGoingThroughIt) {
+  testing::Session redis;
+  redis.catalog.behaviour = machine::kBehaviourVersion;
+  const auto units_with = [&](View stride) {
+    constexpr View kPick =
+        "local s, byte, stride = ('x'):rep(4e6), string.byte, ARGV[1] + 0 "
+        "for i = 1, 5e5 do byte(s, i * stride % #s) end";
+    EXPECT_EQ(redis({"EVAL", kPick, "0", stride}), "nil");
+    return redis.units();
+  };
+  EXPECT_GT(units_with("7919"), units_with("1") * 3 / 2);
+}
+
 TEST(Prices, LeaveRoomForOrdinaryWork) {
   constexpr auto kJobs = std::to_array<View>(
       {"local t = {} for i = 1, 1e6 do t[i] = i end local sum = 0 for _, n in ipairs(t) do sum = sum + n end",

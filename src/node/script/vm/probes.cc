@@ -33,6 +33,20 @@ void reach_function(const Closure& closure) {
   }
 }
 
+// A library function that is given a string and then a number goes to that place in the string.
+void reach_in_string(std::span<const Slot> arguments) {
+  const String* string = nullptr;
+  for (const Slot& argument : arguments.first(std::min<size_t>(arguments.size(), 3))) {
+    if (argument.type == LUA_TSTRING && (string == nullptr || argument.as<String>()->size > string->size))
+      string = argument.as<String>();
+    if (argument.type != LUA_TNUMBER || string == nullptr) continue;
+    const auto size = static_cast<double>(string->size);
+    const double place = argument.value < 0 ? size + argument.value : argument.value;
+    if (place >= 0 && place <= size) reach(reinterpret_cast<const char*>(string + 1) + static_cast<size_t>(place));
+    return;
+  }
+}
+
 // Where the chain of nodes for a key begins.
 const Node* main_position(const Table& table, const Slot& key) {
   const uint32_t last = (uint32_t{1} << table.log2_nodes) - 1;
@@ -121,6 +135,8 @@ PROBE(int, call, "_Z12luaD_precallP9lua_StateP10lua_TValuei", lua_State* lua, Sl
   if (const Closure* closure = lua_closure_in(*function)) {
     surcharge(closure->prototype->frame_size / 4);
     if (heap_is_large()) reach_function(*closure);
+  } else if (heap_is_large()) {
+    reach_in_string({function + 1, thread_of(lua).top});
   }
   reach(function);  // another coroutine has another stack
   reach(thread_of(lua).frame);
