@@ -59,11 +59,12 @@ sim::Machine& LogCluster::add_node() {
 
 void LogCluster::boot_node(size_t i) {
   const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort), .zone = zone(i)};
-  nodes_[i]->boot([this, self, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
+  nodes_[i]->boot([this, i, self, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
     if (shape_.labelled)
       options.origin =
           std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
+    if (frozen_node_lists_.contains(i)) options.replicas = frozen_node_lists_[i];
     return std::make_unique<ToyNode>(env, ledger_, std::move(options));
   });
 }

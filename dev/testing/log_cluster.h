@@ -48,6 +48,7 @@ class LogCluster {
 
   // Each member starts with a list of all replicas there have been. This replica keeps the list as it is now instead.
   void freeze_list(size_t replica) { frozen_lists_.try_emplace(replica, addresses_); }
+  void freeze_node_list(size_t node) { frozen_node_lists_.try_emplace(node, addresses_); }
   sim::Machine& add_replica();
   sim::Machine& add_node();
   // Starts a second process with that member's address, on a new machine with this disk. The address leads there from
@@ -88,6 +89,7 @@ class LogCluster {
   Ledger ledger_{world_};
   std::vector<Bytes> addresses_;
   std::map<size_t, std::vector<Bytes>> frozen_lists_;
+  std::map<size_t, std::vector<Bytes>> frozen_node_lists_;
   std::map<const io::Env*, log::Memento> mementos_;
   std::vector<sim::Machine*> replicas_;
   std::vector<sim::Machine*> nodes_;

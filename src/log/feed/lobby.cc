@@ -106,13 +106,17 @@ void Lobby::on_offer(ServiceCall& call, Offer offer) {
   std::erase(self_.nearby, replica);
   // An offer from a log that does not know of this start may have been meant for it as it was joining.
   const bool known = !self_.joined() || offer.seat == self_.caller.incarnation;
+  // A node that knows the replicas by other names than their own need not call each twice.
+  const bool informative =
+      offer.replicas.size() > self_.replicas.size() || std::ranges::count(offer.replicas, replica) > 0;
   if (!offer.routed || !known || !is_own_cluster(line.cluster, offer.replicas)) {
     offers_.erase(replica);
+    // The replica that must lead a recovery needs to hear this node, which may not know of it.
+    if (informative && offers_.empty() && cluster_ != 0 && line.cluster == cluster_) self_.learn(offer.replicas);
     return listener_.on_offers();
   }
   if (!offer.leader && offer.zone == self_.caller.zone) self_.nearby.push_back(replica);
-  // A node that knows the replicas by other names than their own need not call each twice.
-  if (offer.replicas.size() > self_.replicas.size() || std::ranges::count(offer.replicas, replica) > 0)
+  if (informative)
     offer.leader&& self_.joined() ? self_.learn_all(offer.replicas) : self_.learn(offer.replicas);
   if (!self_.joined() && (offer.leader || self_.loop.now() >= register_at_)) {
     register_at_ = self_.loop.now() + kRegisterInterval;

@@ -134,7 +134,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
   if (a_node_is_ahead(state_) || state_.now.steady < state_.recover_from) return std::nullopt;
   if (unanimous(state_, willing, damaged)) {
-    const bool is_new = last == state_.log.base().stamp && state_.log.latest().seats.empty();
+    const bool is_new = state_.founding && last == state_.log.base().stamp && state_.log.latest().seats.empty();
     const bool certain = is_new || !nodes_to_hear(state_);
     if (!certain && (may_be_former_set() || waited < kWitnessesAfter)) return std::nullopt;
   } else if (waited < kWitnessesAfter || !witnessed(state_.log, state_.in_touch)) {

@@ -70,7 +70,8 @@ Position Leader::append(std::span<const Slice> body) { return append({}, body); 
 
 Position Leader::append(const Control& control) {
   const Position position = append(serialize(control), {});
-  if (std::holds_alternative<SetReplicas>(control)) match_peers_to_replicas();
+  // One that alone stored its own removal would have the best log, and neither stand nor vote.
+  if (std::holds_alternative<SetReplicas>(control)) set_learner({});
   return position;
 }
 
@@ -274,13 +275,15 @@ void Leader::send_records(Peer& peer, Records records) {
 
 void Leader::stream(Peer& peer) {
   const Log& log = state_.log;
-  while (peer.streaming && !peer.loading && peer.next < log.tail().end() && peer.in_flight_bytes < kInFlightBytesMax &&
+  // After a restart, the only replica would take a learner that is ahead for a sign that its own disk is old.
+  const Position last = state_.replicas().size() == 1 ? state_.synced : log.last().position;
+  while (peer.streaming && !peer.loading && peer.next <= last && peer.in_flight_bytes < kInFlightBytesMax &&
          peer.in_flight.size() < kInFlightAppendsMax) {
     if (peer.next <= log.base().stamp.position) {
       state_.send(peer.address, Rebase{log.base()});
       probe(peer, log.base().stamp.position + 1);
     } else if (log.tail().has(peer.next)) {
-      send_records(peer, log.tail().range(peer.next, log.last().position, kAppendBytes));
+      send_records(peer, log.tail().range(peer.next, last, kAppendBytes));
     } else {
       peer.loading = true;
       state_.effects.loads.push_back({peer.address, peer.next});

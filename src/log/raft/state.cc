@@ -35,7 +35,9 @@ void State::enter(Term later) {
 void State::trust(Stamp admission) {
   trusted = true;
   admitted = admission;
-  if (std::exchange(hard_state.lost, std::nullopt)) queue(hard_state);
+  if (!std::exchange(hard_state.lost, std::nullopt)) return;
+  queue(hard_state);
+  made_good_ticket_ = writes_queued_;
 }
 
 void State::queue(Write write) {

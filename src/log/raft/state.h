@@ -67,6 +67,7 @@ struct State {
   Stamp admitted;  // the entry that made it trusted
   Roll roll;
   std::optional<Stamp> vouched;  // the last that it stored while trusted, if it is known still to have that
+  bool founding = false;  // an operator has just formed the cluster here
   Instant recover_from;          // it stands in no recovery before
   Position synced;               // the log is on this disk up to here
   Position trimmable = 0;        // a majority of data nodes has checkpointed this far
@@ -86,6 +87,8 @@ struct State {
   // Takes a later term. A new epoch also means a new incarnation, untrusted and with no commit position.
   void enter(Term later);
   void trust(Stamp admission);
+  // It is trusted, and its disk no longer says that it has lost entries.
+  bool caught_up() const { return trusted && made_good_ticket_ <= writes_synced_; }
   void save_hard_state();
   bool hard_state_synced() const { return hard_state_ticket_ <= writes_synced_; }
   const Control* append(LogRecord record);
@@ -108,6 +111,7 @@ struct State {
   uint64_t writes_queued_ = 0;
   uint64_t writes_synced_ = 0;
   uint64_t hard_state_ticket_ = 0;
+  uint64_t made_good_ticket_ = 0;
   std::deque<Unsynced> unsynced_;   // bounded by the leader's windows
   std::vector<Envelope> promises_;  // one a peer
 };

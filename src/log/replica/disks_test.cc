@@ -167,6 +167,23 @@ TEST_P(Disks, ABlockThatCannotBeReadIsRepairedFromPeers) {
   }
 }
 
+TEST_P(Disks, OneThatWasEmptyIsNotCalledCaughtUpBeforeItsDiskSaysSo) {
+  begin();
+  const size_t emptied = (leader() + 1) % 3;
+  replica(emptied).kill();
+  replica(emptied).disk().wipe();
+  replica(emptied).start();
+  ASSERT_TRUE(world().run_until([&] { return cluster().standing(emptied)->trusted; }, 2s));
+  for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).power_off();
+  const sim::DiskImage stored = replica(emptied).disk().copy();
+  for (size_t i = 0; i < 3; ++i) replica(i).power_off();
+  replica(emptied).disk().restore(stored);
+  replica(emptied + 1).disk().wipe();
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).start();
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
 TEST_P(Disks, OneThatReadsNothingIsNotTakenForDamaged) {
   begin();
   replica(0).kill();

@@ -241,7 +241,7 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   standing.leader = core_.leader_address();
   if (core_.leader() != nullptr && !core_.leader()->established()) standing.leader.clear();
   standing.term = state.term();
-  standing.trusted = state.trusted;
+  standing.trusted = state.caught_up();
   standing.first = state.log.base().stamp.position + 1;
   standing.commit = state.log.commit();
   standing.last = state.log.last();

@@ -221,6 +221,19 @@ TEST_P(FormerLog, TheDirectoryOfAReplacedNodeIsNotOneOfHalfOfTheNodes) {
   expect_that_it_has_no_leader();
 }
 
+TEST_P(FormerLog, EmptyReplicasThatFormedEachOtherDoNotBeginTheLogAnew) {
+  begin();
+  for (size_t i = 0; i < 3; ++i) node(i).kill();
+  for (size_t i = 0; i < 3; ++i) replica(i).kill();
+  for (const size_t i : {1, 2}) replica(i).disk().wipe();
+  for (size_t i = 0; i < 3; ++i) replica(i).start();
+  world().run_for(1s);
+  replica(0).kill();
+  replica(0).disk().wipe();
+  replica(0).start();
+  expect_that_it_has_no_leader();
+}
+
 // From before the first member it has no node to wait for, and so it does get a leader.
 TEST_P(FormerLog, AFormerSetStopsNeitherARunningNodeNorOneThatListsIt) {
   begin({.nodes = 0});

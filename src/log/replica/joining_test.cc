@@ -106,6 +106,30 @@ TEST_P(Joining, NodesThatHaveJustJoinedAtNewAddressesStillCountForTheirOldOnes) 
   EXPECT_TRUE(cluster().settles_within(3s));
 }
 
+TEST_P(Joining, AfterAPowerLossTheNodesFindAReplicaThatTheirListsLack) {
+  begin();
+  for (size_t i = 0; i < 3; ++i) cluster().freeze_node_list(i);
+  cluster().add_replica();
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[3], true}), Status());
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[2], false}), Status());
+  replica(2).kill();
+  ASSERT_TRUE(cluster().settles_within(2s));
+  // The new one alone stores the last entry.
+  const std::array disks{replica(0).disk().copy(), replica(1).disk().copy()};
+  for (const size_t i : {0, 1}) replica(i).disk().hang(true);
+  ASSERT_TRUE(cluster().node(0)->write(10));
+  world().run_for(50ms);
+  for (const size_t i : {0, 1, 3}) replica(i).power_off();
+  for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).power_off();
+  for (const size_t i : {0, 1}) {
+    replica(i).disk().hang(false);
+    replica(i).disk().restore(disks[i]);
+  }
+  for (const size_t i : {0, 1, 3}) replica(i).start();
+  for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).start();
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
 TEST_P(Joining, ANodeThatMissedItsRemovalStops) {
   begin();
   cluster().node_machine(2).pause();

@@ -131,6 +131,12 @@ class LogReplica final : public Replica {
     return {};
   }
 
+  Status found(const Form& order) {
+    RETURN_IF_ERROR(form(order));
+    driver_->found();
+    return {};
+  }
+
   // The peer dials again at once, and then meets the driver.
   bool on_greeting(Caller& caller, View head) {
     const auto packet = deserialize<Packet>(head);
@@ -180,7 +186,7 @@ class LogReplica final : public Replica {
               if (caller.channel.link().peer_dialect() == 0) own.heard.reset();
               return AdminReply(std::move(own));
             },
-            [&](const Form& order) { return outcome(form(order)); },
+            [&](const Form& order) { return outcome(found(order)); },
             [&](const Restart& order) { return outcome(restart(order)); },
             [&](const RemoveNode& order) { return outcome(driver_ ? driver_->remove_node(order) : empty); },
             [&](const ChangeReplica& order) { return outcome(driver_ ? driver_->change_replica(order) : empty); },

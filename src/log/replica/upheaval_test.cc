@@ -81,10 +81,17 @@ class Upheaval {
     start_soon(machine(replica));
   }
 
+  void move_to_another_machine(size_t replica) {
+    sim::Machine& left = machine(replica);
+    left.kill();
+    left.boot([](io::Env& /*env*/) { return std::make_unique<int>(); });
+    cluster_.replace_replica(replica, left.disk().copy());
+  }
+
   void strike() {
     sim::Machine& any = any_machine();
     const size_t replica = rng().below(cluster_.replicas());
-    const uint64_t kind = rng().below(11);
+    const uint64_t kind = rng().below(15);
     log_info("at {} ms: fault {} on {} or log{}", world().now() / 1ms, kind, any.name(), replica);
     switch (kind) {
       case 0:
@@ -110,6 +117,20 @@ class Upheaval {
         return;
       case 6:
         return machine(replica).disk().set_capacity(machine(replica).disk().used_bytes() + rng().below(kMiB));
+      case 7:
+        machine(replica).disk().timing().sync = {100ms, world().between(100ms, 2900ms)};
+        return within(10s, [&disk = machine(replica).disk()] { disk.timing() = {}; });
+      case 8:
+        return machine(replica).disk().hang(true);
+      case 9:
+        for (const sim::Machine& other : world().machines())
+          world().network().set_delay(any.name(), other.name(), {100ms, 900ms});
+        return within(10s, [this] { world().network().forget_delays(); });
+      case 10:
+        for (size_t i = 0; i < cluster_.replicas(); ++i) {
+          if (rng().chance(0.7)) move_to_another_machine(i);
+        }
+        return;
       default:
         crash(any);
         return start_soon(any);
@@ -175,15 +196,30 @@ class Upheaval {
         .IgnoreError();
   }
 
+  // It was removed, or has missed the removal of every replica that it knew.
+  bool needs_restart(lockstep::testing::ToyNode& node) {
+    const std::optional<size_t> leader = cluster_.leader();
+    const std::vector<Bytes> known = node.client().replicas();
+    const auto is_known = [&](const Bytes& replica) { return std::ranges::count(known, replica) > 0; };
+    return message_of(node.refusal()).find("removed") != View::npos ||
+           (leader && std::ranges::none_of(cluster_.standing(*leader)->replicas, is_known));
+  }
+
   // Ends the faults, and waits until all have caught up.
   bool mend() {
     ++round_;
     world().network().heal();
-    for (size_t i = 0; i < cluster_.replicas(); ++i) machine(i).disk().set_capacity(UINT64_MAX);
+    world().network().forget_delays();
+    for (size_t i = 0; i < cluster_.replicas(); ++i) {
+      sim::Disk& disk = machine(i).disk();
+      disk.set_capacity(UINT64_MAX);
+      disk.timing() = {};
+      disk.hang(false);
+    }
     const auto start_all = [&] {
       for (size_t i = 0; i < cluster_.nodes(); ++i) {
-        const auto* node = cluster_.node(i);
-        if (node != nullptr && message_of(node->refusal()).find("removed") != View::npos)
+        auto* node = cluster_.node(i);
+        if (node != nullptr && needs_restart(*node))
           cluster_.node_machine(i).kill();
       }
       for (sim::Machine& any : world().machines()) {
