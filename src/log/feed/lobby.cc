@@ -116,8 +116,7 @@ void Lobby::on_offer(ServiceCall& call, Offer offer) {
     return listener_.on_offers();
   }
   if (!offer.leader && offer.zone == self_.caller.zone) self_.nearby.push_back(replica);
-  if (informative)
-    offer.leader&& self_.joined() ? self_.learn_all(offer.replicas) : self_.learn(offer.replicas);
+  if (informative) offer.leader&& self_.joined() ? self_.learn_all(offer.replicas) : self_.learn(offer.replicas);
   if (!self_.joined() && (offer.leader || self_.loop.now() >= register_at_)) {
     register_at_ = self_.loop.now() + kRegisterInterval;
     call.send(Register{{self_.caller.address, self_.caller.nonce, description_}, offer.seat});

@@ -8,7 +8,9 @@ class Learner : public lockstep::testing::LogStory {
  protected:
   void order_once(const ChangeReplica& change) {
     const Bytes to = cluster().addresses()[leader()];
-    cluster().administer<Status>([&](Admin& admin, auto done) { admin.found(to, change, std::move(done)); }).IgnoreError();
+    cluster()
+        .administer<Status>([&](Admin& admin, auto done) { admin.found(to, change, std::move(done)); })
+        .IgnoreError();
   }
   // The first so many replicas store nothing of what `act` causes.
   void lose_power_during(size_t members, Visitor<void()> act) {

@@ -219,8 +219,7 @@ class Upheaval {
     const auto start_all = [&] {
       for (size_t i = 0; i < cluster_.nodes(); ++i) {
         auto* node = cluster_.node(i);
-        if (node != nullptr && needs_restart(*node))
-          cluster_.node_machine(i).kill();
+        if (node != nullptr && needs_restart(*node)) cluster_.node_machine(i).kill();
       }
       for (sim::Machine& any : world().machines()) {
         if (any.name() == "admin") continue;
