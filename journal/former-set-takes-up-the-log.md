@@ -67,6 +67,8 @@ the addresses led back within that time, the old machines led a stale node. No l
 
 - **One by one.** A trusted majority stores the entry that admits the first successor, so an old machine has it, and so has the best log. A note counts only if it
   reaches the last admission in the candidate's log. This way had been overlooked; it forked in 5 seeds of 5.
+  At first any leader's first entry counted as an admission. But replicas are never killed at quite the same moment, and the last two often hold an election, so the notes then failed. A system test
+  that tried five times had hidden that.
 - **In a recovery.** If an old machine wins it, that notes the new epoch before it tells anyone. Otherwise the winner runs on a copied directory, which the file `home` shows, and it first waits
   until the notes have expired (`replica/home.h`). That must fit into the 15 s for a recovery: the note lasts 7 s and the wait 8. A clone of a whole machine differs only in its boot id, so a
   reboot waits too, except at a loopback address. A directory without the file is new or from a release that left no notes.

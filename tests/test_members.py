@@ -75,28 +75,34 @@ def test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_
     bystander.command[:0] = clocks.wrapper(bystander.directory)
     clocks.set_error(bystander.directory, 3600)
 
-    def leads_with_one_node():
+    def all_answer():
+        return all(log["state"] != "unreachable" for log in cluster.status()["logs"])
+
+    def restart_within_the_lease():
         cluster.wait_until_serving()
         await_voters(cluster)
+        killed, starts = time.monotonic(), bystander.output().count("is empty")
         for member in [*cluster.nodes[1:], *cluster.logs]:
             member.kill()
-        killed, starts = time.monotonic(), bystander.output().count("is empty")
         with bystander:  # it must not take the others' mementos for expired
             wait_until(lambda: bystander.output().count("is empty") > starts, "the bystander to start")
         for log in cluster.logs:
             log.start()
-        wait_until(lambda: cluster.status()["leader"] or time.monotonic() > killed + 10, "a leader, or the expiry")
-        leader = cluster.status()["leader"]
+        wait_until(all_answer, "the replicas to answer")
+        if time.monotonic() - killed < 3:
+            return True
         for node in cluster.nodes[1:]:
             node.start()
-        return leader
+        return False
 
     for log in cluster.logs:
         log.pause()
     old = [log.copy_disk() for log in cluster.logs]
     for log in cluster.logs:
         log.resume()
-    assert any(leads_with_one_node() for _ in range(5))  # on a busy machine, a restart can outlast the mementos
+    if not any(restart_within_the_lease() for _ in range(5)):
+        pytest.skip("this machine is too busy to restart replicas well within the life of their mementos")
+    cluster.leader()
     await_voters(cluster)
     for member in cluster.members:
         member.kill()

@@ -9,6 +9,16 @@ namespace {
 
 constexpr Position kTimeKeptEvery = 1024;
 
+template <typename... Kinds>
+bool is_one_of(const Control& control) {
+  return (std::holds_alternative<Kinds>(control) || ...);
+}
+
+bool admits_replica(const Control& control) {
+  const auto* lead = std::get_if<Lead>(&control);
+  return lead != nullptr ? !lead->voters.empty() : is_one_of<Rejoin>(control);
+}
+
 }  // namespace
 
 Log::Log(Base base)
@@ -74,19 +84,17 @@ bool Log::has_named(View replica) const {
          });
 }
 
-template <typename... Kinds>
-Position Log::last_control(Position otherwise) const {
-  const auto last = std::find_if(controls_.rbegin(), controls_.rend(), [](const auto& control) {
-    return (std::holds_alternative<Kinds>(control.second) || ...);
-  });
+Position Log::last_control(bool (*wanted)(const Control&), Position otherwise) const {
+  const auto last =
+      std::find_if(controls_.rbegin(), controls_.rend(), [&](const auto& control) { return wanted(control.second); });
   return last == controls_.rend() ? otherwise : last->first;
 }
 
-Position Log::replicas_changed_at() const { return last_control<SetReplicas>(0); }
+Position Log::replicas_changed_at() const { return last_control(is_one_of<SetReplicas>, 0); }
 
-Stamp Log::replica_admitted_at() const { return stamp_at(last_control<Lead, Rejoin>(base_.stamp.position)); }
+Stamp Log::replica_admitted_at() const { return stamp_at(last_control(admits_replica, base_.stamp.position)); }
 
-Position Log::node_left_at() const { return last_control<Remove, Rebuild>(base_.stamp.position); }
+Position Log::node_left_at() const { return last_control(is_one_of<Remove, Rebuild>, base_.stamp.position); }
 
 std::vector<NodeStart> Log::witnesses_needed(Position shown) const {
   std::vector<NodeStart> starts;

@@ -52,8 +52,7 @@ class Log {
   void evict(size_t bytes_max, Position through) { tail_.shrink(bytes_max, through); }
 
  private:
-  template <typename... Kinds>
-  Position last_control(Position otherwise) const;
+  Position last_control(bool (*wanted)(const Control&), Position otherwise) const;
   size_t replay(Membership& membership, Position after, Position through) const;
 
   Base base_;

@@ -146,6 +146,17 @@ TEST_P(FormerLog, ReplicasThatWereOnlyKilledNeedNoNodeUnlessADiskHasGoneBackOrLo
   EXPECT_FALSE(leads_after_restart(0s, {}));
 }
 
+TEST_P(FormerLog, ReplicasThatWereKilledOneAfterAnotherNeedNoNodeThoughTheLastTwoHeldAnElection) {
+  begin({.mementos = true});
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) node(i).kill();
+  replica(leader()).kill();
+  world().run_for(100ms);
+  ASSERT_NE(cluster().leader(), std::nullopt);
+  for (sim::Machine* machine : replicas()) machine->restart();
+  EXPECT_TRUE(cluster().poll_until([&] { return cluster().leader().has_value(); }, 2s));
+}
+
 TEST_P(FormerLog, ReplicasThatWereAllReplacedAtOnceDoNotLeadAStaleNode) {
   for (const Duration absence : {0s, 60s, 360s}) {
     begin_without_one_node();
