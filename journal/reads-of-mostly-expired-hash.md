@@ -9,6 +9,8 @@ deadlines by time. A read of everything walks both trees together instead, if ma
 
 Drawing until a live field comes up fails when few are left. Waiting for the sweep, as `DBSIZE` does, would take longer than a read may, and a script cannot wait.
 
-**Test.** `FieldDeadlines.TheFieldsThatAreLeftCostLittleHoweverManyHaveExpired`.
+**`DUMP`, `COPY` and `MOVE`** were still "too much work" on a real node with 51 fields left of 1.5 million, since they took all that was stored. `DUMP` now leaves expired fields out. A copy is made field by field once fewer than one in 128 is alive; above that, copying pages is cheaper.
 
-**Cost.** While some fields are overdue, a draw takes up to some 200 units. The old way stays for entries of behaviour 2.
+**Tests.** `FieldDeadlines.TheFieldsThatAreLeftCostLittleHoweverManyHaveExpired` and `FieldDeadlines.AHashThatHasMostlyExpiredIsCopiedAndDumpedByTheFieldsThatAreLeft`.
+
+**Cost.** While some fields are overdue, a draw takes up to some 200 units, so 20,000 draws in one command passed the work limit. The old way stays for entries of behaviour 2.

@@ -199,6 +199,27 @@ TEST_P(FieldDeadlines, KeysLooksIntoOverdueHashesAmongManyKeys) {
   EXPECT_EQ(redis("HSET h a 2"), "1");
 }
 
+TEST_P(FieldDeadlines, AHashThatHasMostlyExpiredIsCopiedAndDumpedByTheFieldsThatAreLeft) {
+  redis.catalog.behaviour = 3;
+  fill(30'000, "'HSETEX', 'h', 'PX', 10, 'FIELDS', 1, i, 'gone'");
+  redis("HSET h lasting 1");
+  redis("HSETEX h PX 520 FIELDS 1 later 2");
+  redis("PEXPIRE h 9020");
+  redis("RPUSH copy replaced");
+  redis.now += 20;
+  redis.catalog.settings.work = {.units = 5000, .bytes = kMiB};
+  ASSERT_EQ(redis("COPY h copy REPLACE"), "1");
+  ASSERT_EQ(redis({"EVAL", "return redis.call('RESTORE', 'restored', 9000, redis.call('DUMP', 'h'))", "0"}), "OK");
+  ASSERT_EQ(redis("MOVE h 1"), "1");
+  for (const auto& [database, key] : {std::pair<int, View>(0, "copy"), {0, "restored"}, {1, "h"}}) {
+    redis.database = database;
+    EXPECT_EQ(redis({"HMGET", key, "lasting", "later", "7"}), R"(["1", "2", nil])");
+    EXPECT_EQ(redis({"HPTTL", key, "FIELDS", "2", "lasting", "later"}), "[-1, 500]");
+    EXPECT_EQ(redis({"HLEN", key}), "2");
+    EXPECT_EQ(redis({"PTTL", key}), "9000");
+  }
+}
+
 TEST_P(FieldDeadlines, TheFieldsThatAreLeftCostLittleHoweverManyHaveExpired) {
   redis.catalog.behaviour = 3;
   fill(30'000, "'HSETEX', 'h', 'PX', 10, 'FIELDS', 1, i, 'gone'");

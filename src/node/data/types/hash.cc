@@ -92,7 +92,8 @@ void Hash::set_deadline(View field, UnixMs deadline) {
 }
 
 void Hash::each_with_deadline(Visitor<void(View field, View value, UnixMs deadline)> visit) const {
-  Entries::each({}, [&](View field, View value) { visit(field, value, deadline_of(field)); });
+  const auto with_deadline = [&](View field, View value) { visit(field, value, deadline_of(field)); };
+  db_.context().catalog.behaviour >= 3 ? each({}, with_deadline) : Entries::each({}, with_deadline);
 }
 
 void Hash::exchange_deadline(View field, UnixMs deadline) {

@@ -26,7 +26,7 @@ class Hash : public Entries<true> {
   bool has_deadlines() const { return keyspace::layout_of(body()) == keyspace::Layout::kTimed; }
   UnixMs deadline_of(View field) const;            // kNoDeadline if it has none
   void set_deadline(View field, UnixMs deadline);  // of a field that is stored
-  // All that are stored, expired or not.
+  // Before behaviour 3, also those that have expired.
   void each_with_deadline(Visitor<void(View field, View value, UnixMs deadline)> visit) const;
 
  private:

@@ -6,7 +6,9 @@
 #include "node/data/streams/stream.h"
 #include "node/data/types/any.h"
 #include "node/data/types/hash.h"
+#include "node/data/types/layout.h"
 #include "node/data/types/list.h"
+#include "node/data/types/live_fields.h"
 #include "node/data/types/set.h"
 #include "node/data/types/sorted_set.h"
 #include "node/data/types/sorted_set_repair.h"
@@ -25,6 +27,27 @@ Object copy_stream(const Database& source_db, Object source, Database destinatio
   return copy;
 }
 
+// Copying pages is far quicker than setting fields, unless nearly all that they hold only awaits a sweep.
+bool has_mostly_expired(const Database& db, Object& object) {
+  constexpr uint64_t kStoredPerLiveMin = 128;
+  const keyspace::Context& context = db.context();
+  if (context.catalog.behaviour < 3 || !keyspace::has_field_deadlines(object.type(), object.body())) return false;
+  if (keyspace::first_field_deadline(object.body()) >= context.now) return false;
+  const uint64_t stored = tree::Tree::size_of(object.body().substr(keyspace::kTimedOffset));
+  return (stored - keyspace::FieldDeadlines(db, object).count_before(context.now)) * kStoredPerLiveMin < stored;
+}
+
+void copy_live_fields(const Database& source_db, Object& source, Database destination, View key) {
+  destination.create(key, Type::kHash, types::kEmptyPacked, source.deadline());
+  types::Hash copy(destination, key);
+  const keyspace::FieldDeadlines deadlines(source_db, source);
+  types::LiveFields(source_db, source).each({}, [&](View field, View value) {
+    tree::Scratch name;
+    copy.set(field, value);
+    copy.set_deadline(field, deadlines.of(types::NameTree::write_key(name, field)));
+  });
+}
+
 void copy_contents(const Database& source_db, Object source, Database destination, View key) {
   if (!source.paged()) {
     destination.create(key, source.type(), source.body(), source.deadline());
@@ -34,6 +57,7 @@ void copy_contents(const Database& source_db, Object source, Database destinatio
     keyspace::String(source_db, {}, source).copy_to(destination, key);
     return;
   }
+  if (has_mostly_expired(source_db, source)) return copy_live_fields(source_db, source, destination, key);
   Object copy = (source.type() == Type::kStream ? copy_stream : types::copy)(source_db, source, destination, key);
   destination.set_deadline(copy, source.deadline());
 }
