@@ -12,6 +12,10 @@
 The first margin was three times the longest delay of 2 s. Delays jumped from 200 to 980 ms when all nodes sent their largest windows at once, and the estimate collapsed each time that it was renewed. One margin for all was wrong too:
 a bystander that had been held for 0.9 s was refused though it would have run, and heavy writes, for which the log is drained first, never got their turn.
 
+The margin then broke `test_filling_and_rewriting_everything` on a busy disk. On a nearly full small node, cheap writes bounce only to let a checkpoint in, and any bounce made a connection count as costly. With rounds of
+the log of 250 ms, one lone pipeline was refused after 0.75 s, where it needed 1.25. Now only a connection that has used more than a small allowance gets a margin, and the factor is the number of waiting connections, up to five
+(`Margins.ASlowLogCostsALonePipelineNoTimeAndACrowdSome`). With the replica paused for 250 ms at a time, that pipeline failed three times of three before, and none after.
+
 **Tests.** `HeldUp.WritesThatHaveBouncedOrAreVoidAreRefused`, on simulated time. `test_heavy_work.py` takes `INDOUBT` only if the kernel shows that a member waited for a core a fifth of the time, or a sync took 200 ms.
 With three nodes and four busy loops on two cores, 100 heavy scripts got 0 to 98 of them before, and in two runs of six none was acknowledged, which is how the test failed. Now they get 0 to 10, and one or two run.
 Deep pipelines still get it there: a write that is in the log cannot be called back, and the machine's speed cannot be foreseen.

@@ -101,6 +101,7 @@ void Admission::on_return(Outbox::Submission& own, std::optional<uint64_t> units
   if (own.expected_units > 0 && queue.sent > 0) --queue.sent;
   if (!units) return;
   queue.cost = *units;
+  queue.costly = *units > Allowances::kSmallUnits;
   queue.moved_at = loop_.now();
 }
 
@@ -129,6 +130,7 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
   if (own.restless || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
   Queue& queue = queue_of(own.connection);
   queue.cost = std::max(granted_units, Allowances::kSmallUnits) + 1;
+  if (granted_units > 0 && !outcome.outgrew_room) queue.costly = true;  // else it only has to wait for room
   queue.bounced = true;
   queue.returned = 0;
   if (!queue.waiting.empty() && std::exchange(queue.waiting.front().reply_room, std::nullopt))
@@ -201,7 +203,7 @@ void Admission::advance() {
     for (auto& [connection, queue] : queues_) find_room(queue);
     if (longest_waiting(true) != nullptr) turns_.call();
     send_ordinary();
-    const Duration linger = kLinger + margins_.of_ordinary(now);
+    const Duration linger = kLinger + margins_.of_ordinary(now, queues_.size());
     std::erase_if(queues_, [&](const auto& entry) {
       const Queue& queue = entry.second;
       return queue.waiting.empty() && !queue.fence &&
@@ -253,7 +255,7 @@ bool Admission::holds_writes(Instant now) const { return held_up_since_ && now -
 // A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.
 Duration Admission::margin_of(const Queue& queue, Instant now) const {
   if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) return margins_.of_heavy(now);
-  return queue.cost > Allowances::kSmallUnits ? margins_.of_ordinary(now) : 0us;
+  return queue.costly ? margins_.of_ordinary(now, queues_.size()) : 0us;
 }
 
 // It needs nothing of the log, which may be held up. Answers keep their order, so what a connection has there goes

@@ -72,6 +72,7 @@ class Admission final : private Turns::Owner {
     size_t returned = 0;                     // at its front, since the last bounce
     std::optional<keyspace::Version> fence;  // that it waits for
     bool bounced = false;                    // and the request that did is at its front
+    bool costly = false;                     // its last request needed more than a small allowance
     bool late = false;                       // so it is refused, once those before it have been answered
     size_t sent = 0;                         // from here, and not yet back
     uint64_t cost = 0;                       // of its last request that ran, or the least that it can be

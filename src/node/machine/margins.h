@@ -20,13 +20,15 @@ class Margins {
   }
 
   Duration of_heavy(Instant now) const { return std::clamp<Duration>(2 * heavy_.at(now) - kGrace, 300ms, kMax); }
-  Duration of_ordinary(Instant now) const {
-    return std::clamp<Duration>(kWindowsAhead * ordinary_.at(now) - kGrace, 0us, kMax);
+  Duration of_ordinary(Instant now, size_t connections) const {  // that are waiting
+    return std::clamp<Duration>(std::min(static_cast<int>(connections), kWindowsAhead) * ordinary_.at(now) - kGrace,
+                                0us, kMax);
   }
 
  private:
   static constexpr Duration kMax = 1s;
-  static constexpr int kWindowsAhead = 5;  // where one request waited for a window of work, the next may for so many
+  static constexpr int kWindowsAhead =
+      5;  // in a crowd, where one request waited for a window of work, the next may for so many
 
   // The longest of late. It fades.
   class Peak {
