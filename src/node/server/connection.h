@@ -107,6 +107,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool awaits_answer() const { return !unanswered_.empty() && unanswered_.last().asked; }
   // It was a write, and has been answered. So the command may have taken effect, and nothing may refuse it any more.
   bool has_written() const { return answer_ && asked_write_; }
+  bool bars_writes() const { return refusals_.bars_writes(); }  // the next one closes it
   bool has_job() const { return job_ != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});

@@ -105,7 +105,8 @@ Flow route(Call& call) {
   call.monitored = call.clients.diagnostics.monitored();
   call.strict = call.clients.slot_map.note_keys(call.session, *call.command, call.args) || call.strict;
   if (call.connection.first_try()) {
-    if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now()) && send_for_new_map(call))
+    if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now(), call.connection.bars_writes()) &&
+        send_for_new_map(call))
       return Flow::kDone;
     if (call.clients.pause.active() && call.clients.pause.holds(call) && call.connection.can_be_held())
       return call.connection.wait(Wait::kPause);

@@ -93,7 +93,7 @@ bool SlotMap::note_keys(Session& session, const commands::Command& command, resp
   return !session.chose_consistency && reads_strictly();
 }
 
-bool SlotMap::has_old_map(const Session& session, Instant now) const {
+bool SlotMap::has_old_map(const Session& session, Instant now, bool doomed) const {
   const SlotUse* use = session.slot_use.get();
   if (use == nullptr || !use->follows_map()) return false;
   // Told to come back to the same node, redis-py takes that for a replica. Its old releases give no name.
@@ -101,7 +101,9 @@ bool SlotMap::has_old_map(const Session& session, Instant now) const {
     return false;
   }
   // node-redis never reopens a connection on which it was told, so that would cost it this node at its next restart.
-  if (session.library.starts_with("node-redis") && !use->was_told() && !has_long_absence_after(use->deal_number(), now))
+  // A doomed one would cost it the node at once, so its other connections get to tell it first.
+  if (session.library.starts_with("node-redis") && !use->was_told() &&
+      !has_long_absence_after(use->deal_number(), doomed ? now - kLongAbsence : now))
     return false;
   const Share& share = session.strict_port ? strict_ : plain_;
   return use->may_have_old_map(deal_number_, use->routed_by && !share.own[*use->routed_by / kBucketSlots], now);

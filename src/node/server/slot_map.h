@@ -33,7 +33,8 @@ class SlotMap {
   // Returns whether reads have to be strict, for the client to see its own writes.
   bool note_keys(Session& session, const commands::Command& command, resp::Args args) const;
   // Whether the client should be made to ask for the map again, once `note_keys` has seen the command.
-  bool has_old_map(const Session& session, Instant now) const;
+  // `doomed`: the connection will be closed at its next write.
+  bool has_old_map(const Session& session, Instant now, bool doomed = false) const;
   Bytes own_address(bool strict) const;
   uint64_t deal_number() const { return deal_number_; }
 

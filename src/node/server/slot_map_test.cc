@@ -159,6 +159,20 @@ TEST_F(ClusterMode, NodeRedisIsToldOnlyOfANodeThatStaysAwayAndThenOfItsReturn) {
   }
 }
 
+// Its next write closes that connection, which the library would not reopen once it has been told on it.
+TEST_F(ClusterMode, NodeRedisIsToldLastOnAConnectionThatTakesNoMoreWrites) {
+  Client& sound = client_of("node-redis");
+  Client& refused = client_of("node-redis");
+  front_.node(0).condition = feed::NodeState::kCatchingUp;
+  EXPECT_THAT(refused("GET " + own_keys_[0]), HasSubstr("LOADING"));
+  front_.node(0).condition = feed::NodeState::kServing;
+  for (Client* client : {&sound, &refused}) read_for(2s, *client, own_keys_);
+  front_.node(2).kill();
+  EXPECT_EQ(read_for(12s, refused, own_keys_), 0);
+  EXPECT_EQ(read_for(1s, sound, own_keys_), 1);
+  EXPECT_EQ(read_for(10s, refused, own_keys_), 1);  // a client that only reads may have no other
+}
+
 TEST_F(ClusterMode, AStalledLogMovesNoSlots) {
   Client& client = client_of("ioredis");
   read_for(2s, client, own_keys_);
