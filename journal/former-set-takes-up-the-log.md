@@ -77,7 +77,10 @@ Skipping the wait when every member node is in touch is unsound: the old machine
 
 A `rebuild` does not wait: it rests on the operator's word that the old replicas are gone. Beyond that, what remains is that the old replicas never stopped, or are resumed with their memory. They then hold no recovery at all, and to them it is a cluster that has lost two nodes, which must serve.
 
-### Removing notes
+### The files
+
+A note was named by its address alone, so two clusters in different network namespaces that shared `/dev/shm` wrote over each other's. The namespace is now part of the name
+(`test_replicas_at_one_address_in_different_networks_keep_different_mementos`).
 
 Each start removes expired notes. At first it judged them by its own wall clock, so one replica that started with a clock an hour fast removed the notes of all on its machine, and
 `losses/trim-while-growing` failed once beside the clock tests. It now goes by the kernel's file times, and spares those that a running replica has locked.

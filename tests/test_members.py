@@ -1,7 +1,9 @@
 """Members as processes: which directory they run on, and which replicas they call."""
 
+import re
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -112,6 +114,21 @@ def test_replicas_that_were_killed_lead_with_one_node_of_three_but_not_from_old_
         log.start()
     time.sleep(2)
     assert cluster.status()["leader"] is None
+
+
+def test_replicas_at_one_address_in_different_networks_keep_different_mementos(make_cluster):
+    private = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    if subprocess.run([*private, "true"], capture_output=True).returncode != 0:
+        pytest.skip("no network namespace can be made here")
+    cluster = make_cluster(form=False, logs=1, nodes=0)
+    cluster.logs.append(Member(cluster, "log", "twin", cluster.logs[0].port, []))
+    files = set()
+    for log in cluster.logs:
+        log.command[:0] = private
+        log.start()
+        wait_until(lambda: "is empty" in log.output(), "the replica to start")
+        files |= set(re.findall(r"/dev/shm/lockstep-\d+-[0-9a-f]{16}", Path(f"/proc/{log.pid}/maps").read_text()))
+    assert len(files) == 2
 
 
 def test_replicas_on_copied_directories_wait_for_the_mementos_of_the_originals(make_cluster):

@@ -48,7 +48,10 @@ void remove_expired(View prefix, UnixMs now) {
 
 log::Memento* map_memento(View address) {
   const Bytes prefix = fmt::format("{}/lockstep-{}-", kDirectory, geteuid());
-  static const io::Descriptor file = open_own(fmt::format("{}{:016x}", prefix, hash64(address)), O_RDWR | O_CREAT);
+  struct stat network{};  // containers that share the directory may each have that address
+  stat("/proc/self/ns/net", &network);
+  static const io::Descriptor file =
+      open_own(fmt::format("{}{:016x}", prefix, hash64(address, network.st_ino)), O_RDWR | O_CREAT);
   if (!file || futimens(*file, nullptr) != 0 || flock(*file, LOCK_SH) != 0) return nullptr;
   remove_expired(prefix, touched_at(file));  // the kernel's time: this process alone may have been given another
   if (posix_fallocate(*file, 0, sizeof(log::Memento)) != 0) return nullptr;
