@@ -41,8 +41,11 @@ for a core. That is from reading, and shown on simulated time: it now compares a
 
 **A bug that the fix made.** Nodes of 64 MB peaked at 66 to 69 MB under faults, where they had 48. Each piece that was read ahead had a new buffer, which the allocator
 keeps for a while after it is freed; a piece was held until all of it was passed; and the runs' extras came on top of the buffer. Now each run has one
-buffer, and those add up to the limit. A snapshot keeps two walks at most, a single slice is written in batches of 4 MB, and a node without a copy has its allocator
+buffer, which it keeps. A snapshot keeps two walks at most, a single slice is written in batches of 4 MB, and a node without a copy has its allocator
 give back what is free. The same run then peaked at 55 MB.
+
+That in turn took the extras out of the buffer, so with dozens of runs nothing was left for the largest, and a fetch waited 3,700 times, for 29 s. We first blamed
+busy cores; the count of waits showed otherwise. Three quarters of the buffer now always go by size (`Scan.ManySmallRunsLeaveTheLargestItsShareOfASmallBuffer`).
 
 **Tests.** `ThreeNodes.OneWithAnOldOrEmptyDiskCatchesUpInTimeThoughAllDisksAreSlow`, `OneTurnsToAnotherPeerWhenItsDonorsDiskHangs`,
 `CatchUp.SmallDataComesQuicklyThoughEachThreadWaitsLongForACore`, `Scan.WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns` and `Scan.AllocatesItsBuffersOnce`.

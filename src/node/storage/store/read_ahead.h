@@ -15,7 +15,7 @@ namespace lockstep::store {
 // It must outlive its windows.
 class ReadAhead {
  public:
-  // It takes no more than `buffer_bytes`, unless that is under 32 KB a run.
+  // It takes about `buffer_bytes`, and 32 KB for each run if they are many.
   ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes);
 
   // One for each of the runs, which must outlive them. A later walk may go on through what is left of the same runs.

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "common/io/memory.h"
+#include "node/storage/store/manifest.h"
+#include "node/storage/store/snapshot.h"
 #include "sim/world.h"
 #include "testing/store_driver.h"
 
@@ -38,6 +40,16 @@ TEST_F(Scan, WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns) {
   const Duration before = machine.loop().spent();
   EXPECT_TRUE(testing::all_records(*driver.store().snapshot()).value() == records);
   EXPECT_LT((machine.loop().spent() - before) / 1ms, 60);
+}
+
+TEST_F(Scan, ManySmallRunsLeaveTheLargestItsShareOfASmallBuffer) {
+  fill(12, 16 * kKiB);
+  const Runs runs = open_runs(machine.disk(), "store", load_manifest(machine.disk(), "store").value()).value();
+  const auto snapshot = make_snapshot(machine.disk(), runs, std::make_shared<Bytes>(), 256 * kKiB);
+  machine.disk().timing().read = {1ms, 1ms};
+  const Duration before = machine.loop().spent();
+  EXPECT_TRUE(testing::all_records(*snapshot).value() == records);
+  EXPECT_LT((machine.loop().spent() - before) / 1ms, 300);
 }
 
 TEST_F(Scan, AllocatesItsBuffersOnce) {

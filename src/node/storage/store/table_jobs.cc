@@ -5,6 +5,7 @@
 namespace lockstep::store {
 namespace {
 
+constexpr size_t kMergeBufferBytesMin = 512 * kKiB;
 constexpr size_t kMergeBufferBytes = 2 * kMiB;
 constexpr uint64_t kReadsPerTableByteMax = 4;  // a leg through garbage ends too, so that its inputs can go
 constexpr size_t kChangesPrefetched = 16;
@@ -96,7 +97,8 @@ MergeLeg::MergeLeg(TableFactory& factory, Runs inputs, Depth depth, uint64_t tab
     : inputs_(std::move(inputs)),
       table_bytes_(table_bytes),
       ahead_(ahead ? std::move(ahead)
-                   : std::make_unique<ReadAhead>(factory.disk, inputs_, std::min(kMergeBufferBytes, table_bytes / 2))),
+                   : std::make_unique<ReadAhead>(factory.disk, inputs_,
+                                                 std::clamp(table_bytes / 2, kMergeBufferBytesMin, kMergeBufferBytes))),
       cursor_(inputs_, {}, ahead_->windows(inputs_)),
       writer_(factory, depth, std::min(table_bytes, output_bytes)) {}
 
