@@ -45,13 +45,16 @@ buffer, which it keeps. A snapshot keeps two walks at most, a single slice is wr
 give back what is free. The same run then peaked at 55 MB.
 
 That in turn took the extras out of the buffer, so with dozens of runs nothing was left for the largest, and a fetch waited 3,700 times, for 29 s. We first blamed
-busy cores; the count of waits showed otherwise. Three quarters of the buffer now always go by size (`Scan.ManySmallRunsLeaveTheLargestItsShareOfASmallBuffer`).
+busy cores; the count of waits showed otherwise. The whole buffer now goes by size, with the extras on top (`Scan.ManySmallRunsLeaveTheLargestItsShareOfASmallBuffer`).
 
 **Tests.** `ThreeNodes.OneWithAnOldOrEmptyDiskCatchesUpInTimeThoughAllDisksAreSlow`, `OneTurnsToAnotherPeerWhenItsDonorsDiskHangs`,
 `CatchUp.SmallDataComesQuicklyThoughEachThreadWaitsLongForACore`, `Scan.WaitsForTheDiskAboutOnceAMegabyteHoweverManyTheRuns` and `Scan.AllocatesItsBuffersOnce`.
 
 **Cost.** A scan holds a 32nd of the memory, 4 MB at most, where it held 1 MB. Scans and merges copy their bytes once more. While the disk takes over
 1 ms, each wait starts up to 23 short threads. One donor bears all of a small copy, and if it fails another starts from the beginning.
+
+**Still open.** Under the heavy load of the scenario `cold-disks`, on that slowed disk and on cores that were 88% busy or more, recovery took 22 to 69 s in every run. The serving nodes
+then barely keep up themselves. In the last, just before the extras went back on top, the fetch took 12 s and 900 waits, and the tail 41 s. The load of the table above ends at 5.9 and 8.2 s.
 
 **Not taken.** Only larger buffers: the reads fall in proportion, and a node of 64 MB has no room for enough. Slices in key order: a new
 message, and it leaves causes 2 and 3. A ring for each worker: it needs the threads as a fallback anyway, and cannot open or remove files as simply.

@@ -19,10 +19,9 @@ ReadAhead::ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes) : disk_(
   for (const auto& run : runs) total += static_cast<double>(run->data_bytes());
   const size_t spare_bytes =
       std::clamp(buffer_bytes / 2 / std::max<size_t>(runs.size(), 1), kShareBytesMin, kSpareBytes);
-  const auto shared_bytes = static_cast<double>(buffer_bytes - std::min(buffer_bytes / 4, spare_bytes * runs.size()));
+  const double part = std::min(static_cast<double>(buffer_bytes) / total, 1.0);
   for (const auto& run : runs) {
-    const auto share =
-        static_cast<size_t>(std::min(shared_bytes / total, 1.0) * static_cast<double>(run->data_bytes()));
+    const auto share = static_cast<size_t>(part * static_cast<double>(run->data_bytes()));
     streams_.emplace_back(*this, align_down(share + spare_bytes, io::kBlockBytes));
   }
 }

@@ -15,7 +15,7 @@ namespace lockstep::store {
 // It must outlive its windows.
 class ReadAhead {
  public:
-  // It takes about `buffer_bytes`, and 32 KB for each run if they are many.
+  // It takes `buffer_bytes`, and 32 to 64 KB for each run.
   ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes);
 
   // One for each of the runs, which must outlive them. A later walk may go on through what is left of the same runs.
