@@ -19,6 +19,9 @@ order. Tails, dumps and frozen copies use workers that outlive them. A node says
 out of turn, and on a slow disk never caught up. A review found it: no simulated node took that path. They do at random now, and
 `CatchUp.ALoneDonorMayBeginBeforeTheStoreIsOpen` shows it.
 
+**A second.** A node that had to join again while it opened a fetched copy went on with that copy, and did not close its subscribers, who had missed messages. The simulator
+found it. Whatever opens a copy now looks for the gap (`ThreeNodes.OneThatJoinsAgainWhileItInstallsACopyClosesItsSubscribers`).
+
 **Tests.** The simulator ends any run in which a node's loop calls the disk, closes a file that has reads under way or no name, or destroys a worker
 that has a job (`sim::Loop::forbid_waits`). So every test of whole nodes, and every seed, checks it. Also
 `ThreeNodes.OneGoesOnAnsweringWhereverInItsCatchUpItsDiskHangs`.

@@ -105,7 +105,10 @@ void Node::open_copy(Task done) {
   const auto gate = std::make_shared<Gate>(env_);
   caretaker_.open_store(gate, store_options(), [this, gate, done = std::move(done)](Caretaker::Opened store) mutable {
     const Status adopted = adopt_copy(gate, std::move(store));
-    adopted.ok() ? done() : on_fatal_(adopted);
+    if (!adopted.ok()) return on_fatal_(adopted);
+    // Also when it joins again, which may cut short the installing of a fetched copy.
+    if (copy_ && submitter_ != nullptr && copy_->machine().state().version > observed_) submitter_->on_gap();
+    done();
   });
 }
 

@@ -482,6 +482,27 @@ TEST_F(ThreeNodes, OneThatSkipsEntriesClosesItsSubscribers) {
   EXPECT_TRUE(world.run_until([&] { return !subscriber.closings.empty(); }, 1s));
 }
 
+TEST_F(ThreeNodes, OneThatJoinsAgainWhileItInstallsACopyClosesItsSubscribers) {
+  testing::SocketRecorder subscriber(cluster.clients().network.connect(cluster.client_address(0)));
+  subscriber.socket->output() += "SUBSCRIBE news\r\n";
+  ASSERT_TRUE(world.run_until([&] { return subscriber.received.ends_with(":1\r\n"); }, 1s));
+  sim::Member& member = cluster.node(0);
+  member.pause();
+  write_past_the_logs_start();
+  write_past_the_logs_start();
+  member.resume();
+  ASSERT_TRUE(world.run_until([&] { return member.figure("snapshots_installed") == 1; }, 10s));
+  const feed::Incarnation first = member.node()->incarnation();
+  member.machine.disk().hang(true);
+  world.network().isolate("node0");
+  world.run_for(6min);
+  world.network().heal();
+  ASSERT_TRUE(world.run_until([&] { return member.node()->incarnation() != first; }, 15s));
+  member.machine.disk().hang(false);
+  ASSERT_TRUE(heals());
+  EXPECT_TRUE(world.run_until([&] { return !subscriber.closings.empty(); }, 1s));
+}
+
 TEST_F(ThreeNodes, DigestsOfPositionsFarAheadDoNotKeepOthersOut) {
   const auto asker = std::make_shared<int>();
   for (Position ahead = 1'000'000; ahead < 1'000'100; ++ahead)

@@ -187,7 +187,6 @@ void Node::finish_replacement() {
 void Node::on_installed(bool repaired) {
   replacing_ = Replacing::kNo;
   if (!copy_) return soon(&Node::replace_copy);
-  if (submitter_ != nullptr && copy_->machine().state().version > observed_) submitter_->on_gap();
   repairs_ += repaired ? 1 : 0;
   log_info("{} the data as of position {}", repaired ? "repaired" : "installed", applied());
   copy_->machine().set_cluster(identity_.cluster);
