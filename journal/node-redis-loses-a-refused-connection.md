@@ -12,4 +12,7 @@ Never telling it would leave a client that only reads with the dead node, if an 
 
 **Test.** `ClusterMode.NodeRedisIsToldLastOnAConnectionThatTakesNoMoreWrites`. With the real library, pausing the log for 1.2 s while the replaced node starts forced the failure in 7 runs of 8 before the fix, and in none of 8 after.
 
-**Cost.** A client all of whose connections have had a refusal leaves a dead node after 20 s, not 10. If it then writes, the library's fault still catches it; `defaults: { socket: {} }` avoids that.
+**Cost.** A client all of whose connections have had a refusal leaves a dead node after 20 s, not 10.
+
+**Still open.** A client whose first write on a refused connection comes over 20 s after a node has died is still caught, in 3 runs of 3 with the real library
+(`ClusterMode.KnownFaultNodeRedisLosesARefusedConnectionIfItWritesSeldom`). `defaults: { socket: {} }` avoids it. Not tried: closing a refused connection of node-redis as soon as the node serves again.

@@ -55,14 +55,15 @@ void Connection::on_reply(View reply) {
   verdict_.require(took < waiting.deadline || cluster_.node(node_).disturbed_since(waiting.sent),
                    "node {} took {} ms to answer {} with {}", node_, took / 1ms, waiting.name, quoted(reply));
 
-  Answer answer{.kind = Answer::Kind::kReply, .sent = waiting.sent};
+  Answer answer{.kind = Answer::Kind::kReply, .sent = waiting.sent, .bytes = std::make_shared<Bytes>(reply)};
   for (const View prefix : {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN"}) {
     if (reply.starts_with(prefix)) answer.kind = Answer::Kind::kRefused;
   }
   told_to_resend_ = told_to_resend_ || (answer.kind == Answer::Kind::kRefused && !reply.starts_with("-NOTRUN"));
   if (reply.starts_with("-INDOUBT")) answer.kind = Answer::Kind::kUnknown;
   was_refused_ = was_refused_ || answer.kind != Answer::Kind::kReply;
-  resp::parse_value(reply, answer.value);
+  View kept = *answer.bytes;
+  resp::parse_value(kept, answer.value);
   if (waiting.then) waiting.then(answer);
 }
 

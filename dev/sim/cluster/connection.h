@@ -16,6 +16,7 @@ struct Answer {
   Kind kind = Kind::kUnknown;
   resp::Value value;
   Duration sent{0};
+  std::shared_ptr<const Bytes> bytes;  // into which `value` points, so that an answer can be kept
 
   bool is(resp::Type type) const { return kind == Kind::kReply && value.type == type; }
 };

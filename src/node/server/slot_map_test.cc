@@ -173,6 +173,16 @@ TEST_F(ClusterMode, NodeRedisIsToldLastOnAConnectionThatTakesNoMoreWrites) {
   EXPECT_EQ(read_for(10s, refused, own_keys_), 1);  // a client that only reads may have no other
 }
 
+TEST_F(ClusterMode, KnownFaultNodeRedisLosesARefusedConnectionIfItWritesSeldom) {
+  Client& client = client_of("node-redis");
+  front_.node(0).condition = feed::NodeState::kCatchingUp;
+  EXPECT_THAT(client("GET " + own_keys_[0]), HasSubstr("LOADING"));
+  front_.node(0).condition = feed::NodeState::kServing;
+  read_for(2s, client, own_keys_);
+  front_.node(2).kill();
+  if (read_for(25s, client, own_keys_) > 0) GTEST_SKIP() << "known fault: it was told, and its next write closes it";
+}
+
 TEST_F(ClusterMode, AStalledLogMovesNoSlots) {
   Client& client = client_of("ioredis");
   read_for(2s, client, own_keys_);
