@@ -15,6 +15,10 @@ while the others showed its write. The simulator holds a serving node to all tha
 Strict reads still wait. A node on such a lease takes no new writes. It lasts 30 s at most, or a node whose disk has hung would seem well for ever.
 
 `KEYS`, `SCAN` and `DBSIZE` go by the last entry's time, and had relied on the lease to keep that recent. At first they showed keys long after their deadlines. They now wait for the log if that can be so.
+That allows 1.5 s, and `DBSIZE` added a second of its own when more than 2,048 keys were due: it counted 20,000 keys 2.3 s after their deadline. A read now measures that second by the clock, not by the last entry
+(`HeldUp.NorAreManyCountedWhoseSweepIsLate`). For a logged operation the two are the same.
+Both rules also took the node's estimate of the time as true. It lags by as long as a barrier's answer has waited, as in a paused node's socket, and `KEYS` then listed a key 2.3 s late. They now add the doubt,
+as `GET` does (`HeldUp.NorByANodeThatLearnsTheTimeLate`). That showed in 3 of 800 simulated runs of long hold-ups with faults, in which no read of a value was stale.
 
 Not taken: the positions that nodes report to the leader, which come too late to prove anything about the present; and holding back a fast node's answers, which would let one slow node slow all.
 

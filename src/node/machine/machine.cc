@@ -66,7 +66,7 @@ void Machine::set_memory(size_t bytes) {
 Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                             Outcome& outcome) {
   if (waiter.is_pinned()) return collect(reply, waiter, outcome);
-  if (!request.timely && may_list_expired_keys(request, state_, clock)) {
+  if (!request.timely && may_list_expired_keys(request, state_, clock + clock_doubt_ms_)) {
     waiter.hold.reset();
     return Backend::Read::kNeedsLog;
   }

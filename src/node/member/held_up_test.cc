@@ -80,6 +80,42 @@ TEST_F(HeldUp, NoKeyIsSeenLongAfterItsDeadline) {
   EXPECT_TRUE(listed.at(1).value.items.empty());
 }
 
+// The slow network sees to it that an answer is on its way when the node is paused.
+TEST_F(HeldUp, NorByANodeThatLearnsTheTimeLate) {
+  for (const sim::Member* member : cluster.members())
+    world.network().set_delay(member->machine.name(), cluster.node(1).machine.name(), {250ms, 250ms});
+  world.run_for(3s);
+  ask(0, {"EVAL", "redis.call('SELECT', 1) redis.call('SET', 'brief', 1, 'PX', 200)", "0"});
+  slow_down_all();
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(1400ms);
+  cluster.node(1).pause();
+  world.run_for(810ms);
+  const auto& listed = send(1, {{"SELECT", "1"}, {"KEYS", "*"}});
+  world.run_for(10ms);
+  cluster.node(1).resume();
+  world.run_for(6s);
+  EXPECT_TRUE(listed.at(1).value.items.empty());
+}
+
+// A pause delays the sweeps, so the last entry is a little later than the keys' deadline.
+TEST_F(HeldUp, NorAreManyCountedWhoseSweepIsLate) {
+  ask(0, {"EVAL", "redis.call('SELECT', 1) for i = 1, 6000 do redis.call('SET', i, 1, 'PX', 3000) end", "0"});
+  const int64_t left_ms = ask(0, {"EVAL", "redis.call('SELECT', 1) return redis.call('PTTL', 1)", "0"}).value.number;
+  const Duration deadline = world.now() + left_ms * 1ms;
+  world.run_for(deadline - 50ms - world.now());
+  for (sim::Member& member : cluster.nodes()) member.pause();
+  world.run_for(800ms);
+  slow_down_all();
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(50ms);
+  for (sim::Member& member : cluster.nodes()) member.resume();
+  world.run_for(deadline + 2050ms - world.now());
+  const auto& counted = send(1, {{"SELECT", "1"}, {"DBSIZE"}});
+  world.run_for(6s);
+  EXPECT_EQ(counted.at(1).value.number, 0);  // or it is refused
+}
+
 TEST_F(HeldUp, OnOneNodeItStopsThatNodesReads) {
   slow_down(2);
   send(2, {{"APPEND", "cold0", "!"}});

@@ -217,7 +217,7 @@ uint64_t Database::size() {
   ExpiryIndex index(*this);
   const uint64_t due = index.count_before(now);
   if (due > kDueKeysCheckedMax) {
-    if (index.count_before(now - kCountedAfterDeadlineMs) == 0) return keys;
+    if (index.count_before(context_->latest_time() - kCountedAfterDeadlineMs) == 0) return keys;
     if (!context_->writable) {
       context_->needs_sweep = true;
       return keys;
