@@ -28,3 +28,20 @@ The host took processor time from the second pair of runs (7.6 and 1.9 s, agains
 Multiplexing clients pay nearly all of it. A read between two writes used to ride on the next write and run on its own node alone, which was
 unsound: the write could pass a read that then failed. Such a read now waits, or is logged and run by every node. The second table
 understates that for a real cluster, because the eleven nodes that it stands in for log only writes.
+
+## With the second batch of fixes
+
+The same method, with 0570966, in which every write also waits one round between replicas. The host took under 0.9 s from any run.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| pooled, thousands a second | 134, 118, 111 | 128, 119, 115 |
+| pooled, strict | 117, 112, 105 | 99, 101, 110 |
+| multiplexed | 731, 674, 734 | 340, 334, 370 |
+| one of twelve, pooled at 50: read p99, ms | 2.9, 2.9, 3.2 | 8.7, 4.0, 2.3 |
+| the same: write p50 | 2.1, 2.3, 2.6 | 3.6, 2.8, 2.5 |
+| multiplexed at 50: read p99 | 5.4, 5.1, 8.0 | **97, 95, 71** |
+| multiplexed at 75: read p99 | 8.2, 6.9, 9.6 | 23, 35, 28 |
+
+The rates did not fall further. The tail at 50 multiplexed is six times what it was after the first batch, and worse than at 75, which runs after it. That looks like
+one stall when the multiplexed clients begin, and has not been traced. In the simulator the added round costs each write 2 ms, at 12 to 1,000 nodes.
