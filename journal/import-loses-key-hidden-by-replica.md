@@ -15,3 +15,9 @@ met no key.
 A key that a fetch finds absent counts as having a deadline, so the next write to it is probed, and fetches it again. The source's `DEL` or a plain `SET` ends that.
 
 Test: `test_a_key_that_a_lagging_replica_hides_as_expired_is_not_lost` in `tests/test_following.py`. Cost: 10 to 20 bytes for each such key, and at most one more fetch for each write to it.
+
+## The test raced with Redis
+
+It cuts the replica off by giving the primary a password, and at first it ended the cut by only taking the password away. But Redis 7.0's replica tries again without a pause, and
+follows a refused `PSYNC` with `SYNC`. If the password went between the two, the replica started afresh and dropped the import, which rightly exited with 1: 5 of 40 runs. The
+test now takes the password away and ends the tries in one transaction: 0 of 80. What it asserts is the same.

@@ -215,7 +215,8 @@ def test_a_key_that_a_lagging_replica_hides_as_expired_is_not_lost(redis_server,
             time.sleep(SOON_MS / 1000 + 0.5)
             importer.resume()
             time.sleep(1)  # for its fetch
-            run(primary, "ACL SETUSER default nopass; SET done 1")
+            # A try that has had its PSYNC refused must end too, or it goes on with SYNC, and the replica starts afresh.
+            run(primary, "MULTI; ACL SETUSER default nopass; CLIENT KILL TYPE normal; EXEC; SET done 1")
             wait_until(lambda: replica.client()("EXISTS", "done"))
             cut_over(importer)
     assert held(shared_cluster) == contents(primary)
