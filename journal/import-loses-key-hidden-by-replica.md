@@ -21,3 +21,6 @@ Test: `test_a_key_that_a_lagging_replica_hides_as_expired_is_not_lost` in `tests
 It cuts the replica off by giving the primary a password, and at first it ended the cut by only taking the password away. But Redis 7.0's replica tries again without a pause, and
 follows a refused `PSYNC` with `SYNC`. If the password went between the two, the replica started afresh and dropped the import, which rightly exited with 1: 5 of 40 runs. The
 test now takes the password away and ends the tries in one transaction: 0 of 80. What it asserts is the same.
+
+Taking the fix out again showed that the test also passed without it, in 6 of 6 runs. A primary sends its replica nothing before that one's first report, so the cut mostly came
+first, and no write arrived late. The test now waits until a write has come all the way. Without the fix it fails 8 of 8.

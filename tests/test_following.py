@@ -209,6 +209,8 @@ def test_a_key_that_a_lagging_replica_hides_as_expired_is_not_lost(redis_server,
     with RedisServer(tmp_path / "replica", ["--replicaof", "127.0.0.1", redis_server.port]) as replica:
         wait_until(lambda: replica.client().info("replication")["master_link_status"] == "up")
         with following(replica) as importer:
+            primary("SET", "flows", 1)  # a primary sends nothing until its replica's first report, within a second
+            wait_until(lambda: shared_cluster.client()("EXISTS", "flows"))
             importer.pause()
             run(primary, f"SET a trial PX {SOON_MS}; APPEND a !; WAIT 1 {SOON_MS // 2}")
             run(primary, "CONFIG SET requirepass changed; CLIENT KILL TYPE replica; PERSIST a")
