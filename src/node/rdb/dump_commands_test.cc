@@ -68,6 +68,48 @@ TEST_P(Dump, AStreamsProducerIdsAreRefusedAndNotDropped) {
   EXPECT_EQ(redis({"RESTORE", "k", "0", sealed(fmt::format("{} 00  00 00", kStream))}), "OK");
 }
 
+// A listpack of short items, of which the one at `long_index` is `text` in its place and ends in `trailer`.
+Bytes listpack_with(std::initializer_list<uint8_t> numbers, size_t long_index, View text, View trailer) {
+  Bytes items;
+  size_t index = 0;
+  for (const uint8_t number : numbers) {
+    if (index++ == long_index) {
+      Encoder(items).fixed<uint8_t>(0xf0).fixed<uint32_t>(text.size()).raw(text).raw(from_hex(trailer));
+    } else {
+      Encoder(items).fixed(number).fixed<uint8_t>(1);
+    }
+  }
+  const auto size = static_cast<uint32_t>(items.size() + 7);
+  Bytes packed;
+  Encoder out(packed);
+  out.fixed(kLength32Bits).fixed(__builtin_bswap32(size));
+  out.fixed(size).fixed<uint16_t>(numbers.size()).raw(items).fixed<uint8_t>(0xff);
+  return packed;
+}
+
+TEST_P(Dump, ElementsOfTheSizesThatValkey91PacksDifferentlyAreTakenInBothForms) {
+  for (const auto& [size, trailer, is_old] : {std::tuple<size_t, View, bool>(16'378, "00ffff", true),
+                                              {16'378, "7fff", false},
+                                              {16'377, "7ffe", true},
+                                              {122, "7f", true},
+                                              {2'097'146, "00ffffff", true},
+                                              {2'097'146, "7fffff", false}}) {
+    const Bytes text(size, 'x');
+    const Bytes list = with_footer(from_hex("12 01 02") + listpack_with({1, 0, 3}, 1, text, trailer));
+    const Bytes stream =
+        with_footer(from_hex("0f 01  10 0000000000000001 0000000000000001") +
+                    listpack_with({1, 0, 1, 7, 0, 2, 0, 0, 0, 4}, 8, text, trailer) + from_hex("01 0101 00"));
+    redis.catalog.behaviour = 2;
+    EXPECT_EQ(redis({"RESTORE", "l", "0", list, "REPLACE"}), is_old ? "OK" : "-ERR Bad data format");
+    redis.catalog.behaviour = 3;
+    ASSERT_EQ(redis({"RESTORE", "l", "0", list, "REPLACE"}), "OK") << size << ' ' << trailer;
+    ASSERT_EQ(redis({"RESTORE", "s", "0", stream, "REPLACE"}), "OK") << size << ' ' << trailer;
+    EXPECT_TRUE(payload({"LINDEX", "l", "1"}) == text);
+    EXPECT_EQ(redis("LINDEX l 2"), R"("3")");
+    EXPECT_TRUE(payload({"EVAL", "return redis.call('XRANGE', 's', '-', '+')[1][2][2]", "0"}) == text);
+  }
+}
+
 TEST_P(Dump, EveryTypeComesBackSmallOrLarge) {
   for (const int size : {1, 3000}) {
     const auto fill = [&](View command) { return fmt::format("for i = 1, {} do redis.call({}) end", size, command); };

@@ -51,6 +51,10 @@ Input::~Input() {
 
 bool Input::charges() const { return context_ != nullptr && context_->catalog.behaviour >= 3; }
 
+Trailers Input::trailers() const {
+  return context_ == nullptr || context_->catalog.behaviour >= 3 ? Trailers::kEither : Trailers::kOld;
+}
+
 void Input::charge(uint64_t units) {
   if (charges()) context_->txn.charge(units);
 }

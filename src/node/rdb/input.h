@@ -3,6 +3,7 @@
 
 #include "common/base/codec.h"
 #include "node/rdb/format.h"
+#include "node/rdb/packed.h"
 
 namespace lockstep::keyspace {
 struct Context;
@@ -33,6 +34,7 @@ class Input {
   void charge(uint64_t units);           // for work that may come to nothing, and so never reaches the sink
   void will_hold(uint64_t bytes);        // before taking so much memory for a while
 
+  Trailers trailers() const;
   uint64_t offset() const { return size_ - left_; }
   uint64_t left() const { return left_; }
   uint64_t checksum();  // of all before `offset`, when the input comes in parts

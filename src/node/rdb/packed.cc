@@ -24,13 +24,18 @@ void visit_number(Decoder& in, size_t bytes, Visit visit) {
   visit(IntegerText(static_cast<int64_t>(bits << unused) >> unused).view());
 }
 
-// Each item of a listpack ends with its own size, for walking backward.
 size_t trailer_bytes(size_t item_bytes) {
   constexpr std::array<size_t, 4> kLargest = {127, 16382, 2097150, 268435454};
   return 1 + std::ranges::count_if(kLargest, [&](size_t largest) { return item_bytes > largest; });
 }
 
-void listpack_item(uint8_t first, Decoder& in, Visit visit) {
+// The byte that an old trailer has too many is a leading zero.
+void skip_trailer(Trailers trailers, size_t item_bytes, Decoder& in) {
+  const bool is_short = trailers == Trailers::kEither && in.rest().starts_with('\x7f');
+  in.raw(trailer_bytes(is_short ? item_bytes - 1 : item_bytes));
+}
+
+void listpack_item(Trailers trailers, uint8_t first, Decoder& in, Visit visit) {
   const size_t before = in.rest().size() + 1;
   if (first < 0x80) {
     visit(IntegerText(first).view());
@@ -47,7 +52,7 @@ void listpack_item(uint8_t first, Decoder& in, Visit visit) {
     expect(first <= 0xf4);
     visit_number(in, first == 0xf4 ? 8 : first - 0xf1 + 2, visit);
   }
-  in.raw(trailer_bytes(before - in.rest().size()));
+  skip_trailer(trailers, before - in.rest().size(), in);
 }
 
 void ziplist_item(uint8_t previous_size, Decoder& in, Visit visit) {
@@ -80,7 +85,7 @@ void zipmap_pair(uint8_t first, Decoder& in, Visit visit) {
 
 }  // namespace
 
-void unpack(Packing packing, View packed, Visit visit) {
+void unpack(Packing packing, Trailers trailers, View packed, Visit visit) {
   Decoder in(packed);
   if (packing == Packing::kIntset) {
     const uint64_t width = in.fixed<uint32_t>();
@@ -97,24 +102,25 @@ void unpack(Packing packing, View packed, Visit visit) {
     if (packing == Packing::kZiplist) in.raw(4);  // where its last item is
     declared = in.fixed<uint16_t>();
   }
-  const auto item = packing == Packing::kListpack  ? listpack_item
-                    : packing == Packing::kZiplist ? ziplist_item
-                                                   : zipmap_pair;
   size_t count = 0;
   for (auto first = in.fixed<uint8_t>(); in.ok() && first != kEnd; first = in.fixed<uint8_t>(), ++count) {
-    item(first, in, visit);
+    if (packing == Packing::kListpack) {
+      listpack_item(trailers, first, in, visit);
+    } else {
+      (packing == Packing::kZiplist ? ziplist_item : zipmap_pair)(first, in, visit);
+    }
   }
   expect(in.finished() && (declared == kUncounted || declared == count));
 }
 
-ListpackReader::ListpackReader(View listpack) : in_(listpack) {
-  unpack(Packing::kListpack, listpack, [](View /*item*/) {});
+ListpackReader::ListpackReader(Trailers trailers, View listpack) : trailers_(trailers), in_(listpack) {
+  unpack(Packing::kListpack, trailers, listpack, [](View /*item*/) {});
   in_.raw(sizeof(uint32_t) + sizeof(uint16_t));
 }
 
 void ListpackReader::next(Visit visit) {
   expect(more());
-  listpack_item(in_.fixed<uint8_t>(), in_, visit);
+  listpack_item(trailers_, in_.fixed<uint8_t>(), in_, visit);
 }
 
 void ListpackBuilder::add(View text) {

@@ -9,21 +9,27 @@ namespace lockstep::rdb {
 
 enum class Packing : uint8_t { kListpack, kZiplist, kIntset, kZipmap };
 
+// Each item of a listpack ends with its own size. For three sizes, the least being 16,383, that took a byte more than it
+// needs until Valkey 9.1 changed it. Neither kind of server reads the other's.
+enum class Trailers : uint8_t { kOld, kEither };
+
 // Visits each item as text. Safe on any input: throws Malformed, possibly after some visits.
-void unpack(Packing packing, View packed, Visitor<void(View item)> visit);
+void unpack(Packing packing, Trailers trailers, View packed, Visitor<void(View item)> visit);
 
 // Takes a listpack's items one at a time. A copy goes on from the same place.
 class ListpackReader {
  public:
-  explicit ListpackReader(View listpack);  // checks all of it, and may throw Malformed
+  ListpackReader(Trailers trailers, View listpack);  // checks all of it, and may throw Malformed
 
   bool more() const { return in_.rest().size() > 1; }
   void next(Visitor<void(View item)> visit);  // throws Malformed at the end
 
  private:
+  Trailers trailers_;
   Decoder in_;
 };
 
+// Its trailers are the old ones.
 class ListpackBuilder {
  public:
   void add(View text);

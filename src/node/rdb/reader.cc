@@ -146,7 +146,7 @@ class ValueReader {
 
   void read_packed(Packing packing) {
     bool held = false;  // `first_` awaits its value or score
-    unpack(packing, in_.string(second_), [&](View item) {
+    unpack(packing, in_.trailers(), in_.string(second_), [&](View item) {
       if (type_ == Type::kList || type_ == Type::kSet) return sink_->element(item, {});
       held = !held;
       if (held) {
@@ -192,7 +192,7 @@ class ValueReader {
   void read_timed_listpack() {
     Bytes value;
     size_t items = 0;
-    unpack(Packing::kListpack, in_.string(second_), [&](View item) {
+    unpack(Packing::kListpack, in_.trailers(), in_.string(second_), [&](View item) {
       if (++items % 3 != 0) return void((items % 3 == 1 ? first_ : value) = item);
       const UnixMs deadline = parse_integer(item).value_or(-1);
       pass_timed_field(value, deadline != 0, deadline);

@@ -66,7 +66,7 @@ class StreamReader {
 
   void read_entries(Id base, View listpack) {
     in_.charge(listpack.size() / kListpackBytesPerUnit);
-    ListpackReader items(listpack);
+    ListpackReader items(in_.trailers(), listpack);
     read_number(items);  // how many entries are alive, and how many deleted
     read_number(items);
     const Strings first_fields = Strings::pass(items, read_number(items));
