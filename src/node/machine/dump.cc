@@ -81,6 +81,7 @@ void Dump::Work::hand_over(Piece piece) {
 }
 
 void Dump::step() {
+  impatience_->cancel();
   worker_.run([work = work_] { work->step(); },
               [this, work = work_] {
                 if (!work->wanted) return;

@@ -23,7 +23,7 @@ View contents_of(Call& call, View payload) {
 // A payload is charged for when it is whole, so one that cannot fit any more is only measured. Few bytes of records may
 // make a huge one, since a page keeps what its members begin with only once.
 rdb::Writer::Growing while_it_fits(Call& call) {
-  constexpr size_t kShrinkingBytesMax = 16;  // when its counts are filled in
+  constexpr size_t kShrinkingBytesMax = 24;  // when its counts are filled in
   return [&txn = call.txn(), stops = call.context().catalog.behaviour >= 3](size_t bytes) {
     const bool fits = txn.bytes() + bytes <= txn.limit().bytes + kShrinkingBytesMax;
     if (!fits && stops) txn.charge_bytes(bytes);

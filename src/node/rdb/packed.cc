@@ -124,7 +124,9 @@ void ListpackReader::next(Visit visit) {
 }
 
 void ListpackBuilder::add(View text) {
+  constexpr size_t kFramingBytesMax = 32;
   const size_t start = items_.size();
+  items_.reserve(start + text.size() + kFramingBytesMax);  // or what follows a long one would have it copied
   if (text.size() < 0x40) {
     Encoder(items_).fixed<uint8_t>(0x80 | text.size());
   } else {
@@ -154,20 +156,13 @@ void ListpackBuilder::end_item(size_t start) {
   ++count_;
 }
 
-void ListpackBuilder::append(const ListpackBuilder& other) {
-  items_ += other.items_;
-  count_ += other.count_;
-}
-
-Bytes ListpackBuilder::finish() const {
+void ListpackBuilder::finish(const ListpackBuilder& rest, Visitor<void(size_t bytes)> begin, Visit put) const {
   constexpr size_t kFrameBytes = 7;
-  Bytes packed;
-  Encoder(packed)
-      .fixed<uint32_t>(items_.size() + kFrameBytes)
-      .fixed<uint16_t>(std::min<size_t>(count_, kUncounted))
-      .raw(items_)
-      .fixed(kEnd);
-  return packed;
+  const size_t size = bytes() + rest.bytes() + kFrameBytes;
+  begin(size);
+  Bytes header;
+  Encoder(header).fixed<uint32_t>(size).fixed<uint16_t>(std::min<size_t>(count_ + rest.count_, kUncounted));
+  for (const View part : {View(header), View(items_), View(rest.items_), bytes_of(kEnd)}) put(part);
 }
 
 }  // namespace lockstep::rdb

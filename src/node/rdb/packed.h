@@ -9,8 +9,8 @@ namespace lockstep::rdb {
 
 enum class Packing : uint8_t { kListpack, kZiplist, kIntset, kZipmap };
 
-// Each item of a listpack ends with its own size. For three sizes, the least being 16,383, that took a byte more than it
-// needs until Valkey 9.1 changed it. Neither kind of server reads the other's.
+// Each item of a listpack ends with its own size. For three sizes, the least being 16,383, that took a byte more than
+// it needs until Valkey 9.1 changed it. Neither kind of server reads the other's.
 enum class Trailers : uint8_t { kOld, kEither };
 
 // Visits each item as text. Safe on any input: throws Malformed, possibly after some visits.
@@ -34,10 +34,10 @@ class ListpackBuilder {
  public:
   void add(View text);
   void add(int64_t number);
-  void append(const ListpackBuilder& other);
 
   size_t bytes() const { return items_.size(); }
-  Bytes finish() const;
+  // Gives the length of the listpack that has these items and then those of `rest`, and then its bytes in parts.
+  void finish(const ListpackBuilder& rest, Visitor<void(size_t bytes)> begin, Visitor<void(View part)> put) const;
 
  private:
   void end_item(size_t start);

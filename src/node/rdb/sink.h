@@ -37,9 +37,6 @@ class ValueSink {
   virtual void begin_timed_hash() = 0;
   virtual void timed_field(View field, View value, UnixMs deadline) = 0;
 
-  // Behind `begin`, if the string's elements are its parts. Only a snapshot's strings come so.
-  virtual void long_string(uint64_t /*bytes*/) {}
-
   // Before a reader gathers the strings for `entry`, so that too many can be refused in time.
   virtual void expect_entry(uint64_t /*strings*/, uint64_t /*bytes*/) {}
 

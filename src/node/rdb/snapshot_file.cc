@@ -2,36 +2,78 @@
 
 #include <map>
 
-#include "node/rdb/values.h"
-#include "node/rdb/writer.h"
+#include "node/data/keyspace/field_deadlines.h"
+#include "node/data/keyspace/string.h"
+#include "node/data/types/any.h"
+#include "node/data/values/values.h"
+#include "node/rdb/stored_stream.h"
+#include "node/script/libraries.h"
 
 namespace lockstep::rdb {
 namespace {
 
-class Exporter final : public FileSink {
+class Exporter {
  public:
-  explicit Exporter(Writer::Output output) : writer(std::move(output)) {}
+  Exporter(const Source& source, Writer::Output output) : source_(source), writer_(std::move(output)) {}
 
-  ValueSink& key(const Key& key) override {
-    ++keys;
-    writer.key(key);
-    return writer;
+  // All but the checksum. Returns the number of keys.
+  Result<uint64_t> write() {
+    RETURN_IF_ERROR(scan(source_.catalog.functions, [&](View name, View value) {
+      if (const auto library = script::Libraries::in_record(name, value)) writer_.library(library->source);
+      return Status();
+    }));
+    for (uint64_t database = 0; database < keyspace::kDatabases; ++database) {
+      const keyspace::Contents& contents = source_.catalog.databases[database];
+      RETURN_IF_ERROR(scan(
+          contents.keys, [&](View name, View record) { return write_key({database, name}, contents.pages, record); }));
+    }
+    RETURN_IF_ERROR(writer_.finish_file());
+    return keys_;
   }
-  void unsupported(View /*what*/, bool /*of_key*/) override {}
-  void library(View source) override { writer.library(source); }
 
-  Writer writer;
-  uint64_t keys = 0;
+ private:
+  Status go_on() const { return writer_.status().ok() ? source_.go_on(keys_) : writer_.status(); }
+
+  Status scan(store::Space space, Visitor<Status(View name, View value)> visit) const {
+    Status status;
+    RETURN_IF_ERROR(source_.snapshot.scan(space, 0, [&](const store::Key& key, View value) {
+      if (key.space != space) return false;
+      status = visit(key.name, value);
+      if (status.ok()) status = go_on();
+      return status.ok();
+    }));
+    return status;
+  }
+
+  Status write_key(Key key, store::Space pages, View record) {
+    const auto header = keyspace::Header::read(record);
+    if (header.expired(source_.now)) return {};
+    if (header.deadline != keyspace::kNoDeadline) key.deadline = header.deadline;
+    ++keys_;
+    writer_.key(key);
+    const store::Snapshot& snapshot = source_.snapshot;
+    const View body = record.substr(header.size());
+    const bool timed = has_field_deadlines(header.type, body);
+    timed ? writer_.begin_timed_hash() : writer_.begin(header.type);
+    if (header.type == Type::kString && header.paged) writer_.long_string(keyspace::length_in_pieces(body));
+    if (timed) {
+      RETURN_IF_ERROR(types::walk_timed(snapshot, pages, body, std::bind_front(&Writer::timed_field, &writer_)));
+    } else if (header.type == Type::kStream) {
+      RETURN_IF_ERROR(write_stored_stream(snapshot, pages, body, writer_, [&] { return go_on(); }));
+    } else {
+      RETURN_IF_ERROR(values::walk(snapshot, pages, record, std::bind_front(&Writer::element, &writer_)));
+    }
+    writer_.end();
+    return {};
+  }
+
+  const Source& source_;
+  Writer writer_;
+  uint64_t keys_ = 0;
 };
 
-// All but the checksum.
 Result<uint64_t> write_body(const Source& source, Writer::Output output) {
-  Exporter exporter(std::move(output));
-  RETURN_IF_ERROR(send_snapshot(source.snapshot, source.catalog, source.now, exporter, [&] {
-    return exporter.writer.status().ok() ? source.go_on(exporter.keys) : exporter.writer.status();
-  }));
-  RETURN_IF_ERROR(exporter.writer.finish_file());
-  return exporter.keys;
+  return Exporter(source, std::move(output)).write();
 }
 
 }  // namespace
@@ -53,7 +95,7 @@ Result<uint64_t> write_snapshot(const Source& source, io::File& file) {
 }
 
 Status stream_snapshot(const Source& source, Visitor<Status(uint64_t file_bytes, View piece)> put) {
-  std::map<uint64_t, Bytes> lengths;  // those filled in afterwards, by offset: at most one for each piece
+  std::map<uint64_t, Bytes> lengths;  // those filled in afterwards, by offset: at most three for each piece
   uint64_t end = 0;
   const auto measure = [&](uint64_t offset, View bytes) {
     if (offset < end) lengths[offset] = bytes;

@@ -11,7 +11,7 @@ struct Source {
   const store::Snapshot& snapshot;
   const keyspace::Catalog& catalog;
   UnixMs now = 0;
-  Visitor<Status(uint64_t keys)> go_on;  // asked after each record
+  Visitor<Status(uint64_t keys)> go_on;  // asked after each record, and each item of a stream's groups
 };
 
 // Returns the number of keys. The file is synced.

@@ -3,14 +3,11 @@
 #include "node/commands/arguments.h"
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/keyspace/string.h"
-#include "node/data/types/any.h"
 #include "node/data/types/hash.h"
 #include "node/data/types/list.h"
 #include "node/data/types/set.h"
 #include "node/data/types/sorted_set.h"
-#include "node/data/values/values.h"
 #include "node/rdb/reader.h"
-#include "node/script/libraries.h"
 
 namespace lockstep::rdb {
 namespace {
@@ -18,12 +15,6 @@ namespace {
 using keyspace::Database;
 
 constexpr View kBadData = "ERR Bad data format";
-
-void send_entry(const streams::Entry& entry, ValueSink& sink) {
-  std::vector<View> strings;
-  entry.each_string([&](View string) { strings.push_back(string); });
-  sink.entry(entry.id, strings);
-}
 
 void send_stream(const Database& db, View key, ValueSink& sink) {
   streams::Stream stream(db, key);
@@ -158,57 +149,13 @@ class Adder final : public ValueSink {
   std::variant<std::monostate, types::List, types::Set, types::SortedSet, types::Hash, streams::Stream> value_;
 };
 
-// A stored stream has its groups before its entries, so they are held until those have gone.
-Status send_stored_stream(const store::Snapshot& snapshot, store::Space pages, View record, ValueSink& sink) {
-  std::map<Bytes, Group> groups;
-  RETURN_IF_ERROR(values::walk(snapshot, pages, record, [&](View item, View /*totals*/) {
-    if (item.empty()) return;
-    Decoder in(item);
-    const auto section = in.fixed<streams::Section>();
-    if (section == streams::Section::kEntry) return send_entry({streams::read_id(in), in.rest()}, sink);
-    const Bytes name = streams::read_name(in);
-    Group& group = groups[name];
-    if (section == streams::Section::kGroup) {
-      group = {name, in.fixed<streams::Progress>()};
-    } else if (const auto part = in.fixed<streams::Part>(); part == streams::Part::kConsumer) {
-      group.consumers.push_back({streams::read_name(in), in.fixed<streams::Activity>()});
-    } else if (part == streams::Part::kPending) {
-      const streams::Id id = streams::read_id(in);
-      group.pending.push_back(streams::read_pending(id, in));
-    }
-  }));
-  sink.totals(load<streams::Totals>(record.data() + keyspace::Header::read(record).size()));
-  for (const auto& [name, group] : groups) sink.group(group);
-  return {};
-}
-
-Status send_stored(const store::Snapshot& snapshot, store::Space pages, Type type, View record, ValueSink& sink) {
-  const View body = record.substr(keyspace::Header::read(record).size());
-  const bool timed = has_field_deadlines(type, body);
-  timed ? sink.begin_timed_hash() : sink.begin(type);
-  if (type == Type::kString && keyspace::Header::read(record).paged) sink.long_string(keyspace::length_in_pieces(body));
-  if (timed) {
-    RETURN_IF_ERROR(types::walk_timed(snapshot, pages, body, std::bind_front(&ValueSink::timed_field, &sink)));
-  } else if (type == Type::kStream) {
-    RETURN_IF_ERROR(send_stored_stream(snapshot, pages, record, sink));
-  } else {
-    RETURN_IF_ERROR(
-        values::walk(snapshot, pages, record, [&](View element, View detail) { sink.element(element, detail); }));
-  }
-  sink.end();
-  return {};
-}
-
-Status scan_space(const store::Snapshot& snapshot, store::Space space, Visitor<Status(View name, View value)> visit) {
-  Status status;
-  RETURN_IF_ERROR(snapshot.scan(space, 0, [&](const store::Key& key, View value) {
-    if (key.space == space) status = visit(key.name, value);
-    return key.space == space && status.ok();
-  }));
-  return status;
-}
-
 }  // namespace
+
+void send_entry(const streams::Entry& entry, ValueSink& sink) {
+  std::vector<View> strings;
+  entry.each_string([&](View string) { strings.push_back(string); });
+  sink.entry(entry.id, strings);
+}
 
 void send_value(Database db, View key, ValueSink& sink) {
   const keyspace::Object object = db.find(key);
@@ -250,26 +197,6 @@ void add_value(Database db, View key, View contents) {
   } catch (const Malformed&) {
     refuse(kBadData);
   }
-}
-
-Status send_snapshot(const store::Snapshot& snapshot, const keyspace::Catalog& catalog, UnixMs now, FileSink& sink,
-                     Visitor<Status()> go_on) {
-  RETURN_IF_ERROR(scan_space(snapshot, catalog.functions, [&](View name, View value) {
-    if (const auto library = script::Libraries::in_record(name, value)) sink.library(library->source);
-    return go_on();
-  }));
-  for (uint64_t database = 0; database < keyspace::kDatabases; ++database) {
-    const keyspace::Contents& contents = catalog.databases[database];
-    RETURN_IF_ERROR(scan_space(snapshot, contents.keys, [&](View name, View record) {
-      const auto header = keyspace::Header::read(record);
-      if (header.expired(now)) return go_on();
-      Key key{database, name};
-      if (header.deadline != keyspace::kNoDeadline) key.deadline = header.deadline;
-      RETURN_IF_ERROR(send_stored(snapshot, contents.pages, header.type, record, sink.key(key)));
-      return go_on();
-    }));
-  }
-  return {};
 }
 
 }  // namespace lockstep::rdb

@@ -55,8 +55,16 @@ void Writer::put_length(uint64_t length) { add_length(length, out_); }
 
 void Writer::put_string(View text) {
   put_length(text.size());
-  out_ += text;
+  put_part(text);
   drain(kBufferBytes);
+}
+
+void Writer::put_part(View text) {
+  for (; output_ && text.size() > kBufferBytes; text.remove_prefix(kBufferBytes)) {
+    out_ += text.substr(0, kBufferBytes);
+    drain(0);
+  }
+  out_ += text;
 }
 
 void Writer::put_numbers(streams::Id id) {
@@ -93,17 +101,18 @@ void Writer::overwrite(uint64_t offset, View bytes) {
 }
 
 void Writer::open_count() {
-  count_offset_ = written_ + out_.size();
-  count_ = 0;
+  counts_.push_back({written_ + out_.size()});
   out_.append(kCountBytes, '\0');
 }
 
 void Writer::close_count() {
-  if (count_offset_ < written_ && output_) return overwrite(count_offset_, longest_length(count_));
+  const auto [offset, items] = counts_.back();
+  counts_.pop_back();
+  if (offset < written_ && output_) return overwrite(offset, longest_length(items));
   Bytes count;
-  add_length(count_, count);
-  if (count_offset_ < written_) return void(written_ -= kCountBytes - count.size());
-  out_.replace(count_offset_ - written_, kCountBytes, count);
+  add_length(items, count);
+  if (offset < written_) return void(written_ -= kCountBytes - count.size());
+  out_.replace(offset - written_, kCountBytes, count);
 }
 
 void Writer::key(const Key& key) {
@@ -150,7 +159,7 @@ void Writer::element(View element, View detail) {
     out_ += element;
     return drain(kBufferBytes);
   }
-  ++count_;
+  if (type_ != Type::kString) count_one();
   put_string(element);
   if (type_ == Type::kHash) put_string(detail);
   if (type_ == Type::kSortedSet) out_ += detail;
@@ -160,7 +169,7 @@ void Writer::entry(streams::Id id, std::span<const View> strings) {
   const auto pairs = std::ssize(strings) / 2;
   if (node_entries_++ == 0) {
     node_base_ = id;
-    node_fields_.clear();
+    node_fields_.reserve(pairs);
     for (int64_t pair = 0; pair < pairs; ++pair) node_fields_.emplace_back(strings[2 * pair]);
   }
   bool same_fields = pairs == std::ssize(node_fields_);
@@ -176,17 +185,17 @@ void Writer::entry(streams::Id id, std::span<const View> strings) {
 
 void Writer::end_node() {
   if (node_entries_ == 0) return;
-  ListpackBuilder whole;
-  whole.add(std::exchange(node_entries_, 0));
-  whole.add(0);  // deleted entries
-  whole.add(std::ssize(node_fields_));
-  for (const Bytes& field : node_fields_) whole.add(field);
-  whole.add(0);
-  whole.append(std::exchange(node_, {}));
+  ListpackBuilder head;
+  head.add(std::exchange(node_entries_, 0));
+  head.add(0);  // deleted entries
+  head.add(std::ssize(node_fields_));
+  for (const Bytes& field : std::exchange(node_fields_, {})) head.add(field);
+  head.add(0);
+  count_one();
   put_length(sizeof node_base_);
   put_raw(node_base_);
-  put_string(whole.finish());
-  ++count_;
+  head.finish(std::exchange(node_, {}), [&](size_t bytes) { put_length(bytes); }, [&](View part) { put_part(part); });
+  drain(kBufferBytes);
 }
 
 void Writer::totals(const streams::Totals& totals) {
@@ -201,27 +210,54 @@ void Writer::totals(const streams::Totals& totals) {
 }
 
 void Writer::group(const Group& group) {
-  ++count_;
-  put_string(group.name);
-  put_numbers(group.progress.last_delivered);
-  put_length(group.progress.entries_read);
-  put_length(group.pending.size());
-  std::map<View, std::vector<streams::Id>> owned;
-  for (const streams::Pending& pending : group.pending) {
-    put_raw(pending.id);
-    out_ += bytes_of(pending.delivered);
-    put_length(pending.deliveries);
-    owned[pending.consumer].push_back(pending.id);
+  begin_group(group.name, group.progress);
+  std::map<View, std::vector<streams::Id>> ids;
+  for (const streams::Pending& each : group.pending) {
+    pending(each);
+    ids[each.consumer].push_back(each.id);
   }
-  put_length(group.consumers.size());
+  begin_consumers();
   for (const Consumer& consumer : group.consumers) {
-    put_string(consumer.name);
-    out_ += bytes_of(consumer.activity.seen);
-    if (version_ >= kRedis72Version) out_ += bytes_of(consumer.activity.active);
-    const std::vector<streams::Id>& ids = owned[consumer.name];
-    put_length(ids.size());
-    for (const streams::Id id : ids) put_raw(id);
+    begin_consumer(consumer);
+    for (const streams::Id id : ids[consumer.name]) owned(id);
+    end_consumer();
   }
+  end_group();
+}
+
+void Writer::begin_group(View name, const streams::Progress& progress) {
+  count_one();
+  put_string(name);
+  put_numbers(progress.last_delivered);
+  put_length(progress.entries_read);
+  open_count();
+}
+
+void Writer::pending(const streams::Pending& pending) {
+  count_one();
+  put_raw(pending.id);
+  out_ += bytes_of(pending.delivered);
+  put_length(pending.deliveries);
+  drain(kBufferBytes);
+}
+
+void Writer::begin_consumers() {
+  close_count();
+  open_count();
+}
+
+void Writer::begin_consumer(const Consumer& consumer) {
+  count_one();
+  put_string(consumer.name);
+  out_ += bytes_of(consumer.activity.seen);
+  if (version_ >= kRedis72Version) out_ += bytes_of(consumer.activity.active);
+  open_count();
+}
+
+void Writer::owned(streams::Id id) {
+  count_one();
+  put_raw(id);
+  drain(kBufferBytes);
 }
 
 void Writer::end() {

@@ -31,7 +31,16 @@ class Writer final : public ValueSink {
   // Redis and Valkey do not load each other's form of these. They make the file or payload Valkey 9's.
   void begin_timed_hash() override;
   void timed_field(View field, View value, UnixMs deadline) override;
-  void long_string(uint64_t bytes) override;
+  void long_string(uint64_t bytes);  // behind `begin`, if the string's elements are its parts
+
+  // In place of `group`, for one of any size: its pending entries, and then each consumer with the ids of its own.
+  void begin_group(View name, const streams::Progress& progress);
+  void pending(const streams::Pending& pending);
+  void begin_consumers();
+  void begin_consumer(const Consumer& consumer);
+  void owned(streams::Id id);
+  void end_consumer() { close_count(); }
+  void end_group() { close_count(); }
 
   size_t bytes() const { return written_ + out_.size() + node_.bytes(); }
   Bytes take_payload();  // and starts another
@@ -43,10 +52,12 @@ class Writer final : public ValueSink {
   void begin(Type type, Code code);
   void put_length(uint64_t length);
   void put_string(View text);
+  void put_part(View text);
   void put_numbers(streams::Id id);
   void put_raw(streams::Id id);
   void overwrite(uint64_t offset, View bytes);
   void open_count();
+  void count_one() { ++counts_.back().items; }
   void close_count();
   void end_node();
   void drain(size_t above_bytes);
@@ -66,8 +77,11 @@ class Writer final : public ValueSink {
   Type type_ = Type::kString;
   bool in_parts_ = false;
   // A count comes before what it counts, so room is left for it.
-  uint64_t count_offset_ = 0;
-  uint64_t count_ = 0;
+  struct Count {
+    uint64_t offset;
+    uint64_t items = 0;
+  };
+  std::vector<Count> counts_;  // the innermost last
 
   // The listpack of stream entries that is being filled.
   ListpackBuilder node_;

@@ -29,6 +29,11 @@ Result<Bytes> stored_page(const store::Snapshot& snapshot, store::Space space, V
   return *std::move(bytes);
 }
 
+void each_in_leaf(View leaf, Visitor<void(View item)> visit) {
+  LeafReader reader(leaf);
+  for (uint32_t count = entries(leaf); count > 0; --count) visit(reader.next());
+}
+
 }  // namespace
 
 void add_garbage(View root, Bytes& garbage) {
@@ -58,8 +63,7 @@ void copy(const Home& from, Home& to) { to.splice_root(0, 0, copy_page(from, fro
 
 Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visitor<void(View item)> visit) {
   if (is_leaf(root)) {
-    LeafReader reader(root);
-    for (uint32_t count = entries(root); count > 0; --count) visit(reader.next());
+    each_in_leaf(root, visit);
     return {};
   }
   const Inner inner(root);
@@ -72,18 +76,22 @@ Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visi
   return {};
 }
 
+void Cursor::enter(View page) {
+  if (is_leaf(page)) {
+    each_in_leaf(page, [&](View item) { items_.emplace_back(item); });
+    std::ranges::reverse(items_);
+  } else {
+    const Inner inner(page);
+    for (uint32_t child = inner.size(); child-- > 0;) pages_.push_back(inner.child(child).id);
+  }
+}
+
 Result<std::optional<View>> Cursor::peek() {
   while (items_.empty() && !pages_.empty()) {
     const Result<Bytes> page = stored_page(snapshot_, space_, bytes_of(pages_.back()));
     RETURN_IF_ERROR(page.status());
     pages_.pop_back();
-    if (is_leaf(*page)) {
-      RETURN_IF_ERROR(walk(snapshot_, space_, *page, [&](View item) { items_.emplace_back(item); }));
-      std::ranges::reverse(items_);
-    } else {
-      const Inner inner(*page);
-      for (uint32_t child = inner.size(); child-- > 0;) pages_.push_back(inner.child(child).id);
-    }
+    enter(*page);
   }
   return items_.empty() ? std::nullopt : std::optional<View>(items_.back());
 }

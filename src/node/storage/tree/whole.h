@@ -18,16 +18,21 @@ void copy(const Home& from, Home& to);
 // Every item in order. Blocks.
 Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visitor<void(View item)> visit);
 
-// The same an item at a time, for a tree without pending changes whose root is a record named like a page.
+// The same an item at a time, for a tree without pending changes.
 class Cursor {
  public:
   Cursor(const store::Snapshot& snapshot, store::Space space, PageId root)
       : snapshot_(snapshot), space_(space), pages_{root} {}
+  Cursor(const store::Snapshot& snapshot, store::Space space, View root) : snapshot_(snapshot), space_(space) {
+    enter(root);
+  }
 
   Result<std::optional<View>> peek();  // none at the end
   void advance() { items_.pop_back(); }
 
  private:
+  void enter(View page);
+
   const store::Snapshot& snapshot_;
   store::Space space_;
   std::vector<PageId> pages_;  // both with the next one last
