@@ -119,6 +119,24 @@ TEST(MemberNetwork, UnfinishedHandshakesAreFewAndBriefAndKeepNobodyOut) {
   EXPECT_THAT(b.accepted.at(0).messages, ElementsAre("hello"));
 }
 
+TEST(SecureListener, APoolOfClientsGetsInAllAtOnceAndBehindAnyNumberOfIdlers) {
+  for (const int idler_count : {0, 1000}) {
+    sim::World world(1);
+    Member a(world, "a", kOld), b(world, "b", kOld);
+    std::deque<SocketRecorder> accepted, idlers, pool;
+    const auto listener =
+        b.secure->listen("b:2", io::Traffic::kClients, [&](auto socket) { accepted.emplace_back(std::move(socket)); });
+    while (std::ssize(idlers) < idler_count)
+      idlers.emplace_back(a.machine.env().network.connect("b:2")).socket->output() += "\x16\x03";
+    world.run_for(100ms);
+    while (pool.size() < 500) pool.emplace_back(a.secure->connect("b:2")).socket->output() += "hello";
+    world.run_for(2500ms);
+    EXPECT_EQ(std::ranges::count(accepted, "hello", &SocketRecorder::received), 500);
+    world.run_for(30s);
+    EXPECT_TRUE(std::ranges::none_of(idlers, [](auto& idler) { return idler.closings.empty(); }));
+  }
+}
+
 TEST(MemberNetwork, AWeakSecretIsRefusedWithoutBeingShown) {
   sim::World world(1);
   sim::Machine& machine = world.add_machine("a");

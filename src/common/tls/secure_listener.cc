@@ -9,15 +9,22 @@ namespace lockstep::tls {
 namespace {
 
 constexpr Duration kHandshakeLimit = 5s;
+constexpr Duration kWaitLimit = 30s;
 // A silent connection holds some hundred bytes, and one in mid-handshake about 60 KB. Past either bound the oldest
-// goes, so strangers cannot keep out a peer that takes one round trip.
+// goes, so that strangers who stand still keep nobody out.
 constexpr size_t kArrivalsMax = 2048;
 constexpr size_t kHandshakesMax = 192;
+// But a client may open its whole pool at once, and does not try again as members do. So its handshake keeps its place
+// for this long, and others wait. The newest of those goes first, since any number of strangers may be ahead of it.
+constexpr Duration kPatienceWithClients = 2s;
 
 class SecureListener final : public io::Listener {
  public:
-  SecureListener(SecureSocket::Shared& shared, io::Network::Accept accept)
-      : shared_(shared), accept_(std::make_shared<io::Network::Accept>(std::move(accept))) {}
+  SecureListener(SecureSocket::Shared& shared, Duration patience, io::Network::Accept accept)
+      : shared_(shared),
+        patience_(patience),
+        accept_(std::make_shared<io::Network::Accept>(std::move(accept))),
+        admit_(shared.loop.alarm([this] { admit(); })) {}
 
   Status listen(io::Network& network, View address, io::Traffic traffic) {
     auto inner = network.listen(address, traffic, [this](std::unique_ptr<io::Socket> socket) {
@@ -41,10 +48,16 @@ class SecureListener final : public io::Listener {
       limit_->after(kHandshakeLimit);
     }
 
+    void begin() {
+      limit_->after(kHandshakeLimit);
+      socket_->begin_handshake();
+    }
+
    private:
-    void on_handshake_begun() override {
-      if (listener_.handshakes_.size() >= kHandshakesMax) listener_.drop(*listener_.handshakes_.begin());
-      listener_.handshakes_.insert(number_);
+    void on_handshake_wanted() override {
+      limit_->after(kWaitLimit);
+      listener_.waiting_.insert(number_);
+      listener_.admit_->this_turn();
     }
 
     void on_handshake_ended(const Status& outcome) override {
@@ -63,15 +76,33 @@ class SecureListener final : public io::Listener {
     std::unique_ptr<io::Alarm> limit_;
   };
 
+  void admit() {
+    const Instant now = shared_.loop.now();
+    while (!waiting_.empty()) {
+      if (handshakes_.size() >= kHandshakesMax) {
+        const auto [oldest, begun] = *std::ranges::min_element(handshakes_, {}, [](auto& each) { return each.second; });
+        if (now < begun + patience_) return admit_->after(begun + patience_ - now);
+        drop(oldest);
+      }
+      const uint64_t newest = waiting_.extract(std::prev(waiting_.end())).value();
+      handshakes_[newest] = now;
+      arrivals_.at(newest).begin();
+    }
+  }
+
   void drop(uint64_t number) {
-    handshakes_.erase(number);
+    waiting_.erase(number);
+    if (handshakes_.erase(number) > 0 && !waiting_.empty()) admit_->this_turn();
     arrivals_.erase(number);
   }
 
   SecureSocket::Shared& shared_;
+  const Duration patience_;
   std::shared_ptr<io::Network::Accept> accept_;
+  std::unique_ptr<io::Alarm> admit_;
   std::map<uint64_t, Arrival> arrivals_;
-  std::set<uint64_t> handshakes_;
+  std::set<uint64_t> waiting_;
+  std::map<uint64_t, Instant> handshakes_;  // and when each began
   uint64_t arrivals_seen_ = 0;
   ThrottledWarning refusals_;
   std::unique_ptr<io::Listener> inner_;
@@ -81,7 +112,8 @@ class SecureListener final : public io::Listener {
 
 Result<std::unique_ptr<io::Listener>> listen_securely(SecureSocket::Shared& shared, io::Network& network, View address,
                                                       io::Traffic traffic, io::Network::Accept accept) {
-  auto listener = std::make_unique<SecureListener>(shared, std::move(accept));
+  const Duration patience = traffic == io::Traffic::kClients ? kPatienceWithClients : 0s;
+  auto listener = std::make_unique<SecureListener>(shared, patience, std::move(accept));
   RETURN_IF_ERROR(listener->listen(network, address, traffic));
   return listener;
 }

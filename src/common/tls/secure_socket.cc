@@ -10,6 +10,7 @@ namespace lockstep::tls {
 namespace {
 
 constexpr size_t kHandshakeBytesMax = 16 * kKiB;
+constexpr size_t kWaitingBytesMax = 2 * kKiB;
 constexpr int kOffersAside = 4;  // a record may hold hundreds of requests, and the loop waits meanwhile
 constexpr char kAlertRecord = SSL3_RT_ALERT;
 constexpr char kHandshakeRecord = SSL3_RT_HANDSHAKE;
@@ -98,6 +99,12 @@ void SecureSocket::open_session() {
   doorkeeper_ == nullptr ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
 }
 
+void SecureSocket::begin_handshake() {
+  open_session();
+  inner_->pause_reading(false);
+  on_data(std::exchange(hello_, {}));
+}
+
 void SecureSocket::start(io::Socket::Handler& handler) {
   handler_ = &handler;
   pause_reading(paused_);
@@ -143,6 +150,7 @@ void SecureSocket::encrypt() {
 }
 
 size_t SecureSocket::appetite() const {
+  if (!ssl_) return kWaitingBytesMax;
   return established_ && handler_ != nullptr ? handler_->appetite() : kHandshakeBytesMax;
 }
 
@@ -198,11 +206,13 @@ Status SecureSocket::shake_hands() {
     return denial("does not speak TLS");
   }
   if (handshake_bytes_ > kHandshakeBytesMax) return denial("sent too long a TLS handshake");
-  handshake_bytes_ += arriving_.size();
   if (!ssl_) {
-    doorkeeper_->on_handshake_begun();
-    open_session();
+    hello_ = arriving_;
+    inner_->pause_reading(true);
+    doorkeeper_->on_handshake_wanted();
+    return absl::OkStatus();
   }
+  handshake_bytes_ += arriving_.size();
 
   const int result = SSL_do_handshake(ssl_.get());
   established_ = result == 1;

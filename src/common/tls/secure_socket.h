@@ -37,7 +37,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   class Doorkeeper {
    public:
     virtual ~Doorkeeper() = default;
-    virtual void on_handshake_begun() = 0;  // from here on it holds OpenSSL's buffers
+    virtual void on_handshake_wanted() = 0;  // it waits for `begin_handshake`
     virtual void on_handshake_ended(const Status& outcome) = 0;
   };
 
@@ -46,7 +46,8 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   ~SecureSocket() override;
 
   static SecureSocket& of(const SSL* ssl) { return *static_cast<SecureSocket*>(SSL_get_app_data(ssl)); }
-  Bytes secret_name;  // of the secret that it was made with, if any
+  Bytes secret_name;       // of the secret that it was made with, if any
+  void begin_handshake();  // from here on it holds OpenSSL's buffers
   void end(Status cause);
 
   void start(io::Socket::Handler& handler) override;
@@ -97,6 +98,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   std::optional<Leftover> leftover_;
   Bytes* replies_aside_ = nullptr;  // where OpenSSL writes, while a client thread is here
   io::OutputBuffer output_{shared_.buffers};
+  Bytes hello_;  // came before the handshake could begin
   Bytes early_;  // came with the end of the handshake
   size_t handshake_bytes_ = 0;
   std::optional<Status> ending_;  // not yet reported
