@@ -20,3 +20,6 @@ The first version changed nothing on a real node. There the write that had no ro
 **Tests.** `Limits.WritersThatNeverReadHoldUpNeitherOneThatReadsLateNorAnyOther`, and `test_a_client_that_never_reads_does_not_hang_one_that_reads_late` in `tests/test_pipelines.py`.
 
 **Cost.** A client that never reads is now refused for ever, where its sends used to block in the end. It keeps its share of the spool, so late readers are refused sooner while it stays.
+
+Packed refusals at first counted as spooled, so a connection whose socket another thread had just emptied waited for a disk read that never came, and went on only at each sweep.
+`Limits.PackedRefusalsLeaveAtTheirClientsPaceThoughOtherThreadsEndTheSends` shows it, with simulated sockets that can end a send at just that moment.

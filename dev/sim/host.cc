@@ -45,7 +45,7 @@ class Host::Socket final : public io::Socket {
     send_soon();
     return output_;
   }
-  size_t unsent() const override { return output_.size() - sent_; }
+  size_t unsent() const override { return output_.size() - sent_ + std::exchange(sending_aside_, 0); }
   uint64_t sent() const override { return total_sent_; }
   void watch_drain() override {
     drain_watched_ = true;
@@ -60,6 +60,14 @@ class Host::Socket final : public io::Socket {
   Bytes local_address() const override { return fmt::format("{}:{}", host_.name_, port_); }
 
   void flush() override {
+    const uint64_t before = total_sent_;
+    send_now();
+    const double chance = traffic_ == io::Traffic::kClients ? host_.network_.timing_.aside_chance : 0;
+    if (chance > 0 && host_.network_.timeline_.rng().chance(chance)) sending_aside_ = total_sent_ - before;
+  }
+
+  void send_now() {
+    sending_aside_ = 0;
     if (!open_ || in_->broken) sent_ = output_.size();
     const sim::Network::Timing& timing = host_.network_.timing_;
     Rng& rng = host_.network_.timeline_.rng();
@@ -130,7 +138,7 @@ class Host::Socket final : public io::Socket {
     if (std::exchange(send_planned_, true)) return;
     host_.loop_.send_later(if_open([this] {
       send_planned_ = false;
-      flush();
+      send_now();
       if (unsent() == 0 && !in_->broken && handler_ != nullptr && std::exchange(drain_watched_, false)) {
         handler_->on_drained();
       }
@@ -160,7 +168,7 @@ class Host::Socket final : public io::Socket {
       if (taken == 0) break;
       take(taken);
       output() += replies;
-      flush();
+      send_now();
     }
   }
 
@@ -195,6 +203,7 @@ class Host::Socket final : public io::Socket {
   const io::Traffic traffic_;
   Handler* handler_ = nullptr;
   Bytes output_;
+  mutable size_t sending_aside_ = 0;
   uint64_t total_sent_ = 0;
   size_t sent_ = 0;
   bool open_ = false;
