@@ -68,6 +68,21 @@ TEST_F(ThreeNodes, AWaiterWhoseClientHasGoneTakesNothingAndDelaysNobody) {
   EXPECT_EQ(other_("LRANGE q 0 -1"), R"(["b"])");
 }
 
+TEST_F(ThreeNodes, AWaiterWhoseConnectionEndsIsAnsweredAndSoAreTheWritesBehindIt) {
+  Client& finished = block(0, "BLPOP q 0; INCR n");
+  finished.finish_sending();
+  Client& subscriber = front_.connect(1);
+  subscriber("HELLO 3; SUBSCRIBE news");
+  subscriber.send("BLPOP q 0; INCR n");
+  front_.world.run_for(kAtOnce);
+  front_.node(1).skip_operations();
+  for (Client* client : {&finished, &subscriber}) {
+    EXPECT_THAT(client->receive(3), ::testing::MatchesRegex("-NOTRUN[^;]*; -TRYAGAIN[^;]*"));
+    EXPECT_TRUE(client->closed);
+  }
+  EXPECT_EQ(other_("RPUSH q a; EXISTS q n"), "1; 1");
+}
+
 TEST_F(ThreeNodes, ADeadNodesWaitersCostOneGracePeriodOnce) {
   for (int i = 0; i < 5; ++i) block(0, "BZPOPMIN z 0");
   Client& next = block(1, "BZPOPMIN z 0");

@@ -42,8 +42,8 @@ class BlockingJob final : public Job {
         // After a stall, the push can be seen before the close that came first. A pop then would lose its element.
         const bool pops = takes(call) && (waiter_.has_turn() || timed_out_);
         if (blocks() && (connection_.hung_up() || (pops && connection_.is_hanging_up()))) {
-          connection_.close();
-          return Flow::kDone;
+          connection_.leave();
+          return finish("-NOTRUN the connection is closing\r\n");  // no refusal for the metrics: most have just gone
         }
         if (blocks()) {
           connection_.restart_clock();

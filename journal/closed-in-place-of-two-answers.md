@@ -1,0 +1,20 @@
+# Two more places closed a connection in place of answering a write
+
+Both were found by reading each way in which a connection ends.
+
+**A waiting pop.** If its client had finished sending, or its node was closing it as a subscriber that had missed messages, the connection was closed at once. Neither the pop nor the writes behind it got a reply.
+None of them had run, but the client could not know that. The pop now gets `NOTRUN`, and the rest is refused. It is not counted as a refusal, or every worker that goes away would add to that alert.
+Test: `ThreeNodes.AWaiterWhoseConnectionEndsIsAnsweredAndSoAreTheWritesBehindIt`.
+
+**At the limit of connections** a newcomer takes the place of one that is not logged in. That could be one whose user had just been removed, or which had sent `RESET`, with a write's reply still to come.
+Now only one that has never been let in gives way. Test: `Users.ANewcomerDoesNotCostARemovedUserTheReplyToItsWrite`.
+
+**Cost.** None that shows.
+
+## A close that was no fault
+
+The cases `bounds/long-read-beside-stalled-readers` and `bounds/pipeline-on-large-cold-fields` each ended once with "the server closed the connection", on an overloaded machine. We suspected the rules that close a slow reader.
+Steady competition for the core did not bring it back; bursts of 150 to 300 busy loops did, in both, while the cases were still storing their data. The node lost its lease and refused a write. The case sent that again on the same
+connection, got `TRYAGAIN` for 2 s, and was closed, as [any refused connection is](refusals.md). No reply was lost.
+
+With the directories in memory they end with the same words for another reason: the files count against the memory cgroup, and the kernel kills the nodes.
