@@ -7,12 +7,23 @@ commands still failed. It then passed 24 times of 24. Our first guess, a player 
 A read got `LOADING` from the node that had just been replaced, and no write followed, since all players were waiting for the node that was dead. Ten seconds later
 that same connection was told to fetch the map. The players went on, the first write closed it, and half of the keys had no connection for good.
 
-**Fix.** Such a connection is told only after 20 s. By then another has told the library, and its writes have closed this one, which it reopens.
-Never telling it would leave a client that only reads with the dead node, if an outage had touched all its connections.
+**First fix.** Such a connection was told only after 20 s, by when its writes had mostly closed it. A client that wrote seldom was still caught. So was any client in the other
+order: told first, and refused at any later time, say by a short outage of the log.
 
-**Test.** `ClusterMode.NodeRedisIsToldLastOnAConnectionThatTakesNoMoreWrites`. With the real library, pausing the log for 1.2 s while the replaced node starts forced the failure in 7 runs of 8 before the fix, and in none of 8 after.
+**Fix.** One connection is never both told and barred from writing.
 
-**Cost.** A client all of whose connections have had a refusal leaves a dead node after 20 s, not 10.
+- One that is barred is closed where it would have been told. The library reopens it, and the new one is told.
+- One that has been told gets `NOTRUN` for every refusal. That invites no resend, so it bars nothing.
+- A node took a new connection to know the newest deal, which is not so of one that node-redis has reopened. It now counts one as unaware of an absence if it was made within 10 s of that absence's start, or of
+  the node's closing one that was unaware. That also covers a client whose connections all had a refusal as the node died, which used never to be told.
 
-**Still open.** A client whose first write on a refused connection comes over 20 s after a node has died is still caught, in 3 runs of 3 with the real library
-(`ClusterMode.KnownFaultNodeRedisLosesARefusedConnectionIfItWritesSeldom`). `defaults: { socket: {} }` avoids it. Not tried: closing a refused connection of node-redis as soon as the node serves again.
+| option | why not |
+| --- | --- |
+| close a refused connection as soon as the node serves again | mends one order only, and the new connection would never be told |
+| `NOTRUN` for all of node-redis | applications and health checks look for `LOADING` and `CLUSTERDOWN` |
+| spell the node's address anew in each map, so that the library replaces the connection | it fails the writes under way on the old one, and a certificate names one spelling |
+
+**Tests.** `ClusterMode.NodeRedisIsToldOnANewConnectionInPlaceOfOneThatTakesNoMoreWrites`, `ARefusalDoesNotCostNodeRedisAConnectionOnWhichItWasTold` and `NodeRedisIsToldOfANodeThatDiedJustBeforeItConnectedAgain`. With node-redis 4.7,
+a pause of the log for 3 s came before a node's death, just after it, or 14 s after. In each order all of 60 later writes failed before the fix, and none after.
+
+**Cost.** The reads under way on the closed connection fail. A client that starts within 10 s of a node's death is told needlessly, and so meets the library's fault at a later restart, as older ones do.

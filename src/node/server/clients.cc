@@ -100,7 +100,7 @@ void Clients::accept(std::unique_ptr<io::Socket> socket, bool strict) {
 
 // So that connections which never log in cannot keep out one that will.
 bool Clients::drop_anonymous() {
-  const auto oldest = std::ranges::find_if(followed_, [](const Connection& c) { return !c.session().logged_in; });
+  const auto oldest = std::ranges::find_if(followed_, &Connection::is_stranger);
   if (oldest == followed_.end()) return false;
   remove(*oldest);
   return true;

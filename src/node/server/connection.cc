@@ -85,7 +85,6 @@ void Connection::advance() {
   wait_ = Wait::kInput;
   serving_ = false;
   run_requests();
-  was_let_in_ = was_let_in_ || session_.logged_in;
   keep_input();
   if (clients_.arguments.views.capacity() > kArgumentsKept) clients_.arguments.views = std::vector<View>();
   if (!clients_.discarded.empty()) Bytes().swap(clients_.discarded);
@@ -187,6 +186,7 @@ bool Connection::next_request() {
     return true;
   }
   if (waiter_.hold && waiter_.hold->is_huge() && now() - pinned_at_ > kSpanOfHugeRead) restart_clock();
+  was_let_in_ = was_let_in_ || session_.logged_in;
   const bool hands_over = answer_ && unsent() + answer_->reply.size() > kUnsentBytes;
   if (hands_over) start_queue();
   const Flow flow = mid_reply_ ? continue_reply() : dispatch(*this, clients_.arguments.views);
@@ -360,7 +360,7 @@ void Connection::leave() {
 }
 
 std::unique_ptr<io::Socket> Connection::release_socket() {
-  return was_let_in_ && !hung_up_ ? std::move(socket_) : nullptr;
+  return !is_stranger() && !hung_up_ ? std::move(socket_) : nullptr;
 }
 
 bool Connection::finished() const {

@@ -108,6 +108,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   // It was a write, and has been answered. So the command may have taken effect, and nothing may refuse it any more.
   bool has_written() const { return answer_ && asked_write_; }
   bool bars_writes() const { return refusals_.bars_writes(); }  // the next one closes it
+  void never_bar_writes() { refusals_.never_invite_resend(); }
+  Flow turn_away();  // one that bars writes: closes it, or refuses if it is too soon for that
   bool has_job() const { return job_ != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});
@@ -116,7 +118,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Duration waited();
   void restart_clock() { send_times_.restart(now()); }  // after a wait that the client asked for
   bool hung_up() const { return hung_up_ || phase_ != Phase::kOpen; }
-  bool is_hanging_up() const { return socket_->peer_has_finished(); }  // perhaps before the loop has heard of it
+  bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
+  bool is_hanging_up() const { return socket_->peer_has_finished(); }       // perhaps before the loop has heard of it
   bool can_be_held();                        // by CLIENT PAUSE. If not, it is to go on, and is refused
   bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
   void end_doubt() { doubted_ = false; }
@@ -224,7 +227,6 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   std::optional<Flow> hold_back(const Intent& intent);
   std::optional<size_t> room_for_reply(size_t needed);
   Flow submit(const machine::Request& request, const Intent& intent);
-  Flow turn_away();
   void submit_tracked(machine::Request request, uint64_t ticket);
   bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text);

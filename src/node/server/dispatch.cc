@@ -71,16 +71,19 @@ bool would_overtake_waiter(Call& call) {
 
 // A library that is told MOVED asks for the whole map again. The address is this node's own, so that no slot changes
 // hands but by a map.
-bool send_for_new_map(Call& call) {
+std::optional<Flow> send_for_new_map(Call& call) {
   SlotUse& use = *call.session.slot_use;
   const bool plain_read = call.command->has(commands::kRead) && !call.command->has(commands::kWrite) &&
                           !call.command->has(commands::kBlocking) && !call.once && !call.session.transaction;
-  if (!use.may_answer_moved(!plain_read, !call.more_has_arrived()) || !use.routed_by) return false;
+  if (!use.may_answer_moved(!plain_read, !call.more_has_arrived()) || !use.routed_by) return std::nullopt;
+  if (SlotMap::is_spoiled_by_telling(call.session)) {
+    if (call.connection.bars_writes()) return call.connection.turn_away();  // it is told on the next
+    call.connection.never_bar_writes();
+  }
   use.on_told(call.clients.slot_map.deal_number(), call.clients.coarse_now());
   const io::Address own =
       io::Address::parse(call.clients.slot_map.own_address(call.session.strict_port)).value_or(io::Address{});
-  reject(call.connection, fmt::format("MOVED {} {}:{}", *use.routed_by, own.host, own.port));
-  return true;
+  return reject(call.connection, fmt::format("MOVED {} {}:{}", *use.routed_by, own.host, own.port));
 }
 
 // INFO answers in every state, unless it is itself asked to be strict.
@@ -105,9 +108,9 @@ Flow route(Call& call) {
   call.monitored = call.clients.diagnostics.monitored();
   call.strict = call.clients.slot_map.note_keys(call.session, *call.command, call.args) || call.strict;
   if (call.connection.first_try()) {
-    if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now(), call.connection.bars_writes()) &&
-        send_for_new_map(call))
-      return Flow::kDone;
+    if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now())) {
+      if (const std::optional<Flow> flow = send_for_new_map(call)) return *flow;
+    }
     if (call.clients.pause.active() && call.clients.pause.holds(call) && call.connection.can_be_held())
       return call.connection.wait(Wait::kPause);
     ++route.tally.calls;

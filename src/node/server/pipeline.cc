@@ -184,6 +184,7 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
 
 Flow Connection::turn_away() {
   if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
+  clients_.slot_map.on_turned_away(session_);
   close();
   return Flow::kLater;
 }

@@ -56,7 +56,8 @@ Bytes Refusals::refuse(Refusal cause, View reason, uint64_t offset, uint64_t rec
   cause_ = cause;
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
-  if (burst_writes_ > 0) return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
+  if (burst_writes_ > 0 || !may_invite_resend_)
+    return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
   invited_resend_ = true;
   return fmt::format("{} {}", wording.prefix, reason);
 }

@@ -23,6 +23,7 @@ class Refusals {
   }
 
   bool in_pipeline() const { return more_expected_; }
+  void never_invite_resend() { may_invite_resend_ = false; }  // so every refusal is NOTRUN
   bool bars_writes() const { return invited_resend_; }
   // Then closing is how a client is moved to a connection that can write. But libraries resend on that as well, so it
   // has to wait while a write that ran may belong to the pipeline that is still arriving.
@@ -31,6 +32,7 @@ class Refusals {
 
  private:
   machine::Refusal cause_ = machine::Refusal::kTryAgain;
+  bool may_invite_resend_ = true;
   bool invited_resend_ = false;
   bool more_expected_ = false;  // the last input filled the buffer, so the socket probably holds more
   uint32_t burst_writes_ = 0;   // since the connection was last idle

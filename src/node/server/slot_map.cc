@@ -93,26 +93,30 @@ bool SlotMap::note_keys(Session& session, const commands::Command& command, resp
   return !session.chose_consistency && reads_strictly();
 }
 
-bool SlotMap::has_old_map(const Session& session, Instant now, bool doomed) const {
+bool SlotMap::has_old_map(const Session& session, Instant now) const {
   const SlotUse* use = session.slot_use.get();
   if (use == nullptr || !use->follows_map()) return false;
   // Told to come back to the same node, redis-py takes that for a replica. Its old releases give no name.
   if (session.library.empty() || session.library.starts_with("redis-py") || session.library.starts_with("valkey-py")) {
     return false;
   }
-  // node-redis never reopens a connection on which it was told, so that would cost it this node at its next restart.
-  // A doomed one would cost it the node at once, so its other connections get to tell it first.
-  if (session.library.starts_with("node-redis") && !use->was_told() &&
-      !has_long_absence_after(use->deal_number(), doomed ? now - kLongAbsence : now))
-    return false;
+  // Telling it of every deal would cost it this node at its next restart.
+  if (is_spoiled_by_telling(session) && !use->was_told()) return has_long_absence_unknown_to(session, now);
   const Share& share = session.strict_port ? strict_ : plain_;
   return use->may_have_old_map(deal_number_, use->routed_by && !share.own[*use->routed_by / kBucketSlots], now);
 }
 
-bool SlotMap::has_long_absence_after(uint64_t deal_number, Instant now) const {
+bool SlotMap::has_long_absence_unknown_to(const Session& session, Instant now) const {
   return std::ranges::any_of(absences_, [&](const auto& entry) {
-    return entry.second.deal_number > deal_number && now - entry.second.since >= kLongAbsence;
+    return session.created < entry.second.unknown_until && now - entry.second.since >= kLongAbsence;
   });
+}
+
+void SlotMap::on_turned_away(const Session& session) {
+  if (!is_spoiled_by_telling(session)) return;
+  for (auto& [address, absence] : absences_) {
+    if (session.created < absence.unknown_until) absence.unknown_until = loop_.now() + kLongAbsence;
+  }
 }
 
 Bytes SlotMap::own_address(bool strict) const {
@@ -142,7 +146,8 @@ void SlotMap::on_deal(feed::Incarnation origin, const Deal& deal) {
 
 void SlotMap::note_absences() {
   const std::set<feed::Incarnation> dealt = nodes_with_slots(deal_);
-  for (const Bytes& address : std::exchange(dealt_addresses_, {})) absences_[address] = {loop_.now(), deal_number_};
+  for (const Bytes& address : std::exchange(dealt_addresses_, {}))
+    absences_[address] = {loop_.now(), loop_.now() + kLongAbsence};
   for (const feed::Member& member : backend_.members()) {
     if (!dealt.contains(member.incarnation)) continue;
     dealt_addresses_.insert(member.client_address);

@@ -33,14 +33,16 @@ class SlotMap {
   // Returns whether reads have to be strict, for the client to see its own writes.
   bool note_keys(Session& session, const commands::Command& command, resp::Args args) const;
   // Whether the client should be made to ask for the map again, once `note_keys` has seen the command.
-  // `doomed`: the connection will be closed at its next write.
-  bool has_old_map(const Session& session, Instant now, bool doomed = false) const;
+  bool has_old_map(const Session& session, Instant now) const;
+  // node-redis never reopens a connection on which it was told, so such a one must not be closed.
+  static bool is_spoiled_by_telling(const Session& session) { return session.library.starts_with("node-redis"); }
   Bytes own_address(bool strict) const;
   uint64_t deal_number() const { return deal_number_; }
 
   void on_summons(feed::Incarnation origin);
   void on_deal(feed::Incarnation origin, const Deal& deal);
   void on_standing(feed::Incarnation origin, const Standing& standing);
+  void on_turned_away(const Session& session);  // its client comes back with the same map
   void set_has_cluster_clients(bool has) { own_.has_cluster_clients = has; }
 
   RollCall roll_call;
@@ -55,7 +57,7 @@ class SlotMap {
 
   bool reads_strictly() const;
   void note_absences();
-  bool has_long_absence_after(uint64_t deal_number, Instant now) const;
+  bool has_long_absence_unknown_to(const Session& session, Instant now) const;
   void answer(Position question);
   std::optional<int> others_busy() const;
   Share share_of(bool strict) const;
@@ -78,7 +80,7 @@ class SlotMap {
 
   struct Absence {
     Instant since;
-    uint64_t deal_number = 0;  // the first without it
+    Instant unknown_until;  // perhaps, to clients that connect before then
   };
   std::set<Bytes> dealt_addresses_;
   std::map<Bytes, Absence> absences_;  // of the addresses that earlier deals had, and this one lacks

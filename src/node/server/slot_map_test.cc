@@ -10,6 +10,7 @@ namespace {
 
 using ::testing::HasSubstr;
 using ::testing::Not;
+using ::testing::StartsWith;
 using Client = testing::Front::Client;
 
 std::vector<size_t> owners_of(const std::vector<uint8_t>& weights) {
@@ -123,6 +124,12 @@ class ClusterMode : public ::testing::Test {
     }
     return moved;
   }
+  Bytes refuse(Client& client) {
+    front_.node(0).condition = feed::NodeState::kCatchingUp;
+    const Bytes reply = client("GET " + own_keys_[0]);
+    front_.node(0).condition = feed::NodeState::kServing;
+    return reply;
+  }
   bool is_strict(Client& client, const Bytes& command) {
     const uint64_t barriers = front_.node(0).barriers;
     client(command);
@@ -132,6 +139,7 @@ class ClusterMode : public ::testing::Test {
   testing::Front front_{3};
   Client& asker_ = front_.connect(1);
   const std::vector<Bytes> own_keys_ = keys_in(0, 5000, 40);
+  const std::vector<Bytes> many_keys_ = keys_in(0, 5000, 250);  // for a node with half of the slots to know its own
 };
 
 TEST_F(ClusterMode, ClientsAreToldOnceWhenANodeGoesAndWhenItIsBack) {
@@ -159,28 +167,41 @@ TEST_F(ClusterMode, NodeRedisIsToldOnlyOfANodeThatStaysAwayAndThenOfItsReturn) {
   }
 }
 
-// Its next write closes that connection, which the library would not reopen once it has been told on it.
-TEST_F(ClusterMode, NodeRedisIsToldLastOnAConnectionThatTakesNoMoreWrites) {
-  Client& sound = client_of("node-redis");
-  Client& refused = client_of("node-redis");
-  front_.node(0).condition = feed::NodeState::kCatchingUp;
-  EXPECT_THAT(refused("GET " + own_keys_[0]), HasSubstr("LOADING"));
-  front_.node(0).condition = feed::NodeState::kServing;
-  for (Client* client : {&sound, &refused}) read_for(2s, *client, own_keys_);
+// Its next write would close that connection, which the library does not reopen once it has been told on it.
+TEST_F(ClusterMode, NodeRedisIsToldOnANewConnectionInPlaceOfOneThatTakesNoMoreWrites) {
+  Client& reader = client_of("node-redis");
+  Client& writer = client_of("node-redis");
+  for (Client* client : {&reader, &writer}) {
+    EXPECT_THAT(refuse(*client), StartsWith("-LOADING"));
+    read_for(1s, *client, own_keys_);
+  }
   front_.node(2).kill();
-  EXPECT_EQ(read_for(12s, refused, own_keys_), 0);
-  EXPECT_EQ(read_for(1s, sound, own_keys_), 1);
-  EXPECT_EQ(read_for(10s, refused, own_keys_), 1);  // a client that only reads may have no other
+  for (const auto& [client, command] : {std::pair(&reader, "GET"), std::pair(&writer, "INCR")}) {
+    front_.world.run_until([] { return false; }, 60s);
+    EXPECT_EQ(read_for(1s, client_of("node-redis"), many_keys_), 0);  // a newcomer has the new map
+    Bytes reply = "nil";
+    for (int tries = 0; tries < 2 && reply == "nil"; ++tries)
+      reply = (*client)(fmt::format("{} {}", command, own_keys_[0]));
+    EXPECT_EQ(reply, "");
+    EXPECT_TRUE(client->closed);
+    EXPECT_EQ(read_for(1s, client_of("node-redis"), many_keys_), 1);
+  }
 }
 
-TEST_F(ClusterMode, KnownFaultNodeRedisLosesARefusedConnectionIfItWritesSeldom) {
+TEST_F(ClusterMode, ARefusalDoesNotCostNodeRedisAConnectionOnWhichItWasTold) {
   Client& client = client_of("node-redis");
-  front_.node(0).condition = feed::NodeState::kCatchingUp;
-  EXPECT_THAT(client("GET " + own_keys_[0]), HasSubstr("LOADING"));
-  front_.node(0).condition = feed::NodeState::kServing;
   read_for(2s, client, own_keys_);
   front_.node(2).kill();
-  if (read_for(25s, client, own_keys_) > 0) GTEST_SKIP() << "known fault: it was told, and its next write closes it";
+  EXPECT_EQ(read_for(12s, client, own_keys_), 1);
+  EXPECT_THAT(refuse(client), StartsWith("-NOTRUN"));
+  EXPECT_EQ(client("INCR " + own_keys_[0]), "1");
+}
+
+TEST_F(ClusterMode, NodeRedisIsToldOfANodeThatDiedJustBeforeItConnectedAgain) {
+  read_for(2s, client_of("ioredis"), own_keys_);
+  front_.node(2).kill();
+  front_.world.run_until([] { return false; }, 3s);
+  EXPECT_EQ(read_for(10s, client_of("node-redis"), many_keys_), 1);
 }
 
 TEST_F(ClusterMode, AStalledLogMovesNoSlots) {

@@ -16,7 +16,6 @@ class SlotUse {
   static size_t slots_needed(size_t buckets);
 
   bool follows_map() const { return follows_map_; }
-  uint64_t deal_number() const { return deal_number_; }
   bool was_told() const { return told_at_.has_value(); }
 
   // Whether its map may be older than that deal. `astray`: it has just sent a key of another node.

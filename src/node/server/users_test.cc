@@ -116,6 +116,20 @@ TEST(Users, StrangersGetLittleMemoryOrTimeAndKeepNobodyOut) {
   EXPECT_EQ(front.node().figure("connected_clients"), 1);
 }
 
+TEST(Users, ANewcomerDoesNotCostARemovedUserTheReplyToItsWrite) {
+  testing::Front front(1, {.connections_max = 1}, kFile);
+  auto& client = front.connect();
+  client("AUTH game w");
+  front.write_passwords("default admin root-secret\n");
+  front.world.run_for(400ms);
+  front.stall_log();
+  client.send("INCR gold");
+  front.world.run_for(1s);
+  EXPECT_EQ(front.connect().receive(1, 10ms), "-ERR max number of clients reached");
+  front.stall_log(false);
+  EXPECT_EQ(client.receive(), "1");
+}
+
 TEST(Users, MonitorAndSlowlogShowNoSecret) {
   testing::Front front(1, {}, kFile);
   auto& monitor = front.connect();
