@@ -19,10 +19,8 @@ def node(make_cluster):
     """With the default 256 MB, which it must stay within."""
     only = make_cluster(logs=1, nodes=1).nodes[0]
     yield only
-    with open(f"/proc/{only.pid}/status") as status:
-        peak_kib = next(int(line.split()[1]) for line in status if line.startswith("VmHWM"))
-    print(f"peak: {peak_kib // 1024} MB")
-    assert peak_kib < 256 * 1024
+    print(f"peak: {only.peak_mb()} MB")
+    assert only.peak_mb() < 256
 
 
 def test_sizes_just_under_and_just_over(node):

@@ -18,11 +18,12 @@ def test_replies_keep_their_types(redis_server):
 
 
 def test_errors_and_closings_are_seen(redis_server):
-    client = redis_server.client(timeout=0.5)
+    client = redis_server.client()
     assert client.ask("INCR").prefix == "ERR"
     with pytest.raises(Error, match="unknown command"):
         client("NONSENSE")
     redis_server.pause()
+    client.socket.settimeout(0.5)
     with pytest.raises(TimeoutError):
         client("PING")
     redis_server.restart()

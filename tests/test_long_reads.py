@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, wait_until
-from test_rescue_scripts import peak_mb
 
 MEMBERS = 500_000
 SPIN = "for i = 1, 2e7 do end"
@@ -170,7 +169,7 @@ def test_reads_of_several_checkpoints_keep_within_the_memory(make_cluster):
     for reader in readers:
         reader.send("MGET", *keys)
         assert reader.socket.recv(1, socket.MSG_PEEK) == b"*"
-    assert peak_mb(cluster.nodes[0]) < 128
+    assert cluster.nodes[0].peak_mb() < 128
 
 
 def test_a_long_read_is_whole_while_its_keys_expire(cluster):

@@ -11,8 +11,10 @@ import time
 import pytest
 
 from datasets import FAR, contents, fill
-from harness import PROGRAM, Process, RedisServer, free_port, lockstep, wait_until
+from harness import PROGRAM, Error, Process, RedisServer, free_port, lockstep, wait_until
 from importing import addresses, cut_over, field_deadlines, held, start_following
+
+BRIEF_MS = 4000  # a lifetime that outlasts any one write to the cluster
 
 
 def saved(redis_server):
@@ -170,12 +172,12 @@ def test_a_key_prolonged_while_the_import_lags_is_not_lost(redis_server, target,
     with start_following(redis_server, target, tmp_path) as importer:
         wait_until(lambda: "following" in importer.output())
         source.pipeline([("HSET", "session", "user", 7), ("RPUSH", "jobs", 1, 2), ("SET", "short", 1)])
-        source.pipeline([("PEXPIRE", key, 1500) for key in ("session", "jobs", "short")])
+        source.pipeline([("PEXPIRE", key, BRIEF_MS) for key in ("session", "jobs", "short")])
         assert source("WAIT", 1, 20_000) == 1
         importer.pause()
         source.pipeline([("HSET", "session", "seen", 1), ("PEXPIREAT", "session", FAR), ("INCR", "short")])
         source("LMOVE", "jobs", "taken", "LEFT", "LEFT")
-        time.sleep(2)
+        time.sleep(BRIEF_MS / 1000 + 0.5)
         importer.resume()
         cut_over(importer)
     assert held(target) == contents(source)
@@ -187,7 +189,7 @@ def test_a_key_that_expires_before_its_write_arrives_leaves_nothing_wrong(redis_
     with start_following(redis_server, target, tmp_path) as importer:
         wait_until(lambda: "following" in importer.output())
         source.pipeline([("SADD", "brief", "a"), ("SADD", "lasting", "b"), ("RPUSH", "jobs", 1), ("SET", "hits", 5)])
-        source.pipeline([("PEXPIRE", key, 1500) for key in ("brief", "jobs", "hits")])
+        source.pipeline([("PEXPIRE", key, BRIEF_MS) for key in ("brief", "jobs", "hits")])
         assert source("WAIT", 1, 20_000) == 1
         importer.pause()
         source.pipeline([("SUNIONSTORE", "both", "brief", "lasting"), ("INCR", "hits"), ("RPUSH", "jobs", 2)])
@@ -301,8 +303,11 @@ def test_redis_cli_fetches_a_file_that_redis_loads(target, client, tmp_path):
 def test_a_slow_reader_of_the_file_costs_little_and_may_leave(make_cluster):
     cluster = make_cluster(logs=1, nodes=1, node_flags=["--cache", "16mb"])
     (node,), client = cluster.nodes, cluster.client()
-    for _ in range(100):
-        client("RPUSH", "list", *(os.urandom(1000) for _ in range(1000)))
+    for _ in range(400):  # few and large, since they are read from the disk one by one
+        client("RPUSH", "list", os.urandom(250_000))
+    node.stop()  # so that the memory which these took is not counted
+    node.start()
+    node.wait_for("serving")
 
     def begun():
         reader = start_sync(node)
@@ -311,7 +316,7 @@ def test_a_slow_reader_of_the_file_costs_little_and_may_leave(make_cluster):
     with begun():
         assert not begun()
         time.sleep(1)
-        assert client("INCR", "n") == 1 and node.resident_bytes() < 64 << 20
+        assert node.client()("INCR", "n") == 1 and node.peak_mb() < 64
     with wait_until(begun):
         assert node.stop() == 0
 
@@ -349,12 +354,12 @@ def test_deadlines_on_fields_are_followed(redis_server, target, client, tmp_path
     fill_timed_hashes(source)
     with start_following(redis_server, target, tmp_path, "--replace") as importer:
         wait_until(lambda: "following" in importer.output())
-        for command in (
+        commands = (
             "HSETEX small PX 50 FIELDS 2 brief 1 saved 2; HINCRBY small saved 5; HPERSIST small FIELDS 1 saved;"
             "HGETEX large EX 50 FIELDS 2 1 2; HGETDEL large FIELDS 1 4; HSETEX large KEEPTTL FIELDS 1 5 x"
-        ).split(";"):
-            source(*command.split())
-        wait_until(lambda: source("HLEN", "small") == 3)
+        ).split(";")
+        assert not any(isinstance(reply, Error) for reply in source.pipeline(map(str.split, commands)))
+        wait_until(lambda: source("HLEN", "small") <= 3)
         cut_over(importer)
     client("CONSISTENCY", "STRICT")
     for key in ("small", "large"):

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import Error, encode, wait_until
+from harness import Client, Error, encode, wait_until
 
 
 @pytest.fixture(params=["lockstep", "redis"])
@@ -27,8 +27,10 @@ def clients(request):
 
 def block(client, *command):
     """Returns once the command waits."""
+    number = client("CLIENT", "ID")
     client.send(*command)
-    time.sleep(0.2)
+    with Client(client.socket.getpeername()[1]) as observer:
+        wait_until(lambda: b" flags=b" in observer("CLIENT", "LIST", "ID", number), "the command to wait")
 
 
 @pytest.mark.parametrize(
@@ -76,9 +78,13 @@ def test_an_expired_key_starts_afresh(clients, command):
 
 @pytest.mark.parametrize("watch_first, reply", [(True, None), (False, [1])])
 def test_an_expiry_stops_a_transaction_only_after_the_watch(clients, watch_first, reply):
-    clients[0]("SET", "offer", 5, "PX", 500)
-    if watch_first:
-        clients[1]("WATCH", "offer")
+    def watch_it_alive():
+        clients[0]("SET", "offer", 5, "PX", 500)
+        return clients[1].pipeline([["UNWATCH"], ["WATCH", "offer"], ["EXISTS", "offer"]])[2] == 1
+
+    wait_until(watch_it_alive)
+    if not watch_first:
+        clients[1]("UNWATCH")
     wait_until(lambda: clients[1]("EXISTS", "offer") == 0, "the key to expire")
     clients[1]("WATCH", "offer")
     assert clients[1].pipeline([["MULTI"], ["INCR", "sold"], ["EXEC"]])[2] == reply

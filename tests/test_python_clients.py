@@ -71,11 +71,12 @@ def test_redis_py_pools_locks_and_watches(shared_cluster):
 
 
 def test_redis_py_sends_a_long_pipeline_before_it_reads(shared_cluster):
-    client = redis.Redis(port=shared_cluster.nodes[0].port)
-    client.set("k", "v" * 200)
+    """At 25 MB it is a bulk load, which a slow node may not refuse."""
+    client, counter, key = redis.Redis(port=shared_cluster.nodes[0].port), "n" * 100, "k" * 100
+    client.set(key, "v" * 200)
     pipe = client.pipeline(transaction=False)
     for _ in range(100_000):
-        pipe.incr("n").get("k")
+        pipe.incr(counter).get(key)
     assert pipe.execute()[::2] == list(range(1, 100_001))
 
 

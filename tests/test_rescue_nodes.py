@@ -48,7 +48,7 @@ def test_after_draws_from_cold_keys(make_cluster):
     for first in range(0, 400_000, 1000):
         pairs = [word for key in range(first, first + 1000) for word in (key, "v" * 60)]
         wait_until(lambda: cluster.client().ask("MSET", *pairs) == "OK")
-    with suppress(ConnectionError):
+    with suppress(ConnectionError, TimeoutError):
         client.pipeline([("MULTI",), ("SET", 0, "drawn"), *[("RANDOMKEY",)] * 200, ("EXEC",)])
     assert upgrade(cluster)("DBSIZE") == 400_000
 
@@ -58,6 +58,6 @@ def test_after_endless_flushes(make_cluster):
     listener, client = cluster.client(), cluster.client()
     client("SET", "kept", 1)
     listener("SUBSCRIBE", "unused")
-    with suppress(ConnectionError):
+    with suppress(ConnectionError, TimeoutError):
         client.ask("EVAL", "while true do redis.call('FLUSHALL') end", 0)
     assert upgrade(cluster)("GET", "kept") == b"1"

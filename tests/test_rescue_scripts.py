@@ -2,7 +2,6 @@
 
 import struct
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
@@ -74,14 +73,10 @@ def damaged_stream():
     return body + struct.pack("<Q", crc64(body))
 
 
-def peak_mb(node):
-    return int(Path(f"/proc/{node.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
-
-
 def test_a_payload_that_took_all_memory(cluster):
     (node,) = cluster.nodes
     cluster.client().send("RESTORE", "events", 0, damaged_stream())
-    wait_until(lambda: peak_mb(node) > 256)  # where its cgroup would kill it
+    wait_until(lambda: node.peak_mb() > 256)  # where its cgroup would kill it
     node.kill()
     assert rescue(cluster)("EXISTS", "events") == 0
-    assert peak_mb(node) < 256
+    assert node.peak_mb() < 256
