@@ -1,4 +1,4 @@
-"""Ports that no other test on this machine will be given while this process lives."""
+"""Ports that no other test on this machine will be given until this process has taken many more."""
 
 import random
 import socket
@@ -7,8 +7,9 @@ from contextlib import ExitStack
 # Below the ports that the kernel gives to outgoing connections, so that none takes a stopped member's.
 FIRST, LAST = 20000, 32767
 BLOCK = 32
+CLAIMS_KEPT = 24  # far more than one test makes, and few enough that repeated runs leave some for others
 
-_claims = ExitStack()
+_claims: list[ExitStack] = []
 _spare: list[int] = []
 _chance = random.SystemRandom()
 
@@ -22,7 +23,9 @@ def _claim(first: int, count: int) -> bool:
                 socket.create_server(("127.0.0.1", port)).close()
         except OSError:
             return False
-        _claims.push(claims.pop_all())
+        _claims.append(claims.pop_all())
+    if len(_claims) > CLAIMS_KEPT:
+        _claims.pop(0).close()
     return True
 
 
