@@ -12,6 +12,15 @@ constexpr size_t kOutboxOperationsMin = 1024;
 constexpr size_t kOutgoingBytesMax = 16 * kMiB;  // past this even small writes wait, and are then refused
 constexpr size_t kClusterOperationsMax = 16384;  // shared out, since each may use all of its small allowance
 
+// What FLUSHALL and FUNCTION FLUSH would leave.
+uint64_t lasting_bytes(const keyspace::Catalog& catalog, const cache::Cache& cache) {
+  cache::SpaceSizes sizes = cache.sizes();
+  uint64_t bytes = cache.stored_bytes() - sizes[catalog.functions].stored_bytes();
+  for (const keyspace::Contents& contents : catalog.databases)
+    bytes -= sizes[contents.keys].stored_bytes() + sizes[contents.pages].stored_bytes();
+  return bytes;
+}
+
 }  // namespace
 
 void Node::attach(machine::Submitter& submitter, machine::Observer& observer) {
@@ -151,6 +160,7 @@ std::vector<machine::Figure> Node::figures() const {
   const machine::Machine& machine = copy_->machine();
   const machine::Applier& applier = machine.applier();
   const cache::Cache& cache = machine.cache();
+  const keyspace::Catalog& catalog = machine.state().catalog;
   const store::Usage usage = machine.usage();
   figures.insert(figures.end(),
                  {
@@ -179,6 +189,11 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "apply_backlog_bytes", applier.backlog_bytes()},
                      {"lockstep", "stored_bytes", cache.stored_bytes()},
                      {"lockstep", "stored_limit_bytes", applier.capacity_bytes()},
+                     {"lockstep", "lasting_bytes", lasting_bytes(catalog, cache)},
+                     {"lockstep", "capacity_bytes", catalog.capacity.stored_bytes},
+                     {"lockstep", "least_memory_bytes", catalog.capacity.memory_bytes},
+                     {"lockstep", "work_limit_units", catalog.settings.work.units},
+                     {"lockstep", "work_limit_bytes", catalog.settings.work.bytes},
                      {"lockstep", "cache_bytes", cache.memory_bytes()},
                      {"lockstep", "cache_lookups", cache.counters().lookups, true},
                      {"lockstep", "cache_misses", cache.counters().misses, true},

@@ -10,6 +10,7 @@
 #include "tools/transfer/inspector.h"
 #include "tools/transfer/mirror.h"
 #include "tools/transfer/pieces.h"
+#include "tools/transfer/rehearsal.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -166,12 +167,36 @@ void expect_no_keys(Uploader& uploader, Source* source) {
       keys, of_shard ? " of this shard's slots" : "");
 }
 
+// Returns what the import will store.
+cache::SpaceSize rehearse(Errand& errand, io::File& file, View name, const Limits& limits, Inspector& inspector) {
+  constexpr uint64_t kReplyBytes = 8;  // that ONCE keeps for a command, on two shelves of each of two kinds
+  Pass pass(errand, file, name);
+  Rehearsal rehearsal(errand, limits, inspector, [&] { pass.show("rehearsing", rehearsal.keys()); });
+  pass.run(rehearsal);
+  const uint64_t shelves = 4 * limits.capacity.share(keyspace::Share::kOnceShelfSpace).stored_bytes;
+  cache::SpaceSize size = rehearsal.size();
+  size.bytes += std::min(rehearsal.commands() * kReplyBytes, shelves);
+  return size;
+}
+
+// How much of the cluster's keys `--replace`, or the flush of a shard, will take away is not known.
+void expect_room(const Limits& limits, cache::SpaceSize size, const ImportOptions& options, bool of_shard) {
+  const bool only_adds = of_shard && !options.flush && !options.replace;
+  size.bytes += only_adds ? limits.stored_bytes : limits.lasting_bytes;
+  if (limits.capacity.holds(size)) return;
+  if (size.stored_bytes() <= limits.capacity.stored_bytes)
+    fail("nothing was imported: the cluster has too little memory to index it all. Raise --memory on every node");
+  fail("nothing was imported: the cluster would then store {}, and has room for {}. Raise --disk on every node",
+       rough_size(size.stored_bytes()), rough_size(limits.capacity.stored_bytes));
+}
+
 std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader* uploader, const Source* live,
                              const ImportOptions& options) {
   Pass check(errand, file, name);
-  Inspector inspector(uploader != nullptr ? uploader->element_bytes_max() : kElementBytesMax,
-                      [&] { check.show("checking", inspector.keys()); });
+  const Limits limits = uploader != nullptr ? uploader->limits() : Limits();
+  Inspector inspector(limits.element_bytes_max(), [&] { check.show("checking", inspector.keys()); });
   check.run(inspector);
+  const cache::SpaceSize size = rehearse(errand, file, name, limits, inspector);
   judge(inspector, options);
   if (uploader == nullptr) {
     fmt::print("{} is sound, and has {} keys\n", name, inspector.keys());
@@ -181,6 +206,7 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader
   const Instant start = errand.now();
   const Share share = live != nullptr ? live->slots() : std::nullopt;
   if (options.flush && live == nullptr) expect_no_other_shards(*uploader, inspector.shard_file(), name);
+  expect_room(limits, size, options, share.has_value());
   if (options.flush) flush(*uploader, share);
   Pass load(errand, file, name);
   Loader loader(errand, options, load, inspector, options.replace || share);

@@ -40,9 +40,17 @@ rdb::ValueSink& Inspector::key(const rdb::Key& key) {
 
 void Inspector::unsupported(View what, bool of_key) {
   if (!of_key) return note(Bytes(what));
-  if (rejected_.back()) return;
-  rejected_.back() = true;
-  note(fmt::format("the key {} in database {}: {}", quoted(key_.name), key_.database, what));
+  if (!rejected_.back()) reject_key(rejected_.size() - 1, key_, what);
+}
+
+void Inspector::reject_key(uint64_t number, const rdb::Key& key, View cause) {
+  rejected_[number] = true;
+  note(fmt::format("the key {} in database {}: {}", quoted(key.name), key.database, cause));
+}
+
+void Inspector::reject_library(uint64_t number, View source, View cause) {
+  rejected_[number] = true;
+  note(fmt::format("the library {}: {}", quoted(source.substr(0, source.find('\n'))), quoted(cause)));
 }
 
 void Inspector::left_out(View what) {
@@ -55,8 +63,7 @@ void Inspector::library(View source) {
     if (source.size() > value_bytes_max()) refuse(over_limit("code"));
     script::Header::parse(script::Kind::kLibrary, source);
   } catch (const CommandError& error) {
-    rejected_.back() = true;
-    note(fmt::format("the library {}: {}", quoted(source.substr(0, source.find('\n'))), quoted(error.text)));
+    reject_library(rejected_.size() - 1, source, error.text);
   }
 }
 

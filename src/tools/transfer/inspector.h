@@ -23,6 +23,8 @@ class Inspector final : public rdb::FileSink, private rdb::Discard {
   uint64_t problems() const { return problems_; }
   const std::vector<Bytes>& named() const { return named_; }  // the first few
   // Keys and libraries are numbered together, from 0.
+  void reject_key(uint64_t number, const rdb::Key& key, View cause);
+  void reject_library(uint64_t number, View source, View cause);
   bool rejects(uint64_t number) const { return number < rejected_.size() && rejected_[number]; }
 
  private:

@@ -141,7 +141,7 @@ class Mirror {
   void replace(int database, const Source::Value& value) {
     awaited_.erase({database, value.key});
     const rdb::Key key{static_cast<uint64_t>(database), value.key, value.deadline};
-    Inspector inspector(uploader_.element_bytes_max(), [] {});
+    Inspector inspector(uploader_.limits().element_bytes_max(), [] {});
     rdb::ValueSink& inspected = inspector.key(key);
     if (!value.payload.empty()) {
       if (const auto what = read_payload(value, inspected)) inspector.unsupported(*what, true);
@@ -209,7 +209,7 @@ class Mirror {
     if (name.starts_with("function")) return uploader_.add(0, args);
 
     const Effect effect(*command, database_, args);
-    bool runs = exists(database_) && bytes <= uploader_.element_bytes_max();
+    bool runs = exists(database_) && bytes <= uploader_.limits().element_bytes_max();
     for (const Effect::Key& key : effect.keys) {
       if (source_.slots() && !source_.slots()->test(server::slot_of(key.name))) Source::fail_for_moving_slots();
       runs = runs && exists(key.database) && !left_out_[key.database].contains(key.name);

@@ -12,7 +12,35 @@ constexpr size_t kPieceElements = 2000;
 constexpr size_t kElementsPerTimedField = 4;  // by the work that it makes
 constexpr size_t kGroupSliceItems = 32;       // with the longest names, still about a piece
 
+// The most that they take, for a cluster whose work limit has been lowered.
+constexpr uint64_t kUnitsPerElement = 64;
+constexpr uint64_t kChargesPerByte = 16;
+constexpr uint64_t kBytesPerUnit = 16;
+
+size_t bytes_within(const cache::WorkLimit& work) {
+  return std::min(work.units * kBytesPerUnit, work.bytes / kChargesPerByte);
+}
+
 }  // namespace
+
+Pieces::Pieces(const Limits& limits, Send send, SourceKeys* noted, Task after_each)
+    : piece_bytes_(std::clamp<size_t>(bytes_within(limits.work), 1, kPieceBytes)),
+      piece_elements_(std::clamp<size_t>(limits.work.units / kUnitsPerElement, 1, kPieceElements)),
+      whole_string_bytes_max_(
+          std::min({cache::kValueBytesMax, limits.element_bytes_max(), 4 * bytes_within(limits.work)})),
+      send_(std::move(send)),
+      noted_(noted),
+      after_each_(std::move(after_each)) {}
+
+Pieces::Pieces(Uploader& uploader, SourceKeys* noted, Task after_each)
+    : Pieces(
+          uploader.limits(),
+          [&uploader](int database, resp::Args args, size_t elements) { uploader.add(database, args, elements); },
+          noted, std::move(after_each)) {}
+
+void Pieces::send(std::initializer_list<View> args, size_t elements) {
+  send_(static_cast<int>(key_.database), resp::Args(args), elements);
+}
 
 void Pieces::key(const rdb::Key& key) {
   key_ = key;
@@ -51,24 +79,23 @@ void Pieces::element(View element, View detail) {
     ++elements_;
     return writer_.element(element, detail);
   }
-  if (element.size() > std::min(cache::kValueBytesMax, uploader_.element_bytes_max())) return send_long_string(element);
+  if (element.size() > whole_string_bytes_max_) return send_long_string(element);
   const IntegerText deadline(key_.deadline.value_or(0));
   const std::array<View, 5> set = {"SET", key_.name, element, "PXAT", deadline.view()};
-  uploader_.add(static_cast<int>(key_.database), resp::Args(set).first(key_.deadline ? 5 : 3));
+  send_(static_cast<int>(key_.database), resp::Args(set).first(key_.deadline ? 5 : 3), 1);
 }
 
 // Its last byte gives it its length, so the empty stretches of a bitmap need not be sent.
 void Pieces::send_long_string(View value) {
-  const auto database = static_cast<int>(key_.database);
-  const auto send = [&](size_t offset, View part) {
-    uploader_.add(database, {"SETRANGE", key_.name, IntegerText(static_cast<int64_t>(offset)).view(), part});
+  const auto send_part = [&](size_t offset, View part) {
+    send({"SETRANGE", key_.name, IntegerText(static_cast<int64_t>(offset)).view(), part});
   };
-  uploader_.add(database, {"DEL", key_.name});
-  send(value.size() - 1, value.substr(value.size() - 1));
-  for (size_t offset = 0; (offset = value.find_first_not_of('\0', offset)) != View::npos; offset += kPieceBytes) {
-    send(offset, value.substr(offset, kPieceBytes));
+  send({"DEL", key_.name});
+  send_part(value.size() - 1, value.substr(value.size() - 1));
+  for (size_t offset = 0; (offset = value.find_first_not_of('\0', offset)) != View::npos; offset += piece_bytes_) {
+    send_part(offset, value.substr(offset, piece_bytes_));
   }
-  if (key_.deadline) uploader_.add(database, {"PEXPIREAT", key_.name, IntegerText(*key_.deadline).view()});
+  if (key_.deadline) send({"PEXPIREAT", key_.name, IntegerText(*key_.deadline).view()});
 }
 
 void Pieces::entry(streams::Id id, std::span<const View> strings) {
@@ -117,7 +144,7 @@ void Pieces::group(const rdb::Group& group) {
 }
 
 void Pieces::make_room() {
-  if (elements_ < kPieceElements && writer_.bytes() < kPieceBytes) return;
+  if (elements_ == 0 || (elements_ < piece_elements_ && writer_.bytes() < piece_bytes_)) return;
   send_piece(false);
   begin_piece();
   totals_.length = 0;
@@ -125,18 +152,16 @@ void Pieces::make_room() {
 }
 
 void Pieces::send_piece(bool last) {
-  const auto database = static_cast<int>(key_.database);
   const IntegerText deadline(key_.deadline.value_or(0));
   close_entries();
   writer_.end();
   const Bytes payload = writer_.take_payload();
   if (elements_ == 0 && type_ != rdb::Type::kStream) return;  // old releases of Redis could save an empty collection
   if (std::exchange(first_piece_, false)) {
-    uploader_.add(database, {"RESTORE", key_.name, last ? deadline.view() : "0", payload, "REPLACE", "ABSTTL"},
-                  elements_);
+    send({"RESTORE", key_.name, last ? deadline.view() : "0", payload, "REPLACE", "ABSTTL"}, elements_);
   } else {
-    uploader_.add(database, {"LOCKSTEP", "EXTEND", key_.name, payload}, elements_);
-    if (last && key_.deadline) uploader_.add(database, {"PEXPIREAT", key_.name, deadline.view()});
+    send({"LOCKSTEP", "EXTEND", key_.name, payload}, elements_);
+    if (last && key_.deadline) send({"PEXPIREAT", key_.name, deadline.view()});
   }
   elements_ = 0;
   after_each_();

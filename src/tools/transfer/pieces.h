@@ -10,9 +10,11 @@ namespace lockstep::transfer {
 
 class Pieces final : public rdb::ValueSink {
  public:
+  using Send = Callback<void(int database, resp::Args args, size_t elements)>;
+
   // `noted`, unless it is null, is told of each key.
-  Pieces(Uploader& uploader, SourceKeys* noted, Task after_each)
-      : uploader_(uploader), noted_(noted), after_each_(std::move(after_each)) {}
+  Pieces(const Limits& limits, Send send, SourceKeys* noted, Task after_each);
+  Pieces(Uploader& uploader, SourceKeys* noted, Task after_each);
 
   void key(const rdb::Key& key);  // before each value. The name must last until its end
 
@@ -26,6 +28,7 @@ class Pieces final : public rdb::ValueSink {
   void timed_field(View field, View value, UnixMs deadline) override;
 
  private:
+  void send(std::initializer_list<View> args, size_t elements = 1);
   void start(rdb::Type type, bool timed);
   void begin_piece();
   void send_long_string(View value);
@@ -33,7 +36,10 @@ class Pieces final : public rdb::ValueSink {
   void send_piece(bool last);
   void close_entries();
 
-  Uploader& uploader_;
+  size_t piece_bytes_;
+  size_t piece_elements_;
+  size_t whole_string_bytes_max_;
+  Send send_;
   SourceKeys* noted_;
   Task after_each_;
   rdb::Writer writer_{rdb::kRedis72Version};

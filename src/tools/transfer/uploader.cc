@@ -41,14 +41,11 @@ Uploader::Uploader(Errand& errand, Destination destination)
     const Result<Bytes> info = client().receive();
     if (info.ok() && info->starts_with('-')) fail("{} answered {}", client().address(), quoted(parse(*info).text));
     if (info.ok() && info_field(*info, "state").empty()) fail("{} is not a Lockstep node", client().address());
-    if (info.ok()) break;
+    if (info.ok()) {
+      limits_ = Limits::in(*info);
+      return;
+    }
     if (++node_ == destination_.nodes.size()) must(info.status());
-  }
-  client().send({"CONFIG", "GET", "client-query-buffer-limit"});
-  const Bytes setting = client().receive().value_or("");
-  if (const resp::Value pair = parse(setting); pair.items.size() == 2) {  // its user may have no right to ask
-    const size_t request_bytes = parse_integer(pair.items[1].text).value_or(0);
-    if (request_bytes > kBytesBesideElement) element_bytes_max_ = request_bytes - kBytesBesideElement;
   }
 }
 

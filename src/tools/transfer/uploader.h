@@ -4,6 +4,7 @@
 
 #include "node/machine/request.h"
 #include "tools/transfer/client.h"
+#include "tools/transfer/limits.h"
 
 namespace lockstep::transfer {
 
@@ -11,9 +12,6 @@ struct Destination {
   std::vector<Bytes> nodes;
   Login login;
 };
-
-constexpr size_t kBytesBesideElement = 256 * kKiB;  // in a request: for its key, and its piece's other elements
-constexpr size_t kElementBytesMax = machine::kRequestBytesMax - kBytesBesideElement;
 
 class Uploader {
  public:
@@ -37,8 +35,7 @@ class Uploader {
   }
   void tie_next() { next_bond_ = Bond::kTied; }  // to the last command: both are applied at once, or both fail
 
-  // For an element, with its field or member, or a string that is sent whole. It is less if a node has little memory.
-  size_t element_bytes_max() const { return element_bytes_max_; }
+  const Limits& limits() const { return limits_; }  // as they were at the start
 
   uint64_t count_keys();
   // After all that was added. A key may come more than once, and `visit` may add commands.
@@ -74,7 +71,7 @@ class Uploader {
   Destination destination_;
   Report report_;
   Bytes id_;
-  size_t element_bytes_max_ = kElementBytesMax;
+  Limits limits_;
   uint64_t last_number_ = 0;
   size_t node_ = 0;
   std::optional<Client> client_;

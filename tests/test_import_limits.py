@@ -1,0 +1,76 @@
+"""An import finds what the cluster would refuse before it changes anything."""
+
+import os
+
+import pytest
+
+from datasets import contents
+from harness import lockstep, wait_until
+from importing import addresses, held
+
+
+@pytest.fixture
+def importing(make_cluster, redis_server):
+    """Gives a small cluster that has one key, and a function that imports the Redis into it with --flush."""
+
+    def make(*node_flags):
+        cluster = make_cluster(logs=1, nodes=1, node_flags=node_flags)
+        wait_until(lambda: cluster.client()("SET", "mine", 1))
+
+        def run(*flags):
+            redis_server.client()("SAVE")
+            dump = redis_server.directory / "dump.rdb"
+            return lockstep("import", "--from", dump, "--to", addresses(cluster), "--flush", *flags)
+
+        return cluster, run
+
+    return make
+
+
+def test_a_key_that_passes_the_work_limit_is_named_first(importing, redis_server):
+    cluster, run = importing("--memory", "64mb")
+    redis_server.client().pipeline([("ZADD", "board", 1, os.urandom(4_760_000)), ("SET", "other", 1)])
+    refused = run()
+    assert refused.returncode == 1 and "board" in refused.stderr and "too much work" in refused.stderr
+    assert cluster.client()("KEYS", "*") == [b"mine"]
+    assert run("--skip-unsupported").returncode == 0
+    assert cluster.client()("KEYS", "*") == [b"other"]
+
+
+def test_pieces_keep_to_a_lowered_work_limit(importing, redis_server):
+    cluster, run = importing()
+    source, client = redis_server.client(), cluster.client()
+    words = [os.urandom(8) for _ in range(6000)]
+    source("ZADD", "board", *(word for pair in enumerate(words) for word in pair))
+    source.pipeline([(command, command, *words) for command in ("SADD", "HSET", "RPUSH")])
+    source.pipeline([("XADD", "events", "*", "field", word) for word in words[:1000]])
+    source.pipeline(
+        [("XGROUP", "CREATE", "events", "g", 0), ("XREADGROUP", "GROUP", "g", "c", "STREAMS", "events", ">")]
+    )
+    source("SET", "long", os.urandom(2_000_000))
+    wait_until(lambda: client("CONFIG", "SET", "work-limit-units", 1000, "work-limit-bytes", "1mb"))
+    result = run()
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: client("CONFIG", "SET", "work-limit-units", 1_000_000, "work-limit-bytes", "48mb"))
+    assert held(cluster) == contents(source)
+
+
+def test_a_source_that_the_cluster_cannot_hold_changes_nothing(importing, redis_server):
+    cluster, run = importing("--disk", "64mb")
+    source = redis_server.client()
+    source.pipeline([("SETRANGE", key, 0, b"x" * 1_000_000) for key in range(36)])
+    refused = run()
+    assert refused.returncode == 1 and "Raise --disk" in refused.stderr
+    assert cluster.client()("KEYS", "*") == [b"mine"]
+    source("DEL", *range(4))
+    assert run().returncode == 0
+    assert cluster.client()("DBSIZE") == 32
+
+
+def test_a_library_that_the_cluster_cannot_hold_changes_nothing(importing, redis_server):
+    cluster, run = importing("--disk", "64mb")
+    source = "#!lua name=large\nredis.register_function('f', function() end) --" + "x" * 3_000_000
+    redis_server.client()("FUNCTION", "LOAD", source)
+    refused = run()
+    assert refused.returncode == 1 and "name=large" in refused.stderr
+    assert cluster.client()("KEYS", "*") == [b"mine"]
