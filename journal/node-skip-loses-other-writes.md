@@ -73,5 +73,4 @@ Test: `test_a_former_member_that_ran_it_does_not_serve`.
 
 ## What stays
 
-Later writes run on data that the skipped one has not changed, so they may do something else than their replies said, or find the cluster full. That is what skipping means: a disk that was full before a `FLUSHALL` cannot hold what came after it too. A node logs an error at the first write that finds no room
-(`test_a_node_tells_of_a_write_that_then_finds_no_room`).
+Later writes run on data that the skipped one has not changed, so they may do something else than their replies said. That is what skipping means. Whether they find room is [another matter](skip-changes-which-writes-find-room.md).

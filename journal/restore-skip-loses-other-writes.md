@@ -26,8 +26,8 @@ From the first skipped operation on, a request bounces if a later fence names it
 bounce whose fence never reached the log was never answered either, so running it is as right as not.
 
 A wrong guess: that every fence ends a bounce. A node also logs one before it refuses late writes, and named in it the last operation applied, which
-can well be that connection's own, and have run. Such a fence now has bit 63 set, which older nodes take as naming nothing. If a write
-meets a full cluster, as it may when a `FLUSHALL` is left out, the restore finishes but exits with 1 and names it.
+can well be that connection's own, and have run. Such a fence now has bit 63 set, which older nodes take as naming nothing. Whether a write
+finds room has [its own fix](skip-changes-which-writes-find-room.md).
 
 A sibling: when the skipped operation had itself bounced, the writes behind it ran twice. And a `--skip` that named nothing in the backup's log, such as
 one inside its snapshot, was ignored. It is refused now.

@@ -1,7 +1,6 @@
 """Backups of a running cluster, and new clusters made from them."""
 
 import ctypes
-import itertools
 import os
 import re
 import shutil
@@ -385,19 +384,6 @@ def test_skipping_tells_of_a_write_in_doubt_if_no_old_node_is_known_to_have_run_
         assert result.returncode == 1 and "put off and run later" in result.stderr
     else:  # an audit came before the restart
         assert restore(backup, *skips).client()("GET", "gold") == gold
-
-
-def test_skipping_tells_of_a_write_that_then_finds_no_room(make_cluster, tmp_path):
-    cluster, backup = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"]), tmp_path / "backup"
-    client = cluster.client()
-    keys = itertools.count()
-    wait_until(lambda: "OOM" in str(client.pipeline([("SET", next(keys), os.urandom(100_000)) for _ in range(10)])))
-    assert back_up(cluster, backup).returncode == 0
-    wait_until(lambda: client("FLUSHALL"))
-    wait_until(lambda: client("SET", "gold", os.urandom(500_000)))
-    assert back_up(cluster, backup).returncode == 0
-    result = lockstep("restore", "--from", backup, "--dir", tmp_path / "node", *skips_of(backup, "flushall"))
-    assert result.returncode == 1 and "lack of room" in result.stderr
 
 
 def test_every_skip_counts_and_must_name_an_operation(backed_up_board, restore, tmp_path):

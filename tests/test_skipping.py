@@ -1,7 +1,5 @@
 """A node's --skip, for an operation that some node has got past."""
 
-import itertools
-import os
 import re
 import time
 
@@ -61,13 +59,6 @@ def count_and_earn(client, key):
     client.pipeline([("EVAL", COUNT, 1, key), *[("INCR", "gold")] * 50])
     wait_until(lambda: client("INCR", "gold"))
     return client("STRICT", "GET", "gold")
-
-
-def fill_flush_and_write(client):
-    keys = itertools.count()
-    wait_until(lambda: "OOM" in str(client.pipeline([("SET", next(keys), os.urandom(100_000)) for _ in range(10)])))
-    wait_until(lambda: client("FLUSHALL"))
-    wait_until(lambda: client("SET", "gold", os.urandom(500_000)))
 
 
 @pytest.mark.parametrize(
@@ -130,14 +121,6 @@ def test_a_node_goes_on_once_a_dead_member_is_removed(incident):
     assert first.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
 
 
-def test_a_node_tells_of_a_write_that_then_finds_no_room(make_cluster, tmp_path):
-    cluster = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"])
-    incident, (node,) = Incident(cluster, tmp_path / "backup"), cluster.nodes
-    fill_flush_and_write(node.client())
-    incident.skip(incident.find("flushall"), node)
-    wait_until(lambda: "finds the cluster full" in node.output())
-
-
 def test_a_second_operation_may_be_skipped_later(incident):
     cluster = incident.cluster
     cluster.client()("DEL", "board")
@@ -163,8 +146,8 @@ def test_a_node_refuses_what_its_data_has_run_or_the_log_lacks(incident):
         incident.expect(0, b"1")
 
 
-def incident_on(version, make_cluster, tmp_path):
-    cluster = make_cluster(form=False, logs=1, nodes=2)
+def incident_on(version, make_cluster, tmp_path, **options):
+    cluster = make_cluster(form=False, logs=1, nodes=2, **options)
     for node in cluster.nodes if version else []:
         node.command[0] = release(version)
     cluster.form()

@@ -84,6 +84,7 @@ bool Admission::needs_survey(const Request& request) {
 }
 
 void Admission::abandon() {
+  withheld_.abandon([this](uint64_t ticket) { listener_.on_lost(ticket); });
   for (auto& [connection, queue] : std::exchange(queues_, {})) {
     while (!queue.waiting.empty()) listener_.on_lost(*take_first(queue).submission.ticket);
   }
@@ -280,7 +281,7 @@ void Admission::refuse_the_late() {
     });
   }
   for (const auto& [connection, waits] : late) {
-    if (waits) continue;
+    if (waits || withheld_.holds(connection)) continue;
     Queue& queue = queues_.at(connection);
     while (!queue.waiting.empty()) listener_.on_refused(*take_first(queue).submission.ticket);
     queue.returned = 0;

@@ -12,6 +12,7 @@
 #include "node/machine/outbox.h"
 #include "node/machine/surveyor.h"
 #include "node/machine/turns.h"
+#include "node/machine/withheld.h"
 
 namespace lockstep::machine {
 
@@ -51,6 +52,7 @@ class Admission final : private Turns::Owner {
   // A write that waits outside the log can be refused. In it, behind an operation that does not end, it is in doubt.
   bool holds_writes(Instant now) const;
 
+  Withheld& withheld() { return withheld_; }
   size_t waiting_bytes() const { return waiting_bytes_; }
   size_t waiting_operations() const { return waiting_operations_; }
   uint64_t surveys() const { return surveyor_.begun(); }
@@ -116,6 +118,7 @@ class Admission final : private Turns::Owner {
   std::weak_ptr<Surveyor::Survey> chosen_;  // of the write whose turn is coming
   Depths strays_;                           // kinds that had better be surveyed at once
   std::map<uint32_t, Queue> queues_;
+  Withheld withheld_;
   size_t waiting_bytes_ = 0;
   size_t waiting_operations_ = 0;
   uint64_t units_on_their_way_ = 0;  // expected of what the queues have sent

@@ -62,6 +62,7 @@ void Applier::set_running(OperationId operation_id) { running_id = operation_id;
 
 void Applier::receive(feed::Entry entry, Outbox* outbox) {
   CHECK(entry.position == state_.position + entries_.size() + 1);
+  outbox_ = outbox;
   received_roster_.observe(entry);
   Rng seeds(entry.seed);
   uint32_t index = 0;
@@ -224,7 +225,7 @@ bool Applier::step(Queued& queued) {
     running_id = queued.operation_id;
     if (!suspended() && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
     bounce_as_before(queued);
-    const bool voided = is_void(queued);
+    const bool voided = is_void(queued) || fate_of(queued) == Precedent::Fate::kTurnedDown;
     const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
     const bool done = !runs || run_in_turn(queued);
     if (!suspended()) running_id = {};  // one that never ends may be aborted between two slices
@@ -402,8 +403,9 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   const Observer* observer = real ? listener_.observer() : nullptr;
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
+  how.has_room = real && fate_of(queued) == Precedent::Fate::kRan;
   // A scout is held to the allowance too, or apply would wait for reads of which the operation can use none.
-  if (const auto& terms = operation_.request.terms; terms && (!real || fate_of(queued) != Precedent::Fate::kRan)) {
+  if (const auto& terms = operation_.request.terms; terms && !how.has_room) {
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size(), state_.catalog.behaviour);
     if (real && needs_checkpoint()) how.allowance.units = 0;
     how.reply_room = terms->reply_room;
@@ -465,10 +467,20 @@ void Applier::deliver(Queued& queued) {
   events_.clear();
   if (queued.own == nullptr) return;
   late_replies_ += state_.version < late_until_ ? 1 : 0;
-  if (const auto ticket = std::exchange(queued.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
+  answer(*queued.own);
   if (reply_.size() > kKiB && reply_backlog() != Observer::Backlog::kNone) replies_pile_up_ = true;
   reply_.clear();
   if (reply_.capacity() > 64 * kKiB) reply_.shrink_to_fit();
+}
+
+void Applier::answer(Outbox::Submission& own) {
+  Withheld& withheld = admission_.withheld();
+  if (const std::optional<uint64_t> ticket = std::exchange(own.ticket, std::nullopt)) {
+    outcome_.withheld = withheld.take(own.connection, *ticket, reply_, outcome_, *outbox_);
+    listener_.on_own(*ticket, reply_, outcome_);
+  } else if (const std::optional<keyspace::Version> turned_down = notice_in(operation_)) {
+    withheld.on_notice(*turned_down, std::bind_front(&Listener::on_own, &listener_));
+  }
 }
 
 cache::Hold& Applier::hold_of(Queued& queued, keyspace::Version version) {

@@ -58,7 +58,7 @@ class Applier {
   // operation that it has no room for.
   void set_memory(uint64_t bytes) { memory_bytes_ = bytes; }
   bool outgrown() const { return outgrown_; }
-  void follow(Precedent* precedent) { precedent_ = precedent; }  // null: bounces are decided here
+  void follow(Precedent* precedent) { precedent_ = precedent; }  // null: every fate is decided here
 
   Position shown() const { return begun_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !begun_; }
@@ -127,6 +127,7 @@ class Applier {
   void rehearse();
   Runner::Run how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const;
   void deliver(Queued& queued);
+  void answer(Outbox::Submission& own);
   bool scout_ahead(Instant deadline);
   void look_over(Queued& queued);
   void scout(keyspace::Version version);
@@ -149,6 +150,7 @@ class Applier {
   size_t entry_bytes_ = 0;
   std::set<OperationId> skipped_;
   Precedent* precedent_ = nullptr;
+  Outbox* outbox_ = nullptr;  // of this node's queued operations
 
   bool begun_ = false;             // the first entry
   bool full_ = false;              // as it began, which is what counts under behaviour 1

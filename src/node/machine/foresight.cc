@@ -1,7 +1,6 @@
 #include "node/machine/foresight.h"
 
 #include "common/base/codec.h"
-#include "common/base/logging.h"
 #include "common/base/numbers.h"
 
 namespace lockstep::machine {
@@ -72,10 +71,15 @@ void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
     if (operation_id.position < first_held_ || !operation.decode(bytes)) return;
     const std::optional<Fence> fence = fence_in(operation);
     if (fence) fenced_.insert({fence->bounced, origin, fence->connection});
+    if (const std::optional<keyspace::Version> version = notice_in(operation)) turned_down_.insert(*version);
+    if (operation.kind == Kind::kRequest) request_bytes_ += bytes.size();
     for (auto& [id, skip] : skips_) {
+      if (operation.kind == Kind::kPlace && operation.detail == confirmation_of(id)) skip.has_vague_requests = false;
       if (operation_id < id || skip.horizon != 0) continue;
       if (skip.version == 0) skip.version = version_;
-      if (fence && fence->bounced >= skip.version && has_vague_fences(roster_, origin)) skip.obscured = true;
+      if (fence && fence->bounced >= skip.version && is_vague(roster_, origin)) skip.obscured = true;
+      if (operation.kind == Kind::kRequest && id < operation_id && is_vague(roster_, origin))
+        skip.has_vague_requests = true;
       if (operation.kind == Kind::kPlace && operation.detail == announcement_of(id)) skip.announcers.insert(origin);
     }
   });
@@ -109,22 +113,30 @@ Status Foresight::obstacle() const {
   return {};
 }
 
-// Whoever sent a request before a horizon has left by then, so all its fences have been read.
-Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& attempt) const {
+// A request seldom stores over twice its own bytes, or adds more than one record for each 16 of them.
+Status Foresight::go_on(const keyspace::Capacity& capacity, cache::SpaceSize stored) {
+  stored.add({.records = request_bytes_ / 16, .bytes = 2 * request_bytes_});
   for (const auto& [id, skip] : skips_) {
-    if (id <= operation_id && operation_id.position <= skip.horizon)
-      return fenced_.contains(attempt) ? Fate::kBounced : Fate::kRan;
+    if (!skip.has_vague_requests || capacity.holds(stored)) continue;
+    return failure(
+        "the cluster may have been full after operation {}.{}, and the log of an older release does not show which "
+        "writes were refused for that, so skipping it could apply some. Nothing was changed. If a node ran it, take "
+        "--skip off every node; `lockstep restore --skip` can still undo it. If none can, start one node with that "
+        "release and the same --skip",
+        id.position, id.index);
   }
-  return Fate::kOpen;
+  first_held_ = UINT64_MAX;
+  return {};
 }
 
-void Foresight::on_outcome(OperationId operation_id, const Attempt& attempt, const Outcome& outcome) {
-  if (!outcome.refused_as_full || fate_of(operation_id, attempt) != Fate::kRan || std::exchange(has_met_full_, true))
-    return;
-  log_error(
-      "with --skip, operation {}.{} finds the cluster full, and later ones may too. If a node had run what is skipped, "
-      "those writes may have been acknowledged, and are lost",
-      operation_id.position, operation_id.index);
+// Whoever sent a request before a horizon has left by then, so all its fences and notices have been read.
+Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& attempt) const {
+  for (const auto& [id, skip] : skips_) {
+    if (operation_id < id || operation_id.position > skip.horizon) continue;
+    if (fenced_.contains(attempt)) return Fate::kBounced;
+    return turned_down_.contains(attempt.version) ? Fate::kTurnedDown : Fate::kRan;
+  }
+  return Fate::kOpen;
 }
 
 void Foresight::on_entry_applied(Position position, keyspace::Skips& skips) {

@@ -1,9 +1,10 @@
-// Holds a node that skips an operation to the bounces that others had, should any have got past it.
+// Holds a node that skips an operation to the fates that requests had on others, should any have got past it.
 //
 // The log does not say whether one did. So each process whose copy is before the operation *announces* that it skips
 // it, and the operation's *horizon* is the first position at which every member has. Up to there a request bounces if a
-// fence names it, and otherwise runs. That takes reading ahead, and no node goes past the operation before the horizon
-// is in the log. Each that finds it logs a *confirmation*, which stops any copy that has run the operation.
+// fence names it, has no effect if a notice does, and otherwise runs, however full the cluster is. That takes reading
+// ahead, and no node goes past the operation before the horizon is in the log. Each that finds it logs a
+// *confirmation*, which stops any copy that has run the operation.
 #pragma once
 
 #include <set>
@@ -30,22 +31,26 @@ class Foresight final : public Precedent {
   bool is_needed() const { return !skips_.empty(); }
   bool skips(OperationId operation_id) const { return skips_.contains(operation_id); }
   bool is_reading() const { return reading_; }
-  bool admits(Position position) const { return !reading_ || position < first_held_; }
+  bool admits(Position position) const { return position < first_held_; }
   std::vector<Bytes> awaited() const;  // the peer addresses of the members that have yet to announce
   Status obstacle() const;             // a failure if there will be no horizon, whoever announces
+  // After reading, with the copy just before the first operation to skip. It admits all from then on, unless that
+  // fails.
+  Status go_on(const keyspace::Capacity& capacity, cache::SpaceSize stored);
+  bool has_gone_on() const { return first_held_ == UINT64_MAX; }
 
  private:
   struct Skip {
-    Position horizon = 0;           // not found yet
-    keyspace::Version version = 0;  // not read yet
-    bool obscured = false;          // by a fence that may name a request which ran
+    Position horizon = 0;             // not found yet
+    keyspace::Version version = 0;    // not read yet
+    bool obscured = false;            // by a fence that may name a request which ran
+    bool has_vague_requests = false;  // behind it, and no node is known to have gone past it in spite of those
     std::set<feed::Incarnation> announcers;
 
     bool awaits(feed::Incarnation member) const { return horizon == 0 && !announcers.contains(member); }
   };
 
   Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
-  void on_outcome(OperationId operation_id, const Attempt& attempt, const Outcome& outcome) override;
   void on_entry_applied(Position position, keyspace::Skips& skips) override;
 
   feed::Roster roster_;
@@ -53,9 +58,10 @@ class Foresight final : public Precedent {
   keyspace::Version version_;  // of the last operation read
   Position first_held_ = UINT64_MAX;
   bool reading_ = true;
-  bool has_met_full_ = false;
+  uint64_t request_bytes_ = 0;  // from the first that is held
   std::map<OperationId, Skip> skips_;
   std::set<Attempt> fenced_;
+  std::set<keyspace::Version> turned_down_;
 };
 
 }  // namespace lockstep::machine

@@ -1,8 +1,14 @@
 #include "node/machine/precedent.h"
 
 #include "common/base/codec.h"
+#include "common/base/numbers.h"
 
 namespace lockstep::machine {
+namespace {
+
+constexpr View kNotice = "refused ";
+
+}  // namespace
 
 void each_operation(const feed::Entry& entry, feed::Roster& roster,
                     Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit) {
@@ -21,7 +27,14 @@ std::optional<Fence> fence_in(const Operation& operation) {
   return fence != nullptr ? std::optional(*fence) : std::nullopt;
 }
 
-bool has_vague_fences(const feed::Roster& roster, feed::Incarnation member) {
+Bytes notice_of(keyspace::Version turned_down) { return fmt::format("{}{}", kNotice, turned_down); }
+
+std::optional<keyspace::Version> notice_in(const Operation& operation) {
+  if (operation.kind != Kind::kPlace || !operation.detail.starts_with(kNotice)) return std::nullopt;
+  return parse_integer(operation.detail.substr(kNotice.size()));
+}
+
+bool is_vague(const feed::Roster& roster, feed::Incarnation member) {
   return roster.seats().at(member).member.behaviour_version < 3;
 }
 

@@ -19,14 +19,17 @@ struct OperationId {
 void each_operation(const feed::Entry& entry, feed::Roster& roster,
                     Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit);
 std::optional<Fence> fence_in(const Operation& operation);
-// Whether that member's program logs fences that end no bounce without Fence::kNoBounce, as 0.3.0 does.
-bool has_vague_fences(const feed::Roster& roster, feed::Incarnation member);
+// The detail of a place which says that the request with that version was turned down (withheld.h), and the reverse.
+Bytes notice_of(keyspace::Version turned_down);
+std::optional<keyspace::Version> notice_in(const Operation& operation);
+// Whether that member's program, like 0.3.0, logs no notices, and fences that end no bounce without Fence::kNoBounce.
+bool is_vague(const feed::Roster& roster, feed::Incarnation member);
 
 // A request that bounced is in the log again, and one that did not is there once. So a replay that decided bounces
-// anew would double some writes and lose others.
+// anew would double some writes and lose others. So would one that decided anew which find room.
 class Precedent {
  public:
-  enum class Fate : uint8_t { kOpen, kRan, kBounced };
+  enum class Fate : uint8_t { kOpen, kRan, kBounced, kTurnedDown };
   struct Attempt {
     keyspace::Version version = 0;
     feed::Incarnation origin = 0;

@@ -57,6 +57,8 @@ struct Outcome {
   int database = 0;                     // selected at its end
   std::optional<commands::Blocked> blocked;
   bool refused_as_full = false;   // no effect: the reply is OOM
+  bool turned_down = false;       // no effect, for lack of room or of its script: see Withheld
+  bool withheld = false;          // see Submitter::on_applied
   uint64_t changed_bytes = 0;     // see cache::Txn::changed_bytes
   bool bounced = false;           // no effect, and no reply: see Allowances
   bool strayed = false;           // it bounced for meeting too many records

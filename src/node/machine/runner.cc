@@ -125,7 +125,8 @@ keyspace::Context Runner::context_for(const Run& how) {
           .rng = Rng(how.seed),
           .writable = how.purpose == Purpose::kApply || is_dry(how.purpose),
           .dry = is_dry(how.purpose),
-          .full = how.full,
+          .full = how.full && !how.has_room,
+          .has_room = how.has_room,
           .events = how.events};
 }
 
@@ -178,6 +179,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
     outcome.failed = !ran_through_;
+    outcome.turned_down = outcome.refused_as_full || (context.lacked && !request->transaction);
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
@@ -314,7 +316,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
 // It goes by what the operation has done, so no command can add to the data unnoticed.
 std::optional<Bytes> Runner::lack_of_room(cache::SpaceSize before, keyspace::Context& context) const {
   if (context.met_full) return Bytes(commands::kFullError);
-  if (catalog_.behaviour < 2 || !context.writable || txn_.cold()) return std::nullopt;
+  if (catalog_.behaviour < 2 || !context.writable || context.has_room || txn_.cold()) return std::nullopt;
   const uint64_t bytes_max = catalog_.capacity.share(keyspace::Share::kOneWrite).stored_bytes;
   const bool too_large = catalog_.settings.work.bytes > bytes_max && txn_.changed_bytes() > bytes_max;
   before.add(context.room_for_removals.value_or(cache::SpaceSize()));

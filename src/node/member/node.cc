@@ -255,7 +255,7 @@ machine::Observer* Node::observer() {
 void Node::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   if (submitter_ == nullptr) return;
   if (!damaged_ && !disputed()) return submitter_->on_applied(ticket, reply, outcome);
-  submitter_->on_lost(ticket);
+  if (!outcome.withheld) submitter_->on_lost(ticket);
 }
 
 void Node::lose(uint64_t ticket) {
@@ -317,6 +317,7 @@ void Node::tick() {
   if (tail_) pace_entries();
   if (copy_) copy_->digests().drop_unwanted();
   seek_peer_past_skip();
+  go_past_skip();
   if (usable()) copy_->machine().write_if_due();
   if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
   announce();

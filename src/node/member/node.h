@@ -109,6 +109,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Status announce_skips();
   bool reads_ahead(const feed::Entry& entry);
   void seek_peer_past_skip();
+  void go_past_skip();
 
   // In replacement.cc.
   void replace_copy();

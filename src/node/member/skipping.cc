@@ -49,15 +49,10 @@ bool Node::reads_ahead(const feed::Entry& entry) {
     return true;
   }
   if (!foresight_) return false;
-  if (!foresight_->is_reading()) return entry.position != received_ + 1;
+  if (!foresight_->is_reading()) return !foresight_->has_gone_on() || entry.position != received_ + 1;
   const bool admitted = foresight_->admits(entry.position);
   foresight_->read(entry, incarnation_);
-  if (!foresight_->is_reading()) {
-    for (const machine::OperationId& id : options_.skipped) {
-      if (foresight_->skips(id)) outbox_->add_signal(machine::Kind::kPlace, machine::Foresight::confirmation_of(id));
-    }
-    soon(&Node::follow);
-  } else if (entry.position > incarnation_) {
+  if (foresight_->is_reading() && entry.position > incarnation_) {
     const std::vector<Bytes> awaited = foresight_->awaited();
     if (awaited != std::exchange(awaited_, awaited) && !awaited.empty())
       log_warning("waiting until these nodes start with the same --skip, or are removed: {}", fmt::join(awaited, ", "));
@@ -66,9 +61,25 @@ bool Node::reads_ahead(const feed::Entry& entry) {
   return !admitted;
 }
 
+void Node::go_past_skip() {
+  if (refused_ || !usable() || !outbox_ || !foresight_ || foresight_->is_reading() || foresight_->has_gone_on()) return;
+  if (applied() < received_ || replacing_ != Replacing::kNo || stepper_->pending()) return;
+  machine::Machine& machine = copy_->machine();
+  if (const Status safe = foresight_->go_on(machine.state().catalog.capacity, machine.cache().total()); !safe.ok()) {
+    refused_ = true;
+    return on_fatal_(safe);
+  }
+  for (const machine::OperationId& id : options_.skipped) {
+    if (foresight_->skips(id)) outbox_->add_signal(machine::Kind::kPlace, machine::Foresight::confirmation_of(id));
+  }
+  soon(&Node::follow);
+}
+
 // Older releases skip without a word, so before behaviour 3 only a copy that is past the operation shows how to go on.
 void Node::seek_peer_past_skip() {
-  const auto is_held = [this] { return usable() && foresight_ && !foresight_->admits(applied() + 1); };
+  const auto is_held = [this] {
+    return usable() && foresight_ && foresight_->is_reading() && !foresight_->admits(applied() + 1);
+  };
   if (peer_past_skip_ != PeerPastSkip::kNotSought || incarnation_ == 0 || !is_held() || behaviour() >= 3) return;
   peer_past_skip_ = PeerPastSkip::kSought;
   log_->find_donors([this, is_held](const std::vector<Bytes>& /*donors*/) {

@@ -16,7 +16,7 @@ cache::Record stored(Call& call, const Digest& digest) {
 }
 
 bool scripts_exceed(Call& call, keyspace::Share share) {
-  return call.context().catalog.exceeds(call.txn(), call.context().catalog.scripts, share);
+  return call.context().exceeds(call.context().catalog.scripts, share);
 }
 
 Digest digest_of(Call& call, View source) {
@@ -56,7 +56,10 @@ void evalsha(Call& call) {
   if (!digest) refuse(kUnknown);
   script::Invocation invocation = script::parse_invocation(call.args, kNotInteger);
   const cache::Record record = stored(call, *digest);
-  if (!record.exists()) refuse(kUnknown);
+  if (!record.exists()) {
+    call.context().lacked = true;
+    refuse(kUnknown);
+  }
   const Program& program = compile(call, *digest, record.value(), script::Origin::kStored);
   invocation.name = digest->view();
   run_with_flags(call, program, invocation, program.header.flags, kReadOnly);
@@ -67,6 +70,7 @@ void script_load(Call& call) {
   const bool is_new = !stored(call, digest).exists();
   load(call, digest, call.args[2], true);
   if (is_new && scripts_exceed(call, keyspace::Share::kScripts)) {
+    call.context().lacked = true;
     refuse("OOM scripts have used up their share of the cluster's capacity: SCRIPT FLUSH frees it");
   }
   call.reply.bulk(digest.view());

@@ -45,8 +45,9 @@ void Libraries::add(View source, bool replace) {
     ++pointer.index;
   }
   record(kLibrary, name).assign(serialize(Library{name, program.functions, Bytes(source)}));
-  const keyspace::Catalog& catalog = scope_.context.catalog;
-  if (catalog.exceeds(txn_, catalog.functions, keyspace::Share::kFunctions)) {
+  keyspace::Context& context = scope_.context;
+  if (context.exceeds(context.catalog.functions, keyspace::Share::kFunctions)) {
+    context.lacked = true;
     refuse("OOM functions have used up their share of the cluster's capacity: FUNCTION DELETE frees it");
   }
 }

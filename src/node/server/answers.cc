@@ -17,6 +17,11 @@ constexpr View kReadInDoubt = "INDOUBT this read waited for a write whose fate i
 }  // namespace
 
 void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
+  if (outcome.withheld) {  // what it has read may change before its reply comes
+    if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
+    if (request.tracked_keys) clients_.tracker.remember(session_.id, *request.tracked_keys);
+    return;
+  }
   while (request.connection != nullptr && &unanswered_.first() != &request) on_lost(unanswered_.first());  // skipped
   if (request.connection == nullptr) return;
   if (outcome.bounced) {

@@ -44,11 +44,17 @@ Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<mach
       // A process that is older than the operation was not told to skip it.
       if (origin <= id.position && shows_past(operation, id, version)) rehearsal.skipped.erase(id);
     }
+    if (const auto version = machine::notice_in(operation)) turned_down_.insert(*version);
+    const bool is_vague = machine::is_vague(state.roster, origin);
+    if (is_vague && operation.kind == machine::Kind::kRequest && operation_id > first_skipped_) {
+      vague_origins_.insert(origin);
+      rehearsal.to = operation_id.position;
+    }
     const std::optional<machine::Fence> fence = machine::fence_in(operation);
     if (!fence || fence->bounced < versions.begin()->second) return;
     const Attempt attempt{fence->bounced, origin, fence->connection};
     fenced_.insert(attempt);
-    if (!machine::has_vague_fences(state.roster, origin)) return;
+    if (!is_vague) return;
     vague_.insert(attempt);
     rehearsal.to = operation_id.position;
   };
@@ -62,29 +68,35 @@ Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<mach
     fail("there is no operation {}.{} to skip in the backup, which has the log after the first of {}", id.position,
          id.index, archive.describe());
   }
-  if (vague_.empty()) return;
+  if (rehearsal.to == 0) return;
   for (const machine::OperationId& id : rehearsal.skipped) {
     if (id.position > rehearsal.to) break;
-    log_warning("the log does not show that a node ran {}.{}, so the nodes are taken to have skipped it too",
-                id.position, id.index);
+    log_warning(
+        "the log does not show that a node ran {}.{}, so the nodes are taken to have skipped it too. If they ran it "
+        "and still serve, back up again in 10 s, and the log will show it",
+        id.position, id.index);
   }
   rehearsal_ = std::move(rehearsal);
 }
 
-// A client hears of a bounced request only after its fence. So one that has no fence either ran or was never answered.
+// A client hears of a request that had no effect only after its fence or notice. So any other ran or was never
+// answered.
 machine::Precedent::Fate Hindsight::fate_of(machine::OperationId operation_id, const Attempt& attempt) const {
   if (rehearsal_ || operation_id < first_skipped_) return Fate::kOpen;
-  return fenced_.contains(attempt) ? Fate::kBounced : Fate::kRan;
+  if (fenced_.contains(attempt)) return Fate::kBounced;
+  return turned_down_.contains(attempt.version) ? Fate::kTurnedDown : Fate::kRan;
 }
 
 void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) {
-  if (operation_id < first_skipped_ || outcome.bounced) return;
-  if (!rehearsal_) {
-    if (outcome.refused_as_full) doubt(operation_id, "which was refused here for lack of room");
-  } else if (vague_.contains(attempt)) {
+  if (!rehearsal_ || operation_id < first_skipped_ || outcome.bounced) return;
+  const bool is_sure = rehearsal_->skipped.empty() || operation_id < *rehearsal_->skipped.begin();
+  if (vague_origins_.contains(attempt.origin) && (is_sure ? outcome.turned_down : outcome.refused_as_full)) {
+    turned_down_.insert(attempt.version);
+    if (!is_sure) doubt(operation_id, "which was refused here for lack of room");
+  }
+  if (vague_.contains(attempt)) {
     fenced_.erase(attempt);
-    if (!rehearsal_->skipped.empty() && *rehearsal_->skipped.begin() < operation_id)
-      doubt(operation_id, "which the cluster may have put off and run later");
+    if (!is_sure) doubt(operation_id, "which the cluster may have put off and run later");
   }
 }
 

@@ -1,4 +1,4 @@
-// Holds a restore that leaves out operations to the bounces that the cluster had, which the fences in its log name.
+// Holds a restore that leaves out operations to the fates that requests had, which the log's fences and notices name.
 #pragma once
 
 #include <set>
@@ -12,7 +12,8 @@ class Hindsight final : public machine::Precedent {
   // Reads the backup's whole log, and throws unless that has each of the operations.
   Hindsight(Errand& errand, const Archive& archive, const std::set<machine::OperationId>& skipped);
 
-  // A fence of 0.3.0 may name a request that ran. To tell, the log must first be replayed as the cluster applied it.
+  // Older releases log no notices, and a fence of 0.3.0 may name a request that ran. To tell, the log must first be
+  // replayed as the cluster applied it.
   struct Rehearsal {
     Position to = 0;
     std::set<machine::OperationId> skipped;  // those that no node is known to have run
@@ -30,6 +31,8 @@ class Hindsight final : public machine::Precedent {
   machine::OperationId first_skipped_;
   std::set<Attempt> fenced_;
   std::set<Attempt> vague_;  // of those
+  std::set<keyspace::Version> turned_down_;
+  std::set<feed::Incarnation> vague_origins_;
   std::optional<Rehearsal> rehearsal_;
   uint64_t doubts_ = 0;
   Bytes first_doubt_;

@@ -39,6 +39,8 @@ struct Context {
   bool scouting = false;
   bool full = false;      // the cluster is at its limit of stored data: commands that can add data are refused
   bool met_full = false;  // one was, so the whole operation is undone: its OOM promises no effect
+  bool has_room = false;  // however much is stored, since it had when it first ran (machine/precedent.h)
+  bool lacked = false;    // a command was refused for want of its script, or of room for scripts or functions
   // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
   std::optional<cache::SpaceSize> room_for_removals;
   // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
@@ -52,6 +54,7 @@ struct Context {
   KeyCounts counts;
 
   UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached
+  bool exceeds(Space space, Share share) const { return !has_room && catalog.exceeds(txn, space, share); }
   void note_removal(cache::SpaceSize total_before) {
     if (catalog.behaviour < 3) return;
     const cache::SpaceSize total = txn.total();

@@ -1,0 +1,49 @@
+# `--skip` changed which later writes found room
+
+## How it showed
+
+Fill a cluster, send `FLUSHALL`, write again, and skip the `FLUSHALL`, on the nodes or in a restore. The later writes had been acknowledged, and now got `OOM`. The restore exited with 1, and the nodes logged an error.
+
+Looking for its siblings found three more, all silent:
+
+- Skip the write that had filled the cluster, and 20 `INCR`s that had been answered `OOM` took effect.
+- Skip a `SCRIPT FLUSH`, and an `EVALSHA` that had got `NOSCRIPT` ran, as well as the `EVAL` that its client sent next.
+- Skip a `FUNCTION FLUSH`, and a later library found no room in the functions' share.
+
+## The cause
+
+A replay decided anew what the first run had decided on other data. The log named the requests that had [bounced](restore-skip-loses-other-writes.md), but not those that had been refused.
+
+## The options
+
+| option | |
+| --- | --- |
+| waive the capacity, and nothing else | loses nothing, but applies every write that was refused |
+| make a refusal a bounce, which has its fence | all that is behind it is sent again, so a pipeline of 1,000 refused writes takes 2,000 rounds |
+| put "full" into the log, as a state or in each request | a cluster that hovers at its limit bounces at each change, or must be allowed to overshoot; and the ceiling and the shares are left out |
+| log the refusal after answering it | the last ones are missing when all nodes die, which is when one skips |
+| **log the refusal, and then answer it** | |
+
+## The fix
+
+When a request is refused whole for lack of room or of its script, its node logs a *notice*, a place that names it, which every release ignores. The reply is withheld until the notice is applied, and so are the later replies of its
+connection, though their requests run as usual. So a request without a notice either ran or was never answered. In a replay that skips, one with a notice has no effect, and any other runs with the capacity and the shares waived. The cluster may be
+full afterwards. If the data is twice the capacity, nodes end because `--disk` is too little, and go on where they were once it is raised; all 336 keys were there in that trial.
+
+A withheld read could have missed an invalidation, since its keys are tracked again only when it is answered. So the server is told at once that it has run, and gets the reply in a second call.
+
+Logs of older releases have no notices. A restore *rehearses* them as the cluster applied them, as it did for fences of 0.3.0, and now whenever an old node has logged a request behind the skipped one. Nodes cannot
+run the operation. So just before it they add three times the bytes of the requests up to the horizon to what is stored. If that might not fit they exit, with nothing changed, and say what to do. That is why they now confirm a skip only once they have applied all before it.
+
+## Tests
+
+`tests/test_skipping_and_room.py`, and `withheld_test.cc` for the order of replies.
+
+## Cost
+
+`OOM` and `NOSCRIPT` take two rounds of the log, and some 15 bytes of it. If the log fails in between, the reply is `INDOUBT`. A restore with `--skip` replays an old log twice. Nodes go past a skipped operation up to 100 ms later.
+
+## What stays
+
+In an old log that nodes skip in, a refused write still runs if small requests have stored much, as scripts can; so does an `EVALSHA` behind a skipped `SCRIPT FLUSH`. None that was acknowledged is lost. A restore
+has the same doubt if the old log ends within 10 s of the operation, and warns. A transaction in which one command got `NOSCRIPT` has run, and so runs again, that command included.

@@ -1,0 +1,113 @@
+"""--skip of an operation that decided which later writes found room, or their script."""
+
+import hashlib
+import itertools
+import os
+
+import pytest
+
+from harness import Error, lockstep, wait_until
+from test_skipping import incident_on, upgrade
+
+EARN = "return redis.call('INCR', 'gold')"
+SMALL_DISKS = {"node_flags": ["--disk", "64mb"]}
+
+
+def fill(client):
+    keys = itertools.count()
+    wait_until(lambda: "OOM" in str(client.pipeline([("SET", next(keys), os.urandom(100_000)) for _ in range(10)])))
+
+
+def flush_and_write(client):
+    fill(client)
+    wait_until(lambda: client("FLUSHALL"))
+    wait_until(lambda: client("SET", "large", os.urandom(3_000_000)))
+    client.pipeline([("INCR", "gold")] * 20)
+    return "flushall"
+
+
+def fill_and_be_refused(client):
+    fill(client)
+    wait_until(lambda: client("DEL", *range(10)) >= 0)
+    wait_until(lambda: client("SETRANGE", "hog", 0, os.urandom(2_000_000)))
+    wait_until(lambda: "OOM" in str(client.pipeline([("INCR", "gold"), ("DEL", "none"), ("GET", "gold")] * 20)))
+    wait_until(lambda: client("DEL", "hog") >= 0)
+    return "setrange"
+
+
+def flush_scripts_and_send_one_again(client):
+    wait_until(lambda: client("SCRIPT", "LOAD", EARN))
+    wait_until(lambda: client("SCRIPT", "FLUSH"))
+    wait_until(lambda: "NOSCRIPT" in str(client.ask("EVALSHA", hashlib.sha1(EARN.encode()).hexdigest(), 0)))
+    wait_until(lambda: client("EVAL", EARN, 0))
+    return "script flush"
+
+
+def flush_functions_and_load_others(client):
+    def load(number):
+        source = f"#!lua name=l{number}\nredis.register_function('f{number}', function() {EARN} end) --{'x' * 200_000}"
+        return client.ask("FUNCTION", "LOAD", "REPLACE", source)
+
+    numbers = itertools.count()
+    wait_until(lambda: "OOM" in str(load(next(numbers))))
+    wait_until(lambda: client("FUNCTION", "FLUSH"))
+    wait_until(lambda: not isinstance(load("new"), Error))
+    wait_until(lambda: client("FCALL", "fnew", 0))
+    return "function flush"
+
+
+STORIES = [flush_and_write, fill_and_be_refused, flush_scripts_and_send_one_again, flush_functions_and_load_others]
+
+
+def play(story, incident, leave_proof=False):
+    """Returns what to skip, and the gold. The fence of a write that bounces proves that its node has run all before."""
+    client = incident.cluster.client()
+    mistake = story(client)
+    bounces = client.info("lockstep")["bounced_writes"]
+    while leave_proof and client.info("lockstep")["bounced_writes"] == bounces:
+        client.ask("EVAL", "for i = 1, 100000 do redis.call('EXISTS', 'none') end", 0)
+    gold = wait_until(lambda: client("INCR", "gold"))
+    return incident.find(mistake), b"%d" % gold
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_nodes_give_each_later_write_the_fate_that_it_had(make_cluster, tmp_path, story):
+    incident = incident_on(None, make_cluster, tmp_path, **SMALL_DISKS)
+    spots, gold = play(story, incident)
+    incident.skip(spots, *incident.cluster.nodes)
+    incident.expect(5000, gold)
+    if story is flush_and_write:  # from here on, room is decided as usual
+        wait_until(lambda: "OOM" in str(incident.cluster.client().ask("SET", "more", 1)))
+        assert incident.cluster.client(strict=True).pipeline([("STRLEN", "large"), ("GET", "more")]) == [
+            3_000_000,
+            None,
+        ]
+
+
+@pytest.mark.parametrize("version", [None, "0.3.0"])
+@pytest.mark.parametrize("story", STORIES[:3])
+def test_a_restore_gives_each_later_write_the_fate_that_it_had(make_cluster, tmp_path, story, version):
+    incident = incident_on(version, make_cluster, tmp_path, **SMALL_DISKS)
+    spots, gold = play(story, incident, leave_proof=version is not None)
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    directory = restored.nodes[0].directory
+    lockstep("restore", "--from", incident.backup, "--dir", directory, "--skip", spots, check=True)
+    for member in restored.members:
+        member.start()
+    lockstep("init", *restored.admin_flags, "--from", directory, check=True)
+    restored.wait_until_serving()
+    assert restored.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
+
+
+def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_found_room(make_cluster, tmp_path):
+    incident = incident_on("0.3.0", make_cluster, tmp_path, **SMALL_DISKS)
+    cluster = incident.cluster
+    spots, gold = play(flush_and_write, incident)
+    upgrade(*cluster.nodes)
+    incident.skip(spots, *cluster.nodes)
+    for node in cluster.nodes:
+        assert node.wait() == 1 and "Nothing was changed" in node.output()
+    for node in cluster.nodes:
+        del node.command[-2:]
+        node.start()
+    incident.expect(0, gold)
