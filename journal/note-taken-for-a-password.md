@@ -20,3 +20,6 @@ The one exception is a form that no note has, 32 or more hexadecimal digits, so 
 
 **Cost.** A file with several unmarked lines of another form is refused, with the line's number and what to write; 0.3.0 understands the
 marks too. A user named `user` needs a line of rules.
+
+A file of one line with a misspelt kind, such as `default admn x`, was still taken whole as a password, and a running node then closed its users' connections. A lone line is now refused
+if it starts with `default`, or has three words of which the second starts like a kind (`Users.AStrayLineIsNamedAndIsNoPassword`). Such a pass phrase needs `default admin` before it.

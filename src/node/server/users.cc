@@ -94,6 +94,9 @@ Credential credential_in(const Line& line) {
 // Whether it is more likely a user's line, misspelt or wrongly separated, than an administrator's pass phrase.
 bool mentions_kind(View line) {
   const std::vector<absl::string_view> words = absl::StrSplit(to_absl(line), absl::ByAnyChar(" \t,;:"));
+  const Bytes second = words.size() > 2 ? absl::AsciiStrToLower(words[1]) : "";
+  if (second.starts_with("adm") || second.starts_with("read")) return true;
+  if (words.size() > 1 && from_absl(words[0]) == Users::kDefault) return true;
   return words.size() > 1 && std::ranges::any_of(words, [](absl::string_view word) {
            const Bytes plain = absl::StrReplaceAll(absl::AsciiStrToLower(word), {{"-", ""}, {"_", ""}});
            return plain == "readonly" || plain == "readwrite" || plain == "admin";

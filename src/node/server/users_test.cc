@@ -38,7 +38,8 @@ TEST(Users, AStrayLineIsNamedAndIsNoPassword) {
       EXPECT_THAT(Bytes(message_of(table.status())), AllOf(StartsWith("line 3 "), Not(HasSubstr("9f2c"))));
     }
   }
-  for (const View alone : {"[users]\n# bob admin x\n", "---", "#####", "\u00a0\n", "bob Read_Only x", "bob,admin,x"}) {
+  for (const View alone : {"[users]\n# bob admin x\n", "---", "#####", "\u00a0\n", "bob Read_Only x", "bob,admin,x",
+                           "default admn x", "default x", "bob administrator x", "bob read-wrte x"}) {
     EXPECT_FALSE(Users::parse(alone).ok()) << alone;
   }
   EXPECT_FALSE(Users::parse("9f2c61d0\ngame read-write 71be03aa\n").ok());
