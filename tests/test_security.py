@@ -1,12 +1,14 @@
 """Who may connect: the rules for listening, the members' secret, and TLS for clients."""
 
 import os
+import resource
 import secrets
 import socket
 import ssl
 import subprocess
 import threading
 import time
+from contextlib import ExitStack
 
 import pytest
 
@@ -178,3 +180,23 @@ def test_an_import_speaks_tls_to_both_sides_and_checks_their_names(make_cluster,
         assert "verify failed" in lockstep(*command, misnamed, "--tls-ca-file", ours).stderr
         lockstep(*command, address, "--tls-ca-file", ours, check=True)
         assert contents(cluster.client()) == contents(source.client())
+
+
+def test_as_many_tls_clients_as_may_connect_fit_the_memory(make_cluster, tmp_path):
+    certificate, key = make_certificate(tmp_path, "node")
+    cluster = make_cluster(
+        logs=1,
+        nodes=1,
+        node_flags=["--tls-cert-file", certificate, "--tls-key-file", key, "--memory", "80mb"],
+        client_options={"tls": ssl.create_default_context(cafile=certificate)},
+    )
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    node = cluster.nodes[0]
+    with ExitStack() as stack:
+        watcher = stack.enter_context(node.client())
+        for _ in range(int(watcher.info("clients")["maxclients"]) - 10):
+            client = stack.enter_context(node.client())
+            assert client("ECHO", "in") == b"in"
+            socket.socket.sendall(client.socket, b"\x17\x03\x03\x40\x00" + bytes(16_000))  # most of a record
+        assert watcher("ECHO", "still") == b"still"
+        assert node.resident_bytes() < 80 << 20

@@ -28,6 +28,7 @@ class Process {
   wire::Endpoint& endpoint() { return *endpoint_; }
   const std::vector<Bytes>& replicas() const { return replicas_; }
   const Bytes& password_file() const { return password_file_; }
+  bool serves_tls() const { return !certificate_file_.empty(); }
 
   // Each refuses an address that may not be listened on with these flags, and otherwise gives the address by which
   // others know it. Neither listens. Without --advertise, 0.0.0.0 stands for the host of an earlier address.
