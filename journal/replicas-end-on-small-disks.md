@@ -26,6 +26,17 @@ failed, that thread went on and renamed a segment that the old `base` still need
 **Wrong guess.** The first test kept failing for want of room for `base`, and the reserve was blamed twice. The test had set a capacity below what the disks already held.
 The reserve is still filled block by block since then, so that it gets back all that it can.
 
+**Three more, behind a test that held by luck.** `Disks.ThoseSmallerThanTheRetentionKeepLess` missed its floor when an unrelated write shifted the random draws, and the write was made optional to keep it passing.
+On 40 seeds, disks of 10 MB took either about 43 MB or about 17, the latter in 21 runs of 80.
+
+- *The room was measured too small.* A spare could fail just after a trim, whose segments had left the list but not yet the disk. 10 MB counted as 1.5 for ten minutes. They are now counted until they are gone.
+- *All replicas stopped.* The leader weighed only the entries that cannot be trimmed, but a segment is freed only whole. With a checkpoint near the end of a large first segment, the disks
+  filled while too little seemed to be waiting to ask for another. A replica now names its room less the trimmable part of that segment.
+- *A disk smaller than one segment* gave all of itself to the first spare, which could then never be freed. It gives half.
+
+Now all 80 runs take 32 to 41 MB. Of 400 random sizes from 3 to 39 MB, with restarts and disks that others fill, 3 still stop, each on a disk of at most one segment. 34 did without the last change.
+`Disks.ThoseOfAboutOneSegmentGoOnTurningOver` shows the last two.
+
 **Cost.** 256 KB in each directory. On a disk that is too small, writes get `TRYAGAIN` for the length of a checkpoint each time the room is found out, which is every 10 minutes at most.
 A directory that an older release filled to the last block needs a few megabytes freed, once.
 

@@ -136,6 +136,22 @@ TEST_P(Disks, ThoseSmallerThanTheRetentionKeepLess) {
   }
 }
 
+// It depends on where in the first segment a checkpoint falls, and on what is being trimmed when the disk fills.
+TEST_P(Disks, ThoseOfAboutOneSegmentGoOnTurningOver) {
+  for (uint64_t trial = 0; trial < 8; ++trial) {
+    SCOPED_TRACE(trial);
+    cluster_.emplace((8 * GetParam()) + trial, LogCluster::Shape{.retain_bytes = 16 * kMiB});
+    for (size_t i = 0; i < 3; ++i) replica(i).disk().set_capacity((trial == 0 ? 2 : 3) * kMiB);
+    ASSERT_EQ(cluster().init(), Status());
+    ASSERT_TRUE(cluster().settles_within(2s));
+    for (size_t i = 0; i < 3; ++i) cluster().node(i)->set_checkpoint_time(300ms);
+    cluster().load(5ms, 5 * kKiB);
+    world().run_for(3s);
+    cluster().load(0ms, 0);
+    EXPECT_TRUE(cluster().settles_within(5s));
+  }
+}
+
 TEST_P(Disks, ThoseThatOthersFillToTheLastByteAreStillTrimmed) {
   begin({.retain_bytes = 32 * kMiB});
   write_megabytes(9);

@@ -70,7 +70,7 @@ void Driver::read(Position from, Callback<void(raft::Records)> done) {
 void Driver::work() {
   core_.set_time(now());
   watch_disk();
-  core_.set_room(storage_.room());
+  core_.set_room(storage_.room_after(core_.trimmable()));
   core_.advance();
   follow_role();
   if (sequencer_) set_pace();

@@ -114,7 +114,7 @@ Status Storage::adopt(Contents& contents) {
   return {};
 }
 
-Result<Storage::Stored> Storage::format(ClusterId cluster, raft::Base base) {
+Result<Storage::Stored> Storage::format(ClusterId cluster, raft::Base base, bool is_new) {
   const auto names = env_.disk.list(directory_);
   if (!names.ok()) return names.status();
   Contents contents;
@@ -123,7 +123,7 @@ Result<Storage::Stored> Storage::format(ClusterId cluster, raft::Base base) {
   }
   contents.end = {contents.unused.empty() ? 1 : contents.unused.back() + 1, 0};
   contents.root = {.cluster = cluster, .base = std::move(base), .start = contents.end};
-  lost_ = lost_.value_or(raft::kAnyStamp);
+  lost_ = is_new ? std::nullopt : std::optional(lost_.value_or(raft::kAnyStamp));
   // An unreadable base beside an unfinished ballot would pass for a disk that reads nothing.
   if (env_.disk.remove(root_path(directory_)).ok()) RETURN_IF_ERROR(env_.disk.sync_directory(directory_));
   const auto hard_state_file = env_.disk.create(hard_state_path(directory_), io::Access::kDirect);
@@ -218,12 +218,18 @@ void Storage::wait_for_room(const Frame& frame, uint64_t offset, const Status& c
 void Storage::note_full_disk() {
   if (room() == UINT64_MAX)
     log_warning("the disk is full, so this replica keeps less than --retain. Lower that, or make room");
-  room_ = spare_ ? spare_->size : 0;
+  room_ = trimmed_bytes_ + recycled_bytes_ + (spare_ ? spare_->size : 0);
   for (const Segment& segment : segments_) room_ += segment.size;
   room_until_ = env_.loop.now() + kRoomRememberedFor;
 }
 
 uint64_t Storage::room() const { return env_.loop.now() < room_until_ ? room_ : UINT64_MAX; }
+
+uint64_t Storage::room_after(Position trimmable) const {
+  if (room() == UINT64_MAX) return UINT64_MAX;
+  const Extents::Extent* extent = extents_.find(trimmable + 1);
+  return room_ - std::min(room_, extent != nullptr ? extent->place.offset : offset_);
+}
 
 size_t Storage::segment_bytes() const {
   return std::min<uint64_t>(segment_bytes_, std::max<uint64_t>(room() / 8 / kZerosBytes, 1) * kZerosBytes);
@@ -244,20 +250,23 @@ void Storage::prepare_spare() {
   const Bytes recycled = recyclable_.empty() ? Bytes() : segment_path(directory_, recyclable_.back());
   if (!recyclable_.empty()) recyclable_.pop_back();
   auto file = std::make_shared<Result<std::unique_ptr<io::File>>>();
-  const auto prepare = [&disk = env_.disk, directory = directory_, bytes, recycled,
+  // A log whose one segment had the whole disk could never be trimmed.
+  const size_t shares = segments_.size() == 1 && segments_.front().size < bytes ? 2 : 1;
+  const auto prepare = [&disk = env_.disk, directory = directory_, bytes, recycled, shares,
                         path = segment_path(directory_, number)]() -> Result<std::unique_ptr<io::File>> {
     if (!recycled.empty()) RETURN_IF_ERROR(disk.rename(recycled, path));
     auto made = recycled.empty() ? disk.create(path, io::Access::kDirect) : disk.open(path, io::Access::kDirect);
     if (!made.ok()) return made.status();
     const Status filled = fill_with_zeros(**made, bytes);
-    const size_t fitted = (*made)->size() / kZerosBytes * kZerosBytes;
+    const size_t fitted = (*made)->size() / shares / kZerosBytes * kZerosBytes;
     RETURN_IF_ERROR(absl::IsResourceExhausted(filled) && fitted > 0 ? fill_with_zeros(**made, fitted) : filled);
     RETURN_IF_ERROR(disk.sync_directory(directory));
     return made;
   };
   keeper_->run([file, prepare] { *file = prepare(); },
-               [this, file, number, bytes] {
+               [this, file, number, bytes, recycles = !recycled.empty()] {
                  preparing_ = false;
+                 if (recycles) recycled_bytes_ = 0;
                  if (file->ok()) {
                    const uint64_t size = (**file)->size();
                    spare_ = {number, std::move(**file), size};
@@ -325,7 +334,13 @@ void Storage::trim(const raft::Base& base) {
 
 void Storage::move_root(const raft::Base& base, Place start, Task done) {
   std::vector<uint64_t> freed;
-  for (; segments_.front().number < start.segment; segments_.pop_front()) freed.push_back(segments_.front().number);
+  uint64_t freed_bytes = 0;
+  uint64_t last_bytes = 0;
+  for (; segments_.front().number < start.segment; segments_.pop_front()) {
+    freed.push_back(segments_.front().number);
+    freed_bytes += last_bytes = segments_.front().size;
+  }
+  trimmed_bytes_ += freed_bytes;
   std::optional<uint64_t> kept;
   if (recyclable_.empty() && !freed.empty() && !std::exchange(recycling_, true)) {
     kept = freed.back();
@@ -345,8 +360,10 @@ void Storage::move_root(const raft::Base& base, Place start, Task done) {
         return Status();
       },
       // The old root needs that file until the new one is durable.
-      [this, kept, done = std::move(done)]() mutable {
+      [this, kept, freed_bytes, last_bytes, done = std::move(done)]() mutable {
+        trimmed_bytes_ -= freed_bytes;
         if (kept) {
+          recycled_bytes_ = last_bytes;
           recyclable_.push_back(*kept);
           recycling_ = false;
           prepare_after_ = {};

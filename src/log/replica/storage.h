@@ -21,8 +21,9 @@ class Storage {
 
   // Cuts the log at a torn tail or at damage. Nothing, if the directory holds no replica yet.
   Result<std::optional<Stored>> open();
-  // Replaces whatever the directory holds by an empty log.
-  Result<Stored> format(ClusterId cluster, raft::Base base);
+  // Replaces whatever the directory holds by an empty log. Unless the cluster is new, that counts as having lost
+  // entries.
+  Result<Stored> format(ClusterId cluster, raft::Base base, bool is_new = false);
   ClusterId cluster() const { return cluster_; }
 
   // The caller bounds what is queued. All that gathers during one fsync shares the next.
@@ -37,7 +38,8 @@ class Storage {
   uint64_t entry_bytes_from(Position position) const;  // the same without what precedes it in its segment
   // What all segments took when the disk was last found full, if that was lately. Otherwise the maximum.
   uint64_t room() const;
-  size_t segment_bytes() const;  // of new ones, which are smaller while room is short
+  uint64_t room_after(Position trimmable) const;  // for later entries; a segment is freed only as a whole
+  size_t segment_bytes() const;                   // of new ones, which are smaller while room is short
   uint64_t bytes() const { return bytes_from(0); }
   // The position through which to trim to free the oldest segment, unless that is the one being written.
   std::optional<Position> next_trim() const;
@@ -83,6 +85,10 @@ class Storage {
   uint64_t highest_number_ = 0;
   std::vector<uint64_t> recyclable_;
   bool recycling_ = false;  // a file becomes recyclable with the root that is being written
+  // Of segments that have left the log, and not yet the disk: until the new root is durable, and until one is the
+  // spare.
+  uint64_t trimmed_bytes_ = 0;
+  uint64_t recycled_bytes_ = 0;
   uint64_t room_ = 0;
   Instant room_until_;
 
