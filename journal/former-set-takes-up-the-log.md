@@ -75,7 +75,11 @@ the addresses led back within that time, the old machines led a stale node. No l
 
 Skipping the wait when every member node is in touch is unsound: the old machines would lead a new, empty node just as well.
 
-A `rebuild` does not wait: it rests on the operator's word that the old replicas are gone. Beyond that, what remains is that the old replicas never stopped, or are resumed with their memory. They then hold no recovery at all, and to them it is a cluster that has lost two nodes, which must serve.
+At first a `rebuild` did not wait, and rested on the operator's word that the old replicas were gone. But they may be gone when that is said, and restart 4 s later:
+they then led a node that had missed the rebuild, in 5 seeds of 5 (`FormerLog.NorDoThoseThatWereGivenUpForARebuild`). `rebuild --yes` now takes 8 s, counted from when it first finds every replica
+without a leader. The command waits, and not the replica, whose restart would forget it.
+
+What remains is that the old replicas never stopped, or are resumed with their memory. They then hold no recovery at all, and to them it is a cluster that has lost two nodes, which must serve.
 
 ### The files
 

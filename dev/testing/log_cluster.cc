@@ -3,6 +3,7 @@
 #include "common/base/hash.h"
 #include "common/base/logging.h"
 #include "log/feed/origin.h"
+#include "log/replica/rebuild.h"
 
 namespace lockstep::testing {
 namespace {
@@ -44,7 +45,7 @@ void LogCluster::boot_replica(size_t i) {
     const std::vector<Bytes>& list = frozen_lists_.contains(i) ? frozen_lists_[i] : addresses_;
     log::Options options{Bytes(kDirectory), addresses_[i],       list,
                          zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
-    if (shape_.labelled) options.directory_id = directory_id;
+    options.directory_id = directory_id;
     if (shape_.mementos) options.memento = &mementos_[&env];
     return std::make_unique<ReplicaProgram>(env, options);
   });
@@ -61,9 +62,7 @@ void LogCluster::boot_node(size_t i) {
   const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort), .zone = zone(i)};
   nodes_[i]->boot([this, i, self, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
-    if (shape_.labelled)
-      options.origin =
-          std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
+    options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
     if (frozen_node_lists_.contains(i)) options.replicas = frozen_node_lists_[i];
     return std::make_unique<ToyNode>(env, ledger_, std::move(options));
   });
@@ -124,6 +123,15 @@ log::Survey LogCluster::survey() {
 Status LogCluster::command(const log::AdminRequest& request) {
   return administer<Status>(
       [&](log::Admin& admin, auto done) { admin.command(request, [](View) {}, std::move(done)); });
+}
+
+Result<Bytes> LogCluster::rebuild() {
+  const auto plan = administer<Result<log::RebuildPlan>>(
+      [&](log::Admin& admin, auto done) { plan_rebuild(admin_machine_.loop(), admin, true, std::move(done)); });
+  RETURN_IF_ERROR(plan.status());
+  RETURN_IF_ERROR(administer<Status>(
+      [&](log::Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); }));
+  return plan->account;
 }
 
 bool LogCluster::poll_until(Visitor<bool()> done, Duration limit, Duration step) {

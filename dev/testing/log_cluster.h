@@ -25,7 +25,6 @@ class LogCluster {
     Duration drop_absent_after = 5min;
     Bytes planted;
     bool mementos = false;  // each machine keeps one, even without power
-    bool labelled = false;  // directories say where they were last used
   };
   static constexpr View kDirectory = "/log";
 
@@ -63,6 +62,7 @@ class LogCluster {
   Status init();
   log::Survey survey();
   Status command(const log::AdminRequest& request);
+  Result<Bytes> rebuild();  // gives its account
   template <typename T>
   T administer(Visitor<void(log::Admin&, Callback<void(T)>)> start) {
     log::Admin admin(admin_machine_.env().loop, *admin_endpoint_, addresses_);

@@ -39,10 +39,15 @@ bool witnessed(const Log& log, const Witnesses& witnesses) {
   return std::ranges::any_of(witnesses, vouches) && missing_witnesses(log, witnesses).empty();
 }
 
+// `init` formed this replica, and no leader has been heard of. Any other empty log may have been emptied.
+bool is_founder(const State& state) { return state.log.last().term == Term{} && !state.hard_state.lost; }
+
 // With every replica's vote no witness is needed, unless so many are known to have lost entries that all copies of one
-// may be gone. Before the first member nothing can be lost.
+// may be gone. Only an operator can declare that there are no more.
 bool unanimous(const State& state, size_t voters, size_t damaged) {
-  return voters == state.replicas().size() && (damaged < state.majority() || state.log.latest().seats.empty());
+  const Membership& membership = state.log.latest();
+  const bool declared = is_founder(state) || (!membership.rebuilds.empty() && membership.seats.empty());
+  return voters == state.replicas().size() && (damaged < state.majority() || declared);
 }
 
 // A replica that its disk says is alone needs no vote, so nothing would stop a disk from before the cluster grew. Only
@@ -134,8 +139,7 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   if (leader_heard || election_likely || willing < state_.majority()) return std::nullopt;
   if (a_node_is_ahead(state_) || state_.now.steady < state_.recover_from) return std::nullopt;
   if (unanimous(state_, willing, damaged)) {
-    const bool is_new = state_.founding && last == state_.log.base().stamp && state_.log.latest().seats.empty();
-    const bool certain = is_new || !nodes_to_hear(state_);
+    const bool certain = is_founder(state_) || !nodes_to_hear(state_);
     if (!certain && (may_be_former_set() || waited < kWitnessesAfter)) return std::nullopt;
   } else if (waited < kWitnessesAfter || !witnessed(state_.log, state_.in_touch)) {
     return std::nullopt;

@@ -136,6 +136,8 @@ void Core::on_vote_request(const Address& from, Incarnation incarnation, const V
   if (!follower_ || request.last < state_.log.last() || (hard_state.term.round > 0 && !state_.trusted)) return;
   if (hard_state.vote == 0 && !request.confirming) {
     hard_state.vote = incarnation;
+    // Only a new log's first leader stands without an entry, so there was none to lose.
+    if (request.last.term == Term{}) hard_state.lost = std::min(hard_state.lost, {request.last});
     state_.save_hard_state();
   }
   if (hard_state.vote != incarnation) return;

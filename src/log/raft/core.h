@@ -34,7 +34,6 @@ class Core {
   void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
   void set_room(uint64_t bytes) { state_.room = bytes; }
   void set_vouched(std::optional<Stamp> stored) { state_.vouched = stored; }
-  void set_founding() { state_.founding = true; }
   void recover_no_sooner_than(Instant time) { state_.recover_from = time; }
   LogClock& clock() { return state_.clock; }
   Witnesses& witnesses_in_touch() { return state_.in_touch; }

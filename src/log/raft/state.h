@@ -67,7 +67,6 @@ struct State {
   Stamp admitted;  // the entry that made it trusted
   Roll roll;
   std::optional<Stamp> vouched;  // the last that it stored while trusted, if it is known still to have that
-  bool founding = false;         // an operator has just formed the cluster here
   Instant recover_from;          // it stands in no recovery before
   Position synced;               // the log is on this disk up to here
   Position trimmable = 0;        // a majority of data nodes has checkpointed this far

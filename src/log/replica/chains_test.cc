@@ -19,7 +19,7 @@ class Chain {
  public:
   // `unmarked`: no sign gives a former set away, and a node may have missed the changes.
   Chain(uint64_t seed, bool unmarked)
-      : cluster_(seed, {.nodes = 1 + (seed % 4), .mementos = unmarked && seed % 3 != 0, .labelled = unmarked}),
+      : cluster_(seed, {.nodes = 1 + (seed % 4), .mementos = unmarked && seed % 3 != 0}),
         unmarked_(unmarked),
         lists_corrected_(rng().chance(0.5) && !unmarked) {}
 

@@ -24,7 +24,6 @@ class Driver final : private NodeService::Host {
   Status remove_node(const RemoveNode& request);
   Status change_replica(const ChangeReplica& request);
 
-  void found() { core_.set_founding(); }
   Status restart(const Restart& request);
   void retire();
   bool still_needed() const;  // by a handover

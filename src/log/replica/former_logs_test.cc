@@ -9,10 +9,6 @@ using ::testing::HasSubstr;
 
 class FormerLog : public lockstep::testing::LogStory {
  protected:
-  void begin(lockstep::testing::LogCluster::Shape shape = {}) {
-    shape.labelled = true;
-    LogStory::begin(std::move(shape));
-  }
   sim::Machine& node(size_t i) { return cluster().node_machine(i); }
 
   void keep_disks() {
@@ -108,6 +104,17 @@ class FormerLog : public lockstep::testing::LogStory {
     world().run_for(10s);
     for (size_t i = 0; i < 3; ++i) EXPECT_EQ(cluster().standing(i)->leader, "");
   }
+  void expect_that_only_a_copy_can_rebuild_it() {
+    cluster().add_node();
+    expect_that_it_has_no_leader();
+    EXPECT_THAT(message_of(cluster().rebuild().status()), HasSubstr("no data node with a copy"));
+    for (size_t i = 0; i < 3; ++i) node(i).start();
+    cluster().ledger().history.resize(
+        1 + std::max({cluster().node(0)->applied(), cluster().node(1)->applied(), cluster().node(2)->applied()}));
+    cluster().ledger().promised.clear();
+    EXPECT_THAT(cluster().rebuild().value_or(""), HasSubstr("The data of the node"));
+    EXPECT_TRUE(cluster().settles_within(3s));
+  }
 
   std::map<sim::Machine*, sim::DiskImage> disks_;
 };
@@ -190,6 +197,15 @@ TEST_P(FormerLog, NorDoesOneThatLedTheSuccessorsOfTheOthersAndStoredNothing) {
   EXPECT_FALSE(lead_a_stale_node_after(0s, old));
 }
 
+TEST_P(FormerLog, NorDoThoseThatWereGivenUpForARebuild) {
+  begin_without_one_node();
+  const auto old = replicas();
+  for (sim::Machine* machine : old) machine->kill();
+  for (size_t i = 0; i < 3; ++i) cluster().replace_replica(i);
+  ASSERT_EQ(cluster().rebuild().status(), Status());
+  EXPECT_FALSE(lead_a_stale_node_after(0s, old));
+}
+
 TEST_P(FormerLog, CopiedDirectoriesWaitForTheOriginalsMementosOnlyOnce) {
   begin();
   for (sim::Machine* machine : replicas()) machine->kill();
@@ -234,6 +250,7 @@ TEST_P(FormerLog, TheDirectoryOfAReplacedNodeIsNotOneOfHalfOfTheNodes) {
 
 TEST_P(FormerLog, EmptyReplicasThatFormedEachOtherDoNotBeginTheLogAnew) {
   begin();
+  world().run_for(1s);
   for (size_t i = 0; i < 3; ++i) node(i).kill();
   for (size_t i = 0; i < 3; ++i) replica(i).kill();
   for (const size_t i : {1, 2}) replica(i).disk().wipe();
@@ -243,6 +260,44 @@ TEST_P(FormerLog, EmptyReplicasThatFormedEachOtherDoNotBeginTheLogAnew) {
   replica(0).disk().wipe();
   replica(0).start();
   expect_that_it_has_no_leader();
+  expect_that_only_a_copy_can_rebuild_it();
+}
+
+TEST_P(FormerLog, NorDoesOneOnADiskFromBeforeTheFirstNodeWithTwoThatWereEmptied) {
+  begin({.nodes = 0});
+  world().run_for(1s);
+  keep_disks();
+  for (size_t i = 0; i < 3; ++i) cluster().add_node();
+  ASSERT_TRUE(cluster().settles_within(2s));
+  world().run_for(1s);
+  for (size_t i = 0; i < 3; ++i) node(i).kill();
+  for (const size_t i : {1, 2}) disks_[&replica(GetParam() + i)] = {};
+  put_disks_back();
+  expect_that_only_a_copy_can_rebuild_it();
+}
+
+TEST_P(FormerLog, ANewLogOutlivesAPowerLossAtAnyStepOfInit) {
+  for (uint64_t steps = 1, led = 0; led < 10; ++steps) {
+    SCOPED_TRACE(steps);
+    cluster_.emplace(GetParam(), lockstep::testing::LogCluster::Shape{.nodes = 0});
+    const auto changes = [&] {
+      return replica(0).disk().changes() + replica(1).disk().changes() + replica(2).disk().changes();
+    };
+    {
+      sim::Machine& machine = world().add_machine("operator");
+      const auto endpoint = wire::make_endpoint(machine.env().loop, machine.env().network);
+      Admin admin(machine.env().loop, *endpoint, cluster().addresses());
+      admin.init([](const Result<ClusterId>& /*formed*/) {});
+      world().run_until([&, until = changes() + steps] { return changes() >= until; }, 1s);
+      machine.halt();
+    }
+    led += cluster().leader() ? 1 : 0;
+    for (sim::Machine* machine : replicas()) machine->power_off();
+    for (sim::Machine* machine : replicas()) machine->start();
+    if (cluster().standing(0)->cluster == 0) ASSERT_EQ(cluster().init(), Status());
+    cluster().add_node();
+    ASSERT_TRUE(cluster().settles_within(3s));
+  }
 }
 
 // From before the first member it has no node to wait for, and so it does get a leader.

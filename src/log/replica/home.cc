@@ -7,8 +7,6 @@ namespace lockstep::log {
 namespace {
 
 constexpr View kFileName = "home";
-// A replica renews its memento until it notices that it has no leader.
-constexpr Duration kSettledAfter = kMementoLife + 1s;
 
 }  // namespace
 
@@ -27,13 +25,13 @@ Home::Home(io::Env& env, const Options& options, ClusterId cluster) {
     return;
   }
   log_info("{} was copied, or its machine has restarted, so this replica leads no recovery for {} s", options.directory,
-           kSettledAfter / 1s);
-  settled_at_ = env.loop.now() + kSettledAfter;
+           kMementosExpireWithin / 1s);
+  settled_at_ = env.loop.now() + kMementosExpireWithin;
   settle_ = env.loop.alarm([this, &loop = env.loop, move_in] {
     writer_ = loop.worker("log-home", io::Urgency::kPrompt);
     writer_->run(move_in, [] {});
   });
-  settle_->after(kSettledAfter);
+  settle_->after(kMementosExpireWithin);
 }
 
 }  // namespace lockstep::log

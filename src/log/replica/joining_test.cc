@@ -74,7 +74,7 @@ TEST_P(Joining, ANodeThatMissedItsRemovalStopsThoughTheReplicasHaveTrimmedItAndR
 }
 
 TEST_P(Joining, AfterAPowerLossTheNodesMayReturnAtNewAddresses) {
-  begin({.labelled = GetParam() > 1});  // as those of older releases are not
+  begin();
   world().run_for(1s);
   for (size_t i = 0; i < 3; ++i) {
     replica(i).power_off();
@@ -85,13 +85,14 @@ TEST_P(Joining, AfterAPowerLossTheNodesMayReturnAtNewAddresses) {
     sim::Machine& moved = cluster().add_node();
     moved.kill();
     moved.disk().restore(cluster().node_machine(i).disk().copy());
+    if (GetParam() == 1) ASSERT_EQ(moved.disk().remove("/node/origin"), Status());  // older releases left none
     moved.start();
   }
   EXPECT_TRUE(cluster().settles_within(3s));
 }
 
 TEST_P(Joining, NodesThatHaveJustJoinedAtNewAddressesStillCountForTheirOldOnes) {
-  begin({.labelled = true});
+  begin();
   write_megabytes(10);
   for (size_t i = 0; i < 3; ++i) cluster().node(i)->checkpoint();
   for (size_t i = 0; i < 3; ++i) {

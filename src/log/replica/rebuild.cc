@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "log/replica/memento.h"
+
 namespace lockstep::log {
 namespace {
 
@@ -25,6 +27,8 @@ struct Evidence {
 std::pair<bool, raft::Stamp> rank_of(const Waiter& node) {
   return {node.checkpointed > 0 || (node.epoch == 0 && node.bookmark.stamp.position > 0), node.bookmark.stamp};
 }
+
+bool has_members(const Standing& replica) { return !replica.nodes.empty() || !replica.rebuilds.empty(); }
 
 Result<Evidence> gather(const Survey& survey) {
   Evidence found;
@@ -54,9 +58,11 @@ Result<Evidence> gather(const Survey& survey) {
   if (found.clusters.size() > 1) {
     return failure("the replicas and nodes belong to different clusters: {:016x}", fmt::join(found.clusters, ", "));
   }
-  if (found.furthest == nullptr || found.clusters.empty()) {
+  if (found.furthest == nullptr || found.clusters.empty() ||
+      (found.furthest->bookmark.stamp.position == 0 && !has_members(*found.best_log->second))) {
     return absl::UnavailableError(
-        "no data node with a copy is in touch. Start the nodes, with these replicas as their --log");
+        "no data node with a copy is in touch. Start the nodes, with these replicas as their --log. If no node has "
+        "one, empty the replicas' directories and run `lockstep init`");
   }
   return found;
 }
@@ -111,21 +117,25 @@ Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
 
 }  // namespace
 
-void plan_rebuild(io::Loop& loop, Admin& admin, Callback<void(Result<RebuildPlan>)> done) {
-  admin.survey_until(loop.now() + kPatience, [&loop, settled_at = Instant(), nodes = size_t{0}, done = std::move(done)](
-                                                 const Survey& survey, bool last) mutable {
-    // The replicas or the nodes may only just have started, and the first node to call need not be the furthest.
-    const Result<Evidence> found = gather(survey);
-    const size_t in_touch = found.ok() ? found->nodes.size() : 0;
-    if (in_touch > nodes) settled_at = loop.now() + kNodesCallWithin;
-    nodes = found.ok() ? std::max(nodes, in_touch) : 0;
-    Result<RebuildPlan> plan = found.ok() ? plan_from(survey, *found) : found.status();
-    if (plan.ok() && loop.now() < settled_at)
-      plan = absl::UnavailableError("data nodes are still getting in touch; try again");
-    if (absl::IsUnavailable(plan.status()) && !last) return false;
-    done(std::move(plan));
-    return true;
-  });
+void plan_rebuild(io::Loop& loop, Admin& admin, bool to_be_ordered, Callback<void(Result<RebuildPlan>)> done) {
+  admin.survey_until(loop.now() + kPatience,
+                     [&loop, to_be_ordered, settled_at = Instant(), nodes = size_t{0}, succeeds_at = Instant::max(),
+                      done = std::move(done)](const Survey& survey, bool last) mutable {
+                       // The replicas or the nodes may only just have started, and the first node to call need not be
+                       // the furthest.
+                       const Result<Evidence> found = gather(survey);
+                       const size_t in_touch = found.ok() ? found->nodes.size() : 0;
+                       if (in_touch > nodes) settled_at = loop.now() + kNodesCallWithin;
+                       nodes = found.ok() ? std::max(nodes, in_touch) : 0;
+                       if (found.ok()) succeeds_at = std::min(succeeds_at, loop.now() + kMementosExpireWithin);
+                       Result<RebuildPlan> plan = found.ok() ? plan_from(survey, *found) : found.status();
+                       if (plan.ok() && loop.now() < settled_at)
+                         plan = absl::UnavailableError("data nodes are still getting in touch; try again");
+                       if (absl::IsUnavailable(plan.status()) && !last) return false;
+                       if (plan.ok() && to_be_ordered && loop.now() < succeeds_at) return false;
+                       done(std::move(plan));
+                       return true;
+                     });
 }
 
 }  // namespace lockstep::log

@@ -13,6 +13,7 @@ struct RebuildPlan {
 };
 
 // `admin` lists all the replicas that the log is to have. It waits a little for the nodes to call and to checkpoint.
-void plan_rebuild(io::Loop& loop, Admin& admin, Callback<void(Result<RebuildPlan>)> done);
+// A plan `to_be_ordered` comes only once the lost replicas could not restart and lead by their mementos.
+void plan_rebuild(io::Loop& loop, Admin& admin, bool to_be_ordered, Callback<void(Result<RebuildPlan>)> done);
 
 }  // namespace lockstep::log

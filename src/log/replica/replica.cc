@@ -119,21 +119,15 @@ class LogReplica final : public Replica {
     if (smallest) options_.retain_bytes = given_.retain_bytes_for(*smallest);
   }
 
-  Status form(const Form& request) {
+  Status form(const Form& request, bool is_new = false) {
     if (request.cluster == 0) return feed::garbled();
     if (driver_) {
       return absl::AlreadyExistsError(
           fmt::format("{} already belongs to cluster {:016x}", options_.address, storage_->cluster()));
     }
-    auto stored = storage_->format(request.cluster, request.base);
+    auto stored = storage_->format(request.cluster, request.base, is_new);
     if (!stored.ok()) return stored.status();
     drive(std::move(*stored));
-    return {};
-  }
-
-  Status found(const Form& order) {
-    RETURN_IF_ERROR(form(order));
-    driver_->found();
     return {};
   }
 
@@ -186,7 +180,7 @@ class LogReplica final : public Replica {
               if (caller.channel.link().peer_dialect() == 0) own.heard.reset();
               return AdminReply(std::move(own));
             },
-            [&](const Form& order) { return outcome(found(order)); },
+            [&](const Form& order) { return outcome(form(order, true)); },
             [&](const Restart& order) { return outcome(restart(order)); },
             [&](const RemoveNode& order) { return outcome(driver_ ? driver_->remove_node(order) : empty); },
             [&](const ChangeReplica& order) { return outcome(driver_ ? driver_->change_replica(order) : empty); },

@@ -5,7 +5,6 @@
 #include "log/feed/reader.h"
 #include "log/replica/layout.h"
 #include "log/replica/overview.h"
-#include "log/replica/rebuild.h"
 #include "testing/log_story.h"
 
 namespace lockstep::log {
@@ -24,13 +23,8 @@ class Story : public lockstep::testing::LogStory {
     }
   }
   Bytes rebuild() {
-    const auto plan = cluster().administer<Result<RebuildPlan>>(
-        [&](Admin& admin, auto done) { plan_rebuild(world().machine("admin").loop(), admin, std::move(done)); });
-    if (!plan.ok()) return Bytes(message_of(plan.status()));
-    EXPECT_EQ(cluster().administer<Status>(
-                  [&](Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); }),
-              Status());
-    return plan->account;
+    const Result<Bytes> account = cluster().rebuild();
+    return account.value_or(Bytes(message_of(account.status())));
   }
   Duration slowest_write_across(Visitor<void()> fault) {
     cluster().load(2ms, 100);

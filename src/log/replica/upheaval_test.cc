@@ -3,7 +3,6 @@
 
 #include "common/base/logging.h"
 #include "log/replica/overview.h"
-#include "log/replica/rebuild.h"
 #include "testing/log_cluster.h"
 #include "testing/quiet.h"
 #include "testing/seeds.h"
@@ -21,8 +20,7 @@ class Upheaval {
       : cluster_(seed, {.replicas = seed % 7 == 0 ? 1U : 3U,
                         .nodes = 1 + (seed % 4),
                         .drop_absent_after = seed % 5 == 0 ? 3s : 300s,
-                        .mementos = seed % 3 != 0,
-                        .labelled = true}) {}
+                        .mementos = seed % 3 != 0}) {}
 
   // What went wrong.
   std::vector<Bytes> run() {
@@ -178,22 +176,15 @@ class Upheaval {
     }
     world().run_for(world().between(0us, 5s));
     for (uint64_t faults = rng().below(3); faults > 0; --faults) {
-      world().after(2s + world().between(0us, 100ms), [this, &any = machine(any_member())] {
+      world().after(8s + world().between(0us, 100ms), [this, &any = machine(any_member())] {
         crash(any);
         start_soon(any);
       });
     }
-    for (int tries = 0; tries < 4 && !cluster_.leader(); ++tries) rebuild();
-  }
-
-  void rebuild() {
-    const auto plan = cluster_.administer<Result<RebuildPlan>>(
-        [&](Admin& admin, auto done) { plan_rebuild(world().machine("admin").loop(), admin, std::move(done)); });
-    log_info("rebuilding: {}", plan.ok() ? plan->account : plan.status().ToString());
-    if (!plan.ok()) return;
-    cluster_
-        .administer<Status>([&](Admin& admin, auto done) { admin.found(plan->replica, plan->order, std::move(done)); })
-        .IgnoreError();
+    for (int tries = 0; tries < 4 && !cluster_.leader(); ++tries) {
+      const Result<Bytes> account = cluster_.rebuild();
+      log_info("rebuilding: {}", account.value_or(account.status().ToString()));
+    }
   }
 
   // It was removed, or has missed the removal of every replica that it knew.

@@ -18,7 +18,7 @@ class Rebuild final : public Verb {
     RETURN_IF_ERROR(process_.open());
     log::Admin admin(process_.env().loop, process_.endpoint(), process_.replicas());
     const auto plan = process_.await<Result<log::RebuildPlan>>(
-        [&](auto done) { log::plan_rebuild(process_.env().loop, admin, std::move(done)); });
+        [&](auto done) { log::plan_rebuild(process_.env().loop, admin, confirmed_, std::move(done)); });
     if (!plan.ok()) return plan.status();
     fmt::print("{}", plan->account);
     std::ignore = std::fflush(stdout);
