@@ -77,6 +77,20 @@ def test_a_rebuild_keeps_all_that_the_nodes_have(cluster, survivors):
     cluster.agreed_digest()
 
 
+def test_status_does_not_advise_removing_a_node_that_waits_for_a_leader(make_cluster):
+    cluster = make_cluster(nodes=2)
+    running, dead = cluster.nodes
+    for member in cluster.members:
+        member.kill()
+    cluster.logs[0].start()
+    running.start()
+
+    def not_heard_from():
+        return [problem for problem in cluster.status()["problems"] if "remove-node" in problem]
+
+    wait_until(lambda: [problem.split(": ")[0] for problem in not_heard_from()] == [dead.peer_address])
+
+
 def test_inspect_finds_damage_and_the_replica_repairs_it(cluster):
     client = cluster.client()
     for number in range(200):

@@ -47,8 +47,9 @@ def test_only_holders_of_the_secret_get_in(make_cluster, secret_file, tmp_path):
     cluster = make_cluster(nodes=1, flags=["--secret-file", secret_file])
     (tmp_path / "wrong").write_text(secrets.token_hex(32))
     for flags in ([], ["--no-auth"], ["--secret-file", tmp_path / "wrong"]):
-        result = lockstep("status", "--log", cluster.log_list, *flags)
-        assert result.returncode > 0 and "--secret-file" in result.stdout + result.stderr
+        for command in (["status"], ["remove-node", cluster.nodes[0].peer_address]):
+            result = lockstep(*command, "--log", cluster.log_list, *flags)
+            assert result.returncode > 0 and "--secret-file" in result.stdout + result.stderr
 
     stranger = cluster.add_node(["--secret-file", tmp_path / "wrong"])
     stranger.start()

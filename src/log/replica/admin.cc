@@ -165,6 +165,9 @@ Status lack_of_leader(const Survey& survey) {
   for (const auto& [address, standing] : survey) {
     if (is_of_stranger(standing)) return absl::UnavailableError(standing.status().message());
   }
+  const auto is_denied = [](const auto& asked) { return absl::IsPermissionDenied(asked.second.status()); };
+  const auto denied = std::ranges::find_if(survey, is_denied);
+  if (denied != survey.end() && cluster_in(survey) == 0) return denied->second.status();
   return absl::UnavailableError("there is no leader; see `lockstep status`");
 }
 

@@ -194,6 +194,10 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   std::vector<Bytes> not_checkpointed;
   for (const NodeStanding& node : nodes_) {
     const Bytes& address = node.member.peer_address;
+    const auto waits_there = [&](const auto& asked) {
+      return asked.second.ok() && std::ranges::count(asked.second->waiters, address, &Waiter::address) > 0;
+    };
+    if (leader_ == nullptr && state_of(node) == "unreachable" && std::ranges::any_of(survey_, waits_there)) continue;
     (node.admitted ? by_state[state_of(node)] : unadmitted).push_back(address);
     if (node.holder && (!node.vitals || node.vitals->report.checkpointed < best_->checkpoint_wanted))
       not_checkpointed.push_back(address);
