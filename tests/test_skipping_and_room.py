@@ -28,8 +28,8 @@ def flush_and_write(client):
 
 def fill_and_be_refused(client):
     fill(client)
-    wait_until(lambda: client("DEL", *range(10)) >= 0)
-    wait_until(lambda: client("SETRANGE", "hog", 0, os.urandom(2_000_000)))
+    keys = itertools.count()
+    wait_until(lambda: client("DEL", next(keys)) and client("SETRANGE", "hog", 0, os.urandom(2_000_000)))
     wait_until(lambda: "OOM" in str(client.pipeline([("INCR", "gold"), ("DEL", "none"), ("GET", "gold")] * 20)))
     wait_until(lambda: client("DEL", "hog") >= 0)
     return "setrange"

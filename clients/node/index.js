@@ -9,6 +9,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { Command, Redis } = require("ioredis");
 
 const PASSING = /^(LOADING|CLUSTERDOWN|TRYAGAIN|NOTRUN|INDOUBT) /;
+const USED = /^STALESEQ |already used for another command/;
 const CONNECTION_STATE = /^(auth|consistency|discard|exec|hello|monitor|multi|quit|reset|select|(un)?watch|[ps]?(un)?subscribe)$/;
 const WINDOW = 512; // half of the server's
 const REPLY_MS = 6000; // a node that is alive answers sooner
@@ -229,7 +230,7 @@ class Lockstep extends Commands {
   async #run(command) {
     refuseConnectionState(command);
     const words = wordsOf(command);
-    return this.#retry(async (link, table, number) => {
+    return this.#numbered(async (link, table, number) => {
       const flags = flagsOf(table, words);
       const prefix = flags.includes("write") ? number() : link.level || command.name === "strict" ? [] : ["STRICT"];
       const [reply] = await link.send([[...prefix, ...words]], flags.includes("blocking"));
@@ -240,7 +241,7 @@ class Lockstep extends Commands {
 
   #transaction(watches, given) {
     const attempt = (commands) => (link, _, number) => link.send([...watches, ["MULTI"], ...commands, [...number(), "EXEC"]]);
-    return new Transaction(this.keyPrefix, async (commands) => (await this.#retry(attempt(commands))).at(-1), given);
+    return new Transaction(this.keyPrefix, async (commands) => (await this.#numbered(attempt(commands))).at(-1), given);
   }
 
   /** An id takes no new write while its oldest one is near falling out of the server's window. */
@@ -252,30 +253,54 @@ class Lockstep extends Commands {
     return { words: ["ONCE", id.name, sequence], release: () => id.open.delete(sequence) };
   }
 
-  async #retry(attempt) {
+  /** `attempt` calls its third argument for the words that number a write. */
+  async #numbered(attempt) {
     let taken;
-    let deadline;
-    const number = () => (taken ??= this.#takeNumber()).words;
+    let sent = 0;
+    const number = () => (sent++, (taken ??= this.#takeNumber()).words);
+    const run = () => this.#retry((link, table) => attempt(link, table, number));
     try {
-      for (let pause = 5; ; pause = Math.min(2 * pause, 250)) {
-        if (this.#closed) throw new GaveUp("the client was disconnected");
-        const link = (this.#link ??= new Link(this.#nodes[this.#next++ % this.#nodes.length], this.#options));
-        const { signsOfLife } = link;
-        try {
-          return await attempt(link, await link.flags, number);
-        } catch (error) {
-          const final = error.name === "ReplyError" && !PASSING.test(error.message);
-          if (final && (await link.flags.catch(() => null))) throw error;
-          if (link === this.#link) this.#link = null;
-          link.close();
-          if (final) throw error;
-          if (!deadline || link.signsOfLife > signsOfLife) deadline = Date.now() + this.#patience;
-          if (Date.now() >= deadline) throw new GaveUp(`no node answered within ${this.#patience} ms`, { cause: error });
-          await sleep(pause);
-        }
-      }
+      return await run();
+    } catch (error) {
+      if (error.name !== "ReplyError" || sent < 2 || (await this.#withdraw(taken.words))) throw error;
+      return await run();
     } finally {
       taken?.release();
+    }
+  }
+
+  /**
+   * An error such as OOM or NOSCRIPT leaves a number free for an earlier attempt that is still on its way. This uses it
+   * up, and returns false if it had been.
+   */
+  async #withdraw(number) {
+    try {
+      await this.#retry((link) => link.send([["MULTI"], [...number, "EXEC"]]));
+      return true;
+    } catch (error) {
+      if (USED.test(error.message)) return false;
+      throw new GaveUp("a write was refused, but an earlier attempt of it may still take effect", { cause: error });
+    }
+  }
+
+  async #retry(attempt) {
+    let deadline;
+    for (let pause = 5; ; pause = Math.min(2 * pause, 250)) {
+      if (this.#closed) throw new GaveUp("the client was disconnected");
+      const link = (this.#link ??= new Link(this.#nodes[this.#next++ % this.#nodes.length], this.#options));
+      const { signsOfLife } = link;
+      try {
+        return await attempt(link, await link.flags);
+      } catch (error) {
+        const final = error.name === "ReplyError" && !PASSING.test(error.message);
+        if (final && (await link.flags.catch(() => null))) throw error;
+        if (link === this.#link) this.#link = null;
+        link.close();
+        if (final) throw error;
+        if (!deadline || link.signsOfLife > signsOfLife) deadline = Date.now() + this.#patience;
+        if (Date.now() >= deadline) throw new GaveUp(`no node answered within ${this.#patience} ms`, { cause: error });
+        await sleep(pause);
+      }
     }
   }
 }

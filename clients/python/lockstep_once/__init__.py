@@ -28,6 +28,7 @@ _PROBE_SECONDS = 2
 _KEEPALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _PASSING = ("CLUSTERDOWN", "TRYAGAIN", "NOTRUN", "INDOUBT")
 _OTHERS_ID = "ONCE id belongs to another user"
+_USED = ("already used for another command", "STALESEQ")
 _CONNECTION_STATE = {
     "auth",
     "consistency",
@@ -223,12 +224,28 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
             with self._number() as once:
                 try:
                     return self._retry(partial(attempt, once), blocks)
-                except redis.exceptions.NoPermissionError as error:
-                    if _OTHERS_ID not in str(error):
-                        raise
+                except redis.ResponseError as error:
+                    was_retried = sent.count(once) > 1
+                    if not isinstance(error, redis.exceptions.NoPermissionError) or _OTHERS_ID not in str(error):
+                        if not was_retried or self._withdraw(once):
+                            raise
+                        return self._retry(partial(attempt, once), blocks)
                     self._others_ids.add(once[1])
-                    if sent.count(once) > 1:  # the first may have run, under the user of that time
+                    if was_retried:  # the first may have run, under the user of that time
                         raise GaveUp("the user was changed while a write was retried") from error
+
+    def _withdraw(self, once: tuple[str, str, int]) -> bool:
+        """An error such as OOM or NOSCRIPT leaves a number free for an earlier attempt that is still on its way.
+
+        This uses it up, and returns False if it had been.
+        """
+        try:
+            self._retry(lambda node: _send(node, [["MULTI"], [*once, "EXEC"]]))
+            return True
+        except redis.ResponseError as error:
+            if any(text in str(error) for text in _USED):
+                return False
+            raise GaveUp("a write was refused, but an earlier attempt of it may still take effect") from error
 
     @contextmanager
     def _number(self) -> Iterator[tuple[str, str, int]]:

@@ -3,6 +3,7 @@
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "node/data/keyspace/catalog.h"
+#include "node/machine/once.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -180,6 +181,7 @@ void Uploader::retry_or_fail(const Status& cause, Instant since) {
 
 // EXEC's reply; or, if that only says that a command was not queued, the reason why not.
 Bytes Uploader::outcome(Commands commands, Attempt attempt) {
+  bool in_doubt = false;
   for (const Instant since = errand_.now();; attempt = send(commands, attempt.number)) {
     Result<Bytes> reply = Bytes();
     Bytes first_error;
@@ -188,9 +190,23 @@ Bytes Uploader::outcome(Commands commands, Attempt attempt) {
       if (reply.ok() && reply->starts_with('-') && first_error.empty()) first_error = *reply;
     }
     if (reply.ok() && reply->starts_with("-EXECABORT")) reply = first_error;
+    if (reply.ok() && in_doubt && reply->starts_with("-OOM") && !commands.empty() && !withdraw(attempt.number)) {
+      in_doubt = false;
+      continue;
+    }
     if (reply.ok() && !is_passing(*reply)) return *reply;
+    in_doubt = true;
     retry_or_fail(reply.ok() ? failure("{}", parse(*reply).text) : reply.status(), since);
   }
+}
+
+// OOM leaves a number free for an earlier attempt that is still on its way. This uses it up, unless it has been.
+bool Uploader::withdraw(uint64_t number) {
+  const Bytes bytes = outcome({}, send({}, number));
+  const resp::Value reply = parse(bytes);
+  if (reply.type != resp::Type::kError) return true;
+  if (reply.text == machine::OnceLedger::kReusedError || reply.text.starts_with("STALESEQ")) return false;
+  fail("the cluster refused: {}", reply.text);
 }
 
 void Uploader::settle(Commands commands, Attempt attempt) {

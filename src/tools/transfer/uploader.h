@@ -63,6 +63,7 @@ class Uploader {
   Attempt send(Commands commands, uint64_t number);
   void settle(Commands commands, Attempt attempt);
   Bytes outcome(Commands commands, Attempt attempt);
+  bool withdraw(uint64_t number);
   void report(const Command& command, const resp::Value& reply);
   void retry_or_fail(const Status& cause, Instant since);
   Client& client();

@@ -1,0 +1,22 @@
+# A wrapper ran a write twice after `NOSCRIPT` or `OOM`
+
+## How it showed
+
+By reading the wrappers, and then behind a proxy that holds a request back. A registered script's first `EVALSHA` goes to a node that is cut off, and ends in doubt. The next node answers `NOSCRIPT`. redis-py loads the script and calls it
+again, under a new number. Then the first node is back in touch, its attempt lands, and the counter is 2. With `OOM` the caller was told that a write had no effect, which then had one.
+An import did the same with a transaction that had met a full cluster, since it sends the halves under new numbers.
+
+## The cause
+
+Those two errors use up no number, so that the same one can be sent again. They speak for their own attempt alone, and the clients took them for the fate of the write.
+
+## The fix
+
+If an error follows an earlier attempt, the client *withdraws* the number: it sends an empty transaction under it. If that runs, no other attempt can, and the error stands. If the number has been used, the client sends the write once more, for its reply.
+If the withdrawal is refused too, a wrapper raises `GaveUp`. The wrappers do this for every error, since releases of redis-py differ in how they spell those two.
+
+Making the cluster remember those errors was rejected: the manual tells clients that the number stays free, a full cluster would have to store something for each refusal, and the first error would be the reply for good.
+
+## Tests and cost
+
+`tests/test_late_attempts.py`. An error after a retry costs one or two more round trips.
