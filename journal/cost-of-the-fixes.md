@@ -43,5 +43,9 @@ The same method, with 0570966, in which every write also waits one round between
 | multiplexed at 50: read p99 | 5.4, 5.1, 8.0 | **97, 95, 71** |
 | multiplexed at 75: read p99 | 8.2, 6.9, 9.6 | 23, 35, 28 |
 
-The rates did not fall further. The tail at 50 multiplexed is six times what it was after the first batch, and worse than at 75, which runs after it. That looks like
-one stall when the multiplexed clients begin, and has not been traced. In the simulator the added round costs each write 2 ms, at 12 to 1,000 nodes.
+The rates did not fall further. The tail at 50 multiplexed is six times what it was after the first batch, and worse than at 75, which runs after it. In the simulator the added round costs each write 2 ms, at 12 to 1,000 nodes.
+
+That looked like one stall of the loop, but we found none. On four shared cores, at 10 to 50 thousand a second, an `ECHO` every 3 ms on a connection of its own never waited over 29 ms, and the kernel's figures
+put that down to running and waiting for a core. A build that logged each holding back of all writes logged none at 25 thousand. What does happen a few times in a run is that a logged `GET` of a save of 100 to 260 KB
+outgrows the room for its reply and bounces, which holds up everything on that one shared connection for two more rounds. That is the likely cause; we could not repeat the run on 22 quiet cores. It does not grow with the
+data, and with 20 ms added to each disk read the slowest answer at 10 thousand took 123 ms.

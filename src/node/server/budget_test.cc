@@ -429,6 +429,20 @@ TEST(Limits, APipelineIsNotClosedThoughItsWriteWasAnsweredBeforeItsReadArrived) 
   EXPECT_EQ(client.receive(2).size(), kLargeBytes + 5);
 }
 
+TEST(Limits, NorIsItClosedBeforeTheRefusalOfItsWriteHasLeft) {
+  testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 0});
+  front.world.network().timing().window_bytes = 64 * kKiB;
+  front.data({"SET", "big", Bytes(kLargeBytes, 'v')});
+  Client& client = front.connect();
+  client.stop_reading();
+  client.send("GET big; GET big; INCR n");
+  front.world.run_for(100ms);
+  front.connect().send("GET big");  // it wants the memory
+  front.world.run_for(15s);
+  client.stop_reading(false);
+  EXPECT_THAT(client.receive(3), ::testing::EndsWith("-TRYAGAIN the cluster is overloaded"));
+}
+
 TEST(Limits, ARequestJustOverIsRefusedAndSkipped) {
   testing::Front front;
   Client& client = front.connect();

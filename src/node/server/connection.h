@@ -254,7 +254,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool asked_write_ = false;
   bool doubted_ = false;
   bool runs_alone_ = false;    // the first request is a read that has proved too long for the log
-  bool wrote_ = false;         // in a pipeline that may not be over, or not have left
+  bool wrote_ = false;         // or tried to, in a pipeline that may not be over, or not have left
   bool parts_failed_ = false;  // of that read
   uint8_t times_overtaken_ = 0;
   bool was_quick_ = false;   // its requests, when they last ran

@@ -214,6 +214,7 @@ bool Connection::is_late() {
 }
 
 Flow Connection::refuse(Refusal cause, View text) {
+  wrote_ = owes_write();
   Bytes refusal = refusal_reply(cause, text);
   clients_.count_error(View(refusal).substr(1), nullptr);
   if (asking_) {

@@ -1,6 +1,6 @@
-# Two more places closed a connection in place of answering a write
+# Three more places closed a connection in place of answering a write
 
-Both were found by reading each way in which a connection ends.
+The first two were found by reading each way in which a connection ends.
 
 **A waiting pop.** If its client had finished sending, or its node was closing it as a subscriber that had missed messages, the connection was closed at once. Neither the pop nor the writes behind it got a reply.
 None of them had run, but the client could not know that. The pop now gets `NOTRUN`, and the rest is refused. It is not counted as a refusal, or every worker that goes away would add to that alert.
@@ -9,7 +9,11 @@ Test: `ThreeNodes.AWaiterWhoseConnectionEndsIsAnsweredAndSoAreTheWritesBehindIt`
 **At the limit of connections** a newcomer takes the place of one that is not logged in. That could be one whose user had just been removed, or which had sent `RESET`, with a write's reply still to come.
 Now only one that has never been let in gives way. Test: `Users.ANewcomerDoesNotCostARemovedUserTheReplyToItsWrite`.
 
-**Cost.** None that shows.
+**A refused write.** With the spool unusable and 75 clients that read late, 11 to 15 pipelines with a write were closed in 35 s, before any error had reached them. A client that does not read is spared
+while it is owed a write's reply, but a write counted only while it waited or once it was logged. Refusing it ended that, so the connection was closed with the refusal unsent. A refused write now counts too, and none was closed.
+Test: `Limits.NorIsItClosedBeforeTheRefusalOfItsWriteHasLeft`.
+
+**Cost.** A client that never reads keeps its replies after a refused write, as it does after one that ran.
 
 ## A close that was no fault
 
