@@ -19,6 +19,7 @@ That allows 1.5 s, and `DBSIZE` added a second of its own when more than 2,048 k
 (`HeldUp.NorAreManyCountedWhoseSweepIsLate`). For a logged operation the two are the same.
 Both rules also took the node's estimate of the time as true. It lags by as long as a barrier's answer has waited, as in a paused node's socket, and `KEYS` then listed a key 2.3 s late. They now add the doubt,
 as `GET` does (`HeldUp.NorByANodeThatLearnsTheTimeLate`). That showed in 3 of 800 simulated runs of long hold-ups with faults, in which no read of a value was stale.
+Those rules have since given way to [a stricter one](expired-key-is-listed-again.md).
 
 Not taken: the positions that nodes report to the leader, which come too late to prove anything about the present; and holding back a fast node's answers, which would let one slow node slow all.
 

@@ -116,6 +116,8 @@ void scan(Call& call) {
   call.reply.insert_at(start, [&](resp::Reply& head) { reply_cursor(head, next); });
 }
 
+bool will_run_again(const Call& call) { return call.txn().cold() || call.context().needs_time; }
+
 void each_matching_key(Call& call, Visitor<void(View key)> visit) {
   const ScanOptions options{.pattern = call.args[1]};
   uint64_t cursor = 0;
@@ -124,7 +126,7 @@ void each_matching_key(Call& call, Visitor<void(View key)> visit) {
       if (options.matches(call.txn(), key)) visit(key);
     });
     call.txn().let_go_of_all();
-  } while (cursor != 0 && !call.txn().cold());
+  } while (cursor != 0 && !will_run_again(call));
 }
 
 // The reply starts with a count, so keys that are too many to keep are listed a second time.
@@ -135,7 +137,7 @@ void stream_keys(Call& call) {
     ++count;
     if (kept.size() < kKeptKeyBytesMax) Encoder(kept).string(key);
   });
-  if (call.txn().cold()) return;
+  if (will_run_again(call)) return;
   call.reply.array(count);
   if (kept.size() >= kKeptKeyBytesMax) return each_matching_key(call, [&](View key) { call.reply.bulk(key); });
   for (Decoder in(kept); !in.empty();) call.reply.bulk(in.string());

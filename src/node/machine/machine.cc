@@ -11,14 +11,6 @@ constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  //
 constexpr cache::WorkLimit kPatienceOnTrial{.units = 2048, .bytes = kMiB};    // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
 constexpr size_t kFrozenCacheShare = 32;
-constexpr UnixMs kListedAfterDeadlineMs = 1500;
-
-// Keys are listed and counted as of the last entry, which may be long ago while one operation holds up all nodes.
-bool may_list_expired_keys(const Request& request, const Checkpoint& state, UnixMs clock) {
-  const UnixMs overdue = clock - kListedAfterDeadlineMs;
-  const auto has_such = [&](const keyspace::Contents& contents) { return contents.first_indexed < overdue; };
-  return state.time < overdue && hides_keys(request) && std::ranges::any_of(state.catalog.databases, has_such);
-}
 
 }  // namespace
 
@@ -66,10 +58,6 @@ void Machine::set_memory(size_t bytes) {
 Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                             Outcome& outcome) {
   if (waiter.is_pinned()) return collect(reply, waiter, outcome);
-  if (!request.timely && may_list_expired_keys(request, state_, clock + clock_doubt_ms_)) {
-    waiter.hold.reset();
-    return Backend::Read::kNeedsLog;
-  }
   auto* cold = static_cast<ColdRead*>(waiter.hold.get());
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
   const Runner::Run how{.now = state_.time,

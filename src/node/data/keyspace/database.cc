@@ -11,7 +11,7 @@ namespace {
 constexpr uint64_t kKeysNotedSinglyMax = 256;
 constexpr uint64_t kBytesNotedSinglyMax = 256 * kKiB;  // so that all databases together fit the smallest node's limit
 constexpr uint64_t kDueKeysCheckedMax = 2048;
-constexpr UnixMs kCountedAfterDeadlineMs = 1000;
+constexpr UnixMs kCountedAfterDeadlineMs = 1000;  // by a logged DBSIZE, before behaviour 3
 constexpr size_t kExpiredBytesPerStep = 2 * kMiB;
 constexpr size_t kExpiredFieldsPerStep = 1024;
 constexpr size_t kUnreadDiscount = 32;  // a piece of a string is erased without being read
@@ -66,13 +66,16 @@ Object Database::find(View key) {
   Object object = open(key);
   const Header header = object.header();
   excuse_if_new(*context_, contents().keys, key, header);
-  if (header.expired(context_->clock + context_->clock_doubt_ms) && !header.expired(context_->now))
-    context_->needs_time = true;
+  note_doubt(header);
   if (may_be_emptied(header) && is_emptied(object)) {
     context_->writable ? remove_emptied(object) : void(object.emptied_ = true);
   }
   if (!context_->writable) ++(object ? context_->counts.hits : context_->counts.misses);
   return object;
+}
+
+void Database::note_doubt(const Header& header) {
+  if (header.expired(context_->latest_time()) && !header.expired(context_->now)) context_->needs_time = true;
 }
 
 // The expiry index lists a hash no later than its first field's deadline.
@@ -197,6 +200,7 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
     const uint64_t end = txn().scan(contents().keys, cursor << kCursorShift, listed, [&](View key, View head) {
       const Header header = Header::read(head);
       if (header.expired(context_->now)) return;
+      note_doubt(header);
       if (may_be_emptied(header) && has_field_deadlines(header.type, head.substr(header.size()))) {
         if (Object hash = open(key); is_emptied(hash)) return;
       }
@@ -213,20 +217,21 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
 uint64_t Database::size() {
   uint64_t keys = txn().size(contents().keys).records;
   const UnixMs now = context_->now;
-  if (contents().first_indexed >= now) return keys;
+  if (contents().first_indexed >= context_->latest_time()) return keys;
   ExpiryIndex index(*this);
-  const uint64_t due = index.count_before(now);
+  const uint64_t due = index.count_before(context_->latest_time());
   if (due > kDueKeysCheckedMax) {
-    if (index.count_before(context_->latest_time() - kCountedAfterDeadlineMs) == 0) return keys;
     if (!context_->writable) {
-      context_->needs_sweep = true;
+      (index.count_before(now) > kDueKeysCheckedMax ? context_->needs_sweep : context_->needs_time) = true;
       return keys;
     }
+    if (context_->catalog.behaviour < 3 && index.count_before(now - kCountedAfterDeadlineMs) == 0) return keys;
   }
   index.search(due, [&](View key) {
     Object object = open(key);
-    if (const Header header = object.header(); header.expired(now) || (may_be_emptied(header) && is_emptied(object)))
-      --keys;
+    const Header header = object.header();
+    note_doubt(header);
+    if (header.expired(now) || (may_be_emptied(header) && is_emptied(object))) --keys;
     return true;
   });
   return keys;

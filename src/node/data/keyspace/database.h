@@ -94,6 +94,7 @@ class Database {
 
   void move_deadline(View key, Header& header, UnixMs deadline);
   void index_by(View key, Header& header, UnixMs time);
+  void note_doubt(const Header& header);  // if another node may have shown the key as expired
   bool may_be_emptied(const Header& header) const;
   bool is_emptied(Object& object);
   void remove_emptied(Object& hash);

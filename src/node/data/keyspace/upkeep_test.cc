@@ -114,6 +114,15 @@ TEST_P(Keyspace, DbsizeLeavesOutAnyNumberOfOverdueKeys) {
   EXPECT_EQ(redis("DBSIZE"), "0");
 }
 
+TEST_P(Keyspace, DbsizeInAWriteLeavesOutACrowdThatHasJustExpired) {
+  set_many(3000, 100);
+  redis.now += 101;
+  for (const uint32_t behaviour : {2, 3}) {
+    redis.catalog.behaviour = behaviour;
+    EXPECT_EQ(redis({"EVAL", "return redis.call('DBSIZE')", "0"}), behaviour == 2 ? "3000" : "0");
+  }
+}
+
 TEST_P(Keyspace, DeadlinesFollowAModel) {
   Rng rng(7);
   std::map<Bytes, UnixMs> model;

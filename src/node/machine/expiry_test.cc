@@ -1,0 +1,84 @@
+// Reads on a node whose estimate of the time has passed a deadline that its last entry has not.
+#include <gtest/gtest.h>
+
+#include "testing/machine_rig.h"
+
+namespace lockstep::machine {
+namespace {
+
+using testing::split;
+using Read = Backend::Read;
+
+class NearADeadline : public ::testing::Test {
+ protected:
+  void set_keys(int lasting, int brief) {
+    log.upgrade();
+    log.write({{"EVAL", "for i = 1, ARGV[1] do redis.call('SET', 'lasting' .. i, 1) end", "0", std::to_string(lasting)},
+               {"EVAL", "for i = 1, ARGV[1] do redis.call('SET', i, 1, 'PX', 100) end", "0", std::to_string(brief)}});
+    rig.play(log);
+  }
+
+  // Gives kCold only for one that still waits a second later.
+  Read read(const testing::Words& words, UnixMs ahead_ms) {
+    const testing::Parsed parsed({words});
+    out.clear();
+    resp::Reply reply(out, resp::Protocol::kResp2);
+    Backend::Waiter waiter{.wake = [](void*) {}};
+    Outcome outcome;
+    for (;;) {
+      const Read end = rig.machine->read(parsed.request, rig.machine->state().time + ahead_ms, reply, waiter, outcome);
+      if (end != Read::kCold || !world.run_until([&] { return !waiter.hold->waiting(); }, 1s)) return end;
+    }
+  }
+
+  void expect_all_to_ask_the_time() {
+    for (const testing::Words& words : {split("KEYS *"),
+                                        split("SCAN 0 COUNT 10000"),
+                                        split("DBSIZE"),
+                                        {"EVAL_RO", "return #redis.call('KEYS', '*')", "0"}}) {
+      EXPECT_EQ(read(words, 50), Read::kDone) << words[0];
+      EXPECT_EQ(read(words, 150), Read::kNeedsLog) << words[0];
+      rig.machine->set_clock_doubt(100);
+      EXPECT_EQ(read(words, 50), Read::kNeedsLog) << words[0];
+      rig.machine->set_clock_doubt(0);
+    }
+  }
+
+  sim::World world{1};
+  testing::WrittenLog log;
+  testing::MachineRig rig{world, {}};
+  Bytes out;
+};
+
+TEST_F(NearADeadline, AKeyThatMayHaveExpiredIsNeitherListedNorCounted) {
+  set_keys(0, 1);
+  expect_all_to_ask_the_time();
+  EXPECT_EQ(read(split("RANDOMKEY"), 150), Read::kNeedsLog);
+}
+
+TEST_F(NearADeadline, NorOneAmongMany) {
+  set_keys(9000, 1);
+  expect_all_to_ask_the_time();
+}
+
+TEST_F(NearADeadline, NorACrowd) {
+  set_keys(0, 3000);
+  expect_all_to_ask_the_time();
+  log.now += 200;
+  log.write({split("SET lasting 1")});
+  rig.play(log);
+  EXPECT_EQ(read(split("DBSIZE"), 0), Read::kCold) << out;
+}
+
+TEST_F(NearADeadline, ReadsThatMeetNoSuchKeyDoNotWait) {
+  set_keys(1, 1);
+  EXPECT_EQ(read({"EVAL_RO", "return redis.call('GET', 'lasting1')", "0"}, 1800), Read::kDone);
+  log.write({split("PEXPIRE 1 5000")});
+  rig.play(log);
+  EXPECT_EQ(read(split("KEYS *"), 1800), Read::kDone);
+  EXPECT_EQ(read(split("DBSIZE"), 1800), Read::kDone);
+  EXPECT_EQ(out, ":2\r\n");
+}
+
+}  // namespace
+}  // namespace lockstep::machine
