@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kSamplesPerRun = 256;
 constexpr double kFanIn = 8;
 constexpr size_t kRunsGoal = 12;
+constexpr size_t kInputsOfLongMergeMax = 20;
 
 uint64_t estimate_live_bytes(const Run& run, RunSpan newer) {
   uint64_t total_bytes = 0;
@@ -76,6 +77,17 @@ size_t merge_for_count(std::span<const RunWeight> runs, uint64_t small_run_bytes
   return best_fan_in >= kFanIn || runs.size() > kRunsGoal ? best : 0;
 }
 
+// A merge's inputs all stay until it ends. With dozens of them writes would wait, and scans crawl, for all that time,
+// so the small ones are merged first.
+size_t first_step_of(std::span<const RunWeight> inputs) {
+  if (inputs.size() <= kInputsOfLongMergeMax) return inputs.size();
+  uint64_t all_bytes = 0;
+  for (const RunWeight& run : inputs) all_bytes += run.data_bytes;
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < inputs.size() && (bytes += inputs[count].data_bytes) <= all_bytes / 4;) ++count;
+  return count > inputs.size() / 3 ? count : inputs.size();
+}
+
 }  // namespace
 
 std::vector<RunWeight> weigh(RunSpan runs) {
@@ -90,8 +102,8 @@ std::vector<RunWeight> weigh(RunSpan runs) {
 
 size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits) {
   if (runs.empty()) return 0;
-  return std::max({merge_for_space(runs, limits.garbage_bytes), merge_for_memory(runs, limits),
-                   merge_for_files(runs, limits), merge_for_count(runs, limits.small_run_bytes)});
+  return first_step_of(runs.first(std::max({merge_for_space(runs, limits.garbage_bytes), merge_for_memory(runs, limits),
+                   merge_for_files(runs, limits), merge_for_count(runs, limits.small_run_bytes)})));
 }
 
 }  // namespace lockstep::store

@@ -28,6 +28,11 @@ TEST(MergePolicy, MergesEverythingWhenTheNewerIndexesGrowLarge) {
   EXPECT_EQ(choose_merge(above(3, {10, 10, 50}, {{1000, 1000, 200}}), kLimits), 4);
 }
 
+TEST(MergePolicy, MergesDozensOfSmallRunsBeforeALongMergeWouldKeepThem) {
+  EXPECT_EQ(choose_merge(above(50, {10, 10}, {{2000, 1400}}), kLimits), 50);
+  EXPECT_EQ(choose_merge(above(1, {500, 500}, {{2000, 1400}}), kLimits), 2);
+}
+
 TEST(MergePolicy, BoundsTheNumberOfRunsWhateverTheirSizes) {
   std::vector<RunWeight> runs;
   for (uint64_t bytes = 1; runs.size() < 13; bytes *= 2) runs.push_back({bytes, bytes});

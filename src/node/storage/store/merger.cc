@@ -18,7 +18,7 @@ constexpr std::pair<double, double> kRunCounts{40, 56};
 constexpr Duration kPatienceMin = 60ms;
 constexpr Duration kPatienceMax = 240ms;
 constexpr size_t kRunsMax = 160;
-constexpr double kDebtPerWrittenByteMin = 4;  // a merge of everything needs 3 to free garbage as fast as it comes
+constexpr uint64_t kDebtPerWrittenByteMin = 4;  // a merge of everything needs 3 to free garbage as fast as it comes
 constexpr double kDebtPerWrittenByteMax = 12;
 constexpr uint64_t kBytesPerSecondMin = 32 * kMiB;
 constexpr uint64_t kMergeSecondsMax = 3600;
@@ -79,14 +79,15 @@ bool Merger::admits(uint64_t write_bytes) {
 void Merger::on_write(uint64_t stored_bytes, uint64_t index_bytes) {
   recent_write_bytes_ += stored_bytes;
   // Tiny runs add little garbage but slow every read, so they count for more than their size.
-  const uint64_t debt_for_disk = debt_for(std::max(stored_bytes, small_run_bytes(options_)));
+  const uint64_t counted_bytes = std::max(stored_bytes, small_run_bytes(options_));
   // What is written during a merge has no part in it, so the merge has to end before that has used up the memory.
   const uint64_t memory_left = index_bytes_max(options_) - std::min(index_bytes_max(options_), stack_.memory_bytes());
   const uint64_t room = std::max({memory_left, options_.memory_bytes / 16, index_bytes});
   for (const auto& merge : merges_) {
-    const uint64_t debt_bytes = std::max<uint64_t>(debt_for_disk, __uint128_t{merge->input_bytes} * index_bytes / room);
-    merge->debt_bytes += debt_bytes;
-    merge->overdue_bytes = behind() ? debt_bytes : 0;
+    const uint64_t debt_for_memory = __uint128_t{merge->input_bytes} * index_bytes / room;
+    merge->debt_bytes += std::max(debt_for(counted_bytes), debt_for_memory);
+    // Merges run flat out by now. A write waits only for so much as keeps things from getting worse.
+    merge->overdue_bytes = behind() ? std::max(counted_bytes * kDebtPerWrittenByteMin, debt_for_memory) : 0;
   }
   plan();
 }
@@ -221,7 +222,7 @@ double Merger::pressure() const {
 
 uint64_t Merger::debt_for(uint64_t written_bytes) const {
   return static_cast<uint64_t>(static_cast<double>(written_bytes) *
-                               std::lerp(kDebtPerWrittenByteMin, kDebtPerWrittenByteMax, pressure()));
+                               std::lerp(double{kDebtPerWrittenByteMin}, kDebtPerWrittenByteMax, pressure()));
 }
 
 bool Merger::any_overdue() const {

@@ -11,19 +11,44 @@ constexpr size_t kSpareBytes =
 constexpr size_t kShareBytesMin = 32 * kKiB;
 constexpr size_t kPieceBytesMax = kMiB;  // a cold read may have to wait behind it
 constexpr size_t kFirstDivisor = 8;
+constexpr size_t kFillsBetweenDeals = 4;
+
+size_t spare_bytes_for(RunSpan runs, size_t buffer_bytes) {
+  return align_down(std::clamp(buffer_bytes / 2 / std::max<size_t>(runs.size(), 1), kShareBytesMin, kSpareBytes), io::kBlockBytes);
+}
+
+size_t data_bytes_of(RunSpan runs) {
+  size_t bytes = 0;
+  for (const auto& run : runs) bytes += run->data_bytes();
+  return bytes;
+}
 
 }  // namespace
 
-ReadAhead::ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes) : disk_(disk), divisor_(kFirstDivisor) {
-  double total = 1;
-  for (const auto& run : runs) total += static_cast<double>(run->data_bytes());
-  const size_t spare_bytes =
-      std::clamp(buffer_bytes / 2 / std::max<size_t>(runs.size(), 1), kShareBytesMin, kSpareBytes);
-  const double part = std::min(static_cast<double>(buffer_bytes) / total, 1.0);
-  for (const auto& run : runs) {
-    const auto share = static_cast<size_t>(part * static_cast<double>(run->data_bytes()));
-    streams_.emplace_back(*this, align_down(share + spare_bytes, io::kBlockBytes));
+ReadAhead::ReadAhead(io::Disk& disk, RunSpan runs, size_t buffer_bytes)
+    : disk_(disk),
+      spare_bytes_(spare_bytes_for(runs, buffer_bytes)),
+      shared_bytes_(align_down(std::min(buffer_bytes, data_bytes_of(runs)), io::kBlockBytes)),
+      buffer_(shared_bytes_ + (std::max<size_t>(runs.size(), 1) * spare_bytes_)),
+      divisor_(kFirstDivisor) {
+  for (const auto& run : runs) streams_.emplace_back(*this, run->data_bytes());
+  deal();
+}
+
+void ReadAhead::deal() {
+  uint64_t total = 1;
+  for (const Stream& stream : streams_) total += stream.weight;
+  const auto due = [&](const Stream& stream) {
+    return spare_bytes_ + align_down(__uint128_t{shared_bytes_} * stream.weight / total, io::kBlockBytes);
+  };
+  if (std::ranges::any_of(streams_, [&](const Stream& stream) { return due(stream) > stream.share_bytes() / 4 * 7; })) {
+    char* next = buffer_.data();
+    for (Stream& stream : streams_) {
+      stream.move_to({next, due(stream)});
+      next += stream.share_bytes();
+    }
   }
+  for (Stream& stream : streams_) stream.weight = 0;
 }
 
 std::vector<Window> ReadAhead::windows(RunSpan runs) {
@@ -37,6 +62,7 @@ std::vector<Window> ReadAhead::windows(RunSpan runs) {
 
 // What cannot be read is left out: the walk may not need it, and reads it for itself if it does.
 void ReadAhead::fill(Visitor<void()> beside) {
+  if (++fills_ % kFillsBetweenDeals == 0) deal();
   std::vector<Piece*> pieces;
   for (Stream& stream : streams_) stream.plan(divisor_, pieces);
   divisor_ = std::max<size_t>(divisor_ / 2, 1);
@@ -49,6 +75,15 @@ void ReadAhead::fill(Visitor<void()> beside) {
 
 void ReadAhead::Stream::follow(const Run& run) {
   tables_ = &run.contents().tables;
+  if (place() == tables_->end()) table_ = nullptr;
+}
+
+void ReadAhead::Stream::move_to(std::span<char> share) {
+  buffer_ = share;
+  if (pieces_.empty()) return;
+  table_ = pieces_.front().table;
+  offset_ = pieces_.front().extent.offset;
+  pieces_.clear();
   if (place() == tables_->end()) table_ = nullptr;
 }
 
@@ -69,6 +104,7 @@ void ReadAhead::Stream::seek(const Table& table, uint64_t offset) {
 }
 
 Result<size_t> ReadAhead::Stream::read(const Table& table, uint64_t offset, std::span<char> into) {
+  weight += into.size();
   seek(table, offset);
   size_t copied = copy(table, offset, into);
   if (copied < into.size() && into.size() <= kShareBytesMin / 4 * 3) {

@@ -52,6 +52,22 @@ TEST_F(Scan, ManySmallRunsLeaveTheLargestItsShareOfASmallBuffer) {
   EXPECT_LT((machine.loop().spent() - before) / 1ms, 300);
 }
 
+// As those of a merge that is under way do.
+TEST_F(Scan, RunsThatEachCoverAPartHaveTheWholeBufferInTurn) {
+  for (Space space = 8; space > 2; --space) {
+    OwnedBatch batch;
+    for (int name = 0; name < 1000; ++name)
+      batch.add({Key::of(space, std::to_string(name)), testing::random_bytes(world.rng(), 8 * kKiB)});
+    batch.checkpoint = "checkpoint";
+    testing::apply(batch, records);
+    driver.write(batch);
+  }
+  machine.disk().timing().read = {1ms, 1ms};
+  const Duration before = machine.loop().spent();
+  EXPECT_TRUE(testing::all_records(*driver.store().snapshot()).value() == records);
+  EXPECT_LT((machine.loop().spent() - before) / 1ms, 80);
+}
+
 TEST_F(Scan, AllocatesItsBuffersOnce) {
   fill(12, 16 * kKiB);
   int megabytes = 0;
