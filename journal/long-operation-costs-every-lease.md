@@ -12,6 +12,10 @@ after every barrier that ended before that entry. A node looks through its queue
 At first only nodes with a write in the queue had to speak, which is all that the promise needs, and spares waiting for a dead one. But a node whose disk had hung then vouched for itself, and served old values for 30 s
 while the others showed its write. The simulator holds a serving node to all that another has *applied*, and we kept that.
 
+So at first every member had to vouch, and one dead node let a long write stop all reads again. Now those with an operation in the queue must, which keeps the promise; and a majority must, which
+catches the hung disk. A member that says it is further ahead ends it too. A dead node whose own write is in the queue still stops the reads, and no fix can change that: it may have acknowledged the write.
+Not taken: having every node that is ahead say so. It would also serve when half of the nodes are down, but a thousand nodes would answer each one that lags.
+
 Strict reads still wait. A node on such a lease takes no new writes. It lasts 30 s at most, or a node whose disk has hung would seem well for ever.
 
 `KEYS`, `SCAN` and `DBSIZE` go by the last entry's time, and had relied on the lease to keep that recent. At first they showed keys long after their deadlines. They now wait for the log if that can be so.
@@ -23,6 +27,7 @@ Those rules have since given way to [a stricter one](expired-key-is-listed-again
 
 Not taken: the positions that nodes report to the leader, which come too late to prove anything about the present; and holding back a fast node's answers, which would let one slow node slow all.
 
-**Tests.** `HeldUp.EverywhereItStopsNoReadAndLaterWritesAreRefused`, and `OnOneNodeItStopsThatNodesReads` for the other side. `Vouching.*` has the rule.
+**Tests.** `HeldUp.EverywhereItStopsNoReadAndLaterWritesAreRefused`, and `OnOneNodeItStopsThatNodesReads` for the other side. `BesideADeadNodeItStopsNoRead` and `UnlessThatNodeMayHaveAcknowledgedAWriteBehindIt`. `Vouching.*` has the rule.
 
-**Cost.** An idle cluster now logs those words during a long write too. A node that is 1.8 s slower than another still loses its lease. So do all while a member is down, or runs 0.3.0.
+**Cost.** An idle cluster now logs those words during a long write too. A node that is 1.8 s slower than another still loses its lease. So do all while half of the members are down or run 0.3.0.
+If a majority is held up and the rest are not, and log nothing, the two sides can show different values of a write that nobody has acknowledged, for up to 30 s.

@@ -91,12 +91,11 @@ Position Applier::vouched(feed::Incarnation self) const {
   Vouchers vouchers(voucher());
   for (const feed::Roster* roster : std::array<const feed::Roster*, 2>{&state_.roster, &received_roster_}) {
     for (const auto& [member, seat] : roster->seats()) {
-      if (member != self) vouchers.await(member);
+      if (member != self) vouchers.count(member);
     }
   }
   for (const Queued& queued : operations_) {
-    if (queued.origin != self) vouchers.await(queued.origin);  // it may have joined and left meanwhile
-    vouchers.note(queued.origin, queued.bytes);
+    if (queued.origin != self) vouchers.note(queued.origin, queued.bytes);
   }
   return vouchers.vouched();
 }

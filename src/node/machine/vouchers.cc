@@ -1,19 +1,30 @@
 #include "node/machine/vouchers.h"
 
+#include <algorithm>
+
 namespace lockstep::machine {
 
 void Vouchers::note(feed::Incarnation origin, View operation) {
-  if (kind_of(operation) != Kind::kStrain) return;
-  const auto member = others_.find(origin);
+  Other& other = others_[origin];  // it may have joined and left meanwhile
+  if (kind_of(operation) != Kind::kStrain) return void(other.needed = true);
   const std::optional<Voucher> voucher = deserialize<Voucher>(operation.substr(1));
-  if (member != others_.end() && voucher && voucher->applied <= own_.applied && voucher->received > member->second)
-    member->second = voucher->received - 1;
+  if (!voucher) return;
+  if (voucher->applied > own_.applied) {
+    other.needed = true;
+  } else if (voucher->received > other.vouched) {
+    other.vouched = voucher->received - 1;
+  }
 }
 
 Position Vouchers::vouched() const {
   Position least = own_.received;
-  for (const auto& [member, position] : others_) least = std::min(least, position);
-  return least;
+  std::vector<Position> all{least};
+  for (const auto& [member, other] : others_) {
+    if (other.needed) least = std::min(least, other.vouched);
+    all.push_back(other.vouched);
+  }
+  std::ranges::sort(all, std::greater());
+  return std::min(least, all[all.size() / 2]);
 }
 
 }  // namespace lockstep::machine

@@ -3,6 +3,9 @@
 // A node that falls behind says, through the log, how far it has applied and which entry it has last received. So until
 // that entry was committed, it had acknowledged and shown nothing beyond. Others read that as they receive it, long
 // before its turn to be applied.
+//
+// Only the node that logged a write acknowledges it, so those with nothing in the queue need not speak, and may be
+// dead. But a majority must, or a node whose disk hangs would vouch for itself while the others show its write.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,14 +27,19 @@ class Vouchers {
  public:
   explicit Vouchers(Voucher own) : own_(own) {}
 
-  void await(feed::Incarnation member) { others_.try_emplace(member, 0); }  // each other one, before its operations
-  void note(feed::Incarnation origin, View operation);                      // each that is received and not applied
-  // While the log was committed no further than this, no member had applied anything that this copy lacks.
+  void count(feed::Incarnation member) { others_.try_emplace(member); }  // each other one
+  void note(feed::Incarnation origin, View operation);  // each of the others' that is received and not applied
+  // While the log was committed no further than this, no member had acknowledged anything that this copy lacks.
   Position vouched() const;
 
  private:
+  struct Other {
+    Position vouched = 0;
+    bool needed = false;
+  };
+
   Voucher own_;
-  absl::flat_hash_map<feed::Incarnation, Position> others_;  // the same, for each
+  absl::flat_hash_map<feed::Incarnation, Other> others_;
 };
 
 }  // namespace lockstep::machine

@@ -9,27 +9,39 @@ namespace {
 
 class Vouching : public ::testing::Test {
  protected:
-  void strain(feed::Incarnation origin, View detail) {
+  void queue(feed::Incarnation origin, Kind kind, View detail = {}) {
     Bytes framed;
-    encode_signal(Kind::kStrain, detail, framed);
+    encode_signal(kind, detail, framed);
     vouchers.note(origin, Decoder(framed).string());
   }
+  void strain(feed::Incarnation origin, View detail) { queue(origin, Kind::kStrain, detail); }
 
   Vouchers vouchers{{.applied = 100, .received = 50}};
 };
 
-TEST_F(Vouching, NeedsEveryOtherMember) {
+TEST_F(Vouching, NeedsEveryMemberWithAnOperationInTheQueue) {
   EXPECT_EQ(vouchers.vouched(), 50);
-  vouchers.await(1);
-  vouchers.await(2);
+  queue(1, Kind::kSweep);
+  queue(2, Kind::kSweep);
   strain(1, serialize(Voucher{100, 38}));
   EXPECT_EQ(vouchers.vouched(), 0);
   strain(2, serialize(Voucher{99, 44}));
   EXPECT_EQ(vouchers.vouched(), 37);
 }
 
+TEST_F(Vouching, NeedsAMajorityAndNobodyKnownToBeAhead) {
+  for (const feed::Incarnation member : {1, 2, 3}) vouchers.count(member);
+  strain(1, serialize(Voucher{100, 38}));
+  EXPECT_EQ(vouchers.vouched(), 0);
+  strain(2, serialize(Voucher{99, 44}));
+  strain(3, "r");
+  EXPECT_EQ(vouchers.vouched(), 37);
+  strain(3, serialize(Voucher{101, 45}));
+  EXPECT_EQ(vouchers.vouched(), 0);
+}
+
 TEST_F(Vouching, GainsNothingFromANodeThatIsAheadOrOfAnOlderRelease) {
-  vouchers.await(1);
+  vouchers.count(1);
   strain(1, serialize(Voucher{101, 29}));
   strain(1, "");
   strain(1, "b");

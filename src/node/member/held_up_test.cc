@@ -132,12 +132,26 @@ TEST_F(HeldUp, AlsoIfOnlyItsOwnWriteIsQueued) {
   EXPECT_EQ(ask(2, {"GET", "hot"}).kind, Kind::kRefused);
 }
 
-TEST_F(HeldUp, KnownFaultBesideADeadNodeItStopsReads) {
+TEST_F(HeldUp, BesideADeadNodeItStopsNoRead) {
   cluster.node(2).crash(false);
+  world.run_for(100ms);
   slow_down_all();
   send(0, {{"APPEND", "cold0", "!"}});
-  world.run_for(2100ms);
-  if (ask(1, {"GET", "hot"}).kind == Kind::kRefused) GTEST_SKIP() << "known fault: a dead node vouches for nothing";
+  for (size_t round = 0; round < 40; ++round) {
+    world.run_for(100ms);
+    EXPECT_EQ(ask(round % 2, {"GET", "hot"}).value.text, "old");
+  }
+}
+
+TEST_F(HeldUp, UnlessThatNodeMayHaveAcknowledgedAWriteBehindIt) {
+  slow_down(0);
+  slow_down(1);
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(1500ms);
+  EXPECT_EQ(ask(2, {"SET", "hot", "new"}).value.text, "OK");
+  cluster.node(2).crash(false);
+  world.run_for(2s);
+  for (const size_t node : {0, 1}) EXPECT_EQ(ask(node, {"GET", "hot"}).kind, Kind::kRefused);
 }
 
 // The script bounces just before the write that holds up all, so its fence waits, and so does what was sent behind it.
