@@ -53,11 +53,8 @@ busy cores; the count of waits showed otherwise. The whole buffer now goes by si
 **Cost.** A scan holds a 32nd of the memory, 4 MB at most, where it held 1 MB. Scans and merges copy their bytes once more. While the disk takes over
 1 ms, each wait starts up to 23 short threads. One donor bears all of a small copy, and if it fails another starts from the beginning.
 
-**Still open.** Under the heavy load of the scenario `cold-disks`, on that slowed disk and on cores that were 88% busy or more, recovery took 22 to 69 s in every run. The serving nodes
-then barely keep up themselves. In the last, just before the extras went back on top, the fetch took 12 s and 900 waits, and the tail 41 s. The load of the table above ends at 5.9 and 8.2 s.
-
-It also shows on an ordinary disk, with cores 71 to 84% busy. The promise check held in all 29 scenarios on 16b3d00, and on 0570966 (seed 961891) took 16.3 s in `cold-power` and 15.1 s in `cold-kills`.
-The fetch ended after 5 to 6 s, and the tail took 9 to 11 s: with a cold cache the node applied 230 and 450 positions a second, while the log grew by 280 and 370. Not tried: slowing the writers for a node in its tail.
+**What was left.** Under the heavy load of the cold scenarios the log's tail still took too long, and scans waited more often than they had to:
+[a node that returns under heavy writes](returning-node-never-closes-in.md).
 
 **Not taken.** Only larger buffers: the reads fall in proportion, and a node of 64 MB has no room for enough. Slices in key order: a new
 message, and it leaves causes 2 and 3. A ring for each worker: it needs the threads as a fallback anyway, and cannot open or remove files as simply.

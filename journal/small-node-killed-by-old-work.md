@@ -17,4 +17,9 @@ larger than its own largest request, or an index larger than it can hold, or if 
 **Without a fetch.** A member that restarted on its own data with less memory, or a new one that could apply the whole log, was at first not checked,
 and then lowered the cluster's limits below values that were stored. Now any node that is smaller than all vets its data before it says how much memory it has:
 the index by the checkpoint's sizes, and the records by one scan, if it has under 137 MB and more data than its largest record. That scan delays its first
-serving. A large value that is written between the scan's checkpoint and the lowering of the limits is still not seen.
+serving.
+
+**A value written meanwhile.** One that was written between the scan's checkpoint and the lowering of the limits was not seen, nor one that another node had accepted under the old limits and logged
+later. The small node served, and the value stayed beyond the cluster's limits. Within a node's limit of work, only a request that carries such a record can make one, so the node watches the sizes of the proposals
+that it receives, and after a large one vets again. If that fails it first takes back its word on its memory, and only then ends: otherwise the limits would stay low, and its next start would not look.
+`SmallNewcomer.*` shows it. Vetting again before lowering the limits was not taken, since a steady flow of large strings, which are stored in pieces and do no harm, would keep the node out for ever.

@@ -98,7 +98,9 @@ void Node::submit(const machine::Request& request, uint64_t ticket) {
   }
   const size_t before = outbox_->bytes();
   copy_ ? copy_->machine().admission().submit(request, ticket, *outbox_) : outbox_->add(request, ticket);
-  if (outbox_->bytes() - before > kMiB) ticker_->this_turn();
+  const size_t bytes = outbox_->bytes() - before;
+  if (copy_) copy_->on_submitted(bytes);
+  if (bytes > kMiB) ticker_->this_turn();
 }
 
 uint64_t Node::request_barrier() {
@@ -151,6 +153,7 @@ std::vector<machine::Figure> Node::figures() const {
       {"lockstep", "leases_lost", leases_lost_, true},
       {"lockstep", "repairs", repairs_, true},
       {"lockstep", "write_brakings", brakings_, true},
+      {"lockstep", "comeback_pleas", pleas_, true},
       {"lockstep", "snapshots_installed", snapshots_installed_, true},
       {"lockstep", "snapshot_bytes_received", snapshot_bytes_ + (seeker_ ? seeker_->bytes_received() : 0), true},
       {"lockstep", "operations_in_flight", outbox_ ? outbox_->operations() : 0},

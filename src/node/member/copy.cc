@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSlowStart = 300ms;
 constexpr uint64_t kStallsOfSlowStart = 32;
 constexpr Duration kLagToVouch = 500ms;
+constexpr uint64_t kMemoryBytesOfNoAccount = 1024 * kGiB;
 constexpr size_t kBackloggedBytes = kMiB;
 constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
 // A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
@@ -97,16 +98,26 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
     audit_due_ = true;
     upgrade_unchecked_ = upgrade_unchecked_ || own;
   } else if (kind == machine::Kind::kStrain) {
-    if (detail == Pacer::kBrake) {
-      if (owner_.outbox() != nullptr) pacer_.on_brake(loop_.now());
-    } else if (!own) {
-      pacer_.on_strain(loop_.now());
-    }
+    on_strain(own, detail);
   } else if (kind == machine::Kind::kUpgrade) {
     upgrade_unchecked_ = true;
     upgrade_proposed_ = upgrade_proposed_ && !own;
   } else if (kind == machine::Kind::kFinding) {
     auditor_->on_finding(origin, detail);
+  }
+}
+
+void Copy::on_strain(bool own, View detail) {
+  const Instant now = loop_.now();
+  const bool serves = owner_.outbox() != nullptr;
+  if (detail == Pacer::kBrake) {
+    if (serves) pacer_.on_brake(now);
+  } else if (detail == Comeback::kPlea) {
+    if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
+    giving_way_.on_plea(now);
+    giving_way_.advance(now, members());
+  } else if (!own) {
+    pacer_.on_strain(now);
   }
 }
 
@@ -118,19 +129,24 @@ void Copy::on_entry_applied() {
   owner_.on_entry_applied();
 }
 
-void Copy::pace() {
-  const machine::Applier& applier = machine_->applier();
+Duration Copy::lag() const {
   const UnixMs now = owner_.log_time();
   // With nothing to apply it may still be behind, if entries cannot reach it as fast as they are logged.
-  const UnixMs at = applier.next_time().value_or(owner_.awaits_entries() ? machine_->state().time : now);
-  const Duration lag = std::chrono::milliseconds(std::max<UnixMs>(now - at, 0));
+  const UnixMs at = machine_->applier().next_time().value_or(owner_.awaits_entries() ? machine_->state().time : now);
+  return std::chrono::milliseconds(std::max<UnixMs>(now - at, 0));
+}
+
+void Copy::pace() {
+  const machine::Applier& applier = machine_->applier();
+  const Duration lag = this->lag();
   const machine::Outbox* outbox = owner_.outbox();
   const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
                         (outbox != nullptr && outbox->bytes() > kBulkBytes);
   if (pacer_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
     propose(machine::Kind::kStrain, serialize(applier.voucher()));
   if (lag > kLagToVouch) owner_.on_vouched(applier.vouched(owner_.incarnation()));
-  if (at < now || holds_writes(loop_.now())) pace_->after(Pacer::kPeriod);
+  giving_way_.advance(loop_.now(), members());
+  if (lag > 0ms || giving_way_.is_asked(loop_.now()) || holds_writes(loop_.now())) pace_->after(Pacer::kPeriod);
   owner_.on_room();
 }
 
@@ -156,12 +172,32 @@ void Copy::preload_if_slow() {
   preloader_.emplace(*machine_, loop_.worker("preload", io::Urgency::kPrompt));
 }
 
+// What the others accepted under their old limits can come after the first vetting, and even after the new limits.
+// Only a request that carries a large record can make one within this node's limit of work.
+void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
+  const auto is_large = [&](const auto& proposal) { return proposal.payload.size() > record_bytes_max(memory_bytes_); };
+  if (std::ranges::any_of(entry.proposals, is_large)) {
+    large_entry_ = entry.position;
+    upgrade_unchecked_ = true;
+  }
+  machine_->receive(std::move(entry), &outbox);
+}
+
 bool Copy::awaits_vetting() {
-  if (vetting_) return !vetted_;
-  if (introduced_ || !Vetting::is_needed(*machine_, memory_bytes_)) return false;
+  if (fit_ != Fit::kGood) return fit_ == Fit::kBeingVetted;
+  const Position position = machine_->state().position;
+  if (lowered_limits_) {
+    if (large_entry_ <= vetted_through_) return false;
+    if (upgrade_proposed_ || position < large_entry_) return true;
+  } else if (vetting_ || introduced_) {
+    return false;
+  }
+  vetted_through_ = position;
+  if (!lowered_limits_ && !Vetting::is_needed(*machine_, memory_bytes_)) return false;
+  fit_ = Fit::kBeingVetted;
   vetting_.emplace(*machine_, loop_.worker("vet", io::Urgency::kPrompt), memory_bytes_, [this](const Status& status) {
-    if (!status.ok()) return absl::IsOutOfRange(status) ? owner_.on_too_large() : on_damage(status);
-    vetted_ = true;
+    if (!status.ok() && !absl::IsOutOfRange(status)) return on_damage(status);
+    fit_ = status.ok() ? Fit::kGood : Fit::kTooLarge;
     machine_->applier().resume();
   });
   return true;
@@ -171,9 +207,17 @@ void Copy::introduce() {
   machine::Outbox* outbox = owner_.outbox_if_current();
   if (outbox == nullptr || awaits_vetting()) return;
   upgrade_unchecked_ = false;
+  const auto say_memory = [&](uint64_t bytes) {
+    if (!std::exchange(upgrade_proposed_, true)) outbox->add_signal(machine::Kind::kUpgrade, serialize(bytes));
+  };
   const machine::Checkpoint& state = machine_->state();
-  if (machine::can_upgrade(state) || machine::wants_memory(state, owner_.incarnation(), memory_bytes_)) {
-    if (!std::exchange(upgrade_proposed_, true)) outbox->add_signal(machine::Kind::kUpgrade, serialize(memory_bytes_));
+  const bool counted = !machine::wants_memory(state, owner_.incarnation(), memory_bytes_);
+  if (fit_ == Fit::kTooLarge) {
+    // It takes its word back first, or the values would stay beyond the limits, and its next start would not look.
+    counted ? say_memory(kMemoryBytesOfNoAccount) : owner_.on_too_large();
+  } else if (machine::can_upgrade(state) || !counted) {
+    lowered_limits_ = lowered_limits_ || machine::is_smaller_than_all(state, memory_bytes_);
+    say_memory(memory_bytes_);
   } else if (!std::exchange(introduced_, true)) {
     owner_.on_rest();
   }

@@ -3,6 +3,7 @@
 
 #include "node/member/auditor.h"
 #include "node/member/chore.h"
+#include "node/member/comeback.h"
 #include "node/member/digests.h"
 #include "node/member/gate.h"
 #include "node/member/lease.h"
@@ -60,8 +61,12 @@ class Copy final : private machine::Machine::Listener {
   bool is_introduced() const { return introduced_; }
   // A write had better wait outside the log than in it, where it would end in doubt.
   bool holds_writes(Instant now) const {
-    return pacer_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
+    return pacer_.holds(now) || giving_way_.holds(now) || machine_->cache().nearly_congested() ||
+           machine_->admission().holds_writes(now);
   }
+  void on_submitted(size_t bytes) { giving_way_.on_write(bytes); }
+  void receive(feed::Entry entry, machine::Outbox& outbox);
+  Duration lag() const;  // behind the log
 
  private:
   Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner);
@@ -87,6 +92,7 @@ class Copy final : private machine::Machine::Listener {
   }
 
   void pace();
+  void on_strain(bool own, View detail);
   void introduce();
   bool awaits_vetting();
   void preload_if_slow();
@@ -110,10 +116,15 @@ class Copy final : private machine::Machine::Listener {
   std::unique_ptr<io::Worker> dump_worker_ = loop_.worker("dump", io::Urgency::kBackground);
   Chore audits_;
   Pacer pacer_;
+  GivingWay giving_way_;
   std::unique_ptr<io::Alarm> pace_;
   uint64_t paced_operations_ = 0;
   bool audit_due_ = false;
-  bool vetted_ = false;
+  enum class Fit : uint8_t { kGood, kBeingVetted, kTooLarge };
+  Fit fit_ = Fit::kGood;      // of the data to this node's memory, as far as is known
+  Position large_entry_ = 0;  // the last that may make too large a record
+  Position vetted_through_ = 0;
+  bool lowered_limits_ = false;  // or has proposed to
   bool introduced_ = false;
   bool upgrade_unchecked_ = false;  // since the last upgrade, or this node last asked for an audit
   bool upgrade_proposed_ = false;

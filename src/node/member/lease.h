@@ -64,8 +64,9 @@ class Lease {
   bool is_current(Instant now) const { return begun_ && now < std::max(until_, vouched_until_); }
   feed::NodeState state(Instant now) const {
     if (is_current(now) && !withheld_) return feed::NodeState::kServing;
-    return now < last_contact_ + kLength ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
+    return hears_log(now) ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
   }
+  bool hears_log(Instant now) const { return now < last_contact_ + kLength; }
   bool awaits_entries() const { return !unapplied_.empty(); }
   Instant until() const { return until_; }
 

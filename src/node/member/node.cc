@@ -11,6 +11,7 @@ namespace lockstep::node {
 namespace {
 
 constexpr Duration kTick = 100ms;
+constexpr Duration kClosedIn = 250ms;
 constexpr size_t kCacheShareMin = 16;
 constexpr int kFitRoundsMax = 3;
 constexpr int kStoreFilesMax = 2048;
@@ -78,6 +79,7 @@ Status Node::start() {
     machine::Machine& machine = copy_->machine();
     log::tell_room(std::move(link), {machine.cache().stored_bytes(), machine.applier().capacity_bytes()});
   });
+  comeback_.begin(env_.loop.now());
   join();
   tick();
   return {};
@@ -228,7 +230,7 @@ void Node::apply(feed::Entry entry) {
   received_ = entry.position;
   bytes_since_fit_ += entry.bytes;
   large_entry_bytes_ = std::max(large_entry_bytes_, entry.bytes);
-  copy_->machine().receive(std::move(entry), &*outbox_);
+  copy_->receive(std::move(entry), *outbox_);
   if (bytes_since_fit_ > kBytesBetweenFits) fit_memory();
 }
 
@@ -321,7 +323,19 @@ void Node::tick() {
   if (usable()) copy_->machine().write_if_due();
   if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
   announce();
+  ask_for_way();
   ticker_->after(kTick);
+}
+
+void Node::ask_for_way() {
+  const feed::NodeState current = state();
+  const bool closed_in = current == feed::NodeState::kServing && copy_->lag() < kClosedIn;
+  if (closed_in || !lease_.hears_log(now_)) comeback_.end();
+  if (!copy_ || !lease_.hears_log(now_)) comeback_.begin(now_);
+  const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
+  if (!comeback_.pleads(now_, steps) || !outbox_ || disputed()) return;
+  ++pleas_;
+  outbox_->add_signal(machine::Kind::kStrain, Comeback::kPlea);
 }
 
 void Node::make_room_for_clients(size_t unseen_bytes) {

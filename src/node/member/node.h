@@ -144,6 +144,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void settle();
   void announce();
   void tick();
+  void ask_for_way();
   void fit_memory(size_t coming_bytes = 0);
 
   io::Env& env_;
@@ -195,6 +196,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<LastResort> last_resort_;
   Brake brake_;
   Instant braked_at_;
+  Comeback comeback_;
 
   feed::NodeState announced_state_ = feed::NodeState::kCatchingUp;
   Position announced_position_ = 0;
@@ -208,6 +210,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   uint64_t leases_lost_ = 0;
   uint64_t repairs_ = 0;
   uint64_t brakings_ = 0;
+  uint64_t pleas_ = 0;
   uint64_t snapshots_installed_ = 0;
   uint64_t snapshot_bytes_ = 0;
 

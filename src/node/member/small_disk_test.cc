@@ -3,6 +3,7 @@
 
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
+#include "sim/cluster/new_node.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::node {
@@ -24,13 +25,7 @@ TEST(SmallDisk, APipelineThatRewritesEverythingIsAnsweredWithNoDoubtOrRefusal) {
   sim::Verdict verdict(world);
   sim::Cluster cluster(world);
   cluster.node(0).retire();
-  Options options{.directory = "data",
-                  .self = {.peer_address = sim::Cluster::peer_address("node1"),
-                           .client_address = cluster.client_address(1),
-                           .disk_bytes = kDiskBytes}};
-  for (const sim::Member& replica : cluster.replicas())
-    options.replicas.push_back(sim::Cluster::peer_address(replica.machine.name()));
-  const sim::Member& member = cluster.nodes().emplace_back(world, "node1", options);
+  const sim::Member& member = sim::add_node(cluster, 256 * kMiB, kDiskBytes);
   ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
 
   sim::Connection connection(cluster, verdict, 1);

@@ -102,8 +102,9 @@ std::vector<RunWeight> weigh(RunSpan runs) {
 
 size_t choose_merge(std::span<const RunWeight> runs, const MergeLimits& limits) {
   if (runs.empty()) return 0;
-  return first_step_of(runs.first(std::max({merge_for_space(runs, limits.garbage_bytes), merge_for_memory(runs, limits),
-                   merge_for_files(runs, limits), merge_for_count(runs, limits.small_run_bytes)})));
+  return first_step_of(
+      runs.first(std::max({merge_for_space(runs, limits.garbage_bytes), merge_for_memory(runs, limits),
+                           merge_for_files(runs, limits), merge_for_count(runs, limits.small_run_bytes)})));
 }
 
 }  // namespace lockstep::store

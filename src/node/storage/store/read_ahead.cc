@@ -14,7 +14,8 @@ constexpr size_t kFirstDivisor = 8;
 constexpr size_t kFillsBetweenDeals = 4;
 
 size_t spare_bytes_for(RunSpan runs, size_t buffer_bytes) {
-  return align_down(std::clamp(buffer_bytes / 2 / std::max<size_t>(runs.size(), 1), kShareBytesMin, kSpareBytes), io::kBlockBytes);
+  return align_down(std::clamp(buffer_bytes / 2 / std::max<size_t>(runs.size(), 1), kShareBytesMin, kSpareBytes),
+                    io::kBlockBytes);
 }
 
 size_t data_bytes_of(RunSpan runs) {

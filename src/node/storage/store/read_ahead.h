@@ -4,8 +4,8 @@
 // shares of the buffer follow their sizes use them up at about the same time. When one has, all are filled again
 // together, and the walk waits for the disk once for each buffer of data, however many the runs are.
 //
-// A merge that is under way leaves runs which cover only a part of the hashes, and a run may lack a space. So the shares
-// are dealt again whenever the walk has lately drawn on a run far more than its share allows for.
+// A merge that is under way leaves runs which cover only a part of the hashes, and a run may lack a space. So the
+// shares are dealt again whenever the walk has lately drawn on a run far more than its share allows for.
 #pragma once
 
 #include <algorithm>
