@@ -15,3 +15,9 @@ Each run noted its slowest reply and the share of each `wait_until` that it had 
 | `test_descriptors.py` | No write being refused, since it went on with that connection, which then takes no more | It has spare connections |
 
 Only the first three were seen to fail or nearly so. The others were found by reading.
+
+**The history test beside a wrong clock** failed once in 38 runs. The leader was killed, and within the next second another replica's clocks
+jumped twice by a second. Two clocks cannot outvote each other, so writes were refused, as documented, while the test waited for
+a recovery that needed the third replica. The jumps are as they were. If one of under 10 minutes has come since a replica went away, and there is a leader but no write
+for 3 s, the test now brings that replica back and counts the recovery from then. Holding the jumps back meanwhile would have been simpler, but
+would never show what clients see during such a dispute.

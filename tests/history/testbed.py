@@ -24,6 +24,8 @@ from .events import Span, now
 from .network import Network
 
 GIVE_UP_S = 60
+EVIDENT_JUMP_S = 600  # a replica's clocks that jump by more need no third one to be found wrong
+DISPUTE_S = 3
 STARVATION_SAMPLE_S, DISK_SAMPLE_S = 0.02, 0.5
 
 
@@ -35,6 +37,7 @@ class Member(Process):
         self.address = f"{self.host}:{free_port()}"
         self.peer_address = f"{self.host}:{free_port()}"
         self.paused_since: Optional[float] = None
+        self.killed_at = 0.0
         self.ever_damaged = False
         self.most_disk_bytes = 0
         self.program = [*enter, PROGRAM]
@@ -59,6 +62,7 @@ class Testbed:
             self._security += ["--secret-file", directory / "secret"]
         self._cgroups: list[MemoryCgroup] = []
         self._clocks: Optional[WrongClocks] = None
+        self._doubtful_jump_at = 0.0
         self._closing = threading.Event()
         threading.Thread(target=self._note_disk_use, daemon=True).start()
         threading.Thread(target=self._note_starvation, daemon=True).start()
@@ -135,6 +139,7 @@ class Testbed:
     def kill(self, *members: Member) -> None:
         self.check_alive()
         for member in members:
+            member.killed_at = now()
             member.kill()
             self._end_pause(member)
 
@@ -193,8 +198,24 @@ class Testbed:
         self.spans.append(Span("cut_off", start, now(), [node.address for node in nodes], self.fault))
 
     def await_recovery(self) -> None:
-        """Until every node takes a write and answers a read."""
-        self._time("recovery", [node.address for node in self.nodes], lambda: asyncio.run(self._all_serve()))
+        """Until every node takes a write and answers a read. If two clocks disagree, that takes the third replica."""
+        nodes, patience_end, is_disputed = [node.address for node in self.nodes], now() + DISPUTE_S, False
+
+        def serves() -> bool:
+            return asyncio.run(self._all_serve())
+
+        def serves_or_is_disputed() -> bool:
+            nonlocal is_disputed
+            if serves():
+                return True
+            is_disputed = now() > patience_end and self._clocks_may_disagree() and self.status()["leader"] is not None
+            return is_disputed
+
+        self._time("recovery", nodes, serves_or_is_disputed)
+        if is_disputed:
+            print("a clock jumped while a replica was away, so that one returns", flush=True)
+            self.heal()
+            self._time("recovery", nodes, serves)
 
     def await_votes(self, kind: str = "recovery") -> None:
         self._time(kind, [], lambda: all(log["state"] in ("leader", "follower") for log in self.status()["logs"]))
@@ -209,6 +230,11 @@ class Testbed:
             assert asked < span.start + GIVE_UP_S, f"no {kind} after {self.fault}: {self.status()}"
             time.sleep(0.05)
 
+    def _clocks_may_disagree(self) -> bool:
+        """Whether the wrong ones have jumped since about when a replica that could outvote them went away."""
+        away = [log.paused_since if log.running else log.killed_at for log in self.logs[1:]]
+        return any(since is not None and since - 1 < self._doubtful_jump_at for since in away)
+
     async def _all_serve(self) -> bool:
         write, expected = (("DEL", "no probe"), [0, "1"]) if self.kept_full else (("SET", "probe", "1"), ["OK", "1"])
         probes = (ask_anew(node.address, None, [write, ("GET", "probe")], 2) for node in self.nodes)
@@ -222,7 +248,10 @@ class Testbed:
     def _jump_clocks(self, clocks: WrongClocks, chance: random.Random) -> None:
         error_s = 0
         while not self._closing.wait(chance.uniform(0, 8)):
-            error_s += chance.choice((1, 1, 3, 60, 3600))
+            jump_s = chance.choice((1, 1, 3, 60, 3600))
+            error_s += jump_s
+            if jump_s < EVIDENT_JUMP_S:
+                self._doubtful_jump_at = now()
             clocks.set_error(self.logs[0].directory, error_s)
 
     def _note_disk_use(self) -> None:
