@@ -102,6 +102,9 @@ class Process:
     def resume(self) -> None:
         self.signal(signal.SIGCONT)
 
+    def resident_bytes(self) -> int:
+        return int(Path(f"/proc/{self.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
     def peak_mb(self) -> int:
         """The most memory that it has had since it started."""
         return int(Path(f"/proc/{self.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
