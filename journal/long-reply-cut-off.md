@@ -45,5 +45,23 @@ up to three times. On a disk that is over about two fifths full of data it is re
 
 **What no fix can remove.** A node cannot keep a reply for ever. A client that all but stops reading is closed once others need what it holds: its turn, its share of the spool, or the disk that new data has filled meanwhile.
 
-**Still open.** A reply with no room in the spool is cut off if its node falls behind the log and replaces its copy meanwhile, since the checkpoint ends with the store
-(`test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy`, expected to fail). Keeping it would take disk space from the catch-up; we have not tried.
+## When the node replaces its copy
+
+A checkpoint ends with its store. So a reply with no room in the spool was cut off if its node had fallen behind the log, or been dropped from it, as after a long pause.
+
+| option | verdict |
+| --- | --- |
+| keep the checkpoint's files through the fetch | the fetch opens a store of its own, which writes over the files that it no longer needs, and may want all of the disk |
+| spool the rest | it has no room there, and may be larger than the disk |
+| run the read again on the new copy, and go on if what has left is the same | a node is behind because much was written, so it seldom would be |
+| wait for the reply, however long it takes | a slow client would keep the node from all the others |
+| **wait for a bounded time** | chosen |
+
+A sound copy now stays open while such a reply moves: for 3 s, and 1 s more for each 32 MB stored, but not past a standstill of 2 s. That is less than a copy of that much may take, and leaves recovery on small data within its 15 s.
+The wait lasts until the last part is taken, not only made. A copy that is damaged or outvoted is closed at once.
+
+**Tests.** `ThreeNodesAndAHugeReply.*`.
+
+**Cost.** The node answers `LOADING` for that much longer.
+
+**Still open.** A client that takes longer is cut off as before (`test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy`, expected to fail). It has lost only a read, and can see that it has.

@@ -29,7 +29,9 @@ def test_each_write_of_a_bulk_load_is_answered_within_two_seconds(make_cluster):
     assert max(answered - sent for answered, sent in zip(answered_at, sent_at)) < 2
 
 
-@pytest.mark.xfail(reason="a reply with no room in the spool is read from the copy that is replaced", strict=False)
+@pytest.mark.xfail(
+    reason="a copy that is to be replaced waits only so long for the client of such a reply", strict=False
+)
 def test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy(make_cluster):
     cluster = make_cluster(nodes=3, logs=1, node_flags=["--disk", "256mb"], log_flags=["--retain", "4mb"])
     writer, reader = cluster.client(1), cluster.client(0)

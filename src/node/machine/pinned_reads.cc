@@ -21,6 +21,10 @@ constexpr size_t kIdleLanesMax = 2;
 constexpr size_t kRestingKeysMax = 64;
 constexpr uint64_t kFrozenCopiesMax = 4;
 constexpr uint64_t kMemoryBytesPerFrozenCopy = 32 * kMiB;
+constexpr Duration kClosingTimeMin = 3s;  // and a second for each so many bytes stored
+constexpr uint64_t kClosingBytesPerSecond = 32 * kMiB;
+constexpr Duration kClosingStallMax = 2s;
+constexpr Duration kClosingPollPeriod = 50ms;
 
 // Most reads want only the keys that they name, and then writes to other keys need keep nothing for them.
 void rest_on_keys(cache::Version& version, const Request& request, const keyspace::Catalog& catalog) {
@@ -45,7 +49,7 @@ class PinnedReads::Read final : public ReadHold {
         bytes_(operation_of(request)),
         how_(how),
         takes_parts_(waiter.takes_parts),
-        rehearsing_(waiter.footing == Backend::Footing::kRehearsed),
+        rehearsed_(waiter.footing == Backend::Footing::kRehearsed),
         wake_(waiter.wake),
         owner_(waiter.owner) {
     CHECK(operation_.decode(bytes_));
@@ -112,6 +116,7 @@ class PinnedReads::Read final : public ReadHold {
       reply_.clear();
       if (reply_.capacity() >= kLightBytes) reply_.shrink_to_fit();
       has_sent_ = true;
+      if (rehearsed_) reads_->part_left_at_ = reads_->env_.loop.now();
       progress_ = Progress::kWaiting;
       reads_->schedule(*this);
     }
@@ -122,7 +127,8 @@ class PinnedReads::Read final : public ReadHold {
     // A large reply keeps its turn until it is taken, or such replies would pile up.
     const bool holds_much = end == Runner::End::kDone && reply_.size() >= kLightBytes;
     const bool failed = has_sent_ && pin_ && !pin_->records.lost();
-    holds_much ? stop_running() : leave();
+    holds_much || (end == Runner::End::kDone && is_in_mid_reply()) ? stop_running() : leave();
+    if (reads_ != nullptr && !holds_much) reads_->end_turn(*this);
     progress_ = end == Runner::End::kDone         ? Progress::kDone
                 : end == Runner::End::kNeedsTime  ? Progress::kNeedsTime
                 : end == Runner::End::kNeedsSweep ? Progress::kNeedsSweep
@@ -137,6 +143,7 @@ class PinnedReads::Read final : public ReadHold {
   }
 
   bool has_lane() const { return lane_ != nullptr; }
+  bool is_in_mid_reply() const { return rehearsed_ && !rehearsing_ && has_sent_; }
   bool is_frozen() const { return frozen_ != nullptr; }
 
   Place place{.read = this};  // among those that are ready, or wait for a turn, memory or a checkpoint
@@ -252,7 +259,8 @@ class PinnedReads::Read final : public ReadHold {
   Operation operation_;
   Runner::Run how_;
   bool takes_parts_;
-  bool rehearsing_;
+  const bool rehearsed_;
+  bool rehearsing_ = rehearsed_;
   Backend::Wake wake_;
   void* owner_;
 
@@ -328,6 +336,15 @@ void PinnedReads::give_up_checkpoints() {
   for (auto next = all_.begin(); next != all_.end();) {
     if (Read& read = *next++->read; read.is_frozen()) read.abandon();
   }
+}
+
+std::optional<Duration> PinnedReads::wait_for_replies() {
+  if (std::ranges::none_of(all_, [](const Place& place) { return place.read->is_in_mid_reply(); })) return std::nullopt;
+  const Instant now = env_.loop.now();
+  const Instant since = *(closing_since_ = closing_since_.value_or(now));
+  const Duration time_max = kClosingTimeMin + 1s * static_cast<int64_t>(cache_.stored_bytes() / kClosingBytesPerSecond);
+  const bool moves = now < std::max(since, part_left_at_) + kClosingStallMax;
+  return moves && now < since + time_max ? std::optional(kClosingPollPeriod) : std::nullopt;
 }
 
 PinnedReads::Progress PinnedReads::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {

@@ -41,6 +41,9 @@ class PinnedReads {
   bool holds_checkpoints() const { return frozen_copies() > 0; }
   void give_up_checkpoints();
   uint64_t frozen_steps() const { return frozen_steps_; }  // counts the headway of the reads that hold them
+  // For a copy that is to be closed: how long to wait before asking again, for the sake of replies that have begun to
+  // leave. From the first call they get a time that grows with the data, as that of a catch-up does.
+  std::optional<Duration> wait_for_replies();
 
   uint64_t begun() const { return begun_; }
 
@@ -77,6 +80,8 @@ class PinnedReads {
   bool freezing_ = false;
   std::vector<std::weak_ptr<FrozenCopy>> frozen_;
   uint64_t frozen_steps_ = 0;
+  std::optional<Instant> closing_since_;
+  Instant part_left_at_;
   size_t turns_ = 0;
   size_t lanes_in_use_ = 0;
   std::vector<std::unique_ptr<Lane>> idle_lanes_;

@@ -196,6 +196,7 @@ void Node::on_expelled() {
 
 // The copy starts again from its checkpoint, since the entries that it has queued refer to the old outbox.
 void Node::rejoin() {
+  if (const std::optional<Duration> wait = wait_for_replies()) return rejoiner_->after(*wait);
   close_copy();
   stepper_->cancel();
   stop_seeking();

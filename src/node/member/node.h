@@ -112,6 +112,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void go_past_skip();
 
   // In replacement.cc.
+  std::optional<Duration> wait_for_replies();  // before the copy is closed
   void replace_copy();
   void begin_replacement(Position commit);
   void on_sought(Seeker::Result result);

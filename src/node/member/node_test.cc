@@ -278,6 +278,56 @@ TEST_F(ThreeNodes, OneGoesOnAnsweringWhereverInItsCatchUpItsDiskHangs) {
   EXPECT_TRUE(heals());
 }
 
+// With no spool, so that the reply leaves as it is made.
+class ThreeNodesAndAHugeReply : public ThreeNodes {
+ protected:
+  static constexpr size_t kCopies = 250;
+
+  void SetUp() override {
+    ThreeNodes::SetUp();
+    ASSERT_EQ(ask(0, {"SET", "k", Bytes(100'000, 'v')}), "OK");
+    reader.emplace(cluster.clients().network.connect(cluster.client_address(0)));
+    Bytes& request = reader->socket->output() = "MGET";
+    for (size_t copy = 0; copy < kCopies; ++copy) request += " k";
+    request += "\r\n";
+    ASSERT_TRUE(world.run_until([&] { return !reader->received.empty(); }, 10s));
+    ASSERT_EQ(reader->received.front(), '*') << reader->received;
+    reader->socket->pause_reading(true);
+    cluster.node(0).pause();
+    write_past_the_logs_start();
+    write_past_the_logs_start();
+    cluster.node(0).resume();
+  }
+  void read_on() {
+    constexpr size_t kBytes = View("*250\r\n").size() + kCopies * (View("$100000\r\n\r\n").size() + 100'000);
+    reader->socket->pause_reading(false);
+    world.run_until([&] { return reader->received.size() == kBytes || !reader->closings.empty(); }, 10s);
+    whole = reader->received.size() == kBytes;
+  }
+
+  std::optional<testing::SocketRecorder> reader;
+  bool whole = false;
+};
+
+TEST_F(ThreeNodesAndAHugeReply, ItIsFinishedBeforeItsNodeReplacesItsCopy) {
+  world.run_for(1s);
+  read_on();
+  EXPECT_TRUE(whole);
+  EXPECT_TRUE(heals());
+  EXPECT_EQ(cluster.node(0).figure("snapshots_installed"), 1);
+}
+
+TEST_F(ThreeNodesAndAHugeReply, ItsNodeDoesNotWaitForAClientThatTakesTooLong) {
+  for (int round = 0; round < 10 && cluster.node(0).figure("snapshots_installed") == 0; ++round) {
+    const size_t before = reader->received.size();
+    reader->socket->pause_reading(false);
+    world.run_until([&] { return reader->received.size() >= before + kMiB; }, 100ms);
+    reader->socket->pause_reading(true);
+    world.run_for(1s);
+  }
+  EXPECT_EQ(cluster.node(0).figure("snapshots_installed"), 1);
+}
+
 TEST_F(ThreeNodes, OneTurnsToAnotherPeerWhenItsDonorsDiskHangs) {
   write_to_every_database();
   sim::Member& member = cluster.node(0);

@@ -71,8 +71,16 @@ void Node::stop_seeking() {
   seeker_.reset();
 }
 
+std::optional<Duration> Node::wait_for_replies() {
+  return usable() && !outgrown_ ? copy_->machine().long_reads().wait_for_replies() : std::nullopt;
+}
+
 void Node::replace_copy() {
   if (incarnation_ == 0 && !copy_) return;  // it follows once the node has joined
+  if (const std::optional<Duration> wait = wait_for_replies()) {
+    next_step_ = &Node::replace_copy;
+    return stepper_->after(*wait);
+  }
   close_copy();
   stop_seeking();
   discard_tail();
