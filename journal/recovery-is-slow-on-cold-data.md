@@ -13,11 +13,15 @@ know it and nothing has been evicted since the start, so an older value never re
 
 A donor of small data also reads at ordinary priority now. It no longer rested, but its thread was still the last to get a core.
 
-The deletions now recover in 1 s, and the draws in 9, which is the processor time that they took the first time.
+The deletions then recovered in 1 s, and the draws in 9. We took that for the processor time that they had needed the first time, until it became 21 s on a busy machine.
+The draws need 13 µs each. But up to 4,096 of them had been scouted before the pass ended, and each still waited for its listing, one at a time, though all its keys were in memory by then.
+The end of the pass now drops what the queued operations had asked for.
 
-**Test.** `Preloader.WorkThatWasHotIsAppliedAgainInTimeOnASlowDisk`.
+Work that does keep a core busy would be done again for up to the 10 s between two audits, which leaves no margin on a busy machine. A node now also makes a checkpoint after 5 s of applying.
 
-**Cost.** One pass over the store, in slow starts only.
+**Tests.** `Preloading.WorkThatWasHotIsAppliedAgainInTimeOnASlowDisk`; `DrawsDoNotWaitForListingsThatItHasMadeNeedless`, which took 10.4 simulated seconds and takes 0.7; `Machine.ARestartHasOnlyAFewSecondsOfWorkToDoAgain`.
+
+**Cost.** One pass over the store, in slow starts only. A node that applies for over half of its time makes twice the checkpoints.
 
 **Not taken.** A new checkpoint to read from: it waits for the end of the entry, and in the test one entry held the whole chain. Scouting sweeps: each needs the one before to have run. Preloading at every start: most have nothing to apply. Slow fetches have
 [a file of their own](catch-up-is-slow-on-a-busy-disk.md).

@@ -541,4 +541,9 @@ void Applier::scout(keyspace::Version version) {
   running_id = {};
 }
 
+void Applier::scout_afresh() {
+  for (size_t index = 1; index < operations_.size(); ++index) operations_[index].hold.reset();
+  scouted_ = 0;
+}
+
 }  // namespace lockstep::machine

@@ -53,6 +53,7 @@ class Applier {
 
   void receive(feed::Entry entry, Outbox* outbox);
   void resume() { pump_->this_turn(); }  // after the cache has become less congested
+  void scout_afresh();  // after much has come into the cache: what was asked for ahead may no longer be needed
   void skip(std::set<OperationId> operation_ids) { skipped_ = std::move(operation_ids); }
   // A node that is smaller than all the members applies what was logged under their limits. It stops for good at an
   // operation that it has no room for.

@@ -5,7 +5,9 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;  // bounds what a restart has to apply again
+// These bound what a restart has to apply again.
+constexpr keyspace::Version kOperationsPerCheckpointMax = 1'500'000;
+constexpr Duration kWorkPerCheckpointMax = 5s;
 constexpr int kReadWaitsMax = 16;
 constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
 constexpr cache::WorkLimit kPatienceOnTrial{.units = 2048, .bytes = kMiB};    // about what a round of the log takes
@@ -212,7 +214,8 @@ void Machine::write_if_due() {
   if (cache_.write_is_late()) store_->hurry();
   if (cache_.writes_under_way() > 0) return;
   const bool checkpoint_due = checkpoint_wanted_ || store_->wants_checkpoint() ||
-                              state_.version - checkpoint_version_ > kOperationsPerCheckpointMax;
+                              state_.version - checkpoint_version_ > kOperationsPerCheckpointMax ||
+                              applier_->counters().busy - checkpoint_busy_ > kWorkPerCheckpointMax;
   if (checkpoint_due && applier_->between_entries()) {
     write_checkpoint();
   } else if (cache_.wants_write()) {
@@ -224,6 +227,7 @@ void Machine::write_if_due() {
 void Machine::write_checkpoint() {
   checkpoint_wanted_ = false;
   checkpoint_version_ = state_.version;
+  checkpoint_busy_ = applier_->counters().busy;
   state_.fingerprint = runner_.fingerprint();
   state_.sizes = cache_.sizes();
   cache_.write(state_.encode(),

@@ -123,6 +123,7 @@ class Machine final : private Applier::Listener {
   bool checkpoint_wanted_ = false;
   Position checkpointed_;
   keyspace::Version checkpoint_version_;  // of the last one begun
+  Duration checkpoint_busy_{0};           // likewise
   uint64_t checkpoints_ = 0;
 };
 

@@ -32,6 +32,20 @@ TEST(Machine, AResentProposalIsAppliedOnceAlsoAcrossARestart) {
   EXPECT_EQ(rig.read("GET n"), R"("1")");
 }
 
+TEST(Machine, ARestartHasOnlyAFewSecondsOfWorkToDoAgain) {
+  WrittenLog log;
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.on_proposal = [&](Bytes payload) { log.propose(std::move(payload)); };
+  rig.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) { static_cast<sim::Loop&>(rig.env.loop).step_clocks(1s); };
+  for (uint64_t ticket = 0; ticket < 9; ++ticket) {
+    rig.outbox.add(testing::Parsed({split("INCR n")}).request, ticket);
+    world.run_for(100ms);
+    rig.play(log);
+  }
+  EXPECT_EQ(rig.machine->checkpoints(), 1);
+}
+
 TEST(Machine, TheDiskReadsOfColdWritesOverlap) {
   WrittenLog log;
   log.write(for_keys(1000, "INCR"));

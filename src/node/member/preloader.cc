@@ -9,7 +9,7 @@ constexpr size_t kRecordBytesMax = 64 * kKiB;  // few larger ones fit, so their 
 }  // namespace
 
 Preloader::Preloader(machine::Machine& machine, std::unique_ptr<io::Worker> worker)
-    : cache_(machine.ground().cache), worker_(std::move(worker)) {
+    : cache_(machine.ground().cache), applier_(machine.applier()), worker_(std::move(worker)) {
   if (cache_.counters().evictions == 0) read(machine.store().snapshot(), {});
 }
 
@@ -32,7 +32,9 @@ void Preloader::read(const machine::Machine::SnapshotPtr& snapshot, catchup::Poi
         snapshot->scan(from.space, from.hash, visit).IgnoreError();  // whoever needs a damaged record reports it
       },
       [this, step, snapshot] {
-        if (!stopped_ && adopt(step->records) && step->next) read(snapshot, *step->next);
+        if (stopped_ || !adopt(step->records)) return;
+        if (step->next) return read(snapshot, *step->next);
+        applier_.scout_afresh();  // or thousands of listings would still be made, one at a time
       });
 }
 

@@ -21,6 +21,7 @@ class Preloader {
   bool adopt(View records);
 
   cache::Cache& cache_;
+  machine::Applier& applier_;
   bool stopped_ = false;
   std::unique_ptr<io::Worker> worker_;
 };
