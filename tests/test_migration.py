@@ -112,6 +112,14 @@ def test_what_small_nodes_cannot_take_is_named_first_too(redis_server, make_clus
     assert held(cluster) == contents(source)
 
 
+def test_an_empty_collection_leaves_no_older_value(target, client, tmp_path):
+    hash_without_fields = b"\x04\x03bag\x00"
+    (tmp_path / "empty.rdb").write_bytes(b"REDIS0009" + hash_without_fields + b"\xff" + bytes(8))
+    client("HSET", "bag", "sword", 1)
+    lockstep("import", "--from", tmp_path / "empty.rdb", "--to", addresses(target), "--replace", check=True)
+    assert client("STRICT", "EXISTS", "bag") == 0
+
+
 def test_existing_keys_are_overwritten_only_when_asked(redis_server, target, client):
     redis_server.client()("RPUSH", "both", "theirs")
     client("MSET", "both", "mine", "mine", 1)

@@ -156,7 +156,8 @@ void Pieces::send_piece(bool last) {
   close_entries();
   writer_.end();
   const Bytes payload = writer_.take_payload();
-  if (elements_ == 0 && type_ != rdb::Type::kStream) return;  // old releases of Redis could save an empty collection
+  // Valkey can have an empty hash, if it was copied when its fields had expired. Old releases of Redis saved others.
+  if (elements_ == 0 && type_ != rdb::Type::kStream) return send({"DEL", key_.name});
   if (std::exchange(first_piece_, false)) {
     send({"RESTORE", key_.name, last ? deadline.view() : "0", payload, "REPLACE", "ABSTTL"}, elements_);
   } else {
