@@ -32,6 +32,9 @@ full afterwards. If the data is twice the capacity, nodes end because `--disk` i
 
 A withheld read could have missed an invalidation, since its keys are tracked again only when it is answered. So the server is told at once that it has run, and gets the reply in a second call.
 
+A review found that withheld replies were in no budget: behind one `NOSCRIPT`, 2,000 replies of 100 KB took a node of 64mb to 94 MB. They may take 1 MB now, and past that their connection's replies leave at once. The notice is still logged.
+Holding up apply instead could wait for ever, since a node with a backlog stops taking entries, and so the notice.
+
 Logs of older releases have no notices. A restore *rehearses* them as the cluster applied them, as it did for fences of 0.3.0, and now whenever an old node has logged a request behind the skipped one. Nodes cannot
 run the operation. So just before it they add three times the bytes of the requests up to the horizon to what is stored. If that might not fit they exit, with nothing changed, and say what to do. That is why they now confirm a skip only once they have applied all before it.
 
@@ -44,6 +47,8 @@ run the operation. So just before it they add three times the bytes of the reque
 `OOM` and `NOSCRIPT` take two rounds of the log, and some 15 bytes of it. If the log fails in between, the reply is `INDOUBT`. A restore with `--skip` replays an old log twice. Nodes go past a skipped operation up to 100 ms later.
 
 ## What stays
+
+A refusal that left early runs in a replay if its node died before the notice reached the log, within that one round.
 
 In an old log that nodes skip in, a refused write still runs if small requests have stored much, as scripts can; so does an `EVALSHA` behind a skipped `SCRIPT FLUSH`. None that was acknowledged is lost. A restore
 has the same doubt if the old log ends within 10 s of the operation, and warns. A transaction in which one command got `NOSCRIPT` has run, and so runs again, that command included.

@@ -474,11 +474,12 @@ void Applier::deliver(Queued& queued) {
 
 void Applier::answer(Outbox::Submission& own) {
   Withheld& withheld = admission_.withheld();
+  const auto tell = std::bind_front(&Listener::on_own, &listener_);
   if (const std::optional<uint64_t> ticket = std::exchange(own.ticket, std::nullopt)) {
-    outcome_.withheld = withheld.take(own.connection, *ticket, reply_, outcome_, *outbox_);
+    outcome_.withheld = withheld.take(own.connection, *ticket, reply_, outcome_, *outbox_, tell);
     listener_.on_own(*ticket, reply_, outcome_);
   } else if (const std::optional<keyspace::Version> turned_down = notice_in(operation_)) {
-    withheld.on_notice(*turned_down, std::bind_front(&Listener::on_own, &listener_));
+    withheld.on_notice(*turned_down, tell);
   }
 }
 

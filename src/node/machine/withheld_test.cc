@@ -59,6 +59,17 @@ TEST_F(WithheldReplies, WaitForTheirOwnNoticesAndKeepTheirOrder) {
   EXPECT_THAT(commit(), ElementsAre("6 4"));
 }
 
+TEST_F(WithheldReplies, LeaveEarlyRatherThanFillTheMemory) {
+  send(1, "SET k " + Bytes(600 * kKiB, 'v'));
+  commit();
+  for (int round = 0; round < 2; ++round) {
+    tickets = 0;
+    for (const Bytes& command : {unknown_script, Bytes("GETEX k"), unknown_script, Bytes("GETEX k")}) send(1, command);
+    EXPECT_THAT(commit(), ElementsAre("1 -NOSCRIPT", "2 \"vvvvvvvv", "3 -NOSCRIPT", "4 \"vvvvvvvv"));
+    EXPECT_THAT(commit(), ElementsAre());
+  }
+}
+
 TEST_F(WithheldReplies, AreLostWithTheirCopy) {
   send(1, unknown_script);
   send(1, "INCR n");
