@@ -292,6 +292,18 @@ TEST_F(Memory, ASubscriberThatNeverReadsIsClosed) {
   EXPECT_EQ(publisher("PUBSUB NUMSUB news"), R"(["news", 1])");
 }
 
+TEST_F(Memory, MessagesOfAnySizeReachACrowdThatReads) {
+  const std::vector<Client*> subscribers = crowd(1500, "SUBSCRIBE map");
+  expect_all_get(subscribers, R"(["subscribe", "map", 1])");
+  Client& publisher = front_.connect();
+  for (const auto& [bytes, times] : {std::pair(10'000, 1), {3000, 3}, {500, 20}}) {
+    const Bytes message = large_.substr(0, bytes);
+    publisher(repeated("PUBLISH map " + message, times));
+    for (int count = 0; count < times && !HasFailure(); ++count)
+      expect_all_get(subscribers, fmt::format(R"(["message", "map", "{}"])", message));
+  }
+}
+
 TEST_F(Memory, ALargeMessageReachesEverySubscriber) {
   std::vector<Client*> subscribers = crowd(40, "SUBSCRIBE map");
   expect_all_get(subscribers, R"(["subscribe", "map", 1])");

@@ -316,7 +316,10 @@ bool Connection::takes_push(size_t bytes, bool charged) {
 void Connection::append_push(char first, View rest) {
   ((defers_pushes() ? late_pushes_ : stream()) += first) += rest;
   count_held_back();
-  if (output_bytes() > kUncountedBytes) account();
+  if (output_bytes() <= kUncountedBytes) return;
+  // One message may be for thousands, whose copies would not all fit until the end of the turn.
+  if (!clients_.memory.budget().calm()) flush();
+  account();
 }
 
 void Connection::push(View message) {
