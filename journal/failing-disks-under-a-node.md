@@ -14,4 +14,8 @@ met only the damage that was on the disk.
 The same errors, without the silent ones, then struck all three nodes at once, and a cluster's only node, for 170 s each and with a log of 4 MB. Both served again within 5 s of each spell, with every acknowledged write. That is more than is promised. It holds
 because a node drops no file until a peer that serves has offered its data.
 
+**Through io_uring.** The files of one of three nodes were then damaged, while it ran or before it started: sectors zeroed or exchanged, a bit flipped, a table cut short, replaced by another or removed, the manifest cut or removed.
+An open table's descriptor was also made write-only, so that the ring itself gave errors. In 204 rounds, 266,124 strict reads of strings and fields of up to 70 KB were right. Each time, the three digests agreed again within 3 s.
+A node whose spare file had been removed ended with status 1, and served after its restart.
+
 **What it rests on.** A node ends when a write fails, so something has to start it again, as the packaged service does. A disk that stays too small for `--disk` ends it again each time.

@@ -344,7 +344,7 @@ Six runs at fb04bd0 and b2b3be5 made 971,000 calls. No data was wrong. The first
 | A read that had waited since the log stopped took a later read into its bundle, and so a write into the silent log. Both got `INDOUBT`, 270 ms into the silence | the old read no longer rides (b1b2626) |
 | `KEYS` held a small node's only turn for long reads, for up to 10 s. All 43 failures of a long `EVAL_RO` were beside one | it gives up its turn between slices (214ccdf) |
 | Short reads of the multiplexed game got "this read was too slow": 109 in 8 s, with 5 ms reads and a cache of 2 MB | **only rarer.** A write no longer passes a read with little time left. The same seed then gave 12, and 14 on cores of its own |
-| Recoveries took 15.7, 20.5, 20.9 and 30.5 s. A read was refused after 5.2 s, as its node's loop stood for 1 s, and writes got `INDOUBT` after up to 2.1 s | **not explained,** and nothing was changed for them. At b1b2626 the same two seeds had no late answer, and slowest recoveries of 6.5 and 18.0 s; the latter 5.1 s on cores of its own |
+| Recoveries took 15.7, 20.5, 20.9 and 30.5 s. A read was refused after 5.2 s, as its node's loop stood for 1 s, and writes got `INDOUBT` after up to 2.1 s | not explained then ([later](#two-old-findings-looked-at-again)), and nothing was changed for them. At b1b2626 the same two seeds had no late answer, and slowest recoveries of 6.5 and 18.0 s; the latter 5.1 s on cores of its own |
 
 The bench then stopped counting "too slow" as a wrong answer (fdd8436). That is right, since the read had no effect and the manual names the error, but it was changed after
 it failed, and the history run no longer notices that error in the bench. The recorder still objects to it. In those four runs the bench stopped at its first such error, so their later faults had less load.
@@ -423,3 +423,19 @@ Other work shared the disk. No write was lost and no answer was wrong, and ten m
 | `slow-disk` | 27 writes were refused after up to 2.34 s, behind a logged read | new; mended in 4b4b6fc, and the scenario not run again on it |
 | `slow-disk` | a node took 24 s to catch up after a cut of 3 s | new; mended in 05348fe, after which one run took 1.9 s. The first guess, that logged reads made apply wait for the disk, was wrong: records were evicted before their turn |
 | `cold-kills`, `cold-power`, `cold-disks` | recovery took 16 to 23 s, of which fetching from peers took 11 to 16 | as in 0.3.0. 3f4b242 aims at it, but one run that held proves nothing, so it counts as open |
+
+## Two old findings looked at again
+
+Neither record was kept, so neither cause can be proved.
+
+**The loop that stood for 1 s,** in a run full of recoveries. That build closed and opened its store on the loop, which [has been mended](node-waits-for-its-disk-on-the-loop.md). We added 150 ms to each of a node's syncs, made it copy a peer three times,
+and asked it for `INFO` all the while. 0.3.0 left it unanswered for 0.31, 0.32 and 0.46 s, and this release never for over 0.01 s. So syncs of a third of a second would explain it, and the simulator now fails any loop that waits for its disk.
+A wait for a core, at that run's load of 80, would explain it too.
+
+**The wrong answer in 2 million.** Of its two possible causes, the error "this read was too slow" has gone, with [the reads that could get it](reads-between-writes.md). The other, two generators that overwrite each other's stamps, is no fault of the server.
+No run can tell them apart now. Nothing like it came back in this search:
+
+| run | compared | wrong |
+| --- | --- | --- |
+| random commands on large collections beside Valkey 9.1, with caches of 1 and 4 MB, restarts, and digests of hot and cold nodes | 324,899 replies | none |
+| strict reads of three nodes whose files were being [damaged](failing-disks-under-a-node.md) | 266,124 | none |

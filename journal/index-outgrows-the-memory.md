@@ -13,7 +13,7 @@ is used up. Past half of the memory, writes wait for their share without the usu
 
 **Tests.** `BesideLargeValues.*`, one for each cause.
 
-**Is it what killed that node?** We do not know. That load had only new keys, and it could not be made to happen again: a node of 64 MB, before this fix, was loaded with 9.6 million keys, near its limit, and had all rewritten beside one `LOCKSTEP DIGEST` after another. Its peak was 55 MB resident.
+**Is it what killed that node?** [Probably not](store.md#the-node-that-was-killed-at-40-million-keys). That load had only new keys, and it could not be made to happen again: a node of 64 MB, before this fix, was loaded with 9.6 million keys, near its limit, and had all rewritten beside one `LOCKSTEP DIGEST` after another. Its peak was 55 MB resident.
 A snapshot keeps the index of the tables that it holds, so that rose from 14 to 22 MB at times.
 
 **On a real node the overflow was not reached.** With 64 MB, 1.2 GB of large values, and 40,000 tiny keys set and deleted a second for 3 minutes, 0.3.0's index rose to 14 MB and this release's to 11 MB, with peaks of 50 and 53 MB resident. Merges kept up at that size.

@@ -133,11 +133,24 @@ none of 8 after, but once in a later run: the margin is thin. A thread of their 
 - Against the compressed size, disk use peaked at 1.9 to 2.0 times on that small data, and 1.4 to 1.7 times on 1 to 2 GB.
   The margin under twice is thin for a few hundred MB of values that do not compress.
 - Loading 40 million keys killed the node for memory once, while writes were stalled for seconds. A second load, with
-  the writer at normal priority, finished with a peak of 261 MB resident. We did not find what grew, though [the index could](index-outgrows-the-memory.md). A third, at
+  the writer at normal priority, finished with a peak of 261 MB resident. [What is known of it](#the-node-that-was-killed-at-40-million-keys) is below. A third, at
   c55c614, finished at 209,000 keys a second with a peak of 247 MB; none of its slow batches had waited for merges.
 - A merge interrupted by a restart is whole but starts again from the first key. At 3 TB that can waste an hour of
   background work. Indexes also load on one thread, which by extrapolation takes a minute or so there. [36 GB](../docs/scaling.md) is the most that was run.
 - If nothing can be freed, a write goes ahead past `--disk`. The limit on stored data, applied through the log, is what prevents that.
+
+## The node that was killed at 40 million keys
+
+That build and its logs are gone, so we made the conditions again: keys of 24 bytes with values of one, loaded as fast as one client could, into a node in a cgroup of 256 MB whose writes to disk
+stood still for 5 s in every 20. One run each:
+
+| | result |
+| --- | --- |
+| 0.2.0 | killed for memory at 1.9 million keys |
+| this release | all 40 million in 263 s, with 77 MB of store memory. The peak was 234 MB resident, and did not move after 8 million. The cgroup's was 228 MB |
+
+So the likely cause is the one that [memory.md](memory.md#bounds-that-do-not-depend-on-sampling) lists first: the whole cache could be changed records, which cannot leave, and writing each takes 40 bytes more. That was mended in 0.3.0,
+after the kill. The [index](index-outgrows-the-memory.md) fits less well, since that load replaced nothing. This shows that such a load killed an old build and does not kill this one. It does not prove what happened then.
 
 ## What a cold read costs
 
