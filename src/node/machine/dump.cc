@@ -4,6 +4,7 @@
 #include "node/machine/checkpoint.h"
 #include "node/machine/fiber.h"
 #include "node/rdb/snapshot_file.h"
+#include "node/storage/store/abandonable.h"
 
 namespace lockstep::machine {
 namespace {
@@ -22,7 +23,7 @@ class Dump::Work {
   explicit Work(std::shared_ptr<const store::Snapshot> snapshot)
       : fiber_([this, snapshot = std::move(snapshot)] {
           try {
-            if (!stopping_) outcome = write(*snapshot);
+            if (!stopping_) outcome = write(store::Abandonable(*snapshot, abandoned));
           } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): nobody wants the outcome
           }
         }) {}
@@ -34,7 +35,7 @@ class Dump::Work {
   void step() { finished = fiber_.resume(); }
 
   bool finished = false;
-  bool wanted = true;  // the loop's
+  std::atomic<bool> abandoned = false;  // set by the loop
   Piece made;
   Status outcome;
 
@@ -84,7 +85,7 @@ void Dump::step() {
   impatience_->cancel();
   worker_.run([work = work_] { work->step(); },
               [this, work = work_] {
-                if (!work->wanted) return;
+                if (work->abandoned) return;
                 ++steps_;
                 done_ = work->finished;
                 if (done_) {
@@ -111,7 +112,7 @@ void Dump::abandon(Status cause) {
 }
 
 void Dump::stop() {
-  if (work_) std::exchange(work_, nullptr)->wanted = false;
+  if (work_) std::exchange(work_, nullptr)->abandoned = true;
 }
 
 }  // namespace lockstep::machine

@@ -1,31 +1,12 @@
 #include "node/member/digests.h"
 
 #include "node/data/values/digest.h"
+#include "node/storage/store/abandonable.h"
 
 namespace lockstep::node {
 namespace {
 
 constexpr size_t kPositionsMax = 16;  // each one under way holds a snapshot, and so disk space
-
-class Abandonable final : public store::Snapshot {
- public:
-  Abandonable(const store::Snapshot& snapshot, const std::atomic<bool>& abandoned)
-      : snapshot_(snapshot), abandoned_(abandoned) {}
-
-  View checkpoint() const override { return snapshot_.checkpoint(); }
-  Result<std::optional<Bytes>> get(const store::Key& key) const override {
-    return abandoned_ ? absl::CancelledError() : snapshot_.get(key);
-  }
-  Status scan(store::Space space, uint64_t hash, Visitor<bool(const store::Key&, View)> visit) const override {
-    const Status status = snapshot_.scan(
-        space, hash, [&](const store::Key& key, View value) { return !abandoned_ && visit(key, value); });
-    return abandoned_ ? absl::CancelledError() : status;
-  }
-
- private:
-  const store::Snapshot& snapshot_;
-  const std::atomic<bool>& abandoned_;
-};
 
 Result<Bytes> digest_of(const store::Snapshot& snapshot) {
   const Result<machine::Checkpoint> state = machine::Checkpoint::decode(snapshot.checkpoint());
@@ -94,14 +75,14 @@ void Digests::start(Position position) {
     const auto abandoned = found->second.abandoned = std::make_shared<std::atomic<bool>>();
     found->second.room_bytes = machine_.usage().room_bytes;
     auto hex = std::make_shared<Result<Bytes>>();
-    worker_->run(
-        [hex, abandoned, snapshot = std::move(snapshot)] { *hex = digest_of(Abandonable(*snapshot, *abandoned)); },
-        [this, hex, position, abandoned] {
-          if (*abandoned) return;
-          if (!hex->ok()) return on_damage_(hex->status());
-          auto wanted = wanted_.extract(position);
-          for (auto& [asker, done] : wanted.mapped().waiters) done(machine::Backend::Digest{position, **hex});
-        });
+    worker_->run([hex, abandoned,
+                  snapshot = std::move(snapshot)] { *hex = digest_of(store::Abandonable(*snapshot, *abandoned)); },
+                 [this, hex, position, abandoned] {
+                   if (*abandoned) return;
+                   if (!hex->ok()) return on_damage_(hex->status());
+                   auto wanted = wanted_.extract(position);
+                   for (auto& [asker, done] : wanted.mapped().waiters) done(machine::Backend::Digest{position, **hex});
+                 });
   });
 }
 
