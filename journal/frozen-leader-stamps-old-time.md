@@ -49,8 +49,4 @@ to the answers, one round takes 800 ms, and so does the longest wait. The tests 
 
 ## What is left
 
-The frozen node's own plain reads are behind until it hears the log. Only a barrier for each read could change that, and that is what a strict read is.
-Nothing on its machine tells that time has passed, and the read may be the first thing to arrive. `tests/known/test_time.py` shows it.
-
-For a while the simulator froze a replica together with the nodes on its machine. No stamp was wrong, but in one seed a node that had stood for 549 ms was then cut off, and served for longer than 2 s.
-That is outside the assumption on a node's monotonic clock, and a node's clock no longer bears on a stamp, so only replicas are frozen again.
+The frozen node's [own plain reads](frozen-node-gives-stale-reads.md).

@@ -55,6 +55,15 @@ It was at 4 s, and stamps lagged by 5 s after a pause of 5 s. It is now at 10 mi
 clock is put right. The wrong answer now takes an outage of 10 minutes, and the price is paid by a jump of 4 s to 10 minutes while a replica is down.
 `Clocks.AStandstillDuringTheOnlyOthersPauseIsNotTakenForAJump` and `Clocks.KnownLimitAVeryLongStandstillDuringTheOthersPauseLooksLikeAJump` show the two sides.
 
+### The error blamed the load
+
+Those writes got "TRYAGAIN the cluster is overloaded", the nodes logged nothing, and `status` said that all was well if the clocks were under 2 s apart. A node now knows a dispute by a barrier
+whose two ends are over a second apart while the log is closed, so no message between members had to change. The error, its output and `status` name the cause
+(`WrongClocks.AWriteThatTwoReplicasCannotTimeIsToldWhy`, `Time.AJumpThatNoThirdClockCanOutvote...`).
+
+We looked again for a third opinion. A node that saw no gap agrees with the slower replica in both histories if it runs on that machine, and nothing tells whether two virtual machines share a host.
+The faster replica's own history has a gap in both. So the writes stay refused.
+
 ## Wrong guess
 
 A dead replica's last reading, carried on by the leader's clock, seemed a fair third opinion for 2 s. But if that clock is the slow one, it is only the leader's own opinion again:

@@ -17,7 +17,8 @@ ClockFaults::ClockFaults(Cluster& cluster)
       rng_(world_.rng()()),
       kind_(rng_.chance(0.25)  ? Kind::kRates
             : rng_.chance(0.5) ? Kind::kJumps
-                               : Kind::kWalls) {
+                               : Kind::kWalls),
+      wall_is_kept_(kind_ == Kind::kRates && rng_.chance(0.3)) {
   std::deque<Member>& group = kind_ != Kind::kWalls && rng_.chance(0.2) ? cluster.nodes() : cluster.replicas();
   wrong_ = &group[rng_.below(group.size())];
   sharing_ = {wrong_};
@@ -35,7 +36,7 @@ void ClockFaults::strike() {
     return set_wall(rng_.chance(0.6) ? *wrong_ : cluster_.node(rng_.below(cluster_.nodes().size())));
   }
   if (kind_ == Kind::kRates && rng_.chance(0.6)) return rng_.chance(0.5) ? drift() : freeze();
-  rng_.chance(0.3) ? set_wall(*wrong_) : jump();
+  rng_.chance(0.3) && !wall_is_kept_ ? set_wall(*wrong_) : jump();
 }
 
 void ClockFaults::set_wall(Member& member) {
@@ -59,16 +60,24 @@ void ClockFaults::drift() {
   for (Member* member : sharing_) member->machine.loop().set_drift(rate);
 }
 
-// A node's lease rests on its clock running through a pause, so only a replica's stands still.
 void ClockFaults::freeze() {
-  if (!wrong_->is_replica || !wrong_->machine.running() || wrong_->machine.paused()) return;
-  wrong_->pause();
-  const Instant frozen_at = wrong_->machine.loop().now();
+  std::map<Member*, Instant> frozen_at;
   const Duration length = world_.between(0us, rng_.chance(0.7) ? 600ms : 3s);
-  log_info("{} and its clocks stand still for {} ms", wrong_->machine.name(), length / 1ms);
+  for (Member* member : sharing_) {
+    if (!member->machine.running() || member->machine.paused()) continue;
+    log_info("{} and its clocks stand still for {} ms", member->machine.name(), length / 1ms);
+    member->pause();
+    frozen_at[member] = member->machine.loop().now();
+    if (!wall_is_kept_) member->standstills.emplace_back(world_.now(), world_.now() + length);
+  }
   world_.run_for(length);
-  wrong_->machine.loop().step_clocks(frozen_at - wrong_->machine.loop().now());
-  wrong_->resume();
+  for (Member* member : sharing_) {
+    if (!frozen_at.contains(member) || !member->machine.paused()) continue;
+    const Duration stood = member->machine.loop().now() - frozen_at[member];
+    member->machine.loop().step_clocks(-stood);
+    if (wall_is_kept_) member->machine.loop().step_wall_clock(stood);
+    member->resume();
+  }
 }
 
 // The delay grows by steps, so that no connection is given up, and then ends at once.

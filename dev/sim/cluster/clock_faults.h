@@ -31,6 +31,7 @@ class ClockFaults {
   World& world_;
   Rng rng_;
   Kind kind_;
+  bool wall_is_kept_;  // right, through a standstill, by a hypervisor
   Member* wrong_;
   std::vector<Member*> sharing_;  // it, and the nodes that run on its machine
   std::vector<std::pair<Bytes, Bytes>> slow_paths_;

@@ -1,5 +1,7 @@
 #include "sim/cluster/cluster.h"
 
+#include <ranges>
+
 #include "node/server/server.h"
 
 namespace lockstep::sim {
@@ -137,6 +139,14 @@ void Member::pause() { machine.pause(); }
 void Member::resume() {
   if (machine.paused()) disturbed_ = world_.now();
   machine.resume();
+}
+
+Duration Member::unaware_of(Duration time) const {
+  Duration stood{0};
+  for (const auto& [begin, end] : standstills | std::views::reverse) {
+    if (begin < time && end > std::max(time - 2s - stood, started)) stood += std::min(end, time) - begin;
+  }
+  return stood;
 }
 
 Cluster::Cluster(World& world, bool with_relays)

@@ -24,6 +24,10 @@ class Member {
     return !machine.running() || machine.paused() || stopping_ || disturbed_ >= time;
   }
 
+  // How much longer than 2 s its clocks took for the last 2 s before `time`, unknown to it. A plain read may be so much
+  // more behind.
+  Duration unaware_of(Duration time) const;
+
   log::Replica* replica() const;  // null unless it is one, and runs
   const raft::State* consensus() const {
     const raft::Core* core = replica() != nullptr ? replica()->consensus() : nullptr;
@@ -40,6 +44,7 @@ class Member {
   bool spare = false;  // no part of the cluster, so it cannot be started
   Duration started{0};
   uint64_t disks_lost = 0;
+  std::vector<std::pair<Duration, Duration>> standstills;  // from when to when, of all its clocks
   Bytes last_words;
 
  private:

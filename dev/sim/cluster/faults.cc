@@ -111,7 +111,7 @@ void Faults::disable_replica() {
     if (kind == 6 || both_ways) network.cut(name, other_name);
     if (kind == 7 || both_ways) network.cut(other_name, name);
     if (kind != 8) continue;
-    const Duration one_way = 300ms + slowness / 4;  // a nearer leader stays, and serves slowly
+    const Duration one_way = 110ms + slowness / 4;  // a nearer leader stays
     network.set_delay(name, other_name, {one_way, one_way});
     network.set_delay(other_name, name, {one_way, one_way});
   }

@@ -65,7 +65,7 @@ void Invariants::check_applied(const Member& node, const machine::Machine& machi
                      "{} differs from another node at position {}", node.machine.name(), stamp.position);
   }
   const auto next = applied_.upper_bound(stamp.position);
-  if (next == applied_.end() || now - next->second.first_at <= kStaleMax) return;
+  if (next == applied_.end() || now - next->second.first_at <= kStaleMax + node.unaware_of(now)) return;
   verdict_.require(node.node()->state() != feed::NodeState::kServing,
                    "{} serves without position {}, which another node applied {} ms ago", node.machine.name(),
                    next->first, (now - next->second.first_at) / 1ms);

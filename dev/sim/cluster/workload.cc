@@ -153,7 +153,8 @@ void Workload::read_any_length(Connection& connection) { read_length(connection,
 
 void Workload::read_length(Connection& connection, bool strict) {
   Ledger& ledger = ledgers_[rng_.below(ledgers_.size())];
-  const Duration fresh_as_of = strict ? now() : std::max(now() - 2s, cluster_.node(connection.node()).started);
+  const Member& node = cluster_.node(connection.node());
+  const Duration fresh_as_of = strict ? now() : std::max(now() - 2s - node.unaware_of(now()), node.started);
   const int64_t least = std::max(ledger.acknowledged_before(fresh_as_of), ledger.acknowledged_by(connection.node()));
   connection.send(strict ? Words{"STRICT", "LLEN", ledger.key()} : Words{"LLEN", ledger.key()},
                   [this, &connection, &ledger, least, strict](const Answer& answer) {
@@ -273,7 +274,7 @@ void Workload::check_lifetime(Connection& connection) {
 
 void Workload::look_at(Connection& connection, Lifetime& lifetime, bool strict) {
   const Words words = strict ? Words{"STRICT", "EXISTS", lifetime.key} : Words{"EXISTS", lifetime.key};
-  connection.send(words, [this, &lifetime, strict](const Answer& answer) {
+  connection.send(words, [this, &lifetime, strict, &node = cluster_.node(connection.node())](const Answer& answer) {
     if (!answer.is(Type::kInteger)) return;
     if (!strict && answer.value.number == 0) return;  // the node may not have it yet
     if (answer.value.number == 0) {
@@ -282,9 +283,10 @@ void Workload::look_at(Connection& connection, Lifetime& lifetime, bool strict) 
       lifetime.seen_gone = lifetime.seen_gone.value_or(now());
       return;
     }
-    verdict_.require(answer.sent <= lifetime.latest_end, "{} was there {} ms too late", lifetime.key,
-                     (answer.sent - lifetime.latest_end) / 1ms);
-    verdict_.require(answer.sent <= lifetime.seen_gone.value_or(answer.sent), "{} came back", lifetime.key);
+    const Duration sent = answer.sent - (strict ? 0us : node.unaware_of(answer.sent));
+    verdict_.require(sent <= lifetime.latest_end, "{} was there {} ms too late", lifetime.key,
+                     (sent - lifetime.latest_end) / 1ms);
+    verdict_.require(sent <= lifetime.seen_gone.value_or(sent), "{} came back", lifetime.key);
   });
 }
 

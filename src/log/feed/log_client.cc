@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/logging.h"
 #include "log/feed/branches.h"
 #include "log/feed/bypass.h"
 #include "log/feed/detour.h"
@@ -85,6 +86,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (unreachable_) return Intake::kUnreachable;
     return outlook_.full || outbox_.bytes() >= window_bytes_ ? Intake::kFull : Intake::kOpen;
   }
+  bool clocks_disagree() const override { return clocks_disagree_; }
   uint64_t propose(Bytes payload) override { return outbox_.propose(std::move(payload)); }
   void allow_packing() override { outbox_.allow_packing(); }
   void settle(uint64_t sequence) override {
@@ -110,6 +112,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     uint64_t ticket;
     bool by_shortcut;
     Instant at;
+    UnixMs wall;
     Position seen;  // an answer that is short of this comes from another history
   };
 
@@ -250,7 +253,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (!asks_.empty() && asks_.back().ticket == ticket && asks_.back().by_shortcut == by_shortcut) return asked_;
     if (asks_.size() == kAsksMax) asks_.pop_back();
     const Instant now = self_.loop.now();
-    asks_.push_back({++asked_, ticket, by_shortcut, now, self_.vitals.seen.position});
+    asks_.push_back({++asked_, ticket, by_shortcut, now, self_.loop.wall_ms(), self_.vitals.seen.position});
     if (!waiting_since_) waiting_since_ = now;
     return asked_;
   }
@@ -274,6 +277,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     if (uplink_->depth() == 1) relayed.outlook.shortcut = self_.caller.address;
     branches_.answer(relayed);
     outlook_ = answer.outlook;
+    note_dispute(answer);
     outbox_.set_members(outlook_.members);
     window_bytes_ = std::clamp(kClusterWindowBytes / std::max(1U, outlook_.members), kWindowBytesMin, kWindowBytesMax);
     gate_.on_answer(answer.ask, answer.commit);
@@ -281,6 +285,14 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     take_answer(answer, false);
     shortcut_.aim(shortcut_target());
     detour_.aim(uplink_->depth(), uplink_->parent(), shortcut_target());
+  }
+
+  void note_dispute(const Answer& answer) {
+    const UnixMs apart = answer.present - answer.time;
+    const bool disagree = answer.outlook.full && apart > raft::kDisagreementMax / 1ms;
+    if (std::exchange(clocks_disagree_, disagree) || !disagree) return;
+    log_warning("the replicas' clocks are {:.1f} s apart, so writes are refused; see `lockstep status`",
+                static_cast<double>(apart) / 1000);
   }
 
   void take_answer(const Answer& answer, bool by_shortcut) {
@@ -294,7 +306,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
     unreachable_ = false;
     commit_ = answer.commit;
     self_.caller.time = std::max(self_.caller.time, answer.time);
-    listener_.on_barrier({latest.number, latest.at, answer.commit, answer.time, answer.present});
+    listener_.on_barrier({latest.number, latest.at, answer.commit, answer.time, answer.present, latest.wall});
   }
 
   void watch() {
@@ -392,6 +404,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   Instant reported_at_;
   bool unreachable_ = true;
   Outlook outlook_;
+  bool clocks_disagree_ = false;
   TrimGate gate_;
   size_t window_bytes_ = kWindowBytesMax;
   Position checkpoint_wanted_ = 0;

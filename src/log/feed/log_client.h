@@ -29,8 +29,9 @@ struct Barrier {
   uint64_t number = 0;  // rising; an answer also stands for all lower numbers
   Instant asked;
   Position commit = 0;
-  UnixMs time = 0;     // no entry after `commit` is earlier
-  UnixMs present = 0;  // the latest that the time can have been then
+  UnixMs time = 0;        // no entry after `commit` is earlier
+  UnixMs present = 0;     // the latest that the time can have been then
+  UnixMs asked_wall = 0;  // `asked`, by this machine's wall clock
 };
 
 class LogClient {
@@ -65,6 +66,7 @@ class LogClient {
   // Whether to take a new write now. kUnreachable: no leader has answered for longer than a failover takes.
   enum class Intake : uint8_t { kOpen, kUnreachable, kFull };
   virtual Intake intake() const = 0;
+  virtual bool clocks_disagree() const { return false; }  // the replicas' do, and that is why it is kFull
   // Never refuses. Numbers the payload and sends it, again after each failover, until `settle` covers it.
   virtual uint64_t propose(Bytes payload) = 0;
   virtual void settle(uint64_t sequence) = 0;  // the roster has accepted this node's proposals up to here

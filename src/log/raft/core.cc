@@ -115,6 +115,11 @@ void Core::on_hung_up(const Address& from) {
   if (follower_ && follower_->leader() == from) heeded_until_ = pre_vote_at_ = state_.now.steady;
 }
 
+void Core::on_barrier(Instant asked, UnixMs present) {
+  state_.clock.hear_barrier(asked, present);
+  if (state_.now.steady - asked < kBeatInterval) state_.note_nearness();
+}
+
 void Core::on_loaded(const Address& to, Records records) {
   if (leader_) leader_->on_loaded(to, std::move(records));
 }

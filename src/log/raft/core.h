@@ -32,6 +32,7 @@ class Core {
   void on_loaded(const Address& to, Records records);          // empty if they are gone
   void on_testimony(const NodeStart& node, Incarnation candidate, const Witness& witness);
   void set_listed(std::vector<Address> replicas) { state_.listed = std::move(replicas); }
+  void on_barrier(Instant asked, UnixMs present);  // this replica's own, through the leader
   void set_room(uint64_t bytes) { state_.room = bytes; }
   void set_vouched(std::optional<Stamp> stored) { state_.vouched = stored; }
   void recover_no_sooner_than(Instant time) { state_.recover_from = time; }

@@ -12,6 +12,8 @@ constexpr size_t kInFlightBytesMax = 8 * kMiB;  // to one follower; when full, e
 constexpr size_t kInFlightAppendsMax = 1024;
 constexpr Duration kYieldRetryAfter = 30s;  // a handover that fails stops writes for a while
 constexpr Duration kRoundTripMax = 500ms;   // a write may take three
+// Beyond this a leader that was near makes way, since the others may still be near each other.
+constexpr Duration kRoundTripBorne = 200ms;
 constexpr Duration kFarFor = 3s;
 constexpr size_t kRoundsMax = 256;
 constexpr size_t kRoundStartsMax = 4096;
@@ -119,15 +121,20 @@ void Leader::time_majority() {
   const uint64_t answered = reached_by_majority(round_, [](const Peer& peer) { return peer.last_ack.round; });
   const size_t unanswered = std::min<uint64_t>(round_ - std::min(answered, round_), round_starts_.size());
   const Instant now = state_.now.steady;
-  if (unanswered == 0 || now - round_starts_[round_starts_.size() - unanswered] < kRoundTripMax) {
+  const bool may_make_way = state_.ways_to_make > 0 && sound_followers() >= state_.majority();
+  const Duration waited = unanswered == 0 ? 0us : now - round_starts_[round_starts_.size() - unanswered];
+  if (unanswered == 0 && established()) state_.note_nearness();
+  if (waited < (may_make_way ? kRoundTripBorne : kRoundTripMax)) {
     far_since_.reset();
   } else if (!far_since_) {
     far_since_ = now;
+  } else if (now - *far_since_ > kFarFor && !std::exchange(too_far_, true) && may_make_way) {
+    --state_.ways_to_make;
   }
 }
 
 bool Leader::has_quorum() const {
-  if (far_since_ && state_.now.steady - *far_since_ > kFarFor) return false;
+  if (too_far_) return false;
   // A voter in a recovery may need long to reach the entry that makes it trusted. A peer not yet heard gets one period.
   return reached_by_majority(1, [&](const Peer& peer) {
            const bool counts =

@@ -119,7 +119,8 @@ class Leader {
   enum class Demand : uint8_t { kNone, kPatient, kUrgent } demand_ = Demand::kNone;
   uint64_t round_ = 0;
   std::deque<Instant> round_starts_;  // of the newest rounds
-  std::optional<Instant> far_since_;  // a majority answers, but too late for any write
+  std::optional<Instant> far_since_;  // a majority answers, but too late
+  bool too_far_ = false;
   struct Round {
     uint64_t number;
     Instant began;

@@ -11,8 +11,6 @@ constexpr Duration kWordLife = 2s;
 // For moving time or holding it back. An older word may be of a clock that was put right since, or of a dead replica.
 constexpr Duration kFreshFor = 200ms;
 constexpr Duration kCastingVotePatience = 500ms;
-// Up to this far apart, writes wait for the slower clock. Beyond it they would miss their deadline.
-constexpr Duration kDisagreementMax = 1s;
 constexpr Duration kDisputePatience = 750ms;  // for a jump to be recognised, or another replica to answer
 // Log time that is ahead waits for the wall clocks. If that would make keys too late, it runs a tenth slow instead.
 constexpr Duration kStandStillMax = 1s;

@@ -20,6 +20,8 @@
 namespace lockstep::raft {
 
 constexpr Duration kTimeLagMax = 75ms;
+// Up to this far apart, writes wait for the slower clock. Beyond it they would miss their deadline.
+constexpr Duration kDisagreementMax = 1s;
 
 class LogClock {
  public:

@@ -67,6 +67,7 @@ struct State {
   Stamp admitted;  // the entry that made it trusted
   Roll roll;
   std::optional<Stamp> vouched;  // the last that it stored while trusted, if it is known still to have that
+  int ways_to_make = 0;  // as a far leader
   Instant recover_from;          // it stands in no recovery before
   Position synced;               // the log is on this disk up to here
   Position trimmable = 0;        // a majority of data nodes has checkpointed this far
@@ -82,6 +83,9 @@ struct State {
   const std::vector<Address>& replicas() const { return log.latest().replicas; }
   size_t majority() const { return majority_of(replicas().size()); }
   Duration jitter(Duration most) { return Duration(rng.below(most.count())); }
+
+  // To a majority, or to the leader. If it becomes far, it may win once more while another replica restarts.
+  void note_nearness() { ways_to_make = 2; }
 
   // Takes a later term. A new epoch also means a new incarnation, untrusted and with no commit position.
   void enter(Term later);

@@ -20,14 +20,14 @@ raft::Planted planted(io::Chaos& chaos) {
 }  // namespace
 
 Driver::Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, Storage& storage, Storage::Stored stored,
-               Counters& counters, Task damaged)
+               Counters& counters, Instant started, Task damaged)
     : env_(env),
       endpoint_(endpoint),
       options_(options),
       storage_(storage),
       counters_(counters),
       damaged_(std::move(damaged)),
-      home_(env, options, storage.cluster()),
+      home_(env, options, storage.cluster(), started),
       core_(options.address, stored.hard_state, std::move(stored.log), now(), env.loop.entropy(), planted(env.chaos)),
       peers_(env.loop, endpoint, core_, [this] { wake(); }),
       branches_(env.loop, endpoint, options.zone, core_.log().tail(), kStrandedAfter),
@@ -138,7 +138,7 @@ void Driver::follow_role() {
         env_.loop, endpoint_, branches_, options_.address, Bytes(leader), [this] { node_service_.offer_to_all(); },
         [this](Instant asked, UnixMs present) {
           wake();
-          core_.clock().hear_barrier(asked, present);
+          core_.on_barrier(asked, present);
         });
   }
   if (!sequencer_ && core_.leader() != nullptr) {
@@ -249,7 +249,10 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   standing.log_bytes = storage_.bytes();
   standing.awaited = core_.awaited();
   standing.counters.bytes_replicated = peers_.bytes_sent();
-  if (core_.leader() != nullptr) standing.heard = core_.leader()->heard();
+  if (core_.leader() != nullptr) {
+    standing.heard = core_.leader()->heard();
+    standing.clocks_disagree = state.clock.disputed();
+  }
   if (sequencer_) {
     standing.full = sequencer_->member_manager().outlook().full;
     standing.checkpoint_wanted = sequencer_->member_manager().outlook().checkpoint_wanted;

@@ -16,7 +16,7 @@ class Driver final : private NodeService::Host {
  public:
   // `damaged` is called when a read finds the disk corrupt. It must not destroy the driver at once.
   Driver(io::Env& env, wire::Endpoint& endpoint, const Options& options, Storage& storage, Storage::Stored stored,
-         Counters& counters, Task damaged);
+         Counters& counters, Instant started, Task damaged);
 
   void on_synced(size_t writes);
   void describe(Standing& standing, bool with_nodes);

@@ -216,6 +216,15 @@ TEST_P(FormerLog, CopiedDirectoriesWaitForTheOriginalsMementosOnlyOnce) {
   EXPECT_TRUE(cluster().settles_within(2s));
 }
 
+TEST_P(FormerLog, NothingIsAddedToThatWait) {
+  begin();
+  for (sim::Machine* machine : replicas()) machine->kill();
+  for (size_t i = 0; i < 3; ++i) move_to_another_machine(i);
+  for (size_t i = 0; i < 3; ++i) node(i).restart();
+  EXPECT_FALSE(cluster().poll_until([&] { return cluster().leader().has_value(); }, 7900ms));
+  EXPECT_TRUE(cluster().settles_within(600ms));
+}
+
 TEST_P(FormerLog, TwoCopiesOfOneDirectoryAreNotHalfOfTheNodes) {
   begin();
   world().run_for(1s);

@@ -10,7 +10,7 @@ constexpr View kFileName = "home";
 
 }  // namespace
 
-Home::Home(io::Env& env, const Options& options, ClusterId cluster) {
+Home::Home(io::Env& env, const Options& options, ClusterId cluster, Instant started) {
   if (options.directory_id == 0) return;
   const Bytes here = serialize(options.directory_id);
   const Result<Bytes> last = io::read_sealed(env.disk, options.directory, kFileName);
@@ -26,12 +26,12 @@ Home::Home(io::Env& env, const Options& options, ClusterId cluster) {
   }
   log_info("{} was copied, or its machine has restarted, so this replica leads no recovery for {} s", options.directory,
            kMementosExpireWithin / 1s);
-  settled_at_ = env.loop.now() + kMementosExpireWithin;
+  settled_at_ = started + kMementosExpireWithin;  // the time that it took to read the log counts
   settle_ = env.loop.alarm([this, &loop = env.loop, move_in] {
     writer_ = loop.worker("log-home", io::Urgency::kPrompt);
     writer_->run(move_in, [] {});
   });
-  settle_->after(kMementosExpireWithin);
+  settle_->after(std::max(settled_at_ - env.loop.now(), 0us));
 }
 
 }  // namespace lockstep::log

@@ -9,7 +9,7 @@ namespace lockstep::log {
 
 class Home {
  public:
-  Home(io::Env& env, const Options& options, ClusterId cluster);  // blocks
+  Home(io::Env& env, const Options& options, ClusterId cluster, Instant started);  // blocks
 
   Instant settled_at() const { return settled_at_; }
 

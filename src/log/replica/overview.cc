@@ -158,6 +158,13 @@ void Overview::explain_no_leader(std::vector<Bytes>& problems) const {
 }
 
 void Overview::explain_replicas(std::vector<Bytes>& problems) const {
+  const bool disputed = leader_ != nullptr && leader_->clocks_disagree.value_or(false);
+  if (disputed) {
+    problems.emplace_back(
+        "Writes are refused, because the clocks of the replicas that answer disagree. Start the other replicas, or "
+        "set the wrong clock right.");
+  }
+  const UnixMs error_noted = disputed ? raft::kDisagreementMax / 2ms : kClockErrorNoted;
   for (const auto& [address, standing] : survey_) {
     const bool member =
         best_ == nullptr || std::ranges::count(best_->replicas, standing.ok() ? standing->address : address) > 0;
@@ -179,7 +186,7 @@ void Overview::explain_replicas(std::vector<Bytes>& problems) const {
     } else if (leader_ != nullptr && !standing->trusted) {
       problems.push_back(fmt::format("Replica {} is catching up, at position {}, and does not vote yet.", address,
                                      standing->last.position));
-    } else if (leader_ != nullptr && std::abs(standing->wall_time - leader_->log_time) > kClockErrorNoted) {
+    } else if (leader_ != nullptr && std::abs(standing->wall_time - leader_->log_time) > error_noted) {
       problems.push_back(fmt::format(
           "The clock of {} is {:+.1f} s from log time. Set the replicas' clocks right: writes wait while no "
           "majority agrees, and a majority of wrong clocks would expire keys early or late.",

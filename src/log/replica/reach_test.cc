@@ -120,6 +120,23 @@ TEST_P(Reach, ALeaderThatDriftsOutOfReachStepsDown) {
   EXPECT_TRUE(cluster().settles_within(1s));
 }
 
+TEST_P(Reach, OneThatIsMerelyFarMakesWayButNotForEverIfAllAre) {
+  for (const size_t far : {1, 3}) {
+    begin();
+    const size_t first = leader();
+    for (Duration one_way = 0ms; one_way <= 160ms; one_way += 10ms) {
+      for (size_t i = 0; i < far; ++i) set_distance(replica(first + i).name(), one_way);
+      world().run_for(20ms);
+    }
+    world().run_for(far == 1 ? 5s : 40s);
+    if (far == 1) EXPECT_NE(leader(), first);
+    const raft::Term term = cluster().standing(leader())->term;
+    EXPECT_TRUE(cluster().settles_within(far == 1 ? 1s : 5s));
+    world().run_for(20s);
+    EXPECT_EQ(cluster().standing(leader())->term, term);
+  }
+}
+
 TEST_P(Reach, AReplicaThatReachesAllRecoversThoughABetterPlacedOneCannot) {
   begin({.nodes = 1});
   const size_t first = leader();

@@ -103,7 +103,7 @@ class LogReplica final : public Replica {
              stored.log.last().position);
     endpoint_.set_cluster(storage_->cluster());
     callers_.remove_if([](const Caller& caller) { return caller.serve == &LogReplica::on_hello; });
-    driver_.emplace(env_, endpoint_, options_, *storage_, std::move(stored), counters_,
+    driver_.emplace(env_, endpoint_, options_, *storage_, std::move(stored), counters_, started_,
                     [this] { reopen_->next_turn(); });
     if (given_.retain_bytes_max > given_.retain_bytes) fit_retention();
   }
@@ -177,7 +177,10 @@ class LogReplica final : public Replica {
             [&](const Inquire& inquire) {
               if (driver_ && driver_->disk_hangs()) return outcome(absl::UnavailableError("its disk hangs"));
               Standing own = standing(inquire.with_nodes);
-              if (caller.channel.link().peer_dialect() == 0) own.heard.reset();
+              if (caller.channel.link().peer_dialect() == 0) {
+                own.heard.reset();
+                own.clocks_disagree.reset();
+              }
               return AdminReply(std::move(own));
             },
             [&](const Form& order) { return outcome(form(order, true)); },

@@ -57,7 +57,9 @@ bool Sequencer::congested() const { return gathered_bytes_ > kGatheredBytesMax; 
 void Sequencer::heed_dispute() {
   if (std::exchange(disputed_, core_.clock().disputed()) == disputed_) return;
   if (!disputed_) return log_info("the replicas agree on the time again");
-  log_warning("the clocks of the replicas that answer disagree, so writes are refused until a majority agrees");
+  log_warning(
+      "the clocks of the replicas that answer disagree, so writes are refused until a majority agrees. Start the "
+      "replicas that are down, or set the clock right that `lockstep status` names");
   dropped_ = true;
   gathered_.clear();
   gathered_bytes_ = unsealed_bytes_ = sealed_runs_ = narrowed_runs_ = ready_runs_ = 0;

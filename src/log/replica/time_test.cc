@@ -102,5 +102,24 @@ TEST_P(Time, TwoClocksThatDriftApartStampNothingWrongAndKeepLeases) {
   }
 }
 
+TEST_P(Time, AJumpThatNoThirdClockCanOutvoteIsNamedAsTheCauseUntilItIsPutRight) {
+  for (const Duration jump : {1500ms, 5000ms, 500'000ms}) {
+    for (const size_t wrong : {0, 1}) {
+      begin();
+      const size_t first = leader();
+      replica(first + 2).kill();
+      replica(first + wrong).loop().step_clocks(jump);
+      world().run_for(3s);
+      const feed::LogClient& client = cluster().node(0)->client();
+      EXPECT_TRUE(client.clocks_disagree());
+      EXPECT_THAT(report(), ::testing::HasSubstr("Writes are refused, because the clocks"));
+      EXPECT_THAT(report(), ::testing::HasSubstr("The clock of " + replica(first + wrong).name()));
+      replica(first + wrong).loop().set_wall_error(0s);
+      expect_service_on_time();
+      EXPECT_FALSE(client.clocks_disagree());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::log

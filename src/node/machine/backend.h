@@ -105,6 +105,7 @@ class Backend {
 
   // Why a new write must be refused now, if it must.
   virtual std::optional<Refusal> refusal() = 0;
+  virtual View hindrance() const { return {}; }  // the cause of a kTryAgain, if that is not load
   // Whether so much is on its way to the log that each connection should send only a little more.
   virtual bool crowded() { return false; }
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. Every

@@ -84,6 +84,10 @@ std::optional<machine::Refusal> Node::refusal() {
   return std::nullopt;
 }
 
+View Node::hindrance() const {
+  return log_ && log_->clocks_disagree() ? "the clocks of the log replicas disagree; see `lockstep status`" : "";
+}
+
 bool Node::crowded() {
   machine::Machine& machine = copy_->machine();
   const size_t share = kClusterOperationsMax / std::max<size_t>(machine.state().roster.seats().size(), 1);

@@ -3,9 +3,13 @@
 // A barrier that was asked for at local time t and has been applied proves that the copy holds every write
 // acknowledged before t. Time runs from the asking: an answer that sat in a socket through a pause proves nothing
 // newer. A barrier that has not been applied proves the same if no other node had applied it either (vouchers.h).
+//
+// A machine may stand still together with its monotonic clock. So the lease also ends by the wall clock, which a
+// hypervisor may put right, and by any log time that is heard.
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "log/feed/log_client.h"
 
@@ -15,10 +19,13 @@ class Lease {
  public:
   static constexpr Duration kLength = 1850ms;  // the promise is 2 s; the rest covers clocks that run at different rates
 
-  explicit Lease(Instant now) : valid_from_(now), last_contact_(now) {}
+  explicit Lease(
+      Instant now, std::function<UnixMs()> wall = [] { return 0; })
+      : wall_(std::move(wall)), valid_from_(now), last_contact_(now) {}
 
   void on_barrier(const feed::Barrier& barrier, Instant now) {
     last_contact_ = barrier.asked;
+    contact_wall_ = barrier.asked_wall;
     clock_origin_ = Duration(std::chrono::milliseconds(barrier.time)) - now.time_since_epoch();
     doubt_ = now - barrier.asked + std::chrono::milliseconds(std::max<UnixMs>(barrier.present - barrier.time, 0));
     if (barrier.asked < valid_from_) return;
@@ -29,12 +36,15 @@ class Lease {
     unapplied_.push_back(barrier);
   }
 
+  void on_entry(UnixMs time) { entry_time_ = time; }
+
   // Returns the number of the last barrier that this position satisfies, if there is a new one.
   std::optional<uint64_t> on_applied(Position position) {
     std::optional<uint64_t> number;
     for (; !unapplied_.empty() && unapplied_.front().commit <= position; unapplied_.pop_front()) {
       number = unapplied_.front().number;
       until_ = unapplied_.front().asked + kLength;
+      rest_on(unapplied_.front());
     }
     if (!begun_ && until_ > last_contact_) {
       begin_by_ = std::min(begin_by_, last_contact_ + kClosingInMax);
@@ -46,7 +56,9 @@ class Lease {
   // No node had applied anything that the copy lacks while the log ended at or before this position.
   void on_vouched(Position position) {
     for (const feed::Barrier& barrier : unapplied_) {
-      if (barrier.commit <= position) vouched_until_ = std::min(barrier.asked + kLength, until_ + kVouchedMax);
+      if (barrier.commit > position) continue;
+      vouched_until_ = std::min(barrier.asked + kLength, until_ + kVouchedMax);
+      rest_on(barrier);
     }
   }
 
@@ -61,7 +73,7 @@ class Lease {
     valid_from_ = now;
   }
 
-  bool is_current(Instant now) const { return begun_ && now < std::max(until_, vouched_until_); }
+  bool is_current(Instant now) const { return begun_ && now < std::max(until_, vouched_until_) && !outlived(now); }
   feed::NodeState state(Instant now) const {
     if (is_current(now) && !withheld_) return feed::NodeState::kServing;
     return hears_log(now) ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
@@ -77,7 +89,9 @@ class Lease {
   }
   // By at most this. Another node may show a key as expired that much sooner, and it must not come back here.
   int64_t log_time_doubt_ms(Instant now) const {
-    return (doubt_ + (now - last_contact_) / kDriftDivisor) / 1ms + kRoundingMs;
+    const Duration passed = now - last_contact_;
+    const Duration missed = std::chrono::milliseconds(wall_() - contact_wall_) - passed;
+    return (doubt_ + std::max(passed / kDriftDivisor, missed)) / 1ms + kRoundingMs;
   }
 
  private:
@@ -89,9 +103,21 @@ class Lease {
   static constexpr int kDriftDivisor = 16;  // this machine's clock may run so much slow
   static constexpr size_t kUnappliedMax = 4096;
 
+  void rest_on(const feed::Barrier& barrier) {
+    if (barrier.asked >= basis_.asked) basis_ = barrier;
+  }
+  bool outlived(Instant now) const {
+    const UnixMs by_log = std::max(log_time(now), entry_time_) - std::max(basis_.time, basis_.present);
+    return std::max(wall_() - basis_.asked_wall, by_log) >= kLength / 1ms;
+  }
+
+  std::function<UnixMs()> wall_;
+  feed::Barrier basis_;  // the latest that has renewed the lease
+  UnixMs entry_time_ = 0;
   std::deque<feed::Barrier> unapplied_;
   Instant valid_from_;
   Instant last_contact_;
+  UnixMs contact_wall_ = 0;
   Instant until_;
   Instant vouched_until_;
   bool begun_ = false;

@@ -63,6 +63,39 @@ TEST(Lease, OnceRevokedItIgnoresBarriersThatWereAskedBefore) {
   EXPECT_EQ(lease.state(kStart + 20ms), NodeState::kCatchingUp);
 }
 
+TEST(Lease, EndsByTheWallClockIfTheOtherStoodStill) {
+  UnixMs wall = 50'000;
+  Lease lease(kStart, [&] { return wall; });
+  lease.on_barrier({.asked = kStart, .commit = 10, .asked_wall = wall}, kStart);
+  lease.on_applied(10);
+  ASSERT_EQ(lease.state(kStart), NodeState::kServing);
+  wall += 1000;
+  EXPECT_GE(lease.log_time_doubt_ms(kStart), 1000);
+  wall += 1000;
+  EXPECT_NE(lease.state(kStart + 1ms), NodeState::kServing);
+  lease.on_barrier({.asked = kStart + 1ms, .commit = 10, .asked_wall = 50'001}, kStart + 2ms);  // it was on its way
+  lease.on_applied(10);
+  EXPECT_NE(lease.state(kStart + 2ms), NodeState::kServing);
+  lease.on_barrier({.asked = kStart + 3ms, .commit = 10, .asked_wall = wall}, kStart + 4ms);
+  lease.on_applied(10);
+  EXPECT_EQ(lease.state(kStart + 4ms), NodeState::kServing);
+}
+
+TEST(Lease, EndsByTheFirstWordOfTheLogIfBothClocksStoodStill) {
+  for (const bool entry : {false, true}) {
+    Lease lease(kStart);
+    lease.on_barrier({.asked = kStart, .commit = 10, .time = 100'000, .present = 100'000}, kStart);
+    lease.on_applied(10);
+    ASSERT_EQ(lease.state(kStart), NodeState::kServing);
+    const feed::Barrier later{.asked = kStart + 1ms, .commit = 20, .time = 102'000, .present = 102'000};
+    entry ? lease.on_entry(102'000) : lease.on_barrier(later, kStart + 2ms);
+    EXPECT_EQ(lease.state(kStart + 2ms), NodeState::kCatchingUp);
+    lease.on_barrier(later, kStart + 2ms);
+    lease.on_applied(20);
+    EXPECT_EQ(lease.state(kStart + 2ms), NodeState::kServing);
+  }
+}
+
 TEST(Lease, LogTimeGoesOnFromTheLastBarrier) {
   Lease lease(kStart);
   EXPECT_EQ(lease.log_time(kStart), 0);

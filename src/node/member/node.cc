@@ -28,7 +28,7 @@ Node::Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<voi
       options_(std::move(options)),
       on_fatal_(std::move(on_fatal)),
       lease_runs_from_receipt_(env.chaos.planted("lease-from-receipt")),
-      lease_(env.loop.now()),
+      lease_(env.loop.now(), [&loop = env.loop] { return loop.wall_ms(); }),
       ticker_(env.loop.alarm([this] { tick(); })),
       rejoiner_(env.loop.alarm([this] { rejoin(); })),
       stepper_(env.loop.alarm([this] { (this->*next_step_)(); })) {
@@ -214,6 +214,7 @@ void Node::rejoin() {
 }
 
 void Node::on_entry(feed::Entry entry) {
+  lease_.on_entry(entry.time);
   if (replacing_ == Replacing::kTryingLog && entry.position == 1) return rebuild_from_log();
   // On a small disk, far less than a tick's writes can fill what room there is.
   if (bytes_since_disk_fit_ += entry.bytes; bytes_since_disk_fit_ > options_.self.disk_bytes / 256) fit_disk();

@@ -30,6 +30,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void prefetch(const machine::Request& request) override;
   void expect_keys(int database, std::span<const uint64_t> hashes) override;
   std::optional<machine::Refusal> refusal() override;
+  View hindrance() const override;
   bool crowded() override;
   void submit(const machine::Request& request, uint64_t ticket) override;
   uint64_t request_barrier() override;

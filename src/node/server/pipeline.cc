@@ -228,6 +228,7 @@ Flow Connection::refuse(Refusal cause, View text) {
 
 Bytes Connection::refusal_reply(Refusal cause, View text) {
   ++clients_.counters.refused;
+  if (text.empty() && cause == Refusal::kTryAgain) text = clients_.backend.hindrance();
   return error_reply(refusals_.refuse(cause, text, inbox_.offset(), inbox_.received(), clients_.loop.now()));
 }
 
