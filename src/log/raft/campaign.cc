@@ -12,6 +12,8 @@ constexpr Duration kOpinionLife = 400ms;
 constexpr Duration kAskAgainSoonest = 10ms;
 constexpr Duration kAskAgainLatest = 100ms;
 constexpr Duration kDeferToBetterFor = 200ms;  // a better-placed replica gets this long to stand first
+// Far replicas hear of each other too late for that, and would split the vote every time. This outlasts a round trip.
+constexpr Duration kDeferAfterLossFor = 700ms;
 // A recovery without some replica waits this long, since that replica may be trusted and only slow to answer. So does
 // one without the nodes, since a later set of replicas may be about to call.
 constexpr Duration kWitnessesAfter = 700ms;
@@ -100,7 +102,7 @@ bool PreVoter::may_be_former_set() const {
 }
 
 std::optional<PreVoter::Plan> PreVoter::plan() {
-  const Instant could_since = std::exchange(could_recover_since_, std::nullopt).value_or(state_.now.steady);
+  const Instant could_since = std::exchange(could_stand_since_, std::nullopt).value_or(state_.now.steady);
   if (!state_.log.latest().has_replica(state_.self)) return std::nullopt;
   const Stamp last = state_.log.last();
   const auto agrees = [&](const Address& replica) {
@@ -132,7 +134,9 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
   const Duration waited = state_.now.steady - began_;
   const Term term = state_.term();
   if (state_.trusted && trusted_willing >= state_.majority()) {
-    if (outranked_by_trusted && waited < kDeferToBetterFor) return std::nullopt;
+    could_stand_since_ = could_since;
+    const bool defers = has_lost_ ? state_.now.steady - could_since < kDeferAfterLossFor : waited < kDeferToBetterFor;
+    if (outranked_by_trusted && defers) return std::nullopt;
     return Plan{{term.epoch, term.round + 1}, trusted_willing};
   }
   const bool election_likely = trusted >= state_.majority() && waited < (outranked ? 2 : 1) * kStalemateAfter;
@@ -145,8 +149,10 @@ std::optional<PreVoter::Plan> PreVoter::plan() {
     return std::nullopt;
   }
   // The node that was awaited calls all replicas at once, and they would split the vote.
-  could_recover_since_ = could_since;
-  if (outranked && state_.now.steady - could_since < kWitnessesAfter) return std::nullopt;
+  // One with a backlog on its disk would be long in committing anything.
+  could_stand_since_ = could_since;
+  if ((outranked || state_.synced < last.position) && state_.now.steady - could_since < kWitnessesAfter)
+    return std::nullopt;
   uint32_t epoch = term.epoch;
   for (const auto& [node, witness] : state_.in_touch) epoch = std::max(epoch, witness.epoch);
   return Plan{{epoch + 1, 0}, willing};

@@ -11,7 +11,9 @@ namespace lockstep::raft {
 
 class PreVoter {
  public:
-  explicit PreVoter(State& state) : state_(state), began_(state.now.steady), ask_at_(began_) {}
+  // `has_lost`: it has stood in vain since the last leader.
+  PreVoter(State& state, bool has_lost)
+      : state_(state), has_lost_(has_lost), began_(state.now.steady), ask_at_(began_) {}
 
   void on_opinion(const Address& from, const Opinion& opinion);
   void flush();
@@ -44,9 +46,10 @@ class PreVoter {
   bool may_be_former_set() const;  // once every replica has answered
 
   State& state_;
+  bool has_lost_;
   Instant began_;
   Instant ask_at_;
-  std::optional<Instant> could_recover_since_;
+  std::optional<Instant> could_stand_since_;
   std::map<Address, Heard> opinions_;
 };
 

@@ -241,7 +241,7 @@ void Core::advance() {
   if (candidate_ && candidate_->gave_up()) step_down(0us);
   if (follower_) {
     follower_->flush();
-    if (!pre_voter_ && state_.now.steady >= pre_vote_at_) pre_voter_.emplace(state_);
+    if (!pre_voter_ && state_.now.steady >= pre_vote_at_) pre_voter_.emplace(state_, candidacies_ > 0);
   }
   if (pre_voter_) {
     pre_voter_->flush();

@@ -67,7 +67,7 @@ struct State {
   Stamp admitted;  // the entry that made it trusted
   Roll roll;
   std::optional<Stamp> vouched;  // the last that it stored while trusted, if it is known still to have that
-  int ways_to_make = 0;  // as a far leader
+  int ways_to_make = 0;          // as a far leader
   Instant recover_from;          // it stands in no recovery before
   Position synced;               // the log is on this disk up to here
   Position trimmable = 0;        // a majority of data nodes has checkpointed this far

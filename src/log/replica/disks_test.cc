@@ -77,6 +77,19 @@ TEST_P(Disks, OneThatIsSlowAndFarBehindIsNotWaitedFor) {
   }
 }
 
+TEST_P(Disks, OneWithABacklogDoesNotLeadTheRecoveryThatIsToPassItOver) {
+  for (const size_t slow : {1, 2}) {
+    begin();
+    const size_t first = leader();
+    replica(first + slow).disk().timing().sync = {2900ms, 2900ms};
+    write_megabytes(3);
+    replica(first + 3 - slow).restart();
+    world().run_for(8s);
+    EXPECT_NE(cluster().leader(), (first + slow) % 3);
+    EXPECT_TRUE(cluster().settles_within(1s));
+  }
+}
+
 TEST_P(Disks, ALeaderWithABacklogOnItsOwnMakesWay) {
   begin();
   const size_t first = leader();

@@ -137,6 +137,18 @@ TEST_P(Reach, OneThatIsMerelyFarMakesWayButNotForEverIfAllAre) {
   }
 }
 
+TEST_P(Reach, TwoThatAreFarApartDoNotSplitTheVoteAgainAndAgain) {
+  for (Duration one_way = 110ms; one_way <= 200ms; one_way += 10ms) {
+    SCOPED_TRACE(one_way / 1ms);
+    begin();
+    const size_t first = leader();
+    set_distance(replica(first + 1).name(), one_way);
+    world().run_for(2s);
+    replica(first).kill();
+    EXPECT_TRUE(cluster().poll_until([&] { return cluster().leader().has_value(); }, 5s));
+  }
+}
+
 TEST_P(Reach, AReplicaThatReachesAllRecoversThoughABetterPlacedOneCannot) {
   begin({.nodes = 1});
   const size_t first = leader();
