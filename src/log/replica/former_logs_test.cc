@@ -202,6 +202,7 @@ TEST_P(FormerLog, NorDoThoseThatWereGivenUpForARebuild) {
   const auto old = replicas();
   for (sim::Machine* machine : old) machine->kill();
   for (size_t i = 0; i < 3; ++i) cluster().replace_replica(i);
+  cluster().ledger().promised.clear();  // the rebuild's own entry knows nothing of the absent node's last barrier
   ASSERT_EQ(cluster().rebuild().status(), Status());
   EXPECT_FALSE(lead_a_stale_node_after(0s, old));
 }
