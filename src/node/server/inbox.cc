@@ -3,9 +3,10 @@
 namespace lockstep::server {
 namespace {
 
-// A stated length is believed, to spare copies, only once a good part of it has come. The next request may follow.
+// A stated length is believed, to spare copies, only once a good part of it has come: unused room is not counted, and
+// thousands of small pieces of it would be resident all the same. The next request may follow.
 size_t room_for(size_t bytes, size_t awaited_bytes) {
-  const bool believed = awaited_bytes > bytes && bytes >= std::min(awaited_bytes / 16, 2 * Inbox::kChunkBytes);
+  const bool believed = awaited_bytes > bytes && bytes >= std::min(awaited_bytes / 2, 2 * Inbox::kChunkBytes);
   return believed ? awaited_bytes + std::min(awaited_bytes / 8, Inbox::kChunkBytes) : bytes;
 }
 

@@ -28,7 +28,7 @@ class Inbox {
   void take(size_t bytes) { rest_.remove_prefix(bytes); }
   uint64_t offset() const { return received_ - rest_.size(); }
   uint64_t received() const { return received_; }
-  size_t held_bytes() const { return buffer_.size(); }  // room that was never written to is not resident
+  size_t held_bytes() const { return buffer_.size(); }
 
  private:
   void append(View chunk, size_t awaited_bytes);
