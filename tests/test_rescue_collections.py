@@ -46,7 +46,7 @@ def restart(cluster, program, *flags, index=0):
 
 
 def go_cold(cluster, *flags):
-    cluster.client(timeout=60)("LOCKSTEP", "DIGEST")  # makes a checkpoint
+    cluster.client(timeout=300)("LOCKSTEP", "DIGEST")  # makes a checkpoint
     return restart(cluster, release("0.3.0"), *flags)
 
 

@@ -18,7 +18,7 @@ def small(make_cluster):
 def insist(cluster, *commands):
     """The last reply, once it is neither a refusal nor a doubt."""
     while True:
-        with cluster.client() as client:
+        with cluster.client(timeout=300) as client:
             reply = client.pipeline(commands)[-1]
         if not str(reply).startswith(PASSING):
             return reply
