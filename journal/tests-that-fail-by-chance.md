@@ -16,6 +16,9 @@ Each run noted its slowest reply and the share of each `wait_until` that it had 
 
 Only the first three were seen to fail or nearly so. The others were found by reading.
 
+`test_a_large_board_is_copied_and_trimmed_in_256_mb` has two writes of about 0.7 s each, and missed their deadline in 2 of 7 runs, both at a load of over 100. As in `test_work_limit.py`,
+they are now sent again under `ONCE`, and the first try must have the answer unless the node was seen to be starved.
+
 **The history test beside a wrong clock** failed once in 38 runs. The leader was killed, and within the next second another replica's clocks
 jumped twice by a second. Two clocks cannot outvote each other, so writes were refused, as documented, while the test waited for
 a recovery that needed the third replica. The jumps are as they were. If one of under 10 minutes has come since a replica went away, and there is a leader but no write

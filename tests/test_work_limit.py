@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from harness import Cluster
-from harness.busy_machine import Starvation, outcome
+from harness.busy_machine import outcome, outcome_in_time
 
 KEYS = 100_000
 FILL = "for i = 1, ARGV[1] do redis.call('SADD', KEYS[1], i) end return redis.call('SCARD', KEYS[1])"
@@ -22,15 +22,6 @@ def cluster(tmp_path_factory):
 
 def figures(cluster, name):
     return [int(re.search(rf"{name}:(\d+)", node.client()("INFO", "lockstep").decode())[1]) for node in cluster.nodes]
-
-
-def outcome_in_time(cluster, client, *command):
-    """The first try has it, unless the machine was starved."""
-    passing_errors = []
-    with Starvation(cluster) as starvation:
-        reply = outcome(client, *command, passing_errors=passing_errors)
-    assert starvation.seen or not passing_errors
-    return reply
 
 
 def test_just_under_the_limit_all_of_it_happens_and_just_over_nothing(cluster):

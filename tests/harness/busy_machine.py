@@ -59,3 +59,12 @@ def outcome(client: Client, *command: Argument, passing_errors: Optional[list[Er
         assert time.monotonic() < end, reply
         if passing_errors is not None:
             passing_errors.append(reply)
+
+
+def outcome_in_time(cluster: Cluster, client: Client, *command: Argument) -> Any:
+    """The first try has it, unless the machine was starved."""
+    passing_errors: list[Error] = []
+    with Starvation(cluster) as starvation:
+        reply = outcome(client, *command, passing_errors=passing_errors)
+    assert starvation.seen or not passing_errors
+    return reply
