@@ -3,19 +3,13 @@
 
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
+#include "sim/cluster/seeds.h"
 
 namespace lockstep::node {
 namespace {
 
 constexpr int kKeys = 12'000;
 constexpr Duration kSlowRead = 50ms;  // all the keys then take over 3 s
-
-uint64_t seed_with_three_nodes() {
-  for (uint64_t seed = 1;; ++seed) {
-    sim::World world(seed);
-    if (sim::Cluster(world).nodes().size() == 3) return seed;
-  }
-}
 
 class ColdWork : public ::testing::Test {
  protected:
@@ -57,6 +51,15 @@ class ColdWork : public ::testing::Test {
   }
   void slow_down(size_t node) { cluster.node(node).machine.disk().timing().read = {kSlowRead, kSlowRead}; }
 
+  void let_all_expire() {
+    // Until one node has taken on the chore, two may propose the same sweep, and the second meets unread keys.
+    ask({"SET", "early", "1", "PX", "1"});
+    world.run_for(2s);
+    for (size_t node = 0; node < 3; ++node) slow_down(node);
+    world.run_until([&] { return cluster.node(2).figure("expired_keys") > kKeys; }, 60s);
+    EXPECT_EQ(cluster.node(2).figure("expired_keys"), kKeys + 1);
+  }
+
   void write_on() {
     if (!bystander) bystander.emplace(cluster, verdict, 2);
     bystander->send({"INCR", "hot"}, [this](const sim::Answer& answer) {
@@ -66,7 +69,7 @@ class ColdWork : public ::testing::Test {
     });
   }
 
-  sim::World world{seed_with_three_nodes()};
+  sim::World world{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
   std::optional<sim::Connection> bystander;
@@ -126,13 +129,15 @@ TEST_F(ColdWork, AWriteWaitsForAnotherNodeThatIsSlowerToRead) {
 
 TEST_F(ColdWork, ColdKeysThatExpireTogetherHoldUpNobody) {
   fill_and_go_cold(", 'EX', 30");
-  // Until one node has taken on the chore, two may propose the same sweep, and the second meets unread keys.
-  ask({"SET", "early", "1", "PX", "1"});
-  world.run_for(2s);
-  for (size_t node = 0; node < 3; ++node) slow_down(node);
-  world.run_until([&] { return cluster.node(2).figure("expired_keys") > kKeys; }, 60s);
-  EXPECT_EQ(cluster.node(2).figure("expired_keys"), kKeys + 1);
+  let_all_expire();
   EXPECT_LT(longest_write, 2 * kSlowRead);
+}
+
+// More of them come due while a sweep's keys are being read.
+TEST_F(ColdWork, NorDoThoseThatExpireOneAfterAnother) {
+  fill_and_go_cold(", 'PX', 30000 + math.floor(i / 3)");
+  let_all_expire();
+  EXPECT_LT(longest_write, 3 * kSlowRead);
 }
 
 TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {

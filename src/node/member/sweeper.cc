@@ -6,8 +6,11 @@ namespace {
 // Keys that expire close together share a sweep. While more are overdue, sweeps follow each other without a pause.
 constexpr UnixMs kGapMs = 20;
 constexpr UnixMs kWaitMsMax = 3'600'000;
-constexpr UnixMs kLookAheadMs = 50;    // more keys come due while it reads and proposes
 constexpr Duration kWarmSpan = 100ms;  // between dry runs, while they find nothing cold
+// More keys come due while it reads and proposes. There are only two figures, so that all nodes read the same keys.
+constexpr UnixMs kLookAheadMs = 150;
+constexpr UnixMs kLookAheadMsIfSlow = 1500;
+constexpr Duration kSlowReading = 25ms;
 constexpr int kSlackDivisor = 2;
 
 }  // namespace
@@ -44,12 +47,14 @@ void Sweeper::read() {
   const Instant now = ground_.env.loop.now();
   if (!run_ && (cold_ || now >= tried_at_ + kWarmSpan)) {
     run_.emplace(ground_, [this] { reader_->this_turn(); });
-    run_time_ = log_time_() + kLookAheadMs;
+    run_time_ = log_time_();
     tried_at_ = now;
   }
   if (run_) {
     const cache::Hold& hold = run_->hold();
-    if (!hold.waiting() && !hold.is_stubborn()) run_->run(ground_.runner, nullptr, {.now = run_time_});
+    if (hold.waits() > 0) slow_ = now - tried_at_ > kSlowReading;
+    const UnixMs until = run_time_ + (slow_ ? kLookAheadMsIfSlow : kLookAheadMs);
+    if (!hold.waiting() && !hold.is_stubborn()) run_->run(ground_.runner, nullptr, {.now = until});
     cold_ = hold.waits() > 0;
     if (hold.waiting()) return;
   }

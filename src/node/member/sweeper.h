@@ -32,6 +32,7 @@ class Sweeper {
   UnixMs run_time_ = 0;
   Instant tried_at_;
   bool cold_ = false;  // the last one that was run dry
+  bool slow_ = false;  // the last one that was cold
 };
 
 }  // namespace lockstep::node
