@@ -13,4 +13,8 @@ Drawing until a live field comes up fails when few are left. Waiting for the swe
 
 **Tests.** `FieldDeadlines.TheFieldsThatAreLeftCostLittleHoweverManyHaveExpired` and `FieldDeadlines.AHashThatHasMostlyExpiredIsCopiedAndDumpedByTheFieldsThatAreLeft`.
 
-**Cost.** While some fields are overdue, a draw takes up to some 200 units, so 20,000 draws in one command passed the work limit. The old way stays for entries of behaviour 2.
+**Cost.** While some fields are overdue, a draw takes up to some 200 units. The old way stays for entries of behaviour 2.
+
+**Many draws.** So `HRANDFIELD key -20000` was still refused. A lone read is free of the work limit once its reply has 256 KB, which 5,000 such draws do not reach. With overdue fields it is now freed from its first element on, and lets go of its
+pages as it goes. Up to 4,096 short fields are kept once drawn, which is what helps a script when few are left. Sorting the draws, to share one descent, was dropped on paper: 20,000 scattered fields of 1.5 million touch more pages than the limit allows, however they are found.
+A script that draws over 5,000 different fields before the sweep still meets the limit. Tests: `Sliced.DrawsAmongExpiredFieldsAreFreeOfTheWorkLimit`, and the end of the first one above.

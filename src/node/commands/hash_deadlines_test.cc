@@ -243,6 +243,11 @@ TEST_P(FieldDeadlines, TheFieldsThatAreLeftCostLittleHoweverManyHaveExpired) {
     drawn.insert(some.begin(), some.end());
   }
   EXPECT_EQ(drawn, live);
+
+  redis.catalog.settings.work.units = 100'000;
+  const std::multiset<Bytes> many = names({"EVAL", "return redis.call('HRANDFIELD', 'h', -20000)", "0"});
+  EXPECT_EQ(many.size(), 20'000);
+  for (const Bytes& field : live) EXPECT_NEAR(many.count(field), 500, 150);
 }
 
 }  // namespace

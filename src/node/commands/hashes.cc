@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 
 #include "node/commands/collections.h"
@@ -8,6 +10,10 @@ namespace lockstep::commands {
 namespace {
 
 using types::Hash;
+
+constexpr uint64_t kQuickDraws = 256;
+constexpr size_t kKeptDrawsMax = 4096;
+constexpr size_t kKeptDrawBytesMax = 128;
 
 int64_t set_fields(Call& call, View name) {
   if (call.args.size() % 2 != 0) refuse(wrong_arity(name));
@@ -42,14 +48,18 @@ void reply_value(Call& call, const Hash& hash, View field) {
 
 void hget(Call& call) { reply_value(call, Hash(call.db, call.args[1]), call.args[2]); }
 
+void let_go_if_streaming(Call& call, std::optional<Hash>& hash) {
+  if (!call.txn().streams() || call.txn().bytes() < 256 * kKiB) return;
+  call.txn().let_go_of_all();
+  hash.emplace(call.db, call.args[1]);
+}
+
 void hmget(Call& call) {
   std::optional<Hash> hash(std::in_place, call.db, call.args[1]);
   call.reply.array(call.args.size() - 2);
   for (const View field : call.args.subspan(2)) {
     reply_value(call, *hash, field);
-    if (!call.txn().streams() || call.txn().bytes() < 256 * kKiB) continue;
-    call.txn().let_go_of_all();
-    hash.emplace(call.db, call.args[1]);
+    let_go_if_streaming(call, hash);
   }
 }
 
@@ -108,15 +118,32 @@ void hincrbyfloat(Call& call) {
   call.reply.bulk(text);
 }
 
+// Among fields that await their sweep, a draw costs up to 200 units. So a lone read is freed of the work limit
+// at once, and a field that is drawn again is not looked for again.
 void hrandfield(Call& call) {
   const Sample sample = Sample::parse(call.args, "withvalues");
-  const Hash hash(call.db, call.args[1]);
-  sample.reply(call, hash.size(), [&](Range range) {
-    hash.each(range, [&](View field, View value) {
-      if (sample.with_detail) call.reply.pair();
-      call.reply.bulk(field);
-      if (sample.with_detail) call.reply.bulk(value);
+  std::optional<Hash> hash(std::in_place, call.db, call.args[1]);
+  const uint64_t size = hash->size();
+  const bool costly = sample.size(size) > kQuickDraws && call.context().catalog.behaviour >= 3 && hash->has_overdue();
+  if (costly) call.reply.expect_long();
+  const auto reply = [&](View field, View value) {
+    if (sample.with_detail) call.reply.pair();
+    call.reply.bulk(field);
+    if (sample.with_detail) call.reply.bulk(value);
+  };
+  absl::flat_hash_map<uint64_t, std::pair<Bytes, Bytes>> drawn;  // by rank
+  sample.reply(call, size, [&](Range range) {
+    if (!costly || range.count > 1) return hash->each(range, reply);
+    if (const auto found = drawn.find(range.first); found != drawn.end())
+      return reply(found->second.first, found->second.second);
+    hash->each(range, [&](View field, View value) {
+      reply(field, value);
+      if (!sample.with_detail) value = {};
+      if (drawn.size() == kKeptDrawsMax || field.size() + value.size() > kKeptDrawBytesMax) return;
+      drawn.try_emplace(range.first, field, value);
+      call.txn().charge_bytes(2 * kKeptDrawBytesMax);
     });
+    let_go_if_streaming(call, hash);
   });
 }
 

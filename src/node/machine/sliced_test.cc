@@ -44,6 +44,33 @@ TEST(Sliced, ReadsSeeTheStateBeforeAWriteThatIsUnderWay) {
   EXPECT_EQ(rig.read("MGET first new cold"), R"(["5000", "1", "1"])");
 }
 
+// No sweep is logged here.
+TEST(Sliced, DrawsAmongExpiredFieldsAreFreeOfTheWorkLimit) {
+  WrittenLog log;
+  log.upgrade();
+  log.write({{"EVAL", "for i = 1, 20000 do redis.call('HSETEX', 'h', 'PX', 10, 'FIELDS', 1, i, 1) end", "0"},
+             {"EVAL", "for i = 1, 5000 do redis.call('HSET', 'h', 'live' .. i, 1) end", "0"}});
+  log.now += 100;
+  log.write({split("LOCKSTEP SET work-limit-units 50000")});
+  sim::World world(1);
+  MachineRig rig(world, {.read_delay = 100us});
+  rig.play(log);
+  rig.go_cold();
+
+  const testing::Parsed parsed({split("HRANDFIELD h -5000")});
+  Bytes out;
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  Backend::Waiter waiter{.wake = [](void*) {}, .takes_parts = true};
+  Outcome outcome;
+  while (rig.machine->read(parsed.request, 0, reply, waiter, outcome) != Backend::Read::kDone)
+    ASSERT_TRUE(world.run_until([&] { return !waiter.hold->waiting(); }, 10s));
+  View rest = out;
+  resp::Value drawn;
+  resp::parse_value(rest, drawn);
+  ASSERT_EQ(drawn.items.size(), 5000) << drawn.text;
+  EXPECT_TRUE(std::ranges::all_of(drawn.items, [](const resp::Value& item) { return item.text.starts_with("live"); }));
+}
+
 TEST(Sliced, AStreamedReplyIsOfOneStateWhateverIsWrittenBetweenItsParts) {
   constexpr int kElements = 45'000;
   WrittenLog log;

@@ -89,6 +89,7 @@ class Reply {
     quiet_room_ =
         growing != nullptr && (resp2_ != nullptr || resp3_ != nullptr) ? bytes - std::min(bytes, kQuietBytes) : 0;
   }
+  void expect_long() { quiet_room_ = quiet_room_ > 0 ? room_ : 0; }  // it counts as large from here on
 
  private:
   void weigh(size_t bytes);

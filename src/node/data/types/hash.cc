@@ -52,7 +52,7 @@ bool Hash::put(View field, View value) {
 }
 
 void Hash::each(Range range, Visit visit) const {
-  if (!has_deadlines() || count_expired() == 0) return Entries::each(range, visit);
+  if (!has_overdue()) return Entries::each(range, visit);
   if (db_.context().catalog.behaviour >= 3) return LiveFields(db_, object_).each(range, visit);
   const std::vector<uint32_t>& expired = expired_ranks();
   // The number of expired fields that come before the first one wanted.

@@ -24,8 +24,9 @@ class Hash : public Entries<true> {
   bool erase(View field);
 
   bool has_deadlines() const { return keyspace::layout_of(body()) == keyspace::Layout::kTimed; }
-  UnixMs deadline_of(View field) const;            // kNoDeadline if it has none
-  void set_deadline(View field, UnixMs deadline);  // of a field that is stored
+  bool has_overdue() const { return has_deadlines() && count_expired() > 0; }  // fields that await their sweep
+  UnixMs deadline_of(View field) const;                                        // kNoDeadline if it has none
+  void set_deadline(View field, UnixMs deadline);                              // of a field that is stored
   // Before behaviour 3, also those that have expired.
   void each_with_deadline(Visitor<void(View field, View value, UnixMs deadline)> visit) const;
 
