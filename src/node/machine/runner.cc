@@ -15,19 +15,21 @@ constexpr size_t kBriefReplyBytesMax = 128 * kKiB;  // too little for the cache 
 // A dry run that goes on for longer than this is left for its turn: running it twice would cost more than it saves.
 constexpr cache::WorkLimit kScoutingLimit{.units = 8192, .bytes = 12 * kMiB};
 
-// A logged operation holds up all others, and more than the default would outlast the nodes' leases.
-constexpr uint64_t kLoggedUnitsMax = cache::WorkLimit().units;
+// A logged operation holds up all others, for its own work and then until the disk has taken what it changed.
+constexpr cache::WorkLimit kLoggedLimit{.bytes = 128 * kMiB};
 constexpr UnixMs kSurveyAgeMsMax = 1000;
 constexpr Duration kUnslicedTime =
     10ms;  // far more than a run's patience takes, unless something is charged too little
 
 Bytes over_limit_error(const cache::WorkLimit& limit, const keyspace::Context& context) {
-  const bool at_most = context.writable && context.catalog.behaviour >= 3 && limit.units == kLoggedUnitsMax;
+  const bool capped = context.writable && context.catalog.behaviour >= 3;
+  const Bytes cap =
+      fmt::format(". Only reads can be given over {} units or {} bytes", kLoggedLimit.units, kLoggedLimit.bytes);
   return fmt::format(
       "ERR too much work for one command, transaction or script (the limit is {} units and {} bytes, half of them for "
-      "the reply), so it had no effect. Split it, read with SCAN or in ranges, or raise {} with CONFIG SET{}",
-      limit.units, limit.bytes, at_most ? "work-limit-bytes" : "work-limit-units or work-limit-bytes",
-      at_most ? ". Only reads can be given more units" : "");
+      "the reply), so it had no effect. Split it, read with SCAN or in ranges, or raise work-limit-units or "
+      "work-limit-bytes with CONFIG SET{}",
+      limit.units, limit.bytes, capped ? cap : "");
 }
 
 Bytes large_write_error(uint64_t bytes_max) {
@@ -41,9 +43,9 @@ Bytes large_write_error(uint64_t bytes_max) {
 cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   const keyspace::Catalog& catalog = context.catalog;
   cache::WorkLimit limit = catalog.settings.work;
-  if (catalog.behaviour >= 3 && context.writable) limit.units = std::min(limit.units, kLoggedUnitsMax);
   if (catalog.behaviour >= 2) limit.bytes = catalog.work_bytes();
-  return limit;
+  if (catalog.behaviour < 3 || !context.writable) return limit;
+  return {std::min(limit.units, kLoggedLimit.units), std::min(limit.bytes, kLoggedLimit.bytes)};
 }
 
 // Or a script that chooses its keys by the microsecond could never follow its plan.

@@ -245,5 +245,26 @@ TEST(Prices, OnlyAReadCanBeGivenMoreThanTheDefault) {
   EXPECT_EQ(redis({"EVAL_RO", kLong, "0", text}), "1");
 }
 
+TEST(Prices, NorCanAWriteBeGivenHundredsOfMegabytes) {
+  constexpr View kWrite = "for i = 1, 14 do redis.call('SET', i, ARGV[1]) end return 1";
+  constexpr View kRead = "for i = 1, 14 do redis.call('STRLEN', i) end return 1";
+  const Bytes value(cache::kValueBytesMax, 'x');
+  testing::Session redis;
+  redis.catalog.settings.work.bytes = 400 * kMiB;
+  redis.catalog.behaviour = 3;
+  EXPECT_THAT(redis({"EVAL", kWrite, "0", value}), ::testing::HasSubstr("and 134217728 bytes"));
+  redis.catalog.behaviour = 2;
+  EXPECT_EQ(redis({"EVAL", kWrite, "0", value}), "1");
+  redis.catalog.behaviour = 3;
+  EXPECT_EQ(redis({"EVAL_RO", kRead, "0"}), "1");
+
+  redis("FLUSHALL");
+  for (const char letter : {'a', 'c', 'd', 'b'}) {  // the largest members, side by side
+    const Bytes member(cache::kValueBytesMax, letter);
+    EXPECT_EQ(redis({"ZADD", "z", "1", member}), "1");
+  }
+  EXPECT_EQ(redis({"ZINCRBY", "z", "1", Bytes(cache::kValueBytesMax, 'b')}), R"("2")");
+}
+
 }  // namespace
 }  // namespace lockstep::script
