@@ -17,7 +17,7 @@ huge ones, and no more are asked for than that takes at once. Nothing is charged
 
 Reading ahead at every cold `XREADGROUP` was dropped on paper: it mends one command, and a stream that is polled seldom would read 64 pages for each that it uses. Reads are left out of streaks, since a range's second run looks just like one.
 
-**What remains.** The last row. Each `ZREM` needs a page of the set's index by member, which lies anywhere, and the member is known only after the script before has run. That is a true chain, as the manual describes.
+**What remains.** The last row. Each `ZREM` needs a page of the set's index by member, which lies anywhere, and the member is known only after the script before has run. That is a true chain, so such scripts are [paced](scripts-that-follow-each-other.md).
 
 **Test.** `ColdQueue.IsWorkedOffWithFewWaits`, on simulated time. It replaces a test of real processes that was expected to fail.
 

@@ -22,3 +22,15 @@ Deep pipelines still get it there: a write that is in the log cannot be called b
 `test_work_limit.py` took any error for "too much work", so one `TRYAGAIN` on a starved machine misled its search. It and `test_memory.py` now ask again under `ONCE` until they have the write's own reply, and judge that.
 
 **Cost.** A crowd's writes are refused after as little as 0.5 s, where some would have run by 1.5 s. Of 60,000 pipelined scripts about 13,000 ran, against 18,000.
+
+## On slow cores
+
+A window was 131,072 units, however long those take. `SlowCores.*` makes a simulated node's long work ten times slower, and three pipelines of costly scripts then had a write in doubt on each of four seeds.
+
+- `machine::Pace` times the node's own costly writes as they are applied, and shrinks the window, to a 16th at least, so that it takes 0.1 s.
+- A connection that was alone on its node was refused just its last delay before it would be in doubt, with nothing to spare, since a node does not see the crowds on others. While its window is under half, it now counts on three.
+
+The first try at that gave every lone connection twice what its delay exceeded 0.3 s by. It passed on four seeds, and failed 19 of 250 runs on others. The rule above failed none of those.
+
+What is left are writes that take half a second each, from several nodes at once (seen under the first try), and one that alone outlasts its deadline (`SlowCores.KnownFaultAWriteThatOutlastsItsDeadlineIsInDoubt`). The first are sent before anything has
+been measured, since a write's cost is known only once it has run. The last could be timed by a dry run and refused, but then it would never run while the cores are slow, where now it runs and `ONCE` fetches its reply. Stopping it by the clock would differ between nodes.

@@ -49,7 +49,5 @@ in 15 s, where it had been 7.6 s (one run each, on two cores). Other writes wait
 
 ## What is left
 
-The rule bounds one operation. A pipeline of scripts that each follow one link, from where the last one stopped, is still read link by link: 800 hold up other writes for 4 s, though reads now go on
-(`Admitted.KnownFaultScriptsThatFollowOneLinkEachHoldUpOthers`). No node can foresee it, and to the log it looks like 800 scripts that read a hot setting. To bound it, only about 250 undeclared keys could be in the log at once, hot or not;
-the benchmark's undeclared trades need ten times that. Sparing keys that were lately written does not help, as settings are only read. This was not built.
+The rule bounds one operation; [scripts-that-follow-each-other.md](scripts-that-follow-each-other.md) has the bound for many.
 A plan lists 8 MB of names at most, and the rest are allowed without being read ahead.

@@ -9,12 +9,12 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr uint64_t kWindowUnits = Allowances::kOrdinaryUnits;
 constexpr uint8_t kModestScale = 9;  // all that an unknown request asks for while others wait
 constexpr uint8_t kScaleStep = 3;
 // A request tolerates one more window of other work for each time that it came too late, so no node always loses.
 constexpr uint64_t kWindowsMax = 3;
 constexpr uint64_t kWindowsMaxIfModest = 5;
+constexpr size_t kUnseenConnections = 3;    // on other nodes. Their windows matter where applying is slow
 constexpr Duration kHandicapPerUnit = 4us;  // how long a dearer request lets cheaper ones pass
 constexpr Duration kLastMoment = Margins::kGrace - 50ms;
 constexpr Duration kHeldUpMax = 300ms;
@@ -39,6 +39,7 @@ bool names_many_keys(const Request& request) {
 
 Admission::Admission(const DryRun::Ground& ground, Listener& listener)
     : loop_(ground.env.loop),
+      cache_(ground.cache),
       state_(ground.state),
       listener_(listener),
       chaos_(ground.env.chaos),
@@ -51,26 +52,29 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   outbox_ = &outbox;
   if (state_.catalog.behaviour < 2 || request.connection == 0) return outbox.add(request, ticket);
-  const bool surveyed = needs_survey(request);
+  Outbox::Submission submission = Outbox::submission_of(request, ticket);
+  if (state_.catalog.behaviour >= 3 && hides_keys(request) && may_meet_cold_records())
+    submission.kind = Depths::kind_of(request);
+  const bool surveyed = submission.surveyed = needs_survey(request) || was_crowded_out(submission);
   const bool bounded = scale_bounds_reply(request);
   const bool lacks_room = bounded && request.reply_room < Allowances::reply_bytes_max(0, state_.catalog);
   if (surveyed || lacks_room || queues_.contains(request.connection) || turns_.is_still()) {
-    Waiting waiting{Outbox::submission_of(request, ticket), operation_of(request)};
+    Waiting waiting{submission, operation_of(request)};
     if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
-    waiting.submission.surveyed = surveyed;
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
   request.terms = {.connection = request.connection,
                    .scale = waiting_operations_ > 0 ? kModestScale : Terms::kOrdinaryScale,
-                   .until = state_.allowances.mark(kWindowUnits),
-                   .reply_room = room_in_terms(request.reply_room)};
+                   .until = state_.allowances.mark(pace_.window_units(loop_.now())),
+                   .reply_room = room_in_terms(request.reply_room),
+                   .links_seen = links_seen(submission)};
   if (bounded)
     request.terms->scale =
         std::min(request.terms->scale, Allowances::scale_for_reply(request.reply_room, state_.catalog));
   if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
   if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = room_in_terms(1);
-  outbox.add(request, ticket);
+  outbox.add(request, submission);
 }
 
 // Before behaviour 3 the terms name no room for the reply. But an allowance bounds that too, though loosely.
@@ -83,11 +87,40 @@ bool Admission::needs_survey(const Request& request) {
   return foreseen || chaos_.sometimes("a write is surveyed");
 }
 
+// On this node, or on one with less memory. Else links cost nothing.
+bool Admission::may_meet_cold_records() const {
+  return cache_.stored_bytes() > state_.catalog.capacity.memory_bytes / 2 || cache_.cold_records() > Links::kPendingMax;
+}
+
+bool Admission::was_crowded_out(const Outbox::Submission& own) const {
+  return own.kind && link_needs_.needs_survey(*own.kind, loop_.now());
+}
+
+void Admission::survey_the_crowded_out(Queue& queue) {
+  for (Waiting& waiting : queue.waiting) {
+    if (!was_crowded_out(waiting.submission) || waiting.submission.surveyed) continue;
+    CHECK(operation_.decode(waiting.operation));
+    waiting.submission.surveyed = true;
+    waiting.survey = surveyor_.survey(operation_.request, false);
+  }
+}
+
+std::optional<uint16_t> Admission::links_seen(const Outbox::Submission& own) const {
+  return own.kind ? std::optional(state_.links.mark()) : std::nullopt;
+}
+
 void Admission::abandon() {
   withheld_.abandon([this](uint64_t ticket) { listener_.on_lost(ticket); });
   for (auto& [connection, queue] : std::exchange(queues_, {})) {
     while (!queue.waiting.empty()) listener_.on_lost(*take_first(queue).submission.ticket);
   }
+}
+
+void Admission::measure(const Outbox::Submission& own, uint64_t units, uint32_t links) {
+  if (own.kind) link_needs_.on_run(*own.kind, links);
+  const Instant now = loop_.now();
+  pace_.on_applied(std::max<uint64_t>(units + links * LinkNeeds::kUnitsPerLink, own.expected_units), now - own.began_at,
+                   now);
 }
 
 void Admission::on_return(Outbox::Submission& own, std::optional<uint64_t> units) {
@@ -112,12 +145,14 @@ Admission::Queue& Admission::queue_of(uint32_t connection) {
   return queue->second;
 }
 
-void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, const Outcome& outcome) {
+void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, uint32_t links,
+                           const Outcome& outcome) {
   ++counters_.bounces;
   own.surveyed = own.surveyed || outcome.strayed;
   if (state_.catalog.behaviour >= 3) {
     CHECK(operation_.decode(operation));
-    own.restless = (outcome.strayed && operation_.request.terms->plan) || chaos_.sometimes("a write seems restless");
+    own.restless = (outcome.strayed && !outcome.crowded_out && operation_.request.terms->plan) ||
+                   chaos_.sometimes("a write seems restless");
   }
   if (outcome.too_long_to_log) {
     own.expires = Instant::min();
@@ -132,6 +167,12 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
   Queue& queue = queue_of(own.connection);
   queue.cost = std::max(granted_units, Allowances::kSmallUnits) + 1;
   if (granted_units > 0 && !outcome.outgrew_room) queue.costly = true;  // else it only has to wait for room
+  if (own.kind && outcome.crowded_out) {
+    link_needs_.on_crowded_out(*own.kind, loop_.now());
+    survey_the_crowded_out(queue);
+  } else if (is_measured(own)) {
+    measure(own, granted_units, links);
+  }
   queue.bounced = true;
   queue.returned = 0;
   if (!queue.waiting.empty() && std::exchange(queue.waiting.front().reply_room, std::nullopt))
@@ -145,6 +186,7 @@ void Admission::on_voided(Outbox::Submission& own, View operation) {
   own.expected_units = 0;
   Queue& queue = queue_of(own.connection);
   if (!queue.bounced) return listener_.on_lost(*std::exchange(own.ticket, std::nullopt));
+  own.surveyed = own.surveyed || was_crowded_out(own);
   Waiting waiting{std::exchange(own, {}), Bytes(operation)};
   if (waiting.submission.surveyed && !waiting.submission.restless) {
     CHECK(operation_.decode(operation));
@@ -256,7 +298,8 @@ bool Admission::holds_writes(Instant now) const { return held_up_since_ && now -
 // A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.
 Duration Admission::margin_of(const Queue& queue, Instant now) const {
   if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) return margins_.of_heavy(now);
-  return queue.costly ? margins_.of_ordinary(now, queues_.size()) : 0us;
+  if (!queue.costly && link_units(queue) <= Allowances::kSmallUnits) return 0us;
+  return margins_.of_ordinary(now, std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0));
 }
 
 // It needs nothing of the log, which may be held up. Answers keep their order, so what a connection has there goes
@@ -296,8 +339,14 @@ bool Admission::may_send(const Queue& queue, bool heavy) {
          (first.submission.scale > Terms::kOrdinaryScale) == heavy;
 }
 
-uint64_t Admission::expected_units(const Queue& queue) {
-  return std::clamp(queue.cost, Allowances::kSmallUnits, kWindowUnits / 2);
+// Links are paced only once a plan has spared what it can.
+uint64_t Admission::link_units(const Queue& queue) const {
+  const Outbox::Submission& first = queue.waiting.front().submission;
+  return first.kind && first.surveyed ? link_needs_.units(*first.kind) : 0;
+}
+
+uint64_t Admission::expected_units(const Queue& queue) const {
+  return std::clamp(std::max(queue.cost, link_units(queue)), Allowances::kSmallUnits, Pace::kWindowUnitsMax / 2);
 }
 
 Admission::Queue* Admission::longest_waiting(bool heavy) {
@@ -323,11 +372,12 @@ void Admission::send_ordinary() {
     if (may_send(queue, false)) order.emplace(queue.moved_at + kHandicapPerUnit * expected_units(queue), connection);
   };
   for (const auto& [connection, queue] : queues_) enqueue(connection, queue);
+  const uint64_t window = pace_.window_units(loop_.now());
   while (!order.empty()) {
     const uint32_t connection = order.top().second;
     order.pop();
     Queue& queue = queues_.at(connection);
-    if (units_on_their_way_ + expected_units(queue) > kWindowUnits) return;
+    if (units_on_their_way_ > 0 && units_on_their_way_ + expected_units(queue) > window) return;
     send_first(queue, std::max(queue.waiting.front().submission.scale, scale_above(queue.cost + 1)));
     plan_first(queue);
     find_room(queue);
@@ -406,8 +456,9 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
     scale = std::min(scale, std::max(submission.scale, Allowances::scale_for_reply(*reply_room, state_.catalog)));
   const uint64_t windows_max = scale <= kModestScale + kScaleStep ? kWindowsMaxIfModest : kWindowsMax;
   const uint64_t windows = submission.probe ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
-  operation_.request.terms = {submission.connection, scale, state_.allowances.mark(windows * kWindowUnits),
-                              room_in_terms(*reply_room)};
+  operation_.request.terms = {submission.connection, scale,
+                              state_.allowances.mark(windows * pace_.window_units(loop_.now())),
+                              room_in_terms(*reply_room), links_seen(submission)};
   if (survey) {
     const DryRun::Findings& found = *survey->findings;
     const bool fetched = operation_.request.terms->heavy();

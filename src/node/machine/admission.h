@@ -2,14 +2,15 @@
 //
 // Nearly all go at once. When one bounces, its connection gets a *queue*, where it waits with those behind it. It is
 // sent again with a larger allowance, with the names of its records if it met too many (surveyor.h), or in a turn of
-// its own (turns.h) once it has proved heavy or has left its plan; or when its node has room for its reply. Queues are
-// served cheapest first, by what their requests were measured to cost, with a bounded amount of work on its way at a
-// time.
+// its own (turns.h) once it has proved heavy or has left its plan; or when there is room for its reply or its links.
+// Queues are served cheapest first, by what their requests were measured to cost, with a bounded amount of work on its
+// way at a time.
 #pragma once
 
-#include "node/machine/depths.h"
+#include "node/machine/link_needs.h"
 #include "node/machine/margins.h"
 #include "node/machine/outbox.h"
+#include "node/machine/pace.h"
 #include "node/machine/surveyor.h"
 #include "node/machine/turns.h"
 #include "node/machine/withheld.h"
@@ -38,11 +39,16 @@ class Admission final : private Turns::Owner {
   void submit(Request request, uint64_t ticket, Outbox& outbox);
   void abandon();  // all that waits here is lost
 
-  // From the applier. The first three are about this node's own requests.
-  void on_ran(Outbox::Submission& own, uint64_t units) {
+  // From the applier. The first four are about this node's own requests.
+  void on_begun(Outbox::Submission& own) {
+    if (is_measured(own)) own.began_at = loop_.now();
+  }
+  void on_ran(Outbox::Submission& own, uint64_t units, uint32_t links) {
+    if (is_measured(own)) measure(own, units, links);
     if (own.expected_units > 0) on_return(own, units);
   }
-  void on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, const Outcome& outcome);
+  void on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, uint32_t links,
+                  const Outcome& outcome);
   void on_voided(Outbox::Submission& own, View operation);
   void on_heavy(feed::Incarnation origin, Duration took);
   void on_word(feed::Incarnation origin, Word word);
@@ -89,12 +95,18 @@ class Admission final : private Turns::Owner {
   std::optional<Bytes> footprint_of_restless() override;
   bool take_turn() override;
 
+  static bool is_measured(const Outbox::Submission& own) { return own.kind || own.expected_units > 0; }
+  void measure(const Outbox::Submission& own, uint64_t units, uint32_t links);
+  bool may_meet_cold_records() const;
   void on_return(Outbox::Submission& own, std::optional<uint64_t> units);
   Queue& queue_of(uint32_t connection);
   void on_fence(const Fence& fence);
   void wait(Queue& queue, size_t place, Waiting waiting);
   Waiting take_first(Queue& queue);
   bool needs_survey(const Request& request);
+  bool was_crowded_out(const Outbox::Submission& own) const;  // or another of its kind
+  void survey_the_crowded_out(Queue& queue);
+  std::optional<uint16_t> links_seen(const Outbox::Submission& own) const;
   void advance();
   void plan_first(Queue& queue);
   void find_room(Queue& queue);
@@ -107,9 +119,11 @@ class Admission final : private Turns::Owner {
   void send_ordinary();
   void send_first(Queue& queue, uint8_t scale);
   static bool may_send(const Queue& queue, bool heavy);
-  static uint64_t expected_units(const Queue& queue);
+  uint64_t link_units(const Queue& queue) const;  // both of its first request
+  uint64_t expected_units(const Queue& queue) const;
 
   io::Loop& loop_;
+  const cache::Cache& cache_;
   const Checkpoint& state_;
   Listener& listener_;
   io::Chaos& chaos_;
@@ -117,6 +131,7 @@ class Admission final : private Turns::Owner {
   Surveyor surveyor_;
   std::weak_ptr<Surveyor::Survey> chosen_;  // of the write whose turn is coming
   Depths strays_;                           // kinds that had better be surveyed at once
+  LinkNeeds link_needs_;
   std::map<uint32_t, Queue> queues_;
   Withheld withheld_;
   size_t waiting_bytes_ = 0;
@@ -126,6 +141,7 @@ class Admission final : private Turns::Owner {
   Outbox* outbox_ = nullptr;  // also while the node may not propose
   std::optional<Instant> held_up_since_;
   Margins margins_;
+  Pace pace_;
   Operation operation_;
   std::unique_ptr<io::Alarm> alarm_;
   Counters counters_;

@@ -13,6 +13,8 @@ namespace {
 
 using testing::Words;
 
+constexpr uint32_t kPipeline = 1'000'000;  // a connection
+
 class Admitted : public ::testing::Test {
  protected:
   Admitted() {
@@ -51,6 +53,12 @@ class Admitted : public ::testing::Test {
       longest = std::max(longest, world.now() - start);
       world.run_for(10ms);
     }
+    return longest;
+  }
+
+  Duration bystanders_wait_for_all() {
+    Duration longest{0};
+    for (uint64_t ticket = tickets; ticket > 0; --ticket) longest = std::max(longest, bystanders_wait_for(ticket));
     return longest;
   }
 
@@ -199,13 +207,55 @@ TEST_F(Admitted, AScriptThatChoosesItsKeysByTheMicrosecondGetsThrough) {
 }
 
 // Each write is within its tether, and the next can begin only where it has stopped.
-TEST_F(Admitted, KnownFaultScriptsThatFollowOneLinkEachHoldUpOthers) {
+TEST_F(Admitted, ScriptsThatFollowOneLinkEachHoldUpNobody) {
   fill_and_go_cold(kChains);
   uint64_t last = 0;
   for (int link = 0; link < 800; ++link)
     last = send({{"EVAL", "redis.call('SET', 'head', redis.call('GET', redis.call('GET', 'head')))", "0"}});
-  if (const Duration waited = bystanders_wait_for(last); waited > 1200ms)
-    GTEST_SKIP() << "known fault: a bystander waited " << waited / 1ms << " ms";
+  EXPECT_LT(bystanders_wait_for(last), 1200ms);
+  bystanders_wait_for_all();
+  EXPECT_EQ(rig.read("GET head"), R"("a800")");
+}
+
+TEST_F(Admitted, NorDoThoseThatFollowThirty) {
+  fill_and_go_cold(kChains);
+  for (int client = 0; client < 26; ++client) {
+    send({{"EVAL",
+           "local key = redis.call('GET', KEYS[1]) for i = 1, 30 do key = redis.call('GET', key) end "
+           "redis.call('SET', KEYS[1], key)",
+           "1", "head"}});
+  }
+  EXPECT_LT(bystanders_wait_for_all(), 1200ms);
+  EXPECT_EQ(rig.read("GET head"), R"("a780")");
+}
+
+// Each ZREM needs a page of the index by member, which lies anywhere.
+TEST_F(Admitted, NorDoesAPipelineThatPopsAColdSortedSet) {
+  constexpr int kPops = 1000;
+  fill_and_go_cold("for i = 1, 10000 do redis.call('ZADD', 'jobs', i, ('j'):rep(200) .. i) end");
+  for (int pop = 1; pop <= kPops; ++pop) {
+    send({{"EVAL",
+           "local job = redis.call('ZRANGE', KEYS[1], 0, 0)[1] redis.call('ZREM', KEYS[1], job) "
+           "return tonumber(job:sub(201))",
+           "1", "jobs"}},
+         kPipeline);
+  }
+  EXPECT_LT(bystanders_wait_for_all(), 1200ms);
+  for (int pop = 1; pop <= kPops; ++pop) ASSERT_EQ(replies[pop], std::to_string(pop));
+}
+
+TEST_F(Admitted, ScriptsWhoseUndeclaredKeysCanBeForeseenAreNotPaced) {
+  constexpr int kScripts = 4000;
+  fill_and_go_cold(kChains);
+  for (int script = 0; script < kScripts; ++script) {
+    send(
+        {{"EVAL", "return redis.call('GETSET', ARGV[1], 1)", "0", fmt::format("{:c}{}", 'a' + script % 5, script / 5)}},
+        kPipeline);
+  }
+  const Duration start = world.now();
+  ASSERT_TRUE(world.run_until([&] { return replies.size() > kScripts; }, 10s));
+  EXPECT_LT(world.now() - start, 100ms);
+  EXPECT_EQ(replies[kScripts], R"("e800")");
 }
 
 TEST_F(Admitted, KeysThatAreNewSinceItsSurveyDoNotUndoAScript) {

@@ -195,11 +195,13 @@ void Applier::fetch_queue() const {
 // It is void, or may now bounce before it needs what was asked for.
 bool Applier::was_scouted_in_vain(const Queued& queued) {
   if (!decode(queued) || !operation_.request.terms) return false;
-  return is_void(queued) || !state_.allowances.holds(*operation_.request.terms);
+  return is_void(queued) || !state_.allowances.holds(*operation_.request.terms) ||
+         !state_.links.allow(*operation_.request.terms);
 }
 
 // Returns whether it is done, or else waits for the disk.
 bool Applier::step(Queued& queued) {
+  if (!queued.is_first && queued.own != nullptr) admission_.on_begun(*queued.own);
   if (!std::exchange(queued.is_first, true) && queued.hold && queued.hold->waiting() && was_scouted_in_vain(queued))
     queued.hold.reset();
   if (queued.hold) queued.hold->make_urgent();
@@ -330,6 +332,7 @@ bool Applier::settle(Queued& queued) {
   }
   uint64_t units = ran_in_->units();
   uint64_t disk_units = state_.catalog.behaviour >= 3 ? ran_in_->disk_units() : 0;
+  uint32_t links = 0;
   if (const auto& terms = operation_.request.terms) {
     const uint64_t granted =
         outcome_.bounced && needs_checkpoint() ? 0 : state_.allowances.grant(*terms, queued.bytes.size());
@@ -337,11 +340,12 @@ bool Applier::settle(Queued& queued) {
     units = outcome_.bounced && !outcome_.strayed && !outcome_.outgrew_room ? granted : std::min(units, granted);
     disk_units = std::min(disk_units, granted);
     state_.allowances.spend(*terms, queued.bytes.size(), units + disk_units);
+    links = state_.links.add(*terms, outcome_.unnamed);
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
   }
   if (owed)
-    outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, outcome_)
-                     : admission_.on_ran(*queued.own, units + disk_units);
+    outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, links, outcome_)
+                     : admission_.on_ran(*queued.own, units + disk_units, links);
   return !outcome_.bounced;
 }
 
@@ -408,6 +412,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size(), state_.catalog.behaviour);
     if (real && needs_checkpoint()) how.allowance.units = 0;
     how.reply_room = terms->reply_room;
+    how.allows_links = state_.links.allow(*terms);
   }
   if (real && !suspended()) how.patience = kUnslicedWork;
   if (real && suspended() && operation_.kind == Kind::kRequest && is_smaller_than_all(state_, memory_bytes_)) {

@@ -13,6 +13,7 @@ Bytes Checkpoint::encode() const {
   out.string(roster.encode()).string(catalog.encode()).varint(sizes.size());
   for (const auto& [space, size] : sizes) out.varint(space).varint(size.records).varint(size.bytes);
   if (catalog.behaviour >= 2) Serial<Allowances>::put(out.varint(last_sweep), allowances);
+  if (catalog.behaviour >= 3) Serial<Links>::put(out, links);
   return bytes;
 }
 
@@ -41,6 +42,7 @@ Result<Checkpoint> Checkpoint::decode(View bytes) {
     state.last_sweep = in.varint();
     Serial<Allowances>::get(in, state.allowances);
   }
+  if (format >= 3) Serial<Links>::get(in, state.links);
   if (!in.finished() || !roster.ok() || !catalog.ok()) return absl::DataLossError("the checkpoint is malformed");
   state.roster = *std::move(roster);
   state.catalog = *std::move(catalog);

@@ -4,6 +4,7 @@
 #include "log/feed/roster.h"
 #include "node/data/keyspace/catalog.h"
 #include "node/machine/allowances.h"
+#include "node/machine/links.h"
 #include "node/storage/cache/cache.h"
 
 namespace lockstep::machine {
@@ -20,6 +21,7 @@ struct Checkpoint {
   cache::SpaceSizes sizes;
   Allowances allowances;
   keyspace::Version last_sweep = 0;
+  Links links;
 
   Bytes encode() const;
   static Result<Checkpoint> decode(View bytes);  // no bytes: the state before the first entry

@@ -19,6 +19,7 @@ constexpr uint8_t kHasUser = 0x01;
 constexpr uint8_t kUserHasRules = 0x02;
 constexpr uint8_t kHasWaited = 0x04;
 constexpr uint8_t kCountsReceivers = 0x08;
+constexpr uint8_t kHasLinksSeen = 0x10;
 constexpr uint64_t kPlanGoesOn = uint64_t{1} << 34;  // in its count of records
 constexpr size_t kArgsKept = 4096;
 constexpr size_t kLargeBytes = 4 * kKiB;
@@ -39,8 +40,9 @@ void encode_plan(const Terms::Plan& plan, Encoder& out) {
   if (goes_on) out.fixed<uint32_t>(plan.seed >> 32).string(plan.survey.filter).varint(plan.survey.at).varint(plan.time);
 }
 
-Terms decode_terms(Decoder& in) {
+Terms decode_terms(Decoder& in, bool has_links_seen) {
   Terms terms{static_cast<uint32_t>(in.varint()), in.fixed<uint8_t>(), in.fixed<uint16_t>()};
+  if (has_links_seen) terms.links_seen = in.fixed<uint16_t>();
   if ((terms.scale & kHasRoom) != 0) terms.reply_room = in.varint();
   if ((terms.scale & kHasPlan) != 0) terms.plan = decode_plan(in);
   terms.scale &= ~(kHasPlan | kHasRoom);
@@ -51,6 +53,7 @@ Terms decode_terms(Decoder& in) {
 void encode_terms(const Terms& terms, Encoder& out) {
   const uint8_t parts = (terms.plan ? kHasPlan : 0) | (terms.reply_room > 0 ? kHasRoom : 0);
   out.varint(terms.connection).fixed<uint8_t>(terms.scale | parts).fixed(terms.until);
+  if (terms.links_seen) out.fixed(*terms.links_seen);
   if (terms.reply_room > 0) out.varint(terms.reply_room);
   if (terms.plan) encode_plan(*terms.plan, out);
 }
@@ -73,7 +76,8 @@ void encode_request(const Request& request, Bytes& out) {
                       (request.terms ? kHasTerms : 0));
   const std::optional<Once::User> user = request.once ? request.once->user : std::nullopt;
   const uint8_t more = (user ? kHasUser : 0) | (user && user->has_rules ? kUserHasRules : 0) |
-                       (request.has_waited ? kHasWaited : 0) | (request.counts_receivers ? kCountsReceivers : 0);
+                       (request.has_waited ? kHasWaited : 0) | (request.counts_receivers ? kCountsReceivers : 0) |
+                       (request.terms && request.terms->links_seen ? kHasLinksSeen : 0);
   body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4 |
                       (request.rules.empty() ? 0 : kHasRules) | (more != 0 ? kHasMore : 0));
   if (more != 0) body.fixed(more);
@@ -135,7 +139,7 @@ bool Operation::decode(View bytes) {
   request.has_waited = (more & kHasWaited) != 0;
   request.counts_receivers = (more & kCountsReceivers) != 0;
   request.transaction = (flags & kIsTransaction) != 0;
-  if ((flags & kHasTerms) != 0) request.terms = decode_terms(in);
+  if ((flags & kHasTerms) != 0) request.terms = decode_terms(in, (more & kHasLinksSeen) != 0);
   if ((flags & kHasOnce) != 0) request.once = Once{in.string(), in.varint()};
   if ((more & kHasUser) != 0) {
     if (!request.once) return false;

@@ -15,15 +15,17 @@ class Outbox {
     resp::Protocol protocol = resp::Protocol::kResp2;
     bool traced = false;
     // Admission's notes.
-    uint8_t scale = 0;       // that it has proved to need; 0 until it has bounced
-    uint8_t times_late = 0;  // for the allowance that it asked for
-    bool probe = false;      // sent out of turn, to learn whether it is heavy
-    bool surveyed = false;   // it is run dry each time before it is sent
-    bool restless = false;   // it has left its plan, so its next survey waits for a turn in which all hold still
+    uint8_t scale = 0;             // that it has proved to need; 0 until it has bounced
+    uint8_t times_late = 0;        // for the allowance that it asked for
+    bool probe = false;            // sent out of turn, to learn whether it is heavy
+    bool surveyed = false;         // it is run dry each time before it is sent
+    bool restless = false;         // it has left its plan, so its next survey waits for a turn in which all hold still
+    std::optional<uint16_t> kind;  // if it may need links
     uint32_t connection = 0;
     uint32_t expected_units = 0;  // if it was sent from a queue
     Instant expires;
     Instant sent_at;           // if it was sent from a queue
+    Instant began_at;          // to be applied, if it was sent from a queue or may need links
     uint64_t needed_room = 0;  // for its reply, as far as that has proved large
   };
   static Submission submission_of(const Request& request, uint64_t ticket);

@@ -56,14 +56,16 @@ struct Outcome {
   std::span<const uint32_t> step_ends;  // where each step's reply ends, if a transaction ran; else empty
   int database = 0;                     // selected at its end
   std::optional<commands::Blocked> blocked;
-  bool refused_as_full = false;   // no effect: the reply is OOM
-  bool turned_down = false;       // no effect, for lack of room or of its script: see Withheld
-  bool withheld = false;          // see Submitter::on_applied
-  uint64_t changed_bytes = 0;     // see cache::Txn::changed_bytes
-  bool bounced = false;           // no effect, and no reply: see Allowances
-  bool strayed = false;           // it bounced for meeting too many records
-  bool failed = false;            // one of its commands replied with an error
-  bool outgrew_room = false;      // it bounced for its reply
+  bool refused_as_full = false;          // no effect: the reply is OOM
+  bool turned_down = false;              // no effect, for lack of room or of its script: see Withheld
+  bool withheld = false;                 // see Submitter::on_applied
+  uint64_t changed_bytes = 0;            // see cache::Txn::changed_bytes
+  bool bounced = false;                  // no effect, and no reply: see Allowances
+  bool strayed = false;                  // it bounced for meeting too many records
+  bool crowded_out = false;              // or for needing a link while the log held too many: see Links
+  std::span<const cache::Mark> unnamed;  // what it met that may be links
+  bool failed = false;                   // one of its commands replied with an error
+  bool outgrew_room = false;             // it bounced for its reply
   bool too_long_to_log = false;   // it is a read, and bounced at the work limit, which it is free of when it runs alone
   uint64_t reply_weight = 0;      // see resp::Reply; also of one that outgrew its room
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers

@@ -96,8 +96,8 @@ void Runner::open_keys(const Request& request) {
   }
 }
 
-void Runner::tether(const Request& request) {
-  tether_.reset(request.terms->plan ? request.terms->plan->survey : cache::Tether::Survey());
+void Runner::tether(const Request& request, bool allows_links) {
+  tether_.reset(request.terms->plan ? request.terms->plan->survey : cache::Tether::Survey(), allows_links);
   for_each_declared_key(request, catalog_,
                         [&](store::Space space, View key) { tether_.name(store::Key::of(space, key)); });
   txn_.keep_to(tether_);
@@ -168,11 +168,14 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
       if (!how.lists_named_keys) open_keys(*request);
       txn_.note_into(*how.footprint);
     }
-    if (request->terms && catalog_.behaviour >= 3 && hides_keys(*request)) {
-      tether(*request);
+    const bool tethered = request->terms && catalog_.behaviour >= 3 && hides_keys(*request);
+    if (tethered) {
+      tether(*request, how.allows_links);
       keep_time_of_survey(*request->terms, context);
     }
     run_request(*request, context, reply, outcome);
+    if (tethered && how.allows_links) outcome.unnamed = tether_.others();
+    outcome.crowded_out = outcome.strayed && !how.allows_links;
     if (txn_.cold() && how.purpose == Purpose::kApply && hides_keys(*request)) {
       txn_.lift_limit();
       open_keys(*request);  // it may stop at each

@@ -31,9 +31,10 @@ class Runner {
     Spill* spill = nullptr;  // lets a lone read command with a long reply stream it, free of the work limit
     cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
     uint64_t reply_room = 0;                             // see Terms
-    cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};   // see cache::Txn::give_up_past
-    cache::Footprint* footprint = nullptr;               // is told what it meets
-    bool lists_named_keys = false;                       // there
+    bool allows_links = true;
+    cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::Txn::give_up_past
+    cache::Footprint* footprint = nullptr;              // is told what it meets
+    bool lists_named_keys = false;                      // there
   };
   enum class End : uint8_t {
     kDone,
@@ -73,7 +74,7 @@ class Runner {
  private:
   keyspace::Context context_for(const Run& how);
   void open_keys(const Request& request);
-  void tether(const Request& request);
+  void tether(const Request& request, bool allows_links);
   void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
                 Outcome& outcome);

@@ -16,6 +16,7 @@ struct Terms {
   uint16_t until = 0;       // unless `Allowances::mark` has passed this by then
   // From behaviour 3: the room that its node keeps for its reply. It bounces if that would weigh more. 0: no limit.
   uint64_t reply_room = 0;
+  std::optional<uint16_t> links_seen;  // from behaviour 3, if its links count: `Links::mark` when it was sent
 
   // What its node found by running it dry.
   struct Plan {

@@ -69,6 +69,12 @@ SpaceSizes Cache::sizes() const {
   return sizes;
 }
 
+uint64_t Cache::cold_records() const {
+  uint64_t records = 0;
+  for (const auto& [id, state] : spaces_) records += state->size.records - state->cached_records;
+  return records;
+}
+
 Item* Cache::find(const store::Key& key) const {
   const SpaceState* state = find_space(key.space);
   return state != nullptr ? state->table.find(key.hash, key.name) : nullptr;

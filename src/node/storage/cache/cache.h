@@ -93,6 +93,7 @@ class Cache final : private store::Store::Reader {
   SpaceSizes sizes() const;
   SpaceSize total() const { return total_; }  // of all spaces, with the running transaction's writes
   uint64_t stored_bytes() const { return total_.stored_bytes(); }
+  uint64_t cold_records() const;
   const Counters& counters() const { return counters_; }
 
   void evict_all();  // that can go; for tests of cold paths

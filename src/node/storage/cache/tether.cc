@@ -51,25 +51,28 @@ Bytes filter_of(std::span<const Mark> marks, uint64_t salt) {
   return filter;
 }
 
-void Tether::reset(Survey survey) {
+void Tether::reset(Survey survey, bool allows_others) {
   survey_ = survey;
   if (named_.capacity() > kNamesKept) named_ = std::vector<Mark>();
   named_.clear();
   sorted_ = false;
-  others_ = 0;
-  last_other_.reset();
+  others_.clear();
+  others_max_ = !allows_others ? 0 : survey.filter.empty() ? kOthersMax : kOthersMaxIfSurveyed;
+  may_excuse_ = false;
 }
 
 bool Tether::allows(Mark mark) {
   if (!std::exchange(sorted_, true)) std::ranges::sort(named_);
   if (std::ranges::binary_search(named_, mark) || holds(survey_.filter, mark)) return true;
-  last_other_ = mark;
-  return ++others_ <= (survey_.filter.empty() ? kOthersMax : kOthersMaxIfSurveyed);
+  others_.push_back(mark);
+  may_excuse_ = true;
+  return others_.size() <= others_max_;
 }
 
 void Tether::excuse_if_new(Space space, View name, uint64_t written_by) {
-  if (written_by > survey_.at && std::exchange(last_other_, std::nullopt) == mark_of(store::Key::of(space, name)))
-    --others_;
+  if (written_by > survey_.at && std::exchange(may_excuse_, false) &&
+      others_.back() == mark_of(store::Key::of(space, name)))
+    others_.pop_back();
 }
 
 }  // namespace lockstep::cache

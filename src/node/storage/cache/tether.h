@@ -2,7 +2,6 @@
 // each of the others in the one before. What it allows depends on the log and the data alone, never on what is cold.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,19 +29,21 @@ class Tether {
     View filter;  // must outlast the transaction
     uint64_t at = UINT64_MAX;
   };
-  void reset(Survey survey);
+  void reset(Survey survey, bool allows_others);
   void name(const store::Key& key) { named_.push_back(mark_of(key)); }  // before the first `allows`
 
   bool allows(Mark mark);
   // The record just met does not count if it has been written since the survey, since every node has just had it.
   void excuse_if_new(Space space, View name, uint64_t written_by);
+  std::span<const Mark> others() const { return others_; }
 
  private:
   Survey survey_;
   std::vector<Mark> named_;
   bool sorted_ = false;
-  uint64_t others_ = 0;
-  std::optional<Mark> last_other_;
+  std::vector<Mark> others_;
+  uint64_t others_max_ = 0;
+  bool may_excuse_ = false;  // the last of them
 };
 
 }  // namespace lockstep::cache

@@ -1,0 +1,25 @@
+# Scripts that each went on from the last held up all other writes
+
+**How it showed.** A pipeline of 1,000 scripts each read one cold key, named by what the one before had written. On a disk of 5 ms every node read those one by one, 709 of the scripts got `INDOUBT`, and so did other clients' writes.
+Scripts that take a cold sorted set's first member and `ZREM` it did the same, through the pages of its index.
+
+**Cause.** A [tether](script-leaves-its-surveyed-path.md) bounds the records that one script meets unnamed. Nothing bounded their sum in the log, and scouting cannot find a record whose name is not yet written.
+
+**Fix,** from behaviour 3. Each such record is a *link*, and `machine::Links` lets the log hold 144. A script that needs one more bounces. Its kind is then surveyed for 2 s, which names all that does not depend on the scripts just before, so
+independent scripts need no links and run at full width. The rest is paced: a link counts as 1,024 units of its node's window, and that shrinks when links prove slow (`machine::Pace`).
+
+The count of links in the log goes by the *latest* word of any node on how far it had applied, not by the request's own, as allowances do. Else a far node would always come too late. And a script gets its whole tether or none, so one that needs many links has the same chance as others.
+
+| what failed, or was not taken | why |
+| --- | --- |
+| 48 links a node, always | A hot pipeline of 10,000 took 1.8 s where it had taken 0.3, and its end was refused. Now the window is 128 while links are quick, and a node that has all the data in memory does not count them |
+| Pacing by connection | Thirty workers on thirty connections each had to learn it by bouncing: 255 surveys, against under 90. It goes by the kind of script |
+| Counting a record each time | After a tree's inner page had split, every script that was surveyed before met it unnamed. The last 64 links are remembered |
+| Counting only scripts that read something written since they were sent | It spares surveys, but a path can also depend on a deletion or on `TIME` |
+| A wider window for a kind whose links have been hot | A queue whose head is hot and whose rest is cold would have the bug again |
+
+**Tests.** `Admitted.ScriptsThatFollowOneLinkEachHoldUpNobody`, the two after it, and `ScriptsWhoseUndeclaredKeysCanBeForeseenAreNotPaced`. With three real nodes, that pipeline now holds up a bystander for 0.8 s. About 260 of its scripts run, against 290, and the rest get `NOTRUN`.
+
+**Cost.** Three bytes in a script's request. Where some data is cold, over 144 undeclared records in the log at once cost each script a dry run on its own node, and scripts that truly depend on each other get 128 links for each round of the log, even if those are hot.
+
+**What is left.** The bound is 0.7 s, or 1.2 s at worst, on a disk of 5 ms, and grows with a slower one, for the first burst. A node that has just restarted is not protected from the scripts of one that has everything in memory, until it has read its data.

@@ -1,0 +1,38 @@
+// What this node's kinds of request (depths.h) have lately needed in links (links.h). It steers only how they are sent.
+#pragma once
+
+#include "node/machine/allowances.h"
+#include "node/machine/depths.h"
+#include "node/machine/links.h"
+
+namespace lockstep::machine {
+
+class LinkNeeds {
+ public:
+  static constexpr uint32_t kUnitsPerLink = 1024;
+  static_assert(Allowances::kOrdinaryUnits / kUnitsPerLink < Links::kPendingMax, "a node's window must fit");
+
+  void on_run(uint16_t kind, uint32_t links) {
+    uint32_t& units = kinds_[kind].units;
+    units = std::max(links * kUnitsPerLink, units * 7 / 8);
+  }
+  void on_crowded_out(uint16_t kind, Instant now) {
+    kinds_[kind].units = std::max(kinds_[kind].units, kUnitsPerLink);
+    kinds_[kind].surveyed_until = now + kSurveyedFor;
+  }
+
+  // A plan spares it the links that do not depend on the writes just before it.
+  bool needs_survey(uint16_t kind, Instant now) const { return now < kinds_[kind].surveyed_until; }
+  uint64_t units(uint16_t kind) const { return kinds_[kind].units; }  // that its links count for in a node's window
+
+ private:
+  static constexpr Duration kSurveyedFor = 2s;
+
+  struct Need {
+    Instant surveyed_until;
+    uint32_t units = 0;
+  };
+  std::array<Need, Depths::kKinds> kinds_{};
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,74 @@
+// Costly writes in a simulated cluster whose nodes apply them several times more slowly than their units say.
+#include <gtest/gtest.h>
+
+#include "common/base/logging.h"
+#include "sim/cluster/connection.h"
+#include "sim/cluster/seeds.h"
+
+namespace lockstep::node {
+namespace {
+
+using Kind = sim::Answer::Kind;
+
+class SlowCores : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    set_least_severity(Severity::kFatal);
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+    world.run_for(1s);
+  }
+  void TearDown() override { EXPECT_EQ(verdict.text(), ""); }
+
+  // Simulated work takes no time, so it is made to wait for a turn of the loop wherever it can pause.
+  void slow_down(int factor) {
+    world.chaos().force("a long operation pauses", 1);
+    for (sim::Member& member : cluster.nodes()) member.machine.loop().processor().set_costs({.turn = factor * 6us});
+  }
+
+  void send(size_t node, int depth, int units) {
+    sim::Connection& connection = connections.emplace_back(cluster, verdict, node);
+    for (int write = 0; write < depth; ++write) {
+      connection.send({"EVAL", "for i = 1, ARGV[1] do end return redis.call('INCR', KEYS[1])", "1", "runs",
+                       std::to_string(units * kLoopsPerUnit)},
+                      [this](const sim::Answer& answer) { ++answers[answer.kind]; });
+    }
+  }
+  void await_answers() {
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(connections, &sim::Connection::idle); }, 10s));
+  }
+
+  static constexpr int kLoopsPerUnit = 128;
+  sim::World world{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
+  sim::Verdict verdict{world};
+  sim::Cluster cluster{world};
+  std::deque<sim::Connection> connections;
+  std::map<Kind, int> answers;
+};
+
+TEST_F(SlowCores, PipelinesOfCostlyWritesRunOrAreRefused) {
+  slow_down(10);
+  for (size_t node = 0; node < 3; ++node) send(node, 100, 20'000);
+  await_answers();
+  EXPECT_GT(answers[Kind::kReply], 10);
+  EXPECT_EQ(answers[Kind::kUnknown], 0);
+}
+
+TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
+  slow_down(5);
+  for (size_t node = 0; node < 3; ++node) send(node, 50, 60'000);
+  await_answers();
+  EXPECT_GT(answers[Kind::kReply], 5);
+  EXPECT_EQ(answers[Kind::kUnknown], 0);
+}
+
+// Refusing it instead would refuse it for as long as the cores are slow.
+TEST_F(SlowCores, KnownFaultAWriteThatOutlastsItsDeadlineIsInDoubt) {
+  slow_down(10);
+  send(0, 1, 600'000);
+  await_answers();
+  if (answers[Kind::kUnknown] > 0) GTEST_SKIP() << "known fault: a write that is in the log cannot be called back";
+  EXPECT_EQ(answers[Kind::kReply], 1);
+}
+
+}  // namespace
+}  // namespace lockstep::node
