@@ -28,6 +28,8 @@ constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr int kScoutedWaitsMax =
     2 * cache::Tether::kOthersMaxIfSurveyed;  // or the chains of queued scripts would add up
 constexpr size_t kScoutedAgainMax = 256;
+constexpr size_t kLookupsAgainMax = 16 * kScoutedAgainMax;  // at each stall, or large ones cost far more than it does
+constexpr size_t kBytesPerLookup = 32;                      // of an operation that has not been run dry
 constexpr size_t kFetchedBytesMax = 512;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
@@ -317,7 +319,11 @@ bool Applier::run_in_turn(Queued& queued) {
   // Nothing holds the records of operations that were hot when they were scouted. Behind a long backlog a small cache
   // has lost many of them by their turn, as it may have this one's.
   const keyspace::Version near = state_.version + std::min(depths_.dry_runs_per_stall(), kScoutedAgainMax);
+  size_t lookups = 0;
   for (keyspace::Version next = state_.version + 2; next <= std::min(near, scouted_); ++next) {
+    const Queued& later = operations_[next - state_.version - 1];
+    lookups += std::max<size_t>(later.lookups, later.bytes.size() / kBytesPerLookup);
+    if (lookups > kLookupsAgainMax) break;
     to_scout_again_.push_back(next);
   }
   note_stall();

@@ -76,6 +76,23 @@ TEST(Machine, TheDiskReadsOfALongBacklogOverlapThoughTheCacheLosesWhatWasHot) {
   EXPECT_LT(rig.play(log), 3s);  // simulated time, for some 9,000 reads of 5 ms
 }
 
+TEST(Machine, ALongBacklogOfLargeScriptsIsNotRunDryAgainAtEachStall) {
+  constexpr uint64_t kScripts = 30;
+  WrittenLog log;
+  log.write(for_keys(kScripts, "INCR"));
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.play(log);
+  rig.go_cold();
+  // Each meets its cold key only in its turn.
+  const Bytes script = R"(for i = 1, 1000 do redis.call('SET', 'hot' .. i, 1) end
+                          if redis.call('INCR', 'count') == ARGV[1] + 1 then redis.call('INCR', 'k' .. ARGV[1]) end)";
+  for (uint64_t index = 0; index < kScripts; ++index) log.write({{"EVAL", script, "0", std::to_string(index)}});
+  rig.play(log);
+  EXPECT_EQ(rig.read("MGET k0 k29"), R"(["2", "2"])");
+  EXPECT_LT(rig.machine->applier().counters().scouted, 7 * kScripts);
+}
+
 TEST(Machine, TheDiskReadsOfScriptsThatPopOneQueueOverlap) {
   WrittenLog log;
   log.write(for_keys(1000, "INCR"));
