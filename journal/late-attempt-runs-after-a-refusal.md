@@ -12,8 +12,9 @@ Those two errors use up no number, so that the same one can be sent again. They 
 
 ## The fix
 
-If an error follows an earlier attempt, the client *withdraws* the number: it sends an empty transaction under it. If that runs, no other attempt can, and the error stands. If the number has been used, the client sends the write once more, for its reply.
-If the withdrawal is refused too, a wrapper raises `GaveUp`. The wrappers do this for every error, since releases of redis-py differ in how they spell those two.
+If one of them follows an earlier attempt, the client *withdraws* the number: it sends an empty transaction under it. If that runs, no other attempt can, and the error stands. If the number has been used, the client sends the write once more, for its reply.
+If the withdrawal is refused too, a wrapper raises `GaveUp`. At first the wrappers did this for every error, and a review found that a user without
+`@transaction` then got `GaveUp` for a plain `WRONGTYPE`, and for each script that was not loaded. Such a user now withdraws with an empty script.
 
 Making the cluster remember those errors was rejected: the manual tells clients that the number stays free, a full cluster would have to store something for each refusal, and the first error would be the reply for good.
 

@@ -57,24 +57,27 @@ class Delayer(socketserver.ThreadingTCPServer):
 
 
 def with_python(delayer, _):
-    Lockstep([delayer.address]).register_script(EARN)()
+    Lockstep([delayer.address], password="pw").register_script(EARN)()
 
 
-def with_node(delayer, run):
-    run("once_script.js", delayer)
+def with_node(delayer, request):
+    request.getfixturevalue("run_script")("once_script.js", delayer)
 
 
 @pytest.mark.parametrize("lands_at_once", [False, True], ids=["after", "between"])
 @pytest.mark.parametrize("earn", [with_python, with_node])
-def test_a_script_that_was_not_loaded_runs_once(make_cluster, run_script, earn, lands_at_once):  # noqa: F811
+@pytest.mark.parametrize("rules", ["+@all", "+@all -@transaction"])
+def test_a_script_that_was_not_loaded_runs_once(make_cluster, request, tmp_path, earn, lands_at_once, rules):
     def on_reply(reply):
         if lands_at_once and reply.startswith(b"-NOSCRIPT"):
             delayer.land()
         return reply
 
-    (node,) = make_cluster(logs=1, nodes=1).nodes
+    (tmp_path / "users").write_text(f"user default on >pw ~* {rules}\n")
+    flags = ["--password-file", tmp_path / "users"]
+    (node,) = make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "pw"}).nodes
     with Delayer(node, b"EVALSHA", on_reply) as delayer:
-        earn(delayer, run_script)
+        earn(delayer, request)
         delayer.land()
     assert node.client()("GET", "gold") == b"1"
 

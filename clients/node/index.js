@@ -9,6 +9,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { Command, Redis } = require("ioredis");
 
 const PASSING = /^(LOADING|CLUSTERDOWN|TRYAGAIN|NOTRUN|INDOUBT) /;
+const USES_NO_NUMBER = /^(OOM|NOSCRIPT) /;
 const USED = /^STALESEQ |already used for another command/;
 const CONNECTION_STATE = /^(auth|consistency|discard|exec|hello|monitor|multi|quit|reset|select|(un)?watch|[ps]?(un)?subscribe)$/;
 const WINDOW = 512; // half of the server's
@@ -262,7 +263,7 @@ class Lockstep extends Commands {
     try {
       return await run();
     } catch (error) {
-      if (error.name !== "ReplyError" || sent < 2 || (await this.#withdraw(taken.words))) throw error;
+      if (sent < 2 || !USES_NO_NUMBER.test(error.message) || (await this.#withdraw(taken.words))) throw error;
       return await run();
     } finally {
       taken?.release();
@@ -270,17 +271,22 @@ class Lockstep extends Commands {
   }
 
   /**
-   * An error such as OOM or NOSCRIPT leaves a number free for an earlier attempt that is still on its way. This uses it
-   * up, and returns false if it had been.
+   * OOM and NOSCRIPT leave a number free for an earlier attempt that is still on its way. This uses it up, in either way
+   * that the user is allowed, and returns false if it had been.
    */
   async #withdraw(number) {
-    try {
-      await this.#retry((link) => link.send([["MULTI"], [...number, "EXEC"]]));
-      return true;
-    } catch (error) {
-      if (USED.test(error.message)) return false;
-      throw new GaveUp("a write was refused, but an earlier attempt of it may still take effect", { cause: error });
+    let cause;
+    for (const nothing of [[["MULTI"], [...number, "EXEC"]], [[...number, "EVAL", "return", 0]]]) {
+      try {
+        await this.#retry((link) => link.send(nothing));
+        return true;
+      } catch (error) {
+        if (error instanceof GaveUp) throw error;
+        if (USED.test(error.message)) return false;
+        cause = error;
+      }
     }
+    throw new GaveUp("a write was refused, but an earlier attempt of it may still take effect", { cause });
   }
 
   async #retry(attempt) {

@@ -8,7 +8,7 @@ const { main, ports } = require("./common");
 const EARN = "return redis.call('INCR', 'gold')";
 
 main(async () => {
-  const client = new Lockstep([`127.0.0.1:${ports[0]}`]);
+  const client = new Lockstep([`127.0.0.1:${ports[0]}`], { password: "pw" });
   await client.evalsha(createHash("sha1").update(EARN).digest("hex"), 0).catch((error) => {
     if (!error.message.startsWith("NOSCRIPT")) throw error;
     return client.eval(EARN, 0);

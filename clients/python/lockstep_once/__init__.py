@@ -76,6 +76,11 @@ def _may_pass(error: Exception) -> bool:
     return isinstance(error, kinds) or str(error).startswith(_PASSING)
 
 
+def _uses_no_number(error: Exception) -> bool:
+    kinds = (redis.exceptions.NoScriptError, getattr(redis.exceptions, "OutOfMemoryError", ()))
+    return isinstance(error, kinds) or str(error).startswith("OOM")
+
+
 def _text(word: Any) -> str:
     return word.decode(errors="replace") if isinstance(word, bytes) else str(word)
 
@@ -227,7 +232,7 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
                 except redis.ResponseError as error:
                     was_retried = sent.count(once) > 1
                     if not isinstance(error, redis.exceptions.NoPermissionError) or _OTHERS_ID not in str(error):
-                        if not was_retried or self._withdraw(once):
+                        if not (was_retried and _uses_no_number(error)) or self._withdraw(once):
                             raise
                         return self._retry(partial(attempt, once), blocks)
                     self._others_ids.add(once[1])
@@ -235,17 +240,19 @@ class Lockstep(redis.Redis):  # type: ignore[misc]
                         raise GaveUp("the user was changed while a write was retried") from error
 
     def _withdraw(self, once: tuple[str, str, int]) -> bool:
-        """An error such as OOM or NOSCRIPT leaves a number free for an earlier attempt that is still on its way.
+        """OOM and NOSCRIPT leave a number free for an earlier attempt that is still on its way.
 
         This uses it up, and returns False if it had been.
         """
-        try:
-            self._retry(lambda node: _send(node, [["MULTI"], [*once, "EXEC"]]))
-            return True
-        except redis.ResponseError as error:
-            if any(text in str(error) for text in _USED):
-                return False
-            raise GaveUp("a write was refused, but an earlier attempt of it may still take effect") from error
+        for nothing in ([["MULTI"], [*once, "EXEC"]], [[*once, "EVAL", "return", 0]]):  # its user may lack either
+            try:
+                self._retry(partial(_send, commands=nothing))
+                return True
+            except redis.ResponseError as error:
+                if any(text in str(error) for text in _USED):
+                    return False
+                cause = error
+        raise GaveUp("a write was refused, but an earlier attempt of it may still take effect") from cause
 
     @contextmanager
     def _number(self) -> Iterator[tuple[str, str, int]]:
