@@ -278,6 +278,19 @@ def back_up(cluster, backup):
     return lockstep("backup", *cluster.admin_flags, "--dir", backup)
 
 
+def test_a_backup_gets_the_last_writes_of_nodes_that_are_all_lost(make_cluster, restore, tmp_path):
+    cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
+    assert back_up(cluster, backup).returncode == 0
+    with Counting(lambda _: cluster.client()) as counting:
+        cluster.nodes[0].kill()
+    cluster.nodes[0].wipe()
+    with Process([PROGRAM, "backup", *cluster.admin_flags, "--dir", backup], tmp_path / "backup.log") as last:
+        wait_until(lambda: not last.running or "only while a data node runs" in last.output())
+        cluster.nodes[0].start()
+        assert last.wait() == 0
+    counting.check(restore(backup).client())
+
+
 def skips_of(backup, command):
     found = lockstep("restore", "--from", backup, "--find", command, check=True).stdout
     return [word for spot in re.findall(r"^\d+\.\d+", found, re.M) for word in ("--skip", spot)]

@@ -15,6 +15,8 @@ constexpr Duration kBetweenCommits = 500ms;
 constexpr Duration kBetweenSurveys = 500ms;
 constexpr Duration kSilenceTold = 5s;
 constexpr Duration kPatience = 30s;  // twice what the cluster may take to recover
+constexpr View kNeedsNode =
+    "It gives out its newest only while a data node runs, which may be one on an empty directory";
 
 Status forked() {
   return failure(
@@ -82,15 +84,17 @@ class Recorder final : private feed::Reader::Listener {
   void note_silence() {
     const Duration before = silence_;
     silence_ += std::min<Duration>(errand_.now() - std::exchange(heard_at_, errand_.now()), 4 * kBetweenSurveys);
-    if (before < kSilenceTold && silence_ >= kSilenceTold) log_warning("the log gives no entries past {}", read_);
+    if (before < kSilenceTold && silence_ >= kSilenceTold)
+      log_warning("the log gives no entries past {}. {}", read_, kNeedsNode);
     if (silence_ >= kPatience) status_.Update(silent());
   }
 
   Status silent() const {
     return failure(
-        "the log gives no more entries, so this backup ends at position {}. See `lockstep status`, and run this again "
+        "the log gives no more entries, so this backup ends at position {}. {}. See `lockstep status`, and run this "
+        "again "
         "with the replicas' present addresses",
-        archive_.contents().last);
+        archive_.contents().last, kNeedsNode);
   }
 
   void on_entry(feed::Entry entry) override {
