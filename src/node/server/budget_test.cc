@@ -227,6 +227,23 @@ TEST_F(Memory, RepliesThatTheSpoolCannotWriteStayInMemory) {
   for (int job = 0; job < 2; ++job) EXPECT_TRUE(worker.receive() == '"' + large_ + '"');
 }
 
+TEST_F(Memory, SpooledRepliesOutlastAPassingFaultOfTheDiskAndALastingOneClosesTheirConnection) {
+  for (const Duration fault : {1s, 12s}) {
+    for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});
+    Client& worker = front_.connect();
+    worker.stop_reading();
+    worker.send("LPOP jobs; LPOP jobs");
+    run_for(3s);
+    front_.host.disk().fail_reads(true);
+    worker.stop_reading(false);
+    run_for(fault);
+    front_.host.disk().fail_reads(false);
+    ASSERT_EQ(worker.closed, fault > 1s);
+    for (int job = 0; job < 2 && !worker.closed; ++job) EXPECT_TRUE(worker.receive() == '"' + large_ + '"');
+  }
+  expect_all_get(crowd(1, "SET big " + large_), "OK");
+}
+
 TEST_F(Memory, APushMayFollowAReplyOfAnySize) {
   for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});
   Client& worker = front_.connect();

@@ -395,7 +395,7 @@ void Connection::account() {
     clients_.memory.charge(std::exchange(charged_bytes_, held), held);
   }
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
-  const bool awaits_spool = queue_ && queue_->awaits_disk() && socket_->unsent() == 0;  // which will wake it
+  const bool awaits_spool = queue_ && queue_->awaits_disk() && socket_->unsent() == 0;  // which wakes it, or a sweep
   if (((output > kUncountedBytes && !leisurely) || wait_ == Wait::kDrain || ending) &&
       (unsent() > 0 || wait_ == Wait::kDrain) && !awaits_spool) {
     socket_->watch_drain();

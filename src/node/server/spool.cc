@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kSlotBytes = Budget::kSmallBytes;  // no run is shorter, so at most half of its slots is waste
 constexpr size_t kTransferBytesMax = 256 * kKiB;
 constexpr Duration kRestAfterFailure = 10s;
+// The spool may have the only copy of what a write popped, and a disk's fault may pass.
+constexpr Duration kRereadGap = 100ms;
+constexpr unsigned kRereadsMax = 50;
 
 size_t slots_for(size_t bytes) { return (bytes + kSlotBytes - 1) / kSlotBytes; }
 size_t in_whole_blocks(size_t bytes) { return store::align_up(bytes, io::kBlockBytes); }
@@ -122,8 +125,24 @@ void Spool::Run::on_written() {
   wake_();
 }
 
+void Spool::Run::on_read() {
+  busy_ = false;
+  failed_reads_ = status_.ok() ? 0 : failed_reads_ + 1;
+  if (!status_.ok()) {
+    Bytes().swap(bytes_);
+    charge(0);
+    reread_at_ = spool_.env_.loop.now() + kRereadGap;
+    if (damaged()) log_warning("cannot read a reply back: {}", message_of(status_));
+  }
+  wake_();
+}
+
+bool Spool::Run::damaged() const { return failed_reads_ > kRereadsMax; }
+
+bool Spool::Run::busy() const { return busy_ || (failed_reads_ > 0 && spool_.env_.loop.now() < reread_at_); }
+
 void Spool::Run::take(size_t bytes, io::Socket& socket) {
-  if (busy_ || damaged_) return;
+  if (busy() || damaged()) return;
   if (!bytes_.empty()) {
     const View part = on_disk_ ? View(bytes_) : View(bytes_).substr(bytes_.size() - left(), bytes);
     socket.output().append(part);
@@ -138,12 +157,7 @@ void Spool::Run::take(size_t bytes, io::Socket& socket) {
   charge(bytes);
   busy_ = true;
   spool_.worker_->run([run = shared_from_this(), bytes] { run->status_ = run->spool_.read(*run, bytes); },
-                      [run = shared_from_this()] {
-                        run->busy_ = false;
-                        run->damaged_ = !run->status_.ok();
-                        if (run->damaged_) log_warning("cannot read a reply back: {}", message_of(run->status_));
-                        run->wake_();
-                      });
+                      [run = shared_from_this()] { run->on_read(); });
 }
 
 }  // namespace lockstep::server

@@ -56,8 +56,8 @@ class Spool::Run : public std::enable_shared_from_this<Run> {
   ~Run();
 
   size_t left() const { return size_ - taken_; }
-  bool damaged() const { return damaged_; }
-  bool busy() const { return busy_; }
+  bool damaged() const;
+  bool busy() const;  // also for a while after a read has failed, at the end of which it wakes nobody
   // Gives the socket about `bytes` of what is left, or else starts to read them.
   void take(size_t bytes, io::Socket& socket);
 
@@ -65,6 +65,7 @@ class Spool::Run : public std::enable_shared_from_this<Run> {
   friend class Spool;
 
   void on_written();
+  void on_read();
   void charge(size_t bytes);
 
   Spool& spool_;
@@ -72,9 +73,10 @@ class Spool::Run : public std::enable_shared_from_this<Run> {
   const size_t size_;
   size_t taken_ = 0;
   size_t charged_bytes_ = 0;
+  unsigned failed_reads_ = 0;  // in a row
+  Instant reread_at_;
   bool busy_ = true;  // the worker has the fields below
   bool on_disk_ = false;
-  bool damaged_ = false;
 
   Bytes bytes_;  // all of it, at the end, until it is on disk; then what has been read
   std::vector<uint32_t> slots_;
