@@ -3,8 +3,9 @@
 The first two were found by reading each way in which a connection ends.
 
 **A waiting pop.** If its client had finished sending, or its node was closing it as a subscriber that had missed messages, the connection was closed at once. Neither the pop nor the writes behind it got a reply.
-None of them had run, but the client could not know that. The pop now gets `NOTRUN`, and the rest is refused. It is not counted as a refusal, or every worker that goes away would add to that alert.
-Test: `ThreeNodes.AWaiterWhoseConnectionEndsIsAnsweredAndSoAreTheWritesBehindIt`.
+None of them had run, but the client could not know that. The pop now gets `NOTRUN`, and the rest is refused.
+At first every such pop did. But ioredis ends a wait by finishing sending, so each BullMQ worker that was closed raised an error. A client that does so with no write behind its pop hears nothing, as from Redis.
+Tests: `ThreeNodes.AWaiterWhoseConnectionEndsIsAnsweredAndSoAreTheWritesBehindIt` and `AClientThatGivesUpItsWaitHearsNothingAsFromRedis`.
 
 **At the limit of connections** a newcomer takes the place of one that is not logged in. That could be one whose user had just been removed, or which had sent `RESET`, with a write's reply still to come.
 Now only one that has never been let in gives way. Test: `Users.ANewcomerDoesNotCostARemovedUserTheReplyToItsWrite`.

@@ -119,7 +119,9 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void restart_clock() { send_times_.restart(now()); }  // after a wait that the client asked for
   bool hung_up() const { return hung_up_ || phase_ != Phase::kOpen; }
   bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
-  bool is_hanging_up() const { return socket_->peer_has_finished(); }       // perhaps before the loop has heard of it
+  bool is_leaving() const { return leaving_; }
+  bool write_may_follow() { return preview_.write_may_follow(); }
+  bool is_hanging_up() const { return socket_->peer_has_finished(); }  // perhaps before the loop has heard of it
   bool can_be_held();                        // by CLIENT PAUSE. If not, it is to go on, and is refused
   bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
   void end_doubt() { doubted_ = false; }

@@ -83,6 +83,15 @@ TEST_F(ThreeNodes, AWaiterWhoseConnectionEndsIsAnsweredAndSoAreTheWritesBehindIt
   EXPECT_EQ(other_("RPUSH q a; EXISTS q n"), "1; 1");
 }
 
+TEST_F(ThreeNodes, AClientThatGivesUpItsWaitHearsNothingAsFromRedis) {
+  for (const View commands : {"BZPOPMIN z 0", "BZPOPMIN z 0; PING"}) {
+    Client& client = block(0, commands);
+    client.finish_sending();
+    EXPECT_EQ(client.receive(), "");
+    EXPECT_TRUE(client.closed);
+  }
+}
+
 TEST_F(ThreeNodes, ADeadNodesWaitersCostOneGracePeriodOnce) {
   for (int i = 0; i < 5; ++i) block(0, "BZPOPMIN z 0");
   Client& next = block(1, "BZPOPMIN z 0");

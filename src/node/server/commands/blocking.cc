@@ -42,8 +42,7 @@ class BlockingJob final : public Job {
         // After a stall, the push can be seen before the close that came first. A pop then would lose its element.
         const bool pops = takes(call) && (waiter_.has_turn() || timed_out_);
         if (blocks() && (connection_.hung_up() || (pops && connection_.is_hanging_up()))) {
-          connection_.leave();
-          return finish("-NOTRUN the connection is closing\r\n");  // no refusal for the metrics: most have just gone
+          return end_with_connection();
         }
         if (blocks()) {
           connection_.restart_clock();
@@ -113,6 +112,16 @@ class BlockingJob final : public Job {
     if (blocks()) return finish(timeout_reply_);
     call.reply().null_array();
     return Flow::kDone;
+  }
+
+  // A library ends a wait by finishing sending, and would pass any reply on to its application.
+  Flow end_with_connection() {
+    if (!connection_.is_leaving() && !connection_.write_may_follow()) {
+      connection_.close();
+      return Flow::kDone;
+    }
+    connection_.leave();
+    return finish("-NOTRUN the connection is closing\r\n");
   }
 
   Flow finish(View reply) {
