@@ -130,9 +130,9 @@ TEST(SecureListener, APoolOfClientsGetsInAllAtOnceAndBehindAnyNumberOfIdlers) {
       idlers.emplace_back(a.machine.env().network.connect("b:2")).socket->output() += "\x16\x03";
     world.run_for(100ms);
     while (pool.size() < 500) pool.emplace_back(a.secure->connect("b:2")).socket->output() += "hello";
-    world.run_for(2500ms);
+    world.run_for(5500ms);
     EXPECT_EQ(std::ranges::count(accepted, "hello", &SocketRecorder::received), 500);
-    world.run_for(30s);
+    world.run_for(35s);
     EXPECT_TRUE(std::ranges::none_of(idlers, [](auto& idler) { return idler.closings.empty(); }));
   }
 }

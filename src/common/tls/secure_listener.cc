@@ -15,8 +15,8 @@ constexpr Duration kWaitLimit = 30s;
 constexpr size_t kArrivalsMax = 2048;
 constexpr size_t kHandshakesMax = 192;
 // But a client may open its whole pool at once, and does not try again as members do. So its handshake keeps its place
-// for this long, and others wait. The newest of those goes first, since any number of strangers may be ahead of it.
-constexpr Duration kPatienceWithClients = 2s;
+// for all its time, and others wait. The newest of those goes first, since any number of strangers may be ahead of it.
+constexpr Duration kPatienceWithClients = kHandshakeLimit;
 
 class SecureListener final : public io::Listener {
  public:
