@@ -57,8 +57,8 @@ clock is put right. The wrong answer now takes an outage of 10 minutes, and the 
 
 ### The error blamed the load
 
-Those writes got "TRYAGAIN the cluster is overloaded", the nodes logged nothing, and `status` said that all was well if the clocks were under 2 s apart. A node now knows a dispute by a barrier
-whose two ends are over a second apart while the log is closed, so no message between members had to change. The error, its output and `status` name the cause
+Those writes got "TRYAGAIN the cluster is overloaded", the nodes logged nothing, and `status` said that all was well if the clocks were under 2 s apart. A barrier now says so, in a field that older nodes ignore.
+(At first a node inferred it from a closed log and a barrier whose ends were a second apart, but an entry that waits for a full disk does that too.) The error, its output and `status` name the cause
 (`WrongClocks.AWriteThatTwoReplicasCannotTimeIsToldWhy`, `Time.AJumpThatNoThirdClockCanOutvote...`).
 
 We looked again for a third opinion. A node that saw no gap agrees with the slower replica in both histories if it runs on that machine, and nothing tells whether two virtual machines share a host.

@@ -212,7 +212,8 @@ void Branches::answer(const Answer& answer) {
       own.held_us = now - child.resumed_at < kLivelyFor ? UINT32_MAX : (now - child.asks.front().at).count();
     }
     if (own.ask == 0) continue;
-    if (own.present > own.time) child.channel.send(ToChild(Answer{.time = own.present}));
+    if (own.present > own.time)
+      child.channel.send(ToChild(Answer{.time = own.present, .outlook = {.full = own.clocks_disagree}}));
     child.channel.send(ToChild(own));
   }
 }

@@ -288,11 +288,9 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
 
   void note_dispute(const Answer& answer) {
-    const UnixMs apart = answer.present - answer.time;
-    const bool disagree = answer.outlook.full && apart > raft::kDisagreementMax / 1ms;
-    if (std::exchange(clocks_disagree_, disagree) || !disagree) return;
+    if (std::exchange(clocks_disagree_, answer.clocks_disagree) || !clocks_disagree_) return;
     log_warning("the replicas' clocks are {:.1f} s apart, so writes are refused; see `lockstep status`",
-                static_cast<double>(apart) / 1000);
+                static_cast<double>(answer.present - answer.time) / 1000);
   }
 
   void take_answer(const Answer& answer, bool by_shortcut) {

@@ -74,8 +74,9 @@ struct Answer {
   Position commit = 0;
   UnixMs time = 0;
   Outlook outlook;
-  uint64_t held_us = 0;  // of the child's wait, this much was not spent between it and its parent
-  UnixMs present = 0;    // if later than `time`, it travels just ahead, as the time of an answer numbered 0
+  uint64_t held_us = 0;          // of the child's wait, this much was not spent between it and its parent
+  UnixMs present = 0;            // if later than `time`, it travels just ahead, as the time of an answer numbered 0
+  bool clocks_disagree = false;  // so the log is closed. It travels as `outlook.full` of that answer
   FIELDS(ask, commit, time, outlook, held_us)
 };
 // Sent while a child waits, so that only the child of a failed parent looks for another.

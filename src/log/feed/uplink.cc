@@ -154,6 +154,7 @@ void Uplink::on_message(View head, Slice bulk) {
                  },
                  [&](Answer answer) {
                    answer.present = std::max(answer.time, std::exchange(present_, answer.ask == 0 ? answer.time : 0));
+                   answer.clocks_disagree = std::exchange(clocks_disagree_, answer.ask == 0 && answer.outlook.full);
                    if (answer.ask <= answered_ || answer.ask > asked_) return;
                    answered_ = answer.ask;
                    if (answer.ask == timed_ask_) time_hop(answer);

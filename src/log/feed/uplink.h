@@ -102,7 +102,8 @@ class Uplink final : public Upward, private Channel::Handler {
   uint64_t answered_ = 0;
   Instant asked_at_;
   uint64_t timed_ask_ = 0;
-  UnixMs present_ = 0;  // for the next answer
+  UnixMs present_ = 0;            // for the next answer
+  bool clocks_disagree_ = false;  // likewise
   Instant timed_from_;
   Duration ask_time_{0};   // of the last one timed
   uint8_t slow_hops_ = 0;  // a bit for each of the last eight

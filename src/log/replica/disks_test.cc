@@ -173,6 +173,17 @@ TEST_P(Disks, ThoseThatOthersFillToTheLastByteAreStillTrimmed) {
   expect_all_current();
 }
 
+TEST_P(Disks, ALogThatIsFullBehindASlowEntryIsNotBlamedOnTheClocks) {
+  begin();
+  for (size_t i = 0; i < 3; ++i) cluster().node(i)->refuse_checkpoints(true);
+  write_megabytes(60);
+  for (size_t i = 0; i < 3; ++i) replica(i).disk().timing().sync = {2500ms, 2500ms};
+  cluster().add_node();
+  const feed::LogClient& client = cluster().node(0)->client();
+  ASSERT_EQ(client.intake(), feed::LogClient::Intake::kFull);
+  EXPECT_FALSE(cluster().poll_until([&] { return client.clocks_disagree(); }, 3s));
+}
+
 TEST_P(Disks, ABlockThatCannotBeReadIsRepairedFromPeers) {
   begin({.retain_bytes = 32 * kMiB});
   const size_t hurt = leader() + 1;

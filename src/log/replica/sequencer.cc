@@ -172,7 +172,8 @@ std::optional<feed::Answer> Sequencer::take_answer() {
                       .commit = confirmed.commit,
                       .time = confirmed.time,
                       .outlook = member_manager_.outlook(),
-                      .present = confirmed.present};
+                      .present = confirmed.present,
+                      .clocks_disagree = disputed_};
   answer.outlook.full = closed();
   return answer;
 }

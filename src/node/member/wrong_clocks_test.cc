@@ -3,20 +3,14 @@
 
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
-#include "testing/seeds.h"
+#include "sim/cluster/seeds.h"
 
 namespace lockstep::node {
 namespace {
 
 using Kind = sim::Answer::Kind;
 
-uint64_t seed_with_three_of_each() {
-  for (uint64_t seed = testing::seeds(1).first;; ++seed) {
-    sim::World world(seed);
-    sim::Cluster cluster(world);
-    if (cluster.nodes().size() == 3 && cluster.replicas().size() == 3 + 1) return seed;
-  }
-}
+bool has_three_of_each(sim::Cluster& drawn) { return drawn.nodes().size() == 3 && drawn.replicas().size() == 3 + 1; }
 
 class WrongClocks : public ::testing::Test {
  protected:
@@ -54,7 +48,7 @@ class WrongClocks : public ::testing::Test {
     return clocks;
   }
 
-  sim::World world{seed_with_three_of_each()};
+  sim::World world{sim::first_seed(has_three_of_each)};
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
 };
