@@ -330,12 +330,12 @@ void Node::tick() {
 }
 
 void Node::ask_for_way() {
-  const feed::NodeState current = state();
-  const bool closed_in = current == feed::NodeState::kServing && copy_->lag() < kClosedIn;
-  if (closed_in || !lease_.hears_log(now_)) comeback_.end();
-  if (!copy_ || !lease_.hears_log(now_)) comeback_.begin(now_);
+  const Instant now = env_.loop.now();
+  const bool closed_in = copy_ && lease_.is_current(now) && copy_->lag() < kClosedIn;
+  if (closed_in || !lease_.hears_log(now)) comeback_.end();
+  if (!copy_ || !lease_.hears_log(now)) comeback_.begin(now);
   const uint64_t steps = copy_ ? copy_->machine().state().version : seeker_ ? seeker_->chunks_received() : 0;
-  if (!comeback_.pleads(now_, steps) || !outbox_ || disputed()) return;
+  if (!comeback_.pleads(now, steps) || !outbox_ || disputed()) return;
   ++pleas_;
   outbox_->add_signal(machine::Kind::kStrain, Comeback::kPlea);
 }
