@@ -26,3 +26,19 @@ take 0.7 with 135, for the same number of reads.
 and with `--cache 1mb` both always do.
 
 **Test.** `Machine.ALongBacklogOfLargeScriptsIsNotRunDryAgainAtEachStall`.
+
+## Wide writes in a backlog
+
+**How it showed.** On overloaded cores, nodes of 64 MB with a small cache lost their leases under `COPY`s of cold hashes beside whole-collection reads. One that was once behind stayed so: it applied 10 operations
+a second with 10,000 disk reads, while a current node applied 25 with 5,000, and its lag passed 20 s.
+
+**Cause.** Only an operation's first scouting waited for room to hold what it read. It was scouted again whenever its reads landed, and after each stall, and read its hundreds of pages anew each time. That pushed
+out what the first operation needed. And each of those waits counted against it, so by its turn it passed for a chain of reads, and was suspended at each miss.
+
+**Fix.** An operation of over 64 records is not scouted while much is held. Sparing all operations so, or scouting again only those without a hold, brought back the fault above. Starting the count of waits anew at an
+operation's turn did nearly as well, with more reads, and added nothing to the fix.
+
+**Test.** `Machine.TheDiskReadsOfEachWideWriteInABacklogOverlap`: 200 copies took 37 simulated seconds, also with the fix above, and take 1.2. Of six shapes, five went from 6 to 99 s down to under 4; one went from 2.4 to 3.6.
+
+**Still open.** Where the load takes all that the fastest node can apply, and that is bound by its disk, slower ones still lose their leases for moments: strains are heeded only by nodes whose processor is busy. Heeding them also while
+a node's own lag is over 150 ms made no clear difference in one run.

@@ -30,6 +30,7 @@ constexpr int kScoutedWaitsMax =
 constexpr size_t kScoutedAgainMax = 256;
 constexpr size_t kLookupsAgainMax = 16 * kScoutedAgainMax;  // at each stall, or large ones cost far more than it does
 constexpr size_t kBytesPerLookup = 32;                      // of an operation that has not been run dry
+constexpr uint16_t kLookupsOfWideOperation = 64;
 constexpr size_t kFetchedBytesMax = 512;
 constexpr size_t kRehearsedMax = 256;
 constexpr Duration kRehearsalMax = 500us;  // it cannot be cut into slices, and reads wait for it
@@ -532,6 +533,8 @@ void Applier::look_over(Queued& queued) {
 void Applier::scout(keyspace::Version version) {
   Queued& queued = operations_[version - state_.version - 1];
   if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= kScoutedWaitsMax)) return;
+  // What it read now would be lost again before its turn, and would push out what those ahead of it need.
+  if (queued.lookups > kLookupsOfWideOperation && cache_.much_is_held()) return;
   if (skipped_.contains(queued.operation_id) || !decode(queued)) return;
   if (operation_.kind != Kind::kRequest && !is_current_sweep()) return;
   ++counters_.scouted;

@@ -58,6 +58,21 @@ TEST(Machine, TheDiskReadsOfColdWritesOverlap) {
   EXPECT_EQ(rig.read("MGET k0 k999"), R"(["2", "2"])");
 }
 
+TEST(Machine, TheDiskReadsOfEachWideWriteInABacklogOverlap) {
+  WrittenLog log;
+  log.upgrade();
+  sim::World world(1);
+  MachineRig rig(world, {.memory_bytes = kMiB});
+  for (int part = 0; part < 16; ++part) {
+    log.write({{"EVAL", "for i = 1, 15 do redis.call('HSET', KEYS[1], ARGV[1] .. ':' .. i, ('v'):rep(8000)) end", "1",
+                fmt::format("from{}", part % 2), std::to_string(part)}});
+  }
+  rig.play(log);
+  rig.go_cold();
+  for (int copy = 0; copy < 200; ++copy) log.write({split(fmt::format("COPY from{} to{}", copy % 2, copy))});
+  EXPECT_LT(rig.play(log), 4s);  // simulated time, for some 12,000 reads of 5 ms
+}
+
 TEST(Machine, TheDiskReadsOfALongBacklogOverlapThoughTheCacheLosesWhatWasHot) {
   constexpr int kKeys = 6000;
   WrittenLog log;
