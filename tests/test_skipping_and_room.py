@@ -43,6 +43,13 @@ def flush_scripts_and_send_one_again(client):
     return "script flush"
 
 
+def send_a_script_once_and_then_its_hash(client):
+    script = "return redis.call('INCRBY', ARGV[1], 1)"
+    wait_until(lambda: client("EVAL", script, 0, "oops"))
+    wait_until(lambda: client("EVALSHA", hashlib.sha1(script.encode()).hexdigest(), 0, "gold"))
+    return "eval"
+
+
 def flush_functions_and_load_others(client):
     def load(number):
         source = f"#!lua name=l{number}\nredis.register_function('f{number}', function() {EARN} end) --{'x' * 200_000}"
@@ -56,7 +63,13 @@ def flush_functions_and_load_others(client):
     return "function flush"
 
 
-STORIES = [flush_and_write, fill_and_be_refused, flush_scripts_and_send_one_again, flush_functions_and_load_others]
+STORIES = [
+    flush_and_write,
+    fill_and_be_refused,
+    flush_scripts_and_send_one_again,
+    flush_functions_and_load_others,
+    send_a_script_once_and_then_its_hash,
+]
 
 
 def play(story, incident, leave_proof=False):
@@ -76,6 +89,7 @@ def test_nodes_give_each_later_write_the_fate_that_it_had(make_cluster, tmp_path
     spots, gold = play(story, incident)
     incident.skip(spots, *incident.cluster.nodes)
     incident.expect(5000, gold)
+    assert incident.cluster.client(strict=True)("EXISTS", "oops") == 0
     if story is flush_and_write:  # from here on, room is decided as usual
         wait_until(lambda: "OOM" in str(incident.cluster.client().ask("SET", "more", 1)))
         assert incident.cluster.client(strict=True).pipeline([("STRLEN", "large"), ("GET", "more")]) == [
@@ -84,8 +98,9 @@ def test_nodes_give_each_later_write_the_fate_that_it_had(make_cluster, tmp_path
         ]
 
 
-@pytest.mark.parametrize("version", [None, "0.3.0"])
-@pytest.mark.parametrize("story", STORIES[:3])
+@pytest.mark.parametrize(
+    "story, version", [*itertools.product(STORIES, [None]), *itertools.product(STORIES[:3], ["0.3.0"])]
+)
 def test_a_restore_gives_each_later_write_the_fate_that_it_had(make_cluster, tmp_path, story, version):
     incident = incident_on(version, make_cluster, tmp_path, **SMALL_DISKS)
     spots, gold = play(story, incident, leave_proof=version is not None)

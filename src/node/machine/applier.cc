@@ -218,8 +218,10 @@ bool Applier::step(Queued& queued) {
     depths_.set_read_delay(stall_);
   }
 
-  if (!skipped_.empty() && skipped_.contains(queued.operation_id)) {
+  const bool skipped = !skipped_.empty() && skipped_.contains(queued.operation_id);
+  if (skipped && !queued.hold)
     log_warning("skipping operation {}.{}, as told", queued.operation_id.position, queued.operation_id.index);
+  if (skipped && !suspended() && !leaves_scripts(queued)) {
     if (precedent_ != nullptr && decode(queued)) {
       bounce_as_before(queued);
       // Without it, every later write of its connection would be void.
@@ -227,7 +229,8 @@ bool Applier::step(Queued& queued) {
     }
   } else {
     running_id = queued.operation_id;
-    if (!suspended() && !decode(queued)) DIE("the log holds an operation that this program does not know: upgrade it");
+    if (!suspended() && !skipped && !decode(queued))
+      DIE("the log holds an operation that this program does not know: upgrade it");
     bounce_as_before(queued);
     const bool voided = is_void(queued) || fate_of(queued) == Precedent::Fate::kTurnedDown;
     const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
@@ -248,6 +251,11 @@ bool Applier::step(Queued& queued) {
     if (!voided && (!runs || settle(queued))) deliver(queued);
   }
   return true;
+}
+
+// A skipped EVAL still stores its script, or later calls of that by its hash would be lost.
+bool Applier::leaves_scripts(const Queued& queued) {
+  return decode(queued) && fate_of(queued) == Precedent::Fate::kRan && operation_.keep_only_scripts();
 }
 
 // Of two nodes' proposals of the same sweep, the second would meet keys that nobody has read.
@@ -383,6 +391,7 @@ void Applier::rehearse() {
     while (index < end && left > 0) {
       const Queued& queued = operations_[index++];
       if (queued.kind != stalled.kind || queued.lookups <= stalled.lookups / 2) continue;
+      if (skipped_.contains(queued.operation_id)) continue;
       if (!decode(queued) || operation_.kind != Kind::kRequest || env_.loop.now() > deadline) break;
       --left;
       ++counters_.dry_runs;

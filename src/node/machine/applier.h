@@ -111,6 +111,7 @@ class Applier {
   void fetch_queue() const;
   bool was_scouted_in_vain(const Queued& queued);
   bool step(Queued& queued);
+  bool leaves_scripts(const Queued& queued);
   bool is_current_sweep() const;
   Observer::Backlog reply_backlog() const;
   bool must_pause();

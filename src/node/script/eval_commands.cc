@@ -76,6 +76,12 @@ void script_load(Call& call) {
   call.reply.bulk(digest.view());
 }
 
+void keep_script(Call& call) {
+  cache::Record record = stored(call, digest_of(call, call.args[1]));
+  if (!record.exists()) record.assign(call.args[1]);
+  call.reply.ok();
+}
+
 void script_exists(Call& call) {
   call.reply.array(call.args.size() - 2);
   for (const View text : call.args.subspan(2)) {
@@ -131,3 +137,8 @@ constexpr auto kCommands = std::to_array<Command>({
 Family eval_family() { return {"scripting", kCommands}; }
 
 }  // namespace lockstep::commands
+
+const lockstep::commands::Command& lockstep::script::script_keeper() {
+  static constexpr commands::Command kKeeper{"eval", commands::keep_script, -3, commands::kWrite, commands::kNoKeys};
+  return kKeeper;
+}
