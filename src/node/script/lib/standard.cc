@@ -110,6 +110,7 @@ int loadstring(lua_State* lua) {
 }
 
 int load(lua_State* lua) {
+  constexpr View kNoString = "reader function must return a string";
   const char* name = luaL_optstring(lua, 2, "=(load)");
   luaL_checktype(lua, 1, LUA_TFUNCTION);
   Buffer source(lua);
@@ -121,7 +122,13 @@ int load(lua_State* lua) {
     } else if (protected_call(lua, 0, 1, 0) != 0) {
       return load_failure(lua);
     }
-    if (!lua_isnil(lua, -1) && lua_isstring(lua, -1) == 0) raise(lua, "reader function must return a string");
+    if (!lua_isnil(lua, -1) && lua_isstring(lua, -1) == 0) {
+      if (!Meter::current()->since3()) raise(lua, kNoString);
+      luaL_where(lua, 1);
+      push(lua, kNoString);
+      lua_concat(lua, 2);
+      return load_failure(lua);
+    }
     if (view_at(lua, -1).empty()) return load_results(lua, source.view(), name);
     source.add(view_at(lua, -1));
   }
