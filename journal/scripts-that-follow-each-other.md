@@ -20,6 +20,6 @@ The count of links in the log goes by the *latest* word of any node on how far i
 
 **Tests.** `Admitted.ScriptsThatFollowOneLinkEachHoldUpNobody`, the two after it, and `ScriptsWhoseUndeclaredKeysCanBeForeseenAreNotPaced`. With three real nodes, that pipeline now holds up a bystander for 0.8 s. About 260 of its scripts run, against 290, and the rest get `NOTRUN`.
 
-**Cost.** Three bytes in a script's request. Where some data is cold, over 144 undeclared records in the log at once cost each script a dry run on its own node, and scripts that truly depend on each other get 128 links for each round of the log, even if those are hot.
+**Cost.** Three bytes in a script's request. Where some data is cold, over 144 undeclared records in the log at once cost each script a dry run on its own node, and scripts that truly depend on each other get 128 links for each round of the log, even if those are hot. Three nodes that each pipelined such a hot chain ran 26,000 scripts a second together, against 103,000 before, with no refusal (one run each, on four busy cores).
 
 **What is left.** The bound is 0.7 s, or 1.2 s at worst, on a disk of 5 ms, and grows with a slower one, for the first burst. A node that has just restarted is not protected from the scripts of one that has everything in memory, until it has read its data.

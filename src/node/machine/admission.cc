@@ -379,8 +379,6 @@ void Admission::send_ordinary() {
     Queue& queue = queues_.at(connection);
     if (units_on_their_way_ > 0 && units_on_their_way_ + expected_units(queue) > window) return;
     send_first(queue, std::max(queue.waiting.front().submission.scale, scale_above(queue.cost + 1)));
-    plan_first(queue);
-    find_room(queue);
     enqueue(connection, queue);
   }
 }
@@ -468,6 +466,7 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
     surveyor_.use_up(survey);
   }
   listener_.outbox()->add(operation_.request, submission);
+  plan_first(queue);
   find_room(queue);
 }
 

@@ -21,7 +21,7 @@ class Admitted : public ::testing::Test {
     rig.outbox.add_signal(Kind::kUpgrade, {});
     rig.on_proposal = [this](Bytes payload) {
       log.propose(std::move(payload));
-      if (!commit->pending()) commit->after(500us);
+      if (!commit->pending()) commit->after(round_of_the_log);
     };
     rig.on_reply = [this](uint64_t ticket, View reply) { replies[ticket] = resp::describe(reply); };
   }
@@ -78,6 +78,7 @@ class Admitted : public ::testing::Test {
   std::unique_ptr<io::Alarm> churner;
   std::map<uint64_t, Bytes> replies;
   uint32_t tickets = 0;
+  Duration round_of_the_log = 500us;
 };
 
 constexpr View kChains = R"(
@@ -247,6 +248,7 @@ TEST_F(Admitted, NorDoesAPipelineThatPopsAColdSortedSet) {
 TEST_F(Admitted, ScriptsWhoseUndeclaredKeysCanBeForeseenAreNotPaced) {
   constexpr int kScripts = 4000;
   fill_and_go_cold(kChains);
+  round_of_the_log = 20ms;
   for (int script = 0; script < kScripts; ++script) {
     send(
         {{"EVAL", "return redis.call('GETSET', ARGV[1], 1)", "0", fmt::format("{:c}{}", 'a' + script % 5, script / 5)}},
@@ -254,7 +256,7 @@ TEST_F(Admitted, ScriptsWhoseUndeclaredKeysCanBeForeseenAreNotPaced) {
   }
   const Duration start = world.now();
   ASSERT_TRUE(world.run_until([&] { return replies.size() > kScripts; }, 10s));
-  EXPECT_LT(world.now() - start, 100ms);
+  EXPECT_LT(world.now() - start, kScripts / Links::kPendingMax / 2 * round_of_the_log);
   EXPECT_EQ(replies[kScripts], R"("e800")");
 }
 
@@ -396,6 +398,7 @@ TEST_P(AdmittedCrowd, HoldsUpNobodyAndRunsEachWriteOnceInOrder) {
   rig.play(log);
   hot.play(log);
   EXPECT_EQ(hot.machine->fingerprint(), rig.machine->fingerprint());
+  EXPECT_EQ(serialize(hot.machine->state().links), serialize(rig.machine->state().links));
   EXPECT_EQ(hot.machine->state().version, rig.machine->state().version);
 }
 
