@@ -35,7 +35,7 @@ On 40 seeds, disks of 10 MB took either about 43 MB or about 17, the latter in 2
 - *A disk smaller than one segment* gave all of itself to the first spare, which could then never be freed. It gives half.
 
 Now all 80 runs take 32 to 41 MB. Of 400 random sizes from 3 to 39 MB, with restarts and disks that others fill, 3 still stop, each on a disk of at most one segment. 34 did without the last change.
-`Disks.ThoseOfAboutOneSegmentGoOnTurningOver` shows the last two.
+`Disks.ThoseOfAboutOneSegmentGoOnTurningOver` shows the last two, and `Disks.KnownFaultThoseThatHoldOneSegment...` what is left: the first spare fits whole, and leaves no room for a second.
 
 **Cost.** 256 KB in each directory. On a disk that is too small, writes get `TRYAGAIN` for the length of a checkpoint each time the room is found out, which is every 10 minutes at most.
 A directory that an older release filled to the last block needs a few megabytes freed, once.

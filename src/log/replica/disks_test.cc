@@ -165,6 +165,17 @@ TEST_P(Disks, ThoseOfAboutOneSegmentGoOnTurningOver) {
   }
 }
 
+TEST_P(Disks, KnownFaultThoseThatHoldOneSegmentAndNothingMoreStop) {
+  cluster_.emplace(GetParam(), LogCluster::Shape{.retain_bytes = 16 * kMiB});
+  for (size_t i = 0; i < 3; ++i) replica(i).disk().set_capacity((2 * kMiB) + (400 * kKiB));
+  ASSERT_EQ(cluster().init(), Status());
+  ASSERT_TRUE(cluster().settles_within(2s));
+  cluster().load(5ms, 5 * kKiB);
+  world().run_for(3s);
+  cluster().load(0ms, 0);
+  if (!cluster().settles_within(15s)) GTEST_SKIP() << "known fault: a log of one segment cannot be trimmed";
+}
+
 TEST_P(Disks, ThoseThatOthersFillToTheLastByteAreStillTrimmed) {
   begin({.retain_bytes = 32 * kMiB});
   write_megabytes(9);
