@@ -36,7 +36,7 @@ A review found that withheld replies were in no budget: behind one `NOSCRIPT`, 2
 Holding up apply instead could wait for ever, since a node with a backlog stops taking entries, and so the notice.
 
 Logs of older releases have no notices. A restore *rehearses* them as the cluster applied them, as it did for fences of 0.3.0, and now whenever an old node has logged a request behind the skipped one. Nodes cannot
-run the operation. So just before it they add three times the bytes of the requests up to the horizon to what is stored. If that might not fit they exit, with nothing changed, and say what to do. That is why they now confirm a skip only once they have applied all before it.
+run the operation. So just before it they add three times the bytes of the requests up to the horizon to what is stored. If that might not fit, or the operation is a `SCRIPT FLUSH`, they exit, with nothing changed, and say what to do. That is why they now confirm a skip only once they have applied all before it.
 
 ## Tests
 
@@ -48,7 +48,7 @@ run the operation. So just before it they add three times the bytes of the reque
 
 ## What stays
 
-A refusal that left early runs in a replay if its node died before the notice reached the log, within that one round.
+A refusal that left early runs in a replay if its node died before the notice reached the log, within that one round (`KnownFault...` in `withheld_test.cc`).
 
-In an old log that nodes skip in, a refused write still runs if small requests have stored much, as scripts can; so does an `EVALSHA` behind a skipped `SCRIPT FLUSH`. None that was acknowledged is lost. A restore
+In an old log that nodes skip in, a refused write still runs if small requests have stored much, as `COPY` and scripts can (`tests/known/test_tools.py`). None that was acknowledged is lost. A restore
 has the same doubt if the old log ends within 10 s of the operation, and warns. A transaction in which one command got `NOSCRIPT` has run, and so runs again, that command included.

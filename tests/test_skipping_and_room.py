@@ -114,10 +114,11 @@ def test_a_restore_gives_each_later_write_the_fate_that_it_had(make_cluster, tmp
     assert restored.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
 
 
-def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_found_room(make_cluster, tmp_path):
+@pytest.mark.parametrize("story, members", [(flush_and_write, 0), (flush_scripts_and_send_one_again, 5000)])
+def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_were_refused(make_cluster, tmp_path, story, members):
     incident = incident_on("0.3.0", make_cluster, tmp_path, **SMALL_DISKS)
     cluster = incident.cluster
-    spots, gold = play(flush_and_write, incident)
+    spots, gold = play(story, incident)
     upgrade(*cluster.nodes)
     incident.skip(spots, *cluster.nodes)
     for node in cluster.nodes:
@@ -125,4 +126,4 @@ def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_found_room(make_c
     for node in cluster.nodes:
         del node.command[-2:]
         node.start()
-    incident.expect(0, gold)
+    incident.expect(members, gold)

@@ -8,6 +8,11 @@ namespace {
 
 constexpr View kConfirmation = "skipped ";
 
+bool flushes_scripts(const Operation& operation) {
+  const auto is_flush = [](const Step& step) { return step.command->name == "script|flush"; };
+  return operation.kind == Kind::kRequest && std::ranges::any_of(operation.request.steps, is_flush);
+}
+
 }  // namespace
 
 Status Foresight::check(const Checkpoint& state, const std::set<OperationId>& skipped) {
@@ -77,6 +82,7 @@ void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
       if (operation.kind == Kind::kPlace && operation.detail == confirmation_of(id)) skip.has_vague_requests = false;
       if (operation_id < id || skip.horizon != 0) continue;
       if (skip.version == 0) skip.version = version_;
+      if (operation_id == id) skip.flushes_scripts = flushes_scripts(operation);
       if (fence && fence->bounced >= skip.version && is_vague(roster_, origin)) skip.obscured = true;
       if (operation.kind == Kind::kRequest && id < operation_id && is_vague(roster_, origin))
         skip.has_vague_requests = true;
@@ -117,9 +123,10 @@ Status Foresight::obstacle() const {
 Status Foresight::go_on(const keyspace::Capacity& capacity, cache::SpaceSize stored) {
   stored.add({.records = request_bytes_ / 16, .bytes = 2 * request_bytes_});
   for (const auto& [id, skip] : skips_) {
-    if (!skip.has_vague_requests || capacity.holds(stored)) continue;
+    if (!skip.has_vague_requests || (capacity.holds(stored) && !skip.flushes_scripts)) continue;
     return failure(
-        "the cluster may have been full after operation {}.{}, and the log of an older release does not show which "
+        "the cluster may have lacked room or scripts after operation {}.{}, and the log of an older release does not "
+        "show which "
         "writes were refused for that, so skipping it could apply some. Nothing was changed. If a node ran it, take "
         "--skip off every node; `lockstep restore --skip` can still undo it. If none can, start one node with that "
         "release and the same --skip",

@@ -45,6 +45,7 @@ class Foresight final : public Precedent {
     keyspace::Version version = 0;    // not read yet
     bool obscured = false;            // by a fence that may name a request which ran
     bool has_vague_requests = false;  // behind it, and no node is known to have gone past it in spite of those
+    bool flushes_scripts = false;
     std::set<feed::Incarnation> announcers;
 
     bool awaits(feed::Incarnation member) const { return horizon == 0 && !announcers.contains(member); }

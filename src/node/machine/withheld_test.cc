@@ -70,6 +70,15 @@ TEST_F(WithheldReplies, LeaveEarlyRatherThanFillTheMemory) {
   }
 }
 
+// If its node died then, a replay that skips something would run the request.
+TEST_F(WithheldReplies, KnownFaultARefusalBeforeLargeRepliesLeavesWithoutItsNotice) {
+  send(1, "SET k " + Bytes(2 * kMiB, 'v'));
+  commit();
+  send(1, unknown_script);
+  send(1, "GETEX k");
+  if (!commit().empty()) GTEST_SKIP() << "known fault: it was answered in the first round";
+}
+
 TEST_F(WithheldReplies, AreLostWithTheirCopy) {
   send(1, unknown_script);
   send(1, "INCR n");
