@@ -88,6 +88,23 @@ TEST_F(Returning, AlsoIfTheClientsDoNotWaitForTheirReplies) {
   EXPECT_LT(time_until_it_serves(), 20s);
 }
 
+TEST_F(Returning, MeanwhileANewSubscriberIsCountedEverywhereAtOnce) {
+  return_after(4s, 100ms);
+  write_for(20s, [&] { return late().figure("comeback_pleas") > 2; });
+  std::deque<sim::Connection> subscribers;
+  for (int64_t count = 1; count <= 4; ++count) {
+    sim::Connection& subscriber = subscribers.emplace_back(cluster, verdict, 1);
+    subscriber.on_push = [](const resp::Value& /*message*/) {};
+    subscriber.send({"SUBSCRIBE", "news"});
+    write_for(2s, [&] { return subscriber.idle(); });
+    sim::Connection publisher(cluster, verdict, 2);
+    publisher.send({"PUBLISH", "news", "!"}, [&](const sim::Answer& answer) { EXPECT_EQ(answer.value.number, count); });
+    write_for(2s, [&] { return publisher.idle(); });
+    write_for(150ms);
+  }
+  EXPECT_NE(late().node()->state(), feed::NodeState::kServing);
+}
+
 TEST_F(Returning, OneThatIsQuickSlowsNobody) {
   return_after(4s, 1ms);
   write_for(5s);

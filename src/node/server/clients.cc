@@ -211,7 +211,11 @@ void Clients::enqueue(Connection& connection, Wait reason) {
 }
 
 void Clients::run_woken() {
-  while (!awaiting_room_.empty() && write_refusal() != Refusal::kTryAgain) awaiting_room_.front().advance();
+  const auto must_wait = [&] {
+    const std::optional<Refusal> cause = write_refusal();
+    return cause ? cause == Refusal::kTryAgain : backend.gives_way();
+  };
+  while (!awaiting_room_.empty() && !must_wait()) awaiting_room_.front().advance();
   while (!woken_.empty()) woken_.front().advance();
 }
 
