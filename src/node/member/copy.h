@@ -61,8 +61,7 @@ class Copy final : private machine::Machine::Listener {
   bool is_introduced() const { return introduced_; }
   // A write had better wait outside the log than in it, where it would end in doubt.
   bool holds_writes(Instant now) const {
-    return pacer_.holds(now) || machine_->cache().nearly_congested() ||
-           machine_->admission().holds_writes(now);
+    return pacer_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
   }
   bool gives_way(Instant now) const { return giving_way_.holds(now); }
   void on_submitted(size_t bytes) { giving_way_.on_write(bytes); }

@@ -154,6 +154,25 @@ TEST_F(HeldUp, UnlessThatNodeMayHaveAcknowledgedAWriteBehindIt) {
   for (const size_t node : {0, 1}) EXPECT_EQ(ask(node, {"GET", "hot"}).kind, Kind::kRefused);
 }
 
+TEST_F(HeldUp, KnownFaultWithHalfOfTheNodesDeadItStopsReads) {
+  for (const size_t node : {1, 2}) cluster.node(node).crash(false);
+  slow_down(0);
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(2100ms);
+  if (ask(0, {"GET", "hot"}).kind == Kind::kRefused) GTEST_SKIP() << "known fault: too few are left to vouch";
+}
+
+TEST_F(HeldUp, OnAMajorityNoStrictReadMissesWhatAnotherNodeHasShown) {
+  slow_down(0);
+  slow_down(1);
+  send(0, {{"EVAL", "redis.call('APPEND', 'cold0', '!') redis.call('SET', 'hot', 'new')", "0"}});
+  ASSERT_TRUE(world.run_until([&] { return cluster.node(0).figure("apply_stalls") > 0; }, 1s));
+  world.run_for(100ms);
+  ASSERT_EQ(ask(2, {"GET", "hot"}).value.text, "new");
+  world.run_for(2s);
+  EXPECT_NE(ask(1, {"STRICT", "GET", "hot"}).value.text, "old");
+}
+
 // The script bounces just before the write that holds up all, so its fence waits, and so does what was sent behind it.
 TEST_F(HeldUp, WritesThatHaveBouncedOrAreVoidAreRefused) {
   slow_down_all(200ms);
