@@ -250,7 +250,7 @@ class Search {
       if (!distance_m || (any_ && matches.size() == limit_)) return;
       matches.push_back({keep(call_.txn(), member), score, *distance_m / unit_m_, matches.size()});
     };
-    for (const geo::Area::Scores& cell : area_.cover()) {
+    for (const geo::Area::Scores& cell : area_.cover(call_.context().catalog.behaviour >= 3)) {
       const uint64_t end = places_.count_below(cell.end);
       // With ANY, a crowded cell is read in growing steps, until there are enough.
       uint64_t step = any_ ? std::min<uint64_t>(limit_, end) : end;

@@ -142,7 +142,7 @@ std::optional<double> Area::distance_if_inside_m(Point point) const {
   return distance_m(center, point);
 }
 
-std::vector<Area::Scores> Area::cover() const {
+std::vector<Area::Scores> Area::cover(bool exact_at_edge) const {
   const double north_m = radius_m.value_or(height_m / 2);
   const double east_m = radius_m.value_or(width_m / 2);
   const Reach rows{kLatitude, center.latitude, north_m / kEarthRadiusM / kRadiansPerDegree};
@@ -150,6 +150,8 @@ std::vector<Area::Scores> Area::cover() const {
                       longitudes_within(east_m, std::fabs(center.latitude) + rows.degrees)};
 
   int bits = bits_for(radius_m.value_or(std::sqrt(east_m * east_m + north_m * north_m)), center.latitude);
+  // Longitude 180 has scores past 2^53, where a double cannot tell the start of the finest cell from its end.
+  if (exact_at_edge && center.longitude == kLongitude.limit) bits = std::min(bits, kFinestBits - 1);
   while (bits > 1 && !(rows.fits(bits) && columns.fits(bits))) --bits;
 
   constexpr std::array<std::pair<int, int>, 9> kSides = {

@@ -35,7 +35,8 @@ struct Area {
     double end = 0;
     bool operator==(const Scores&) const = default;
   };
-  std::vector<Scores> cover() const;  // up to nine distinct cells, the center's first
+  // Up to nine distinct cells, the center's first. Behaviour 2 is not `exact_at_edge`.
+  std::vector<Scores> cover(bool exact_at_edge = true) const;
 };
 
 }  // namespace lockstep::geo
