@@ -33,7 +33,8 @@ wait for merges.
 One run each, on a shared machine. On the ordinary disk, with cores 87% busy, `cold-power` took 3.5 to 3.9 s for each copy and 0.3 to 0.6 s for its tail.
 
 **A bug that the fix made.** Giving way was at first one more cause for `refusal()`. But a node's subscribers are announced, and a dead node's forgotten, only while that has none, so `PUBLISH` left out a new subscriber for
-as long as a node was late. The promise check found it. Only clients' writes now give way (`Returning.MeanwhileANewSubscriberIsCountedEverywhereAtOnce`).
+as long as a node was late. The promise check found it. Only clients' writes now give way (`Returning.MeanwhileANewSubscriberIsCountedEverywhereAtOnce`). And counts are announced while writes are held for any other
+cause, as heartbeats were (`Subscribers.AreCountedThoughTheirNodeHoldsBackWrites`).
 
 **Tests.** `Returning.*` and `GivingWay.*`; `MergePolicy.MergesDozensOfSmallRunsBeforeALongMergeWouldKeepThem`; `Scan.RunsThatEachCoverAPartHaveTheWholeBufferInTurn`. The shorter wait has no test of its own.
 

@@ -92,7 +92,7 @@ void Census::on_local_change(TopicKind kind, View topic) {
 
 void Census::on_progress() {
   if (backend_.incarnation() != incarnation_) sender_->this_turn();
-  if (heartbeat_due_ && !sender_->pending() && can_send_heartbeat()) sender_->this_turn();
+  if (heartbeat_due_ && !sender_->pending() && can_post()) sender_->this_turn();
 }
 
 // The answers to its first question may have been among the notes skipped.
@@ -156,11 +156,11 @@ void Census::send() {
   if (std::exchange(must_ask_, false) && remote_.has_room(0)) {
     if (ListWanted note{remote_.incomplete()}; !note.nodes.empty()) announcer_.post(note);
   }
-  if (has_news() && unapplied_bytes_ < kUnappliedBytesMax && !backend_.refusal()) post(true);
-  if (heartbeat_due_ && can_send_heartbeat()) post(false);
+  if (has_news() && unapplied_bytes_ < kUnappliedBytesMax && can_post()) post(true);
+  if (heartbeat_due_ && can_post()) post(false);
 }
 
-bool Census::can_send_heartbeat() const {
+bool Census::can_post() const {
   return backend_.refusal().value_or(machine::Refusal::kTryAgain) == machine::Refusal::kTryAgain;
 }
 

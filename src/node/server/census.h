@@ -66,7 +66,7 @@ class Census {
 
   bool has_news() const { return !changed_.empty() || listing_ || list_wanted_; }
   bool needs_heartbeat() const;
-  bool can_send_heartbeat() const;
+  bool can_post() const;
   uint32_t announced_count(const Topic& topic) const;
   void send();
   void post(bool with_counts);

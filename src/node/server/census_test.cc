@@ -50,6 +50,13 @@ TEST_F(Subscribers, AreCountedOnAllNodesOnceConfirmed) {
   EXPECT_EQ(asker_("MULTI; PUBLISH room hi; PUBSUB NUMPAT; EXEC"), "OK; QUEUED; QUEUED; [6, 2]");
 }
 
+TEST_F(Subscribers, AreCountedThoughTheirNodeHoldsBackWrites) {
+  front_.node(0).overloaded = true;
+  subscribe(0, "SUBSCRIBE room");
+  run_for(1s);
+  EXPECT_EQ(asker_("PUBLISH room hi"), "1");
+}
+
 TEST_F(Subscribers, AreCountedInScripts) {
   front_.data.options.all_cold = true;
   const auto in_script = [&](View call) { return asker_(fmt::format("EVAL return\tredis.call({}) 0", call)); };
