@@ -18,6 +18,10 @@ The count of links in the log goes by the *latest* word of any node on how far i
 | Counting only scripts that read something written since they were sent | It spares surveys, but a path can also depend on a deletion or on `TIME` |
 | A wider window for a kind whose links have been hot | A queue whose head is hot and whose rest is cold would have the bug again |
 
+**It first made other nodes fall behind.** Under endless pipelines of such scripts, the node that sent most had a short backlog and so scouted least, and it outran the others, which lost their leases in 3 of 5 runs. A node heeds another's word that it is falling behind only if it is busy,
+and this one mostly waited. It now counts as busy while it paces links. No lease was lost in 6 runs; in two of them one pipeline was refused, where none had been before links were counted. Scouting less on the lagging nodes made it worse, and leaving out requests that a later fence shows to be void changed little.
+Only the signal has a test. A simulated node whose disk is four times slower than the sender's was outrun on all of 8 seeds before, and still on 5: nobody waits over a second for a slow node.
+
 **Tests.** `Admitted.ScriptsThatFollowOneLinkEachHoldUpNobody`, the two after it, and `ScriptsWhoseUndeclaredKeysCanBeForeseenAreNotPaced`. With three real nodes, that pipeline now holds up a bystander for 0.8 s. About 260 of its scripts run, against 290, and the rest get `NOTRUN`.
 
 **Cost.** Three bytes in a script's request. Where some data is cold, over 144 undeclared records in the log at once cost each script a dry run on its own node, and scripts that truly depend on each other get 128 links for each round of the log, even if those are hot. Three nodes that each pipelined such a hot chain ran 26,000 scripts a second together, against 103,000 before, with no refusal (one run each, on four busy cores).

@@ -119,6 +119,7 @@ void Admission::abandon() {
 void Admission::measure(const Outbox::Submission& own, uint64_t units, uint32_t links) {
   if (own.kind) link_needs_.on_run(*own.kind, links);
   const Instant now = loop_.now();
+  if (links > 0 && own.expected_units > 0) paces_links_until_ = now + kLinger;
   pace_.on_applied(std::max<uint64_t>(units + links * LinkNeeds::kUnitsPerLink, own.expected_units), now - own.began_at,
                    now);
 }

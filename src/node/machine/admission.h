@@ -59,6 +59,9 @@ class Admission final : private Turns::Owner {
   bool holds_writes(Instant now) const;
 
   Withheld& withheld() { return withheld_; }
+  // Then this node waits more than it works, and may yet outrun others.
+  bool paces_links(Instant now) const { return now < paces_links_until_; }
+
   size_t waiting_bytes() const { return waiting_bytes_; }
   size_t waiting_operations() const { return waiting_operations_; }
   uint64_t surveys() const { return surveyor_.begun(); }
@@ -142,6 +145,7 @@ class Admission final : private Turns::Owner {
   std::optional<Instant> held_up_since_;
   Margins margins_;
   Pace pace_;
+  Instant paces_links_until_;
   Operation operation_;
   std::unique_ptr<io::Alarm> alarm_;
   Counters counters_;

@@ -216,6 +216,8 @@ TEST_F(Admitted, ScriptsThatFollowOneLinkEachHoldUpNobody) {
   EXPECT_LT(bystanders_wait_for(last), 1200ms);
   bystanders_wait_for_all();
   EXPECT_EQ(rig.read("GET head"), R"("a800")");
+  EXPECT_TRUE(rig.machine->admission().paces_links(rig.env.loop.now()));
+  EXPECT_FALSE(rig.machine->admission().paces_links(rig.env.loop.now() + 1s));
 }
 
 TEST_F(Admitted, NorDoThoseThatFollowThirty) {

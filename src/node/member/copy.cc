@@ -141,7 +141,8 @@ void Copy::pace() {
   const Duration lag = this->lag();
   const machine::Outbox* outbox = owner_.outbox();
   const bool pressing = machine_->cache().congested() || applier.backlog_bytes() > kBackloggedBytes ||
-                        (outbox != nullptr && outbox->bytes() > kBulkBytes);
+                        (outbox != nullptr && outbox->bytes() > kBulkBytes) ||
+                        machine_->admission().paces_links(loop_.now());
   if (pacer_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
     propose(machine::Kind::kStrain, serialize(applier.voucher()));
   if (lag > kLagToVouch) owner_.on_vouched(applier.vouched(owner_.incarnation()));

@@ -19,7 +19,7 @@ class Pacer {
     Instant now;
     Duration lag{0};        // the age of the entry being applied
     Duration busy{0};       // applying, in all so far
-    bool pressing = false;  // it has a backlog of its own, or is taking writes in bulk
+    bool pressing = false;  // it has a backlog of its own, or is taking writes in bulk or paced by their links
   };
 
   // Call each period while entries are coming. Returns whether to tell the others to wait.
