@@ -38,7 +38,7 @@ out what the first operation needed. And each of those waits counted against it,
 **Fix.** An operation of over 64 records is not scouted while much is held. Sparing all operations so, or scouting again only those without a hold, brought back the fault above. Starting the count of waits anew at an
 operation's turn did nearly as well, with more reads, and added nothing to the fix.
 
-**Test.** `Machine.TheDiskReadsOfEachWideWriteInABacklogOverlap`: 200 copies took 37 simulated seconds, also with the fix above, and take 1.2. Of six shapes, five went from 6 to 99 s down to under 4; one went from 2.4 to 3.6.
+**Test.** `Machine.TheDiskReadsOfEachWideWriteInABacklogOverlap`: 115 copies took 12 simulated seconds, also with the fix above, and take 0.7. Of six shapes, five went from 6 to 99 s down to under 4; one went from 2.4 to 3.6.
 
 **Still open.** Where the load takes all that the fastest node can apply, and that is bound by its disk, slower ones still lose their leases for moments: strains are heeded only by nodes whose processor is busy. Heeding them also while
 a node's own lag is over 150 ms made no clear difference in one run.

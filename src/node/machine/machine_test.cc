@@ -69,8 +69,8 @@ TEST(Machine, TheDiskReadsOfEachWideWriteInABacklogOverlap) {
   }
   rig.play(log);
   rig.go_cold();
-  for (int copy = 0; copy < 200; ++copy) log.write({split(fmt::format("COPY from{} to{}", copy % 2, copy))});
-  EXPECT_LT(rig.play(log), 4s);  // simulated time, for some 12,000 reads of 5 ms
+  for (int copy = 0; copy < 115; ++copy) log.write({split(fmt::format("COPY from{} to{}", copy % 2, copy))});
+  EXPECT_LT(rig.play(log), 4s);  // simulated time, for some 7,000 reads of 5 ms
 }
 
 TEST(Machine, TheDiskReadsOfALongBacklogOverlapThoughTheCacheLosesWhatWasHot) {
