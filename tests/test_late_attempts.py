@@ -11,7 +11,7 @@ from harness import free_port, wait_until
 from importing import cut_over, start_following
 from lockstep_once import Lockstep
 from test_node_clients import run_script  # noqa: F401
-from test_skipping_and_room import fill
+from test_skipping_and_room import Afresh, fill
 
 EARN = "return redis.call('INCR', 'gold')"
 
@@ -91,7 +91,7 @@ def test_an_import_that_has_met_a_full_cluster_applies_each_write_once(make_clus
     (node,) = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"]).nodes
     with Delayer(node, b"gold", make_room) as delayer, start_following(redis_server, delayer, tmp_path) as importer:
         wait_until(lambda: "in step" in importer.output())
-        fill(node.client())
+        fill(Afresh(node))
         redis_server.client().pipeline([("MULTI",), ("INCR", "gold"), ("INCR", "gold"), ("EXEC",)])
         cut_over(importer)
         delayer.land()

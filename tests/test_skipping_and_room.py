@@ -13,6 +13,19 @@ EARN = "return redis.call('INCR', 'gold')"
 SMALL_DISKS = {"node_flags": ["--disk", "64mb"]}
 
 
+class Afresh:
+    """Makes each call on a new connection, since one that has been refused takes no more writes."""
+
+    def __init__(self, target):
+        self.target = target
+
+    def __call__(self, *command):
+        return self.target.client()(*command)
+
+    def __getattr__(self, method):
+        return getattr(self.target.client(), method)
+
+
 def fill(client):
     keys = itertools.count()
     wait_until(lambda: "OOM" in str(client.pipeline([("SET", next(keys), os.urandom(100_000)) for _ in range(10)])))
@@ -74,7 +87,7 @@ STORIES = [
 
 def play(story, incident, leave_proof=False):
     """Returns what to skip, and the gold. The fence of a write that bounces proves that its node has run all before."""
-    client = incident.cluster.client()
+    client = Afresh(incident.cluster)
     mistake = story(client)
     bounces = client.info("lockstep")["bounced_writes"]
     while leave_proof and client.info("lockstep")["bounced_writes"] == bounces:
