@@ -38,6 +38,14 @@ Holding up apply instead could wait for ever, since a node with a backlog stops 
 Logs of older releases have no notices. A restore *rehearses* them as the cluster applied them, as it did for fences of 0.3.0, and now whenever an old node has logged a request behind the skipped one. Nodes cannot
 run the operation. So just before it they add three times the bytes of the requests up to the horizon to what is stored. If that might not fit, or the operation is a `SCRIPT FLUSH`, they exit, with nothing changed, and say what to do. That is why they now confirm a skip only once they have applied all before it.
 
+## What the fix broke
+
+A review found two doubled writes, both from a replay that had a script which the first run had lacked, so that a refused `EVALSHA` ran as well as the `EVAL` sent after it.
+
+- Waiving every share also waived that for `EVAL`'s scripts. Once it was used up, skipping any operation made a counter 9 in place of 5, in an old log or with the call in a transaction. Not waiving it at all
+  lost calls behind a skipped `SCRIPT FLUSH`. So it is waived only there, and the catalog notes such a skip, or a node that restarted before the horizon would decide otherwise than the rest.
+- Nodes of 0.3.0 do not keep the script of an `EVAL` that they skip, but a restore with the same `--skip` did: 4 in place of 3, and exit 0. Its rehearsal now notes a missing script as it does missing room, and reports the doubt.
+
 ## Tests
 
 `tests/test_skipping_and_room.py`, and `withheld_test.cc` for the order of replies.
@@ -51,4 +59,5 @@ run the operation. So just before it they add three times the bytes of the reque
 A refusal that left early runs in a replay if its node died before the notice reached the log, within that one round (`KnownFault...` in `withheld_test.cc`).
 
 In an old log that nodes skip in, a refused write still runs if small requests have stored much, as `COPY` and scripts can (`tests/known/test_tools.py`). None that was acknowledged is lost. A restore
-has the same doubt if the old log ends within 10 s of the operation, and warns. A transaction in which one command got `NOSCRIPT` has run, and so runs again, that command included.
+has the same doubt if the old log ends within 10 s of the operation, and warns. A transaction in which one command got `NOSCRIPT` has run, and so runs again, that command included. That matters if the replay has the script: behind a skipped
+`SCRIPT FLUSH` (`tests/known/test_tools.py`), or where a full cluster had not kept it. A notice for each such command would mend it. By reading, upgraded nodes that replay an `EVAL` which 0.3.0 had skipped also keep its script.

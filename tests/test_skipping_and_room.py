@@ -76,12 +76,50 @@ def flush_functions_and_load_others(client):
     return "function flush"
 
 
+def use_up_the_share_of_scripts(client):
+    """Loads scripts until EVAL keeps no more."""
+
+    def is_not_kept(number):
+        source = f"return {number} --{'x' * 20_000}"
+        client("EVAL", source, 0)
+        return client("SCRIPT", "EXISTS", hashlib.sha1(source.encode()).hexdigest()) == [0]
+
+    numbers = itertools.count()
+    wait_until(lambda: is_not_kept(next(numbers)))
+
+
+def earn_by_hash_or_else_by_source(client):
+    call = ("EVALSHA", hashlib.sha1(EARN.encode()).hexdigest(), 0)
+    (reply,) = wait_until(lambda: isinstance(done := client.pipeline([["MULTI"], call, ["EXEC"]])[-1], list) and done)
+    if isinstance(reply, Error):
+        wait_until(lambda: client("EVAL", EARN, 0))
+
+
+def delete_and_call_a_script_that_is_never_kept(client):
+    use_up_the_share_of_scripts(client)
+    wait_until(lambda: client("UNLINK", "none") == 0)
+    for _ in range(3):
+        earn_by_hash_or_else_by_source(client)
+    return "unlink"
+
+
+def flush_a_full_share_of_scripts_and_call_a_new_one(client):
+    use_up_the_share_of_scripts(client)
+    wait_until(lambda: client("SCRIPT", "FLUSH"))
+    for _ in range(3):
+        wait_until(lambda: client("EVAL", EARN, 0))
+        earn_by_hash_or_else_by_source(client)
+    return "script flush"
+
+
 STORIES = [
     flush_and_write,
     fill_and_be_refused,
     flush_scripts_and_send_one_again,
     flush_functions_and_load_others,
     send_a_script_once_and_then_its_hash,
+    delete_and_call_a_script_that_is_never_kept,
+    flush_a_full_share_of_scripts_and_call_a_new_one,
 ]
 
 
@@ -94,6 +132,14 @@ def play(story, incident, leave_proof=False):
         client.ask("EVAL", "for i = 1, 100000 do redis.call('EXISTS', 'none') end", 0)
     gold = wait_until(lambda: client("INCR", "gold"))
     return incident.find(mistake), b"%d" % gold
+
+
+def start_restored(cluster):
+    for member in cluster.members:
+        member.start()
+    lockstep("init", *cluster.admin_flags, "--from", cluster.nodes[0].directory, check=True)
+    cluster.wait_until_serving()
+    return cluster.client()
 
 
 @pytest.mark.parametrize("story", STORIES)
@@ -120,11 +166,7 @@ def test_a_restore_gives_each_later_write_the_fate_that_it_had(make_cluster, tmp
     restored = make_cluster(form=False, logs=1, nodes=1)
     directory = restored.nodes[0].directory
     lockstep("restore", "--from", incident.backup, "--dir", directory, "--skip", spots, check=True)
-    for member in restored.members:
-        member.start()
-    lockstep("init", *restored.admin_flags, "--from", directory, check=True)
-    restored.wait_until_serving()
-    assert restored.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
+    assert start_restored(restored).pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
 
 
 @pytest.mark.parametrize("story, members", [(flush_and_write, 0), (flush_scripts_and_send_one_again, 5000)])
@@ -140,3 +182,20 @@ def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_were_refused(make
         del node.command[-2:]
         node.start()
     incident.expect(members, gold)
+
+
+def test_a_restore_agrees_with_old_nodes_that_skipped_an_eval(make_cluster, tmp_path):
+    """They did not keep its script, so the next call by its hash was refused, and sent again."""
+    incident = incident_on("0.3.0", make_cluster, tmp_path)
+    client = Afresh(incident.cluster)
+    wait_until(lambda: client("EVAL", EARN, 0))
+    spots = incident.find("eval")
+    incident.skip(spots, *incident.cluster.nodes)
+    incident.cluster.wait_until_serving()
+    wait_until(lambda: "NOSCRIPT" in str(client.ask("EVALSHA", hashlib.sha1(EARN.encode()).hexdigest(), 0)))
+    gold = wait_until(lambda: client("EVAL", EARN, 0))
+    incident.back_up()
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    result = lockstep("restore", "--from", incident.backup, "--dir", restored.nodes[0].directory, "--skip", spots)
+    assert result.returncode == 1 and "the result is exact" in result.stderr
+    assert start_restored(restored)("GET", "gold") == b"%d" % gold

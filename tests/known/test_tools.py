@@ -6,7 +6,7 @@ import pytest
 
 from harness import wait_until
 from test_skipping import incident_on, upgrade
-from test_skipping_and_room import SMALL_DISKS, play
+from test_skipping_and_room import SMALL_DISKS, earn_by_hash_or_else_by_source, play
 
 
 def fill_with_small_requests_and_be_refused(client):
@@ -31,3 +31,18 @@ def test_nodes_apply_no_refused_write_when_they_skip_in_an_old_log(make_cluster,
         incident.expect(5000, gold)
     else:
         assert [node.wait() for node in nodes] == [1, 1]
+
+
+def flush_scripts_and_call_one_in_a_transaction(client):
+    earn_by_hash_or_else_by_source(client)
+    wait_until(lambda: client("SCRIPT", "FLUSH"))
+    earn_by_hash_or_else_by_source(client)
+    return "script flush"
+
+
+@pytest.mark.xfail(reason="the log does not say which commands of a transaction got NOSCRIPT", strict=False)
+def test_nodes_run_no_script_that_a_transaction_had_lacked(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path, **SMALL_DISKS)
+    spots, gold = play(flush_scripts_and_call_one_in_a_transaction, incident)
+    incident.skip(spots, *incident.cluster.nodes)
+    incident.expect(5000, gold)

@@ -423,6 +423,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
   how.has_room = real && fate_of(queued) == Precedent::Fate::kRan;
+  how.has_room_for_scripts = how.has_room && precedent_->follows_script_flush(queued.operation_id);
   // A scout is held to the allowance too, or apply would wait for reads of which the operation can use none.
   if (const auto& terms = operation_.request.terms; terms && !how.has_room) {
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size(), state_.catalog.behaviour);

@@ -8,11 +8,6 @@ namespace {
 
 constexpr View kConfirmation = "skipped ";
 
-bool flushes_scripts(const Operation& operation) {
-  const auto is_flush = [](const Step& step) { return step.command->name == "script|flush"; };
-  return operation.kind == Kind::kRequest && std::ranges::any_of(operation.request.steps, is_flush);
-}
-
 }  // namespace
 
 Status Foresight::check(const Checkpoint& state, const std::set<OperationId>& skipped) {
@@ -62,7 +57,10 @@ Foresight::Foresight(const Checkpoint& state, const std::set<OperationId>& skipp
     if (id.position > state.position) skips_[id];
   }
   for (const keyspace::Skips::Made& made : state.catalog.since3.skips.made) {
-    if (made.horizon > state.position) skips_[{made.position, made.index}].horizon = made.horizon;
+    if (made.horizon <= state.position) continue;
+    Skip& skip = skips_[{made.position, made.index}];
+    skip.horizon = made.horizon;
+    skip.flushes_scripts = made.flushes_scripts;
   }
   if (!skips_.empty()) first_held_ = skips_.begin()->first.position;
 }
@@ -146,9 +144,15 @@ Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& atte
   return Fate::kOpen;
 }
 
+bool Foresight::follows_script_flush(OperationId operation_id) const {
+  return std::ranges::any_of(skips_, [&](const auto& skip) {
+    return skip.second.flushes_scripts && skip.first < operation_id && operation_id.position <= skip.second.horizon;
+  });
+}
+
 void Foresight::on_entry_applied(Position position, keyspace::Skips& skips) {
   for (const auto& [id, skip] : skips_) {
-    if (id.position == position) skips.made.push_back({id.position, id.index, skip.horizon});
+    if (id.position == position) skips.made.push_back({id.position, id.index, skip.horizon, skip.flushes_scripts});
   }
 }
 

@@ -52,6 +52,7 @@ class Foresight final : public Precedent {
   };
 
   Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
+  bool follows_script_flush(OperationId operation_id) const override;
   void on_entry_applied(Position position, keyspace::Skips& skips) override;
 
   feed::Roster roster_;

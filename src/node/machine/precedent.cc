@@ -27,6 +27,11 @@ std::optional<Fence> fence_in(const Operation& operation) {
   return fence != nullptr ? std::optional(*fence) : std::nullopt;
 }
 
+bool flushes_scripts(const Operation& operation) {
+  const auto is_flush = [](const Step& step) { return step.command->name == "script|flush"; };
+  return operation.kind == Kind::kRequest && std::ranges::any_of(operation.request.steps, is_flush);
+}
+
 Bytes notice_of(keyspace::Version turned_down) { return fmt::format("{}{}", kNotice, turned_down); }
 
 std::optional<keyspace::Version> notice_in(const Operation& operation) {

@@ -19,6 +19,7 @@ struct OperationId {
 void each_operation(const feed::Entry& entry, feed::Roster& roster,
                     Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit);
 std::optional<Fence> fence_in(const Operation& operation);
+bool flushes_scripts(const Operation& operation);
 // The detail of a place which says that the request with that version was turned down (withheld.h), and the reverse.
 Bytes notice_of(keyspace::Version turned_down);
 std::optional<keyspace::Version> notice_in(const Operation& operation);
@@ -39,6 +40,8 @@ class Precedent {
 
   virtual ~Precedent() = default;
   virtual Fate fate_of(OperationId operation_id, const Attempt& attempt) const = 0;
+  // Whether it first ran behind a SCRIPT FLUSH that is now left out.
+  virtual bool follows_script_flush(OperationId operation_id) const = 0;
   // If it is run.
   virtual void on_outcome(OperationId /*operation_id*/, const Attempt& /*attempt*/, const Outcome& /*outcome*/) {}
   virtual void on_entry_applied(Position /*position*/, keyspace::Skips& /*skips*/) {}

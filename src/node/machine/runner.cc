@@ -129,6 +129,7 @@ keyspace::Context Runner::context_for(const Run& how) {
           .dry = is_dry(how.purpose),
           .full = how.full && !how.has_room,
           .has_room = how.has_room,
+          .has_room_for_scripts = how.has_room_for_scripts,
           .events = how.events};
 }
 

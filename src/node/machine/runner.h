@@ -24,7 +24,8 @@ class Runner {
     keyspace::Version version = 0;
     uint64_t seed = 0;
     bool full = false;
-    bool has_room = false;        // see keyspace::Context
+    bool has_room = false;  // see keyspace::Context
+    bool has_room_for_scripts = false;
     cache::Hold* hold = nullptr;  // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;

@@ -15,8 +15,11 @@ cache::Record stored(Call& call, const Digest& digest) {
   return call.txn().find(call.context().catalog.scripts, digest.view());
 }
 
-bool scripts_exceed(Call& call, keyspace::Share share) {
-  return call.context().exceeds(call.context().catalog.scripts, share);
+// `has_room` does not waive this, or a replay would find scripts that its first run lacked.
+bool has_room_for_evaluated(Call& call) {
+  const keyspace::Catalog& catalog = call.context().catalog;
+  return call.context().has_room_for_scripts ||
+         !catalog.exceeds(call.txn(), catalog.scripts, keyspace::Share::kEvaluatedScripts);
 }
 
 Digest digest_of(Call& call, View source) {
@@ -43,7 +46,7 @@ template <bool kReadOnly>
 void eval(Call& call) {
   script::Invocation invocation = script::parse_invocation(call.args, kNotInteger);
   const Digest digest = digest_of(call, call.args[1]);
-  const bool keep = !kReadOnly && !call.context().full && !scripts_exceed(call, keyspace::Share::kEvaluatedScripts);
+  const bool keep = !kReadOnly && !call.context().full && has_room_for_evaluated(call);
   const Program& program = load(call, digest, call.args[1], keep);
   invocation.name = digest.view();
   run_with_flags(call, program, invocation, program.header.flags, kReadOnly);
@@ -69,7 +72,7 @@ void script_load(Call& call) {
   const Digest digest = digest_of(call, call.args[2]);
   const bool is_new = !stored(call, digest).exists();
   load(call, digest, call.args[2], true);
-  if (is_new && scripts_exceed(call, keyspace::Share::kScripts)) {
+  if (is_new && call.context().exceeds(call.context().catalog.scripts, keyspace::Share::kScripts)) {
     call.context().lacked = true;
     refuse("OOM scripts have used up their share of the cluster's capacity: SCRIPT FLUSH frees it");
   }
@@ -78,7 +81,7 @@ void script_load(Call& call) {
 
 void keep_script(Call& call) {
   cache::Record record = stored(call, digest_of(call, call.args[1]));
-  if (!record.exists()) record.assign(call.args[1]);
+  if (!record.exists() && has_room_for_evaluated(call)) record.assign(call.args[1]);
   call.reply.ok();
 }
 

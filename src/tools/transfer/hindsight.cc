@@ -40,6 +40,8 @@ Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<mach
     ++state.version;
     if (skipped.contains(operation_id)) versions[operation_id] = state.version;
     if (versions.empty() || !operation.decode(bytes)) return;
+    if (!first_script_flush_ && skipped.contains(operation_id) && machine::flushes_scripts(operation))
+      first_script_flush_ = operation_id;
     for (const auto& [id, version] : versions) {
       // A process that is older than the operation was not told to skip it.
       if (origin <= id.position && shows_past(operation, id, version)) rehearsal.skipped.erase(id);
@@ -87,12 +89,16 @@ machine::Precedent::Fate Hindsight::fate_of(machine::OperationId operation_id, c
   return turned_down_.contains(attempt.version) ? Fate::kTurnedDown : Fate::kRan;
 }
 
+bool Hindsight::follows_script_flush(machine::OperationId operation_id) const {
+  return first_script_flush_ && *first_script_flush_ < operation_id;
+}
+
 void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) {
   if (!rehearsal_ || operation_id < first_skipped_ || outcome.bounced) return;
   const bool is_sure = rehearsal_->skipped.empty() || operation_id < *rehearsal_->skipped.begin();
-  if (vague_origins_.contains(attempt.origin) && (is_sure ? outcome.turned_down : outcome.refused_as_full)) {
+  if (vague_origins_.contains(attempt.origin) && outcome.turned_down) {
     turned_down_.insert(attempt.version);
-    if (!is_sure) doubt(operation_id, "which was refused here for lack of room");
+    if (!is_sure) doubt(operation_id, "which was refused here for lack of room or of its script");
   }
   if (vague_.contains(attempt)) {
     fenced_.erase(attempt);

@@ -25,10 +25,12 @@ class Hindsight final : public machine::Precedent {
 
  private:
   Fate fate_of(machine::OperationId operation_id, const Attempt& attempt) const override;
+  bool follows_script_flush(machine::OperationId operation_id) const override;
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
   void doubt(machine::OperationId operation_id, View reason);
 
   machine::OperationId first_skipped_;
+  std::optional<machine::OperationId> first_script_flush_;  // of those skipped
   std::set<Attempt> fenced_;
   std::set<Attempt> vague_;  // of those
   std::set<keyspace::Version> turned_down_;

@@ -40,7 +40,8 @@ struct Context {
   bool full = false;      // the cluster is at its limit of stored data: commands that can add data are refused
   bool met_full = false;  // one was, so the whole operation is undone: its OOM promises no effect
   bool has_room = false;  // however much is stored, since it had when it first ran (machine/precedent.h)
-  bool lacked = false;    // a command was refused for want of its script, or of room for scripts or functions
+  bool has_room_for_scripts = false;  // likewise for those of EVAL, since a SCRIPT FLUSH is left out
+  bool lacked = false;  // a command was refused for want of its script, or of room for scripts or functions
   // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
   std::optional<cache::SpaceSize> room_for_removals;
   // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
