@@ -49,3 +49,18 @@ That looked like one stall of the loop, but we found none. On four shared cores,
 put that down to running and waiting for a core. A build that logged each holding back of all writes logged none at 25 thousand. What does happen a few times in a run is that a logged `GET` of a save of 100 to 260 KB
 outgrows the room for its reply and bounces, which holds up everything on that one shared connection for two more rounds. That is the likely cause; we could not repeat the run on 22 quiet cores. It does not grow with the
 data, and with 20 ms added to each disk read the slowest answer at 10 thousand took 123 ms.
+
+## With the third batch
+
+The same method, with d0dd05b. The host took 3.4 s from the second new run and 8.3 s from the third of 0.3.0, and under 0.6 s from the others.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| pooled, thousands a second | 115, 111, 117 | 138, 95, 112 |
+| pooled, strict | 115, 96, 115 | 113, 97, 101 |
+| multiplexed | 761, 724, 751 | 304, 348, 315 |
+| one of twelve, pooled at 50: read p99, ms | 2.8, 3.0, 25 | 7.9, 4.9, 2.1 |
+| multiplexed at 50: read p99 | 4.5, 6.4, 7.2 | **41**, 13, **152** |
+| multiplexed at 75: read p99 | 7.7, 7.9, 9.2 | 17, **122, 219** |
+
+The multiplexed tail comes and goes at either rate, so it is not tied to the row at 50.
