@@ -14,6 +14,7 @@ Six bugs are planted, and `make simulate` fails unless each is found. At ca061be
 At first three were not found at all, until faults were aimed just after an acknowledgement, a pause was combined with a cut,
 and the late read was made to really happen. `lease-from-receipt` still took 173 seeds at one commit and 702 at another, close to
 the 1,000 allowed, because players soon leave a node that has stopped. Each node now also has a reader that stays.
+Once a lease also ended by the wall clock, that hid the same planted bug, which moved only the monotonic start: it took 425 seeds, and then was not found in 1,000. It now moves both, and took 37 to 136 from four starts.
 
 Before the wide search it had found:
 

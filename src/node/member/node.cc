@@ -240,7 +240,10 @@ void Node::on_barrier(const feed::Barrier& barrier) {
   feed::Barrier counted = barrier;
   counted.number += barriers_before_;
   last_barrier_ = std::max(last_barrier_, counted.number);
-  if (strikes(lease_runs_from_receipt_)) counted.asked = env_.loop.now();
+  if (strikes(lease_runs_from_receipt_)) {
+    counted.asked = env_.loop.now();
+    counted.asked_wall = env_.loop.wall_ms();
+  }
   lease_.on_barrier(counted, env_.loop.now());
   if (replacing_ == Replacing::kAwaitingBarrier) begin_replacement(barrier.commit);
   if (usable()) copy_->machine().applier().resume();
