@@ -61,3 +61,7 @@ A refusal that left early runs in a replay if its node died before the notice re
 In an old log that nodes skip in, a refused write still runs if small requests have stored much, as `COPY` and scripts can (`tests/known/test_tools.py`). None that was acknowledged is lost. A restore
 has the same doubt if the old log ends within 10 s of the operation, and warns. A transaction in which one command got `NOSCRIPT` has run, and so runs again, that command included. That matters if the replay has the script: behind a skipped
 `SCRIPT FLUSH` (`tests/known/test_tools.py`), or where a full cluster had not kept it. A notice for each such command would mend it. By reading, upgraded nodes that replay an `EVAL` which 0.3.0 had skipped also keep its script.
+
+A replay also keeps scripts that the first run did not: those sent while the cluster was full, and that of a skipped `EVAL` which did not compile. If those use up the share, a later script is not kept, and its acknowledged
+calls by hash are lost (`tests/known/test_tools.py`). That came with holding replays to the share, which stays, since the doubling needed only a share that was already used up. Not tried: let `EVAL` keep its script
+whether the cluster is full or not, under behaviour 3, and compile a skipped one first. A replay would then store the same scripts as the first run.
