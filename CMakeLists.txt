@@ -5,8 +5,13 @@ set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+# These two gain reports of memory errors and of races, such as one that only a sanitizer showed (journal/scripts.md).
+# Off, as such a build is slow and large: on busy cores it answered writes after up to 2.6 s (journal/fault-checks.md).
+# Turn them on for tests, as the presets `sanitize` and `threads` do.
 option(LOCKSTEP_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(LOCKSTEP_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)
+# Optimises for a working cluster's paths; the gain was not measured apart. Off, as it takes two compiles and a training
+# run, 13 minutes of CPU (journal/build.md). Turn it on for a program to ship, as `make build` does.
 set(LOCKSTEP_PROFILE "" CACHE STRING "A profile to optimise by, if that file exists, or `generate`")
 
 # Fused multiply-add rounds differently, and every node must compute the same scores.

@@ -29,6 +29,8 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("--bench", type=Path, required=True, help="log_bench, of the same commit as --binary")
     add("--freeze", choices=("none", "leader", "follower", "all"), default="none")
+    # Gains the case in which no member is a better leader: a p99 of 39 ms, against 68 in turn (journal/limping.md).
+    # Off, as machines seldom freeze in step. Turn it on with `--freeze all`, to see that the lead stays put.
     add("--together", action="store_true", help="freeze them at the same moments")
     add("--freeze-ms", type=int, default=30)
     add("--period-ms", type=int, default=100)

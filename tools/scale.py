@@ -49,6 +49,8 @@ def parse() -> argparse.Namespace:
     add("--join-seconds", type=int, default=30, help="allowed for each step's nodes to join")
     add("--rate", type=int, default=50_000, help="writes a second, from all nodes")
     add("--zones", type=int, default=0, help="the machines are in so many zones, in turn")
+    # Gains the log's cost apart from reads and faults; no journal entry records a figure for this flag. Off, as a game
+    # reads too. Turn it on to compare the leader's work across sizes.
     add("--writes-only", action="store_true", help="no reads, and nothing is killed")
     add("--out", type=Path, required=True)
     parser.set_defaults(cores=[], secret_file=None)

@@ -105,6 +105,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add_machine_flags(parser)
     parser.add_argument("--players", type=int, default=1_000_000)
+    # Gains a shorter run; not measured, and with no journal entry. Off, as catching up is part of sizing. Turn it on
+    # when only one node's figures matter.
     parser.add_argument("--alone", action="store_true", help="leave out the new node and the catch-up")
     parser.add_argument("--donors", dest="nodes", type=int, default=1, help="nodes that hold the data from the start")
     parser.set_defaults(fresh=True)

@@ -36,6 +36,8 @@ def parse() -> argparse.Namespace:
     )
     add("--players", type=int, default=1_000_000, help="to load, unless they are there already; 0 for none")
     add("--load-args", type=shlex.split, default=[], metavar="'FLAGS'", help="more flags for `lockstep bench load`")
+    # Gains a run on new data; not measured, and with no journal entry. Off, as loading takes time. Turn it on after a
+    # change of format or of players.
     add("--fresh", action="store_true", help="discard the kept data first")
     add(
         "--at",
@@ -47,6 +49,8 @@ def parse() -> argparse.Namespace:
     )
     add("--down", type=float, default=5, help="seconds until what was killed, stopped or paused comes back")
     add("--json", type=Path, help="write the bench's report here, with what each process used")
+    # These gain a bare report, and a loaded cluster to use by hand; not measured, and with no journal entry. Off, as
+    # the usual run is a person's benchmark. Turn on --quiet in scripts, and --serve for a client of your own.
     add("--quiet", action="store_true", help="no progress")
     add("--serve", action="store_true", help="run no bench: load, print the addresses and wait for Ctrl-C")
     add("bench", nargs="*", help=argparse.SUPPRESS)

@@ -38,6 +38,10 @@ def parse() -> argparse.Namespace:
     add("--rounds", type=int, default=3, help="0 only prints what --results holds")
     add("--seconds", default="10", help="of each run, unless its row says otherwise")
     add("--warm-up", default="5")
+    # No gain of these three was measured, and they have no journal entry. --search gains rates within the latency
+    # limits, and is off as it takes many runs: turn it on for sizing. --profile gains where time went, and is off as
+    # perf disturbs the run: turn it on to explain a figure. --discard gains disk space, and is off as the next run must
+    # load again: turn it on when the disk is short.
     add("--search", action="store_true", help="compare the highest rates within the limits, not closed loops")
     add("--profile", action="store_true", help="print where the first node's time went, with perf")
     add("--discard", action="store_true", help="delete each deployment's data after use")

@@ -178,6 +178,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--read-delay-us", options.read_delay_us);
   app.add_option("--cold-share", options.cold_share);
   app.add_option("--board", options.board, "members");
+  // Gains the latencies just after a restart, which are the rows `from cold` in journal/cold-keys.md. Off, as a node is
+  // mostly warm. Turn it on when changing what is read ahead.
   app.add_flag("--from-cold", options.from_cold, "measure from a restart, without warming the cache");
   app.add_option("--forms", options.forms)->check(CLI::IsMember(options.forms));
   app.add_option("--seed", options.seed);

@@ -233,11 +233,17 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): std::te
   app.add_option("--bytes", options.write_bytes);
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--zones-ms", options.zone_round_trip_ms, "Three zones, so far apart.");
+  // Gains a measure of detours, which took the write p99 at 1,000 nodes from 285 ms to 9.7 (journal/relay-tree.md).
+  // Off, as the base case is a quiet network. Turn it on when changing them.
   app.add_flag("--stalls", options.stalls, "Each path between levels stands still for 200 ms in 10 s.");
+  // Gains an estimate of processor load. Off, as the costs are guesses, fitted to one measurement (journal/scale.md).
+  // Turn it on to compare designs by the leader's work (journal/leader-traffic.md).
   app.add_flag("--costs", options.costs, "Packets, bytes and applying take time, on machines of unequal speed.");
   app.add_option("--quota", options.quota_cores, "With --costs, each machine's cores; 0 for no quota.");
   app.add_option("--limp", options.limping, "What freezes for 30 ms in every 100, from 5 s before the measurement.")
       ->check(CLI::IsMember({"leader", "follower", "relay", "all"}));
+  // Gains the time that the tree takes to mend; no journal entry records a figure for this flag. Off, as the base case
+  // has no faults. Turn it on when changing failover.
   app.add_flag("--lose-leader", options.lose_leader, "Then lose it with its zone, or else with a tenth of the nodes.");
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, argc, argv);

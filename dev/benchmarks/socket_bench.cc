@@ -23,6 +23,8 @@ ABSL_FLAG(int, reply_bytes, 400, "of each reply");
 ABSL_FLAG(int, work_ns, 0, "that each request takes");
 ABSL_FLAG(int, aside_percent, 0, "of requests, those that a client thread can answer");
 ABSL_FLAG(int, rate, 0, "requests a second, at random moments; 0 sends the next on each reply");
+// Gains the cost of connecting: 14,000 requests a second, against 232,000 (journal/sockets.md). Off, as most clients
+// keep their connections. Turn it on to measure accepting.
 ABSL_FLAG(bool, churn, false, "a new connection for each request");
 ABSL_FLAG(int, seconds, 2, "measured, after half a second");
 

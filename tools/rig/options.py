@@ -27,6 +27,8 @@ def add_member_flags(parser: argparse.ArgumentParser) -> None:
     add("--port", type=int, default=Setup.port, help="the first of the ports to use")
     add("--replicas", type=int, default=Setup.replicas, help="log replicas")
     add("--memory-mb", type=int, default=Setup.memory_mb, help="for each node")
+    # Gains a run without root, as for 200 processes in journal/scale.md; its effect was not measured. Off, as nothing
+    # then holds a node to its memory. Turn it on where cgroups cannot be made.
     add("--no-cgroup", dest="capped", action="store_false", help="do not enforce memory, which needs root")
     add("--retain", default=Setup.retain, help="of the log")
     add("--server-args", type=shlex.split, default=[], metavar="'FLAGS'", help="more flags for each node or peer")

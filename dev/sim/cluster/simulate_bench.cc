@@ -36,6 +36,9 @@ int search(int argc, char** argv) {
   app.add_option("--first", first, "The first seed.");
   app.add_option("--seeds", seeds, "How many seeds.");
   app.add_option("--jobs", jobs, "How many at once.");
+  // Gains proof that the checks can find a bug: all six are found, the hardest in 37 to 136 seeds
+  // (journal/simulation.md). Off, as it breaks the system on purpose. Turn it on after a change to the checks or
+  // faults, as `make simulate` does.
   app.add_option("--plant", bug, "Plant this bug, stop once it is found, and succeed only then.");
   CLI11_PARSE(app, argc, argv);
   if (seeds == 1) return try_seed(first, bug, true);

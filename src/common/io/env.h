@@ -8,7 +8,7 @@
 
 namespace lockstep::io {
 
-// Forces rare but legal paths, and plants bugs, in tests. In production every answer is no.
+// Forces rare but legal paths, and plants bugs, in tests. In production every answer is no: see base/planted.h.
 class Chaos {
  public:
   virtual ~Chaos() = default;

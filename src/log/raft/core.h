@@ -9,7 +9,7 @@
 
 namespace lockstep::raft {
 
-// Bugs that the simulator must be able to find.
+// Bugs that the simulator must be able to find. All are off elsewhere: see base/planted.h.
 struct Planted {
   bool ack_before_fsync = false;
   bool vote_from_old_disk = false;

@@ -12,6 +12,8 @@ class Backup final : public Verb {
   void declare(Flags& flags) override {
     flags.path("--dir", directory_, "Empty for a new backup; an earlier one is extended with the log since.")
         .required();
+    // Gains a restore to any moment, up to about a second before a disaster. Off, as it never ends, and its directory
+    // grows with the log. Turn it on for a standing backup. Only a plain one was timed (journal/migration.md).
     flags.toggle("--follow", follow_, "Keep adding the log until Ctrl-C, so that any moment can be restored.");
     process_.declare(flags, Process::Role::kAdmin);
   }

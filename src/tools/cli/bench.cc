@@ -43,6 +43,8 @@ class BenchVerb : public Verb {
   void declare(Flags& flags) override {
     flags.addresses("--nodes", target_.endpoints, "The servers' client addresses.");
     flags.path("--password-file", password_file_, "Holds the password to log in with; a node's file will do.");
+    // Gains a measure of servers with TLS; what it costs the generator was not measured. Off, as others would refuse
+    // it. Turn it on when they speak TLS (journal/operating.md).
     flags.path("--tls-ca-file", target_.authority_file,
                "Speak TLS to the servers, whose certificates an authority in this PEM file has signed.");
     flags.integer("--threads", crew_.threads, "Threads in this process; each should have a core.", 1, 256);
@@ -95,6 +97,8 @@ class Reporting : public BenchVerb {
  protected:
   void declare_report(Flags& flags, bench::AuditOptions& audit) {
     flags.integer("--verify-sample", audit.sample, "Verify one player in so many.", 1);
+    // Gains the time of reading all the data, which was not measured. Off, as drift would go unseen (journal/bench.md).
+    // Turn it on for short runs over much data.
     flags.toggle("--no-digests", no_digests_, "Do not compare Lockstep's digests, which reads all the data.");
     flags.path("--json", json_file_, "Write the report here as JSON too.");
   }
@@ -131,12 +135,16 @@ class Run final : public Reporting {
 
   void declare_pace(Flags& flags) {
     flags.real("--rate", run_.rate, "Operations a second, from all parts; 0 for a closed loop.", 0, 1e9);
+    // Gains the highest rate within the limits. Off, as it takes many steps, and on a busy machine passes or fails with
+    // the neighbours (journal/bench.md). Turn it on to size a cluster on quiet machines. It has no figure of its own.
     flags.toggle("--search", run_.search, "Find the highest rate within the limits, starting at --rate.");
     flags.real("--seconds", run_.seconds, "How long to measure.", 0.1, kSecondsMax);
     flags.real("--warm-up", run_.warm_up_s, "Seconds of load before that.", 0, kSecondsMax);
     flags.real("--step", run_.step_s, "Seconds for each step of a search.", 0.1, kSecondsMax);
     flags.integer("--operations", run_.operations, "Stop after so many, with no warm-up; 0 for no limit.");
     flags.integer("--seed", run_.seed, "Decides the operations and the active players; 0 draws a new one.");
+    // Gains the traffic of clients that share connections: 315,000 a second on two cores, against 112,000 pooled
+    // (journal/cost-of-the-fixes.md). Off, as pooled clients are the harder case. Turn it on if yours multiplex.
     flags.toggle("--multiplexed", run_.traffic.multiplexed,
                  "Share a few connections among all requests. The defaults become --connections 4 --pipeline 1024 "
                  "--tick-us 200 --read-p99 20.");
@@ -147,6 +155,8 @@ class Run final : public Reporting {
     flags.integer("--one-of", run_.traffic.one_of,
                   "Load the first node as one of so many: --rate is its own, and the others' writes go to the rest.", 1,
                   10'000);
+    // Spares a server on the same machine the waking of the generator, by an amount that was not measured. Off, as it
+    // burns a core for each thread. Turn it on when cores are spare, as for a run in journal/main-job.md.
     flags.toggle("--spin", run_.traffic.spin, "Poll and never sleep. Each thread needs a core of its own.");
     flags.custom("--home", "N", "", "Send this part's operations to node N alone, for one part beside each node.",
                  [this](View text) {
@@ -155,6 +165,8 @@ class Run final : public Reporting {
                  });
     pipeline_ = flags.integer("--pipeline", run_.traffic.pipeline, "Operations in flight on a connection.", 1, 10'000);
     flags.integer("--churn", run_.traffic.churn, "Replace a connection after so many requests; 0 for never.");
+    // Gains a check and a measure of strict reads, which ran at 82 to 101% of the plain rate
+    // (journal/cost-of-the-fixes.md). Off, as reads are plain by default. Turn it on if your application's are strict.
     flags.toggle("--strict", target_.strict, "Make every read strict, and check that it is.");
     read_limit_ = flags.real("--read-p99", run_.limits.read_p99_ms, "The limit for reads, in milliseconds.");
     flags.real("--write-p99", run_.limits.write_p99_ms, "The limit for writes, in milliseconds.");
@@ -177,6 +189,9 @@ class Run final : public Reporting {
     declare_enum(flags, "--write-as", mix_.wrapping, {"plain", "multi", "script"},
                  "Wrap each write in MULTI, or in a script that declares no keys.");
     flags.text("--after-write", mix_.after_write, "A command to send behind each write, such as 'WAITAOF 1 1 0'.");
+    // Gains a fair comparison with a store that scans for a rank. Lockstep's own rate hardly moved: 99, 95 and 99
+    // thousand a second against 96, 101 and 93 (journal/main-job.md). Off, as games ask for ranks. Turn it on for such
+    // a peer.
     flags.toggle("--no-ranks", no_ranks_, "Leave out ranks, and pages at any depth.");
     Bytes names;
     for (const bench::KindInfo& kind : bench::kKinds) names += fmt::format("{} ", kind.name);

@@ -22,6 +22,8 @@ struct Access {
     flags.text(fmt::format("--{}user", prefix), user, fmt::format("Who to log in to {} as.", server));
     flags.path(fmt::format("--{}password-file", prefix), password_file,
                fmt::format("Holds the password for {}; a file like a node's will do.", server));
+    // Gains a verified, private connection; not measured. Off, as a server without TLS would refuse it. Turn it on when
+    // that server speaks TLS (journal/operating.md).
     flags.path(fmt::format("--{}tls-ca-file", prefix), authority_file,
                fmt::format("Speak TLS to {}, whose certificate an authority in this PEM file has signed.", server));
   }
@@ -47,11 +49,19 @@ class Import final : public Verb {
         .required();
     flags.addresses("--to", options_.destination.nodes,
                     "Client addresses of the cluster; the others stand in for the first.");
+    // Gains a move during which the source goes on taking writes; the pause saved was not measured. Off, as it never
+    // ends by itself. Turn it on for a live source (journal/import-drops-late-writes.md).
     flags.toggle("--follow", options_.follow, "Then repeat the server's writes, until Ctrl-C.");
+    // Gains the list of what would be refused, with no cluster. Off, as it imports nothing, and an import checks first
+    // anyway: 11 of its 38 s in one run (journal/import-fails-late-on-small-nodes.md). Turn it on to plan a move.
     flags.toggle("--check", options_.check_only, "Only read the source, and name what a cluster cannot take.");
+    // These two gain an import into a cluster that has keys, which has no figure. Off, as a run by mistake would
+    // destroy live data. Turn on --flush to start over, and --replace to add to other keys (journal/migration.md).
     flags.toggle("--flush", options_.flush, "First delete all the cluster's keys and functions.");
     flags.toggle("--replace", options_.replace,
                  "Overwrite the keys that the cluster has already, and keep its others.");
+    // Gains the rest of a source that holds something unsupported, which has no figure. Off, as data is left behind.
+    // Turn it on once nothing that --check names is needed (journal/migration.md).
     flags.toggle("--skip-unsupported", options_.skip_unsupported, "Leave out what a cluster cannot take.");
     to_.declare(flags, "", "the cluster");
     from_.declare(flags, "from-", "the source");

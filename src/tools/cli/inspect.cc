@@ -17,6 +17,8 @@ class Inspect final : public Verb {
  public:
   void declare(Flags& flags) override {
     flags.path("--dir", directory_, "A stopped member's directory, or a backup.").required();
+    // These gain detail; neither was measured or has a journal entry. Off, as they print a line for each of very many
+    // things. Turn them on to find which file or entry is damaged.
     flags.toggle("--files", each_file_, "Print a line for each file.");
     flags.toggle("--entries", each_entry_, "Print a line for each entry in a replica's log.");
   }

@@ -24,6 +24,8 @@ class Log final : public Verb {
         "--retain", options_.retain_bytes,
         "How much of the log to keep for nodes that fall behind. If not given, it grows with the nodes' --disk.",
         log::kRetainBytesMin);
+    // Gains a feed for this zone's nodes from within it, by an amount that was not measured. Off, as only the operator
+    // knows the zones. Turn it on with the nodes' --zone (journal/relay-tree.md).
     flags.text("--zone", options_.zone, "Data nodes in the same zone are fed from here.").shown_as("NAME");
     flags.integer("--drop-absent-after-s", drop_absent_after_s_,
                   "Drop a data node that has been silent this long, if that is safe.", 5);

@@ -28,14 +28,26 @@ class Node final : public Verb {
     flags.path("--dir", options_.directory, "Where this node keeps its copy of the data.").required();
     flags.address("--listen", serving_.listen, "For clients.").required();
     flags.address("--peer-listen", peer_listen_, "For other members. It is also this node's identity.").required();
+    // Gains strict reads by a change of address alone. Off, as it takes a port, and each read a barrier: pooled clients
+    // get 82 to 101% of the plain rate (journal/cost-of-the-fixes.md). Turn it on for clients that must see every other
+    // node's writes, or on machines that may be frozen (journal/frozen-node-gives-stale-reads.md).
     flags.address("--strict-listen", serving_.strict_listen, "For clients whose every read is strict.");
     flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", keyspace::kMemoryBytesMin);
+    // Gains cold reads on little data. Off, as it leaves memory unused; the loss was not measured. Turn it on only for
+    // trials (journal/backlog-is-read-one-record-at-a-time.md).
     flags.size("--cache", options_.cache_bytes_max, "Keeps the cache below this, to try cold reads on little data.",
                kMiB);
     flags.size("--disk", options_.self.disk_bytes, "Bounds all that it keeps in its directory.", 16 * kMiB);
+    // Gains fewer streams between zones, by an amount that was not measured. Off, as only the operator knows the zones.
+    // Turn it on when nodes are in several (journal/relay-tree.md).
     flags.text("--zone", options_.self.zone, "Nodes of one zone pass the log on among themselves.");
+    // Gains a slow disk to try, and no speed. Off, as every cold read waits that long. Turn it on only for trials
+    // (journal/pipelines.md).
     flags.integer("--read-delay-ms", read_delay_ms_, "Adds this wait to every cold read, to try a slow disk.", 0,
                   10000);
+    // Gains a way past an operation that crashes every node, which has no figure. Off, as it drops that operation, and
+    // no node serves until all have the flag. Turn it on only for the operation that such a crash names
+    // (journal/node-skip-loses-other-writes.md).
     declare_skip(flags, options_.skipped, "Operations that crash every node. Give every node the same list.");
     process_.declare(flags, Process::Role::kNode);
   }

@@ -18,6 +18,8 @@ bool is_loopback(View address) { return io::Address::parse(address).value_or(io:
 void Process::declare(Flags& flags, Role role) {
   flags.addresses("--log", replicas_, "The log replicas' addresses.").required();
   if (role != Role::kAdmin) {
+    // Gains metrics and a readiness probe; not measured, and with no journal entry. Off, as the port asks for no
+    // password. Turn it on for a monitor or a load balancer.
     flags.address("--http-listen", http_listen_, "For /metrics and /ready, which anyone who reaches it may read.");
     flags.custom("--advertise", "HOST[,PORT=PUBLISHED...]", "",
                  "The name by which others reach this process, if it listens on 0.0.0.0, and the ports that they know "
@@ -28,12 +30,21 @@ void Process::declare(Flags& flags, Role role) {
                    return failure("a node has several ports, so name each: HOST,6379=16379,7100=17100");
                  });
   }
+  // This and the password file keep strangers out. They are off only on loopback, where a trial needs neither, and are
+  // required beyond it (journal/members-secret.md). What they cost was measured only together with TLS.
   flags.path("--secret-file", secret_file_, "Holds the secret that the cluster's members and admin commands share.");
   if (role == Role::kNode) {
     flags.path("--password-file", password_file_, "Holds the passwords that clients log in with.");
+    // Gains private client traffic. Off, as it needs a certificate and clients that speak TLS, and a node of 256mb then
+    // takes only 4,096 connections (journal/tls-connections-pass-the-memory.md). With all security on, the highest rate
+    // was 1,456,000 a second, in one run with none to compare on those machines (journal/main-job.md). Turn it on when
+    // others can read the clients' network.
     flags.path("--tls-cert-file", certificate_file_, "Makes the client ports speak TLS, with this certificate (PEM).");
     flags.path("--tls-key-file", key_file_, "The certificate's private key (PEM).");
   }
+  // Gains a start beyond loopback with no files to hand out; any gain in speed was not measured. Off, as anyone who
+  // reaches a port can then read and change everything. Turn it on only in a closed network
+  // (journal/members-secret.md).
   flags.toggle("--no-auth", no_auth_, "Do without secrets and passwords, for a closed network.");
 }
 

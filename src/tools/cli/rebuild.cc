@@ -10,6 +10,8 @@ namespace {
 class Rebuild final : public Verb {
  public:
   void declare(Flags& flags) override {
+    // Gains the rebuild itself, which waits 8 s (journal/former-set-takes-up-the-log.md). Off, as writes that only the
+    // lost replicas held are given up. Turn it on after reading the report, when those replicas are gone for good.
     flags.toggle("--yes", confirmed_, "Do it. Without this, it only says what would be kept and what may be lost.");
     process_.declare(flags, Process::Role::kAdmin);
   }

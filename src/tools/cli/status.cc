@@ -14,6 +14,9 @@ constexpr Duration kWatchInterval = 1s;
 class ShowStatus final : public Verb {
  public:
   void declare(Flags& flags) override {
+    // These gain a form for programs, rates, and the healthy nodes of a large cluster; none was measured or has a
+    // journal entry. Off, as a person wants one short report that ends. Turn on --json in scripts, --watch during a
+    // change, and --all to find a node that is not among the worst.
     flags.toggle("--json", json_, "Print one line of JSON.");
     flags.toggle("--watch", watch_, "Print again every second, with rates.");
     flags.toggle("--all", all_, "List every data node, not only the worst 20.");

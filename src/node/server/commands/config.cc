@@ -29,6 +29,8 @@ constexpr NodeSetting diagnostic(View name, int64_t least, int64_t most) {
 constexpr NodeSetting kNodeSettings[] = {
     diagnostic<&Diagnostics::Settings::slower_than_us>("slowlog-log-slower-than", -1, INT64_MAX),
     diagnostic<&Diagnostics::Settings::slow_entries>("slowlog-max-len", 0, Diagnostics::kSlowEntriesMax),
+    // Gains a history of delays for LATENCY; not measured, and with no journal entry. Off, as in Redis, since only the
+    // operator knows what counts as slow. Turn it on to look for stalls.
     diagnostic<&Diagnostics::Settings::latency_threshold_ms>("latency-monitor-threshold", 0, INT32_MAX),
     {"tracking-table-max-keys", [](const Clients& clients) { return clients.tracker.keys_max(); },
      [](Clients& clients, int64_t keys) { clients.tracker.set_keys_max(keys); }, 0, INT64_MAX}};
