@@ -1,5 +1,7 @@
 # An append-only file was imported without its commands
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 The case `operating/import-file-with-tail`: such a file begins as an RDB file, and the reader stopped at that part's checksum. The import ended with 0 and had
 the data as of the file's last rewrite.
 

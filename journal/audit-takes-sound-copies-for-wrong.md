@@ -1,5 +1,7 @@
 # An audit took every sound copy for wrong
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** With the keys `k10` to `k19` in databases 0 and 1, all nodes went `diverged` at the same audit and stayed so, restarts
 included (the cases `commands/short-keys-in-two-databases`, `storage/numbered-keys-in-two-databases` and `storage/names-alike-to-the-audit`).
 

@@ -1,5 +1,7 @@
 # A tied audit replaced the right copy
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Of two nodes, one had left out a write. Half the time the other took the wrong copy, and an acknowledged write was gone
 (the case `admitted/wrong-copy-of-two`).
 

@@ -1,5 +1,7 @@
 # A node on a slow disk was slower the further it was behind
 
+Found by: the promise check, on the real system.
+
 **How it showed.** In the promise check's `slow-disk`, with a cache of 2 MB and reads of 5 ms, a node that had been cut off for 3 s took 12 to 24 s to
 serve again. It applied 3,500 writes a second while serving, and 2,000 while catching up, stalling 160 times a second.
 

@@ -1,5 +1,7 @@
 # With every node dead, a backup stopped short and gave the wrong advice
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 Kill all data nodes under load, and run `backup` again, as one would before a restore. In 16 of 18 runs it stood 1 to 90 entries before the log's end for 30 s, and then told the operator to give the replicas' present addresses.

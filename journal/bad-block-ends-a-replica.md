@@ -1,5 +1,7 @@
 # One unreadable block ended a replica at every start
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** The case `consensus/replica-bad-sector`: one block of a segment gives `EIO`. The replica exits at each start, though a wrong checksum in the same place is repaired from its peers.
 
 **Cause.** The scan at a start read each segment whole, and passed any error up.

@@ -1,5 +1,7 @@
 # A bad sector in a small file ended a node at every start
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** In a trial of read errors and torn sectors under a node, on the simulated disk. Tables were repaired from a peer either way. But if the
 store's manifest or the file `node` could not be read, the node ended with the error, and again at each start.
 

@@ -1,5 +1,7 @@
 # Broadcast tracking named keys that its user may not read
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** Found by looking for ways round a user's rules. With `~game:*`, and `KEYS` and `SCAN` denied, `CLIENT TRACKING ON BCAST` gave the name of every key that anyone
 wrote. Names often hold session tokens.
 

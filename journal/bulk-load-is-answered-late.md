@@ -1,5 +1,7 @@
 # The writes of a bulk load are answered later than 2 s (open)
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it shows.** In a pipeline of 12 MB of scripts, whose client reads as it sends, the slowest write is answered 11.7 s after its `send` returned (the case `ordering/writes-of-a-bulk-load`).
 Nothing is lost or wrong. `test_each_write_of_a_bulk_load_is_answered_within_two_seconds` shows it, and is expected to fail.
 

@@ -1,5 +1,7 @@
 # Catching up took up to a minute on a busy disk
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** With four clusters on one disk, a node that had to copy 16 to 275 MB from its peers served after 15 to 69 s, where 15 are
 promised. One fetch moved 1 MB in 11 s. With files in memory, or on a quiet disk, the same runs held.
 

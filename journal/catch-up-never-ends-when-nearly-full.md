@@ -1,5 +1,7 @@
 # A node never caught up in a fairly full cluster under writes
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** With 290 MB on disks of 600 MB and 20 MB of writes a second, a node that had fallen off the log was still not serving after a
 minute. Its donors hung up again and again (the case `storage/catch-up-when-nearly-full`). Backups and dumps failed alike.
 

@@ -1,5 +1,7 @@
 # After its clock jumped, a node closed refused connections just after writes that had run
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Once, in the promise check's `clock-jumps`. A library that sees a close resends its pipeline, so the write that ran could have been doubled.
 
 **Cause.** A connection that has been told to resend is closed at its next write, but not within 2 s of one that ran. Those 2 s were timed by the boot clock. A jump ahead costs the lease, which

@@ -1,5 +1,7 @@
 # A close threw away replies that the kernel still held
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A worker pipelined 100 `LPOP`s and was slow to read. Its node was stopped, the worker sent one more command, and
 popped jobs never arrived (the case `ordering/stop-resets-connection`). The same happened when a node closed a connection
 that it had refused (`promises/close-discards-replies`).

@@ -1,5 +1,7 @@
 # Three more places closed a connection in place of answering a write
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 The first two were found by reading each way in which a connection ends.
 
 **A waiting pop.** If its client had finished sending, or its node was closing it as a subscriber that had missed messages, the connection was closed at once. Neither the pop nor the writes behind it got a reply.

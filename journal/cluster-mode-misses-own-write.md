@@ -1,5 +1,7 @@
 # A client in cluster mode missed its own write
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 ioredis, after a node closes an idle connection, sends that node's keys to the others at random until it next asks for the map. A `SET`

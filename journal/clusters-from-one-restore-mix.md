@@ -1,5 +1,7 @@
 # Clusters from one restored directory shared an id
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 - The case `operating/two-clusters-from-one-restore`: a trial cluster and the real one were formed on copies of one directory. The trial's node

@@ -1,5 +1,7 @@
 # Using a copy of a cold collection crashed every node
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** `MULTI`, `COPY` of a cold collection, and a read of the copy ended all nodes, and again at each restart, since a restarted node is cold. The cases are
 `commands/cold-copy-used-at-once` and `storage/copy-cold-then-read`.
 

@@ -1,5 +1,7 @@
 # Replacing a cold library and calling a function that it had
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 `MULTI`, `FUNCTION LOAD REPLACE` of a library that is on disk, `FCALL` of a function that only the old library had, `EXEC`: every node ended, and

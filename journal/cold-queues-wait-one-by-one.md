@@ -1,5 +1,7 @@
 # Writes that work off a cold queue waited for the disk one by one
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** A pipeline of 1,000 `XREADGROUP ... COUNT 1` on cold entries of 10 KB, with `--read-delay-ms 5`, ended in `INDOUBT`. Trying other commands in the same way found more: 500 in a row took this many disk waits.
 
 | command | before | after |

@@ -1,5 +1,7 @@
 # A sweep of cold keys held up the nodes that read a little slower
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** `ColdWork.ColdKeysThatExpireTogetherHoldUpNobody` failed after a change to merges: a write waited 142 ms on a disk of 50 ms. Tried on
 other seeds, it failed in 2 of 12, once with 600 ms.
 

@@ -1,5 +1,7 @@
 # Commands that took memory or time without being charged
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 Several crashes and hangs had one root: work and memory count only where somebody remembered to charge them. The test that looked for omissions drew 2,000 random commands, on hot data, and

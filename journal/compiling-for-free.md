@@ -1,5 +1,7 @@
 # Compiling was free once programs outgrew their cache
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 400 calls by turns into two libraries of 4 MB, or pipelines that went round 200 scripts, stopped all writes and cost the leases. So did 30 clients that each loaded a library with an

@@ -1,5 +1,7 @@
 # Commands for the connection took effect after their transaction
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A `GET` behind `CLIENT CACHING YES` or `CLIENT TRACKING ON` in one transaction was never invalidated. A transaction that subscribed and read a counter
 missed the messages published just after it. The cases are `ordering/tracking-asked-for-in-transaction` and `ordering/subscription-in-transaction`.
 

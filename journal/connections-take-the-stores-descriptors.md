@@ -1,5 +1,7 @@
 # Connections took the descriptors that the store needed
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** With 512 or 1,024 open files allowed and all the connections that it would take, even ones that never logged in, a node stopped
 with "too many open files" as its data grew (the cases `access/strangers-take-descriptors` and `storage/tables-beside-many-connections`).
 

@@ -1,5 +1,7 @@
 # A crowd of middling uploads took a node past its memory
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** 15,000 clients each sent a `SET` of 15 KB while their node stood still for a moment. It had 260 to 265 MB resident with `--memory 256mb`, and in a cgroup it was killed. By its own count the clients held 14 MB,
 and the cache had shrunk to 16. With 3, 60 or 200 KB nothing happened.
 

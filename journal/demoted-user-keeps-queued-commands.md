@@ -1,5 +1,7 @@
 # A demoted administrator's queued commands still ran
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** An administrator queued `CLIENT KILL` after `MULTI`, was made read-only in the password file, and `EXEC` ran it: the case
 `access/demoted-inside-multi`. A demoted administrator's `MONITOR` went on too, and `SYNC` got an error in the middle of its file.
 

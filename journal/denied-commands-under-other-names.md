@@ -1,5 +1,7 @@
 # A denied command could be had under another name
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A user with `+@write` and no `CONFIG SET` changed the cluster's settings with `LOCKSTEP SET`. One with `-@dangerous`, and so
 no `RESTORE`, loaded a payload with `LOCKSTEP EXTEND`. The cases are `access/settings-by-user-denied-config` and `access/payload-by-user-denied-restore`.
 

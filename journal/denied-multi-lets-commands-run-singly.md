@@ -1,5 +1,7 @@
 # Commands behind a denied MULTI ran singly
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** Found by reading. A user with `+@write` but not `+multi` got `NOPERM` to `MULTI`, and the writes pipelined behind it ran one by one. Redis does
 the same, but our interface says that `MULTI` always succeeds and only `EXEC` is refused.
 

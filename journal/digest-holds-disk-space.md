@@ -1,5 +1,7 @@
 # A digest held disk space until writes stopped
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** `LOCKSTEP DIGEST` on a nearly full node under writes stopped the writes and cost the lease, also after its client had left
 (the cases `storage/digest-when-nearly-full` and `bounds/long-digest-on-a-small-disk`).
 

@@ -1,5 +1,7 @@
 # A node passed its `--disk` while it caught up
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** In a nearly full cluster, the directory of a node that was fetching a copy grew past `--disk` (the cases
 `storage/disk-while-catching-up` and `promises/disk-while-catching-up`). A new node with too small a disk took all the data anyway
 (`storage/small-disk-joins`).

@@ -1,5 +1,7 @@
 # Donors died of large values, and of names that share a hash
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Four new nodes that copied hash values of 10 MB had their donor killed for memory. 900 values of 30 KB under names with one hash
 ended every donor at a failed check (the cases `storage/donor-of-large-elements` and `donor-of-colliding-names`).
 

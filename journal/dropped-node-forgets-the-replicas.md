@@ -1,5 +1,7 @@
 # A dropped node forgot where the replicas had moved
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `consensus/dropped-node-after-move`: a node followed the log to three new replicas, was paused and dropped, and then called only the three old ones.

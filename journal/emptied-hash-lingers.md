@@ -1,5 +1,7 @@
 # A hash outlived its last field
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Behind three million other expired fields, `EXISTS` counted a hash for 9 to 25 s after its only field had expired, and `SET NX` took it for held. The case is `commands/emptied-hash-goes-in-time`.
 
 **Cause.** Expired keys and fields are hidden at once, and removed later by sweeps. But the end of a hash that has lost all its fields was left to the sweep alone, which takes 1,024 fields at a step, oldest first.

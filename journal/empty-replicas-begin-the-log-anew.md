@@ -1,5 +1,7 @@
 # Empty replicas began the log anew
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** In one seed of `Upheaval.BreaksNoPromise`, two removed replicas that had been emptied led a log of one entry under the cluster's id, and nodes that listed them stopped as forked.
 The same happens to present replicas if each is emptied in turn while there is no leader, or if two are emptied and the third has a disk from before the first node.
 A new node then served an empty keyspace and acknowledged writes, and `rebuild` refused, since the log had a leader. By the code, a node with the real data that returned after that log

@@ -1,5 +1,7 @@
 # Equal scripts drew equal random numbers
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 Four clients ran the same long shuffle at once, and 100 runs gave 25 results (the cases `commands/equal-scripts-draw-apart` and `ordering/scripts-draw-alike`). `SPOP` in such a write has the same seed.
 
 A surveyed write draws with its survey's seed, so that it meets the same records. A long survey is shared by all who wait with the same bytes, and each of them was logged with that seed.

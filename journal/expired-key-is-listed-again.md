@@ -1,5 +1,7 @@
 # `KEYS`, `SCAN`, `RANDOMKEY` and `DBSIZE` brought an expired key back
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** In a review of the rule that keeps those commands from showing a key over 2 s late. The promise has a second half: a key never comes back. On real processes, one node was paused for a few
 milliseconds, the other was asked `GET` until the key had gone, and then the first was asked and resumed. It listed or counted the key in three tries of four, and `EXISTS` in none. 0.3.0 does the same.
 0.3.0's `DBSIZE` also counted 758,336 keys 2.05 s after their deadline, on a node that had lost the log 0.6 s into their sweep.

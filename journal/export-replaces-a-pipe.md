@@ -1,5 +1,7 @@
 # An export replaced a pipe or a link
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 `lockstep export --to` a named pipe ended with status 0. The pipe had become a file, and its reader would have waited for ever. A link was replaced too, and the file that it named kept its old data.

@@ -1,5 +1,7 @@
 # A leader that had become far from all others stayed in office
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** With 200 to 500 ms between the leader and everyone else, every write took up to 1.5 s, though the other replicas were near each other. The simulator's lasting distance had been made
 to begin at 600 ms, since nearer ones failed its demand for service. It now begins at 225 ms.
 

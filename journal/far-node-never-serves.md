@@ -1,5 +1,7 @@
 # A node 150 ms away never served
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** The case `consensus/far-node`: with TLS and a round trip of 150 ms to the replicas, a node registers and then stays `LOADING`.
 
 **Cause.** A parent had 400 ms to accept a child. The first answer on a connection takes up to four round trips: TCP, TLS, the greeting and

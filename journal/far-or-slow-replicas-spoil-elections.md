@@ -1,5 +1,7 @@
 # Two far replicas split every vote, and a slow one won the recovery that was to pass it over
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 Both were found by a simulator in which every seed had a fault that lasts, each in 1 seed of about 2,400.
 
 **Split votes.** Two replicas 256 ms apart were the only ones that could vote, and held eight elections in 15 s without a winner. The one that is outranked deferred for 200 ms from the start of its

@@ -1,5 +1,7 @@
 # Replicas far apart never connected
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** With TLS, replicas more than 250 ms apart never heard each other. In simulation, which has no TLS, one that was 600 ms away never caught up. `init` gave up on a replica that
 was far from the operator while another was near, and `status` called it unreachable.
 

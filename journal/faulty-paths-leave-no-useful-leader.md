@@ -1,5 +1,7 @@
 # One replica with bad paths left the log without a useful leader
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 These faults showed in the simulator, once it had a replica that stays far away, or stays cut off from only some members.
 
 ## A leader that had become far away stayed

@@ -1,5 +1,7 @@
 # A fiber paused with state that belongs to it still on the thread
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 A long script with a syntax error, or a library that never loads, ended every node on which another script ran at that moment

@@ -1,5 +1,7 @@
 # The first nodes never joined while a replica was down
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `consensus/first-nodes-with-replica-down`: after `init`, one replica of three died, and three new nodes waited for good.

@@ -1,5 +1,7 @@
 # A loop of flushes killed or stalled nodes
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A script that called `FLUSHALL` without end killed nodes of 96 MB. One that called it 20,000 times beside 3,000 waiting
 `BLPOP`s cost every lease (the cases `bounds/flushall-loop-on-small-nodes` and `flushes-beside-idle-workers`).
 

@@ -1,5 +1,7 @@
 # Removed replicas took up the log again
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 A cluster had moved to three new replicas, and the first three ran again on early disks.

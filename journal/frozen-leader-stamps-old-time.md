@@ -1,5 +1,7 @@
 # A leader that stood still with its node stamped writes with the old time
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 A virtual machine with the leader and a node is frozen with its clocks, too briefly for an election or with the third replica down. Writes wait in the node's sockets.

@@ -1,5 +1,7 @@
 # A node that was frozen with its clocks gave stale reads
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 A node's virtual machine is paused for a minute, and its clocks stand still. When it runs again it answers plain reads from its old copy, for up to 1.85 s.

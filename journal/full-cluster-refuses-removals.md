@@ -1,5 +1,7 @@
 # A full cluster refused removals, and FLUSHALL could be too much work
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** At the ceiling, `ZREM`, `ZPOPMIN`, `LPOP` with a count and `LTRIM` got `OOM`, so the way out of a full cluster was shut. `FLUSHALL` of a thousand keys with names of 60 KB
 was "too much work". The cases are `storage/zrem-when-full`, `storage/pops-when-full`, `bounds/full-cluster-removes-from-a-huge-board` and `bounds/flushall-of-long-keys`.
 

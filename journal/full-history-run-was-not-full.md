@@ -1,5 +1,7 @@
 # The history run with `--full` was never full
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 `--full --players 5000` on a `--disk` of 128mb passed, and its summary had not one `OOM` among 36,593 calls.

@@ -1,5 +1,7 @@
 # A full log never dropped absent nodes
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** The case `consensus/full-log-drops-absent`: two nodes of four die, the log fills because no majority checkpoints, and
 writes get `TRYAGAIN` for good. `--drop-absent-after-s` should have ended that, and did in 0.2.0.
 

@@ -1,5 +1,7 @@
 # Apply waited for a read that nobody had started
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** After a transaction of 20 `ZADD`s on a board far larger than the cache, a node applied nothing more. The case is `storage/zadds-on-huge-board`.
 
 **Cause.** `Cache::admit` made a placeholder for a load, and left it to the caller to issue it. A long write had missed a page; during a pause the page arrived and was evicted again; `Txn::glance` admitted it

@@ -1,5 +1,7 @@
 # Large cold elements held up every node
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** One `HDEL` of 1,000 cold fields of 4 MB, or a pipeline of 1,000 single ones, stopped all writes for seconds and cost every node its lease. The cases are `bounds/one-hdel-of-large-cold-fields` and
 `bounds/pipeline-on-large-cold-fields`.
 

@@ -1,5 +1,7 @@
 # One hung disk stopped the log
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** The cases `consensus/hung-disk-and-restart` and `consensus/hung-disk-wins-votes`. One replica's fsync never returns. Then another
 restarts, or the leader dies, and no write is acknowledged again, while `status` says that all is well.
 

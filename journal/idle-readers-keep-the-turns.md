@@ -1,5 +1,7 @@
 # Clients that did not read kept every other long read out
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Four clients left an `LRANGE` of 22 MB unread, and from then on any long read was refused (the cases `ordering/idle-readers-keep-the-turns` and
 `bounds/long-read-beside-stalled-readers`). Long reads between two writes also went on after their client had left (`ordering/abandoned-reads-go-on`).
 

@@ -1,5 +1,7 @@
 # A following import dropped late writes, or built on stale keys
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The cases `operating/import-late-*` and `import-again-with-replace`. Each import said that the cluster had every write.

@@ -1,5 +1,7 @@
 # An import into small nodes failed after it had emptied the cluster
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 On nodes of `--memory 64mb`, `import --flush` of a file with a string or an element of 6 MB passed the check, emptied the cluster, and stopped with "request too large". `--skip-unsupported` did not help. A string of 30 MB went in.

@@ -1,5 +1,7 @@
 # An import kept the old value of a key that was empty at its source
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 Random commands with short deadlines were sent to Valkey 9.1, while an import followed it, was paused, and lost its leader and nodes. In 2 of 130 runs the cluster ended with a hash that had fields, where the source and a replica of it had none.

@@ -1,5 +1,7 @@
 # An import from a lagging replica lost a key
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 Found by reading the fix for [late writes](import-drops-late-writes.md). The source is a replica. On its primary a key gets a deadline, a write, and `PERSIST`. The write reaches the

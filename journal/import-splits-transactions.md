@@ -1,5 +1,7 @@
 # Readers saw half of a source's transaction
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 The case `operating/import-splits-transactions`: the manual lets readers move once an import is in step, and they saw one account debited before the other was credited.
 
 The import packs commands into transactions of 256 KB, and cut wherever that was reached. It also halved a batch that the cluster refused, at any command.

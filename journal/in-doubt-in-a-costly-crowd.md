@@ -1,5 +1,7 @@
 # A healthy cluster left writes in doubt
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** In a crowd of costly writes many got `INDOUBT`, also ones that never ran: 254 of 1,000 in the case `admitted/queued-scripts-scan-cold-keys`. Two of our tests accepted it.
 
 | cause | fix |

@@ -1,5 +1,7 @@
 # The store's index could outgrow the memory
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** By reading, in a search for what had once killed a node at 40 million keys ([store.md](store.md)). The cluster's capacity counts the index of live records. The store also indexes replaced records and erasures, at over 2 bytes each, until a merge drops them.
 A simulated store with 2 MB of memory and 60 MB of large values reached 3.4 MB when 240,000 tiny keys were rewritten. Tiny keys that were set and deleted, never more than 4,000 at once, added 1.7 MB.
 

@@ -1,5 +1,7 @@
 # INFO in a script of a user with rules ended every node
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** `EVAL "return redis.call('INFO')" 0` from a user with rules ended all nodes, and again at each restart: the case
 `access/info-in-script-under-rules`.
 

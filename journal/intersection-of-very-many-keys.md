@@ -1,5 +1,7 @@
 # SINTERSTORE of half a million keys killed nodes
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** One `SINTERSTORE` that named the same 100 keys 520,000 times had every node killed for memory. The case is `bounds/one-intersection-of-very-many-keys`.
 
 **Cause.** A key that is named again opens no new record, so it was charged no bytes. But each got a handle of 72 bytes, and a copy of that in a tree by which they were sorted: about 100 MB that the cache had not made room for.

@@ -1,5 +1,7 @@
 # A node that was joining blocked a recovery
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `consensus/node-starts-as-majority-dies`: two replicas die, a new node registers with the leader in its last 600 ms, and one replica returns.

@@ -1,5 +1,7 @@
 # `cjson.encode` refused a table with large numbers as keys
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 60,000 random calls of the libraries, and 150 scripts on conversions, errors and flags, were compared with Valkey 9.1. Two differences could meet an ordinary script.
 
 A table keyed by milliseconds or by ids from 2^31 on was "excessively sparse". By its own rule lua-cjson should say so too, but it keeps the greatest key in an `int`, which overflows, and so it writes an object. And `load`

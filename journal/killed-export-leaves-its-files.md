@@ -1,5 +1,7 @@
 # A killed export left its files
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 Each export that was killed left a partial file, and a directory with a whole copy of the data. A nightly job that a timeout kills would fill its disk.

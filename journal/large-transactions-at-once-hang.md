@@ -1,5 +1,7 @@
 # Four large transactions at once hung for 10 s
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Four clients each sent a transaction of 170,000 `SET`s before they read. 0.3.0 closed all four after 10 s. After [the first fix](write-replies-thrown-away.md) nobody was closed, but in 5 runs of 10 they
 stood still for 10 s and were then refused or left in doubt.
 

@@ -1,5 +1,7 @@
 # A wrapper ran a write twice after `NOSCRIPT` or `OOM`
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 By reading the wrappers, and then behind a proxy that holds a request back. A registered script's first `EVALSHA` goes to a node that is cut off, and ends in doubt. The next node answers `NOSCRIPT`. redis-py loads the script and calls it

@@ -1,5 +1,7 @@
 # A leader that nobody could call stayed leader
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** The case `consensus/leader-port-blocked`: a firewall drops all that comes to the leader's port. No write is acknowledged
 any more, and there is no election.
 

@@ -1,5 +1,7 @@
 # ZINCRBY of a long member on a huge board crashed nodes
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A pipeline of `ZINCRBY`s on members of over 113 bytes, in a buffered set with cold pages, failed a check in `Tree::edit_leaf`. The cases are
 `commands/long-members-of-huge-board` and `storage/long-members-on-huge-board`.
 

@@ -1,5 +1,7 @@
 # One long write stopped all reads
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** A write that took over 1.6 s cost every node its lease, so all reads got `LOADING`. It did so under a raised `work-limit-bytes`, on a starved machine, and with each piece of work that was charged too little.
 
 **Cause.** Long work already paused by the clock, and reads did run between its slices. But a lease needs a barrier that has been *applied*, and nothing is applied behind a long operation. Pricing each such operation

@@ -1,5 +1,7 @@
 # A long read was cut off by a key's deadline, or by its own size
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** An `MGET` of 10,000 keys ended in mid-reply when one of them expired (the cases `commands/long-mget-meets-deadlines`, `ordering/long-read-meets-a-deadline`). `HGETALL` of 30 MB got
 "too much work" while fields expired (`large-hash-read-while-fields-expire`). An `HMGET` of 60 MB was cut off with nothing else going on (`long-hmget-is-answered`).
 

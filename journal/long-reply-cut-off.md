@@ -1,5 +1,7 @@
 # A long read was cut off, or refused for good, when writes overtook it
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** An `MGET` of 300 strings of 1 MB, beside a client that replaced 20 of them a second, got a part of its reply and then a closed connection (the case
 `admitted/long-read-beside-writes`).
 

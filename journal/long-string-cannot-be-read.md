@@ -1,5 +1,7 @@
 # A string could be built that GET could not read
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** One `SETBIT` at offset 300 million, or 30 `APPEND`s of 1 MB, gave a string for which `GET` was "too much work". The case is `admitted/stored-string-can-be-read`.
 
 **Cause.** A long reply is sent as it is made, but only between two elements, and a string was one element with all its pieces open at once.

@@ -1,5 +1,7 @@
 # A misrouted call outlasted the mistake
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 The log's random faults gained four kinds: a replica's or a node's address leads to another member, and either is replaced by a second process, on an empty or

@@ -1,5 +1,7 @@
 # A new cluster refused its newest commands
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Just after `init`, `HSETEX` got "can be used once every node has been upgraded", which no library resends (the case
 `commands/new-cluster-has-new-commands`). Worse, the first writes of every cluster ran under behaviour 1, with all the faults that later
 versions mend.

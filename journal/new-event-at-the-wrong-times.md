@@ -1,5 +1,7 @@
 # The keyspace event `new` came at the wrong times
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** In a search against Valkey 9.1 with that class of events on, which the comparisons had left off. `SUNIONSTORE`, `ZRANGESTORE`, `SORT ... STORE` and their like sent `new` for a destination that existed. `RENAME` and `COPY ... REPLACE` over a key sent none.
 
 **Cause.** The event came from creating a key where there was none. The storing commands erase their destination first, where Redis overwrites it; for the other two it is the reverse.

@@ -1,5 +1,7 @@
 # A node that had just copied a peer counted no subscribers
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** The first `PUBLISH` on a node that had fetched a peer's checkpoint replied 0 with two subscribers elsewhere: the case `promises/publish-count-after-copy`.
 
 **Cause.** A node asks the others for their lists once, as it joins. The copy then skipped the entries with the answers, and the node knew nothing until the next heartbeats.

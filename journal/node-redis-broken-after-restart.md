@@ -1,5 +1,7 @@
 # node-redis stayed broken after a rolling restart
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 In cluster mode and at its defaults, node-redis 4 failed a third to all of its calls with "The client is closed", for good, once the nodes had

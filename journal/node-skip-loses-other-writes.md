@@ -1,5 +1,7 @@
 # A node's `--skip` lost or doubled other writes
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 Give every node `--skip` for an operation that some node had got past, as when one node survived what killed the others and then died too. After a skipped `DEL board`,

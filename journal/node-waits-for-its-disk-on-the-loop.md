@@ -1,5 +1,7 @@
 # A node answered nothing for 3 s while it installed a copy
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** On a busy disk, 88 writes got their `LOADING` after 3.1 s, where 2 are promised. The node's log had 3.1 s between `fetched` and
 `installed`. In that time the log was trimmed past its tail, so it had to fetch again.
 

@@ -1,5 +1,7 @@
 # Nodes served under a log that lacked their entries
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `consensus/nodes-refuse-older-log`: all replicas were put back to earlier disks while the nodes were paused. The nodes then served side by

@@ -1,5 +1,7 @@
 # A line that was no password let people in
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** The ACL line `user admin off` was read as `NAME KIND PASSWORD`, so `AUTH user off` logged in as an administrator. The
 heading `users2024` above a bare password was an administrator's password too. The cases are `access/disabled-user-named-admin` and
 `access/note-among-bare-passwords`. In the secret file, `production-secrets-2024` above the secret was a secret.

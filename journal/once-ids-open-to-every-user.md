@@ -1,5 +1,7 @@
 # Any user could use, block and read any ONCE id
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A user with only `+@read` sent `ONCE shop 1000000 GET k`, after which the id's owner got `STALESEQ` for its writes. The same
 user filled the room for ids, which is never freed. A user limited to `game:*` repeated an administrator's script under its id, and got the
 kept reply from a key that it may not read. The cases are `access/reader-uses-anothers-once-number`, `access/reader-fills-once-ids` and

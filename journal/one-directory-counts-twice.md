@@ -1,5 +1,7 @@
 # One node's directory counted as two
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 By reading, and then in 10 seeds of 10. A former set of replicas ran again on old disks. The one node of three that had missed the move ran too, and so did a copy of its

@@ -1,5 +1,7 @@
 # One message closed subscribers that were reading
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** One `PUBLISH` of 10 KB to 4,000 idle subscribers closed 1,492 of them, in 0.3.0 too. It came up by chance, in a trial of 15,500 connections that was about something else.
 
 **Cause.** A message over 16 KB is kept once for all. A smaller one is copied to each subscriber, and from 2 KB on each copy counts against the client buffers until it is sent, at the end of the turn. After 24 MB

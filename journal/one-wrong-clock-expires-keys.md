@@ -1,5 +1,7 @@
 # One wrong clock expired every key with a deadline
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 - The cases `consensus/machine-clock-jump`, `-one-down` and `-containers`: both clocks of a machine that runs a replica and a node jump an hour ahead, and

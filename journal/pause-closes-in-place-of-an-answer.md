@@ -1,5 +1,7 @@
 # `CLIENT PAUSE` closed connections in place of answering their writes
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** During a pause, a client that sent 30 MB of `SET`s got no reply at all, and a closed connection. So did one that sent an `INCR` and closed its sending side. A client with a long pipeline under way
 was closed as the pause began, after some of that pipeline had run, and libraries send all of it again after a close.
 

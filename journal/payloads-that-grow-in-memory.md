@@ -1,5 +1,7 @@
 # Small payloads and small sets that took a node's memory
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 A `RESTORE` of 273 KB killed every node for memory, and again at each start (the case `access/restore-of-damaged-stream`). A script that tried it 20 times stopped all writes

@@ -1,5 +1,7 @@
 # `redis-cli --rdb` took a node past its memory
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** By reading, and then on a real node: with `--memory 64mb` and a consumer group that had 1.5 million entries pending, the node reached 262 MB resident while it sent the file.
 A worker that has stopped acknowledging is all it takes. A stream entry of 10 MB took a full node of 256 MB to 263.
 

@@ -1,5 +1,7 @@
 # A read between two writes failed, and the writes behind it ran
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 This ends [riding reads](riding-reads.md).
 
 ## How it showed

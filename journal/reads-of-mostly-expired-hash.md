@@ -1,5 +1,7 @@
 # HRANDFIELD was too much work after many fields had expired
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** After 1.5 million fields of one hash expired together, `HRANDFIELD` got "too much work" until sweeps had caught up. `HGETALL`, `HKEYS` and `HVALS` share the code, and did the same.
 
 **Cause.** To skip expired fields by rank, a command first looked up the rank of every one of them.

@@ -1,5 +1,7 @@
 # `rebuild` kept the first node to call
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** By reading, and then in 3 seeds of 3. `rebuild --yes` is started before the replicas listen, or before the nodes do, as a script may. It waits for them, and then goes on
 from whichever node calls first. A node that calls a moment later with acknowledged writes beyond that is refused as forked.
 

@@ -1,5 +1,7 @@
 # A rebuild from a node's data stamped its entry with an old time
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** In 13 of 300 seeds of a new search, `Upheaval.BreaksNoPromise`: the `Rebuild` entry was earlier than a barrier that a node had already been given.
 On an idle log the gap is as long as the idleness. We saw no wrong reply from it, since that entry holds no write and the leader's first one follows at once. But the entry is also
 the floor for the next leader, so slow clocks on the new replicas could have brought back keys that were seen to expire.

@@ -1,5 +1,7 @@
 # `rebuild` waited for a node that had no copy
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `consensus/rebuild-while-node-copies`: the log was lost while a new node was fetching its copy. `rebuild` said for good that this node "is still saving what it has applied".

@@ -1,5 +1,7 @@
 # Recovery on small data took a minute
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** After a power cut, on a disk of 5 ms, a node with 10 to 108 MB took 49 to over 70 s to serve, where 15 are promised (the
 cases `storage/recovery-after-deletions` and `recovery-after-draws`).
 

@@ -1,5 +1,7 @@
 # After a change of replicas, a power loss could leave the log without a leader for good
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 `Upheaval.BreaksNoPromise` and the older storm found these, each in about one seed of 1,000. Nothing was lost in any, but each needed an operator, and `status` misled.
 
 | what happened | cause | fix | test |

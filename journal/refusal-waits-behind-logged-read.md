@@ -1,5 +1,7 @@
 # A write's refusal waited behind a logged read
 
+Found by: the promise check, on the real system.
+
 **How it showed.** In the promise check's `slow-disk`, with the log paused, 27 writes got `NOTRUN` after up to 2.34 s. It could have been 3.5.
 
 **Cause.** The last request in the log was a read. The writes behind it were refused, and those replies had to follow its own. Then a fresh write was logged. A read cannot be refused

@@ -1,5 +1,7 @@
 # A removed node came back by itself
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `consensus/removed-node-stays-out`: a node was paused during `remove-node`. It woke and joined again.

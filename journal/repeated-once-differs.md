@@ -1,5 +1,7 @@
 # A repeat under ONCE gave another reply, or did not select its database
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** `ONCE id 1 PUBLISH` counted 1 subscriber, and 0 when it was sent again. A transaction with `SELECT 3`, sent again on a new connection,
 said `OK` to the `SELECT` and left the connection in database 0. The cases are `ordering/once-publish-sent-again` and `ordering/once-select-sent-again`.
 

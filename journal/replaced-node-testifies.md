@@ -1,5 +1,7 @@
 # A replaced node vouched for a log that lacked its successor's write
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `consensus/replaced-node-testifies`. All nodes hang, and one replica is down. A new process takes one node's address on an empty

@@ -1,5 +1,7 @@
 # One replica counted twice, and a replaced one still voted
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 - The case `consensus/address-leads-to-other-replica`: of five replicas, one's address led to another. Two processes acknowledged a

@@ -1,5 +1,7 @@
 # Disks smaller than `--retain` ended every replica
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** The case `consensus/replicas-out-of-space`: with 64 MB of disk each and `--retain 512mb`, all three replicas exit, over 30 KB of data. They exit again at every
 start, also with a lower `--retain`, since trimming needs a leader, and a leader needs to write.
 

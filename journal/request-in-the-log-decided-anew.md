@@ -1,5 +1,7 @@
 # A request that was in the log was decided anew
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A transaction with a `PUBLISH` ran twice if the behaviour version rose while it was in the log, which happens at the end
 of an upgrade from 0.2.0 and just after a new cluster begins to serve. A `BLPOP` took its element and replied `NOPERM` or `NOAUTH` if
 the password file changed meanwhile. The cases are `ordering/transaction-at-change-of-behaviour`,

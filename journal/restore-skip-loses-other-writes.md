@@ -1,5 +1,7 @@
 # `restore --skip` lost or doubled other writes
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The cases `operating/restore-skip-*`. After a mistaken `DEL board`, a script read the board and 1,000 `INCR`s followed on its

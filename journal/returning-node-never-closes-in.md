@@ -1,5 +1,7 @@
 # A node that returned under heavy writes hardly closed in on the log
 
+Found by: the promise check, on the real system.
+
 **How it showed.** In the promise check's `cold-power` and `cold-kills` (275 MB of data, 64 MB of memory, 6 MB of writes a second), a node that had to copy a peer served after 16.3 and 15.1 s, where 15
 are promised. The copy took 5 s and the log's tail 10. One node then went between serving and catching up six times. With 6 ms added to each read and write of a node's disk, and 25 to each sync, it took 22 to 69 s.
 

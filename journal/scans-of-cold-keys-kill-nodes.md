@@ -1,5 +1,7 @@
 # Scans of cold keys killed nodes for memory
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** 200 `RANDOMKEY`s in a transaction, `KEYS` in a script, or one `RANDOMKEY` after millions of keys had expired, passed
 `--memory`. In a write it killed every node, and again at each start (the cases `storage/random-keys-in-*`,
 `bounds/keys-in-script-on-cold-keys` and `bounds/randomkey-after-mass-expiry`).

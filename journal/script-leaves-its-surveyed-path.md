@@ -1,5 +1,7 @@
 # A script walked a cold chain while all writes waited
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 On a disk of 5 ms, a script walked a chain of 800 cold keys inside apply, and every node read them one by one for 4 s. There were many ways in:

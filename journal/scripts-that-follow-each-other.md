@@ -1,5 +1,7 @@
 # Scripts that each went on from the last held up all other writes
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** A pipeline of 1,000 scripts each read one cold key, named by what the one before had written. On a disk of 5 ms every node read those one by one, 709 of the scripts got `INDOUBT`, and so did other clients' writes.
 Scripts that take a cold sorted set's first member and `ZREM` it did the same, through the pages of its index.
 

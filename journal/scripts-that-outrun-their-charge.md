@@ -1,5 +1,7 @@
 # Scripts that took far longer than they were charged
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 One script within the work limit stopped all writes for 3 to over 14 s and cost the nodes their leases (the cases `access/script-walks-deep-stack`, `endless-loop-*`,

@@ -1,5 +1,7 @@
 # Many scripts that scan cold keys stopped all writes
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 1,000 clients each ran a script with two `SCAN`s of 2,000 cold keys. Bystanders waited 7.8 s and the nodes lost their leases (the case `admitted/queued-scripts-scan-cold-keys`). There were five causes, found in turn.
 
 | cause | fix | bystanders then waited |

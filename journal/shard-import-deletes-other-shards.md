@@ -1,5 +1,7 @@
 # One shard's import deleted the other shards' keys
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The cases `operating/import-shard-*`, all with status 0. A `FLUSHALL` on one shard was repeated on the whole cluster. An import whose link broke advised `--flush`,

@@ -1,5 +1,7 @@
 # Short reads of many clients cost the node its lease
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** 300 clients each pipelined 8 scripts of 2 ms, and the node stopped serving (the cases `ordering/short-reads-of-many-clients` and `bounds/searches-from-a-hundred-clients`). So did 1,000 reads between
 two writes, which [no longer run inside one step of apply](reads-between-writes.md).
 

@@ -1,5 +1,7 @@
 # `--skip` changed which later writes found room
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 Fill a cluster, send `FLUSHALL`, write again, and skip the `FLUSHALL`, on the nodes or in a restore. The later writes had been acknowledged, and now got `OOM`. The restore exited with 1, and the nodes logged an error.

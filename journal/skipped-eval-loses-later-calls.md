@@ -1,5 +1,7 @@
 # Skipping an `EVAL` lost every later call of its script
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 Send a script by `EVAL`, and then by `EVALSHA`, as ioredis does. Skip the `EVAL`. The acknowledged `EVALSHA`s were lost, in silence. The first call of a new script is a likely thing to skip.

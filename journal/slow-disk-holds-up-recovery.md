@@ -1,5 +1,7 @@
 # One slow disk held up recovery, or stopped it for good
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 One replica's disk takes just under 3 s for each sync, so it does not count as hung, and the leader restarts. No write was acknowledged for up to 19 s. Tracing that found two worse cases:

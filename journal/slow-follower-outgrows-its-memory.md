@@ -1,5 +1,7 @@
 # A slow follower's memory grew with every broken connection
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** Found by reading, in a search for what could take a replica past 256 MB, and then staged. A follower's disk takes 2 s for each fsync, and its
 connection to the leader breaks a few times a second. After 20 breaks it held 66 MB of entries, which was all that had been written.
 

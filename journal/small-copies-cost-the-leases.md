@@ -1,5 +1,7 @@
 # Pipelined copies of 28 KB cost every lease
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** 60 clients each pipeline 200 `COPY`s of a string of 28 KB, again and again, on three nodes that share four cores and a busy disk. In 8 s each node lost its lease 3 to 5 times, and 26,000 writes were in doubt.
 `test_many_small_copies_at_once_cost_no_lease` sends one such burst to a node whose writes to disk are slowed to 20 MB a second, and the lease is lost within 2 s. The same bytes sent as `SET`s cost none in the 8 s that it watches.
 

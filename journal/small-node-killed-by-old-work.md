@@ -1,5 +1,7 @@
 # A small node that joined was killed for memory
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A node of 64 MB joined a cluster of 256 MB nodes whose scripts had copied hashes of 10 MB, and was killed as it applied
 them (the case `admitted/small-node-joins`).
 

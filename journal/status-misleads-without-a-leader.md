@@ -1,5 +1,7 @@
 # `status` and `remove-node` misled while there was no leader
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 After a power cut in which one machine stayed dead, `status` said of the running nodes too "not heard from. Restart, or if gone for good run `lockstep remove-node`". And `remove-node` with a wrong secret waited 15 s, and said that there was no leader.

@@ -1,5 +1,7 @@
 # One stray address joined a node to another cluster
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `consensus/stray-address-in-list`: a new node's `--log` named its three replicas and one of another cluster. It joined the other, and served its data.

@@ -1,5 +1,7 @@
 # STRICT was ignored before the node's own commands
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** `STRICT LOCKSTEP POSITION` and `STRICT CONFIG GET` on a node that had been paused answered from before writes acknowledged elsewhere: the case
 `ordering/strict-position`.
 

@@ -1,5 +1,7 @@
 # A subscriber missed a message whose match was long
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A subscriber of a 2 KB pattern got nothing for a channel of 5 KB that it matches, stayed connected, and `PUBLISH` counted 0: the case
 `admitted/long-match-is-delivered`. With very many patterns, `PUBLISH` also left out those that it had not tried within 4 million steps.
 

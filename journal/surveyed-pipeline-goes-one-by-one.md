@@ -1,5 +1,7 @@
 # A pipeline of surveyed writes went one for each round of the log
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** Once [links](scripts-that-follow-each-other.md) had whole pipelines surveyed, 1,000 scripts on a cold leaderboard took 0.1 s in one run and 1.5 s in the next, where the last were refused. It was put down to a busy disk and to the pacing, and
 two changes were made to that, of which neither was the cure. Their test passed too, until its rounds were made 20 ms long: then 4,000 scripts did not end in 10 s.
 

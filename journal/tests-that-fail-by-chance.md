@@ -1,5 +1,7 @@
 # System tests that failed by chance
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How they were looked for.** The whole suite ran again and again, on the disk and in memory, and also in three hostile ways: with a random member
 stopped for up to half a second at a time; with the test itself put to sleep for up to 1.2 s before a command; and with each sync taking 5 to 300 ms.
 Each run noted its slowest reply and the share of each `wait_until` that it had used, which finds a thin margin long before it fails.

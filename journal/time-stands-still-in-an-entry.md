@@ -1,5 +1,7 @@
 # TIME was the same for a whole entry
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 A common rate limiter adds each call to a sorted set under the name of its microsecond. All scripts of an entry, and of a millisecond, got one name, so a limit of 100 let 2,052 calls through
 (the case `commands/limiter-that-names-calls-by-time`).
 

@@ -1,5 +1,7 @@
 # TLS connections took a node past its memory
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** A node of 64mb allowed 1,365 connections. With TLS, and each in the middle of a record, it had 67 MB resident before it held any data. An idle one takes 19 KB and such a one 39, so the
 16,384 that 256mb allowed would take 300 to 620 MB. None needs a password for that.
 

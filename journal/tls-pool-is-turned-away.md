@@ -1,5 +1,7 @@
 # A pool of TLS clients was turned away
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** Of 300 TLS connections that one program opened at once, 108 were reset. Of 1,000 from a busy one, all were. Release 0.3.0 does the same. Nothing was logged.
 
 **Cause.** A port allowed 192 handshakes at a time, for their memory, and each further one pushed out the oldest. That was meant against strangers who stand still. But a client with one thread sends all its

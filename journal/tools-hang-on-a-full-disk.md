@@ -1,5 +1,7 @@
 # `backup`, `export` and `restore` never ended on a full disk
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 The case `operating/tools-on-full-disk`: each logged "stopping" and then waited for ever.
 
 A store that cannot write stops the event loop with status 1, which ends a node. These tools stop and run the loop at every step, and ignored its

@@ -1,5 +1,7 @@
 # A tracking client was never told of a change to what it had read between two writes
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** With `CLIENT TRACKING`, a long read between two writes cached a value that had already been replaced, and no invalidation
 ever came (the cases `ordering/tracked-script-between-writes` and `tracked-read-behind-own-write`).
 

@@ -1,5 +1,7 @@
 # With one replica down and another's clock slow, keys expired late, and then early
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 The case `admitted/slow-clock-with-one-down`: one replica of three is dead and another's clocks run at half speed. A key set for 10 s is still there after 16. One that is

@@ -1,5 +1,7 @@
 # A useless backup or export passed for a good one
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 Three faults, each with a case in `operating/` and tests in `tests/test_backup.py`.
 
 ## It stalled in silence

@@ -1,5 +1,7 @@
 # Valkey 9.1's payloads and files were refused for an element of 16,378 bytes
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** Random values of every type went by `DUMP` and by files between Lockstep, Redis 7.0 and Valkey 9.1, with elements of every size at which an encoding changes.
 Only an element of 16,378 or 2,097,146 bytes in a listpack failed: `RESTORE` said "Bad data format", and an import refused the whole file as damaged. Every entry of a stream is in a listpack, so any large stream of varied sizes has one.
 

@@ -1,5 +1,7 @@
 # A waiting pop got WRONGTYPE
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** A key was pushed to and a moment later `SET`, and the `BLPOP` that waited on it got `WRONGTYPE`, which Redis never gives a waiter: the case
 `admitted/waiter-gets-no-wrongtype`. A waiter on two keys got the same if one became a string and the other got data.
 

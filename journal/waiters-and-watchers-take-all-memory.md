@@ -1,5 +1,7 @@
 # Waiters, watchers and transactions of node commands took all of a node's memory
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** In a cgroup of 256 MB, each of these got the node killed. They are the cases of `bounds` named in the table.
 
 | case | what was not counted | now | peak after |

@@ -1,5 +1,7 @@
 # WATCH missed changes that left a tree's root alone
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** `EXEC` ran although another client had changed scores in the watched set, and overwrote them: after a `ZADD` of several members that
 stayed within their leaves, and after any `ZINCRBY` on a huge board. The cases are `commands/watch-sees-batch-of-scores` and `found/watch-sees-zincrby-on-huge-board`.
 

@@ -1,5 +1,7 @@
 # The Python wrapper reused numbers in a forked child
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 Seen once, when forced: an acknowledged `INCR` was lost. The wrapper keeps its ids by pid, so that a child does not use its parent's. But a child inherits
 the ids of all its ancestors, and one that is given a dead ancestor's pid took up that one's id, at a number that was already used. The cluster replayed the old reply.
 

@@ -1,5 +1,7 @@
 # The wrappers gave up, or were refused, though the cluster was well
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 ## How it showed
 
 By reading them, and then with the tests below.

@@ -1,5 +1,7 @@
 # The wrappers wrote something else than they were asked to
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 The cases `operating/node-wrapper-*` and `python-wrapper-script-in-pipeline`, and more of the kind found by reading. The cause is one: each wrapper says that it
 takes its library's options and calls, but rebuilds the commands, and so passed by what the library does to them.
 

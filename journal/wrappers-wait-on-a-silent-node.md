@@ -1,5 +1,7 @@
 # The wrappers waited for ever on a silent node
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 The case `operating/wrappers-wait-on-silent-node`: with its node paused and two others serving, a `BLPOP` of one second never returned, nor an `XREAD` that does not block at all.
 Any command with the flag `blocking` had no timeout. In Node.js that held for all others on the connection too.
 

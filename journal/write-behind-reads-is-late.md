@@ -1,5 +1,7 @@
 # A write behind reads was answered after 3 to 12 s
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Behind 5,000 hot reads of 1 ms, or one script over 600 cold keys, a write missed its 2 s (the cases `ordering/write-behind-short-reads` and `write-behind-slow-read`).
 
 **Causes.** A read was held to its deadline only while it waited for something, and a hot one never waits. And any long read counted as one of a huge collection, which has no deadline, once it had run for 250 ms.

@@ -1,5 +1,7 @@
 # Writes ran, and their replies were thrown away
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 ## How it showed
 
 A worker that read 2.5 s late, beside others' large downloads, lost 18 of 20 popped jobs (the case `ordering/short-pause-beside-large-reads`). So did one whose reply of 20 MB was followed by an

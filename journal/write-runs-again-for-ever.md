@@ -1,5 +1,7 @@
 # A large ZADD beside many cold keys ran again for ever
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** With a small cache, a transaction of a large `ZADD` on a buffered set and an `EXISTS` of 3,000 cold keys was run again and again, reading the disk all the while. The case is `found/zadd-then-cold-keys`.
 
 **Cause.** The two halves wait in different ways. The `ZADD` waits in mid-run for pages that it only glances at, and before each wait the hold let go of everything, so that those pages do not pile up. The `EXISTS` runs on cold

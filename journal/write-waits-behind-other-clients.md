@@ -1,5 +1,7 @@
 # A write was answered late behind a crowd of costly connections
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** While 3,000 clients sent `CLIENT LIST`, or 300 an `XREAD` on 3,000 keys, another client's `INCR` was refused after 4.1 and 4.7 s.
 
 **Cause.** [Connections take turns](short-reads-cost-the-lease.md), and quick ones have a queue of their own. But a new connection is not known to be quick, one slow request ends that, and a crowd that was quick until now fills that queue too.

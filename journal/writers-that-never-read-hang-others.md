@@ -1,5 +1,7 @@
 # A client that wrote and never read hung one that read late
 
+Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
+
 **How it showed.** On a node of 64 MB, one client sent a million writes and read nothing. From then on a second one, which sent 300,000 commands before it read, could not finish sending.
 The buffers stood at twice their size, so every reply of over 1 KB was refused too, for as long as the first client stayed.
 

@@ -1,5 +1,7 @@
 # Writes were refused in silence under `CLIENT REPLY OFF`
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** Of 30 slow scripts sent with replies off, most passed their deadline and were refused. `CLIENT REPLY ON` and the next write then said `OK`
 (the case `ordering/writes-vanish-with-replies-off`). Redis never refuses for overload, so such a client has no reason to check.
 

@@ -1,5 +1,7 @@
 # A ZADD of many members hid some of them
 
+Found by: the review of release 0.3.0 (by models), on the real system.
+
 **How it showed.** After a few hundred `ZADD`s of 200 members on one hot node, `ZSCORE` was nil for a member that `ZRANGE` listed. The next
 `ZADD` or `ZINCRBY` took it for new, began from 0, and listed it twice. The case is `commands/batches-of-scores-keep-members`.
 
