@@ -64,3 +64,22 @@ The same method, with d0dd05b. The host took 3.4 s from the second new run and 8
 | multiplexed at 75: read p99 | 7.7, 7.9, 9.2 | 17, **122, 219** |
 
 The multiplexed tail comes and goes at either rate, so it is not tied to the row at 50.
+
+## The other rows
+
+fb61085, which is the third batch whole, by the same method. The host took 3.6 s from the second new run, and at most 1 s from the others.
+
+```sh
+tools/headline.py --dir DIR --cores 0-21 two eight logins saves --rows lone,pooled2,get16,trades,board,pooled8,logins,saves --seconds 3
+```
+
+| thousands a second | 0.3.0 | new | of medians |
+| --- | --- | --- | --- |
+| pooled, 2 cores | 125, 115, 122 | 117, 116, 110 | 5% less |
+| pooled, 8 cores | 351, 222, 278 | 231, 193, 263 | 17% less, within the spread |
+| hot `GET`, pipelined 16 | 1,577, 1,542, 1,726 | 1,464, 1,348, 1,371 | **13% less** |
+| contended trades | 103, 93, 102 | 89, 88, 98 | 12% less |
+| cold logins | 107, 71, 79 | 77, 84, 100 | no change that shows |
+| large saves | 11.7, 8.5, 8.7 | 8.8, 8.5, 11.2 | no change that shows |
+| a lone `SET`: median, ms | 0.89, 1.2, 1.1 | 1.3, 1.5, 1.4 | **0.2 ms more**, about the added round |
+| hot `GET` beside a board's rebuilding: p99, ms | 5.7, 7.6, 6.5 | 7.0, 8.1, 6.4 | no change that shows |
