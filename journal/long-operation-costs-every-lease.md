@@ -16,7 +16,11 @@ while the others showed its write. The simulator holds a serving node to all tha
 
 So at first every member had to vouch, and one dead node let a long write stop all reads again. Now those with an operation in the queue must, which keeps the promise; and a majority must, which
 catches the hung disk. A member that says it is further ahead ends it too. A dead node whose own write is in the queue still stops the reads, and no fix can change that: it may have acknowledged the write.
-Not taken: having every node that is ahead say so. It would also serve when half of the nodes are down, but a thousand nodes would answer each one that lags.
+
+That still stopped reads while half of the nodes were down, since a node that is ahead is as silent as a dead one. Having all that are ahead say so had been turned down: a thousand nodes would answer each one that lags.
+But one answer is enough, and `Chore` already picks one node without an election. So a node whose lease is running out for want of a majority now asks, once (`Inquiry`). Whoever applies the question before the asker does is
+ahead. After 550 ms without an answer the asker needs only those with an operation in the queue. That wait is by the clock, and may be: the promise never rested on the majority.
+Not taken: dropping the majority and always asking. It is simpler, but the first node to finish a long write would then end the reads of all the slower ones.
 
 Strict reads still wait. A node on such a lease takes no new writes. It lasts 30 s at most, or a node whose disk has hung would seem well for ever.
 
@@ -30,6 +34,19 @@ Those rules have since given way to [a stricter one](expired-key-is-listed-again
 Not taken: the positions that nodes report to the leader, which come too late to prove anything about the present; and holding back a fast node's answers, which would let one slow node slow all.
 
 **Tests.** `HeldUp.EverywhereItStopsNoReadAndLaterWritesAreRefused`, and `OnOneNodeItStopsThatNodesReads` for the other side. `BesideADeadNodeItStopsNoRead` and `UnlessThatNodeMayHaveAcknowledgedAWriteBehindIt`. `Vouching.*` has the rule.
+`WithMostNodesDeadOneAfterAnotherStopsNoRead` fails without the question, and `UnlessOneThatIsLeftHasPassedIt` without the answer.
 
-**Cost.** An idle cluster now logs those words during a long write too. A node that is 1.8 s slower than another still loses its lease. So do all while half of the members are down or run 0.3.0.
+**Cost.** An idle cluster now logs those words during a long write too. A node that is 1.8 s slower than another still loses its lease. So do all while a member that runs 0.3.0 has a write waiting.
 If a majority is held up and the rest are not, and log nothing, the two sides can show different values of a write that nobody has acknowledged, for up to 30 s.
+
+## The simulator asked for more than is promised
+
+Found by: a reviewer of the fix (a model), by reading.
+
+Its check that a serving node has all that another *applied* 2 s ago does not hold under vouching. Put on the `HeldUp` tests, it failed two in which no answer was wrong, so a rare seed could have failed too.
+
+We looked for a promise that the rule breaks. Each one about reads speaks of acknowledged writes, and every acknowledgement needs an operation of the node that gives it: a repeated `ONCE` is logged again, and a blocked pop claims
+its element with a command of its own. So that node is in the queue, and must vouch. Strict reads, `AWAIT` and `WAIT` go by what has been applied.
+
+The old check stays for every lease that rests on an applied barrier. A second one covers all leases: a serving node has every operation that any node *answered* 2 s ago. Both now run in the `HeldUp` tests too. With the
+rule about the queue taken out, the new check fails in three of them.

@@ -41,8 +41,9 @@ void Invariants::observe(const Member& node, Copy& copy) {
   const feed::NodeState state = node.node()->state();
   copy.lost = state == feed::NodeState::kDiverged || (copy.lost && state != feed::NodeState::kServing);
   copy.served |= copy.member && state == feed::NodeState::kServing;
-  if (state != feed::NodeState::kDiverged && node.node()->machine() != nullptr)
-    check_applied(node, *node.node()->machine());
+  if (state == feed::NodeState::kDiverged || node.node()->machine() == nullptr) return;
+  check_applied(node, *node.node()->machine());
+  check_acknowledged(node, *node.node()->machine());
 }
 
 // A term has one leader, whose log has every entry of that term or before that any node has applied.
@@ -55,7 +56,7 @@ void Invariants::check_leader(const Member& replica, const raft::State& state) {
                    "{} leads without position {}, which a node has applied", replica.machine.name(), position);
 }
 
-// All nodes make the same writes at a position, and one that serves has all that another had 2 s ago.
+// All nodes make the same writes at a position, and one that serves unaided has all that another had 2 s ago.
 void Invariants::check_applied(const Member& node, const machine::Machine& machine) {
   const Duration now = cluster_.world().now();
   const raft::Stamp stamp = machine.state().roster.bookmark().stamp;
@@ -64,11 +65,23 @@ void Invariants::check_applied(const Member& node, const machine::Machine& machi
     verdict_.require(first.term == stamp.term && first.fingerprint == machine.fingerprint(),
                      "{} differs from another node at position {}", node.machine.name(), stamp.position);
   }
+  if (node.node()->lease().is_vouched()) return;
   const auto next = applied_.upper_bound(stamp.position);
   if (next == applied_.end() || now - next->second.first_at <= kStaleMax + node.unaware_of(now)) return;
   verdict_.require(node.node()->state() != feed::NodeState::kServing,
                    "{} serves without position {}, which another node applied {} ms ago", node.machine.name(),
                    next->first, (now - next->second.first_at) / 1ms);
+}
+
+// A node that serves has every operation that was answered 2 s ago, whatever its lease rests on.
+void Invariants::check_acknowledged(const Member& node, const machine::Machine& machine) {
+  const Duration now = cluster_.world().now();
+  if (node.node()->answered() > 0) answered_.try_emplace(node.node()->answered(), now);
+  const auto next = answered_.upper_bound(machine.state().version);
+  if (next == answered_.end() || now - next->second <= kStaleMax + node.unaware_of(now)) return;
+  verdict_.require(node.node()->state() != feed::NodeState::kServing,
+                   "{} serves without operation {}, which another node answered {} ms ago", node.machine.name(),
+                   next->first, (now - next->second) / 1ms);
 }
 
 // Take away any minority of the members that have served, which includes all that have lost their data. Some other

@@ -27,6 +27,7 @@ class Invariants {
   void observe(const Member& node, Copy& copy);
   void check_leader(const Member& replica, const raft::State& state);
   void check_applied(const Member& node, const machine::Machine& machine);
+  void check_acknowledged(const Member& node, const machine::Machine& machine);
   void check_trimming();
 
   Cluster& cluster_;
@@ -41,7 +42,8 @@ class Invariants {
     raft::Term term;
     uint64_t fingerprint;
   };
-  std::map<Position, Applied> applied_;  // by any node
+  std::map<Position, Applied> applied_;             // by any node
+  std::map<keyspace::Version, Duration> answered_;  // when
 };
 
 }  // namespace lockstep::sim

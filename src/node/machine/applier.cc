@@ -90,7 +90,7 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
   if (!pump_->pending()) pump_->this_turn();
 }
 
-Position Applier::vouched(feed::Incarnation self) const {
+Vouchers Applier::vouchers(feed::Incarnation self) const {
   Vouchers vouchers(voucher());
   for (const feed::Roster* roster : std::array<const feed::Roster*, 2>{&state_.roster, &received_roster_}) {
     for (const auto& [member, seat] : roster->seats()) {
@@ -100,7 +100,7 @@ Position Applier::vouched(feed::Incarnation self) const {
   for (const Queued& queued : operations_) {
     if (queued.origin != self) vouchers.note(queued.origin, queued.bytes);
   }
-  return vouchers.vouched();
+  return vouchers;
 }
 
 void Applier::pump() {

@@ -68,7 +68,7 @@ class Applier {
     return entries_.empty() ? std::nullopt : std::optional(entries_.front().entry.time);
   }
   Voucher voucher() const { return {state_.version, state_.position + entries_.size()}; }
-  Position vouched(feed::Incarnation self) const;  // see Vouchers
+  Vouchers vouchers(feed::Incarnation self) const;
   size_t backlog_bytes() const {
     return entry_bytes_ + operations_.size() * sizeof(Queued) + lookahead_.memory_bytes();
   }

@@ -8,7 +8,7 @@ void Vouchers::note(feed::Incarnation origin, View operation) {
   Other& other = others_[origin];  // it may have joined and left meanwhile
   if (kind_of(operation) != Kind::kStrain) return void(other.needed = true);
   const std::optional<Voucher> voucher = deserialize<Voucher>(operation.substr(1));
-  if (!voucher) return;
+  if (!voucher) return void(other.needed |= operation.substr(1) == Voucher::kAhead);
   if (voucher->applied > own_.applied) {
     other.needed = true;
   } else if (voucher->received > other.vouched) {
@@ -16,15 +16,19 @@ void Vouchers::note(feed::Incarnation origin, View operation) {
   }
 }
 
-Position Vouchers::vouched() const {
+Position Vouchers::vouched_by_any() const {
   Position least = own_.received;
-  std::vector<Position> all{least};
   for (const auto& [member, other] : others_) {
     if (other.needed) least = std::min(least, other.vouched);
-    all.push_back(other.vouched);
   }
+  return least;
+}
+
+Position Vouchers::vouched() const {
+  std::vector<Position> all{own_.received};
+  for (const auto& [member, other] : others_) all.push_back(other.vouched);
   std::ranges::sort(all, std::greater());
-  return std::min(least, all[all.size() / 2]);
+  return std::min(vouched_by_any(), all[all.size() / 2]);
 }
 
 }  // namespace lockstep::machine

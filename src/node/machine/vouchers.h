@@ -5,7 +5,8 @@
 // before its turn to be applied.
 //
 // Only the node that logged a write acknowledges it, so those with nothing in the queue need not speak, and may be
-// dead. But a majority must, or a node whose disk hangs would vouch for itself while the others show its write.
+// dead. But a node whose disk hangs should not vouch for itself while the others show its write. So a majority must
+// speak, unless the node has asked whether any is ahead (member/inquiry.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,6 +19,8 @@ namespace lockstep::machine {
 
 // The detail of a strain. Releases up to 0.3.0 give none, and ignore it.
 struct Voucher {
+  static constexpr View kAhead = "a";  // in its place, from a node that has passed one which is held up
+
   keyspace::Version applied = 0;
   Position received = 0;
   FIELDS(applied, received)
@@ -30,7 +33,8 @@ class Vouchers {
   void count(feed::Incarnation member) { others_.try_emplace(member); }  // each other one
   void note(feed::Incarnation origin, View operation);  // each of the others' that is received and not applied
   // While the log was committed no further than this, no member had acknowledged anything that this copy lacks.
-  Position vouched() const;
+  Position vouched_by_any() const;
+  Position vouched() const;  // and a majority had shown nothing
 
  private:
   struct Other {

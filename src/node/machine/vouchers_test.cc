@@ -40,6 +40,16 @@ TEST_F(Vouching, NeedsAMajorityAndNobodyKnownToBeAhead) {
   EXPECT_EQ(vouchers.vouched(), 0);
 }
 
+TEST_F(Vouching, WithoutAMajorityStillNeedsWhoeverIsAheadOrHasAnOperationInTheQueue) {
+  for (const feed::Incarnation member : {1, 2, 3}) vouchers.count(member);
+  EXPECT_EQ(vouchers.vouched_by_any(), 50);
+  queue(1, Kind::kSweep);
+  strain(1, serialize(Voucher{100, 38}));
+  EXPECT_EQ(vouchers.vouched_by_any(), 37);
+  strain(2, Voucher::kAhead);
+  EXPECT_EQ(vouchers.vouched_by_any(), 0);
+}
+
 TEST_F(Vouching, GainsNothingFromANodeThatIsAheadOrOfAnOlderRelease) {
   vouchers.count(1);
   strain(1, serialize(Voucher{101, 29}));

@@ -71,6 +71,7 @@ Copy::Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner)
       memory_bytes_(options.memory_bytes),
       audit_interval_(options.audit_interval),
       audits_(loop_, [this] { return propose(machine::Kind::kAudit); }),
+      answers_(loop_, [this] { return propose(machine::Kind::kStrain, machine::Voucher::kAhead); }),
       pace_(loop_.alarm([this] { pace(); })) {}
 
 Copy::~Copy() = default;
@@ -116,6 +117,11 @@ void Copy::on_strain(bool own, View detail) {
     if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
     giving_way_.on_plea(now);
     giving_way_.advance(now, members());
+  } else if (detail == Inquiry::kQuestion) {
+    if (own) return inquiry_.end();
+    if (serves) answers_.due_in(0ms, members());
+  } else if (detail == machine::Voucher::kAhead) {
+    answers_.done(own);
   } else if (!own) {
     pacer_.on_strain(now);
   }
@@ -145,10 +151,18 @@ void Copy::pace() {
                         machine_->admission().paces_links(loop_.now());
   if (pacer_.sample({loop_.now(), lag, applier.counters().busy, pressing}))
     propose(machine::Kind::kStrain, serialize(applier.voucher()));
-  if (lag > kLagToVouch) owner_.on_vouched(applier.vouched(owner_.incarnation()));
+  lag > kLagToVouch ? seek_vouchers() : inquiry_.end();
   giving_way_.advance(loop_.now(), members());
   if (lag > 0ms || giving_way_.is_asked(loop_.now()) || holds_writes(loop_.now())) pace_->after(Pacer::kPeriod);
   owner_.on_room();
+}
+
+void Copy::seek_vouchers() {
+  const Instant now = loop_.now();
+  const machine::Vouchers vouchers = machine_->applier().vouchers(owner_.incarnation());
+  owner_.on_vouched(inquiry_.has_had_time(now) ? vouchers.vouched_by_any() : vouchers.vouched());
+  if (inquiry_.is_due(owner_.lease_left()) && propose(machine::Kind::kStrain, Inquiry::kQuestion))
+    inquiry_.on_asked(now);
 }
 
 void Copy::on_rest() {

@@ -6,6 +6,7 @@
 #include "node/member/comeback.h"
 #include "node/member/digests.h"
 #include "node/member/gate.h"
+#include "node/member/inquiry.h"
 #include "node/member/lease.h"
 #include "node/member/options.h"
 #include "node/member/pacer.h"
@@ -28,6 +29,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_rest() = 0;
     virtual void on_room() = 0;                      // writes that were held back may be taken again
     virtual void on_vouched(Position position) = 0;  // see machine::Vouchers
+    virtual Duration lease_left() = 0;
     virtual void on_damage(const Status& cause) = 0;
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
     virtual void on_too_large() = 0;  // for this node's memory
@@ -92,6 +94,7 @@ class Copy final : private machine::Machine::Listener {
   }
 
   void pace();
+  void seek_vouchers();
   void on_strain(bool own, View detail);
   void introduce();
   bool awaits_vetting();
@@ -115,6 +118,8 @@ class Copy final : private machine::Machine::Listener {
   std::optional<Vetting> vetting_;
   std::unique_ptr<io::Worker> dump_worker_ = loop_.worker("dump", io::Urgency::kBackground);
   Chore audits_;
+  Inquiry inquiry_;
+  Chore answers_;  // to others' inquiries
   Pacer pacer_;
   GivingWay giving_way_;
   std::unique_ptr<io::Alarm> pace_;

@@ -3,6 +3,7 @@
 
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
+#include "sim/cluster/invariants.h"
 #include "sim/cluster/seeds.h"
 
 namespace lockstep::node {
@@ -49,6 +50,7 @@ class HeldUp : public ::testing::Test {
   sim::World world{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
+  sim::Invariants invariants{cluster, verdict};
   std::deque<std::vector<sim::Answer>> answers;
   std::deque<sim::Connection> connections;
 };
@@ -154,12 +156,41 @@ TEST_F(HeldUp, UnlessThatNodeMayHaveAcknowledgedAWriteBehindIt) {
   for (const size_t node : {0, 1}) EXPECT_EQ(ask(node, {"GET", "hot"}).kind, Kind::kRefused);
 }
 
-TEST_F(HeldUp, KnownFaultWithHalfOfTheNodesDeadItStopsReads) {
+TEST_F(HeldUp, WithMostNodesDeadOneAfterAnotherStopsNoRead) {
   for (const size_t node : {1, 2}) cluster.node(node).crash(false);
+  world.run_for(100ms);
+  slow_down(0);
+  for (const char* key : {"cold0", "cold500"}) {
+    send(0, {{"APPEND", key, "!"}});
+    for (size_t round = 0; round < 55; ++round) {
+      world.run_for(100ms);
+      EXPECT_EQ(ask(0, {"GET", "hot"}).value.text, "old");
+    }
+  }
+  EXPECT_EQ(cluster.node(0).figure("leases_lost"), 0);
+}
+
+TEST_F(HeldUp, UnlessOneThatIsLeftHasPassedIt) {
+  cluster.node(2).crash(false);
+  world.run_for(100ms);
   slow_down(0);
   send(0, {{"APPEND", "cold0", "!"}});
   world.run_for(2100ms);
-  if (ask(0, {"GET", "hot"}).kind == Kind::kRefused) GTEST_SKIP() << "known fault: too few are left to vouch";
+  EXPECT_EQ(ask(0, {"GET", "hot"}).kind, Kind::kRefused);
+}
+
+TEST_F(HeldUp, OrOneOfTheDeadHasAcknowledgedAWriteBehindIt) {
+  cluster.node(1).crash(false);
+  world.run_for(100ms);
+  cluster.node(2).pause();
+  slow_down(0);
+  send(0, {{"APPEND", "cold0", "!"}});
+  world.run_for(1s);
+  cluster.node(2).resume();
+  EXPECT_EQ(ask(2, {"SET", "hot", "new"}).value.text, "OK");
+  cluster.node(2).crash(false);
+  world.run_for(2s);
+  EXPECT_EQ(ask(0, {"GET", "hot"}).kind, Kind::kRefused);
 }
 
 TEST_F(HeldUp, OnAMajorityNoStrictReadMissesWhatAnotherNodeHasShown) {

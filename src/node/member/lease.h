@@ -73,7 +73,7 @@ class Lease {
     valid_from_ = now;
   }
 
-  bool is_current(Instant now) const { return begun_ && now < std::max(until_, vouched_until_) && !outlived(now); }
+  bool is_current(Instant now) const { return begun_ && left(now) > 0us && !outlived(now); }
   feed::NodeState state(Instant now) const {
     if (is_current(now) && !withheld_) return feed::NodeState::kServing;
     return hears_log(now) ? feed::NodeState::kCatchingUp : feed::NodeState::kCutOff;
@@ -81,6 +81,8 @@ class Lease {
   bool hears_log(Instant now) const { return now < last_contact_ + kLength; }
   bool awaits_entries() const { return !unapplied_.empty(); }
   Instant until() const { return until_; }
+  Duration left(Instant now) const { return std::max(until_, vouched_until_) - now; }
+  bool is_vouched() const { return vouched_until_ > until_; }
 
   // An estimate, a little behind the truth.
   UnixMs log_time(Instant now) const {

@@ -53,6 +53,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::vector<machine::Figure> figures() const override;
 
   machine::Machine* machine() { return copy_ ? &copy_->machine() : nullptr; }
+  const Lease& lease() const { return lease_; }
+  keyspace::Version answered() const { return answered_; }  // the last operation whose reply it has given
 
  private:
   // Of entries received and not yet applied.
@@ -76,6 +78,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_rest() override;
   void on_room() override;
   void on_vouched(Position position) override { lease_.on_vouched(position); }
+  Duration lease_left() override { return lease_.left(env_.loop.now()); }
   void on_too_large() override { refuse_as_too_small("--memory", options_.memory_bytes); }
   void on_growth(size_t bytes) override { fit_memory(bytes); }
   void on_large_message(size_t bytes) override {
@@ -181,6 +184,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   bool paused_ = false;           // entries
   Position checkpoint_wanted_ = 0;
   keyspace::Version observed_ = 0;  // the last operation that an earlier copy applied
+  keyspace::Version answered_ = 0;
   Task on_stopped_;
   std::vector<uint64_t> lost_;  // tickets submitted while there was no log to send them to
 
