@@ -56,14 +56,7 @@ A review found two doubled writes, both from a replay that had a script which th
 
 `OOM` and `NOSCRIPT` take two rounds of the log, and some 15 bytes of it. If the log fails in between, the reply is `INDOUBT`. A restore with `--skip` replays an old log twice. Nodes go past a skipped operation up to 100 ms later.
 
-## What stays
+## What stayed
 
-A refusal that left early runs in a replay if its node died before the notice reached the log, within that one round (`KnownFault...` in `withheld_test.cc`).
-
-In an old log that nodes skip in, a refused write still runs if small requests have stored much, as `COPY` and scripts can (`tests/known/test_tools.py`). None that was acknowledged is lost. A restore
-has the same doubt if the old log ends within 10 s of the operation, and warns. A transaction in which one command got `NOSCRIPT` has run, and so runs again, that command included. That matters if the replay has the script: behind a skipped
-`SCRIPT FLUSH` (`tests/known/test_tools.py`), or where a full cluster had not kept it. A notice for each such command would mend it. By reading, upgraded nodes that replay an `EVAL` which 0.3.0 had skipped also keep its script.
-
-A replay also keeps scripts that the first run did not: those sent while the cluster was full, and that of a skipped `EVAL` which did not compile. If those use up the share, a later script is not kept, and its acknowledged
-calls by hash are lost (`tests/known/test_tools.py`). That came with holding replays to the share, which stays, since the doubling needed only a share that was already used up. Not tried: let `EVAL` keep its script
-whether the cluster is full or not, under behaviour 3, and compile a skipped one first. A replay would then store the same scripts as the first run.
+Both patches above are gone again: [a replay's scripts](replay-holds-other-scripts.md) now decide nothing. The early exit of replies had [its own fault](refusal-leaves-before-its-notice.md), and so had the
+[guess at what an old log had stored](old-log-hides-its-refusals.md).

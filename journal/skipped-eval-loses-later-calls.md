@@ -16,3 +16,5 @@ A skipped request that would have run is turned into one that only stores the so
 operations now passes over skipped ones. A skipped `SCRIPT LOAD` or `FUNCTION LOAD` stays undone, since loading is all that it did.
 
 Test: the story `send_a_script_once_and_then_its_hash` in `tests/test_skipping_and_room.py`. The cost is that a script which does not compile may be stored.
+
+That cost lost writes in its turn, and so did the skipped `SCRIPT LOAD`. [One rule](replay-holds-other-scripts.md) has replaced this one: a request leaves just the scripts that later calls need.

@@ -112,6 +112,40 @@ def flush_a_full_share_of_scripts_and_call_a_new_one(client):
     return "script flush"
 
 
+def flush_scripts_and_call_one_in_a_transaction(client):
+    earn_by_hash_or_else_by_source(client)
+    wait_until(lambda: client("SCRIPT", "FLUSH"))
+    earn_by_hash_or_else_by_source(client)
+    return "script flush"
+
+
+def send_many_scripts_to_a_full_cluster_and_then_call_one(client):
+    wait_until(lambda: client("UNLINK", "none") == 0)
+    fill(client)
+    for number in range(80):
+        client.ask("EVAL", f"return {number} --{'x' * 20_000}", 0)
+    wait_until(lambda: client("DEL", *range(100)) >= 0)
+    wait_until(lambda: client("EVAL", EARN, 0))
+    wait_until(lambda: client("EVALSHA", hashlib.sha1(EARN.encode()).hexdigest(), 0))
+    return "unlink"
+
+
+def load_a_script_and_call_it(client):
+    digest = wait_until(lambda: client("SCRIPT", "LOAD", EARN))
+    wait_until(lambda: client("EVALSHA", digest, 0))
+    return "script load"
+
+
+def fill_with_small_requests_and_be_refused(client):
+    wait_until(lambda: client("UNLINK", "board") >= 0)
+    wait_until(lambda: client("SET", "seed", "x" * 200_000))
+    keys = itertools.count()
+    wait_until(lambda: "OOM" in str(client.ask("COPY", "seed", next(keys))))
+    wait_until(lambda: "OOM" in str(client.ask("INCR", "gold")))
+    wait_until(lambda: client("DEL", *range(50)) >= 0)
+    return "unlink"
+
+
 STORIES = [
     flush_and_write,
     fill_and_be_refused,
@@ -120,6 +154,9 @@ STORIES = [
     send_a_script_once_and_then_its_hash,
     delete_and_call_a_script_that_is_never_kept,
     flush_a_full_share_of_scripts_and_call_a_new_one,
+    flush_scripts_and_call_one_in_a_transaction,
+    send_many_scripts_to_a_full_cluster_and_then_call_one,
+    load_a_script_and_call_it,
 ]
 
 
@@ -158,7 +195,11 @@ def test_nodes_give_each_later_write_the_fate_that_it_had(make_cluster, tmp_path
 
 
 @pytest.mark.parametrize(
-    "story, version", [*itertools.product(STORIES, [None]), *itertools.product(STORIES[:3], ["0.3.0"])]
+    "story, version",
+    [
+        *itertools.product(STORIES, [None]),
+        *itertools.product([*STORIES[:3], flush_scripts_and_call_one_in_a_transaction], ["0.3.0"]),
+    ],
 )
 def test_a_restore_gives_each_later_write_the_fate_that_it_had(make_cluster, tmp_path, story, version):
     incident = incident_on(version, make_cluster, tmp_path, **SMALL_DISKS)
@@ -169,7 +210,15 @@ def test_a_restore_gives_each_later_write_the_fate_that_it_had(make_cluster, tmp
     assert start_restored(restored).pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
 
 
-@pytest.mark.parametrize("story, members", [(flush_and_write, 0), (flush_scripts_and_send_one_again, 5000)])
+@pytest.mark.parametrize(
+    "story, members",
+    [
+        (flush_and_write, 0),
+        (flush_scripts_and_send_one_again, 5000),
+        (fill_with_small_requests_and_be_refused, 0),
+        (delete_and_call_a_script_that_is_never_kept, 5000),
+    ],
+)
 def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_were_refused(make_cluster, tmp_path, story, members):
     incident = incident_on("0.3.0", make_cluster, tmp_path, **SMALL_DISKS)
     cluster = incident.cluster
@@ -184,18 +233,44 @@ def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_were_refused(make
     incident.expect(members, gold)
 
 
-def test_a_restore_agrees_with_old_nodes_that_skipped_an_eval(make_cluster, tmp_path):
-    """They did not keep its script, so the next call by its hash was refused, and sent again."""
-    incident = incident_on("0.3.0", make_cluster, tmp_path)
+def skip_an_eval_and_be_refused(incident):
+    """Old nodes did not keep its script, so the next call by its hash was refused, and sent again."""
     client = Afresh(incident.cluster)
     wait_until(lambda: client("EVAL", EARN, 0))
     spots = incident.find("eval")
     incident.skip(spots, *incident.cluster.nodes)
     incident.cluster.wait_until_serving()
     wait_until(lambda: "NOSCRIPT" in str(client.ask("EVALSHA", hashlib.sha1(EARN.encode()).hexdigest(), 0)))
-    gold = wait_until(lambda: client("EVAL", EARN, 0))
+    return spots, wait_until(lambda: client("EVAL", EARN, 0))
+
+
+def test_a_restore_agrees_with_old_nodes_that_skipped_an_eval(make_cluster, tmp_path):
+    incident = incident_on("0.3.0", make_cluster, tmp_path)
+    spots, gold = skip_an_eval_and_be_refused(incident)
     incident.back_up()
     restored = make_cluster(form=False, logs=1, nodes=1)
     result = lockstep("restore", "--from", incident.backup, "--dir", restored.nodes[0].directory, "--skip", spots)
     assert result.returncode == 1 and "the result is exact" in result.stderr
     assert start_restored(restored)("GET", "gold") == b"%d" % gold
+
+
+@pytest.mark.parametrize("story", [flush_scripts_and_send_one_again, fill_and_be_refused])
+def test_a_restore_claims_no_success_if_an_old_log_does_not_show_what_was_refused(make_cluster, tmp_path, story):
+    """An audit may happen to prove that the nodes ran the operation. Then the result must be exact."""
+    incident = incident_on("0.3.0", make_cluster, tmp_path, **SMALL_DISKS)
+    spots, gold = play(story, incident)
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    result = lockstep("restore", "--from", incident.backup, "--dir", restored.nodes[0].directory, "--skip", spots)
+    if result.returncode == 0:
+        assert start_restored(restored)("GET", "gold") == gold
+    else:
+        assert result.returncode == 1 and "writes may be lost or doubled" in result.stderr
+
+
+def test_nodes_do_not_replay_calls_behind_an_eval_that_old_nodes_skipped(make_cluster, tmp_path):
+    incident = incident_on("0.3.0", make_cluster, tmp_path)
+    spots, _ = skip_an_eval_and_be_refused(incident)
+    upgrade(*incident.cluster.nodes)
+    incident.skip(spots, *incident.cluster.nodes)
+    for node in incident.cluster.nodes:
+        assert node.wait() == 1 and "Nothing was changed" in node.output()

@@ -86,6 +86,7 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   machine::Outbox outbox{env.loop, *this, 1};
   Callback<void(Bytes payload)> on_proposal;
   Callback<void(uint64_t ticket, View reply)> on_reply;
+  Callback<void(uint64_t ticket)> on_doubt;
   uint64_t sweeps = 0;
   UnixMs swept_at = 0;
 
@@ -94,6 +95,9 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
  private:
   void on_damage(const Status& cause) override;
   void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
+  void on_lost(uint64_t ticket) override {
+    if (on_doubt) on_doubt(ticket);
+  }
   void on_signal(machine::Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
 

@@ -59,6 +59,9 @@ class Admission final : private Turns::Owner {
   bool holds_writes(Instant now) const;
 
   Withheld& withheld() { return withheld_; }
+  bool release_withheld(Withheld::Answer answer) {  // see Withheld::release
+    return withheld_.release(loop_.now(), answer, [this](uint64_t ticket) { listener_.on_lost(ticket); });
+  }
   // Then this node waits more than it works, and may yet outrun others.
   bool paces_links(Instant now) const { return now < paces_links_until_; }
 

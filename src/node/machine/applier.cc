@@ -76,6 +76,8 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
     size_t number = 0;
     for (Decoder in(proposal.payload); !in.empty(); ++number) {
       const View bytes = in.string();
+      if (const auto notice = own.empty() ? std::nullopt : notice_in(bytes))
+        admission_.withheld().on_notice(notice->version);
       operations_.push_back({.bytes = bytes,
                              .origin = proposal.origin,
                              .own = number < own.size() ? &own[number] : nullptr,
@@ -231,6 +233,7 @@ bool Applier::step(Queued& queued) {
     running_id = queued.operation_id;
     if (!suspended() && !skipped && !decode(queued))
       DIE("the log holds an operation that this program does not know: upgrade it");
+    if (!suspended() && !skipped) find_rerun(queued);
     bounce_as_before(queued);
     const bool voided = is_void(queued) || fate_of(queued) == Precedent::Fate::kTurnedDown;
     const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
@@ -253,9 +256,17 @@ bool Applier::step(Queued& queued) {
   return true;
 }
 
-// A skipped EVAL still stores its script, or later calls of that by its hash would be lost.
+// Turns a skipped request into an empty one that only leaves the scripts which later calls need, if there are any.
 bool Applier::leaves_scripts(const Queued& queued) {
-  return decode(queued) && fate_of(queued) == Precedent::Fate::kRan && operation_.keep_only_scripts();
+  if (!decode(queued) || !find_rerun(queued) || rerun_.scripts.empty()) return false;
+  operation_.request = {.transaction = true, .terms = operation_.request.terms};
+  return true;
+}
+
+bool Applier::find_rerun(const Queued& queued) {
+  if (fate_of(queued) != Precedent::Fate::kRan) return false;
+  rerun_ = precedent_->rerun_of(queued.operation_id, state_.version + 1, operation_.request);
+  return true;
 }
 
 // Of two nodes' proposals of the same sweep, the second would meet keys that nobody has read.
@@ -270,6 +281,8 @@ Observer::Backlog Applier::reply_backlog() const {
 }
 
 bool Applier::must_pause() {
+  if (!admission_.withheld().empty() && !admission_.release_withheld(std::bind_front(&Listener::on_own, &listener_)))
+    return true;
   replies_pile_up_ = replies_pile_up_ && reply_backlog() == Observer::Backlog::kSpooling;
   return replies_pile_up_;
 }
@@ -422,10 +435,9 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   const Observer* observer = real ? listener_.observer() : nullptr;
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
-  how.has_room = real && fate_of(queued) == Precedent::Fate::kRan;
-  how.has_room_for_scripts = how.has_room && precedent_->follows_script_flush(queued.operation_id);
+  if (real && fate_of(queued) == Precedent::Fate::kRan) how.rerun = &rerun_;
   // A scout is held to the allowance too, or apply would wait for reads of which the operation can use none.
-  if (const auto& terms = operation_.request.terms; terms && !how.has_room) {
+  if (const auto& terms = operation_.request.terms; terms && how.rerun == nullptr) {
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size(), state_.catalog.behaviour);
     if (real && needs_checkpoint()) how.allowance.units = 0;
     how.reply_room = terms->reply_room;
@@ -495,14 +507,10 @@ void Applier::deliver(Queued& queued) {
 }
 
 void Applier::answer(Outbox::Submission& own) {
-  Withheld& withheld = admission_.withheld();
-  const auto tell = std::bind_front(&Listener::on_own, &listener_);
-  if (const std::optional<uint64_t> ticket = std::exchange(own.ticket, std::nullopt)) {
-    outcome_.withheld = withheld.take(own.connection, *ticket, reply_, outcome_, *outbox_, tell);
-    listener_.on_own(*ticket, reply_, outcome_);
-  } else if (const std::optional<keyspace::Version> turned_down = notice_in(operation_)) {
-    withheld.on_notice(*turned_down, tell);
-  }
+  const std::optional<uint64_t> ticket = std::exchange(own.ticket, std::nullopt);
+  if (!ticket) return;
+  outcome_.withheld = admission_.withheld().take(own.connection, *ticket, reply_, outcome_, *outbox_);
+  listener_.on_own(*ticket, reply_, outcome_);
 }
 
 cache::Hold& Applier::hold_of(Queued& queued, keyspace::Version version) {

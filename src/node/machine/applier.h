@@ -112,6 +112,7 @@ class Applier {
   bool was_scouted_in_vain(const Queued& queued);
   bool step(Queued& queued);
   bool leaves_scripts(const Queued& queued);
+  bool find_rerun(const Queued& queued);  // returns whether it is one
   bool is_current_sweep() const;
   Observer::Backlog reply_backlog() const;
   bool must_pause();
@@ -178,6 +179,7 @@ class Applier {
   Bytes reply_;
   Outcome outcome_;
   keyspace::Events events_;
+  Rerun rerun_;
   const cache::Txn* ran_in_ = nullptr;  // the operation just applied
   Instant deadline_;                    // of this slice
   size_t last_long_bytes_ = 0;          // of the last operation that was run in slices; 0 if that proved short

@@ -57,10 +57,7 @@ Foresight::Foresight(const Checkpoint& state, const std::set<OperationId>& skipp
     if (id.position > state.position) skips_[id];
   }
   for (const keyspace::Skips::Made& made : state.catalog.since3.skips.made) {
-    if (made.horizon <= state.position) continue;
-    Skip& skip = skips_[{made.position, made.index}];
-    skip.horizon = made.horizon;
-    skip.flushes_scripts = made.flushes_scripts;
+    if (made.horizon > state.position) skips_[{made.position, made.index}].horizon = made.horizon;
   }
   if (!skips_.empty()) first_held_ = skips_.begin()->first.position;
 }
@@ -73,17 +70,17 @@ void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
     ++version_;
     if (operation_id.position < first_held_ || !operation.decode(bytes)) return;
     const std::optional<Fence> fence = fence_in(operation);
-    if (fence) fenced_.insert({fence->bounced, origin, fence->connection});
-    if (const std::optional<keyspace::Version> version = notice_in(operation)) turned_down_.insert(*version);
-    if (operation.kind == Kind::kRequest) request_bytes_ += bytes.size();
+    if (fence) note(*fence, origin);
+    if (const std::optional<Notice> notice = notice_in(bytes)) note(*notice);
     for (auto& [id, skip] : skips_) {
-      if (operation.kind == Kind::kPlace && operation.detail == confirmation_of(id)) skip.has_vague_requests = false;
-      if (operation_id < id || skip.horizon != 0) continue;
+      if (operation.kind == Kind::kPlace && operation.detail == confirmation_of(id)) skip.is_confirmed = true;
+      if (skip.horizon == 0 && operation.kind == Kind::kRequest)
+        skip.scarcity.note(operation.request, bytes.size(), id < operation_id && is_vague(roster_, origin));
+      if (operation_id < id) continue;
+      if (skip.horizon == 0 || operation_id.position <= skip.horizon) skip.calls.note(operation.request, version_);
+      if (skip.horizon != 0) continue;
       if (skip.version == 0) skip.version = version_;
-      if (operation_id == id) skip.flushes_scripts = flushes_scripts(operation);
       if (fence && fence->bounced >= skip.version && is_vague(roster_, origin)) skip.obscured = true;
-      if (operation.kind == Kind::kRequest && id < operation_id && is_vague(roster_, origin))
-        skip.has_vague_requests = true;
       if (operation.kind == Kind::kPlace && operation.detail == announcement_of(id)) skip.announcers.insert(origin);
     }
   });
@@ -92,8 +89,9 @@ void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
     const auto is_awaited = [&](const auto& seat) { return skip.awaits(seat.first); };
     if (std::ranges::none_of(roster_.seats(), is_awaited)) skip.horizon = entry.position;
   }
-  // A horizon that came with the copy is before this process joined.
-  reading_ = entry.position < own || std::ranges::any_of(skips_, [](const auto& skip) { return !skip.second.horizon; });
+  // A horizon that came with the copy may still lie ahead.
+  const auto is_ahead = [&](const auto& skip) { return skip.second.horizon == 0 || skip.second.horizon > read_to_; };
+  reading_ = entry.position < own || std::ranges::any_of(skips_, is_ahead);
 }
 
 std::vector<Bytes> Foresight::awaited() const {
@@ -117,15 +115,13 @@ Status Foresight::obstacle() const {
   return {};
 }
 
-// A request seldom stores over twice its own bytes, or adds more than one record for each 16 of them.
-Status Foresight::go_on(const keyspace::Capacity& capacity, cache::SpaceSize stored) {
-  stored.add({.records = request_bytes_ / 16, .bytes = 2 * request_bytes_});
+Status Foresight::go_on(const keyspace::Catalog& catalog, const cache::Cache& cache) {
   for (const auto& [id, skip] : skips_) {
-    if (!skip.has_vague_requests || (capacity.holds(stored) && !skip.flushes_scripts)) continue;
+    if (skip.is_confirmed || !skip.scarcity.is_possible(catalog, cache)) continue;
     return failure(
         "the cluster may have lacked room or scripts after operation {}.{}, and the log of an older release does not "
-        "show which "
-        "writes were refused for that, so skipping it could apply some. Nothing was changed. If a node ran it, take "
+        "show which writes were refused for that, so skipping it could apply some. Nothing was changed. If a node ran "
+        "it, take "
         "--skip off every node; `lockstep restore --skip` can still undo it. If none can, start one node with that "
         "release and the same --skip",
         id.position, id.index);
@@ -137,22 +133,21 @@ Status Foresight::go_on(const keyspace::Capacity& capacity, cache::SpaceSize sto
 // Whoever sent a request before a horizon has left by then, so all its fences and notices have been read.
 Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& attempt) const {
   for (const auto& [id, skip] : skips_) {
-    if (operation_id < id || operation_id.position > skip.horizon) continue;
-    if (fenced_.contains(attempt)) return Fate::kBounced;
-    return turned_down_.contains(attempt.version) ? Fate::kTurnedDown : Fate::kRan;
+    if (id <= operation_id && operation_id.position <= skip.horizon) return noted_fate_of(attempt);
   }
   return Fate::kOpen;
 }
 
-bool Foresight::follows_script_flush(OperationId operation_id) const {
+// Each skip has its own calls, since a copy may have been saved before the next was given.
+bool Foresight::awaits(const script::Digest& digest, OperationId operation_id, keyspace::Version version) const {
   return std::ranges::any_of(skips_, [&](const auto& skip) {
-    return skip.second.flushes_scripts && skip.first < operation_id && operation_id.position <= skip.second.horizon;
+    return skip.first <= operation_id && skip.second.calls.awaits(digest, version);
   });
 }
 
 void Foresight::on_entry_applied(Position position, keyspace::Skips& skips) {
   for (const auto& [id, skip] : skips_) {
-    if (id.position == position) skips.made.push_back({id.position, id.index, skip.horizon, skip.flushes_scripts});
+    if (id.position == position) skips.made.push_back({id.position, id.index, skip.horizon});
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "node/machine/checkpoint.h"
 #include "node/machine/precedent.h"
+#include "node/machine/scarcity.h"
 
 namespace lockstep::machine {
 
@@ -36,23 +37,24 @@ class Foresight final : public Precedent {
   Status obstacle() const;             // a failure if there will be no horizon, whoever announces
   // After reading, with the copy just before the first operation to skip. It admits all from then on, unless that
   // fails.
-  Status go_on(const keyspace::Capacity& capacity, cache::SpaceSize stored);
+  Status go_on(const keyspace::Catalog& catalog, const cache::Cache& cache);
   bool has_gone_on() const { return first_held_ == UINT64_MAX; }
 
  private:
   struct Skip {
-    Position horizon = 0;             // not found yet
-    keyspace::Version version = 0;    // not read yet
-    bool obscured = false;            // by a fence that may name a request which ran
-    bool has_vague_requests = false;  // behind it, and no node is known to have gone past it in spite of those
-    bool flushes_scripts = false;
+    Position horizon = 0;           // not found yet
+    keyspace::Version version = 0;  // not read yet
+    bool obscured = false;          // by a fence that may name a request which ran
+    bool is_confirmed = false;      // a node has gone past it
+    Scarcity scarcity;
+    ScriptCalls calls;
     std::set<feed::Incarnation> announcers;
 
     bool awaits(feed::Incarnation member) const { return horizon == 0 && !announcers.contains(member); }
   };
 
   Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
-  bool follows_script_flush(OperationId operation_id) const override;
+  bool awaits(const script::Digest& digest, OperationId operation_id, keyspace::Version version) const override;
   void on_entry_applied(Position position, keyspace::Skips& skips) override;
 
   feed::Roster roster_;
@@ -60,10 +62,7 @@ class Foresight final : public Precedent {
   keyspace::Version version_;  // of the last operation read
   Position first_held_ = UINT64_MAX;
   bool reading_ = true;
-  uint64_t request_bytes_ = 0;  // from the first that is held
   std::map<OperationId, Skip> skips_;
-  std::set<Attempt> fenced_;
-  std::set<keyspace::Version> turned_down_;
 };
 
 }  // namespace lockstep::machine

@@ -43,17 +43,6 @@ class ForesightTest : public testing::Test {
   Checkpoint state_;
 };
 
-TEST_F(ForesightTest, ACopyRemembersThatItLeftOutAFlushOfScripts) {
-  state_.position = kSkipped.position;
-  for (const bool flushes_scripts : {false, true}) {
-    state_.catalog.since3.skips.made = {{kSkipped.position, kSkipped.index, kHorizon, flushes_scripts}};
-    const Foresight foresight(state_, {});
-    const Precedent& precedent = foresight;
-    EXPECT_EQ(precedent.follows_script_flush({kHorizon, 0}), flushes_scripts);
-    EXPECT_FALSE(precedent.follows_script_flush({kHorizon + 1, 0}));
-  }
-}
-
 TEST_F(ForesightTest, ACopyFromBeforeTheHorizonGoesOnAlikeWithoutTheFlag) {
   Foresight first(state_, {kSkipped});
   for (const feed::Entry& entry : log_) {

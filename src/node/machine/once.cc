@@ -17,6 +17,12 @@ constexpr View kNoRoomError =
     "OOM ONCE ids have used up their share of the cluster's capacity: use an id that has been used before, or raise "
     "--disk and --memory on every node";
 
+void keep_to(Share share, Context& context) {
+  if (!context.exceeds(context.catalog.since2.once.ids, share)) return;
+  context.lacked = true;
+  refuse(kNoRoomError);
+}
+
 uint64_t fingerprint_of(const Request& request) {
   uint64_t sum = request.database * 2 + (request.transaction ? 1 : 0);
   for (const Step& step : request.steps) {
@@ -170,8 +176,7 @@ bool OnceLedger::replay(resp::Reply& reply) {
 
 void OnceLedger::admit() const {
   if (!record_ || record_->exists() || (old_ && old_->knows_client()) || context_.txn.cold()) return;
-  if (context_.catalog.exceeds(context_.txn, context_.catalog.since2.once.ids, Share::kNewOnceIds))
-    refuse(kNoRoomError);
+  keep_to(Share::kNewOnceIds, context_);
 }
 
 void OnceLedger::remember(View resp2, View resp3) {
@@ -184,10 +189,7 @@ void OnceLedger::remember(View resp2, View resp3) {
   note_run(context_, name_, id_, sequence_, reply);
   if (user_ && !id_.owner) id_.owner = user_->name;
   const Bytes changed = id_.encode();
-  if (changed.size() > record_->value().size() &&
-      context_.catalog.exceeds(context_.txn, context_.catalog.since2.once.ids, Share::kOnceIds)) {
-    refuse(kNoRoomError);
-  }
+  if (changed.size() > record_->value().size()) keep_to(Share::kOnceIds, context_);
   record_->assign(changed);
 }
 

@@ -1,7 +1,6 @@
 #include "node/machine/operation.h"
 
 #include "common/base/codec.h"
-#include "node/script/commands.h"
 
 namespace lockstep::machine {
 namespace {
@@ -168,13 +167,6 @@ bool Operation::decode(View bytes) {
   request.steps = steps_;
   request.watches = watches_;
   return request.transaction || steps_.size() <= 1;
-}
-
-bool Operation::keep_only_scripts() {
-  std::erase_if(steps_, [](const Step& step) { return step.command->name != "eval"; });
-  for (Step& step : steps_) step.command = &script::script_keeper();
-  request = {.steps = steps_, .transaction = true, .privilege = request.privilege, .terms = request.terms};
-  return !steps_.empty();
 }
 
 }  // namespace lockstep::machine

@@ -30,9 +30,6 @@ class Operation {
   // One operation, without its length. Safe on any input; the views point into it.
   [[nodiscard]] bool decode(View bytes);
 
-  // Turns a request into one that only stores the scripts of its EVALs. Returns whether it has any.
-  bool keep_only_scripts();
-
   Kind kind = Kind::kRequest;
   Request request;
   View detail;

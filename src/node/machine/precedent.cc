@@ -1,5 +1,7 @@
 #include "node/machine/precedent.h"
 
+#include <ranges>
+
 #include "common/base/codec.h"
 #include "common/base/numbers.h"
 
@@ -27,20 +29,74 @@ std::optional<Fence> fence_in(const Operation& operation) {
   return fence != nullptr ? std::optional(*fence) : std::nullopt;
 }
 
-bool flushes_scripts(const Operation& operation) {
-  const auto is_flush = [](const Step& step) { return step.command->name == "script|flush"; };
-  return operation.kind == Kind::kRequest && std::ranges::any_of(operation.request.steps, is_flush);
+Notice notice_for(const Outcome& outcome) {
+  if (outcome.turned_down) return {outcome.version};
+  return {outcome.version, {outcome.refused_steps.begin(), outcome.refused_steps.end()}};
 }
 
-Bytes notice_of(keyspace::Version turned_down) { return fmt::format("{}{}", kNotice, turned_down); }
+Bytes detail_of(const Notice& notice) {
+  Bytes detail = fmt::format("{}{}", kNotice, notice.version);
+  for (const uint32_t step : notice.steps) detail += fmt::format(" {}", step);
+  return detail;
+}
 
-std::optional<keyspace::Version> notice_in(const Operation& operation) {
-  if (operation.kind != Kind::kPlace || !operation.detail.starts_with(kNotice)) return std::nullopt;
-  return parse_integer(operation.detail.substr(kNotice.size()));
+std::optional<Notice> notice_in(View operation) {
+  if (!operation.starts_with(static_cast<char>(Kind::kPlace)) || !operation.substr(1).starts_with(kNotice))
+    return std::nullopt;
+  std::optional<Notice> notice;
+  for (const auto word : std::views::split(operation.substr(1 + kNotice.size()), ' ')) {
+    const std::optional<int64_t> number = parse_integer(View(word.begin(), word.end()));
+    if (!number) return std::nullopt;
+    if (notice) {
+      notice->steps.push_back(static_cast<uint32_t>(*number));
+    } else {
+      notice = Notice{static_cast<keyspace::Version>(*number)};
+    }
+  }
+  return notice;
 }
 
 bool is_vague(const feed::Roster& roster, feed::Incarnation member) {
   return roster.seats().at(member).member.behaviour_version < 3;
+}
+
+bool calls_by_hash(const Step& step) { return step.command->name.starts_with("evalsha"); }
+
+std::optional<View> script_in(const Step& step) {
+  if (step.command->name == "eval" && step.args.size() > 1) return step.args[1];
+  if (step.command->name == "script|load" && step.args.size() > 2) return step.args[2];
+  return std::nullopt;
+}
+
+void ScriptCalls::note(const Request& request, keyspace::Version version) {
+  for (const Step& step : request.steps) {
+    if (!calls_by_hash(step) || step.args.size() < 2) continue;
+    if (const auto digest = script::Digest::parse(step.args[1])) last_[Bytes(digest->view())] = version;
+  }
+}
+
+bool ScriptCalls::awaits(const script::Digest& digest, keyspace::Version from) const {
+  const auto last = last_.find(digest.view());
+  return last != last_.end() && last->second >= from;
+}
+
+Rerun Precedent::rerun_of(OperationId operation_id, keyspace::Version version, const Request& request) const {
+  Rerun rerun;
+  if (const auto notice = notices_.find(version); notice != notices_.end()) rerun.refused_steps = notice->second;
+  for (const Step& step : request.steps) {
+    const std::optional<View> source = script_in(step);
+    if (!source || source->size() > cache::kValueBytesMax) continue;
+    if (awaits(script::Digest::of(*source), operation_id, version)) rerun.scripts.push_back(*source);
+  }
+  return rerun;
+}
+
+// A client hears of a request that had no effect only after its fence or notice. So any other ran or was never
+// answered.
+Precedent::Fate Precedent::noted_fate_of(const Attempt& attempt) const {
+  if (fenced_.contains(attempt)) return Fate::kBounced;
+  const auto notice = notices_.find(attempt.version);
+  return notice != notices_.end() && notice->second.empty() ? Fate::kTurnedDown : Fate::kRan;
 }
 
 }  // namespace lockstep::machine

@@ -1,9 +1,12 @@
 // What is known of a log's first run, for a replay that leaves out an operation and so meets other data.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "log/feed/roster.h"
 #include "node/data/keyspace/catalog.h"
-#include "node/machine/operation.h"
+#include "node/machine/runner.h"
 #include "node/machine/words.h"
 
 namespace lockstep::machine {
@@ -19,15 +22,38 @@ struct OperationId {
 void each_operation(const feed::Entry& entry, feed::Roster& roster,
                     Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit);
 std::optional<Fence> fence_in(const Operation& operation);
-bool flushes_scripts(const Operation& operation);
-// The detail of a place which says that the request with that version was turned down (withheld.h), and the reverse.
-Bytes notice_of(keyspace::Version turned_down);
-std::optional<keyspace::Version> notice_in(const Operation& operation);
+
+// A place which says that a request got OOM or NOSCRIPT (withheld.h).
+struct Notice {
+  keyspace::Version version = 0;
+  std::vector<uint32_t> steps;  // of a transaction that ran without them, in order. None if it had no effect at all
+};
+Notice notice_for(const Outcome& outcome);
+Bytes detail_of(const Notice& notice);
+std::optional<Notice> notice_in(View operation);
+
 // Whether that member's program, like 0.3.0, logs no notices, and fences that end no bounce without Fence::kNoBounce.
 bool is_vague(const feed::Roster& roster, feed::Incarnation member);
 
+bool calls_by_hash(const Step& step);
+std::optional<View> script_in(const Step& step);  // the source, if the command may store one
+
+// The last call by hash of each script, in some stretch of the log.
+class ScriptCalls {
+ public:
+  void note(const Request& request, keyspace::Version version);
+  bool awaits(const script::Digest& digest, keyspace::Version from) const;
+
+ private:
+  std::map<Bytes, keyspace::Version, std::less<>> last_;
+};
+
 // A request that bounced is in the log again, and one that did not is there once. So a replay that decided bounces
-// anew would double some writes and lose others. So would one that decided anew which find room.
+// anew would double some writes and lose others. So would one that decided anew which find room, or their script.
+//
+// Which scripts a replay happens to hold therefore decides nothing. A call that a notice names is refused. Any other
+// had found its script, and finds it again, because a replay stores each script that is called later as soon as a
+// request brings it, and forgets scripts only where the first run must have done so too.
 class Precedent {
  public:
   enum class Fate : uint8_t { kOpen, kRan, kBounced, kTurnedDown };
@@ -40,11 +66,23 @@ class Precedent {
 
   virtual ~Precedent() = default;
   virtual Fate fate_of(OperationId operation_id, const Attempt& attempt) const = 0;
-  // Whether it first ran behind a SCRIPT FLUSH that is now left out.
-  virtual bool follows_script_flush(OperationId operation_id) const = 0;
+  Rerun rerun_of(OperationId operation_id, keyspace::Version version, const Request& request) const;  // for kRan
   // If it is run.
   virtual void on_outcome(OperationId /*operation_id*/, const Attempt& /*attempt*/, const Outcome& /*outcome*/) {}
   virtual void on_entry_applied(Position /*position*/, keyspace::Skips& /*skips*/) {}
+
+ protected:
+  // Whether the request of that version, or a later one that is held to its fate, calls the script by its hash.
+  virtual bool awaits(const script::Digest& digest, OperationId operation_id, keyspace::Version version) const = 0;
+
+  void note(const Fence& fence, feed::Incarnation origin) { fenced_.insert({fence.bounced, origin, fence.connection}); }
+  void note(Notice notice) { notices_[notice.version] = std::move(notice.steps); }
+  void forget_fence(const Attempt& attempt) { fenced_.erase(attempt); }
+  Fate noted_fate_of(const Attempt& attempt) const;
+
+ private:
+  std::set<Attempt> fenced_;
+  std::map<keyspace::Version, std::vector<uint32_t>> notices_;
 };
 
 }  // namespace lockstep::machine

@@ -53,8 +53,9 @@ struct Request {
 
 // What became of a request, besides its reply. The views end with the call that passes it.
 struct Outcome {
-  std::span<const uint32_t> step_ends;  // where each step's reply ends, if a transaction ran; else empty
-  int database = 0;                     // selected at its end
+  std::span<const uint32_t> step_ends;      // where each step's reply ends, if a transaction ran; else empty
+  std::span<const uint32_t> refused_steps;  // of a transaction, for lack of room or of their script: see Withheld
+  int database = 0;                         // selected at its end
   std::optional<commands::Blocked> blocked;
   bool refused_as_full = false;          // no effect: the reply is OOM
   bool turned_down = false;              // no effect, for lack of room or of its script: see Withheld
@@ -72,6 +73,8 @@ struct Outcome {
   UnixMs time = 0;
   std::optional<Once> once;  // the request's
   const commands::ScriptTrace* trace = nullptr;
+
+  bool needs_notice() const { return turned_down || !refused_steps.empty(); }
 };
 
 // Told what was applied, from whichever node, between operations.

@@ -117,7 +117,21 @@ bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold
   return !cold;
 }
 
+void Runner::store_scripts(std::span<const View> sources) {
+  const cache::WorkLimit limit = txn_.limit();
+  txn_.lift_limit();
+  try {
+    for (const View source : sources) {
+      cache::Record record = txn_.find(catalog_.scripts, script::Digest::of(source).view());
+      if (!record.exists()) record.assign(source);
+    }
+  } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): with the limit lifted, the run is cold
+  }
+  txn_.restart_limit(limit);
+}
+
 keyspace::Context Runner::context_for(const Run& how) {
+  steps_to_refuse_ = how.rerun != nullptr ? how.rerun->refused_steps : std::span<const uint32_t>();
   return {.txn = txn_,
           .catalog = catalog_,
           .now = how.now,
@@ -127,9 +141,8 @@ keyspace::Context Runner::context_for(const Run& how) {
           .rng = Rng(how.seed),
           .writable = how.purpose == Purpose::kApply || is_dry(how.purpose),
           .dry = is_dry(how.purpose),
-          .full = how.full && !how.has_room,
-          .has_room = how.has_room,
-          .has_room_for_scripts = how.has_room_for_scripts,
+          .full = how.full && how.rerun == nullptr,
+          .has_room = how.rerun != nullptr,
           .events = how.events};
 }
 
@@ -169,6 +182,10 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
       if (!how.lists_named_keys) open_keys(*request);
       txn_.note_into(*how.footprint);
     }
+    if (how.rerun != nullptr) {
+      store_scripts(how.rerun->scripts);
+      context.keeps_scripts = request->transaction || request->once;
+    }
     const bool tethered = request->terms && catalog_.behaviour >= 3 && hides_keys(*request);
     if (tethered) {
       tether(*request, how.allows_links);
@@ -185,7 +202,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
     outcome.failed = !ran_through_;
-    outcome.turned_down = outcome.refused_as_full || (context.lacked && !request->transaction);
+    outcome.turned_down = outcome.refused_as_full || context.lacked;
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
@@ -343,7 +360,10 @@ void Runner::on_reply_growth(size_t bytes) {
 }
 
 void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
-  const absl::Cleanup ends = [this] { scripts_.end_operation(); };
+  const absl::Cleanup ends = [&] {
+    scripts_.end_operation();
+    context.must_lack = false;
+  };
   commands::Scope scope{.context = context,
                         .scripts = scripts_,
                         .privilege = request.privilege,
@@ -368,12 +388,17 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
   const auto written = [&] { return reply.mark().resp2 + reply.mark().resp3; };
   const size_t start = written();
   step_ends_.clear();
+  refused_steps_.clear();
   reply.array(request.steps.size());
   for (const Step& step : request.steps) {
+    const auto number = static_cast<uint32_t>(step_ends_.size());
+    context.must_lack = std::ranges::binary_search(steps_to_refuse_, number);
     ran_through_ &= commands::run(*step.command, step.args, scope, reply);
+    if (std::exchange(context.lacked, false)) refused_steps_.push_back(number);
     step_ends_.push_back(static_cast<uint32_t>(written() - start));
   }
   outcome.step_ends = step_ends_;
+  outcome.refused_steps = refused_steps_;
   outcome.database = scope.database;
 }
 

@@ -6,6 +6,12 @@
 
 namespace lockstep::machine {
 
+// What a request that has run is held to in a replay, besides having room (precedent.h).
+struct Rerun {
+  std::span<const uint32_t> refused_steps;
+  std::vector<View> scripts;  // the sources in it that are called by hash later: stored first, whatever it then does
+};
+
 class Runner {
  public:
   enum class Purpose : uint8_t {
@@ -24,9 +30,8 @@ class Runner {
     keyspace::Version version = 0;
     uint64_t seed = 0;
     bool full = false;
-    bool has_room = false;  // see keyspace::Context
-    bool has_room_for_scripts = false;
-    cache::Hold* hold = nullptr;  // of an earlier cold run
+    const Rerun* rerun = nullptr;  // if it has run before, on other data
+    cache::Hold* hold = nullptr;   // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;
     Spill* spill = nullptr;  // lets a lone read command with a long reply stream it, free of the work limit
@@ -75,6 +80,7 @@ class Runner {
  private:
   keyspace::Context context_for(const Run& how);
   void open_keys(const Request& request);
+  void store_scripts(std::span<const View> sources);
   void tether(const Request& request, bool allows_links);
   void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
@@ -103,6 +109,8 @@ class Runner {
   keyspace::KeyCounts counts_;
   keyspace::Stretch stretch_;
   std::vector<uint32_t> step_ends_;
+  std::vector<uint32_t> refused_steps_;
+  std::span<const uint32_t> steps_to_refuse_;
   std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced
 };
 

@@ -6,6 +6,8 @@ namespace lockstep::machine {
 namespace {
 
 constexpr size_t kBytesMax = kMiB;
+// Apply cannot wait for ever: a node with a long backlog takes no entries, and a full log may need its checkpoint.
+constexpr Duration kWaitMax = 400ms;
 
 size_t counted_bytes(View reply, const Outcome& outcome) {
   return outcome.turned_down ? 0 : reply.size() + outcome.step_ends.size_bytes();
@@ -13,21 +15,17 @@ size_t counted_bytes(View reply, const Outcome& outcome) {
 
 }  // namespace
 
-bool Withheld::take(uint32_t connection, uint64_t ticket, View reply, const Outcome& outcome, Outbox& outbox,
-                    Answer answer) {
+bool Withheld::take(uint32_t connection, uint64_t ticket, View reply, const Outcome& outcome, Outbox& outbox) {
   if (connection == 0) return false;  // no client's
   // A command that blocks is alone on its connection, which may only share its number with another.
-  if (!outcome.turned_down && (!holds(connection) || outcome.blocked)) return false;
-  if (bytes_ + counted_bytes(reply, outcome) > kBytesMax) {
-    while (holds(connection)) release(connection, answer);
-    return false;
-  }
+  if (!outcome.needs_notice() && (!holds(connection) || outcome.blocked)) return false;
   bytes_ += counted_bytes(reply, outcome);
-  if (outcome.turned_down) {
-    outbox.add_signal(Kind::kPlace, notice_of(outcome.version));
+  if (outcome.needs_notice()) {
+    outbox.add_signal(Kind::kPlace, detail_of(notice_for(outcome)));
     awaited_[outcome.version] = connection;
   }
   Reply held{ticket, Bytes(reply), {outcome.step_ends.begin(), outcome.step_ends.end()}, outcome};
+  held.outcome.refused_steps = {};
   held.outcome.once.reset();
   held.outcome.trace = nullptr;
   replies_[connection].push_back(std::move(held));
@@ -35,28 +33,37 @@ bool Withheld::take(uint32_t connection, uint64_t ticket, View reply, const Outc
 }
 
 // Notices come in the order of their requests.
-void Withheld::on_notice(keyspace::Version turned_down, Answer answer) {
-  const auto awaited = awaited_.find(turned_down);
-  if (awaited != awaited_.end()) release(awaited->second, answer);
+void Withheld::on_notice(keyspace::Version refused) {
+  full_at_.reset();
+  if (awaited_.contains(refused)) noticed_.push_back(refused);
 }
 
-void Withheld::release(uint32_t connection, Answer answer) {
+bool Withheld::release(Instant now, Answer answer, Lost lost) {
+  for (const keyspace::Version refused : std::exchange(noticed_, {})) release(refused, answer, answer);
+  if (bytes_ <= kBytesMax) return true;
+  if (!full_at_) full_at_ = now;
+  if (now - *full_at_ < kWaitMax) return false;
+  const auto doubt = [&](uint64_t ticket, View /*reply*/, const Outcome& /*outcome*/) { lost(ticket); };
+  while (bytes_ > kBytesMax) release(awaited_.begin()->first, doubt, answer);
+  return true;
+}
+
+void Withheld::release(keyspace::Version refused, Answer first, Answer rest) {
+  const uint32_t connection = awaited_.extract(refused).mapped();
   std::deque<Reply>& replies = replies_.at(connection);
-  awaited_.erase(replies.front().outcome.version);
   do {
     Reply reply = std::move(replies.front());
     replies.pop_front();
     reply.outcome.step_ends = reply.step_ends;
     bytes_ -= counted_bytes(reply.bytes, reply.outcome);
-    answer(reply.ticket, reply.bytes, reply.outcome);
-  } while (!replies.empty() && !replies.front().outcome.turned_down);
+    (reply.outcome.version == refused ? first : rest)(reply.ticket, reply.bytes, reply.outcome);
+  } while (!replies.empty() && !awaited_.contains(replies.front().outcome.version));
   if (replies.empty()) replies_.erase(connection);
 }
 
-void Withheld::abandon(Visitor<void(uint64_t ticket)> lost) {
-  awaited_.clear();
-  bytes_ = 0;
-  for (const auto& [connection, replies] : std::exchange(replies_, {})) {
+void Withheld::abandon(Lost lost) {
+  const Withheld before = std::exchange(*this, {});
+  for (const auto& [connection, replies] : before.replies_) {
     for (const Reply& reply : replies) lost(reply.ticket);
   }
 }

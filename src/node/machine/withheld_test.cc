@@ -9,6 +9,7 @@ namespace lockstep::machine {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::StartsWith;
 
 class WithheldReplies : public ::testing::Test {
  protected:
@@ -59,24 +60,48 @@ TEST_F(WithheldReplies, WaitForTheirOwnNoticesAndKeepTheirOrder) {
   EXPECT_THAT(commit(), ElementsAre("6 4"));
 }
 
-TEST_F(WithheldReplies, LeaveEarlyRatherThanFillTheMemory) {
-  send(1, "SET k " + Bytes(600 * kKiB, 'v'));
-  commit();
-  for (int round = 0; round < 2; ++round) {
+TEST_F(WithheldReplies, WaitBehindATransactionThatLackedAScript) {
+  testing::Parsed parsed({{"INCR", "n"}, testing::split(unknown_script)}, true);
+  parsed.request.connection = 1;
+  parsed.request.expires = Instant::max();
+  rig.submit(parsed.request, ++tickets);
+  EXPECT_THAT(commit(), ElementsAre());
+  EXPECT_THAT(commit(), ElementsAre(StartsWith("1 [1")));
+}
+
+class LargeWithheldReplies : public WithheldReplies {
+ protected:
+  LargeWithheldReplies() {
+    send(1, "SET k " + Bytes(600 * kKiB, 'v'));
+    commit();
+    rig.on_doubt = [this](uint64_t ticket) { answers.push_back(fmt::format("{} lost", ticket)); };
+  }
+
+  void send_too_much() {
     tickets = 0;
     for (const Bytes& command : {unknown_script, Bytes("GETEX k"), unknown_script, Bytes("GETEX k")}) send(1, command);
-    EXPECT_THAT(commit(), ElementsAre("1 -NOSCRIPT", "2 \"vvvvvvvv", "3 -NOSCRIPT", "4 \"vvvvvvvv"));
-    EXPECT_THAT(commit(), ElementsAre());
+    send(2, "INCR n");
+    world.run_for(1ms);
+    rig.receive(log);
+    world.run_for(100ms);
+  }
+};
+
+TEST_F(LargeWithheldReplies, HoldUpApplyRatherThanFillTheMemory) {
+  for (int round = 1; round <= 2; ++round) {
+    send_too_much();
+    EXPECT_THAT(answers, ElementsAre());
+    EXPECT_THAT(commit(),
+                ElementsAre("1 -NOSCRIPT", "2 \"vvvvvvvv", "3 -NOSCRIPT", "4 \"vvvvvvvv", fmt::format("5 {}", round)));
   }
 }
 
-// If its node died then, a replay that skips something would run the request.
-TEST_F(WithheldReplies, KnownFaultARefusalBeforeLargeRepliesLeavesWithoutItsNotice) {
-  send(1, "SET k " + Bytes(2 * kMiB, 'v'));
-  commit();
-  send(1, unknown_script);
-  send(1, "GETEX k");
-  if (!commit().empty()) GTEST_SKIP() << "known fault: it was answered in the first round";
+// If its node died now, a replay that skips something would run the request.
+TEST_F(LargeWithheldReplies, LeaveARefusalInDoubtIfItsNoticeDoesNotCome) {
+  send_too_much();
+  world.run_for(1s);
+  EXPECT_THAT(std::exchange(answers, {}), ElementsAre("1 lost", "2 \"vvvvvvvv", "5 1"));
+  EXPECT_THAT(commit(), ElementsAre("3 -NOSCRIPT", "4 \"vvvvvvvv"));
 }
 
 TEST_F(WithheldReplies, AreLostWithTheirCopy) {

@@ -65,7 +65,7 @@ void Node::go_past_skip() {
   if (refused_ || !usable() || !outbox_ || !foresight_ || foresight_->is_reading() || foresight_->has_gone_on()) return;
   if (applied() < received_ || replacing_ != Replacing::kNo || stepper_->pending()) return;
   machine::Machine& machine = copy_->machine();
-  if (const Status safe = foresight_->go_on(machine.state().catalog.capacity, machine.cache().total()); !safe.ok()) {
+  if (const Status safe = foresight_->go_on(machine.state().catalog, machine.cache()); !safe.ok()) {
     refused_ = true;
     return on_fatal_(safe);
   }

@@ -21,7 +21,4 @@ void flush_space(commands::Call& call, View container, keyspace::Space& space);
 Bytes wrong_function_use(resp::Args args);  // the error for too many arguments
 void refuse_kill(commands::Call& call);
 
-// Takes EVAL's arguments and stores its script, which it neither compiles nor runs. No client can name it.
-const commands::Command& script_keeper();
-
 }  // namespace lockstep::script

@@ -15,11 +15,9 @@ cache::Record stored(Call& call, const Digest& digest) {
   return call.txn().find(call.context().catalog.scripts, digest.view());
 }
 
-// `has_room` does not waive this, or a replay would find scripts that its first run lacked.
 bool has_room_for_evaluated(Call& call) {
   const keyspace::Catalog& catalog = call.context().catalog;
-  return call.context().has_room_for_scripts ||
-         !catalog.exceeds(call.txn(), catalog.scripts, keyspace::Share::kEvaluatedScripts);
+  return !call.context().full && !catalog.exceeds(call.txn(), catalog.scripts, keyspace::Share::kEvaluatedScripts);
 }
 
 Digest digest_of(Call& call, View source) {
@@ -46,7 +44,7 @@ template <bool kReadOnly>
 void eval(Call& call) {
   script::Invocation invocation = script::parse_invocation(call.args, kNotInteger);
   const Digest digest = digest_of(call, call.args[1]);
-  const bool keep = !kReadOnly && !call.context().full && has_room_for_evaluated(call);
+  const bool keep = !kReadOnly && has_room_for_evaluated(call);
   const Program& program = load(call, digest, call.args[1], keep);
   invocation.name = digest.view();
   run_with_flags(call, program, invocation, program.header.flags, kReadOnly);
@@ -59,7 +57,7 @@ void evalsha(Call& call) {
   if (!digest) refuse(kUnknown);
   script::Invocation invocation = script::parse_invocation(call.args, kNotInteger);
   const cache::Record record = stored(call, *digest);
-  if (!record.exists()) {
+  if (!record.exists() || call.context().must_lack) {
     call.context().lacked = true;
     refuse(kUnknown);
   }
@@ -70,19 +68,13 @@ void evalsha(Call& call) {
 
 void script_load(Call& call) {
   const Digest digest = digest_of(call, call.args[2]);
-  const bool is_new = !stored(call, digest).exists();
+  const bool is_new = !stored(call, digest).exists() || call.context().must_lack;
   load(call, digest, call.args[2], true);
   if (is_new && call.context().exceeds(call.context().catalog.scripts, keyspace::Share::kScripts)) {
     call.context().lacked = true;
     refuse("OOM scripts have used up their share of the cluster's capacity: SCRIPT FLUSH frees it");
   }
   call.reply.bulk(digest.view());
-}
-
-void keep_script(Call& call) {
-  cache::Record record = stored(call, digest_of(call, call.args[1]));
-  if (!record.exists() && has_room_for_evaluated(call)) record.assign(call.args[1]);
-  call.reply.ok();
 }
 
 void script_exists(Call& call) {
@@ -99,7 +91,10 @@ void script_show(Call& call) {
   call.reply.bulk(stored(call, *digest).value());
 }
 
-void script_flush(Call& call) { script::flush_space(call, "SCRIPT", call.context().catalog.scripts); }
+void script_flush(Call& call) {
+  if (call.context().keeps_scripts) return call.reply.ok();
+  script::flush_space(call, "SCRIPT", call.context().catalog.scripts);
+}
 
 void script_debug(Call& call) {
   if (!is_word(call.args[2], "no")) {
@@ -140,8 +135,3 @@ constexpr auto kCommands = std::to_array<Command>({
 Family eval_family() { return {"scripting", kCommands}; }
 
 }  // namespace lockstep::commands
-
-const lockstep::commands::Command& lockstep::script::script_keeper() {
-  static constexpr commands::Command kKeeper{"eval", commands::keep_script, -3, commands::kWrite, commands::kNoKeys};
-  return kKeeper;
-}

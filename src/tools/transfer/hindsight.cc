@@ -36,32 +36,35 @@ Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<mach
   std::map<machine::OperationId, keyspace::Version> versions;
   Rehearsal rehearsal{.skipped = skipped};
   machine::Operation operation;
-  const auto note = [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
+  const auto visit = [&](machine::OperationId operation_id, feed::Incarnation origin, View bytes) {
     ++state.version;
     if (skipped.contains(operation_id)) versions[operation_id] = state.version;
-    if (versions.empty() || !operation.decode(bytes)) return;
-    if (!first_script_flush_ && skipped.contains(operation_id) && machine::flushes_scripts(operation))
-      first_script_flush_ = operation_id;
+    if (operation_id.position < first_skipped_.position || !operation.decode(bytes)) return;
+    const bool is_vague = machine::is_vague(state.roster, origin);
+    for (const machine::OperationId& id : rehearsal.skipped) {
+      if (id.position > operation_id.position || operation.kind != machine::Kind::kRequest) break;
+      scarcities_[id].note(operation.request, bytes.size(), is_vague && id < operation_id);
+    }
+    if (versions.empty()) return;
+    calls_.note(operation.request, state.version);
     for (const auto& [id, version] : versions) {
       // A process that is older than the operation was not told to skip it.
       if (origin <= id.position && shows_past(operation, id, version)) rehearsal.skipped.erase(id);
     }
-    if (const auto version = machine::notice_in(operation)) turned_down_.insert(*version);
-    const bool is_vague = machine::is_vague(state.roster, origin);
+    if (const auto notice = machine::notice_in(bytes)) note(*notice);
     if (is_vague && operation.kind == machine::Kind::kRequest && operation_id > first_skipped_) {
       vague_origins_.insert(origin);
       rehearsal.to = operation_id.position;
     }
     const std::optional<machine::Fence> fence = machine::fence_in(operation);
     if (!fence || fence->bounced < versions.begin()->second) return;
-    const Attempt attempt{fence->bounced, origin, fence->connection};
-    fenced_.insert(attempt);
+    note(*fence, origin);
     if (!is_vague) return;
-    vague_.insert(attempt);
+    vague_.insert({fence->bounced, origin, fence->connection});
     rehearsal.to = operation_id.position;
   };
   const Status whole = read_log(errand, archive, [&](const feed::Entry& entry) {
-    machine::each_operation(entry, state.roster, note);
+    machine::each_operation(entry, state.roster, visit);
     return true;
   });
   for (const machine::OperationId& id : skipped) {
@@ -81,29 +84,32 @@ Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<mach
   rehearsal_ = std::move(rehearsal);
 }
 
-// A client hears of a request that had no effect only after its fence or notice. So any other ran or was never
-// answered.
 machine::Precedent::Fate Hindsight::fate_of(machine::OperationId operation_id, const Attempt& attempt) const {
-  if (rehearsal_ || operation_id < first_skipped_) return Fate::kOpen;
-  if (fenced_.contains(attempt)) return Fate::kBounced;
-  return turned_down_.contains(attempt.version) ? Fate::kTurnedDown : Fate::kRan;
+  return rehearsal_ || operation_id < first_skipped_ ? Fate::kOpen : noted_fate_of(attempt);
 }
 
-bool Hindsight::follows_script_flush(machine::OperationId operation_id) const {
-  return first_script_flush_ && *first_script_flush_ < operation_id;
+bool Hindsight::awaits(const script::Digest& digest, machine::OperationId /*operation_id*/,
+                       keyspace::Version version) const {
+  return calls_.awaits(digest, version);
 }
 
 void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) {
   if (!rehearsal_ || operation_id < first_skipped_ || outcome.bounced) return;
   const bool is_sure = rehearsal_->skipped.empty() || operation_id < *rehearsal_->skipped.begin();
-  if (vague_origins_.contains(attempt.origin) && outcome.turned_down) {
-    turned_down_.insert(attempt.version);
+  if (vague_origins_.contains(attempt.origin) && outcome.needs_notice()) {
+    note(machine::notice_for(outcome));
     if (!is_sure) doubt(operation_id, "which was refused here for lack of room or of its script");
   }
   if (vague_.contains(attempt)) {
-    fenced_.erase(attempt);
+    forget_fence(attempt);
     if (!is_sure) doubt(operation_id, "which the cluster may have put off and run later");
   }
+}
+
+void Hindsight::weigh(const keyspace::Catalog& catalog, const cache::Cache& cache) {
+  const machine::OperationId first = *rehearsal_->skipped.begin();
+  if (scarcities_[first].is_possible(catalog, cache))
+    doubt(first, "behind which the cluster may have refused writes for lack of room or of their script");
 }
 
 void Hindsight::doubt(machine::OperationId operation_id, View reason) {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "node/machine/scarcity.h"
 #include "tools/transfer/archive.h"
 
 namespace lockstep::transfer {
@@ -19,21 +20,23 @@ class Hindsight final : public machine::Precedent {
     std::set<machine::OperationId> skipped;  // those that no node is known to have run
   };
   const std::optional<Rehearsal>& rehearsal() const { return rehearsal_; }  // while it is due, a replay is taken for it
+  // With the rehearsal's copy just before the entry of the first operation that it skips.
+  void weigh(const keyspace::Catalog& catalog, const cache::Cache& cache);
   void end_rehearsal() { rehearsal_.reset(); }
 
   Status verdict() const;  // after the replay: a failure if a write may have fared otherwise than in the cluster
 
  private:
   Fate fate_of(machine::OperationId operation_id, const Attempt& attempt) const override;
-  bool follows_script_flush(machine::OperationId operation_id) const override;
+  bool awaits(const script::Digest& digest, machine::OperationId operation_id,
+              keyspace::Version version) const override;
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
   void doubt(machine::OperationId operation_id, View reason);
 
   machine::OperationId first_skipped_;
-  std::optional<machine::OperationId> first_script_flush_;  // of those skipped
-  std::set<Attempt> fenced_;
-  std::set<Attempt> vague_;  // of those
-  std::set<keyspace::Version> turned_down_;
+  machine::ScriptCalls calls_;
+  std::map<machine::OperationId, machine::Scarcity> scarcities_;
+  std::set<Attempt> vague_;  // named by fences
   std::set<feed::Incarnation> vague_origins_;
   std::optional<Rehearsal> rehearsal_;
   uint64_t doubts_ = 0;

@@ -51,14 +51,15 @@ void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& director
 
 class Replay final : private machine::Machine::Listener {
  public:
-  Replay(Errand& errand, const Archive& archive, const store::Options& store, machine::Precedent* precedent)
+  Replay(Errand& errand, const Archive& archive, const store::Options& store, Hindsight* hindsight)
       : errand_(errand),
         archive_(archive),
+        hindsight_(hindsight),
         memory_bytes_(store.memory_bytes),
         machine_(must(machine::Machine::open(errand.env(), must(store::open(errand.env(), store)), *this))),
         roster_(machine_->state().roster),
         received_(machine_->state().position) {
-    machine_->applier().follow(precedent);
+    machine_->applier().follow(hindsight);
   }
 
   void run(const RestoreOptions& options) {
@@ -82,6 +83,11 @@ class Replay final : private machine::Machine::Listener {
           "the nodes skipped operation {0}.{1}, and running it could lose or double later writes. Empty the directory, "
           "and give --skip {0}.{1} here too",
           id.position, id.index);
+    }
+    if (hindsight_ != nullptr && hindsight_->rehearsal() && !options.skipped.empty() &&
+        options.skipped.begin()->position == entry.position) {
+      await([&] { return machine_->state().position == received_; });
+      hindsight_->weigh(machine_->state().catalog, machine_->cache());
     }
     std::set<machine::OperationId> left_out = options.skipped;
     machine::each_operation(entry, roster_,
@@ -115,6 +121,7 @@ class Replay final : private machine::Machine::Listener {
 
   Errand& errand_;
   const Archive& archive_;
+  Hindsight* hindsight_;
   uint64_t memory_bytes_;
   std::unique_ptr<machine::Machine> machine_;
   feed::Roster roster_;

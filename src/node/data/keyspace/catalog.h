@@ -70,8 +70,7 @@ struct Skips {
     uint64_t position = 0;
     uint32_t index = 0;
     uint64_t horizon = 0;
-    bool flushes_scripts = false;
-    FIELDS(position, index, horizon, flushes_scripts)
+    FIELDS(position, index, horizon)
   };
   uint64_t known_from = 0;  // the first position that is wholly under behaviour 3, once there is one
   std::vector<Made> made;

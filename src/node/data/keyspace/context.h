@@ -37,11 +37,12 @@ struct Context {
   bool dry = false;       // it will be undone
   // A dry run of a lone command, which only has to meet its records: nothing will see its writes, so it may skip them.
   bool scouting = false;
-  bool full = false;      // the cluster is at its limit of stored data: commands that can add data are refused
-  bool met_full = false;  // one was, so the whole operation is undone: its OOM promises no effect
-  bool has_room = false;  // however much is stored, since it had when it first ran (machine/precedent.h)
-  bool has_room_for_scripts = false;  // likewise for those of EVAL, since a SCRIPT FLUSH is left out
-  bool lacked = false;  // a command was refused for want of its script, or of room for scripts or functions
+  bool full = false;           // the cluster is at its limit of stored data: commands that can add data are refused
+  bool met_full = false;       // one was, so the whole operation is undone: its OOM promises no effect
+  bool has_room = false;       // however much is stored, since it had when it first ran (machine/precedent.h)
+  bool keeps_scripts = false;  // through a SCRIPT FLUSH, which may not have taken effect then
+  bool lacked = false;         // the command was refused for want of its script, or of room in a share
+  bool must_lack = false;      // as it did when it first ran
   // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
   std::optional<cache::SpaceSize> room_for_removals;
   // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
@@ -55,7 +56,9 @@ struct Context {
   KeyCounts counts;
 
   UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached
-  bool exceeds(Space space, Share share) const { return !has_room && catalog.exceeds(txn, space, share); }
+  bool exceeds(Space space, Share share) const {
+    return must_lack || (!has_room && catalog.exceeds(txn, space, share));
+  }
   void note_removal(cache::SpaceSize total_before) {
     if (catalog.behaviour < 3) return;
     const cache::SpaceSize total = txn.total();

@@ -1,0 +1,187 @@
+// Replays that skip operations, against a model: each other write counts once if its reply said so, and else never.
+#include "node/machine/precedent.h"
+
+#include <gtest/gtest.h>
+
+#include "node/machine/foresight.h"
+#include "testing/machine_rig.h"
+
+namespace lockstep::machine {
+namespace {
+
+using testing::Words;
+
+constexpr uint64_t kDiskBytes = 256 * kKiB;  // so that EVAL keeps about six of the scripts
+constexpr int kScripts = 12;
+constexpr int kRequests = 400;
+constexpr View kCounter = "counter:";
+
+// Every command that is checked raises a counter of its own.
+class FirstRun {
+ public:
+  explicit FirstRun(uint64_t seed) : rng(seed), world(seed) {
+    rig_.outbox.add_signal(Kind::kUpgrade, serialize(kGiB));
+    rig_.on_proposal = [this](Bytes payload) { log.propose(std::move(payload)); };
+    rig_.on_reply = [this](uint64_t ticket, View reply) { on_reply(ticket, reply); };
+    commit();
+    for (int number = 0; number < kRequests; ++number) {
+      send(number);
+      if (rng.below(3) == 0) commit();
+    }
+    for (int rounds = 0; !unanswered_.empty() && rounds < 1000; ++rounds) commit();
+    EXPECT_TRUE(unanswered_.empty());
+  }
+
+  Rng rng;
+  sim::World world;
+  testing::WrittenLog log{kDiskBytes};
+  std::map<Bytes, bool> ran;  // by counter
+
+ private:
+  Bytes any_script() {
+    return fmt::format(
+        "if ARGV[1] and redis.call('EXISTS', 'switch') == 0 then error('off') end "
+        "return redis.call('INCR', KEYS[1]) -- {:>500}",
+        rng.below(kScripts));
+  }
+
+  Words any_command(int number) {
+    const Bytes counter = fmt::format("{}{}", kCounter, ++counters_);
+    const bool fills = number / 50 % 2 == 0;
+    const uint64_t draw = rng.below(100);
+    if (draw < 30) return {"EVALSHA", Bytes(script::Digest::of(any_script()).view()), "1", counter};
+    if (draw < 50) return {"EVAL", any_script(), "1", counter};
+    if (draw < 55) return {"EVAL", any_script(), "1", "unchecked", "fails while the switch is off"};
+    if (draw < 57) return {"EVAL", "( " + any_script(), "0"};
+    if (draw < 61) return {"SCRIPT", "LOAD", any_script()};
+    if (draw < 65) return {"SCRIPT", "FLUSH"};
+    if (draw < 69) return {"SETNX", "switch", "on"};
+    if (draw < 73) return {"DEL", "switch"};
+    if (draw < 82) return {"INCR", counter};
+    const Bytes filler = fmt::format("filler:{}", rng.below(12));
+    return fills ? Words{"SETRANGE", filler, "24000", "x"} : Words{"DEL", filler};
+  }
+
+  void send(int number) {
+    const bool transaction = rng.below(4) == 0;
+    std::vector<Words> commands(transaction ? 1 + rng.below(4) : 1);
+    for (Words& command : commands) command = any_command(number);
+    testing::Parsed parsed(commands, transaction);
+    const Bytes client = fmt::format("client:{}", rng.below(400));
+    if (rng.below(2) == 0) parsed.request.once = Once{client, static_cast<uint64_t>(number) + 1};
+    const keyspace::Watch watch{0, "switch", watched_at_, rig_.machine->state().time};
+    if (transaction && rng.below(3) == 0) {  // whether it runs may rightly change, but not what others do
+      parsed.request.watches = {&watch, 1};
+      commands.clear();
+    }
+    if (rng.below(10) == 0) watched_at_ = rig_.machine->state().version;
+    parsed.request.connection = 1 + rng.below(4);
+    parsed.request.expires = Instant::max();
+    unanswered_[number] = std::move(commands);
+    rig_.submit(parsed.request, number);
+  }
+
+  // No reply in a transaction has more than one line, but that of SCRIPT LOAD.
+  void on_reply(uint64_t ticket, View reply) {
+    const auto take_line = [&] { return std::exchange(reply, reply.substr(reply.find('\n') + 1)).front(); };
+    if (reply.starts_with('*')) take_line();
+    const auto sent = unanswered_.extract(ticket);
+    for (const Words& command : sent.mapped()) {
+      const char kind = reply.empty() ? '-' : take_line();
+      if (kind == '$') take_line();
+      if (command.back().starts_with(kCounter)) ran[command.back()] = kind == ':';
+    }
+  }
+
+  void commit() {
+    world.run_for(1ms);
+    rig_.play(log);
+  }
+
+  testing::MachineRig rig_{world, {}};
+  std::map<uint64_t, std::vector<Words>> unanswered_;
+  keyspace::Version watched_at_ = 0;
+  int counters_ = 0;
+};
+
+// Some requests, each with all its copies in the log. Their counters are then to stay unset.
+std::set<OperationId> choose_skips(FirstRun& first) {
+  std::map<OperationId, std::vector<Bytes>> requests;
+  feed::Roster roster;
+  Operation operation;
+  for (const feed::Entry& entry : first.log.entries) {
+    each_operation(entry, roster, [&](OperationId id, feed::Incarnation /*origin*/, View bytes) {
+      if (!operation.decode(bytes) || operation.kind != Kind::kRequest) return;
+      std::vector<Bytes>& counters = requests[id];
+      for (const Step& step : operation.request.steps) {
+        if (step.args.back().starts_with(kCounter)) counters.emplace_back(step.args.back());
+      }
+    });
+  }
+  std::set<OperationId> skipped;
+  for (uint64_t left = 1 + first.rng.below(20); left > 0; --left) {
+    const auto& [chosen, counters] = *std::next(requests.begin(), static_cast<int>(first.rng.below(requests.size())));
+    for (const auto& [id, others] : requests) {
+      if (id == chosen || (!counters.empty() && others == counters)) skipped.insert(id);
+    }
+    for (const Bytes& counter : counters) first.ran[counter] = false;
+  }
+  return skipped;
+}
+
+void replay(testing::MachineRig& rig, const testing::WrittenLog& log, const std::set<OperationId>& skipped, size_t to) {
+  Foresight foresight(rig.machine->state(), skipped);
+  for (const feed::Entry& entry : log.entries) foresight.read(entry, 1);
+  ASSERT_FALSE(foresight.is_reading());
+  rig.machine->applier().follow(&foresight);
+  rig.machine->applier().skip(skipped);
+  testing::WrittenLog part = log;
+  part.entries.resize(to);
+  rig.play(part);
+  rig.machine->applier().follow(nullptr);
+}
+
+class Replays : public ::testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Replays, ::testing::Range<uint64_t>(0, 30));
+
+TEST_P(Replays, GiveEveryOtherWriteTheFateThatItHad) {
+  FirstRun first(GetParam());
+  const std::set<OperationId> skipped = choose_skips(first);
+  Bytes announcements;
+  for (const OperationId& id : skipped) encode_signal(Kind::kPlace, Foresight::announcement_of(id), announcements);
+  first.log.propose(std::move(announcements));
+  const size_t end = first.log.entries.size();
+
+  testing::MachineRig steady(first.world, {});
+  replay(steady, first.log, skipped, end);
+  for (const auto& [counter, ran] : first.ran)
+    EXPECT_EQ(steady.read("GET " + counter), ran ? "\"1\"" : "nil") << counter;
+
+  testing::MachineRig restarted(first.world, {});
+  for (size_t to = 1 + first.rng.below(end / 2); to < end; to += 1 + first.rng.below(end / 2)) {
+    replay(restarted, first.log, skipped, to);
+    restarted.go_cold();
+  }
+  replay(restarted, first.log, skipped, end);
+  EXPECT_TRUE(restarted.checkpoint()->checkpoint() == steady.checkpoint()->checkpoint());
+}
+
+TEST(Notices, AreReadAsWrittenAndOtherTextIsIgnored) {
+  const auto read = [](const Bytes& detail) { return notice_in(static_cast<char>(Kind::kPlace) + detail); };
+  for (const Notice& notice : {Notice{7}, Notice{uint64_t{1} << 40, {0, 3, 100'000}}}) {
+    EXPECT_EQ(read(detail_of(notice))->version, notice.version);
+    EXPECT_EQ(read(detail_of(notice))->steps, notice.steps);
+  }
+  for (const char* detail : {"", "refused", "refused ", "refused x", "refused 7 ", "refused 7  1", "skip 7.1"})
+    EXPECT_FALSE(read(detail)) << detail;
+  Rng rng(1);
+  for (int round = 0; round < 10'000; ++round) {
+    Bytes detail = "refused ";
+    for (uint64_t left = rng.below(30); left > 0; --left) detail += "0123456789  -x"[rng.below(14)];
+    if (const std::optional<Notice> notice = read(detail))
+      EXPECT_EQ(notice->steps.size() + 1, std::ranges::count(detail, ' '));
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::machine
