@@ -192,7 +192,7 @@ bool Connection::next_request() {
   const Flow flow = mid_reply_ ? continue_reply() : dispatch(*this, clients_.arguments.views);
   first_try_ = flow == Flow::kDone || wait_ == Wait::kPause;
   if (flow == Flow::kDone) finish_request();
-  if (!late_pushes_.empty() && !defers_pushes()) stream().append(std::exchange(late_pushes_, {}));
+  if (!defers_pushes()) release_late_pushes();
   count_held_back();
   if (hands_over && clients_.memory.budget().crowded()) spool_output();
   return flow == Flow::kDone;
@@ -308,7 +308,7 @@ bool Connection::takes_push(size_t bytes, bool charged) {
   note_if_settled();
   const size_t behind = std::min(output_bytes(), std::exchange(pushed_bytes_, pushed_bytes_ + bytes));
   if (behind + bytes <= budget.total() / 2 && (charged || budget.fits(std::max(behind, bytes)))) return true;
-  if (queue_) queue_->drop_messages();
+  drop_messages();
   owes_write() ? leave() : evict();
   return false;
 }
@@ -322,22 +322,39 @@ void Connection::append_push(char first, View rest) {
   account();
 }
 
+void Connection::release_late_pushes() {
+  if (!late_pushes_.empty()) (late_messages_ ? outgoing() : stream()).append(std::exchange(late_pushes_, {}));
+  if (!late_messages_) return;
+  start_queue();
+  queue_->append(std::move(*std::exchange(late_messages_, nullptr)));
+}
+
+bool Connection::drop_messages() {
+  const bool had_late = std::exchange(late_messages_, nullptr) != nullptr;
+  return (queue_ && queue_->drop_messages()) || had_late;
+}
+
 void Connection::push(View message) {
   if (takes_push(message.size(), false)) append_push(message.front(), message.substr(1));
 }
 
+// Only shared messages can be dropped. So behind one, all are shared, or dropping would leave holes. They then pass the
+// replies to what is in flight, which comes later in the log.
 void Connection::push(Broadcast& message) {
   const size_t bytes = 1 + message.text().size();
   const char first = session_.protocol == resp::Protocol::kResp2 ? '*' : '>';
   // Bytes with a shared message behind them cannot be spooled.
   const bool may_need_spool = wrote_ && queue_ && queue_->tail().size() > Budget::kSmallBytes;
   const bool shares =
-      !may_need_spool && unanswered_.empty() && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes;
+      late_messages_ || (queue_ && queue_->has_messages()) ||
+      (!may_need_spool && unanswered_.empty() && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes);
   if (!takes_push(bytes, shares && message.kept())) return;
   if (!shares) return append_push(first, message.text());
-  outgoing() += first;
-  start_queue();
-  queue_->add(message.keep(clients_.memory));
+  if (may_need_spool) spool_output();
+  std::unique_ptr<PushQueue>& queue = late_messages_ || defers_pushes() ? late_messages_ : queue_;
+  if (!queue) queue = std::make_unique<PushQueue>();
+  queue->tail() += first;
+  queue->add(message.keep(clients_.memory));
   account();
 }
 
@@ -494,7 +511,7 @@ void Connection::shed() {
   if ((owes || may_spool()) && spool_output()) return account();
   if (unsent() > kUncountedBytes || queue_) {
     if (!owes) evict();
-    if (queue_ && queue_->drop_messages()) leave();
+    if (drop_messages()) leave();
     cornered_ = !may_spool();
   } else if (wait_ == Wait::kInput) {
     if (session_.transaction) session_.transaction->shed();

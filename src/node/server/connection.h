@@ -117,6 +117,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
   Duration waited();
   void restart_clock() { send_times_.restart(now()); }  // after a wait that the client asked for
+  bool awaits_reader() const { return wait_ == Wait::kDrain; }
   bool hung_up() const { return hung_up_ || phase_ != Phase::kOpen; }
   bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
   bool is_leaving() const { return leaving_; }
@@ -142,7 +143,10 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool unblock(bool with_error) { return job_ && job_->unblock(with_error); }
   uint64_t received_bytes() const { return inbox_.received(); }
   size_t input_bytes() const { return inbox_.rest().size(); }
-  size_t output_bytes() const { return unsent() + unanswered_.held_back_bytes() + late_pushes_.size(); }
+  size_t output_bytes() const {
+    return unsent() + unanswered_.held_back_bytes() + late_pushes_.size() +
+           (late_messages_ ? late_messages_->bytes() : 0);
+  }
   size_t held_bytes() const { return charged_bytes_; }
 
   // For Clients.
@@ -195,6 +199,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   // A pinned read's reply may be older than a push that invalidates it, and may go out in parts.
   bool defers_pushes() const { return answer_ || waiter_.is_pinned(); }
   void append_push(char first, View rest);
+  void release_late_pushes();
+  bool drop_messages();
   void keep_input();
   void run_requests();
   bool is_pressed();
@@ -277,9 +283,10 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Refusals refusals_;
   Session session_;
 
-  std::unique_ptr<PushQueue> queue_;  // it goes out behind the socket's output
-  std::unique_ptr<PushQueue> draft_;  // the parts so far of the first request's reply
-  Bytes late_pushes_;                 // to follow the first request's reply
+  std::unique_ptr<PushQueue> queue_;          // it goes out behind the socket's output
+  std::unique_ptr<PushQueue> draft_;          // the parts so far of the first request's reply
+  Bytes late_pushes_;                         // to follow the first request's reply
+  std::unique_ptr<PushQueue> late_messages_;  // and these follow those
   uint64_t barrier_ = 0;
   uint64_t barrier_until_ = 0;     // an offset in the inbox
   uint64_t time_asked_until_ = 0;  // likewise

@@ -22,7 +22,8 @@ Delivery::Delivery(io::Loop& loop, PubSub& pubsub, size_t queue_bytes_max)
       alarm_(loop.alarm([this] { next_slice(); })),
       steps_max_(kSliceSteps) {}
 
-void Delivery::on_events(std::span<const keyspace::Event> events, uint32_t notified) {
+void Delivery::on_events(std::span<const keyspace::Event> events, uint32_t notified, uint64_t barrier_passed) {
+  barrier_passed_ = barrier_passed;
   for (const keyspace::Event& event : events) {
     if (event.kind == keyspace::kMessage) {
       publish(TopicKind::kChannel, event.subject, event.text);
@@ -46,8 +47,9 @@ void Delivery::publish(TopicKind kind, View channel, View text) {
   steps_max_ += kMessageSteps;
   work_off_queue();
   const uint64_t number = next_number_++;
-  if (queue_.empty() && deliver({number, kind, channel, text})) return;
-  queue_bytes_ += queue_.emplace_back(Queued{number, kind, Bytes(channel), Bytes(text), loop_.now()}).bytes();
+  if (queue_.empty() && deliver({number, kind, channel, text, barrier_passed_})) return;
+  queue_bytes_ +=
+      queue_.emplace_back(Queued{number, kind, Bytes(channel), Bytes(text), loop_.now(), barrier_passed_}).bytes();
   if (queue_bytes_ > queue_bytes_max_ && queue_.size() > 1) close_all_concerned();
 }
 
@@ -74,14 +76,17 @@ void Delivery::push(const Message& message, TopicKind kind, View topic) {
   steps_ += subscribers.size() * (kPushSteps + bytes.size() / kBytesPerStep);
   Broadcast broadcast(std::move(bytes));
   for (const auto& [id, subscriber] : subscribers) {
-    if (message.number >= subscriber.first_message) subscriber.connection->push(broadcast);
+    if (message.number < subscriber.first_message) continue;
+    // It could be wrong to send this one, and wrong to leave it out.
+    const bool doubtful = message.barrier < subscriber.connection->session().subscribed_by;
+    doubtful ? subscriber.connection->leave() : subscriber.connection->push(broadcast);
   }
 }
 
 void Delivery::work_off_queue() {
   for (; !queue_.empty(); queue_.pop_front()) {
     const Queued& first = queue_.front();
-    if (!deliver({first.number, first.kind, first.channel, first.text})) return;
+    if (!deliver({first.number, first.kind, first.channel, first.text, first.barrier})) return;
     queue_bytes_ -= first.bytes();
   }
 }

@@ -16,7 +16,7 @@ class Delivery {
   Delivery(io::Loop& loop, PubSub& pubsub, size_t queue_bytes_max);
 
   // Publishes the messages among them, and the keyspace notifications that `notified` selects.
-  void on_events(std::span<const keyspace::Event> events, uint32_t notified);
+  void on_events(std::span<const keyspace::Event> events, uint32_t notified, uint64_t barrier_passed);
   uint64_t next_message() const { return next_number_; }
 
  private:
@@ -25,6 +25,7 @@ class Delivery {
     TopicKind kind = TopicKind::kChannel;
     View channel;
     View text;
+    uint64_t barrier = 0;  // that had passed when it was applied
   };
   struct Queued {
     uint64_t number = 0;
@@ -32,6 +33,7 @@ class Delivery {
     Bytes channel;
     Bytes text;
     Instant since;
+    uint64_t barrier = 0;
 
     size_t bytes() const { return sizeof(Queued) + channel.size() + text.size(); }
   };
@@ -53,6 +55,7 @@ class Delivery {
   size_t queue_bytes_ = 0;
   PatternSearch search_;  // for the first queued message
   uint64_t next_number_ = 0;
+  uint64_t barrier_passed_ = 0;
   uint64_t steps_ = 0;  // in this slice
   uint64_t steps_max_;
 };

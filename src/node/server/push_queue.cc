@@ -34,6 +34,7 @@ void PushQueue::append(PushQueue other) {
   std::ranges::move(other.pieces_, std::back_inserter(pieces_));
   tail_.empty() ? tail_.swap(other.tail_) : void(tail_.append(other.tail_));
   own_bytes_ += other.own_bytes_;
+  shared_bytes_ += other.shared_bytes_;
   stowed_bytes_ += other.stowed_bytes_;
 }
 

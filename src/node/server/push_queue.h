@@ -45,7 +45,7 @@ class PushQueue {
 
   Bytes& tail() { return tail_; }  // for its own bytes
   void add(std::shared_ptr<const Bytes> message);
-  void append(PushQueue other);  // which has sent nothing, and has no messages or packs
+  void append(PushQueue other);  // which has sent nothing, and has no packs
   // Moves its own bytes there, where many lie together. Returns whether it moved any.
   bool move_to(Spool& spool, const std::function<void()>& wake);
   // Compresses its latest bytes, once there are enough. Refusals take next to no room then, and equal ones none.
@@ -56,6 +56,7 @@ class PushQueue {
   void send(io::Socket& socket, size_t piece_bytes);
 
   bool empty() const { return pieces_.empty() && tail_.empty(); }
+  bool has_messages() const { return shared_bytes_ > 0; }
   bool damaged() const { return !pieces_.empty() && pieces_.front().spooled && pieces_.front().spooled->damaged(); }
   bool awaits_disk() const { return !pieces_.empty() && pieces_.front().spooled && pieces_.front().spooled->busy(); }
   size_t bytes() const { return shared_bytes_ + stowed_bytes_ + own_bytes_ + tail_.size() - sent_bytes_; }

@@ -12,6 +12,13 @@ bool RollCall::answered(feed::Incarnation node, const Round& round) const {
   return node == backend_.incarnation() || (found != answers_.end() && found->second >= round.position);
 }
 
+bool RollCall::claim_question(Duration period) {
+  const Instant now = loop_.now();
+  if (now - std::max(latest_.began, claimed_at_) < period) return false;
+  claimed_at_ = now;
+  return true;
+}
+
 void RollCall::on_question(feed::Incarnation origin) {
   const Round round{backend_.shown(), loop_.now()};
   if (origin == backend_.incarnation()) latest_own_ = round;

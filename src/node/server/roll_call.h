@@ -21,6 +21,9 @@ class RollCall {
   const Round& latest_own() const { return latest_own_; }
   bool answered(feed::Incarnation node, const Round& round) const;  // this node always has
 
+  // Whether to ask once more: only if no node has asked, and nobody here has been told to, for so long.
+  bool claim_question(Duration period);
+
   void on_question(feed::Incarnation origin);
   void on_answer(feed::Incarnation origin, Position question);
 
@@ -30,6 +33,7 @@ class RollCall {
   std::unique_ptr<io::Alarm> alarm_;
   Round latest_;
   Round latest_own_;
+  Instant claimed_at_;
   std::map<feed::Incarnation, Position> answers_;
 };
 

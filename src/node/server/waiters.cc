@@ -52,7 +52,14 @@ void Waiters::Local::listen(int database, const std::vector<Bytes>& keys) {
 }
 
 void Waiters::Local::give_turn() {
-  if (!std::exchange(turn_, true)) connection_.wake();
+  if (std::exchange(turn_, true)) return;
+  turn_since_ = waiters_.loop_.now();
+  connection_.wake();
+}
+
+// It cannot try while its client does not read what it has been sent.
+bool Waiters::Local::neglects_turn(Instant now) const {
+  return connection_.in_flight() == 0 && (connection_.awaits_reader() || now - turn_since_ >= kGrace);
 }
 
 Waiters::Waiters(io::Loop& loop, machine::Backend& backend, Announcer& announcer, size_t bytes_max)
@@ -90,13 +97,16 @@ void Waiters::on_attempt(feed::Incarnation origin, const Attempt& attempt, const
     local->second->turn_ = false;
     local->second->attempt_.absent.clear();
   }
+  // XREAD under ONCE takes nothing, and what one such reader does not find, another may.
+  const bool listens = attempt.kind == keyspace::kStream && attempt.group.empty();
+  if (listens && name.first != kHere) return;
+  const Queue like{.kind = attempt.kind, .group = attempt.group, .listeners = listens};
   // Another node's waiter that is not noted loses its seniority here, and nothing else.
-  if (!add(name, {.kind = attempt.kind, .group = attempt.group}, outcome.database, outcome.blocked->keys) &&
-      name.first == kHere) {
+  if (!add(name, like, outcome.database, outcome.blocked->keys) && name.first == kHere) {
     locals_.at(attempt.waiter)->lacks_room_ = true;
     announcer_.depart(attempt.waiter);
   }
-  if (const auto found = waiters_.find(name); found != waiters_.end()) {
+  if (const auto found = waiters_.find(name); found != waiters_.end() && !listens) {
     for (const auto& [place, queue] : found->second.queues) queue->ready_since.reset();
   }
 }
@@ -247,9 +257,9 @@ bool Waiters::give_turn(const Queue& queue, Instant now) {
     Local& local = *locals_.at(name.second);
     if (!local.turn_) local.attempt_.absent = ahead;
     local.give_turn();
-    if (!queue.listeners) return true;
+    if (!queue.listeners && !local.neglects_turn(now)) return true;
   }
-  return false;
+  return !queue.listeners;
 }
 
 }  // namespace lockstep::server

@@ -2,7 +2,7 @@
 //
 // Nothing is ever popped for a waiter: it runs its command again when it thinks that its turn has come, so one that has
 // died takes nothing with it. Every node sees each try in the log and keeps the same queue, oldest first. When a key
-// gets data the oldest waiter tries; if it has not done so after a grace period, the next node's waiter goes ahead.
+// gets data the oldest waiter tries; if it has not done so after a grace period, the next one goes ahead.
 #pragma once
 
 #include <array>
@@ -39,12 +39,14 @@ class Waiters {
    private:
     friend class Waiters;
     void give_turn();
+    bool neglects_turn(Instant now) const;
 
     Waiters& waiters_;
     Connection& connection_;
     Attempt attempt_;
     std::optional<uint64_t> once_;  // a hash of its id and number
     bool turn_ = true;
+    Instant turn_since_;
     bool lacks_room_ = false;
   };
 

@@ -35,6 +35,35 @@ TEST_F(ThreeNodes, WaitersAreServedOldestFirst) {
   EXPECT_EQ(front_.node(1).submitted, 3) << "a waiter tries only when there is something for it";
 }
 
+TEST_F(ThreeNodes, AWaiterThatDoesNotReadHoldsUpNobodyOnItsNode) {
+  Client& stalled = front_.connect(0);
+  stalled("HELLO 3; SUBSCRIBE news");
+  stalled.send("BLPOP q 0");
+  stalled.receive(1, 10ms);
+  stalled.stop_reading();
+  Client& second = block(0, "BLPOP q 0");
+  for (int i = 0; i < 300; ++i) other_("PUBLISH news " + Bytes(10'000, 'x'));
+  EXPECT_EQ(other_("RPUSH q a b"), "2");
+  EXPECT_EQ(second.receive(1, 1s), R"(["q", "a"])");
+  stalled.stop_reading(false);
+  EXPECT_THAT(stalled.receive(301), ::testing::EndsWith(R"(["q", "b"])"));
+}
+
+TEST_F(ThreeNodes, StreamReadersUnderOnceDoNotWaitForEachOther) {
+  for (const size_t node : {0, 1}) block(node, fmt::format("ONCE far{} 1 XREAD BLOCK 0 STREAMS s 100-0", node));
+  Client& near = block(1, "ONCE near 1 XREAD BLOCK 0 STREAMS s 0-0");
+  other_("XADD s 5-0 f v");
+  EXPECT_THAT(near.receive(1, kAtOnce), HasSubstr("5-0"));
+}
+
+TEST_F(ThreeNodes, WaitCountsANodeThatWasAwayWhenItBegan) {
+  front_.node(0).condition = feed::NodeState::kCatchingUp;
+  other_.send("SET a 1; WAIT 2 0");
+  EXPECT_EQ(other_.receive(2, 3s), "OK");
+  front_.node(0).condition = feed::NodeState::kServing;
+  EXPECT_EQ(other_.receive(1, 3s), "2");
+}
+
 TEST_F(ThreeNodes, ANewcomerDoesNotSnatchWhatAWaiterIsAboutToClaim) {
   Client& first = block(0, "BLPOP q 0");
   Client& second = block(1, "BLPOP q 0");

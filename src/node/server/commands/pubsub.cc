@@ -16,25 +16,6 @@ void confirm(Call& call, Kind kind, std::optional<View> topic) {
   reply.integer(kind == Kind::kShardChannel ? count(kind) : count(Kind::kChannel) + count(Kind::kPattern));
 }
 
-// The wait of a command that must see, or be seen by, what other nodes have announced.
-struct CensusJob final : Job {
-  explicit CensusJob(bool through_log) : logged(through_log) {}
-
-  const bool logged;  // a place in the log also follows the notes that are still on their way; a barrier does not
-  std::optional<Census::Advance> advance;
-};
-
-template <void (*Run)(Call&)>
-Flow run_when_current(Call& call, const CensusJob& job) {
-  const std::optional<Answer> answer = call.connection.ask(call.request(), {.strict = true, .logged = job.logged});
-  if (!answer) return Flow::kLater;
-  if (answer->failed()) return call.forward(*answer);
-  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, *call.session.tally, false);
-  call.run(Run);
-  stopwatch.stop(call, false);
-  return Flow::kDone;
-}
-
 template <Kind Which>
 void subscribe(Call& call) {
   const resp::Args topics = call.args.subspan(1);
@@ -45,24 +26,98 @@ void subscribe(Call& call) {
   }
 }
 
-// The other nodes count the subscriber before it is told that it is one. And a node that lags, or replays the log after
-// a restart, must not show it old messages. A pipeline does not wait for the log once a command.
+template <void (*Run)(Call&)>
+Flow run_timed(Call& call) {
+  Diagnostics::Stopwatch stopwatch(call.clients.diagnostics, *call.session.tally, false);
+  call.run(Run);
+  stopwatch.stop(call, false);
+  return Flow::kDone;
+}
+
+// Libraries subscribe again as they reconnect, once, and expect no refusal. So a node that cannot place a subscription
+// in the log takes it all the same, and Delivery closes the connection if a message comes before it has been placed.
 template <Kind Which>
-Flow announce_and_subscribe(Call& call) {
-  if (call.connection.has_job()) return run_when_current<subscribe<Which>>(call, call.connection.job<CensusJob>(false));
-  const resp::Args topics = call.args.subspan(1);
-  call.clients.census.check_room(topics);
-  auto& job = call.connection.job<CensusJob>(!call.more_has_arrived() && !call.clients.write_refusal());
-  if (job.logged) {
+Flow subscribe_unplaced(Call& call) {
+  call.session.subscribed_by = call.clients.backend.request_barrier();
+  return run_timed<subscribe<Which>>(call);
+}
+
+// A node that lags, or replays the log after a restart, must not show a subscriber old messages. So the subscription
+// takes effect at a place in the log, and the note by which other nodes count it follows that place at once. A pipeline
+// waits only for a barrier, and not for the log once a command.
+template <Kind Which>
+class SubscribeJob final : public Job {
+ public:
+  explicit SubscribeJob(const Call& call)
+      : connection_(call.connection),
+        command_(call.command),
+        words_(call.args.begin(), call.args.end()),
+        words_bytes_(Transaction::weight_of(call.args)),
+        logged_(!call.more_has_arrived() && !call.clients.write_refusal()) {}
+
+  size_t held_bytes() const override { return words_bytes_ + confirmations_.size(); }
+
+  void on_answer(const Answer& answer) override {
+    advance_.reset();
+    if (answer.failed()) return;
+    const std::vector<View> args(words_.begin(), words_.end());
+    Call call{connection_, connection_.clients(), connection_.session(), args, command_};
+    call.inside = &confirmations_;
+    try {
+      run_timed<subscribe<Which>>(call);
+    } catch (const CommandError& error) {
+      call.reply().error(error.text);
+    }
+  }
+
+  Flow resume(Call& call) {
+    const std::optional<Answer> answer = connection_.ask(call.request(), {.strict = true, .logged = logged_});
+    if (!answer) {
+      if (logged_ && connection_.awaits_answer()) announce(call);
+      return Flow::kLater;
+    }
+    if (!answer->failed()) {
+      connection_.stream().append(confirmations_);
+      return Flow::kDone;
+    }
+    if (connection_.bars_writes()) connection_.leave();  // by a refusal that its client does not hear
+    return subscribe_unplaced<Which>(call);
+  }
+
+ private:
+  void announce(Call& call) {
     const std::set<View>& held = call.clients.pubsub.topics_of(call.session.id, Which);
     std::vector<Bytes> added;
-    for (const View topic : topics) {
+    for (const View topic : call.args.subspan(1)) {
       if (!held.contains(topic)) added.emplace_back(topic);
     }
-    job.advance.emplace(call.clients.census, Which, std::move(added));
+    advance_.emplace(call.clients.census, Which, std::move(added));
   }
-  return run_when_current<subscribe<Which>>(call, job);
+
+  Connection& connection_;
+  const commands::Command* command_;
+  const std::vector<Bytes> words_;
+  const size_t words_bytes_;
+  const bool logged_;
+  std::optional<Census::Advance> advance_;
+  Bytes confirmations_;
+};
+
+template <Kind Which>
+Flow announce_and_subscribe(Call& call) {
+  if (!call.connection.has_job()) {
+    call.clients.census.check_room(call.args.subspan(1));
+    if (call.connection.read_refusal()) return subscribe_unplaced<Which>(call);
+  }
+  return call.connection.job<SubscribeJob<Which>>(call).resume(call);
 }
+
+// The wait of a command that must see what other nodes have announced.
+struct QueryJob final : Job {
+  explicit QueryJob(bool through_log) : logged(through_log) {}
+
+  const bool logged;  // a place in the log also follows the notes that are still on their way; a barrier does not
+};
 
 template <Kind Which>
 Handler subscription(View name) {
@@ -78,7 +133,10 @@ Handler query(View name) {
     if (!call.connection.has_job() && call.clients.census.is_recovering() && !call.connection.read_refusal())
       return call.connection.wait_in_time(Wait::kProgress, "this node has yet to learn of the others' subscribers");
     const bool through_log = !call.clients.write_refusal() && call.connection.waited() < kWriteWaitMax / 2;
-    return run_when_current<Run>(call, call.connection.job<CensusJob>(through_log));
+    const bool logged = call.connection.job<QueryJob>(through_log).logged;
+    const std::optional<Answer> answer = call.connection.ask(call.request(), {.strict = true, .logged = logged});
+    if (!answer) return Flow::kLater;
+    return answer->failed() ? call.forward(*answer) : run_timed<Run>(call);
   };
   return handler;
 }

@@ -27,6 +27,7 @@ std::optional<std::vector<feed::Member>> RollJob::gather(Call& call, Flow& flow)
     flow = call.connection.refuse(*cause);
     return std::nullopt;
   }
+  if (plan_.blocking) repeat_question(call.clients);
   const auto silent = [&](const feed::Member& member) {
     return !plan_.roll_call->answered(member.incarnation, *round_);
   };
@@ -41,6 +42,17 @@ std::optional<std::vector<feed::Member>> RollJob::gather(Call& call, Flow& flow)
   return std::move(plan_.asked);
 }
 
+// A node answers only what it applies while it serves, and one that has started again is a new member. An answer to a
+// later question counts for this one too.
+void RollJob::repeat_question(Clients& clients) {
+  constexpr Duration kPeriod = 500ms;
+  const Instant now = clients.loop.now();
+  if (now - asked_at_ < kPeriod) return;
+  asked_at_ = now;
+  plan_.asked = clients.backend.members();
+  if (plan_.roll_call->claim_question(kPeriod)) clients.announcer.post(plan_.question);
+}
+
 bool RollJob::begin(Call& call, Flow& flow) {
   io::Loop& loop = call.clients.loop;
   round_ = plan_.reuse;
@@ -51,6 +63,7 @@ bool RollJob::begin(Call& call, Flow& flow) {
     if (!answer || answer->failed()) return false;
     round_ = plan_.roll_call->latest_own();
   }
+  asked_at_ = loop.now();
   const Duration limit = plan_.limit == Duration::zero() ? kForever : std::min(plan_.limit, kForever);
   if (const Duration left = limit - (loop.now() - round_->began); left > Duration::zero()) alarm_->after(left);
   return true;

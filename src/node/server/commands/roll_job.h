@@ -17,7 +17,7 @@ class RollJob final : public Job {
     Duration limit = kAnswerTime;          // 0: none
     size_t enough = SIZE_MAX;              // answers of other nodes
     std::optional<RollCall::Round> reuse;  // in place of asking
-    bool blocking = false;                 // the client asked to wait
+    bool blocking = false;                 // the client asked to wait, also for nodes that are away now
   };
   // The job of the running command, which makes its plan on the first try.
   static RollJob& of(Call& call, Visitor<Plan()> plan) { return call.connection.job<RollJob>(call, plan); }
@@ -35,9 +35,11 @@ class RollJob final : public Job {
 
  private:
   bool begin(Call& call, Flow& flow);
+  void repeat_question(Clients& clients);
 
   Plan plan_;
   int rounds_ = 1;
+  Instant asked_at_;
   std::unique_ptr<io::Alarm> alarm_;
   std::optional<RollCall::Round> round_;
 };
