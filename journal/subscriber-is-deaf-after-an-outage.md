@@ -22,3 +22,6 @@ than the subscription or not, and it would be wrong either to send it or to leav
 **Cost.** On a busy channel such a subscriber is closed once or more before its node serves.
 
 **Tests.** `Outage.*` and `Messages.ASubscriptionThatTheLogNeverAnswersIsNotRefused`. In the tester's script ioredis, node-redis and redis-py now hear on after all four faults.
+
+The simulator took any refusal of `SUBSCRIBE`, and no close of a subscriber but after a snapshot, so 109 of 200 seeds failed on the new close. It now allows that
+close where it used to allow the refusal, and more narrowly: before the first message, if the node did not serve or did not answer in time.

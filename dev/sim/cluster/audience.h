@@ -1,5 +1,6 @@
 // A subscriber on each node, and a publisher of rising numbers. A subscriber gets each once and in order, and is closed
-// only if its node has taken over another's data meanwhile.
+// only if its node has taken over another's data meanwhile, or before its first message if its node could not place it
+// in the log.
 #pragma once
 
 #include "sim/cluster/connection.h"
@@ -16,6 +17,7 @@ class Audience {
   struct Subscriber {
     std::optional<Connection> connection;
     int64_t last = 0;
+    bool unplaced = false;
   };
 
   void subscribe(Subscriber& subscriber, size_t node);
