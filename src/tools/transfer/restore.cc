@@ -12,6 +12,7 @@ namespace lockstep::transfer {
 namespace {
 
 constexpr size_t kBacklogBytesMax = 8 * kMiB;
+constexpr Duration kStuckForRoom = 3s;
 
 void check_range(const Archive& archive, const RestoreOptions& options) {
   if (int{options.position.has_value()} + int{options.time.has_value()} + int{options.before.has_value()} > 1) {
@@ -56,10 +57,12 @@ class Replay final : private machine::Machine::Listener {
         archive_(archive),
         hindsight_(hindsight),
         memory_bytes_(store.memory_bytes),
+        disk_bytes_max_(store.disk_bytes),
         machine_(must(machine::Machine::open(errand.env(), must(store::open(errand.env(), store)), *this))),
         roster_(machine_->state().roster),
         received_(machine_->state().position) {
     machine_->applier().follow(hindsight);
+    fit_disk();
   }
 
   void run(const RestoreOptions& options) {
@@ -112,8 +115,23 @@ class Replay final : private machine::Machine::Listener {
     errand_.wait([&] {
       must(damage_);
       machine_->set_memory(memory_bytes_ / 4 * 3);
+      fit_disk();
       return reached();
     });
+  }
+
+  // The store keeps to the smallest --disk that the cluster had at this point, unless the data needs more.
+  void fit_disk() {
+    const uint64_t capacity = std::min(machine_->state().catalog.capacity.stored_bytes, disk_bytes_max_ / 2);
+    const uint64_t bytes = std::max(2 * capacity, machine_->cache().stored_bytes() / 17 * 32);
+    const store::Usage usage = machine_->usage();
+    if (std::exchange(written_bytes_, usage.bytes_written) != usage.bytes_written || !usage.short_of_disk) {
+      moved_at_ = errand_.now();
+    } else if (errand_.now() - moved_at_ > kStuckForRoom) {
+      more_disk_bytes_ += (bytes + more_disk_bytes_) / 4;
+      moved_at_ = errand_.now();
+    }
+    machine_->store().leave_room(disk_bytes_max_ - std::min(disk_bytes_max_, bytes + more_disk_bytes_));
   }
 
   void on_rest() override { errand_.wake(); }
@@ -123,6 +141,10 @@ class Replay final : private machine::Machine::Listener {
   const Archive& archive_;
   Hindsight* hindsight_;
   uint64_t memory_bytes_;
+  uint64_t disk_bytes_max_;
+  uint64_t more_disk_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  Instant moved_at_;  // the store was last seen to write, or to have room
   std::unique_ptr<machine::Machine> machine_;
   feed::Roster roster_;
   Position received_;
