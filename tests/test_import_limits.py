@@ -74,3 +74,22 @@ def test_a_library_that_the_cluster_cannot_hold_changes_nothing(importing, redis
     refused = run()
     assert refused.returncode == 1 and "name=large" in refused.stderr
     assert cluster.client()("KEYS", "*") == [b"mine"]
+
+
+def test_an_import_that_others_leave_no_room_says_so_and_can_be_finished(make_cluster, redis_server):
+    cluster, source = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"]), redis_server.client()
+    others = {f"other:{number}": os.urandom(1_000_000) for number in range(20)}
+    for key, value in others.items():
+        wait_until(lambda: cluster.client()("SET", key, value))
+    for key in range(20):
+        source("RPUSH", key, *(os.urandom(10_000) for _ in range(100)))
+    source("SAVE")
+    command = ("import", "--from", redis_server.directory / "dump.rdb", "--to", addresses(cluster), "--replace")
+    stopped = lockstep(*command)
+    assert stopped.returncode == 1 and "imported" not in stopped.stdout
+    assert "OOM" in stopped.stderr and "incomplete" in stopped.stderr and "again with --replace" in stopped.stderr
+    for key, value in others.items():
+        assert wait_until(lambda: cluster.client()("STRICT", "GET", key)) == value
+    wait_until(lambda: cluster.client()("DEL", *others) >= 0)
+    lockstep(*command, check=True)
+    assert held(cluster) == contents(source)

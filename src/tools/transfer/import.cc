@@ -210,8 +210,16 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader
   if (options.flush) flush(*uploader, share);
   Pass load(errand, file, name);
   Loader loader(errand, options, load, inspector, options.replace || share);
-  load.run(loader);
-  loader.finish();
+  try {
+    load.run(loader);
+    loader.finish();
+  } catch (const Failed& failed) {
+    if (absl::IsCancelled(failed.cause)) throw;
+    fail(
+        "{}\nThe import is incomplete: keys are missing, and a few may be there in part. Once the cause is gone, run "
+        "it again with --replace or --flush",
+        message_of(failed.cause));
+  }
   fmt::print("imported {} keys and {} libraries in {:.1f} s\n", loader.keys, loader.libraries,
              std::chrono::duration<double>(errand.now() - start).count());
   std::fflush(stdout);
