@@ -277,6 +277,14 @@ TEST_F(ThreeNodes, MessagesAndNotificationsReachEveryNode) {
             R"(["unsubscribe", "news", 1]; ["punsubscribe", "__key*", 0]; ["unsubscribe", nil, 0]; 0)");
 }
 
+TEST_F(ThreeNodes, OneThatDoesNotServeShowsOnlyItsOwnSettings) {
+  front_.node(0).condition = feed::NodeState::kCatchingUp;
+  EXPECT_EQ(front_.connect(0)("CONFIG GET timeout"), R"(["timeout", "0"])");
+  for (const View patterns : {"notify-keyspace-events", "timeout WORK-*", "*"}) {
+    EXPECT_THAT(front_.connect(0)(fmt::format("CONFIG GET {}", patterns)), StartsWith("-LOADING"));
+  }
+}
+
 TEST_F(ThreeNodes, SlotsAndWaitCountOnlyNodesThatAnswer) {
   EXPECT_THAT(other_("CLUSTER SLOTS"), HasSubstr(R"([10912, 16383, ["servers", 6002)"));
   EXPECT_EQ(other_("SET a 1; WAIT 2 0"), "OK; 2");

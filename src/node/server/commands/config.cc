@@ -4,6 +4,7 @@
 #include "common/base/glob.h"
 #include "common/io/address.h"
 #include "node/commands/arguments.h"
+#include "node/machine/behaviour.h"
 #include "node/server/clients.h"
 #include "node/storage/cache/txn.h"
 
@@ -70,14 +71,14 @@ Values facts(const Options& options) {
           {"cluster-require-full-coverage", "no"}};
 }
 
-void get(Call& call) {
-  Clients& clients = call.clients;
-  Values all = facts(clients.options);
-  all.insert(clients.inert_settings.begin(), clients.inert_settings.end());
-  for (const auto& [name, value] : kInertSettings) all.emplace(name, value);
-  for (const NodeSetting& setting : kNodeSettings) all.emplace(setting.name, fmt::to_string(setting.get(clients)));
-  for (const keyspace::Setting& setting : keyspace::all_settings(clients.backend.behaviour()))
-    all.emplace(setting.name, setting.get(clients.backend.settings()));
+Values cluster_settings(const machine::Backend& backend, uint32_t behaviour) {
+  Values values;
+  for (const keyspace::Setting& setting : keyspace::all_settings(behaviour))
+    values.emplace(setting.name, setting.get(backend.settings()));
+  return values;
+}
+
+Values asked_for(const Call& call, const Values& all) {
   Values found;
   uint64_t steps = kMatchStepsMax;
   for (const View pattern : call.args.subspan(2)) {
@@ -88,12 +89,33 @@ void get(Call& call) {
       if (*matches) found.insert(entry);
     }
   }
+  return found;
+}
+
+void get(Call& call) {
+  Clients& clients = call.clients;
+  Values all = facts(clients.options);
+  all.insert(clients.inert_settings.begin(), clients.inert_settings.end());
+  for (const auto& [name, value] : kInertSettings) all.emplace(name, value);
+  for (const NodeSetting& setting : kNodeSettings) all.emplace(setting.name, fmt::to_string(setting.get(clients)));
+  all.merge(cluster_settings(clients.backend, clients.backend.behaviour()));
+  const Values found = asked_for(call, all);
   resp::Reply reply = call.reply();
   reply.map(found.size());
   for (const auto& [name, value] : found) {
     reply.bulk(name);
     reply.bulk(value);
   }
+}
+
+// The cluster's settings are read like its data. Libraries ask for the others as they connect, in any state.
+Flow get_if_current(Call& call) {
+  if (const auto cause = call.connection.read_refusal();
+      cause && !asked_for(call, cluster_settings(call.clients.backend, machine::kBehaviourVersion)).empty()) {
+    return call.connection.refuse(*cause);
+  }
+  call.run(get);
+  return Flow::kDone;
 }
 
 [[noreturn]] void refuse_value(View name, View why) {
@@ -189,7 +211,9 @@ void reset_statistics(Call& call) {
 std::vector<Handler> config_handlers() {
   Handler setter("config|set", set);
   setter.at_once = set_in_transaction;
-  return {{"config|get", get, kShowsCluster}, setter, {"config|resetstat", reset_statistics}};
+  Handler getter("config|get", get, kShowsCluster);
+  getter.stepwise = get_if_current;
+  return {getter, setter, {"config|resetstat", reset_statistics}};
 }
 
 }  // namespace lockstep::server
