@@ -49,21 +49,26 @@ up to three times. On a disk that is over about two fifths full of data it is re
 
 ## When the node replaces its copy
 
-A checkpoint ends with its store. So a reply with no room in the spool was cut off if its node had fallen behind the log, or been dropped from it, as after a long pause.
+Found by: a model that tried to break the fix above, on the real system.
+
+A checkpoint ended with its store. So a reply with no room in the spool was cut off if its node had fallen behind the log, or been dropped from it, as after a long pause.
 
 | option | verdict |
 | --- | --- |
-| keep the checkpoint's files through the fetch | the fetch opens a store of its own, which writes over the files that it no longer needs, and may want all of the disk |
-| spool the rest | it has no room there, and may be larger than the disk |
+| spool the rest | it has no room there, may be larger than the disk, and the node would wait until all of it was made |
 | run the read again on the new copy, and go on if what has left is the same | a node is behind because much was written, so it seldom would be |
 | wait for the reply, however long it takes | a slow client would keep the node from all the others |
-| **wait for a bounded time** | chosen |
+| wait for a bounded time | the first fix: 3 s and 1 s for each 32 MB stored, but not past a standstill of 2 s. Slower clients were still cut off, and the node answered `LOADING` for longer |
+| keep the files open after they are removed | the new store writes over files that it no longer needs, their bytes would count nowhere, and closing the last descriptor frees their blocks on the loop |
+| **lend the checkpoint's tables to the next store** | chosen |
 
-A sound copy now stays open while such a reply moves: for 3 s, and 1 s more for each 32 MB stored, but not past a standstill of 2 s. That is less than a copy of that much may take, and leaves recovery on small data within its 15 s.
-The wait lasts until the last part is taken, not only made. A copy that is damaged or outvoted is closed at once.
+*Wrong guess: the files cannot be kept, because the fetch opens a store of its own.* A store already knows how to keep tables for a snapshot: it counts them, does not write over them, puts off merges that would free nothing,
+and says when it is short of disk. It only had to learn of the earlier store's. A closing store notes its tables, weakly. The next one opens those that are still read, and shares their indexes, so a table is *lent* for
+as long as its index has another owner, and no index is in memory twice. The long reads now belong to the node, not to one copy, so the limits on checkpoints, the brake and giving way hold across a replacement as they do without one.
+The wait is gone.
 
-**Tests.** `ThreeNodesAndAHugeReply.*`.
+A copy that is damaged or outvoted still takes its replies along, as does a store that has to be emptied. Their bytes may be wrong, or gone.
 
-**Cost.** The node answers `LOADING` for that much longer.
+**Tests.** `ThreeNodesAndAHugeReply.*`, `RunStore.KeepsAndCountsTheTablesThatAClosedOneHasLent`, and `test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy`.
 
-**Still open.** A client that takes longer is cut off as before (`test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy`, expected to fail). It has lost only a read, and can see that it has.
+**Cost.** A second descriptor for each lent table. A fetch shares the disk with the old checkpoint until the reply ends, or until it has to wait for room, at which the client is closed.

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, wait_until
+from harness.busy_machine import outcome
 
 MEMBERS = 500_000
 SPIN = "for i = 1, 2e7 do end"
@@ -114,6 +115,28 @@ def test_a_reply_larger_than_the_spool_is_not_cut_off(make_cluster):
     reader.socket.recv(1, socket.MSG_PEEK)
     writer("FLUSHALL")
     assert reader.read() == [value] * len(keys)
+
+
+def test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy(make_cluster):
+    cluster = make_cluster(nodes=3, logs=1, node_flags=["--disk", "256mb"], log_flags=["--retain", "4mb"])
+    node, writer, reader = cluster.nodes[0], cluster.client(1), cluster.client(0, timeout=60)
+    values = [os.urandom(1_000_000) for _ in range(20)]
+    for key, value in enumerate(values):
+        outcome(writer, "SET", key, value)
+    wait_until(lambda: node.client()("STRICT", "EXISTS", 19), "the last value")
+    reader.send("MGET", *range(20), *range(20))
+    assert reader.socket.recv(1, socket.MSG_PEEK) == b"*"
+    node.pause()
+    paused_at, keys = writer("LOCKSTEP", "POSITION"), itertools.cycle(range(20))
+
+    def trimmed():
+        outcome(writer, "SET", next(keys), os.urandom(1_000_000))
+        return cluster.status()["first"] > paused_at + 100
+
+    wait_until(trimmed, "the log to leave the node behind", 120)
+    node.resume()
+    wait_until(lambda: "installed the data" in node.output(), "a new copy", 120)
+    assert reader.read() == values * 2
 
 
 @pytest.mark.parametrize("megabytes", [30, 62])

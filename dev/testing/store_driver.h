@@ -32,6 +32,10 @@ class StoreDriver final : public store::Store::Reader {
   store::Store& store() { return *store_; }
   const Status& damage() const { return damage_; }
 
+  void reopen(Visitor<std::unique_ptr<store::Store>()> open) {  // once the old store is gone
+    store_.reset();
+    (store_ = open())->start(*this);
+  }
   void write(const store::Batch& batch);
   Result<Records> read(const std::vector<RecordKey>& keys);  // all at once
   Result<store::Listing> list(store::Space space, uint64_t from, size_t count);

@@ -1,13 +1,11 @@
 """Promises to a connection that are still broken."""
 
-import os
-import socket
 import threading
 import time
 
 import pytest
 
-from harness import encode, wait_until
+from harness import encode
 
 
 @pytest.mark.xfail(reason="a bulk load is slowed, not refused, and its client's kernel holds 4 MB of it", strict=False)
@@ -27,22 +25,3 @@ def test_each_write_of_a_bulk_load_is_answered_within_two_seconds(make_cluster):
     answered_at = [[client.read() for _ in range(250)] and time.monotonic() for _ in range(200)]
     sender.join()
     assert max(answered - sent for answered, sent in zip(answered_at, sent_at)) < 2
-
-
-@pytest.mark.xfail(
-    reason="a copy that is to be replaced waits only so long for the client of such a reply", strict=False
-)
-def test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy(make_cluster):
-    cluster = make_cluster(nodes=3, logs=1, node_flags=["--disk", "256mb"], log_flags=["--retain", "4mb"])
-    writer, reader = cluster.client(1), cluster.client(0)
-    keys, value = [f"save:{number}" for number in range(40)], b"a" * 1_000_000
-    for key in keys:
-        writer("SET", key, value)
-    reader.send("STRICT", "MGET", *keys)
-    reader.socket.recv(1, socket.MSG_PEEK)
-    cluster.nodes[0].pause()
-    paused_at = writer("LOCKSTEP", "POSITION")
-    wait_until(lambda: writer("SET", "filler", os.urandom(1_000_000)) and cluster.status()["first"] > paused_at + 200)
-    cluster.nodes[0].resume()
-    wait_until(lambda: "installed the data" in cluster.nodes[0].output())
-    assert reader.read() == [value] * len(keys)

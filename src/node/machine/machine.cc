@@ -12,31 +12,42 @@ constexpr int kReadWaitsMax = 16;
 constexpr cache::WorkLimit kPatienceAside{.units = 512, .bytes = 64 * kKiB};  // since the loop waits meanwhile
 constexpr cache::WorkLimit kPatienceOnTrial{.units = 2048, .bytes = kMiB};    // about what a round of the log takes
 constexpr size_t kCacheBytesMin = 32 * kKiB;
-constexpr size_t kFrozenCacheShare = 32;
 
 }  // namespace
 
-Result<std::unique_ptr<Machine>> Machine::open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener) {
+Result<std::unique_ptr<Machine>> Machine::open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener,
+                                               std::shared_ptr<PinnedReads> long_reads) {
   Result<Checkpoint> state = Checkpoint::decode(store->snapshot()->checkpoint());
   if (!state.ok()) return state.status();
-  return std::unique_ptr<Machine>(new Machine(env, std::move(store), *std::move(state), listener));
+  if (!long_reads) long_reads = std::make_shared<PinnedReads>(env);
+  return std::unique_ptr<Machine>(
+      new Machine(env, std::move(store), *std::move(state), listener, std::move(long_reads)));
 }
 
-Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint state, Listener& listener)
+Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint state, Listener& listener,
+                 std::shared_ptr<PinnedReads> long_reads)
     : env_(env),
       listener_(listener),
       state_(std::move(state)),
       store_(std::move(store)),
       cache_(env, *store_, state_.sizes, [this](const Status& cause) { listener_.on_damage(cause); }),
       runner_(cache_, state_.catalog),
+      pinned_reads_(std::move(long_reads)),
       rng_(env.loop.entropy()),
       checkpointed_(state_.position),
       checkpoint_version_(state_.version) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
   runner_.give_up_by([this] { return env_.loop.now(); });
-  pinned_reads_.emplace(env, cache_, state_, runner_.counts(),
-                        [this] { checkpoint([this](SnapshotPtr snapshot) { freeze(std::move(snapshot)); }); });
+  const auto on_frozen = [this](SnapshotPtr snapshot) {
+    pinned_reads_->on_frozen(std::move(snapshot), allocated_much_);
+  };
+  pinned_reads_->attach({.cache = cache_,
+                         .state = state_,
+                         .counts = runner_.counts(),
+                         .freeze = [this, on_frozen] { checkpoint(on_frozen); },
+                         .on_damage = [this](const Status& cause) { listener_.on_damage(cause); },
+                         .on_growth = [this](size_t bytes) { listener_.on_growth(bytes); }});
   admission_.emplace(ground(), listener);
   applier_.emplace(env, cache_, runner_, state_, *admission_, static_cast<Applier::Listener&>(*this));
 }
@@ -47,9 +58,12 @@ Machine::~Machine() {
   admission_.reset();
   release(cold_reads_);
   release(awaiting_sweep_);
-  pinned_reads_.reset();
-  frozen_workers_ = {};
+  leave_long_reads();
   store_.reset();
+}
+
+void Machine::leave_long_reads() {
+  if (pinned_reads_) std::exchange(pinned_reads_, nullptr)->detach();
 }
 
 void Machine::set_memory(size_t bytes) {
@@ -92,18 +106,6 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
 bool Machine::could_keep_checkpoint() const {
   const store::Usage usage = store_->usage();
   return std::min(cache_.stored_bytes(), usage.disk_bytes) <= usage.room_bytes;
-}
-
-void Machine::freeze(SnapshotPtr snapshot) {
-  Result<Checkpoint> state = Checkpoint::decode(snapshot->checkpoint());
-  CHECK(state.ok());  // this process has just encoded it
-  const auto copy = std::make_shared<FrozenCopy>(env_, frozen_workers_, std::move(snapshot), *std::move(state),
-                                                 [this](const Status& cause) { listener_.on_damage(cause); });
-  copy->cache().set_budget(std::max(cache_.budget_bytes() / kFrozenCacheShare, kMiB));
-  copy->cache().set_work_bytes(keyspace::work_bytes_in(state_.catalog.capacity.memory_bytes));
-  copy->cache().on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
-  copy->cache().watch_allocations(allocated_much_);
-  pinned_reads_->on_frozen(copy);
 }
 
 Backend::Read Machine::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {

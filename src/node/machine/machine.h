@@ -19,9 +19,11 @@ class Machine final : private Applier::Listener {
   };
   using SnapshotPtr = std::shared_ptr<const store::Snapshot>;
 
-  // Resumes from the store's checkpoint.
-  static Result<std::unique_ptr<Machine>> open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener);
+  // Resumes from the store's checkpoint. With no `long_reads` it has its own.
+  static Result<std::unique_ptr<Machine>> open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener,
+                                               std::shared_ptr<PinnedReads> long_reads = nullptr);
   ~Machine() override;
+  void leave_long_reads();  // before its end, and after its last read
 
   void receive(feed::Entry entry, Outbox* outbox) { applier_->receive(std::move(entry), outbox); }
   void set_cluster(ClusterId cluster) { state_.cluster = cluster; }
@@ -82,7 +84,8 @@ class Machine final : private Applier::Listener {
 
   using ColdReads = boost::intrusive::list<ColdRead, boost::intrusive::constant_time_size<false>>;
 
-  Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint state, Listener& listener);
+  Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint state, Listener& listener,
+          std::shared_ptr<PinnedReads> long_reads);
 
   Observer* observer() override { return listener_.observer(); }
   void on_own(uint64_t ticket, View reply, const Outcome& outcome) override {
@@ -97,7 +100,6 @@ class Machine final : private Applier::Listener {
   Backend::Read await_sweep(Backend::Waiter& waiter);
   static void release(ColdReads& reads);
   bool could_keep_checkpoint() const;
-  void freeze(SnapshotPtr snapshot);
   void write_checkpoint();
 
   io::Env& env_;
@@ -108,8 +110,7 @@ class Machine final : private Applier::Listener {
   Runner runner_;
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
   std::optional<Admission> admission_;
-  FrozenCopy::Workers frozen_workers_;
-  std::optional<PinnedReads> pinned_reads_;
+  std::shared_ptr<PinnedReads> pinned_reads_;
   std::optional<Applier> applier_;
   Prefetcher prefetcher_{ground()};
   bool (*allocated_much_)() = nullptr;

@@ -21,10 +21,7 @@ constexpr size_t kIdleLanesMax = 2;
 constexpr size_t kRestingKeysMax = 64;
 constexpr uint64_t kFrozenCopiesMax = 4;
 constexpr uint64_t kMemoryBytesPerFrozenCopy = 32 * kMiB;
-constexpr Duration kClosingTimeMin = 3s;  // and a second for each so many bytes stored
-constexpr uint64_t kClosingBytesPerSecond = 32 * kMiB;
-constexpr Duration kClosingStallMax = 2s;
-constexpr Duration kClosingPollPeriod = 50ms;
+constexpr size_t kFrozenCacheShare = 32;
 
 // Most reads want only the keys that they name, and then writes to other keys need keep nothing for them.
 void rest_on_keys(cache::Version& version, const Request& request, const keyspace::Catalog& catalog) {
@@ -61,7 +58,7 @@ class PinnedReads::Read final : public ReadHold {
   // With no frozen copy, it is of the node's own state.
   void pin(std::shared_ptr<FrozenCopy> frozen) {
     frozen_ = std::move(frozen);
-    Checkpoint& state = frozen_ ? frozen_->state() : reads_->state_;
+    Checkpoint& state = frozen_ ? frozen_->state() : reads_->source_->state;
     how_.now = state.time;
     how_.clock = std::max(how_.clock, state.time);
     how_.version = state.version;
@@ -116,7 +113,6 @@ class PinnedReads::Read final : public ReadHold {
       reply_.clear();
       if (reply_.capacity() >= kLightBytes) reply_.shrink_to_fit();
       has_sent_ = true;
-      if (rehearsed_) reads_->part_left_at_ = reads_->env_.loop.now();
       progress_ = Progress::kWaiting;
       reads_->schedule(*this);
     }
@@ -148,9 +144,10 @@ class PinnedReads::Read final : public ReadHold {
 
   Place place{.read = this};  // among those that are ready, or wait for a turn, memory or a checkpoint
   bool has_turn = false;
+  bool outlasts_source = false;
 
  private:
-  cache::Cache& cache() { return frozen_ ? frozen_->cache() : reads_->cache_; }
+  cache::Cache& cache() { return frozen_ ? frozen_->cache() : reads_->source_->cache; }
 
   void make_hold() {
     hold_.emplace(cache(), [this] { reads_->schedule(*this); });
@@ -230,7 +227,7 @@ class PinnedReads::Read final : public ReadHold {
     step_ends_.assign(outcome_.step_ends.begin(), outcome_.step_ends.end());
     outcome_.step_ends = step_ends_;
     if (outcome_.trace != nullptr) outcome_.trace = &trace_.emplace(*outcome_.trace);
-    lane_->runner().move_counts_to(reads_->counts_);
+    if (reads_->source_) lane_->runner().move_counts_to(reads_->source_->counts);
   }
 
   void stop_running() {
@@ -280,19 +277,37 @@ class PinnedReads::Read final : public ReadHold {
   std::optional<commands::ScriptTrace> trace_;
 };
 
-PinnedReads::PinnedReads(io::Env& env, cache::Cache& cache, Checkpoint& state, keyspace::KeyCounts& counts, Task freeze)
+PinnedReads::PinnedReads(io::Env& env)
     : env_(env),
-      cache_(cache),
-      state_(state),
-      counts_(counts),
-      freeze_(std::move(freeze)),
       runner_(env.loop.alarm([this] { run_some(); })),
       memory_poll_(env.loop.alarm([this] {
         while (!awaiting_memory_.empty()) schedule(*awaiting_memory_.front().read);
-      })) {}
+      })),
+      damage_(env.loop.alarm([this] { abandon_if([](const Read& read) { return read.outlasts_source; }); })) {}
 
-PinnedReads::~PinnedReads() {
-  while (!all_.empty()) all_.front().read->abandon();
+void PinnedReads::end() {
+  abandon_if([](const Read& /*read*/) { return true; });
+  workers_ = {};
+}
+
+void PinnedReads::attach(Source source) {
+  CHECK(!source_);
+  source_.emplace(std::move(source));
+}
+
+void PinnedReads::detach() {
+  abandon_if([](const Read& read) { return !read.is_in_mid_reply(); });
+  for (Place& place : all_) place.read->outlasts_source = true;
+  idle_lanes_.clear();
+  freezing_ = false;
+  source_.reset();
+  ++sources_gone_;
+}
+
+void PinnedReads::abandon_if(Visitor<bool(const Read&)> is_lost) {
+  for (auto next = all_.begin(); next != all_.end();) {
+    if (Read& read = *next++->read; is_lost(read)) read.abandon();
+  }
 }
 
 void PinnedReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {
@@ -312,7 +327,7 @@ size_t PinnedReads::frozen_copies() const {
 }
 
 bool PinnedReads::frozen_copies_are_taken() const {
-  const uint64_t affordable = state_.catalog.capacity.memory_bytes / kMemoryBytesPerFrozenCopy;
+  const uint64_t affordable = source_->state.catalog.capacity.memory_bytes / kMemoryBytesPerFrozenCopy;
   return frozen_copies() >= std::clamp<uint64_t>(affordable, 1, kFrozenCopiesMax);
 }
 
@@ -321,10 +336,23 @@ void PinnedReads::freeze_if_wanted() {
   freezing_ = true;
   awaiting_checkpoint_.swap(wanting_checkpoint_);
   for (Place& place : awaiting_checkpoint_) place.read->on_checkpoint_begun();
-  freeze_();
+  source_->freeze();
 }
 
-void PinnedReads::on_frozen(const std::shared_ptr<FrozenCopy>& copy) {
+void PinnedReads::on_frozen(std::shared_ptr<const store::Snapshot> snapshot, bool (*allocated_much)()) {
+  Result<Checkpoint> state = Checkpoint::decode(snapshot->checkpoint());
+  CHECK(state.ok());  // this process has just encoded it
+  const auto copy = std::make_shared<FrozenCopy>(
+      env_, workers_, std::move(snapshot), *std::move(state), [this, gone = sources_gone_](const Status& cause) {
+        gone == sources_gone_ ? source_->on_damage(cause) : damage_->this_turn();
+      });
+  copy->cache().set_budget(std::max(budget_bytes() / kFrozenCacheShare, kMiB));
+  copy->cache().set_work_bytes(keyspace::work_bytes_in(source_->state.catalog.capacity.memory_bytes));
+  copy->cache().on_growth([this](size_t bytes) {
+    if (source_) source_->on_growth(bytes);
+  });
+  copy->cache().watch_allocations(allocated_much);
+
   freezing_ = false;
   std::erase_if(frozen_, [](const auto& earlier) { return earlier.expired(); });
   frozen_.push_back(copy);
@@ -333,22 +361,19 @@ void PinnedReads::on_frozen(const std::shared_ptr<FrozenCopy>& copy) {
 }
 
 void PinnedReads::give_up_checkpoints() {
-  for (auto next = all_.begin(); next != all_.end();) {
-    if (Read& read = *next++->read; read.is_frozen()) read.abandon();
-  }
-}
-
-std::optional<Duration> PinnedReads::wait_for_replies() {
-  if (std::ranges::none_of(all_, [](const Place& place) { return place.read->is_in_mid_reply(); })) return std::nullopt;
-  const Instant now = env_.loop.now();
-  const Instant since = *(closing_since_ = closing_since_.value_or(now));
-  const Duration time_max = kClosingTimeMin + 1s * static_cast<int64_t>(cache_.stored_bytes() / kClosingBytesPerSecond);
-  const bool moves = now < std::max(since, part_left_at_) + kClosingStallMax;
-  return moves && now < since + time_max ? std::optional(kClosingPollPeriod) : std::nullopt;
+  abandon_if([](const Read& read) { return read.is_frozen(); });
 }
 
 PinnedReads::Progress PinnedReads::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
   return static_cast<Read&>(*waiter.hold).collect(reply, outcome);
+}
+
+Backend::Read PinnedReads::collect_rest(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
+  const Progress progress = waiter.is_pinned() ? collect(reply, waiter, outcome) : Progress::kLost;
+  return progress == Progress::kWaiting ? Backend::Read::kCold
+         : progress == Progress::kPart  ? Backend::Read::kPart
+         : progress == Progress::kDone  ? Backend::Read::kDone
+                                        : Backend::Read::kBroken;
 }
 
 void PinnedReads::schedule(Read& read) {
@@ -372,13 +397,13 @@ void PinnedReads::run_some() {
 }
 
 bool PinnedReads::lanes_are_taken() const {
-  return lanes_in_use_ >= std::max(cache_.budget_bytes() / kBudgetBytesPerLane, kLanesMin);
+  return lanes_in_use_ >= std::max(budget_bytes() / kBudgetBytesPerLane, kLanesMin);
 }
 
 bool PinnedReads::take_turn(Read& read) {
   if (read.has_turn) return true;
   const bool has_lane = read.has_lane() || !lanes_are_taken();
-  read.has_turn = has_lane && turns_ < std::max<size_t>(cache_.budget_bytes() / kBudgetBytesPerTurn, 1);
+  read.has_turn = has_lane && turns_ < std::max<size_t>(budget_bytes() / kBudgetBytesPerTurn, 1);
   turns_ += read.has_turn ? 1 : 0;
   if (!read.has_turn) awaiting_turn_.push_back(read.place);
   return read.has_turn;
@@ -392,7 +417,7 @@ void PinnedReads::end_turn(Read& read) {
 std::unique_ptr<Lane> PinnedReads::take_lane(FrozenCopy* frozen) {
   ++lanes_in_use_;
   if (frozen != nullptr) return std::make_unique<Lane>(env_, frozen->cache());
-  if (idle_lanes_.empty()) return std::make_unique<Lane>(env_, cache_);
+  if (idle_lanes_.empty()) return std::make_unique<Lane>(env_, source_->cache);
   std::unique_ptr<Lane> lane = std::move(idle_lanes_.back());
   idle_lanes_.pop_back();
   return lane;

@@ -6,6 +6,9 @@
 // They run in slices, and since each may take as much memory as the work limit allows, only a few have a *turn* at
 // once. A long reply of a lone command is handed over in parts as it is made; such a read has no limit on its size. It
 // holds little, so it gives up its turn after each slice and whenever it waits for the disk or its client.
+//
+// A node has one of these for all its copies in turn, so a reply that has begun to leave outlasts the copy that it is
+// of.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -18,9 +21,21 @@ namespace lockstep::machine {
 
 class PinnedReads {
  public:
-  // `freeze` starts a checkpoint, after which `on_frozen` is to be called.
-  PinnedReads(io::Env& env, cache::Cache& cache, Checkpoint& state, keyspace::KeyCounts& counts, Task freeze);
-  ~PinnedReads();
+  explicit PinnedReads(io::Env& env);
+  ~PinnedReads() { end(); }
+  void end();  // of every read. It waits for the disk
+
+  // The copy that new reads are of.
+  struct Source {
+    cache::Cache& cache;
+    Checkpoint& state;
+    keyspace::KeyCounts& counts;
+    Task freeze;  // starts a checkpoint, after which `on_frozen` is to be called
+    Callback<void(const Status&)> on_damage;
+    Callback<void(size_t)> on_growth;
+  };
+  void attach(Source source);
+  void detach();  // ends every read but those whose replies have begun to leave
 
   // Pins the state as it is, or as it will soon be, and puts a hold into the waiter. `how` has the clocks and the seed.
   void begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter);
@@ -36,14 +51,13 @@ class PinnedReads {
   };
   // The outcome's views last as long as the waiter's hold.
   static Progress collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome);
+  // For a reply that has begun to leave, which needs no source.
+  static Backend::Read collect_rest(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome);
 
-  void on_frozen(const std::shared_ptr<FrozenCopy>& copy);
+  void on_frozen(std::shared_ptr<const store::Snapshot> snapshot, bool (*allocated_much)());
   bool holds_checkpoints() const { return frozen_copies() > 0; }
   void give_up_checkpoints();
   uint64_t frozen_steps() const { return frozen_steps_; }  // counts the headway of the reads that hold them
-  // For a copy that is to be closed: how long to wait before asking again, for the sake of replies that have begun to
-  // leave. From the first call they get a time that grows with the data, as that of a catch-up does.
-  std::optional<Duration> wait_for_replies();
 
   uint64_t begun() const { return begun_; }
 
@@ -55,6 +69,8 @@ class PinnedReads {
   };
   using Places = boost::intrusive::list<Place, boost::intrusive::constant_time_size<false>>;
 
+  void abandon_if(Visitor<bool(const Read&)> is_lost);
+  size_t budget_bytes() const { return source_ ? source_->cache.budget_bytes() : 0; }
   void schedule(Read& read);
   void run_some();
   size_t frozen_copies() const;
@@ -67,10 +83,9 @@ class PinnedReads {
   void give_back(std::unique_ptr<Lane> lane, const FrozenCopy* frozen);
 
   io::Env& env_;
-  cache::Cache& cache_;
-  Checkpoint& state_;
-  keyspace::KeyCounts& counts_;
-  Task freeze_;
+  std::optional<Source> source_;
+  uint64_t sources_gone_ = 0;
+  FrozenCopy::Workers workers_;
   Places all_;
   Places ready_;
   Places awaiting_turn_;
@@ -80,8 +95,6 @@ class PinnedReads {
   bool freezing_ = false;
   std::vector<std::weak_ptr<FrozenCopy>> frozen_;
   uint64_t frozen_steps_ = 0;
-  std::optional<Instant> closing_since_;
-  Instant part_left_at_;
   size_t turns_ = 0;
   size_t lanes_in_use_ = 0;
   std::vector<std::unique_ptr<Lane>> idle_lanes_;
@@ -89,6 +102,7 @@ class PinnedReads {
   uint64_t begun_ = 0;
   std::unique_ptr<io::Alarm> runner_;
   std::unique_ptr<io::Alarm> memory_poll_;
+  std::unique_ptr<io::Alarm> damage_;  // to the checkpoint of a source that is gone
 };
 
 }  // namespace lockstep::machine

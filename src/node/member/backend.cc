@@ -47,7 +47,7 @@ machine::Outbox* Node::outbox_if_current() {
 }
 
 Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) {
-  if (!copy_) return Read::kBroken;  // only the rest of a reply is asked for whatever the state
+  if (!copy_) return machine::PinnedReads::collect_rest(reply, waiter, outcome);  // nothing else is asked for then
   copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms(now_));
   const Read result = copy_->machine().read(request, lease_.log_time(now_), reply, waiter, outcome);
   if (result == Read::kNeedsLog) copy_->sweep_now_if_due();

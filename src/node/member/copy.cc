@@ -27,12 +27,13 @@ Status Copy::check(store::Store& store) {
 }
 
 std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<store::Store> store,
-                                 const Options& options, Owner& owner) {
+                                 const Options& options, Owner& owner,
+                                 std::shared_ptr<machine::PinnedReads> long_reads) {
   io::Env& env = gate->env();
   std::unique_ptr<Copy> copy(new Copy(std::move(gate), options, owner));
   Copy* self = copy.get();
   const auto damaged = [self](const Status& cause) { self->on_damage(cause); };
-  self->machine_ = machine::Machine::open(env, std::move(store), *copy).value();
+  self->machine_ = machine::Machine::open(env, std::move(store), *copy, std::move(long_reads)).value();
   if (options.cache_bytes_max != 0) self->machine_->ground().cache.cap_budget(options.cache_bytes_max);
   self->machine_->ground().cache.set_work_bytes(keyspace::work_bytes_in(options.memory_bytes));
   self->machine_->applier().set_memory(options.memory_bytes);
@@ -74,12 +75,15 @@ Copy::Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner)
       answers_(loop_, [this] { return propose(machine::Kind::kStrain, machine::Voucher::kAhead); }),
       pace_(loop_.alarm([this] { pace(); })) {}
 
-Copy::~Copy() = default;
+Copy::~Copy() {
+  if (gate_->is_still()) machine_->store().lend_tables(gate_);  // to the long reads that outlast it
+}
 
 std::shared_ptr<Gate> Copy::close() {
   donor_->close();
   digests_->close();
   machine_->admission().abandon();
+  machine_->leave_long_reads();
   return gate_;
 }
 

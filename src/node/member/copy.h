@@ -47,7 +47,8 @@ class Copy final : private machine::Machine::Listener {
   static Status check(store::Store& store);  // Aborted: it holds an unfinished copy
   // `store` is built on `gate`, and has been checked.
   static std::unique_ptr<Copy> open(std::shared_ptr<Gate> gate, std::unique_ptr<store::Store> store,
-                                    const Options& options, Owner& owner);
+                                    const Options& options, Owner& owner,
+                                    std::shared_ptr<machine::PinnedReads> long_reads);
   ~Copy() override;
 
   std::shared_ptr<Gate> close();  // to all who wait for it. Shutting its gate does the rest

@@ -19,6 +19,7 @@ class Gate final : private io::Loop, private io::Disk {
 
   io::Env& env() { return env_; }
   void shut(Task on_still);  // which is called on a later turn, and may destroy this
+  bool is_still() const { return shut_ && under_way_ == 0; }
 
  private:
   class Worker;

@@ -6,6 +6,7 @@
 #include "log/feed/origin.h"
 #include "log/replica/admin.h"
 #include "node/machine/behaviour.h"
+#include "node/storage/store/loans.h"
 
 namespace lockstep::node {
 namespace {
@@ -28,6 +29,7 @@ Node::Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<voi
       options_(std::move(options)),
       on_fatal_(std::move(on_fatal)),
       lease_runs_from_receipt_(env.chaos.planted("lease-from-receipt")),
+      loans_(std::make_shared<store::Loans>()),
       lease_(env.loop.now(), [&loop = env.loop] { return loop.wall_ms(); }),
       ticker_(env.loop.alarm([this] { tick(); })),
       rejoiner_(env.loop.alarm([this] { rejoin(); })),
@@ -35,14 +37,15 @@ Node::Node(io::Env& env, wire::Endpoint& endpoint, Options options, Callback<voi
   options_.self.behaviour_version = machine::kBehaviourVersion;
 }
 
-Node::~Node() = default;
+Node::~Node() { long_reads_->end(); }
 
 store::Options Node::store_options() const {
   return {.directory = options_.directory + "/store",
           .memory_bytes = options_.memory_bytes,
           .disk_bytes = options_.self.disk_bytes,
           .read_delay = options_.read_delay,
-          .files_max = files_max_};
+          .files_max = files_max_,
+          .loans = loans_};
 }
 
 Status Node::start() {
@@ -121,7 +124,7 @@ Status Node::adopt_copy(std::shared_ptr<Gate> gate, Caretaker::Opened store) {
     if (absl::IsDataLoss(sound)) on_damage(sound);
     return absl::IsDataLoss(sound) || absl::IsAborted(sound) ? Status() : sound;
   }
-  copy_ = Copy::open(std::move(gate), *std::move(store), options_, *this);
+  copy_ = Copy::open(std::move(gate), *std::move(store), options_, *this, long_reads_);
   if (const Status prepared = prepare_to_skip(copy_->machine()); !prepared.ok()) {
     close_copy();
     return prepared;
@@ -138,6 +141,7 @@ void Node::close_copy() {
   if (copy_) observed_ = std::max(observed_, copy_->machine().state().version);
   lease_.revoke(env_.loop.now());
   caretaker_.forget_outcomes();
+  if (damaged_ || outgrown_) long_reads_->give_up_checkpoints();
   if (std::shared_ptr<Copy> copy = std::move(copy_)) caretaker_.retire(copy->close(), copy);
   finish_stopping();  // its last checkpoint will never be made
 }
@@ -196,7 +200,6 @@ void Node::on_expelled() {
 
 // The copy starts again from its checkpoint, since the entries that it has queued refer to the old outbox.
 void Node::rejoin() {
-  if (const std::optional<Duration> wait = wait_for_replies()) return rejoiner_->after(*wait);
   close_copy();
   stepper_->cancel();
   stop_seeking();

@@ -117,7 +117,6 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void go_past_skip();
 
   // In replacement.cc.
-  std::optional<Duration> wait_for_replies();  // before the copy is closed
   void replace_copy();
   void begin_replacement(Position commit);
   void on_sought(Seeker::Result result);
@@ -173,6 +172,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::set<machine::OperationId> announced_skips_;
   enum class PeerPastSkip : uint8_t { kNotSought, kSought, kFound };
   PeerPastSkip peer_past_skip_ = PeerPastSkip::kNotSought;
+  const std::shared_ptr<store::Loans> loans_;
+  const std::shared_ptr<machine::PinnedReads> long_reads_ = std::make_shared<machine::PinnedReads>(env_);
   Caretaker caretaker_{env_};
   std::unique_ptr<Copy> copy_;
   std::weak_ptr<machine::Dump> dump_;

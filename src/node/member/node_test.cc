@@ -278,54 +278,92 @@ TEST_F(ThreeNodes, OneGoesOnAnsweringWhereverInItsCatchUpItsDiskHangs) {
   EXPECT_TRUE(heals());
 }
 
-// With no spool, so that the reply leaves as it is made.
+// With no spool, so that the reply leaves as it is made. Its client stands still after the first bytes.
 class ThreeNodesAndAHugeReply : public ThreeNodes {
  protected:
-  static constexpr size_t kCopies = 250;
+  static constexpr size_t kKeys = 50;
+  static constexpr size_t kValues = 5 * kKeys;
 
   void SetUp() override {
     ThreeNodes::SetUp();
-    ASSERT_EQ(ask(0, {"SET", "k", Bytes(100'000, 'v')}), "OK");
+    const std::vector<Bytes> values = rewrite();
+    get(0, "0");
     reader.emplace(cluster.clients().network.connect(cluster.client_address(0)));
     Bytes& request = reader->socket->output() = "MGET";
-    for (size_t copy = 0; copy < kCopies; ++copy) request += " k";
+    for (size_t index = 0; index < kValues; ++index) {
+      request += fmt::format(" {}", index % kKeys);
+      reply += fmt::format("$100000\r\n{}\r\n", values[index % kKeys]);
+    }
     request += "\r\n";
     ASSERT_TRUE(world.run_until([&] { return !reader->received.empty(); }, 10s));
     ASSERT_EQ(reader->received.front(), '*') << reader->received;
     reader->socket->pause_reading(true);
-    cluster.node(0).pause();
-    write_past_the_logs_start();
-    write_past_the_logs_start();
-    cluster.node(0).resume();
   }
-  void read_on() {
-    constexpr size_t kBytes = View("*250\r\n").size() + kCopies * (View("$100000\r\n\r\n").size() + 100'000);
+  std::vector<Bytes> rewrite() {
+    std::vector<Bytes> values;
+    for (size_t key = 0; key < kKeys; ++key) {
+      EXPECT_EQ(ask(1, {"SET", std::to_string(key), values.emplace_back(testing::random_bytes(world.rng(), 100'000))}),
+                "OK");
+      world.run_for(20ms);
+    }
+    return values;
+  }
+  void leave_behind(sim::Member& member) {
+    const uint64_t installed = member.figure("snapshots_installed");
+    member.pause();
+    rewrite();
+    write_past_the_logs_start();
+    write_past_the_logs_start();
+    member.resume();
+    ASSERT_TRUE(world.run_until([&] { return member.figure("snapshots_installed") > installed; }, 15s));
+  }
+  bool arrives_whole() {
     reader->socket->pause_reading(false);
-    world.run_until([&] { return reader->received.size() == kBytes || !reader->closings.empty(); }, 10s);
-    whole = reader->received.size() == kBytes;
+    EXPECT_TRUE(
+        world.run_until([&] { return reader->received.size() == reply.size() || !reader->closings.empty(); }, 30s));
+    EXPECT_TRUE(reply.starts_with(reader->received));
+    return reader->received.size() == reply.size();
   }
 
+  Bytes reply = fmt::format("*{}\r\n", kValues);
   std::optional<testing::SocketRecorder> reader;
-  bool whole = false;
 };
 
-TEST_F(ThreeNodesAndAHugeReply, ItIsFinishedBeforeItsNodeReplacesItsCopy) {
-  world.run_for(1s);
-  read_on();
-  EXPECT_TRUE(whole);
-  EXPECT_TRUE(heals());
-  EXPECT_EQ(cluster.node(0).figure("snapshots_installed"), 1);
+TEST_F(ThreeNodesAndAHugeReply, ItOutlastsTwoCopiesOfItsNodeWhichDoesNotWaitForIt) {
+  for (int round = 0; round < 2; ++round) {
+    leave_behind(cluster.node(0));
+    ASSERT_TRUE(heals());
+    rewrite();  // so that the new store wants files to write over
+  }
+  EXPECT_TRUE(arrives_whole());
 }
 
-TEST_F(ThreeNodesAndAHugeReply, ItsNodeDoesNotWaitForAClientThatTakesTooLong) {
-  for (int round = 0; round < 10 && cluster.node(0).figure("snapshots_installed") == 0; ++round) {
-    const size_t before = reader->received.size();
-    reader->socket->pause_reading(false);
-    world.run_until([&] { return reader->received.size() >= before + kMiB; }, 100ms);
-    reader->socket->pause_reading(true);
-    world.run_for(1s);
-  }
-  EXPECT_EQ(cluster.node(0).figure("snapshots_installed"), 1);
+TEST_F(ThreeNodesAndAHugeReply, ItGoesOnWhileItsNodeHasNoCopy) {
+  for (const char* peer : {"node1", "node2"}) world.network().cut("node0", peer);
+  sim::Member& member = cluster.node(0);
+  member.pause();
+  write_past_the_logs_start();
+  write_past_the_logs_start();
+  member.resume();
+  ASSERT_TRUE(world.run_until([&] { return member.node()->machine() == nullptr; }, 15s));
+  EXPECT_TRUE(arrives_whole());
+  EXPECT_EQ(member.node()->machine(), nullptr);
+}
+
+TEST_F(ThreeNodesAndAHugeReply, ItEndsWithACopyThatIsFoundWrong) {
+  make_miss_a_write(0);
+  expect_repair_of(0);
+  EXPECT_FALSE(arrives_whole());
+}
+
+TEST_F(ThreeNodesAndAHugeReply, DamageToTheFilesOfAnEarlierCopyEndsOnlyTheReply) {
+  sim::Member& member = cluster.node(0);
+  leave_behind(member);
+  ASSERT_TRUE(heals());
+  member.machine.disk().fail_reads(true);
+  EXPECT_FALSE(arrives_whole());
+  member.machine.disk().fail_reads(false);
+  EXPECT_TRUE(heals());
 }
 
 TEST_F(ThreeNodes, OneTurnsToAnotherPeerWhenItsDonorsDiskHangs) {

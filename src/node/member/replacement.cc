@@ -71,16 +71,8 @@ void Node::stop_seeking() {
   seeker_.reset();
 }
 
-std::optional<Duration> Node::wait_for_replies() {
-  return usable() && !outgrown_ ? copy_->machine().long_reads().wait_for_replies() : std::nullopt;
-}
-
 void Node::replace_copy() {
   if (incarnation_ == 0 && !copy_) return;  // it follows once the node has joined
-  if (const std::optional<Duration> wait = wait_for_replies()) {
-    next_step_ = &Node::replace_copy;
-    return stepper_->after(*wait);
-  }
   close_copy();
   stop_seeking();
   discard_tail();
@@ -142,6 +134,7 @@ void Node::on_sought(Seeker::Result result) {
 // Part of an old state and part of the new can take more room than either.
 void Node::empty_store() {
   stop_seeking();
+  long_reads_->give_up_checkpoints();
   if (std::exchange(emptied_, true)) return refuse_as_too_small("--disk", options_.self.disk_bytes);
   replacing_ = Replacing::kClearing;
   work_on_files([&env = env_, options = store_options()] { return store::destroy(env, options); },
@@ -175,6 +168,7 @@ void Node::try_log() {
 
 void Node::rebuild_from_log() {
   log_info("no peer offers the data; applying the log from its start");
+  long_reads_->give_up_checkpoints();
   replacing_ = Replacing::kClearing;
   pace_entries();
   work_on_files([&env = env_, options = store_options()] { return store::destroy(env, options); },

@@ -35,13 +35,12 @@ void Node::fit_disk() {
   if (copy_ && usage->short_of_disk) {
     copy_->donor().hang_up();
     abandon_dump("the node is short of disk");
-    copy_->machine().long_reads().give_up_checkpoints();
   }
+  if (usage && usage->short_of_disk) long_reads_->give_up_checkpoints();
 
   const std::shared_ptr<machine::Dump> dump = dump_.lock();
-  const machine::PinnedReads* reads = copy_ ? &copy_->machine().long_reads() : nullptr;
-  if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()) || reads->holds_checkpoints())) {
-    brake(usage->room_bytes, copy_->donor().chunks_sent() + (dump ? dump->steps() : 0) + reads->frozen_steps());
+  if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()) || long_reads_->holds_checkpoints())) {
+    brake(usage->room_bytes, copy_->donor().chunks_sent() + (dump ? dump->steps() : 0) + long_reads_->frozen_steps());
   } else if (!copy_ && usage && tail_) {
     brake(tail_->room_bytes(), seeker_->chunks_received());
   } else {

@@ -82,11 +82,14 @@ Status save_manifest(io::Disk& disk, View directory, const Manifest& manifest) {
   return io::write_sealed(disk, directory, kFileName, manifest.encode());
 }
 
-Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest) {
+Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest, const OpenTables& open) {
   std::vector<TableId> ids;
   for (const Manifest::RunEntry& entry : manifest.runs) ids.insert(ids.end(), entry.tables.begin(), entry.tables.end());
   std::vector<Result<std::shared_ptr<Table>>> tables(ids.size());
-  disk.overlap(ids.size(), [&](size_t index) { tables[index] = Table::open(disk, directory, ids[index]); });
+  disk.overlap(ids.size(), [&](size_t index) {
+    const auto found = open.find(ids[index].number);
+    tables[index] = found != open.end() ? found->second : Table::open(disk, directory, ids[index]);
+  });
 
   Runs runs;
   auto table = tables.begin();
@@ -101,7 +104,7 @@ Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest)
   return runs;
 }
 
-Status remove_strays(io::Disk& disk, View directory, const Manifest& manifest) {
+Status remove_strays(io::Disk& disk, View directory, const Manifest& manifest, const OpenTables& open) {
   // A killed process may have left the manifest unsynced, and the one before it may need these tables.
   RETURN_IF_ERROR(disk.sync_directory(directory));
   std::set<uint64_t> named;
@@ -113,7 +116,7 @@ Status remove_strays(io::Disk& disk, View directory, const Manifest& manifest) {
   std::vector<Bytes> strays;
   for (const Bytes& name : *names) {
     const std::optional<uint64_t> number = table_number(name);
-    if (number && !named.contains(*number)) strays.push_back(name);
+    if (number && !named.contains(*number) && !open.contains(*number)) strays.push_back(name);
   }
   RETURN_IF_ERROR(io::remove_files(disk, directory, strays));
   // Their numbers will be used again.

@@ -23,9 +23,9 @@ struct Manifest {
 
 Result<Manifest> load_manifest(io::Disk& disk, View directory);  // NotFound only if there is no store at all
 Status save_manifest(io::Disk& disk, View directory, const Manifest& manifest);  // its tables are synced already
-Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest);
+Result<Runs> open_runs(io::Disk& disk, View directory, const Manifest& manifest, const OpenTables& open = {});
 
-// Removes the tables that the manifest on disk, which this must be, does not name.
-Status remove_strays(io::Disk& disk, View directory, const Manifest& manifest);
+// Removes the tables that the manifest on disk, which this must be, does not name, except those that are open.
+Status remove_strays(io::Disk& disk, View directory, const Manifest& manifest, const OpenTables& open = {});
 
 }  // namespace lockstep::store

@@ -199,12 +199,13 @@ uint64_t Merger::garbage_limit() const {
 // Merging what a snapshot holds frees nothing, and its output would take the room that writes need. Once that is gone,
 // the snapshot's owner gives way.
 bool Merger::waits_for_snapshot(const Merge& merge) const {
-  if (snapshots_.empty() || merge.leg || short_of_disk()) return false;
+  if (merge.leg || short_of_disk()) return false;
   if (stack_.disk_bytes() + merge.output_bytes < options_.disk_bytes / 8 * 5) return false;
   const Tables& oldest = (*stack_.runs())[stack_.index_of(merge.output_id) + merge.input_count]->contents().tables;
-  return !oldest.empty() && std::ranges::any_of(snapshots_, [&](const auto& snapshot) {
+  const auto holds_it = [&](const auto& snapshot) {
     return !snapshot.first.expired() && oldest.front()->id().number < snapshot.second;
-  });
+  };
+  return !oldest.empty() && (oldest.front()->is_lent() || std::ranges::any_of(snapshots_, holds_it));
 }
 
 bool Merger::short_of_memory() const { return stack_.memory_bytes() > index_bytes_max(options_); }

@@ -9,6 +9,7 @@ struct Loaded {
   Runs runs;
   Bytes checkpoint;
   uint64_t next_table_number = 0;
+  Tables lent;  // and in no run
 };
 
 Result<Loaded> load(io::Disk& disk, const Options& options);  // blocks

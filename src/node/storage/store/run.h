@@ -2,6 +2,7 @@
 // series of tables in key order. Neither ever changes: a change makes a new one, so readers need no lock.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "node/storage/store/table.h"
@@ -9,6 +10,7 @@
 namespace lockstep::store {
 
 using Tables = std::vector<std::shared_ptr<Table>>;
+using OpenTables = std::map<uint64_t, std::shared_ptr<Table>>;  // by number
 
 class Run {
  public:

@@ -18,9 +18,10 @@ void append(Vector& vector, const Range& more) {
 
 }  // namespace
 
-RunStack::RunStack(Runs runs, size_t joined_tables_max)
+RunStack::RunStack(Runs runs, const Tables& lent, size_t joined_tables_max)
     : next_run_id_(runs.size()), joined_tables_max_(joined_tables_max) {
   for (const auto& run : runs) adopt(run->contents().tables);
+  adopt(lent);
   replace(std::move(runs));
 }
 
@@ -115,7 +116,7 @@ void RunStack::advance_merge(uint64_t output_id, size_t input_count, std::shared
 Tables RunStack::take_unused() {
   Tables unused;
   for (std::shared_ptr<Table>& table : tables_) {
-    if (table.use_count() > 1) continue;
+    if (table.use_count() > 1 || table->is_lent()) continue;
     disk_bytes_ -= table->file_bytes();
     memory_bytes_ -= table->memory_bytes();
     unused.push_back(std::move(table));

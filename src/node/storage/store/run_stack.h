@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "node/storage/store/run.h"
 
@@ -12,7 +13,7 @@ namespace lockstep::store {
 
 class RunStack {
  public:
-  RunStack(Runs runs, size_t joined_tables_max);
+  RunStack(Runs runs, const Tables& lent, size_t joined_tables_max);  // `lent` are in no run
   ~RunStack();  // closes the tables' files, which ends their reads
   RunStack(const RunStack&) = delete;
   RunStack& operator=(const RunStack&) = delete;
@@ -36,7 +37,8 @@ class RunStack {
   // With no `floor` the merge is complete. `table` may be null.
   void advance_merge(uint64_t output_id, size_t input_count, std::shared_ptr<Table> table, std::optional<Point> floor);
 
-  Tables take_unused();  // those that nothing refers to any more
+  Tables take_unused();                                     // those that nothing refers to any more
+  Tables take_all() { return std::exchange(tables_, {}); }  // before its end, which then closes none
   uint64_t disk_bytes() const { return disk_bytes_; }
   uint64_t leaving_bytes() const;  // on disk but in no run: held by a snapshot or the manifest
   uint64_t memory_bytes() const { return memory_bytes_; }

@@ -3,6 +3,7 @@
 
 #include "common/base/logging.h"
 #include "node/storage/store/lister.h"
+#include "node/storage/store/loans.h"
 #include "node/storage/store/manifest.h"
 #include "node/storage/store/merger.h"
 #include "node/storage/store/opening.h"
@@ -20,7 +21,7 @@ constexpr Duration kSlowWrite = 3s;
 
 class RunStore final : public Store, PointReads::Owner, Merger::Owner {
  public:
-  RunStore(io::Env& env, Options options, Runs runs, Bytes checkpoint, uint64_t next_table_number)
+  RunStore(io::Env& env, Options options, Loaded loaded)
       : env_(env),
         options_(std::move(options)),
         whole_disk_bytes_(options_.disk_bytes),
@@ -29,11 +30,11 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
                   merger_.resume();
                   on_progress();
                 }),
-        factory_{env.disk, options_.directory, spares_, next_table_number, 0, !options_.snapshots_are_brief},
+        factory_{env.disk, options_.directory, spares_, loaded.next_table_number, 0, !options_.snapshots_are_brief},
         reads_(env.loop, *this, options_.read_delay),
-        stack_(runs, options_.files_max / 4),
-        checkpoint_(std::make_shared<const Bytes>(std::move(checkpoint))),
-        saved_(std::move(runs)),
+        stack_(loaded.runs, loaded.lent, options_.files_max / 4),
+        checkpoint_(std::make_shared<const Bytes>(std::move(loaded.checkpoint))),
+        saved_(std::move(loaded.runs)),
         merger_(env, options_, stack_, factory_, *this),
         each_second_(env.loop.alarm([this] { on_second(); })),
         report_damage_(env.loop.alarm([this] { reader_->on_damage(Status(damage_)); })),
@@ -108,6 +109,13 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
             .room_bytes = room_end - std::min(room_end, stack_.disk_bytes()),
             .short_of_disk = merger_.short_of_disk() && write_ && write_->waiting_bytes,
             .overfull = merger_.live_bytes() > options_.disk_bytes / 4 * 3};
+  }
+
+  void lend_tables(const std::shared_ptr<void>& disk) override {
+    for (const auto& table : stack_.take_all()) {
+      table->hold(disk);
+      options_.loans->add(*table);
+    }
   }
 
  private:
@@ -273,20 +281,25 @@ Result<Loaded> load(io::Disk& disk, const Options& options) {
     RETURN_IF_ERROR(save_manifest(disk, options.directory, *manifest));
   }
   RETURN_IF_ERROR(manifest.status());
-  Result<Runs> runs = open_runs(disk, options.directory, *manifest);
+  OpenTables lent = options.loans ? options.loans->open(disk, options.directory) : OpenTables();
+  Result<Runs> runs = open_runs(disk, options.directory, *manifest, lent);
   RETURN_IF_ERROR(runs.status());
-  RETURN_IF_ERROR(remove_strays(disk, options.directory, *manifest));
+  RETURN_IF_ERROR(remove_strays(disk, options.directory, *manifest, lent));
 
-  uint64_t last_number = 0;
+  uint64_t last_number = lent.empty() ? 0 : lent.rbegin()->first;
   for (const Manifest::RunEntry& run : manifest->runs) {
-    for (const TableId& id : run.tables) last_number = std::max(last_number, id.number);
+    for (const TableId& id : run.tables) {
+      last_number = std::max(last_number, id.number);
+      lent.erase(id.number);
+    }
   }
-  return Loaded{std::move(*runs), std::move(manifest->checkpoint), last_number + 1};
+  Loaded loaded{std::move(*runs), std::move(manifest->checkpoint), last_number + 1};
+  for (auto& [number, table] : lent) loaded.lent.push_back(std::move(table));
+  return loaded;
 }
 
 std::unique_ptr<Store> open(io::Env& env, const Options& options, Loaded loaded) {
-  return std::make_unique<RunStore>(env, options, std::move(loaded.runs), std::move(loaded.checkpoint),
-                                    loaded.next_table_number);
+  return std::make_unique<RunStore>(env, options, std::move(loaded));
 }
 
 Result<std::unique_ptr<Store>> open(io::Env& env, const Options& options) {

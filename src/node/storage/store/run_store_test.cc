@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "node/storage/store/inspect.h"
+#include "node/storage/store/loans.h"
 #include "node/storage/store/store.h"
 #include "sim/world.h"
 #include "testing/quiet.h"
@@ -105,6 +106,31 @@ TEST(RunStore, HoldsExactlyItsLastCheckpointAfterAnyCrash) {
 }
 
 TEST(RunStore, ReplaysFromASeed) { EXPECT_EQ(write_and_crash(3), write_and_crash(3)); }
+
+TEST(RunStore, KeepsAndCountsTheTablesThatAClosedOneHasLent) {
+  Node node(1);
+  node.options.loans = std::make_shared<Loans>();
+  node.machine.restart();
+  const auto rewrite_and_reopen = [&] {
+    for (int round = 0; round < 4; ++round) node.put(1, 0, 1000, 1000);
+    node.world.run_for(30s);
+    node.store().lend_tables(nullptr);
+    node.driver().reopen([&] { return open(node.machine.env(), node.options).value(); });
+  };
+  node.put(1, 0, 1000, 1000);
+  std::shared_ptr<const Snapshot> snapshot = node.store().snapshot();
+  const Records records = testing::all_records(*snapshot).value();
+
+  for (int round = 0; round < 3; ++round) {
+    rewrite_and_reopen();
+    EXPECT_TRUE(testing::all_records(*snapshot).value_or(Records()) == records);
+    EXPECT_GT(node.store().usage().disk_bytes, 2'000'000);
+    EXPECT_NEAR(node.store().usage().disk_bytes, node.machine.disk().used_bytes(), 10'000);
+  }
+  snapshot.reset();
+  node.world.run_for(30s);
+  EXPECT_LT(node.machine.disk().used_bytes(), 1'500'000);
+}
 
 TEST(RunStore, NeverAnswersFromADamagedByte) {
   Node node(1);

@@ -41,8 +41,8 @@ class Batch {
   std::optional<Bytes> checkpoint;
 };
 
-// The store as of one checkpoint. Holding it keeps disk space, so let go of it promptly, and before the store ends.
-// Its calls block, and are for worker threads. DataLoss means that a checksum failed.
+// The store as of one checkpoint. Holding it keeps disk space, so let go of it promptly, and before the store ends,
+// unless that lends its tables. Its calls block, and are for worker threads. DataLoss means that a checksum failed.
 class Snapshot {
  public:
   virtual ~Snapshot() = default;
@@ -109,7 +109,12 @@ class Store {
   // store's has no records and empty checkpoint bytes.
   virtual std::shared_ptr<const Snapshot> snapshot() = 0;
   virtual Usage usage() const = 0;
+  // Just before its end, with no read under way: its snapshots stay readable, and keep `disk` alive. It needs
+  // Options::loans.
+  virtual void lend_tables(const std::shared_ptr<void>& /*disk*/) {}
 };
+
+class Loans;
 
 struct Options {
   Bytes directory;
@@ -118,6 +123,7 @@ struct Options {
   Duration read_delay{0};
   size_t files_max = 8192;           // that it may have open. With fewer, its files are larger
   bool snapshots_are_brief = false;  // so merges need not wait for them on a crowded disk
+  std::shared_ptr<Loans> loans;      // shared by the stores that follow each other in this directory. May be null
 
   // The sizes of tables and steps follow this, as batches do, so the store has the same shape at any scale.
   uint64_t scale_bytes() const { return std::min(memory_bytes, disk_bytes / 2); }

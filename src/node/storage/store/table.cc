@@ -11,6 +11,11 @@ constexpr View kTableSuffix = ".table";
 constexpr View kIndexMagic = "LSTABLE1";
 constexpr size_t kAheadBytesMin = 8 * kKiB;
 
+std::shared_ptr<const Table::Index> shared(Table::Index index) {
+  index.shrink_to_fit();
+  return std::make_shared<const Table::Index>(std::move(index));
+}
+
 }  // namespace
 
 Bytes table_path(View directory, uint64_t number) { return fmt::format("{}/{:08}{}", directory, number, kTableSuffix); }
@@ -44,15 +49,17 @@ std::optional<std::vector<Segment>> decode_index(View index, uint64_t data_bytes
   return segments;
 }
 
-Table::Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::vector<Segment> segments)
+Table::Table(TableId id, Bytes path, std::unique_ptr<io::File> file, Index segments)
+    : Table(id, std::move(path), std::move(file), shared(std::move(segments))) {}
+
+Table::Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::shared_ptr<const Index> index)
     : id_(id),
       path_(std::move(path)),
       file_(std::move(file)),
       file_bytes_(file_->size()),
       alignment_(file_->alignment()),
-      segments_(std::move(segments)) {
-  segments_.shrink_to_fit();
-  for (const Segment& segment : segments_) memory_bytes_ += segment.memory_bytes();
+      index_(std::move(index)) {
+  for (const Segment& segment : *index_) memory_bytes_ += segment.memory_bytes();
 }
 
 Result<std::shared_ptr<Table>> Table::open(io::Disk& disk, View directory, const TableId& id) {

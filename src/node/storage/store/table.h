@@ -22,13 +22,18 @@ std::optional<std::vector<Segment>> decode_index(View index, uint64_t data_bytes
 
 class Table {
  public:
-  Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::vector<Segment> segments);
+  using Index = std::vector<Segment>;
+
+  Table(TableId id, Bytes path, std::unique_ptr<io::File> file, Index segments);
+  Table(TableId id, Bytes path, std::unique_ptr<io::File> file, std::shared_ptr<const Index> index);
   static Result<std::shared_ptr<Table>> open(io::Disk& disk, View directory, const TableId& id);
 
   const TableId& id() const { return id_; }
   const Bytes& path() const { return path_; }
   io::File& file() const { return *file_; }
-  const std::vector<Segment>& segments() const { return segments_; }
+  const Index& segments() const { return *index_; }
+  const std::shared_ptr<const Index>& index() const { return index_; }
+  bool is_lent() const { return index_.use_count() > 1; }  // see loans.h
   uint64_t data_bytes() const { return id_.index.offset; }
   uint64_t file_bytes() const { return file_bytes_; }  // a file that was used before may go on past the index
   size_t memory_bytes() const { return memory_bytes_; }
@@ -39,14 +44,16 @@ class Table {
   }
   Status damage(uint64_t offset, const Status& disk_error = {}) const;  // DataLoss
   void close() { file_.reset(); }
+  void hold(std::shared_ptr<void> disk) { disk_ = std::move(disk); }  // for as long as its file is open
 
  private:
   TableId id_;
   Bytes path_;
+  std::shared_ptr<void> disk_;
   std::unique_ptr<io::File> file_;
   uint64_t file_bytes_;
   size_t alignment_;
-  std::vector<Segment> segments_;
+  std::shared_ptr<const Index> index_;
   size_t memory_bytes_ = sizeof(Table);
 };
 
