@@ -2,6 +2,7 @@
 
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
@@ -17,6 +18,10 @@ def ports_in_maps(client: Client) -> list[set[int]]:
         {int(port) for port in re.findall(rb":(\d+)@", client("CLUSTER", "NODES"))},
         {node[node.index(b"port") + 1] for shard in shards for node in shard[b"nodes"]},
     ]
+
+
+def with_all_nodes(library: redis.RedisCluster):
+    return library if len(library.get_primaries()) == 3 else None
 
 
 def test_a_strict_port_names_only_strict_ports(make_cluster):
@@ -55,6 +60,25 @@ def test_a_client_sees_its_writes_by_a_map_that_is_older_than_every_node(cluster
     writer, reader = cluster.client(0), cluster.client(1)
     for number in range(20):
         assert read_beside_a_write(writer, reader, cluster.nodes[1], f"key:{number}") == b"written"
+
+
+def test_a_pipeline_of_redis_py_is_not_run_again_for_one_nodes_refusal(cluster):
+    healthy, away = cluster.nodes[0], cluster.nodes[2]
+    wait_until(lambda: len(ports_in_maps(healthy.client())[0]) == 3)
+    library = wait_until(lambda: with_all_nodes(redis.RedisCluster("127.0.0.1", healthy.port)))
+    keys = {library.get_node_from_key(key).port: key for key in map(str, range(100))}
+    pipeline = library.pipeline().incr(keys[away.port]).incr(keys[healthy.port])
+    away.pause()
+    with ThreadPoolExecutor() as pool:
+        done = pool.submit(pipeline.execute)
+        try:
+            wait_until(lambda: done.done() or healthy.client()("GET", keys[healthy.port]), "the healthy node's write")
+            time.sleep(2.5)  # by when the other has lost its lease
+        finally:
+            away.resume()
+        done.exception()  # an error is honest
+    cluster.wait_until_serving()
+    assert int(healthy.client()("STRICT", "GET", keys[healthy.port]) or 0) <= 1
 
 
 def test_functions_are_loaded_and_deleted_through_every_node_at_once(cluster):

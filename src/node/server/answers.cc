@@ -28,7 +28,8 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
     for (InFlight* at = &request; at != nullptr; at = unanswered_.after(*at)) {
       if (at->writes) refusals_.on_write_without_effect();
     }
-    while (!unanswered_.empty()) fail_first(refusal_reply(Refusal::kTryAgain, kNoTurn));
+    const bool watched = holds_watched_exec();
+    while (!unanswered_.empty()) fail_first(refusal_reply(Refusal::kTryAgain, kNoTurn, watched));
     return;
   }
   if (request.tells_time) {
@@ -53,6 +54,12 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   } else {
     complete_first(reply, outcome);
   }
+}
+
+bool Connection::holds_watched_exec() {
+  InFlight* at = &unanswered_.first();
+  while (at != nullptr && !at->watched) at = unanswered_.after(*at);
+  return at != nullptr;
 }
 
 // A read is given up only when the write behind it has to be answered.

@@ -237,10 +237,11 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Flow submit(const machine::Request& request, const Intent& intent);
   void submit_tracked(machine::Request request, uint64_t ticket);
   bool strict_barrier_passed();
-  Bytes refusal_reply(machine::Refusal cause, View text);
+  Bytes refusal_reply(machine::Refusal cause, View text, bool watched = false);
   static Bytes error_reply(View text);
 
   // answers.cc
+  bool holds_watched_exec();  // among those in flight
   void end_overdue(Instant now);
   void fail_first(View error);
   void complete_first(View reply, const machine::Outcome& outcome);

@@ -170,6 +170,7 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
                                            .writes = intent.writes,
                                            .asked = asking_ && !intent.tells_time,
                                            .muted = session_.reply_mode != ReplyMode::kOn,
+                                           .watched = session_.is_watching() && request.transaction,
                                            .tells_time = intent.tells_time,
                                            .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   if (intent.writes) refusals_.on_write_logged(clients_.note_write());
@@ -214,6 +215,11 @@ bool Connection::is_late() {
 }
 
 Flow Connection::refuse(Refusal cause, View text) {
+  // TRYAGAIN alone would keep such a client at this node. A lost connection makes it ask for the map.
+  if (cause != Refusal::kTryAgain && clients_.slot_map.may_resend_to_all_nodes(session_) && refusals_.bars_writes() &&
+      !refusals_.covering(inbox_.offset()) && refusals_.may_close(clients_.sweeps())) {
+    return turn_away();
+  }
   wrote_ = owes_write();
   Bytes refusal = refusal_reply(cause, text);
   clients_.count_error(View(refusal).substr(1), nullptr);
@@ -226,10 +232,16 @@ Flow Connection::refuse(Refusal cause, View text) {
   return Flow::kDone;
 }
 
-Bytes Connection::refusal_reply(Refusal cause, View text) {
+// Libraries would send EXEC again on a new connection, where nothing is watched. So a watch is never followed by a
+// refusal that invites that, or that has the connection closed.
+Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
+  using Resend = Refusals::Resend;
+  const Resend resend = watched || session_.is_watching()                     ? Resend::kNothing
+                        : clients_.slot_map.may_resend_to_all_nodes(session_) ? Resend::kOnlyRefused
+                                                                              : Resend::kAnything;
   ++clients_.counters.refused;
   if (text.empty() && cause == Refusal::kTryAgain) text = clients_.backend.hindrance();
-  return error_reply(refusals_.refuse(cause, text, inbox_.offset(), inbox_.received(), clients_.loop.now()));
+  return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), clients_.loop.now()));
 }
 
 }  // namespace lockstep::server

@@ -454,6 +454,40 @@ TEST_F(Pipeline, ATransactionWhoseWatchWasRefusedDoesNotRunUnguarded) {
   EXPECT_EQ(codes("MULTI; INCR k; EXEC"), "OK QUEUED NOTRUN");
 }
 
+// Libraries go on with MULTI and EXEC on a new connection, where nothing is watched.
+TEST_F(Pipeline, AConnectionThatTakesNoMoreWritesIsClosedBeforeItWatches) {
+  node_.condition = NodeState::kCutOff;
+  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
+  EXPECT_EQ(codes("WATCH k"), "CLUSTERDOWN");
+  node_.condition = NodeState::kServing;
+  EXPECT_EQ(codes("WATCH k"), "");
+  EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(Pipeline, NoRefusalTakesAWatchAway) {
+  EXPECT_EQ(codes("WATCH k"), "OK");
+  node_.condition = NodeState::kCutOff;
+  EXPECT_EQ(codes("GET k"), "NOTRUN");
+  node_.condition = NodeState::kServing;
+  front_.connect()("INCR k");
+  EXPECT_EQ(codes("INCR n"), "1");
+  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED nil");
+  node_.condition = NodeState::kCutOff;
+  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
+}
+
+TEST_F(Pipeline, NoRefusalInvitesAResendOfAWatchedTransaction) {
+  EXPECT_EQ(codes("WATCH k"), "OK");
+  node_.condition = NodeState::kCutOff;
+  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED NOTRUN");
+  node_.condition = NodeState::kServing;
+  EXPECT_EQ(codes("WATCH k"), "OK");
+  front_.stall_log();
+  EXPECT_EQ(codes("MULTI; SET k 0; EXEC", 10ms), "OK QUEUED");
+  node_.answer(0, {}, {.bounced = true});
+  EXPECT_EQ(codes(1), "NOTRUN");
+}
+
 TEST_F(Pipeline, RepliesCanBeTurnedOff) {
   client_.send("CLIENT REPLY SKIP; INCR n; INCR n; CLIENT REPLY OFF; INCR n; GET n; CLIENT REPLY ON; GET n");
   EXPECT_EQ(codes(4, 1s), R"(2 OK "3")");

@@ -50,16 +50,16 @@ void Refusals::cover(Refusal cause, uint64_t received) {
   refused_until_ = received;
 }
 
-Bytes Refusals::refuse(Refusal cause, View reason, uint64_t offset, uint64_t received, Instant now) {
+Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offset, uint64_t received, Instant now) {
   if (offset >= refused_until_) refused_at_ = now;
   refused_until_ = received;
   cause_ = cause;
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
-  if (burst_writes_ > 0 || !may_invite_resend_)
-    return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
+  if (burst_writes_ > 0) return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
+  if (resend == Resend::kNothing || !may_invite_resend_) return fmt::format("NOTRUN {}", reason);
   invited_resend_ = true;
-  return fmt::format("{} {}", wording.prefix, reason);
+  return fmt::format("{} {}", wording_of(resend == Resend::kAnything ? cause : Refusal::kTryAgain).prefix, reason);
 }
 
 }  // namespace lockstep::server

@@ -16,8 +16,14 @@ class Refusals {
   void on_write_without_effect() { --burst_writes_; }
   void cover(machine::Refusal cause, uint64_t received);  // all up to there is to be refused
 
+  // What a library may be led to send again.
+  enum class Resend : uint8_t {
+    kAnything,
+    kOnlyRefused,  // nothing that it sent to other nodes, so the prefix is TRYAGAIN whatever the cause
+    kNothing,      // so it is NOTRUN
+  };
   // The error's text. All that was received up to now is refused with it.
-  Bytes refuse(machine::Refusal cause, View reason, uint64_t offset, uint64_t received, Instant now);
+  Bytes refuse(machine::Refusal cause, View reason, Resend resend, uint64_t offset, uint64_t received, Instant now);
   std::optional<machine::Refusal> covering(uint64_t offset) const {
     return offset < refused_until_ ? std::optional(cause_) : std::nullopt;
   }

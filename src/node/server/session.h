@@ -43,6 +43,7 @@ struct Session {
   std::optional<Bytes> denial(const commands::Command& command, resp::Args args) const {
     return rules != nullptr ? rules->forbidden(command, args) : commands::forbidden(command, privilege);
   }
+  bool is_watching() const { return transaction && transaction->bound; }
   bool in_multi() const { return transaction && transaction->open; }
 };
 

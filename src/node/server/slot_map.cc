@@ -22,6 +22,11 @@ std::set<feed::Incarnation> nodes_with_slots(const Deal& deal) {
   return nodes;
 }
 
+// Its old releases give no name.
+bool may_be_redis_py(const Session& session) {
+  return session.library.empty() || session.library.starts_with("redis-py") || session.library.starts_with("valkey-py");
+}
+
 }  // namespace
 
 SlotMap::SlotMap(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const Options& options)
@@ -87,7 +92,7 @@ bool SlotMap::note_keys(Session& session, const commands::Command& command, resp
     commands::for_each_key(command, args, [&](size_t index) {
       if (use.routed_by) return;
       use.routed_by = slot_of(args[index]);
-      use.note(*use.routed_by, share.expected, share.slots_needed);
+      use.note(*use.routed_by, share, deal_number_);
     });
   }
   return !session.chose_consistency && reads_strictly();
@@ -96,14 +101,17 @@ bool SlotMap::note_keys(Session& session, const commands::Command& command, resp
 bool SlotMap::has_old_map(const Session& session, Instant now) const {
   const SlotUse* use = session.slot_use.get();
   if (use == nullptr || !use->follows_map()) return false;
-  // Told to come back to the same node, redis-py takes that for a replica. Its old releases give no name.
-  if (session.library.empty() || session.library.starts_with("redis-py") || session.library.starts_with("valkey-py")) {
-    return false;
-  }
+  if (may_be_redis_py(session)) return false;  // told to come back to the same node, it takes that for a replica
   // Telling it of every deal would cost it this node at its next restart.
   if (is_spoiled_by_telling(session) && !use->was_told()) return has_long_absence_unknown_to(session, now);
   const Share& share = session.strict_port ? strict_ : plain_;
   return use->may_have_old_map(deal_number_, use->routed_by && !share.own[*use->routed_by / kBucketSlots], now);
+}
+
+bool SlotMap::may_resend_to_all_nodes(const Session& session) const {
+  const SlotUse* use = session.slot_use.get();
+  return use != nullptr && use->routed_by && use->may_follow_map() && deal_.hands.size() > 1 &&
+         may_be_redis_py(session);
 }
 
 bool SlotMap::has_long_absence_unknown_to(const Session& session, Instant now) const {
@@ -158,15 +166,16 @@ void SlotMap::note_absences() {
 SlotMap::Share SlotMap::share_of(bool strict) const {
   const auto hand = static_cast<size_t>(std::ranges::find(deal_.hands, backend_.incarnation(), &Deal::Hand::node) -
                                         deal_.hands.begin());
-  if (hand == deal_.hands.size()) return {};
+  Share share{.ever = (strict ? strict_ : plain_).ever};
+  if (hand == deal_.hands.size()) return share;
   const auto add = [](Buckets& buckets, const BucketRange& range) {
     for (size_t bucket = range.first; bucket < range.end; ++bucket) buckets[bucket] = true;
   };
-  Share share;
   for (const BucketRange& range : ranges_of(deal_, strict)) {
     if (range.hand == hand) add(share.own, range);
   }
   add(share.expected = share.own, home_of(deal_, hand));
+  share.ever |= share.expected;
   share.slots_needed = SlotUse::slots_needed(share.expected.count());
   return share;
 }

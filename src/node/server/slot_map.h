@@ -36,6 +36,9 @@ class SlotMap {
   bool has_old_map(const Session& session, Instant now) const;
   // node-redis never reopens a connection on which it was told, so such a one must not be closed.
   static bool is_spoiled_by_telling(const Session& session) { return session.library.starts_with("node-redis"); }
+  // In cluster mode, redis-py answers one node's CLUSTERDOWN or LOADING by sending a pipeline again to all of its
+  // nodes. Whether the latest command may be of such a client.
+  bool may_resend_to_all_nodes(const Session& session) const;
   Bytes own_address(bool strict) const;
   uint64_t deal_number() const { return deal_number_; }
 
@@ -48,12 +51,7 @@ class SlotMap {
   RollCall roll_call;
 
  private:
-  // This node's part of the deal, on one kind of port.
-  struct Share {
-    Buckets own;
-    Buckets expected;  // those and its home
-    size_t slots_needed = SIZE_MAX;
-  };
+  using Share = SlotUse::Share;
 
   bool reads_strictly() const;
   void note_absences();

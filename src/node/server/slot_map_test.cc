@@ -228,6 +228,41 @@ TEST_F(ClusterMode, MovedGoesToNoOtherClientAndStaysAwayFromWrites) {
   EXPECT_EQ(read_for(100ms, clustered, own_keys_), 1);
 }
 
+TEST_F(ClusterMode, MovedGoesToNoClientWhoseNumberedKeysLieTogetherByChance) {
+  std::vector<Bytes> keys;
+  while (keys.size() < 4000) keys.push_back(fmt::format("player:{}:highscores", keys.size()));
+  for (size_t node = 0; node < 3; ++node) {
+    Client& client = front_.connect(node);
+    client("CONSISTENCY SESSION; CLIENT SETINFO LIB-NAME ioredis");
+    EXPECT_EQ(read_for(100ms, client, keys), 0);
+  }
+  Client& fresh = client_of("ioredis");
+  Client& old = client_of("ioredis");
+  read_for(100ms, old, keys_in(12'000, kSlots, 1));
+  EXPECT_EQ(read_for(100ms, fresh, own_keys_) + read_for(2s, fresh, keys_in(12'000, kSlots, 1)), 0);
+  front_.node(1).kill();
+  EXPECT_EQ(read_for(3s, old, own_keys_) + read_for(3s, fresh, own_keys_), 0);
+}
+
+// It would send its whole pipeline again, to the nodes that have run their parts too.
+TEST_F(ClusterMode, RedisPyIsNotToldThatTheClusterIsDownOrLoadingButLosesItsConnection) {
+  const Bytes pipeline = fmt::format("GET {0}; INCR {0}", own_keys_[0]);
+  for (const feed::NodeState state : {feed::NodeState::kCutOff, feed::NodeState::kCatchingUp}) {
+    const View cause = state == feed::NodeState::kCutOff ? "-CLUSTERDOWN" : "-LOADING";
+    front_.node(0).condition = state;
+    for (Client* client : {&client_of("redis-py"), &front_.connect(0)}) {
+      EXPECT_THAT((*client)(pipeline), ::testing::MatchesRegex("-TRYAGAIN this node [^;]*; -TRYAGAIN this node .*"));
+      EXPECT_THAT((*client)("PING"), StartsWith(cause));
+      EXPECT_EQ((*client)(pipeline), "");
+      EXPECT_TRUE(client->closed);
+    }
+    EXPECT_THAT(client_of("ioredis")(pipeline), StartsWith(cause));
+    Client& plain = client_of("redis-py");
+    EXPECT_THAT(plain("GET " + keys_in(8000, 9000, 1)[0]), StartsWith(cause));
+    EXPECT_THAT(plain(pipeline), StartsWith(cause));
+  }
+}
+
 TEST_F(ClusterMode, ReadsAreStrictHoweverLongAgoTheMapWasGivenAndWhateverTheConnectionHasSent) {
   Client& settled = client_of("ioredis");
   read_for(30s, settled, own_keys_);

@@ -6,7 +6,8 @@ namespace lockstep::server {
 namespace {
 
 constexpr double kBitsOfEvidence = 40;
-// The checksum is linear, so a hundred keys that differ in two digits can well lie in one half of the slots.
+// The checksum is linear, so a hundred keys that differ in two digits can well lie in one half of the slots,
+// and a few dozen in any smaller part.
 constexpr size_t kNearlyHalf = kBuckets * 2 / 5;
 constexpr size_t kSlotsNeededOfHalf = 128;
 constexpr size_t kMostBuckets = kBuckets * 3 / 4;
@@ -20,14 +21,17 @@ size_t SlotUse::slots_needed(size_t buckets) {
   return static_cast<size_t>(std::ceil(kBitsOfEvidence / std::log2(double{kBuckets} / static_cast<double>(buckets))));
 }
 
-void SlotUse::note(uint16_t slot, const Buckets& expected, size_t slots_needed) {
-  if (follows_map_) return;
-  if (!expected[slot / kBucketSlots]) {
+void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number) {
+  sent_foreign_key_ = sent_foreign_key_ || !share.ever[slot / kBucketSlots];
+  if (follows_map_ && (deal_number != deal_number_ || was_told())) return;  // an old map explains any key
+  if (!share.expected[slot / kBucketSlots]) {
     seen_.reset();
     seen_count_ = 0;
-  } else if (!seen_[slot % seen_.size()]) {
+    follows_map_ = false;
+    sent_unexpected_key_ = true;
+  } else if (!follows_map_ && !seen_[slot % seen_.size()]) {
     seen_[slot % seen_.size()] = true;
-    follows_map_ = ++seen_count_ >= slots_needed;
+    follows_map_ = ++seen_count_ >= std::max(share.slots_needed, sent_unexpected_key_ ? kSlotsNeededOfHalf : 0);
   }
 }
 

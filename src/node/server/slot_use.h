@@ -10,12 +10,19 @@ class SlotUse {
  public:
   explicit SlotUse(uint64_t deal_number) : deal_number_(deal_number) {}
 
-  // `expected` are the buckets for which a map is likely to have named this node, and `slots_needed` of their share.
-  void note(uint16_t slot, const Buckets& expected, size_t slots_needed);
+  // This node's part of the deal, on one kind of port.
+  struct Share {
+    Buckets own;
+    Buckets expected;  // those and its home: for which a map is likely to have named this node
+    Buckets ever;      // expected in any deal that it has seen
+    size_t slots_needed = SIZE_MAX;
+  };
+  void note(uint16_t slot, const Share& share, uint64_t deal_number);
   // How many different slots in a row, all among that many buckets, are too many to be chance.
   static size_t slots_needed(size_t buckets);
 
   bool follows_map() const { return follows_map_; }
+  bool may_follow_map() const { return !sent_foreign_key_; }  // nothing has spoken against it
   bool was_told() const { return told_at_.has_value(); }
 
   // Whether its map may be older than that deal. `astray`: it has just sent a key of another node.
@@ -32,6 +39,8 @@ class SlotUse {
   std::bitset<256> seen_;  // by their low bits: the slots since the last unexpected one
   uint16_t seen_count_ = 0;
   bool follows_map_ = false;
+  bool sent_unexpected_key_ = false;
+  bool sent_foreign_key_ = false;  // that no deal gave this node
 
   uint8_t batches_without_write_ = 0;
   bool batch_writes_ = false;

@@ -14,6 +14,7 @@ class Transaction {
   bool open = false;       // MULTI was sent
   bool rejected = false;   // a command could not be queued, so EXEC aborts
   bool unguarded = false;  // the last WATCH was refused, so EXEC is too
+  bool bound = false;      // by a plain WATCH, whose guard no other connection would have
   bool strict = false;
 
   void queue(const commands::Command& command, resp::Args args);

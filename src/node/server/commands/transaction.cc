@@ -73,6 +73,9 @@ void add_watches(Call& call, resp::Args keys, keyspace::Version version, UnixMs 
 template <bool TellsPoint>
 Flow watch(Call& call) {
   check_watch(call);
+  // Or the next write would close the connection, and its library would go on as if the watch still held.
+  if (!TellsPoint && call.connection.bars_writes() && !call.connection.read_refusal())
+    return call.connection.turn_away();
   const std::optional<Answer> now = call.connection.ask(call.request(), call.intent());
   if (!now) return Flow::kLater;
   if (now->failed()) return call.forward(*now);
@@ -80,6 +83,7 @@ Flow watch(Call& call) {
   if (TellsPoint) {
     call.reply().bulk(fmt::format("{}-{}", now->version, now->time));
   } else {
+    call.session.transaction->bound = true;
     call.reply().ok();
   }
   return Flow::kDone;
