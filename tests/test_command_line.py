@@ -168,3 +168,22 @@ def test_a_member_refuses_a_directory_that_has_another_use(make_cluster, tmp_pat
         before = sorted(directory.iterdir())
         assert named in refusal(*member.command[1:], "--dir", directory)
         assert sorted(directory.iterdir()) == before
+
+
+@pytest.mark.parametrize(
+    "flags, cause",
+    [
+        ("log --listen 127.0.0.1:{0}", "is not in --log"),
+        ("log --listen 0.0.0.0:{0}", "--secret-file"),
+        ("node --listen 127.0.0.1:{0} --peer-listen 127.0.0.1:{1} --tls-key-file key", "go together"),
+    ],
+)
+def test_flags_that_cannot_work_together_end_with_the_status_that_stops_restarts(tmp_path, flags, cause):
+    result = lockstep(
+        *flags.format(free_port(), free_port()).split(),
+        "--log",
+        f"127.0.0.1:{free_port()}",
+        "--dir",
+        tmp_path / "member",
+    )
+    assert result.returncode == 2 and cause in result.stderr

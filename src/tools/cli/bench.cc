@@ -84,7 +84,7 @@ class Load final : public BenchVerb {
   }
 
   Result<int> work() override {
-    if (data_.save_bytes_min > data_.save_bytes_max) return failure("--save-min is above --save-max");
+    if (data_.save_bytes_min > data_.save_bytes_max) return misuse("--save-min is above --save-max");
     RETURN_IF_ERROR(bench::load_dataset(target_, crew_, data_));
     return 0;
   }
@@ -211,8 +211,8 @@ class Run final : public Reporting {
 
   Result<int> work() override {
     if (run_.traffic.multiplexed) default_to_multiplexing();
-    if (run_.search && run_.operations != 0) return failure("a search cannot be limited by --operations");
-    if (run_.rate > 0 && run_.rate < 1) return failure("--rate must be 0, or at least 1");
+    if (run_.search && run_.operations != 0) return misuse("a search cannot be limited by --operations");
+    if (run_.rate > 0 && run_.rate < 1) return misuse("--rate must be 0, or at least 1");
     if (cold_writes_.given()) mix_.cold_write_share = cold_write_share_;
     if (no_ranks_) mix_.weights.insert(mix_.weights.end(), {"rank=0", "deep_page=0"});
     return report(mix_, run_.audit, [&](const bench::Mix& mix) { return bench::run(target_, crew_, mix, run_); });

@@ -74,7 +74,7 @@ class Import final : public Verb {
   Result<int> run() override {
     if (from_.certificate_file.empty() != from_.key_file.empty() ||
         (!from_.key_file.empty() && from_.authority_file.empty())) {
-      return failure("--from-tls-cert-file and --from-tls-key-file go together, and with --from-tls-ca-file");
+      return misuse("--from-tls-cert-file and --from-tls-key-file go together, and with --from-tls-ca-file");
     }
     const std::unique_ptr<io::System> system = io::make_system();
     transfer::ImportOptions options = options_;

@@ -37,8 +37,8 @@ class Log final : public Verb {
     const auto address = process_.member_address(listen_);
     if (!address.ok()) return address.status();
     if (std::ranges::count(process_.replicas(), *address) == 0) {
-      return failure("this replica's address, {}, is not in --log {}; spell it the same in both, or use --advertise",
-                     *address, fmt::join(process_.replicas(), ","));
+      return misuse("this replica's address, {}, is not in --log {}; spell it the same in both, or use --advertise",
+                    *address, fmt::join(process_.replicas(), ","));
     }
     RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kReplica));
     log_info("log replica {} starts, release {}", *address, LOCKSTEP_VERSION);

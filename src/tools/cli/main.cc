@@ -70,7 +70,7 @@ class Program {
     const Result<int> status = run_and_flush(*verbs_.at(&app).second);
     if (status.ok()) return *status;
     fmt::print(stderr, "{}: {}\n", command(), message_of(status.status()));
-    return kRefused;
+    return is_misuse(status.status()) ? kMisused : kRefused;
   }
 
  private:

@@ -5,6 +5,7 @@
 #include "common/base/logging.h"
 #include "common/io/address.h"
 #include "common/tls/tls.h"
+#include "tools/cli/verb.h"
 
 namespace lockstep::cli {
 namespace {
@@ -49,7 +50,7 @@ void Process::declare(Flags& flags, Role role) {
 }
 
 Status Process::open() {
-  if (certificate_file_.empty() != key_file_.empty()) return failure("--tls-cert-file and --tls-key-file go together");
+  if (certificate_file_.empty() != key_file_.empty()) return misuse("--tls-cert-file and --tls-key-file go together");
   system_ = io::make_system();
   io::Env& plain = system_->env();
   if (!secret_file_.empty()) RETURN_IF_ERROR(assign(member_tls_, tls::make_member_network(plain, secret_file_)));
@@ -63,7 +64,7 @@ Status Process::open() {
 
 Status Process::check_guarded(View listen, View flag, View file) const {
   if (is_loopback(listen) || !file.empty() || no_auth_) return absl::OkStatus();
-  return failure("{} can be reached from other machines: give {}, or --no-auth on a closed network", listen, flag);
+  return misuse("{} can be reached from other machines: give {}, or --no-auth on a closed network", listen, flag);
 }
 
 Result<Bytes> Process::member_address(View listen) {
@@ -95,7 +96,7 @@ Result<Bytes> Process::public_address(View listen) {
   } else if (std::ranges::all_of(replicas_, is_loopback)) {
     address->host = "127.0.0.1";  // the whole log is on this machine, and so is the cluster
   } else {
-    return failure("{} does not tell others where to find this process: give --advertise HOST", listen);
+    return misuse("{} does not tell others where to find this process: give --advertise HOST", listen);
   }
   address->port = advertise_.port_for(address->port);
   return address->text();

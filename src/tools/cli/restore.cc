@@ -63,10 +63,10 @@ class Restore final : public Verb {
   Result<int> run() override {
     if (position_given_.given()) options_.position = position_;
     const bool restoring = !options_.directory.empty();
-    if (restoring && !command_.empty()) return failure("--find only searches, so leave out --dir");
+    if (restoring && !command_.empty()) return misuse("--find only searches, so leave out --dir");
     if (!restoring && (options_.position || options_.time || options_.before || !options_.skipped.empty() ||
                        !options_.rdb_path.empty())) {
-      return failure("--dir is needed, to restore into");
+      return misuse("--dir is needed, to restore into");
     }
     explain_crashes();
     Status verdict;

@@ -224,7 +224,7 @@ class Up final : public Verb {
 
   Result<int> run() override {
     if (plan_.port + plan_.port_count() - 1 > UINT16_MAX) {
-      return failure("--port {} is too high: this cluster needs {} ports", plan_.port, plan_.port_count());
+      return misuse("--port {} is too high: this cluster needs {} ports", plan_.port, plan_.port_count());
     }
     return LocalCluster(plan_).run();
   }

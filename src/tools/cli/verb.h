@@ -7,6 +7,15 @@
 
 namespace lockstep::cli {
 
+// Flags that are each well formed, but can never work together. The exit status is 2, so that nothing restarts it.
+template <typename... Args>
+Status misuse(fmt::format_string<Args...> format, Args&&... args) {
+  Status status = failure(format, std::forward<Args>(args)...);
+  status.SetPayload("misuse", {});
+  return status;
+}
+inline bool is_misuse(const Status& status) { return status.GetPayload("misuse").has_value(); }
+
 class Verb {
  public:
   virtual ~Verb() = default;
