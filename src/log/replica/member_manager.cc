@@ -153,7 +153,7 @@ Status MemberManager::check_removal(View address) {
   if (leaving == nullptr) return absl::NotFoundError(fmt::format("no member has the peer address {}", quoted(address)));
   if (!has_held_copy(*leaving)) return {};
   const Position trimmed = std::max(core_.state().trimmable, core_.log().base().stamp.position);
-  // No minority of those that stay may have every copy. But the absent must be let go, however many they are.
+  // No minority of those that stay may have every copy. But an operator may let the absent go, however many.
   const bool absent = census_.recent(*leaving, now()) == nullptr;
   size_t staying = 0;
   size_t running = 0;
@@ -186,6 +186,15 @@ bool MemberManager::nodes_remember_replicas() const {
          std::ranges::none_of(log.latest().seats, [&](const auto& seat) { return log.trims_by(seat.second); });
 }
 
+// Otherwise the log would go on to trim on the checkpoints of a minority, whose disks may be lost.
+bool MemberManager::hears_half_of_holders() const {
+  int lead = 0;
+  for (const auto& [address, seat] : core_.log().latest().seats) {
+    if (has_held_copy(seat)) lead += census_.recent(seat, now()) != nullptr ? 1 : -1;
+  }
+  return lead >= 0;
+}
+
 void MemberManager::drop_absent() {
   std::map<feed::Incarnation, Instant> unheard;
   std::vector<raft::Address> absent;
@@ -199,6 +208,9 @@ void MemberManager::drop_absent() {
     if (now() - heard > options_.drop_absent_after) absent.push_back(address);
   }
   unheard_since_ = std::move(unheard);
+  if (!absent.empty() && !hears_half_of_holders()) {
+    std::erase_if(absent, [&](View address) { return has_held_copy(*core_.log().latest().find_seat(address)); });
+  }
   for (const raft::Address& address : absent) {
     if (!check_removal(address).ok()) break;
     log_info("dropping the data node {}, which has long been absent", address);

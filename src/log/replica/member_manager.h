@@ -41,6 +41,7 @@ class MemberManager {
   bool has_held_copy(const raft::Seat& seat) const;
   void admit();
   void note_holders();
+  bool hears_half_of_holders() const;
   void drop_absent();
   void find_trimmable();
   void watch_space();

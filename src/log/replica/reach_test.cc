@@ -24,6 +24,21 @@ TEST_P(Reach, AbsentNodesAreDroppedWhileTheLogIsFull) {
   EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 2);
 }
 
+TEST_P(Reach, AnAbsentMajorityIsDroppedOnlyByAnOperator) {
+  begin({.nodes = 5, .drop_absent_after = 5s});
+  world().run_for(1s);
+  for (const size_t i : {2, 3, 4}) cluster().node_machine(i).kill();
+  const Position absent_from = cluster().standing(leader())->commit;
+  world().run_for(7s);
+  write_megabytes(20);
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 5);
+  EXPECT_LE(cluster().standing(leader())->first, absent_from + 1);
+
+  EXPECT_EQ(cluster().command(RemoveNode{"node4:7000"}), Status());
+  world().run_for(1s);
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 2);
+}
+
 TEST_P(Reach, AFarNodeJoinsPastTheLogsStartAndStaysInPlace) {
   begin();
   write_megabytes(10);

@@ -1,0 +1,21 @@
+# An absent majority was dropped, and two disks of five held all the data
+
+Found by: a tester of the core (a model), on the real system.
+
+**How it showed.** Three nodes of five are paused for longer than `--drop-absent-after-s`. The other two then lose their disks, and the three resume on intact ones. Every write since the pause is gone, and no node serves again.
+No operator had acted, and only a minority of the disks was lost.
+
+**Cause.** The leader dropped any number of absent nodes, so long as two copies were left, and then trimmed on those two. That was chosen so that a full log opens by itself.
+
+**Fix.** It drops a node that has held a copy only while at least half of those run. Half is enough, since to lose them all is then no minority. Otherwise the log fills and waits, and `status` says which nodes to bring back or remove.
+
+| option | verdict |
+| --- | --- |
+| Drop only while a majority runs | Two nodes of four could never be let go, which the case `consensus/full-log-drops-absent` wants |
+| Remember the most nodes that the cluster has had, and trim by that | Also covers nodes that leave one after another. But replacing three nodes by three at new addresses would count as six for ever, and one more absence would then fill the log. Not built |
+
+So a cluster still shrinks by itself in steps: once two of five have been dropped it is a cluster of three, and two disks are its majority.
+
+**Test.** `Reach.AnAbsentMajorityIsDroppedOnlyByAnOperator`.
+
+**Cost.** Whoever shuts down more than half of the nodes at once and for good must run `remove-node`, or writes are refused once the log is full.
