@@ -1,8 +1,11 @@
 """Members as processes: which directory they run on, and which replicas they call."""
 
+import itertools
+import os
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -11,6 +14,7 @@ from harness import lockstep, wait_until
 from harness.clocks import WrongClocks
 from harness.cluster import Member
 from harness.ports import free_port
+from harness.resp import Error
 
 
 def await_voters(cluster):
@@ -145,3 +149,50 @@ def test_replicas_on_copied_directories_wait_for_the_mementos_of_the_originals(m
     log.start()
     cluster.leader()
     assert time.monotonic() - started > 8
+
+
+def test_a_node_that_is_removed_answers_its_writes_before_it_stops(cluster):
+    node = cluster.nodes[2]
+    clients = [node.client() for _ in range(20)]
+
+    def write_until_refused(client):
+        """Returns how many writes surely ran, and how many may have."""
+        for done in itertools.count():
+            try:
+                reply = client.ask("EVAL", "for i = 1, 8e5 do end return redis.call('INCR', 'runs')", 0)
+            except OSError:
+                return done, done
+            if isinstance(reply, Error):
+                return done, done + (reply.prefix == "INDOUBT")
+
+    def runs():
+        with cluster.client() as client:
+            return int(client("STRICT", "GET", "runs") or 0)
+
+    with ThreadPoolExecutor(len(clients)) as pool:
+        counts = pool.map(write_until_refused, clients)
+        wait_until(runs, "the writes to begin")
+        lockstep("remove-node", node.peer_address, *cluster.admin_flags, check=True)
+        least, most = map(sum, zip(*counts))
+    assert least <= wait_until(runs, "a strict read") <= most
+    assert node.wait() == 3 and "removed" in node.output()
+
+
+def test_a_full_log_opens_though_the_only_node_with_the_data_has_new_sizes_to_log(make_cluster):
+    cluster = make_cluster(log_flags=["--retain", "4mb"])
+    holder, *others = cluster.nodes
+
+    def write():
+        with holder.client() as client:
+            return client.ask("SET", "filler", os.urandom(1_000_000))
+
+    others[0].kill()
+    wait_until(lambda: write() and cluster.status()["first"] > 20, "the log to be trimmed")
+    others[1].kill()
+    others[1].wipe()
+    wait_until(lambda: write() and "log is full" in " ".join(cluster.status()["problems"]), "the log to fill up")
+    holder.kill()
+    holder.command += ["--memory", "300mb"]
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_serving()

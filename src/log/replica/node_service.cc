@@ -14,6 +14,12 @@ constexpr size_t kDonorsMax = 8;
 constexpr size_t kCallersPerDonor = 4;
 constexpr Position kBusyEntries = 50;  // received and not applied
 
+// One that has applied the whole log may serve only once it has logged its sizes, which a full log does not let it.
+bool can_give(const feed::Report& report, Position commit) {
+  return report.state == feed::NodeState::kServing ||
+         (report.state == feed::NodeState::kCatchingUp && report.applied >= commit);
+}
+
 }  // namespace
 
 NodeService::NodeService(io::Loop& loop, wire::Endpoint& endpoint, raft::Core& core, const feed::Branches& branches,
@@ -227,13 +233,13 @@ feed::Donors NodeService::donors_for(const feed::Caller& caller) {
   size_t callers = 1;
   for (const auto& [address, seat] : core_.log().committed().seats) {
     const feed::Vitals* vitals = census_.recent(seat, loop_.now());
-    const bool serves = vitals != nullptr && vitals->report.state == feed::NodeState::kServing;
-    callers += leads && vitals != nullptr && !serves && address != caller.address ? 1 : 0;
-    if (address == caller.address || !(leads ? serves : seat.holder)) continue;
+    const bool gives = vitals != nullptr && can_give(vitals->report, core_.log().commit());
+    callers += leads && vitals != nullptr && !gives && address != caller.address ? 1 : 0;
+    if (address == caller.address || !(leads ? gives : seat.holder)) continue;
     const auto member = deserialize<feed::Member>(seat.description);
     const uint64_t far = member && member->zone == caller.zone ? 0 : uint64_t{1} << 63;
     const uint64_t busy =
-        serves && vitals->report.applied + kBusyEntries >= vitals->seen.position ? 0 : uint64_t{1} << 62;
+        gives && vitals->report.applied + kBusyEntries >= vitals->seen.position ? 0 : uint64_t{1} << 62;
     ranked.emplace_back(far | busy | rng_() >> 2, address);
   }
   std::ranges::sort(ranked);

@@ -80,6 +80,7 @@ class Lease {
   }
   bool hears_log(Instant now) const { return now < last_contact_ + kLength; }
   bool awaits_entries() const { return !unapplied_.empty(); }
+  Position awaited() const { return unapplied_.empty() ? 0 : unapplied_.back().commit; }
   Instant until() const { return until_; }
   Duration left(Instant now) const { return std::max(until_, vouched_until_) - now; }
   bool is_vouched() const { return vouched_until_ > until_; }

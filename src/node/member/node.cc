@@ -74,7 +74,7 @@ Status Node::start() {
   if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
   for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
     endpoint_.serve(service, [this](std::unique_ptr<wire::Link> link) {
-      if (state() == feed::NodeState::kServing) copy_->donor().accept(std::move(link));
+      if (outbox_if_current() != nullptr && !disputed()) copy_->donor().accept(std::move(link));
     });
   }
   endpoint_.serve(wire::Service::kRoom, [this](std::unique_ptr<wire::Link> link) {
@@ -92,6 +92,11 @@ void Node::stop(Task done) {
   on_stopped_ = std::move(done);
   if (!usable()) return finish_stopping();
   copy_->machine().checkpoint([this](const auto& /*snapshot*/) { finish_stopping(); });
+}
+
+void Node::leave(Task done) {
+  on_left_ = std::move(done);
+  rejoiner_->this_turn();
 }
 
 // After any change of the node's identity has been written.
@@ -210,9 +215,10 @@ void Node::rejoin() {
   announced_skips_.clear();
   if (outbox_) outbox_->abandon([this](uint64_t ticket) { lose(ticket); });
   outbox_.reset();
-  options_.replicas = log_->replicas();
+  if (log_) options_.replicas = log_->replicas();
   log_.reset();
   barriers_before_ = last_barrier_;
+  if (on_left_) return on_left_();
   damaged_ ? join() : open_copy([this] { join(); });
 }
 
@@ -331,6 +337,7 @@ void Node::tick() {
   if (copy_) copy_->digests().drop_unwanted();
   seek_peer_past_skip();
   go_past_skip();
+  watch_replay();
   if (usable()) copy_->machine().write_if_due();
   if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
   announce();

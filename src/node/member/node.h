@@ -8,6 +8,7 @@
 #include "node/member/identity.h"
 #include "node/member/last_resort.h"
 #include "node/member/seeker.h"
+#include "node/member/slow_replay.h"
 #include "node/storage/catchup/tail.h"
 
 namespace lockstep::node {
@@ -20,6 +21,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
 
   Status start();
   void stop(Task done);                             // after a last checkpoint
+  void leave(Task done);                            // at once, after `on_fatal`. Writes under way end in doubt
   void detach();                                    // from the server, before that is destroyed
   void make_room_for_clients(size_t unseen_bytes);  // see server::Options::on_memory
 
@@ -118,6 +120,9 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
 
   // In replacement.cc.
   void replace_copy();
+  bool replays();
+  void watch_replay();
+  void cut_replay_short(Position checkpointed_by_half);
   void begin_replacement(Position commit);
   void on_sought(Seeker::Result result);
   void finish_replacement();
@@ -187,6 +192,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   keyspace::Version observed_ = 0;  // the last operation that an earlier copy applied
   keyspace::Version answered_ = 0;
   Task on_stopped_;
+  Task on_left_;
   std::vector<uint64_t> lost_;  // tickets submitted while there was no log to send them to
 
   enum class Replacing : uint8_t { kNo, kAwaitingBarrier, kSeeking, kTryingLog, kClearing, kInstalling };
@@ -202,6 +208,9 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;
   std::optional<LastResort> last_resort_;
+  SlowReplay slow_replay_{env_.loop, endpoint_, [this](Position position) { cut_replay_short(position); }};
+  bool sought_copy_ = false;    // since it last was current
+  bool copy_optional_ = false;  // the one that it seeks: its own would do
   Brake brake_;
   Instant braked_at_;
   Comeback comeback_;

@@ -84,7 +84,29 @@ void Node::replace_copy() {
   announce();
 }
 
+bool Node::replays() {
+  const Instant now = env_.loop.now();
+  return usable() && !disputed() && !foresight_ && replacing_ == Replacing::kNo && !stepper_->pending() &&
+         lease_.hears_log(now) && !lease_.is_current(now) && lease_.awaited() > applied();
+}
+
+// Only once in a return: a node that cannot keep up with the log gains nothing by another copy.
+void Node::watch_replay() {
+  if (lease_.is_current(env_.loop.now())) sought_copy_ = false;
+  if (sought_copy_ || !replays()) return slow_replay_.end();
+  slow_replay_.watch({lease_.awaited() - applied(), copy_->lag(), copy_->machine().cache().stored_bytes()},
+                     log_->replicas());
+}
+
+void Node::cut_replay_short(Position checkpointed_by_half) {
+  if (!replays() || checkpointed_by_half <= applied()) return;
+  log_info("applying the log from position {} would take long, so this node copies a peer", applied());
+  copy_optional_ = true;
+  soon(&Node::replace_copy);
+}
+
 void Node::begin_replacement(Position commit) {
+  sought_copy_ = true;
   replacing_ = Replacing::kSeeking;
   tail_.emplace(env_.disk, *tail_worker_, options_.directory + "/tail", 0, [this] { drain_tail(); });
   fit_disk();
@@ -126,7 +148,8 @@ void Node::on_sought(Seeker::Result result) {
   if (result == Seeker::Result::kStoreDamaged) return distrust(Identity::Health::kUnreadable);
   if (result == Seeker::Result::kNoRoom) return soon(&Node::empty_store);
   if (result == Seeker::Result::kTooLarge || outgrown_) return on_too_large();
-  if (std::exchange(peer_past_skip_, PeerPastSkip::kNotSought) == PeerPastSkip::kFound)
+  if (std::exchange(peer_past_skip_, PeerPastSkip::kNotSought) == PeerPastSkip::kFound ||
+      std::exchange(copy_optional_, false))
     return rejoiner_->this_turn();  // with its own copy
   log_is_trimmed_ ? consider_own_copy() : soon(&Node::try_log);
 }
@@ -180,7 +203,7 @@ void Node::finish_replacement() {
   stop_seeking();
   replacing_ = Replacing::kInstalling;
   trimmed_while_installing_.reset();
-  must_salvage_ = emptied_ = outgrown_ = false;
+  must_salvage_ = emptied_ = outgrown_ = copy_optional_ = false;
   const bool repaired = std::exchange(damaged_, false);
   if (repaired) remember(Identity::Health::kSound);
   open_copy([this, repaired] { on_installed(repaired); });

@@ -66,12 +66,14 @@ class Node final : public Verb {
     explain_crashes();
     io::Env& env = process_.env();
     Status fatal;
+    Task give_up;
     node::Node node(env, process_.endpoint(), options_, [&](const Status& cause) {
-      fatal = cause;
-      env.loop.stop(1);
+      fatal.Update(cause);
+      if (give_up) std::exchange(give_up, nullptr)();
     });
     serving_.on_memory = [&](size_t unseen_bytes) { node.make_room_for_clients(unseen_bytes); };
     server::Server server(env, node, serving_);
+    give_up = [&] { node.leave([&] { server.drain([&] { env.loop.stop(1); }); }); };
     // Every port first: a process that cannot have them must not replace the member that does.
     RETURN_IF_ERROR(process_.endpoint().listen(peer_listen_));
     RETURN_IF_ERROR(server.start());

@@ -1,0 +1,37 @@
+// Finds out when a node that is applying a long history had better copy a peer, though the log still has all it needs.
+//
+// What a replay costs is known only by trying. So it gets as long as a copy would take, and goes on if it has then come
+// a third of the way. The node's own checkpoint may be one that trimming has counted on, so it is given up only if
+// half of the nodes serve and have later ones.
+#pragma once
+
+#include "log/replica/admin.h"
+
+namespace lockstep::node {
+
+class SlowReplay {
+ public:
+  struct Progress {
+    uint64_t entries_left = 0;
+    Duration lag{0};
+    uint64_t stored_bytes = 0;
+  };
+
+  // `on_slow` gets the position that half of the nodes have checkpointed.
+  SlowReplay(io::Loop& loop, wire::Endpoint& endpoint, Callback<void(Position)> on_slow)
+      : loop_(loop), endpoint_(endpoint), on_slow_(std::move(on_slow)) {}
+
+  void watch(const Progress& progress, const std::vector<Bytes>& replicas);  // often, while it replays
+  void end() { began_.reset(); }
+
+ private:
+  io::Loop& loop_;
+  wire::Endpoint& endpoint_;
+  Callback<void(Position)> on_slow_;
+  std::optional<Instant> began_;
+  uint64_t entries_left_ = 0;  // then
+  std::optional<log::Admin> admin_;
+  bool asking_ = false;
+};
+
+}  // namespace lockstep::node

@@ -1,0 +1,79 @@
+// A node returns to a history that the log still has, and that takes it a minute to apply.
+#include <gtest/gtest.h>
+
+#include "common/base/logging.h"
+#include "sim/cluster/connection.h"
+#include "sim/cluster/invariants.h"
+#include "sim/cluster/seeds.h"
+
+namespace lockstep::node {
+namespace {
+
+bool has_three_nodes_and_a_long_log(sim::Cluster& drawn) {
+  return drawn.nodes().size() == 3 && drawn.replicas()[0].replica()->standing(false).retain_bytes >= kMiB;
+}
+
+class LongHistory : public ::testing::Test {
+ protected:
+  static constexpr int kWrites = 20;
+
+  static void SetUpTestSuite() { set_least_severity(Severity::kFatal); }
+  void SetUp() override {
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+    late().crash(false);
+    for (int write = 0; write < kWrites; ++write) {
+      ask(0, {"EVAL", "for i = 1, 3e6 do end return redis.call('INCR', 'runs')", "0"});
+      world.run_for(1s);
+    }
+    world.chaos().force("a long operation pauses", 1);
+    late().machine.loop().processor().set_costs({.turn = 3ms});
+  }
+  void TearDown() override { EXPECT_EQ(verdict.text(), ""); }
+
+  Bytes ask(size_t node, const sim::Words& words) {
+    sim::Connection connection(cluster, verdict, node);
+    Bytes text;
+    connection.send(words, [&](const sim::Answer& answer) { text = answer.value.text; });
+    world.run_until([&] { return connection.idle(); }, 10s);
+    return text;
+  }
+  void expect_service_within(Duration limit, uint64_t copies) {
+    ASSERT_TRUE(world.run_until([&] { return late().node()->state() == feed::NodeState::kServing; }, limit));
+    EXPECT_EQ(ask(2, {"GET", "runs"}), std::to_string(kWrites));
+    EXPECT_EQ(late().figure("snapshots_installed"), copies);
+  }
+  sim::Member& late() { return cluster.node(2); }
+
+  sim::World world{sim::first_seed(has_three_nodes_and_a_long_log)};
+  sim::Verdict verdict{world};
+  sim::Cluster cluster{world};
+  sim::Invariants invariants{cluster, verdict};
+};
+
+TEST_F(LongHistory, ANodeThatWasDownCopiesAPeer) {
+  late().start();
+  expect_service_within(10s, 1);
+}
+
+TEST_F(LongHistory, SoDoesOneThatIsEmpty) {
+  late().lose_disk(false);
+  late().start();
+  expect_service_within(10s, 1);
+}
+
+TEST_F(LongHistory, ButNotIfThatWouldLeaveTheDataOnAMinority) {
+  cluster.node(1).lose_disk(false);
+  late().start();
+  expect_service_within(5min, 0);
+}
+
+TEST_F(LongHistory, ItGoesOnWithItsOwnCopyIfThePeersGoMeanwhile) {
+  late().start();
+  ASSERT_TRUE(world.run_until([&] { return late().node()->applied() > 0; }, 2s));
+  ASSERT_TRUE(world.run_until([&] { return late().node()->machine() == nullptr; }, 10s));
+  for (const size_t peer : {0, 1}) cluster.node(peer).crash(false);
+  expect_service_within(5min, 0);
+}
+
+}  // namespace
+}  // namespace lockstep::node
