@@ -37,9 +37,13 @@ On 40 seeds, disks of 10 MB took either about 43 MB or about 17, the latter in 2
 - *A disk smaller than one segment* gave all of itself to the first spare, which could then never be freed. It gives half.
 
 Now all 80 runs take 32 to 41 MB. Of 400 random sizes from 3 to 39 MB, with restarts and disks that others fill, 3 still stop, each on a disk of at most one segment. 34 did without the last change.
-`Disks.ThoseOfAboutOneSegmentGoOnTurningOver` shows the last two, and `Disks.KnownFaultThoseThatHoldOneSegment...` what is left: the first spare fits whole, and leaves no room for a second.
+`Disks.ThoseOfAboutOneSegmentGoOnTurningOver` shows the last two.
 
-**Cost.** 256 KB in each directory. On a disk that is too small, writes get `TRYAGAIN` for the length of a checkpoint each time the room is found out, which is every 10 minutes at most.
+In those three the first spare fitted whole, so nothing showed that it had left no room for a second. A new log's first spare is now written at twice its size, and cut to half of what fitted
+(`Disks.ThoseThatHoldOneSegmentAndNothingMoreGoOn`). Always taking half a segment would only have moved the bad size. With segments of 16 MB, none of 120 random disks of 2 to 19 MB stops, half of them near 16.
+With segments of 2 MB, 18 of 300 disks of 1 to 5.5 MB do, all of them under 1.6 MB. That is little more than the reserve and the smallest segments, and we did not look further.
+
+**Cost.** 256 KB in each directory, and up to 16 MB more written when a log is made. On a disk that is too small, writes get `TRYAGAIN` for the length of a checkpoint each time the room is found out, which is every 10 minutes at most.
 A directory that an older release filled to the last block needs a few megabytes freed, once.
 
 **Tests.** `Disks.ThoseSmallerThanTheRetentionKeepLess` and `Disks.ThoseThatOthersFillToTheLastByteAreStillTrimmed` in `src/log/replica/disks_test.cc`.

@@ -165,7 +165,7 @@ TEST_P(Disks, ThoseOfAboutOneSegmentGoOnTurningOver) {
   }
 }
 
-TEST_P(Disks, KnownFaultThoseThatHoldOneSegmentAndNothingMoreStop) {
+TEST_P(Disks, ThoseThatHoldOneSegmentAndNothingMoreGoOn) {
   cluster_.emplace(GetParam(), LogCluster::Shape{.retain_bytes = 16 * kMiB});
   for (size_t i = 0; i < 3; ++i) replica(i).disk().set_capacity((2 * kMiB) + (400 * kKiB));
   ASSERT_EQ(cluster().init(), Status());
@@ -173,7 +173,7 @@ TEST_P(Disks, KnownFaultThoseThatHoldOneSegmentAndNothingMoreStop) {
   cluster().load(5ms, 5 * kKiB);
   world().run_for(3s);
   cluster().load(0ms, 0);
-  if (!cluster().settles_within(15s)) GTEST_SKIP() << "known fault: a log of one segment cannot be trimmed";
+  EXPECT_TRUE(cluster().settles_within(15s));
 }
 
 TEST_P(Disks, ThoseThatOthersFillToTheLastByteAreStillTrimmed) {

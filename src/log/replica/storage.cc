@@ -250,16 +250,17 @@ void Storage::prepare_spare() {
   const Bytes recycled = recyclable_.empty() ? Bytes() : segment_path(directory_, recyclable_.back());
   if (!recyclable_.empty()) recyclable_.pop_back();
   auto file = std::make_shared<Result<std::unique_ptr<io::File>>>();
-  // A log whose one segment had the whole disk could never be trimmed.
+  // A log whose one segment had the whole disk could never be trimmed, so the first takes half of what fits.
   const size_t shares = segments_.size() == 1 && segments_.front().size < bytes ? 2 : 1;
   const auto prepare = [&disk = env_.disk, directory = directory_, bytes, recycled, shares,
                         path = segment_path(directory_, number)]() -> Result<std::unique_ptr<io::File>> {
     if (!recycled.empty()) RETURN_IF_ERROR(disk.rename(recycled, path));
     auto made = recycled.empty() ? disk.create(path, io::Access::kDirect) : disk.open(path, io::Access::kDirect);
     if (!made.ok()) return made.status();
-    const Status filled = fill_with_zeros(**made, bytes);
-    const size_t fitted = (*made)->size() / shares / kZerosBytes * kZerosBytes;
-    RETURN_IF_ERROR(absl::IsResourceExhausted(filled) && fitted > 0 ? fill_with_zeros(**made, fitted) : filled);
+    const Status filled = fill_with_zeros(**made, shares * bytes);
+    const size_t fitted = filled.ok() ? bytes : std::min(bytes, (*made)->size() / shares / kZerosBytes * kZerosBytes);
+    if (!filled.ok() && (fitted == 0 || !absl::IsResourceExhausted(filled))) return filled;
+    if ((*made)->size() != fitted || !filled.ok()) RETURN_IF_ERROR(fill_with_zeros(**made, fitted));
     RETURN_IF_ERROR(disk.sync_directory(directory));
     return made;
   };
