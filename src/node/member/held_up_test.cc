@@ -17,6 +17,7 @@ class HeldUp : public ::testing::Test {
     set_least_severity(Severity::kFatal);
     heal();
     ask(0, {"EVAL", "for i = 0, 999 do redis.call('SET', 'cold' .. i, ('v'):rep(1000)) end", "0"});
+    world.run_for(200ms);  // a node that stopped before applying that would do so at its start, and have the keys hot
     for (sim::Member& member : cluster.nodes()) member.stop();
     world.run_for(2s);
     for (sim::Member& member : cluster.nodes()) member.start();
