@@ -257,7 +257,7 @@ void Storage::prepare_spare() {
     if (!recycled.empty()) RETURN_IF_ERROR(disk.rename(recycled, path));
     auto made = recycled.empty() ? disk.create(path, io::Access::kDirect) : disk.open(path, io::Access::kDirect);
     if (!made.ok()) return made.status();
-    const Status filled = fill_with_zeros(**made, shares * bytes);
+    Status filled = fill_with_zeros(**made, shares * bytes);
     const size_t fitted = filled.ok() ? bytes : std::min(bytes, (*made)->size() / shares / kZerosBytes * kZerosBytes);
     if (!filled.ok() && (fitted == 0 || !absl::IsResourceExhausted(filled))) return filled;
     if ((*made)->size() != fitted || !filled.ok()) RETURN_IF_ERROR(fill_with_zeros(**made, fitted));
