@@ -69,6 +69,11 @@ bool would_overtake_waiter(Call& call) {
   return any && call.connection.waited() < kHandOverWaitMax;
 }
 
+Flow redirect(Call& call, View address) {
+  const io::Address to = io::Address::parse(address).value_or(io::Address{});
+  return reject(call.connection, fmt::format("MOVED {} {}:{}", *call.session.slot_use->routed_by, to.host, to.port));
+}
+
 // A library that is told MOVED asks for the whole map again. The address is this node's own, so that no slot changes
 // hands but by a map.
 std::optional<Flow> send_for_new_map(Call& call) {
@@ -81,9 +86,14 @@ std::optional<Flow> send_for_new_map(Call& call) {
     call.connection.never_bar_writes();
   }
   use.on_told(call.clients.slot_map.deal_number(), call.clients.coarse_now());
-  const io::Address own =
-      io::Address::parse(call.clients.slot_map.own_address(call.session.strict_port)).value_or(io::Address{});
-  return reject(call.connection, fmt::format("MOVED {} {}:{}", *use.routed_by, own.host, own.port));
+  return redirect(call, call.clients.slot_map.own_address(call.session.strict_port));
+}
+
+// A library sends a pipeline again for one MOVED, so this is only for a WATCH with nothing behind it.
+std::optional<Flow> send_watch_to_owner(Call& call) {
+  if (call.command->name != "watch" || call.session.transaction || call.more_has_arrived()) return std::nullopt;
+  const std::optional<Bytes> owner = call.clients.slot_map.address_to_watch_at(call.session);
+  return owner && !call.connection.read_refusal() ? std::optional(redirect(call, *owner)) : std::nullopt;
 }
 
 // INFO answers in every state, unless it is itself asked to be strict.
@@ -108,6 +118,7 @@ Flow route(Call& call) {
   call.monitored = call.clients.diagnostics.monitored();
   call.strict = call.clients.slot_map.note_keys(call.session, *call.command, call.args) || call.strict;
   if (call.connection.first_try()) {
+    if (const std::optional<Flow> flow = send_watch_to_owner(call)) return *flow;
     if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now())) {
       if (const std::optional<Flow> flow = send_for_new_map(call)) return *flow;
     }

@@ -11,6 +11,7 @@ static_assert(std::is_same_v<std::variant_alternative_t<keyspace::kSurveyNote, N
 
 constexpr Duration kRoundLife = 1s;     // maps are made from one summons for this long
 constexpr Duration kLongAbsence = 10s;  // longer than a restart
+constexpr Duration kWatchSpan = 2s;  // from WATCH to EXEC
 
 uint64_t id_of(const Deal& deal) { return hash64(serialize(deal.hands)); }
 
@@ -26,6 +27,8 @@ std::set<feed::Incarnation> nodes_with_slots(const Deal& deal) {
 bool may_be_redis_py(const Session& session) {
   return session.library.empty() || session.library.starts_with("redis-py") || session.library.starts_with("valkey-py");
 }
+
+bool moves_watches(const Session& session) { return session.library.starts_with("ioredis"); }
 
 }  // namespace
 
@@ -102,6 +105,7 @@ bool SlotMap::has_old_map(const Session& session, Instant now) const {
   const SlotUse* use = session.slot_use.get();
   if (use == nullptr || !use->follows_map()) return false;
   if (may_be_redis_py(session)) return false;  // told to come back to the same node, it takes that for a replica
+  if (moves_watches(session) && now < watches_end_at_) return false;
   // Telling it of every deal would cost it this node at its next restart.
   if (is_spoiled_by_telling(session) && !use->was_told()) return has_long_absence_unknown_to(session, now);
   const Share& share = session.strict_port ? strict_ : plain_;
@@ -127,11 +131,25 @@ void SlotMap::on_turned_away(const Session& session) {
   }
 }
 
-Bytes SlotMap::own_address(bool strict) const {
-  if (strict) return own_.strict_address;
+std::optional<Bytes> SlotMap::address_to_watch_at(const Session& session) const {
+  const SlotUse* use = session.slot_use.get();
+  if (use == nullptr || !use->follows_map() || !use->routed_by || !moves_watches(session)) return std::nullopt;
+  const size_t bucket = *use->routed_by / kBucketSlots;
+  if ((session.strict_port ? strict_ : plain_).own[bucket]) return std::nullopt;
+  for (const BucketRange& range : ranges_of(deal_, session.strict_port)) {
+    if (bucket < range.end) return address_of(deal_.hands[range.hand].node, session.strict_port);
+  }
+  return std::nullopt;
+}
+
+std::optional<Bytes> SlotMap::address_of(feed::Incarnation node, bool strict) const {
+  if (strict) {
+    const Bytes& address = standing_of(node).strict_address;
+    return address.empty() ? std::nullopt : std::optional(address);
+  }
   const std::vector<feed::Member> members = backend_.members();
-  const auto own = std::ranges::find(members, backend_.incarnation(), &feed::Member::incarnation);
-  return own == members.end() ? options_.listen : own->client_address;
+  const auto member = std::ranges::find(members, node, &feed::Member::incarnation);
+  return member == members.end() ? std::nullopt : std::optional(member->client_address);
 }
 
 void SlotMap::on_summons(feed::Incarnation origin) {
@@ -143,6 +161,9 @@ void SlotMap::on_summons(feed::Incarnation origin) {
 void SlotMap::on_deal(feed::Incarnation origin, const Deal& deal) {
   roll_call.on_question(origin);
   if (deal.hands == deal_.hands) return;
+  // A node's absence is urgent, and the others keep their homes.
+  const bool is_urgent = nodes_with_slots(deal).size() < nodes_with_slots(deal_).size();
+  watches_end_at_ = loop_.now() + (is_urgent ? 0s : kWatchSpan);
   deal_ = deal;
   ++deal_number_;
   dealt_at_ = backend_.shown();

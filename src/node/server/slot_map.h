@@ -39,7 +39,10 @@ class SlotMap {
   // In cluster mode, redis-py answers one node's CLUSTERDOWN or LOADING by sending a pipeline again to all of its
   // nodes. Whether the latest command may be of such a client.
   bool may_resend_to_all_nodes(const Session& session) const;
-  Bytes own_address(bool strict) const;
+  // ioredis sends WATCH and EXEC each by the map of the moment, so a new map between them would lose the watch. Where
+  // the latest key has to be watched, if that is not here.
+  std::optional<Bytes> address_to_watch_at(const Session& session) const;
+  Bytes own_address(bool strict) const { return address_of(backend_.incarnation(), strict).value_or(options_.listen); }
   uint64_t deal_number() const { return deal_number_; }
 
   void on_summons(feed::Incarnation origin);
@@ -53,6 +56,7 @@ class SlotMap {
  private:
   using Share = SlotUse::Share;
 
+  std::optional<Bytes> address_of(feed::Incarnation node, bool strict) const;
   bool reads_strictly() const;
   void note_absences();
   bool has_long_absence_unknown_to(const Session& session, Instant now) const;
@@ -73,6 +77,7 @@ class SlotMap {
   Deal deal_;
   uint64_t deal_number_ = 0;
   Position dealt_at_ = 0;
+  Instant watches_end_at_;  // those that were begun by an earlier deal are taken to be over then
   Share plain_;
   Share strict_;
 

@@ -143,7 +143,7 @@ class ClusterMode : public ::testing::Test {
 };
 
 TEST_F(ClusterMode, ClientsAreToldOnceWhenANodeGoesAndWhenItIsBack) {
-  Client& client = client_of("ioredis");
+  Client& client = client_of("go-redis");
   EXPECT_EQ(read_for(5s, client, own_keys_), 0);
   front_.node(2).condition = feed::NodeState::kCatchingUp;
   EXPECT_EQ(read_for(1500ms, client, own_keys_), 1);
@@ -153,6 +153,24 @@ TEST_F(ClusterMode, ClientsAreToldOnceWhenANodeGoesAndWhenItIsBack) {
   front_.node(2).condition = feed::NodeState::kServing;
   EXPECT_EQ(read_for(1500ms, client, own_keys_), 1);
   EXPECT_THAT(asker_("CLUSTER NODES"), HasSubstr(":6002"));
+}
+
+// It would send EXEC to another node than WATCH.
+TEST_F(ClusterMode, IoredisIsToldOfMovedSlotsOnlyOnceEarlierWatchesAreOverAndLaterOnesGoToTheNewNode) {
+  Client& client = client_of("ioredis");
+  Client& plain = client_of("ioredis");
+  const Bytes key = keys_in(11'000, 12'000, 1)[0];
+  read_for(1s, client, own_keys_);
+  front_.node(2).condition = feed::NodeState::kCatchingUp;
+  EXPECT_EQ(read_for(1500ms, client, own_keys_), 1);
+  EXPECT_EQ(client("WATCH " + key), "OK");
+  EXPECT_EQ(client("UNWATCH"), "OK");
+  front_.node(2).condition = feed::NodeState::kServing;
+  EXPECT_EQ(read_for(1500ms, client, {own_keys_[0]}), 0);
+  EXPECT_EQ(client("WATCH " + key), fmt::format("-MOVED {} servers:6002", slot_of(key)));
+  EXPECT_EQ(client(fmt::format("WATCH {0}; MULTI; GET {0}; EXEC", key)), "OK; OK; QUEUED; [nil]");
+  EXPECT_EQ(plain("WATCH " + key), "OK");
+  EXPECT_EQ(read_for(2s, client, own_keys_), 1);
 }
 
 TEST_F(ClusterMode, NodeRedisIsToldOnlyOfANodeThatStaysAwayAndThenOfItsReturn) {

@@ -1,0 +1,23 @@
+# A new deal between WATCH and EXEC made ioredis's transactions unguarded
+
+Found by: a tester of the clients (a model), on the real system, with ioredis 5 in cluster mode.
+
+**How it showed.** Twelve clients incremented 20 counters under `WATCH`, with plain reads beside, while nodes were added. There was no fault and no error, but 7 or 8 of 3,300 confirmed increments were lost.
+
+**Cause.** ioredis routes each command by its map of the moment. `WATCH` went to the key's old node, a `MOVED` on another of the client's connections made it fetch the new map, and `EXEC` went to the new node, where nothing was watched.
+Redis Cluster has the same gap in a resharding. But Lockstep deals anew by itself, and prompted that fetch at once.
+
+**Fix, in part.** Unless a node has gone, ioredis is told of a deal only after 2 s, by when earlier transactions are over. Meanwhile a lone `WATCH` of a key that has moved gets a true redirect, so that its transaction begins where it will end.
+With a node added every 6 s, none of 16,000 increments was lost. With one every 3 s, 1 of 9,500 was; probably the fetch for one deal brought the next.
+
+| option | why not |
+| --- | --- |
+| answer such a `WATCH` with `MOVED` to the same node, as reads are | the library sends it there again at once, and the new map then arrives just before `EXEC` |
+| hold back the deal until no watch is open | on a busy cluster one always is |
+| announce such watches through the log, and fail unwatched transactions on their keys | nothing links a client's connections to two nodes, so other clients' plain transactions would get nil |
+
+**Test.** `ClusterMode.IoredisIsToldOfMovedSlotsOnlyOnceEarlierWatchesAreOverAndLaterOnesGoToTheNewNode`. The older test that a client is told at once now names another library.
+
+**Cost.** ioredis uses a new or returning node, or eases a strained one, 2 s later.
+
+**What no fix can remove.** The library can fetch a map at any time, and must when the node of its watch stops serving. Its `EXEC` at the new node is then the same bytes as that of a client which never watched. With each node paused for 2.5 s in turn, 3 and 7 of about 4,600 increments were still lost (before: 6 and 12).
