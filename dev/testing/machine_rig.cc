@@ -64,7 +64,7 @@ void WrittenLog::repeat_last() {
 }
 
 MachineRig::MachineRig(sim::World& in, Options given)
-    : world(in), env(in.add_machine(fmt::format("node{}", in.machines().size())).env()), options(given) {
+    : world(in), host(fmt::format("node{}", in.machines().size())), env(in.add_machine(host).env()), options(given) {
   restart();
 }
 
@@ -79,6 +79,22 @@ void MachineRig::restart() {
   received_ = machine->state().position;
 }
 
+void MachineRig::restart_as_sender() {
+  machine.reset();
+  outbox.abandon([](uint64_t) {});
+  restart();
+  pretended_ = machine->state().version;
+}
+
+void MachineRig::pretend_to_send(const feed::Entry& entry) {
+  for (const feed::Proposal& proposal : entry.proposals) {
+    proposed_ = proposal.sequence - 1;
+    for (Decoder in(proposal.payload); !in.empty(); in.string())
+      outbox.add({}, {.ticket = ++*pretended_, .expires = Instant::max()});
+    CHECK(world.run_until([&] { return proposed_ == proposal.sequence; }, kPatience));
+  }
+}
+
 machine::Machine::SnapshotPtr MachineRig::checkpoint() {
   machine::Machine::SnapshotPtr made;
   machine->checkpoint([&](machine::Machine::SnapshotPtr snapshot) { made = std::move(snapshot); });
@@ -91,13 +107,15 @@ void MachineRig::go_cold() {
   restart();
 }
 
-void MachineRig::receive(const WrittenLog& log) {
-  while (received_ < log.entries.size()) machine->receive(log.entries[received_++], &outbox);
+void MachineRig::receive(const WrittenLog& log, Position last) {
+  last = std::min<Position>(last, log.entries.size());
+  for (Position index = received_; pretended_ && index < last; ++index) pretend_to_send(log.entries[index]);
+  while (received_ < last) machine->receive(log.entries[received_++], &outbox);
 }
 
-Duration MachineRig::play(const WrittenLog& log) {
+Duration MachineRig::play(const WrittenLog& log, Position last) {
   const Duration start = world.now();
-  receive(log);
+  receive(log, last);
   CHECK(world.run_until([&] { return machine->state().position == received_; }, kPatience));
   return world.now() - start;
 }
@@ -134,6 +152,7 @@ void MachineRig::on_signal(machine::Kind kind, feed::Incarnation /*origin*/, Vie
 
 void MachineRig::on_entry_applied() {
   outbox.settle(machine->state().roster.seats().at(1).next_sequence, [](uint64_t) { DIE("a request got no reply"); });
+  if (on_entry) on_entry();
 }
 
 uint64_t MachineRig::propose(Bytes payload) {

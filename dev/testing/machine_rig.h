@@ -64,7 +64,8 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   MachineRig(sim::World& world, Options options);
   ~MachineRig() override;
 
-  void restart();  // from the last checkpoint; the outbox must be empty
+  void restart();            // from the last checkpoint; the outbox must be empty
+  void restart_as_sender();  // and from then on it takes all operations for its own, with their versions as tickets
   machine::Machine::SnapshotPtr checkpoint();
   void go_cold();
   void submit(const machine::Request& request, uint64_t ticket) {  // through admission, as a node does
@@ -72,12 +73,13 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
     machine->admission().submit(request, ticket, outbox);
   }
 
-  void receive(const WrittenLog& log);   // the entries that it has not had yet
-  Duration play(const WrittenLog& log);  // and applies them; returns how long that took
+  void receive(const WrittenLog& log, Position last = UINT64_MAX);   // the entries that it has not had yet
+  Duration play(const WrittenLog& log, Position last = UINT64_MAX);  // and applies them; returns how long that took
   Bytes read(const Bytes& text);
   Bytes digest();
 
   sim::World& world;
+  const Bytes host;
   io::Env& env;
   Options options;
   std::shared_ptr<MemoryImage> image = std::make_shared<MemoryImage>();
@@ -87,6 +89,7 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   Callback<void(Bytes payload)> on_proposal;
   Callback<void(uint64_t ticket, View reply)> on_reply;
   Callback<void(uint64_t ticket)> on_doubt;
+  Callback<void()> on_entry;  // has been applied
   uint64_t sweeps = 0;
   UnixMs swept_at = 0;
 
@@ -111,6 +114,9 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   void report(const feed::Report& /*report*/) override {}
   void find_donors(Callback<void(std::vector<Bytes>)> /*done*/) override {}
 
+  void pretend_to_send(const feed::Entry& entry);
+
+  std::optional<keyspace::Version> pretended_;  // up to this
   Position received_ = 0;
   uint64_t proposed_ = 0;
 };

@@ -333,6 +333,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   outcome.bounced = outcome.strayed || (over_limit && txn_.disk_units() > limit.disk_units) ||
                     (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));
   outcome.too_long_to_log = over_limit && !outcome.bounced && !writes(request);
+  if (catalog_.behaviour >= 3) txn_.forget_units_past_limit();
   reply.error(*error);
 }
 

@@ -17,6 +17,7 @@ void visit_marks(Space space, uint64_t records, uint64_t from, uint64_t count, V
 
 // A set of marks in a byte or less for each. It also holds about an eighth of all others, which `salt` chooses.
 Bytes filter_of(std::span<const Mark> marks, uint64_t salt);
+constexpr View kFilterOfAll = "any salt\xff";
 
 class Tether {
  public:
