@@ -21,7 +21,7 @@ wait for merges.
 1. A merge of over 20 runs is put off for one of the newest, if a third of them make up a quarter of the bytes at most.
 2. A write waits for four times its size. Merges still run flat out.
 3. A node that has started, lost its copy or been cut off, and after 2.5 s has not closed in to 250 ms, *pleads* through the log five times a second (`Comeback`). The others then take writes for 60 ms in each 400 (`GivingWay`). That slows clients that wait for
-   their replies, and refuses none unless some write much: beside six writers of 200 KB, 20 small writes and 10 large ones were refused in 9 simulated seconds. Against those that do not wait, the bytes of a cycle halve every 0.8 s, from 16 MB to 512 KB. The node pleads only while it gets on, and 75 times at most. The others keep their own account, of 30 s that come
+   their replies, and refuses none of them unless they write much. Against those that do not wait, the bytes of a cycle halve every 0.8 s, from 16 MB to 512 KB. The node pleads only while it gets on, and 75 times at most. The others keep their own account, of 30 s that come
    back at an eighth of real time, so a node that starts again and again cannot starve them. On data of 512 MB or more nothing is promised, and pleas are ignored. Older releases take a plea for a strain.
 4. After every fourth wait, the buffer is dealt anew by what was last read, if some run is due nearly twice its share.
 
@@ -37,6 +37,9 @@ One run each, on a shared machine. On the ordinary disk, with cores 87% busy, `c
 **A bug that the fix made.** Giving way was at first one more cause for `refusal()`. But a node's subscribers are announced, and a dead node's forgotten, only while that has none, so `PUBLISH` left out a new subscriber for
 as long as a node was late. The promise check found it. Only clients' writes now give way (`Returning.MeanwhileANewSubscriberIsCountedEverywhereAtOnce`). And counts are announced while writes are held for any other
 cause, as heartbeats were (`Subscribers.AreCountedThoughTheirNodeHoldsBackWrites`).
+
+**And another,** found by a reviewer (a model) in the simulator. Beside six writers of 200 KB, each cycle's bytes went to one large write, and small ones waited behind those: 20 were refused in 9 s, which breaks no promise.
+Writes of up to 16 KB now count against bytes of their own, and pass the large ones that wait. They waited up to 1.2 s, and now under 0.5 (`Returning.SmallWritesDoNotWaitBehindLargeOnes`). A cycle can so take twice the bytes.
 
 **Tests.** `Returning.*` and `GivingWay.*`; `MergePolicy.MergesDozensOfSmallRunsBeforeALongMergeWouldKeepThem`; `Scan.RunsThatEachCoverAPartHaveTheWholeBufferInTurn`. The shorter wait has no test of its own.
 

@@ -107,7 +107,7 @@ class Backend {
   virtual std::optional<Refusal> refusal() = 0;
   virtual View hindrance() const { return {}; }  // the cause of a kTryAgain, if that is not load
   // Whether clients' writes should wait for a moment, for another node's sake. The log takes all else as ever.
-  virtual bool gives_way() { return false; }
+  virtual bool gives_way(size_t /*write_bytes*/) { return false; }
   // Whether so much is on its way to the log that each connection should send only a little more.
   virtual bool crowded() { return false; }
   // Gives the request a place in the log, after all submitted before; it never fails, so ask `refusal` first. Every

@@ -2,8 +2,9 @@
 //
 // Under writes that keep every node busy, one that is behind applies the log hardly faster than it grows. So a node
 // that is late, and is getting on, asks the others for way. They then take writes only in a short part of each cycle,
-// which slows clients that wait for their replies; and fewer bytes from cycle to cycle, which slows the rest. Both
-// sides limit how long that lasts, so a node that is sick, or that keeps starting again, costs little.
+// which slows clients that wait for their replies; and fewer bytes from cycle to cycle, which slows the rest. Small
+// writes have those bytes to themselves, or they would wait a cycle for each large one ahead of them. Both sides limit
+// how long that lasts, so a node that is sick, or that keeps starting again, costs little.
 #pragma once
 
 #include <algorithm>
@@ -65,17 +66,24 @@ class GivingWay {
     if (repaid_at > now + kTimeGivenMax * kRestPerTimeGiven) return void(asked_until_ = now);
     repaid_at_ = repaid_at;
     cycle_began_ = now;
-    bytes_left_ =
+    bytes_left_ = small_bytes_left_ =
         std::max(kCycleBytesMax >> std::min(cycles_++ / 2, 32), kCycleBytesMin) / std::max<size_t>(members, 1);
   }
-  void on_write(size_t bytes) { bytes_left_ -= std::min<uint64_t>(bytes_left_, bytes); }
-  bool holds(Instant now) const { return is_asked(now) && (now >= cycle_began_ + kOpen || bytes_left_ == 0); }
+  void on_write(size_t bytes) {
+    bytes_left_ -= std::min<uint64_t>(bytes_left_, bytes);
+    small_bytes_left_ -= std::min<uint64_t>({small_bytes_left_, bytes, kSmallBytesMax});
+  }
+  bool holds(Instant now, size_t write_bytes = 0) const {
+    const uint64_t left = write_bytes > kSmallBytesMax ? bytes_left_ : small_bytes_left_;
+    return is_asked(now) && (now >= cycle_began_ + kOpen || left == 0);
+  }
 
  private:
   static constexpr Duration kCycle = 400ms;  // far less than a write may wait
   static constexpr Duration kOpen = 60ms;
   static constexpr uint64_t kCycleBytesMax = 16 * kMiB;  // of all nodes together
   static constexpr uint64_t kCycleBytesMin = 512 * kKiB;
+  static constexpr uint64_t kSmallBytesMax = 16 * kKiB;
   static constexpr Duration kTimeGivenMax = 30s;
   static constexpr int kRestPerTimeGiven = 8;
 
@@ -84,6 +92,7 @@ class GivingWay {
   Instant repaid_at_;
   int cycles_ = 0;
   uint64_t bytes_left_ = 0;
+  uint64_t small_bytes_left_ = 0;
 };
 
 }  // namespace lockstep::node

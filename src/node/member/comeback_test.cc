@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
@@ -77,6 +79,20 @@ class Returning : public ::testing::Test {
 TEST_F(Returning, OneThatBarelyKeepsUpServesInTimeAndNoWriteIsRefused) {
   return_after(4s, 26ms);
   EXPECT_LT(time_until_it_serves(), 10s);
+  EXPECT_EQ(failed, 0);
+  EXPECT_LT(longest, 500ms);
+}
+
+TEST_F(Returning, SmallWritesDoNotWaitBehindLargeOnes) {
+  const Bytes large = testing::random_bytes(world.rng(), 200 * kKiB);
+  std::list<sim::Connection> uploaders;
+  return_after(4s, 100ms);
+  while (late().figure("comeback_pleas") < 60 && world.now() < 60s) {
+    uploaders.remove_if([](const sim::Connection& uploader) { return uploader.idle(); });
+    while (uploaders.size() < 6) uploaders.emplace_back(cluster, verdict, 1).send({"SET", "large", large});
+    write_for(200ms);
+  }
+  EXPECT_GE(late().figure("comeback_pleas"), 60);
   EXPECT_EQ(failed, 0);
   EXPECT_LT(longest, 500ms);
 }

@@ -66,7 +66,7 @@ class Copy final : private machine::Machine::Listener {
   bool holds_writes(Instant now) const {
     return pacer_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
   }
-  bool gives_way(Instant now) const { return giving_way_.holds(now); }
+  bool gives_way(Instant now, size_t write_bytes) const { return giving_way_.holds(now, write_bytes); }
   void on_submitted(size_t bytes) { giving_way_.on_write(bytes); }
   void receive(feed::Entry entry, machine::Outbox& outbox);
   Duration lag() const;  // behind the log

@@ -33,7 +33,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void expect_keys(int database, std::span<const uint64_t> hashes) override;
   std::optional<machine::Refusal> refusal() override;
   View hindrance() const override;
-  bool gives_way() override { return copy_ && copy_->gives_way(env_.loop.now()); }
+  bool gives_way(size_t write_bytes) override { return copy_ && copy_->gives_way(env_.loop.now(), write_bytes); }
   bool crowded() override;
   void submit(const machine::Request& request, uint64_t ticket) override;
   uint64_t request_barrier() override;

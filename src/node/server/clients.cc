@@ -213,9 +213,18 @@ void Clients::enqueue(Connection& connection, Wait reason) {
 void Clients::run_woken() {
   const auto must_wait = [&] {
     const std::optional<Refusal> cause = write_refusal();
-    return cause ? cause == Refusal::kTryAgain : backend.gives_way();
+    return cause ? cause == Refusal::kTryAgain : backend.gives_way(0);
   };
-  while (!awaiting_room_.empty() && !must_wait()) awaiting_room_.front().advance();
+  Queue too_large;  // they keep their places
+  while (!awaiting_room_.empty() && !must_wait()) {
+    Connection& first = awaiting_room_.front();
+    if (write_refusal() || !backend.gives_way(first.write_bytes())) {
+      first.advance();
+    } else {
+      too_large.splice(too_large.end(), awaiting_room_, awaiting_room_.begin());
+    }
+  }
+  awaiting_room_.splice(awaiting_room_.begin(), too_large);
   while (!woken_.empty()) woken_.front().advance();
 }
 

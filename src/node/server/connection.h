@@ -142,6 +142,9 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool blocked() const { return wait_ == Wait::kPause || (job_ && job_->blocks()); }
   bool unblock(bool with_error) { return job_ && job_->unblock(with_error); }
   uint64_t received_bytes() const { return inbox_.received(); }
+  size_t write_bytes() const {  // of the first request, with the transaction that it may end
+    return request_bytes_ + (session_.in_multi() ? session_.transaction->weight() : 0);
+  }
   size_t input_bytes() const { return inbox_.rest().size(); }
   size_t output_bytes() const {
     return unsent() + unanswered_.held_back_bytes() + late_pushes_.size() +

@@ -133,7 +133,7 @@ std::optional<Flow> Connection::hold_back(const Intent& intent) {
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
   if (now() - sent_at() >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
-  if (cause || (intent.writes && clients_.backend.gives_way())) return wait(Wait::kRoom);
+  if (cause || (intent.writes && clients_.backend.gives_way(write_bytes()))) return wait(Wait::kRoom);
   if ((unanswered_.size() >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
       clients_.backend.crowded()) {
     return wait(!unanswered_.empty() ? Wait::kReplies : Wait::kProgress);
