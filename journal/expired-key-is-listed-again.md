@@ -21,7 +21,7 @@ A long `KEYS` stops at the first such key, so it wastes less than its first pass
 | 57,000 | 1 ms, 8 ms | 3 ms, 13 ms |
 | 133,000 | 3 ms, 14 ms | 10 ms, 296 ms |
 
-A flood of 2,000 such writes at once outran the sweeps, which take 1,024 keys in each round of the log. `DBSIZE` then gets `TRYAGAIN`, as it did before once they were a second behind.
+A flood of 2,000 such writes at once outran the sweeps, and `DBSIZE` then got `TRYAGAIN`, as it did before once they were a second behind. [They now widen](floods-outrun-the-sweeps.md).
 In return, a script that reads no such key no longer waits for the log during a long write.
 
 **Not taken.** Asking the time whenever any key of the database is due is simpler, but every step of every `SCAN` would then wait for the log.

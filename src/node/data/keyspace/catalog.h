@@ -10,6 +10,7 @@
 #include "node/data/keyspace/recent_programs.h"
 #include "node/data/keyspace/removals.h"
 #include "node/data/keyspace/settings.h"
+#include "node/data/keyspace/sweep_pace.h"
 #include "node/storage/cache/txn.h"
 
 namespace lockstep::keyspace {
@@ -114,7 +115,8 @@ struct Catalog {
     Skips skips;
     ToldTime told_time;
     std::map<Bytes, uint64_t> disk_bytes;  // that each member counts with, by its peer address
-    FIELDS(repair, programs, skips, told_time, disk_bytes)
+    SweepPace sweeps;
+    FIELDS(repair, programs, skips, told_time, disk_bytes, sweeps)
   } since3;
 
   Capacity capacity;  // not encoded: the applier derives it

@@ -32,6 +32,8 @@ struct Context {
   UnixMs clock = 0;
   int64_t clock_doubt_ms = 0;  // how far the true log time may be ahead of `clock`
   Version version = 0;         // of this operation; in a local read, of the last one applied
+  // Of a script that must take the way of its survey: new stream ids go by that time, which lies within its request.
+  std::optional<UnixMs> surveyed_at;
   Rng rng{0};
   bool writable = false;  // a local read changes nothing, not even an expired key
   bool dry = false;       // it will be undone
@@ -58,6 +60,9 @@ struct Context {
   UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached
   bool exceeds(Space space, Share share) const {
     return must_lack || (!has_room && catalog.exceeds(txn, space, share));
+  }
+  void note_deadline(uint64_t value_bytes = 0) {  // of a key or a field, which a sweep will have to look at
+    if (catalog.behaviour >= 3) catalog.since3.sweeps.on_deadline(txn, value_bytes);
   }
   void note_removal(cache::SpaceSize total_before) {
     if (catalog.behaviour < 3) return;

@@ -116,6 +116,7 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   if (header.paged) free_pages(*this, header.type, object.body());
 
   move_deadline(key, header, deadline);
+  if (deadline != kNoDeadline) context_->note_deadline(body.size());
   if (has_field_deadlines(type, body)) index_by(key, header, first_field_deadline(body));
   header.type = type;
   header.paged = false;
@@ -155,6 +156,7 @@ void Database::rename(Object& object, View key) {
 void Database::set_deadline(Object& object, UnixMs deadline) {
   Header header = object.header();
   move_deadline(object.record_.name(), header, deadline);
+  if (deadline != kNoDeadline) context_->note_deadline(object.stored_bytes());
   header.version = context_->version;
   object.write_header(header);
 }
@@ -317,10 +319,11 @@ void Database::expire_fields(Object& hash, Visitor<bool()> go_on) {
   notify(kGeneric, "del", key);
 }
 
-size_t Database::expire_due(size_t limit) {
+size_t Database::expire_due(size_t limit, SweepWidth width) {
   const UnixMs now = context_->now;
   if (contents().first_indexed >= now || limit == 0) return 0;
   ExpiryIndex index(*this);
+  const size_t step_bytes = kExpiredBytesPerStep * width.bytes;
   std::vector<Object> due;
   size_t bytes = 0;
   size_t unread = 0;
@@ -332,17 +335,17 @@ size_t Database::expire_due(size_t limit) {
     // A cold record may be of any size, so they are asked for in growing waves, and taken to be like those seen.
     const size_t seen = due.size() - unread;
     return unread < kFirstWaveKeys + kWaveGrowth * seen &&
-           bytes + unread * bytes / std::max<size_t>(seen, 1) < kExpiredBytesPerStep;
+           bytes + unread * bytes / std::max<size_t>(seen, 1) < step_bytes;
   });
   if (txn().cold()) return due.size();
 
   index.erase_first(due.size());
   size_t fields = 0;
-  const uint64_t bytes_max = txn().bytes() + kExpiredBytesPerStep;
+  const uint64_t bytes_max = txn().bytes() + step_bytes;
   // However large it is, one field goes: the first question is only whether to open its hash.
   const auto has_room_for_field = [&] {
     ++fields;
-    return fields <= 2 || (fields <= kExpiredFieldsPerStep && txn().bytes() < bytes_max);
+    return fields <= 2 || (fields <= kExpiredFieldsPerStep * width.items && txn().bytes() < bytes_max);
   };
   for (Object& object : due) {
     Header header = object.header();

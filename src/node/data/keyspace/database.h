@@ -83,7 +83,7 @@ class Database {
   void swap(Database other);
 
   // Works through the earliest of the expiry index's due items, at most `limit`, and returns how many there were.
-  size_t expire_due(size_t limit);
+  size_t expire_due(size_t limit, SweepWidth width);
   // Whether the key may have been written or removed, or has expired, since that operation and time.
   bool changed_since(View key, Version version, UnixMs time);
 

@@ -86,6 +86,7 @@ UnixMs FieldDeadlines::exchange(View field, UnixMs deadline) {
     old == kNoDeadline ? tree_.insert(location, bytes_of(deadline)) : tree_.replace(location, bytes_of(deadline));
     const Bytes by_time = time_key(deadline, field);
     tree_.insert(tree_.seek(by_time));
+    db_.context().note_deadline();
   }
   if (old != kNoDeadline) erase_item(tree_, time_key(old, field));
   return old;

@@ -7,8 +7,10 @@ namespace lockstep::keyspace {
 namespace {
 
 constexpr uint64_t kRecordsPerStep = 16;
+constexpr uint64_t kRecordsPerFurtherStep = 128;  // since each may have only two pages
 constexpr size_t kPagesGathered = 256;
 constexpr int kRoundsPerStep = 4;
+constexpr size_t kPagesPerRound = 64;
 
 Bytes name_at(uint64_t height) { return Bytes("r").append(bytes_of(height)); }
 
@@ -33,18 +35,20 @@ void leave_garbage(const Database& db, Type type, View body) {
   leave_pages(db, garbage);
 }
 
-void reclaim_garbage(const Database& db) {
+void reclaim_garbage(const Database& db, SweepWidth width) {
   cache::Txn& txn = db.context().txn;
   Contents& contents = db.context().catalog.databases[db.index()];
   Bytes garbage;
-  for (uint64_t taken = 0; taken < kRecordsPerStep && contents.garbage > 0; ++taken) {
+  const uint64_t records = kRecordsPerStep + (width.items - 1) * kRecordsPerFurtherStep;
+  for (uint64_t taken = 0; taken < records && contents.garbage > 0; ++taken) {
     assign(txn, contents.garbage, contents.garbage - 1);
     cache::Record record = txn.find(contents.pages, name_at(contents.garbage));
     garbage.insert(0, record.value());
     record.erase();
-    if (garbage.size() >= kPagesGathered * sizeof(tree::PageId)) break;
+    if (garbage.size() >= kPagesGathered * width.items * sizeof(tree::PageId)) break;
   }
-  for (int round = 0; round < kRoundsPerStep && !garbage.empty(); ++round) tree::reclaim(txn, contents.pages, garbage);
+  for (int round = 0; round < kRoundsPerStep && !garbage.empty(); ++round)
+    tree::reclaim(txn, contents.pages, garbage, kPagesPerRound * width.items, kMiB * width.bytes);
   leave_pages(db, garbage);
 }
 

@@ -6,7 +6,7 @@
 namespace lockstep::keyspace {
 
 void leave_garbage(const Database& db, Type type, View body);
-void leave_pages(const Database& db, View garbage);  // as `tree::reclaim` takes them
-void reclaim_garbage(const Database& db);            // one bounded step
+void leave_pages(const Database& db, View garbage);          // as `tree::reclaim` takes them
+void reclaim_garbage(const Database& db, SweepWidth width);  // one bounded step
 
 }  // namespace lockstep::keyspace

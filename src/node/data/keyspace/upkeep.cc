@@ -3,24 +3,22 @@
 #include "node/data/keyspace/garbage.h"
 
 namespace lockstep::keyspace {
-namespace {
-
-constexpr size_t kKeysPerSweep = 1024;
-
-}  // namespace
 
 void sweep(Context& context) {
-  std::vector<Contents>& databases = context.catalog.databases;
+  Catalog& catalog = context.catalog;
+  std::vector<Contents>& databases = catalog.databases;
+  const SweepWidth width = catalog.since3.sweeps.width(catalog.capacity.memory_bytes);
+  if (catalog.behaviour >= 3) catalog.since3.sweeps.on_sweep(context.txn, context.now, catalog.last_id);
   // The most overdue database goes first, so that none starves.
-  size_t keys_left = kKeysPerSweep;
+  size_t keys_left = SweepPace::kKeysPerStep * width.items;
   for (int round = 0; round < kDatabases && keys_left > 0 && !context.txn.cold(); ++round) {
     const auto first = std::ranges::min_element(databases, {}, &Contents::first_indexed);
     if (first->first_indexed >= context.now) break;
-    keys_left -= Database(context, static_cast<int>(first - databases.begin())).expire_due(keys_left);
+    keys_left -= Database(context, static_cast<int>(first - databases.begin())).expire_due(keys_left, width);
     if (first->first_indexed < context.now) break;  // it had more than one step may do
   }
   const auto littered = std::ranges::max_element(databases, {}, &Contents::garbage);
-  if (littered->garbage > 0) reclaim_garbage(Database(context, static_cast<int>(littered - databases.begin())));
+  if (littered->garbage > 0) reclaim_garbage(Database(context, static_cast<int>(littered - databases.begin())), width);
 }
 
 std::optional<UnixMs> next_sweep(const Catalog& catalog) {

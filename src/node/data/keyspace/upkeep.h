@@ -8,8 +8,8 @@
 namespace lockstep::keyspace {
 
 // Keys are deleted at their deadlines, and the pages of deleted collections freed, by logged sweeps, so every node
-// holds the same records. A sweep does a bounded step (a millisecond or two) of whatever is due at `context.now`.
-// It bounds its own work, so it is run with no work limit.
+// holds the same records. A sweep does a step of whatever is due at `context.now`: a millisecond or two, or more if
+// writes need that (sweep_pace.h). It bounds its own work, so it is run with no work limit.
 void sweep(Context& context);
 // The earliest log time at which a sweep has work; possibly too early, never too late.
 std::optional<UnixMs> next_sweep(const Catalog& catalog);

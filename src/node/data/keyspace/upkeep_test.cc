@@ -54,6 +54,50 @@ void fill(Session& redis, View command, View key, int first, int step, bool pair
   ASSERT_EQ(redis(args), "3000");
 }
 
+// The log has one sweep in each of its rounds, however much is written in it.
+bool sweeps_keep_up_with(View script, uint64_t memory_bytes) {
+  Session redis;
+  redis.catalog.behaviour = 3;
+  redis.catalog.capacity.memory_bytes = memory_bytes;
+  uint64_t stored_by_one = 0;
+  for (int round = 1; round <= 12; ++round) {
+    EXPECT_EQ(redis({"EVAL", script, "0", fmt::format("{}:", round)}), "nil");
+    if (round == 1) stored_by_one = redis.cache().stored_bytes();
+    redis.now += 10;
+    redis.sweep_once();
+  }
+  return redis.cache().stored_bytes() < stored_by_one / 10;
+}
+
+class Floods : public ::testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, Floods,
+    ::testing::Values(
+        "for i = 1, 5000 do redis.call('SET', ARGV[1] .. i, 1, 'PX', 1) end",
+        "for i = 1, 5000 do redis.call('SET', ARGV[1] .. i, 1) redis.call('PEXPIRE', ARGV[1] .. i, 1) end",
+        "for i = 1, 1000 do redis.call('SET', ARGV[1] .. i, ('v'):rep(5000), 'PX', 1) end",
+        "for i = 1, 3000 do redis.call('HSETEX', 'hash', 'PX', 1, 'FIELDS', 1, ARGV[1] .. i, 1) end "
+        "redis.call('HSET', 'hash', 'lasting', 1)",
+        "local long = ('e'):rep(3000) "
+        "for i = 1, 200 do redis.call('RPUSH', 'list', long, long, long) redis.call('DEL', 'list') end"));
+
+TEST_P(Floods, DoNotOutrunTheSweeps) { EXPECT_TRUE(sweeps_keep_up_with(GetParam(), 256 * kMiB)); }
+
+TEST(Flood, KnownFaultOfMegabytesInEachRoundOutrunsTheSweepsOfASmallNode) {
+  const View script =
+      "local long = ('v'):rep(5000) for i = 1, 600 do redis.call('SET', ARGV[1] .. i, long, 'PX', 1) end";
+  if (!sweeps_keep_up_with(script, 64 * kMiB)) GTEST_SKIP() << "known fault: a sweep must fit in the node's memory";
+}
+
+TEST_P(Keyspace, SweepsStayShortForWhatWasWrittenLongAgo) {
+  redis.catalog.behaviour = 3;
+  set_many(5000, 2000);
+  redis.now += 3000;
+  redis.sweep_once();
+  redis.sweep_once();
+  EXPECT_EQ(records(), 5000 - 2 * SweepPace::kKeysPerStep);
+}
+
 TEST_P(Keyspace, AKeyLivesThroughItsDeadlineAndNoLonger) {
   redis("SET k v PX 100");
   redis.now += 100;

@@ -261,7 +261,7 @@ TEST_P(TreeTest, ACopyOutlivesItsReclaimedOriginal) {
   });
   while (!garbage.empty()) {
     const Bytes before = garbage;
-    session_.transact([&](keyspace::Context& context) { reclaim(context.txn, pages(), garbage = before); });
+    session_.transact([&](keyspace::Context& context) { reclaim(context.txn, pages(), garbage = before, 64, kMiB); });
   }
   EXPECT_EQ(records(), original_records);
   EXPECT_EQ(read({}, Direction::kForward, "copy"), model_);

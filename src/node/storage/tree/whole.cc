@@ -6,8 +6,6 @@
 namespace lockstep::tree {
 namespace {
 
-constexpr size_t kPagesPerStep = 64;
-
 Bytes copy_page(const Home& from, View original, Home& to) {
   Bytes page(original);
   if (is_leaf(page)) return page;
@@ -45,10 +43,10 @@ void add_garbage(View root, Bytes& garbage) {
 void add_garbage(PageId root_record, Bytes& garbage) { garbage.append(bytes_of(root_record)); }
 
 // Taking the newest ids first keeps `garbage` to one step's children for each level of the tree.
-void reclaim(cache::Txn& txn, store::Space space, Bytes& garbage) {
+void reclaim(cache::Txn& txn, store::Space space, Bytes& garbage, size_t pages_max, size_t bytes_max) {
   Bytes below;
   size_t freed_bytes = 0;
-  for (size_t pages = 0; pages < kPagesPerStep && freed_bytes < kMiB && !garbage.empty(); ++pages) {
+  for (size_t pages = 0; pages < pages_max && freed_bytes < bytes_max && !garbage.empty(); ++pages) {
     const size_t rest = garbage.size() - sizeof(PageId);
     cache::Record record = txn.find_maybe_huge(space, View(garbage).substr(rest));
     garbage.resize(rest);

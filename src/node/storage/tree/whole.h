@@ -9,8 +9,8 @@ namespace lockstep::tree {
 // What is left of dead trees is a string of page ids, which the owner stores between steps.
 void add_garbage(View root, Bytes& garbage);
 void add_garbage(PageId root_record, Bytes& garbage);  // for a root in a record of its own, named like a page
-// Frees some dozens of pages, whose reads go side by side. The job is done when `garbage` is empty.
-void reclaim(cache::Txn& txn, store::Space space, Bytes& garbage);
+// Frees some pages, whose reads go side by side. The job is done when `garbage` is empty.
+void reclaim(cache::Txn& txn, store::Space space, Bytes& garbage, size_t pages_max, size_t bytes_max);
 
 // Fills the empty tree at `to` with the items of the tree at `from`.
 void copy(const Home& from, Home& to);
