@@ -24,6 +24,9 @@ The count of links in the log goes by the *latest* word of any node on how far i
 and this one mostly waited. It now counts as busy while it paces links. No lease was lost in 6 runs; in two of them one pipeline was refused, where none had been before links were counted. Scouting less on the lagging nodes made it worse, and leaving out requests that a later fence shows to be void changed little.
 Only the signal has a test. A simulated node whose disk is four times slower than the sender's was outrun on all of 8 seeds before, and still on 5: nobody waits over a second for a slow node.
 
+A later try held back paced links for as long as any node said that it was falling behind, up to 3 s. The slow node still lost its lease on most seeds, with reads of 0.5 and 2 ms. It says so after about 280 ms, and by then the sender had logged
+1.5 s of reads for it. Only credit from every node would bound that, and then one sick node would stop these scripts everywhere. The try was taken out. `ColdWork.KnownFaultEndlessChains...` shows the fault.
+
 **Tests.** `Admitted.ScriptsThatFollowOneLinkEachHoldUpNobody`, the two after it, and `ScriptsWhoseUndeclaredKeysCanBeForeseenAreNotPaced`. With three real nodes, that pipeline now holds up a bystander for 0.8 s. About 260 of its scripts run, against 290, and the rest get `NOTRUN`.
 
 **Cost.** Three bytes in a script's request. Where some data is cold, over 144 undeclared records in the log at once cost each script a dry run on its own node, and scripts that truly depend on each other get 128 links for each round of the log, even if those are hot. Three nodes that each pipelined such a hot chain ran 26,000 scripts a second together, against 103,000 before, with no refusal (one run each, on four busy cores).

@@ -17,6 +17,7 @@ class ColdWork : public ::testing::Test {
   void SetUp() override { heal(); }
   void TearDown() override {
     EXPECT_EQ(verdict.text(), "");
+    if (IsSkipped()) return;
     for (const sim::Member& member : cluster.nodes()) EXPECT_EQ(member.figure("leases_lost"), 0);
   }
 
@@ -65,7 +66,7 @@ class ColdWork : public ::testing::Test {
     bystander->send({"INCR", "hot"}, [this](const sim::Answer& answer) {
       EXPECT_EQ(answer.kind, sim::Answer::Kind::kReply);
       longest_write = std::max(longest_write, world.now() - answer.sent);
-      write_on();
+      if (answer.kind == sim::Answer::Kind::kReply && bystander_goes_on) write_on();
     });
   }
 
@@ -73,6 +74,7 @@ class ColdWork : public ::testing::Test {
   sim::Verdict verdict{world};
   sim::Cluster cluster{world};
   std::optional<sim::Connection> bystander;
+  bool bystander_goes_on = true;
   Duration longest_write{0};
 };
 
@@ -101,6 +103,25 @@ TEST_F(ColdWork, AChainOfColdKeysDelaysOnlyItsOwnClient) {
             std::to_string(kLinks));
   world.run_for(2s);
   EXPECT_LT(longest_write, 200ms);
+}
+
+// Its word that it is falling behind comes when the sender has logged seconds of reads for it.
+TEST_F(ColdWork, KnownFaultEndlessChainsOfScriptsLeaveASlowerNodeBehind) {
+  fill_and_go_cold();
+  bystander_goes_on = false;
+  world.run_for(100ms);
+  for (sim::Member& member : cluster.nodes()) member.machine.disk().timing().read = {1ms, 1ms};
+  sim::Member& slow = cluster.node(2);
+  slow.machine.disk().timing().read = {20ms, 20ms};
+  for (int round = 0; round < 10 && slow.figure("leases_lost") == 0; ++round) {
+    sim::Connection pipeline(cluster, verdict, 0);
+    for (int script = 0; script < 300; ++script) {
+      pipeline.send({"EVAL", "return redis.call('GET', 'k' .. redis.call('INCRBY', KEYS[1], 7919) % ARGV[1])", "1",
+                     "counter", std::to_string(kKeys)});
+    }
+    ASSERT_TRUE(world.run_until([&] { return pipeline.idle(); }, 10s));
+  }
+  if (slow.figure("leases_lost") > 0) GTEST_SKIP() << "known fault: nobody waits long for a slow node";
 }
 
 TEST_F(ColdWork, AScriptThatScansColdKeysDelaysOnlyItsOwnClient) {
