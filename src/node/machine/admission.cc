@@ -152,8 +152,9 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
   own.surveyed = own.surveyed || outcome.strayed;
   if (state_.catalog.behaviour >= 3) {
     CHECK(operation_.decode(operation));
-    own.restless = (outcome.strayed && !outcome.crowded_out && operation_.request.terms->plan) ||
-                   chaos_.sometimes("a write seems restless");
+    const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->plan;
+    own.roams = left_plan && !own.roams && !may_meet_cold_records();
+    own.restless = (left_plan && !own.roams) || chaos_.sometimes("a write seems restless");
   }
   if (outcome.too_long_to_log) {
     own.expires = Instant::min();
@@ -462,7 +463,8 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
     const DryRun::Findings& found = *survey->findings;
     const bool fetched = operation_.request.terms->heavy();
     operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
-    if (state_.catalog.behaviour >= 3) operation_.request.terms->plan->survey = {found.filter, found.version};
+    const View filter = submission.roams ? cache::kFilterOfAll : found.filter;
+    if (state_.catalog.behaviour >= 3) operation_.request.terms->plan->survey = {filter, found.version};
     if (found.version >= still_at) operation_.request.terms->plan->time = found.time;  // else older than the request
     surveyor_.use_up(survey);
   }

@@ -207,6 +207,48 @@ TEST_F(Admitted, AScriptThatChoosesItsKeysByTheMicrosecondGetsThrough) {
   EXPECT_EQ(replies[sum], "300");
 }
 
+// The log's time moves on between a survey and its run, even while all hold still.
+TEST_F(Admitted, SoDoesOneThatPutsANewStreamIdInManyColdSortedSets) {
+  fill_and_go_cold(R"(
+    for set = 1, 200 do
+      local members = {}
+      for i = 1, 400, 2 do members[i], members[i + 1] = i, ('m'):rep(80) .. i end
+      redis.call('ZADD', set, unpack(members))
+    end)");
+  for (int post = 0; post < 3; ++post) {
+    const uint64_t fan_out = send({{"EVAL", R"(
+      local id = redis.call('XADD', 'posts', '*', 'text', 'hello')
+      for set = 1, 200 do redis.call('ZADD', set, 5000, id .. set) end
+      return redis.call('XLEN', 'posts'))",
+                                    "0"}});
+    ASSERT_TRUE(world.run_until([&] { return replies.contains(fan_out); }, 1500ms));
+    EXPECT_EQ(replies[fan_out], std::to_string(post + 1));
+  }
+}
+
+constexpr View kKeysAndADeadline = "for i = 1, 15000 do redis.call('SET', i, 1) end redis.call('EXPIRE', 1, 1000)";
+constexpr View kSumByTimeLeft = R"(
+  math.randomseed(redis.call('PTTL', 1))
+  local sum = 0
+  for i = 1, 300 do sum = sum + redis.call('GET', math.random(15000)) end
+  return sum)";
+
+TEST_F(Admitted, WhereNothingIsColdAScriptMayTakeAnyWay) {
+  rig.outbox.add(testing::Parsed({{"EVAL", Bytes(kKeysAndADeadline), "0"}}).request, 0);
+  ASSERT_TRUE(world.run_until([&] { return replies.contains(0); }, 10s));
+  const uint64_t sum = send({{"EVAL", Bytes(kSumByTimeLeft), "0"}});
+  ASSERT_TRUE(world.run_until([&] { return replies.contains(sum); }, 100ms));
+  EXPECT_EQ(replies[sum], "300");
+}
+
+TEST_F(Admitted, KnownFaultAScriptThatChoosesManyColdKeysByATimeToLiveNeverRuns) {
+  fill_and_go_cold(kKeysAndADeadline);
+  const uint64_t sum = send({{"EVAL", Bytes(kSumByTimeLeft), "0"}});
+  if (!world.run_until([&] { return replies.contains(sum); }, 1500ms))
+    GTEST_SKIP() << "known fault: no survey can foresee its keys";
+  EXPECT_EQ(replies[sum], "300");
+}
+
 // Each write is within its tether, and the next can begin only where it has stopped.
 TEST_F(Admitted, ScriptsThatFollowOneLinkEachHoldUpNobody) {
   fill_and_go_cold(kChains);

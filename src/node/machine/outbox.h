@@ -20,6 +20,7 @@ class Outbox {
     bool probe = false;            // sent out of turn, to learn whether it is heavy
     bool surveyed = false;         // it is run dry each time before it is sent
     bool restless = false;         // it has left its plan, so its next survey waits for a turn in which all hold still
+    bool roams = false;            // it has left its plan where nothing is cold, so its next one allows any record
     std::optional<uint16_t> kind;  // if it may need links
     uint32_t connection = 0;
     uint32_t expected_units = 0;  // if it was sent from a queue
