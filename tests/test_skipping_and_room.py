@@ -146,6 +146,21 @@ def fill_with_small_requests_and_be_refused(client):
     return "unlink"
 
 
+def flush_functions_and_load_a_newer_library(client):
+    def load(*names):
+        functions = [f"redis.register_function('{name}', function() {EARN} end)" for name in names]
+        return "#!lua name=shop\n" + "\n".join(functions)
+
+    wait_until(lambda: client("FUNCTION", "LOAD", "REPLACE", load("old")))
+    wait_until(lambda: client("FUNCTION", "FLUSH"))
+    for _ in range(2):  # the second gets the first's reply
+        wait_until(lambda: "not found" in str(client.ask("ONCE", "shopper", 1, "FCALL", "old", 0)))
+    wait_until(lambda: client("ONCE", "admin", 1, "FUNCTION", "LOAD", load("old", "new")))
+    for _ in range(3):
+        wait_until(lambda: client("FCALL", "new", 0))
+    return "function flush"
+
+
 STORIES = [
     flush_and_write,
     fill_and_be_refused,
@@ -157,6 +172,7 @@ STORIES = [
     flush_scripts_and_call_one_in_a_transaction,
     send_many_scripts_to_a_full_cluster_and_then_call_one,
     load_a_script_and_call_it,
+    flush_functions_and_load_a_newer_library,
 ]
 
 

@@ -23,10 +23,10 @@ void each_operation(const feed::Entry& entry, feed::Roster& roster,
                     Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit);
 std::optional<Fence> fence_in(const Operation& operation);
 
-// A place which says that a request got OOM or NOSCRIPT (withheld.h).
+// A place which says that a request was refused for what a skip can change (withheld.h).
 struct Notice {
   keyspace::Version version = 0;
-  std::vector<uint32_t> steps;  // of a transaction that ran without them, in order. None if it had no effect at all
+  std::vector<uint32_t> steps;  // the commands that were refused, in order. None if the request was, as a whole
 };
 Notice notice_for(const Outcome& outcome);
 Bytes detail_of(const Notice& notice);

@@ -45,10 +45,20 @@ class FirstRun {
         rng.below(kScripts));
   }
 
-  Words any_command(int number) {
+  Bytes any_library() {
+    return fmt::format(
+        "#!lua name=l{}\nredis.register_function('f{}', function(keys) return redis.call('INCR', keys[1]) end)",
+        rng.below(3), rng.below(3));
+  }
+
+  Words any_command(int number, bool watched) {
     const Bytes counter = fmt::format("{}{}", kCounter, ++counters_);
     const bool fills = number / 50 % 2 == 0;
-    const uint64_t draw = rng.below(100);
+    const uint64_t draw = rng.below(watched ? 100 : 130);
+    if (draw >= 115) return {"FCALL", fmt::format("f{}", rng.below(3)), "1", counter};
+    if (draw >= 113) return {"FUNCTION", "FLUSH"};
+    if (draw >= 109) return {"FUNCTION", "DELETE", fmt::format("l{}", rng.below(3))};
+    if (draw >= 100) return {"FUNCTION", "LOAD", any_library()};
     if (draw < 30) return {"EVALSHA", Bytes(script::Digest::of(any_script()).view()), "1", counter};
     if (draw < 50) return {"EVAL", any_script(), "1", counter};
     if (draw < 55) return {"EVAL", any_script(), "1", "unchecked", "fails while the switch is off"};
@@ -64,13 +74,14 @@ class FirstRun {
 
   void send(int number) {
     const bool transaction = rng.below(4) == 0;
+    const bool watched = transaction && rng.below(3) == 0;
     std::vector<Words> commands(transaction ? 1 + rng.below(4) : 1);
-    for (Words& command : commands) command = any_command(number);
+    for (Words& command : commands) command = any_command(number, watched);
     testing::Parsed parsed(commands, transaction);
     const Bytes client = fmt::format("client:{}", rng.below(400));
     if (rng.below(2) == 0) parsed.request.once = Once{client, static_cast<uint64_t>(number) + 1};
     const keyspace::Watch watch{0, "switch", watched_at_, rig_.machine->state().time};
-    if (transaction && rng.below(3) == 0) {  // whether it runs may rightly change, but not what others do
+    if (watched) {  // whether it runs may rightly change, but not what others do
       parsed.request.watches = {&watch, 1};
       commands.clear();
     }
@@ -81,7 +92,7 @@ class FirstRun {
     rig_.submit(parsed.request, number);
   }
 
-  // No reply in a transaction has more than one line, but that of SCRIPT LOAD.
+  // No reply in a transaction has more than one line, but those of loads.
   void on_reply(uint64_t ticket, View reply) {
     const auto take_line = [&] { return std::exchange(reply, reply.substr(reply.find('\n') + 1)).front(); };
     if (reply.starts_with('*')) take_line();
@@ -112,6 +123,8 @@ std::set<OperationId> choose_skips(FirstRun& first) {
   for (const feed::Entry& entry : first.log.entries) {
     each_operation(entry, roster, [&](OperationId id, feed::Incarnation /*origin*/, View bytes) {
       if (!operation.decode(bytes) || operation.kind != Kind::kRequest) return;
+      const auto loads = [](const Step& step) { return step.command->name == "function|load"; };
+      if (std::ranges::any_of(operation.request.steps, loads)) return;  // its calls are undone with it
       std::vector<Bytes>& counters = requests[id];
       for (const Step& step : operation.request.steps) {
         if (step.args.back().starts_with(kCounter)) counters.emplace_back(step.args.back());

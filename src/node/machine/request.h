@@ -54,11 +54,11 @@ struct Request {
 // What became of a request, besides its reply. The views end with the call that passes it.
 struct Outcome {
   std::span<const uint32_t> step_ends;      // where each step's reply ends, if a transaction ran; else empty
-  std::span<const uint32_t> refused_steps;  // of a transaction, for lack of room or of their script: see Withheld
+  std::span<const uint32_t> refused_steps;  // for lack of room, or of their script or function: see Withheld
   int database = 0;                         // selected at its end
   std::optional<commands::Blocked> blocked;
   bool refused_as_full = false;          // no effect: the reply is OOM
-  bool turned_down = false;              // no effect, for lack of room or of its script: see Withheld
+  bool turned_down = false;              // no effect at all, for lack of room: likewise
   bool withheld = false;                 // see Submitter::on_applied
   uint64_t changed_bytes = 0;            // see cache::Txn::changed_bytes
   bool bounced = false;                  // no effect, and no reply: see Allowances

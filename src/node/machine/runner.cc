@@ -375,8 +375,17 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
                         .is_compound = request.transaction || request.counts_receivers,
                         .has_waited = request.has_waited};
   outcome.database = request.database;
+  refused_steps_.clear();
+  const auto run_step = [&](uint32_t number) {
+    const Step& step = request.steps[number];
+    context.must_lack = std::ranges::binary_search(steps_to_refuse_, number);
+    ran_through_ &= commands::run(*step.command, step.args, scope, reply);
+    if (!std::exchange(context.lacked, false)) return;
+    refused_steps_.push_back(number);
+    outcome.refused_steps = refused_steps_;
+  };
   if (!request.transaction) {
-    for (const Step& step : request.steps) ran_through_ &= commands::run(*step.command, step.args, scope, reply);
+    if (!request.steps.empty()) run_step(0);
     outcome.database = scope.database;
     outcome.blocked = std::move(scope.blocked);
     return;
@@ -390,17 +399,12 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
   const auto written = [&] { return reply.mark().resp2 + reply.mark().resp3; };
   const size_t start = written();
   step_ends_.clear();
-  refused_steps_.clear();
   reply.array(request.steps.size());
-  for (const Step& step : request.steps) {
-    const auto number = static_cast<uint32_t>(step_ends_.size());
-    context.must_lack = std::ranges::binary_search(steps_to_refuse_, number);
-    ran_through_ &= commands::run(*step.command, step.args, scope, reply);
-    if (std::exchange(context.lacked, false)) refused_steps_.push_back(number);
+  for (uint32_t number = 0; number < request.steps.size(); ++number) {
+    run_step(number);
     step_ends_.push_back(static_cast<uint32_t>(written() - start));
   }
   outcome.step_ends = step_ends_;
-  outcome.refused_steps = refused_steps_;
   outcome.database = scope.database;
 }
 

@@ -41,8 +41,11 @@ void Scarcity::note(const Request& request, size_t bytes, bool is_vague) {
   if (request.once && once_ids_.size() < kOnceIdsCountedMax) once_ids_.insert(hash64(request.once->client));
   for (const Step& step : request.steps) {
     const View name = step.command->name;
-    if (name == "function|load" || name == "function|restore") library_bytes_ += bytes;
-    has_vague_calls_ = has_vague_calls_ || (is_vague && touches_scripts_ && calls_by_hash(step));
+    const bool changes_functions = name.starts_with("function|") && step.command->has(commands::kWrite);
+    const bool may_fare_otherwise = changes_functions || (touches_functions_ && name.starts_with("fcall")) ||
+                                    (touches_scripts_ && calls_by_hash(step));
+    has_vague_uses_ = has_vague_uses_ || (is_vague && may_fare_otherwise);
+    touches_functions_ = touches_functions_ || changes_functions;
     touches_scripts_ = touches_scripts_ || script_in(step) || name == "script|flush";
   }
 }
@@ -50,20 +53,16 @@ void Scarcity::note(const Request& request, size_t bytes, bool is_vague) {
 bool Scarcity::is_possible(const keyspace::Catalog& catalog, const cache::Cache& cache) const {
   if (!has_vague_requests_) return false;
   const keyspace::Capacity& capacity = catalog.capacity;
-  const auto outgrows = [&](keyspace::Space space, cache::SpaceSize size, Share share) {
-    if (size.bytes == 0) return false;
-    size.add(cache.sizes()[space]);
-    return !capacity.share(share).holds(size);
-  };
+  cache::SpaceSize ids = cache.sizes()[catalog.since2.once.ids];
+  ids.add({once_ids_.size(), once_ids_.size() * kOnceIdBytesMax});
+  const bool ids_fit = once_ids_.size() < kOnceIdsCountedMax && capacity.share(Share::kNewOnceIds).holds(ids);
   const uint64_t write_bytes_max = catalog.behaviour >= 2 ? catalog.work_bytes() : catalog.settings.work.bytes;
   cache::SpaceSize total = cache.total();
   total.add(size_for(bytes_));
   total.add({.records = multipliers_ * Allowances::kOrdinaryRecords, .bytes = multipliers_ * write_bytes_max});
   const uint64_t largest = std::max(size_for(largest_bytes_).bytes, multipliers_ > 0 ? write_bytes_max : 0);
-  return has_vague_calls_ || !capacity.holds(total) || largest > capacity.share(Share::kOneWrite).stored_bytes ||
-         outgrows(catalog.functions, size_for(library_bytes_), Share::kFunctions) ||
-         once_ids_.size() == kOnceIdsCountedMax ||
-         outgrows(catalog.since2.once.ids, {once_ids_.size(), once_ids_.size() * kOnceIdBytesMax}, Share::kNewOnceIds);
+  return has_vague_uses_ || !capacity.holds(total) || largest > capacity.share(Share::kOneWrite).stored_bytes ||
+         (!once_ids_.empty() && !ids_fit);
 }
 
 }  // namespace lockstep::machine

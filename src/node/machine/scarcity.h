@@ -1,4 +1,5 @@
-// Whether a request that an older release logged behind an operation may have got OOM or NOSCRIPT.
+// Whether a request that an older release logged behind an operation may have been refused for room, a script or a
+// function.
 //
 // Such a log has no notices, and only running the operation would tell. So this goes by the most that the requests
 // can have stored.
@@ -19,10 +20,10 @@ class Scarcity {
  private:
   bool has_vague_requests_ = false;
   bool touches_scripts_ = false;
-  bool has_vague_calls_ = false;  // by hash, since then
+  bool touches_functions_ = false;
+  bool has_vague_uses_ = false;  // of either, since then
   uint64_t bytes_ = 0;
   uint64_t largest_bytes_ = 0;
-  uint64_t library_bytes_ = 0;
   uint64_t multipliers_ = 0;  // requests that may store far more than their own bytes
   std::set<uint64_t> once_ids_;
 };

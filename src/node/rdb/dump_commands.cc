@@ -143,7 +143,8 @@ void function_restore(Call& call) {
   // All the old ones go first, since a function may have moved from one library to another.
   for (const Bytes& source : sources) {
     const Bytes name = script::Header::parse(script::Kind::kLibrary, source).library;
-    if (libraries.remove(name) && !replace) refuse(fmt::format("ERR Library {} already exists", name));
+    if (libraries.remove(name) && !replace)
+      script::object_to_name(call.context(), fmt::format("ERR Library {} already exists", name));
   }
   for (const Bytes& source : sources) libraries.add(source, false);
   call.reply.ok();

@@ -16,6 +16,11 @@ constexpr commands::KeySpec kCountedKeys{.find = find_keys};
 void run_with_flags(commands::Call& call, const Program& program, Invocation invocation, std::optional<Flags> flags,
                     bool read_only_command);
 
+// Refuses for what the cluster has or lacks of scripts and functions. A replay then does so too (machine/precedent.h).
+[[noreturn]] void turn_down(keyspace::Context& context, View error);
+// For a name that is taken. A replay goes on, if the first run did, and replaces what a skip has left there.
+void object_to_name(keyspace::Context& context, View error);
+
 void replace_space(keyspace::Context& context, keyspace::Space& space);  // by an empty one
 void flush_space(commands::Call& call, View container, keyspace::Space& space);
 Bytes wrong_function_use(resp::Args args);  // the error for too many arguments

@@ -57,10 +57,7 @@ void evalsha(Call& call) {
   if (!digest) refuse(kUnknown);
   script::Invocation invocation = script::parse_invocation(call.args, kNotInteger);
   const cache::Record record = stored(call, *digest);
-  if (!record.exists() || call.context().must_lack) {
-    call.context().lacked = true;
-    refuse(kUnknown);
-  }
+  if (!record.exists() || call.context().must_lack) script::turn_down(call.context(), kUnknown);
   const Program& program = compile(call, *digest, record.value(), script::Origin::kStored);
   invocation.name = digest->view();
   run_with_flags(call, program, invocation, program.header.flags, kReadOnly);
@@ -71,8 +68,8 @@ void script_load(Call& call) {
   const bool is_new = !stored(call, digest).exists() || call.context().must_lack;
   load(call, digest, call.args[2], true);
   if (is_new && call.context().exceeds(call.context().catalog.scripts, keyspace::Share::kScripts)) {
-    call.context().lacked = true;
-    refuse("OOM scripts have used up their share of the cluster's capacity: SCRIPT FLUSH frees it");
+    script::turn_down(call.context(),
+                      "OOM scripts have used up their share of the cluster's capacity: SCRIPT FLUSH frees it");
   }
   call.reply.bulk(digest.view());
 }

@@ -15,7 +15,7 @@ using script::Library;
 template <bool kReadOnly>
 void fcall(Call& call) {
   const std::optional<Libraries::Callee> callee = Libraries(call.scope).find(call.args[1]);
-  if (!callee) refuse("ERR Function not found");
+  if (!callee || call.context().must_lack) script::turn_down(call.context(), "ERR Function not found");
   const script::Function& function = callee->program.functions[callee->index];
   script::Invocation invocation = script::parse_invocation(call.args, "ERR Bad number of keys provided");
   invocation.name = function.name;
@@ -33,7 +33,8 @@ void function_load(Call& call) {
 }
 
 void function_delete(Call& call) {
-  if (!Libraries(call.scope).remove(call.args[2])) refuse("ERR Library not found");
+  if (call.context().must_lack || !Libraries(call.scope).remove(call.args[2]))
+    script::turn_down(call.context(), "ERR Library not found");
   call.reply.ok();
 }
 

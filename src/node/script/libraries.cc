@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "node/commands/arguments.h"
+#include "node/script/commands.h"
 
 namespace lockstep::script {
 namespace {
@@ -34,21 +35,27 @@ std::optional<Library> Libraries::in_record(View name, View value) {
 void Libraries::add(View source, bool replace) {
   commands::check_value_size(source.size());
   const Bytes name = Header::parse(Kind::kLibrary, source).library;
-  if (remove(name) && !replace) refuse(fmt::format("ERR Library '{}' already exists", name));
+  if (remove(name) && !replace) object_to_name(scope_.context, fmt::format("ERR Library '{}' already exists", name));
   const Digest digest = Digest::of(source);
   const Program& program = scope_.scripts.compile(Kind::kLibrary, digest, source, Origin::kNew, scope_.context);
   Pointer pointer{digest, 0, static_cast<uint32_t>(source.size())};
   for (const Function& function : program.functions) {
     cache::Record named = record(kFunction, function.name);
-    if (named.exists()) refuse(fmt::format("ERR Function {} already exists", function.name));
+    if (named.exists()) {
+      const Bytes error = fmt::format("ERR Function {} already exists", function.name);
+      const Bytes owner(named.value().substr(sizeof(Pointer)));
+      if (owner == name) refuse(error);  // twice in this library, in another case
+      object_to_name(scope_.context, error);
+      remove(owner);
+      named = record(kFunction, function.name);
+    }
     named.assign(bytes_of(pointer), name);
     ++pointer.index;
   }
   record(kLibrary, name).assign(serialize(Library{name, program.functions, Bytes(source)}));
   keyspace::Context& context = scope_.context;
   if (context.exceeds(context.catalog.functions, keyspace::Share::kFunctions)) {
-    context.lacked = true;
-    refuse("OOM functions have used up their share of the cluster's capacity: FUNCTION DELETE frees it");
+    turn_down(context, "OOM functions have used up their share of the cluster's capacity: FUNCTION DELETE frees it");
   }
 }
 

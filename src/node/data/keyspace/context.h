@@ -43,7 +43,7 @@ struct Context {
   bool met_full = false;       // one was, so the whole operation is undone: its OOM promises no effect
   bool has_room = false;       // however much is stored, since it had when it first ran (machine/precedent.h)
   bool keeps_scripts = false;  // through a SCRIPT FLUSH, which may not have taken effect then
-  bool lacked = false;         // the command was refused for want of its script, or of room in a share
+  bool lacked = false;         // the command was refused for its script or function, or for room in a share
   bool must_lack = false;      // as it did when it first ran
   // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
   std::optional<cache::SpaceSize> room_for_removals;
