@@ -24,4 +24,5 @@ than the subscription or not, and it would be wrong either to send it or to leav
 **Tests.** `Outage.*` and `Messages.ASubscriptionThatTheLogNeverAnswersIsNotRefused`. In the tester's script ioredis, node-redis and redis-py now hear on after all four faults.
 
 The simulator took any refusal of `SUBSCRIBE`, and no close of a subscriber but after a snapshot, so 109 of 200 seeds failed on the new close. It now allows that
-close where it used to allow the refusal, and more narrowly: before the first message, if the node did not serve or did not answer in time.
+close where it used to allow the refusal, that is before the first message, if the node has counted it in `unplaced_subscriptions`. A first try guessed that from the node's state
+as the request and its reply passed, and was wrong in 1 seed of 1,300.

@@ -1,7 +1,6 @@
 #include "sim/cluster/audience.h"
 
 #include "common/base/numbers.h"
-#include "node/server/limits.h"
 
 namespace lockstep::sim {
 namespace {
@@ -26,19 +25,12 @@ Audience::Audience(Cluster& cluster, Verdict& verdict)
 
 void Audience::subscribe(Subscriber& subscriber, size_t node) {
   subscriber.last = 0;
-  const auto serves = [this, node] {
-    node::Node* process = cluster_.node(node).node();
-    return process != nullptr && process->state() == feed::NodeState::kServing;
-  };
-  subscriber.unplaced = !serves();
-  subscriber.connection.emplace(cluster_, verdict_, node)
-      .send({"SUBSCRIBE", "news"}, [this, &subscriber, serves](const Answer& answer) {
-        const bool overdue = cluster_.world().now() - answer.sent >= server::kWriteWaitMax;
-        subscriber.unplaced = subscriber.unplaced || !serves() || overdue;
-      });
+  subscriber.connection.emplace(cluster_, verdict_, node).send({"SUBSCRIBE", "news"});
   const auto snapshots = [this, node] { return cluster_.node(node).figure("snapshots_installed"); };
-  subscriber.connection->may_be_closed = [&subscriber, snapshots, before = snapshots()] {
-    return snapshots() > before || (subscriber.unplaced && subscriber.last == 0);
+  const auto unplaced = [this, node] { return cluster_.node(node).server_figure("unplaced_subscriptions"); };
+  subscriber.connection->may_be_closed = [&subscriber, snapshots, unplaced,
+                                          before = std::pair(snapshots(), unplaced())] {
+    return snapshots() > before.first || (subscriber.last == 0 && unplaced() > before.second);
   };
   subscriber.connection->on_push = [this, &subscriber, node](const resp::Value& message) {
     const int64_t number = parse_integer(message.items.at(2).text).value_or(0);

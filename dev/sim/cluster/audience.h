@@ -17,7 +17,6 @@ class Audience {
   struct Subscriber {
     std::optional<Connection> connection;
     int64_t last = 0;
-    bool unplaced = false;
   };
 
   void subscribe(Subscriber& subscriber, size_t node);

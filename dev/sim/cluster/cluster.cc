@@ -15,6 +15,11 @@ T one_of(Rng& rng, std::initializer_list<T> choices) {
   return *(choices.begin() + rng.below(choices.size()));
 }
 
+uint64_t value_in(const std::vector<machine::Figure>& figures, View name) {
+  const auto found = std::ranges::find(figures, name, &machine::Figure::name);
+  return found == figures.end() ? 0 : found->value;
+}
+
 }  // namespace
 
 struct Member::ReplicaProcess {
@@ -92,9 +97,11 @@ Position Member::checkpoint() const {
 
 uint64_t Member::figure(View name) const {
   if (node() == nullptr) return 0;
-  const std::vector<machine::Figure> figures = node()->figures();
-  const auto found = std::ranges::find(figures, name, &machine::Figure::name);
-  return found == figures.end() ? 0 : found->value;
+  return value_in(node()->figures(), name);
+}
+
+uint64_t Member::server_figure(View name) const {
+  return node() != nullptr ? value_in(machine.program<NodeProcess>()->server.figures(), name) : 0;
 }
 
 void Member::start() {

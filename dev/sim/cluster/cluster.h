@@ -35,6 +35,7 @@ class Member {
   }
   node::Node* node() const;
   uint64_t figure(View name) const;
+  uint64_t server_figure(View name) const;
   Position checkpoint() const;  // what a node could start from, also while it is down; 0 if nothing
   bool found_wrong() const { return node()->state() == feed::NodeState::kDiverged || figure("repairs") > 0; }
 

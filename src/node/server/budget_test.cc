@@ -472,6 +472,13 @@ TEST(Limits, NorIsItClosedBeforeTheRefusalOfItsWriteHasLeft) {
   EXPECT_THAT(client.receive(3), ::testing::EndsWith("-TRYAGAIN the cluster is overloaded"));
 }
 
+TEST(Limits, AnOversizedRequestUsesUpTheReplyThatWasToBeSkipped) {
+  testing::Front front;
+  Client& client = front.connect();
+  client.send("CLIENT REPLY SKIP; SET b " + Bytes(13 * kMiB, 'v') + "; ECHO one; ECHO two");
+  EXPECT_EQ(client.receive(2), R"("one"; "two")");
+}
+
 TEST(Limits, ARequestJustOverIsRefusedAndSkipped) {
   testing::Front front;
   Client& client = front.connect();

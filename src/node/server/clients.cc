@@ -298,7 +298,7 @@ machine::Observer::Backlog Clients::reply_backlog() const {
 
 void Clients::on_events(std::span<const keyspace::Event> events) {
   if (pubsub.any()) delivery.on_events(events, backend.settings().notified_events, barrier_passed_);
-  if (tracker.any()) tracker.on_events(events);
+  if (tracker.any()) tracker.on_events(events, loop.now());
   if (waiters.any()) waiters.on_events(events);
 }
 

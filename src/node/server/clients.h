@@ -35,6 +35,7 @@ struct Counters {
   uint64_t write_wait_us = 0;
   uint64_t slow_writes = 0;
   uint64_t logged_reads = 0;
+  uint64_t unplaced_subscriptions = 0;  // taken without the log
   uint64_t in_doubt = 0;
   uint64_t evicted = 0;  // connections closed for not reading
   uint64_t failed_logins = 0;

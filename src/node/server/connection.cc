@@ -208,6 +208,7 @@ void Connection::reject_unparsed(Found found) {
     reject(*this, fmt::format("ERR request too large: the limits are {} bytes and {} arguments",
                               clients_.options.request_limits.bytes, clients_.options.request_limits.arguments));
   }
+  if (found == Found::kOversized) session_.count_down_skip();
 }
 
 void Connection::finish_request() {
@@ -229,9 +230,7 @@ void Connection::finish_request() {
   if (session_.tracking && !session_.in_multi() && !session_.last_command->name.starts_with("client|")) {
     clients_.tracker.find(session_.id)->exception = false;
   }
-  if (session_.reply_mode >= ReplyMode::kSkipNext) {
-    session_.reply_mode = session_.reply_mode == ReplyMode::kSkipNext ? ReplyMode::kSkipping : ReplyMode::kOn;
-  }
+  session_.count_down_skip();
 }
 
 void Connection::count_held_back() {

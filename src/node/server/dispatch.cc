@@ -205,6 +205,10 @@ std::optional<Bytes> denial(const Call& call, const machine::Step& step) {
 
 Flow reject(Connection& connection, View error) {
   if (connection.session().in_multi()) connection.session().transaction->rejected = true;
+  // CLIENT CACHING NO was for this command. To go on tracking after CLIENT CACHING YES does no harm.
+  if (Tracker::Client* client = connection.clients().tracker.find(connection.session().id);
+      client != nullptr && client->mode == Tracker::Mode::kOptOut)
+    client->exception = false;
   connection.clients().count_error(error, nullptr);
   connection.reply().error(error);
   return Flow::kDone;

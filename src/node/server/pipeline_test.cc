@@ -454,6 +454,13 @@ TEST_F(Pipeline, ATransactionWhoseWatchWasRefusedDoesNotRunUnguarded) {
   EXPECT_EQ(codes("MULTI; INCR k; EXEC"), "OK QUEUED NOTRUN");
 }
 
+TEST_F(Pipeline, WhatIsBehindATransactionWhoseWatchWasRefusedIsRefusedToo) {
+  node_.condition = NodeState::kCatchingUp;
+  EXPECT_EQ(codes("WATCH k"), "LOADING");
+  node_.condition = NodeState::kServing;
+  EXPECT_EQ(codes("MULTI; INCR k; EXEC; GET n; INCR n"), "OK QUEUED NOTRUN TRYAGAIN TRYAGAIN");
+}
+
 // Libraries go on with MULTI and EXEC on a new connection, where nothing is watched.
 TEST_F(Pipeline, AConnectionThatTakesNoMoreWritesIsClosedBeforeItWatches) {
   node_.condition = NodeState::kCutOff;

@@ -44,6 +44,11 @@ struct Session {
     return rules != nullptr ? rules->forbidden(command, args) : commands::forbidden(command, privilege);
   }
   bool is_watching() const { return transaction && transaction->bound; }
+  // After each request, for CLIENT REPLY SKIP.
+  void count_down_skip() {
+    if (reply_mode >= ReplyMode::kSkipNext)
+      reply_mode = reply_mode == ReplyMode::kSkipNext ? ReplyMode::kSkipping : ReplyMode::kOn;
+  }
   bool in_multi() const { return transaction && transaction->open; }
 };
 

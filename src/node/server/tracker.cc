@@ -8,6 +8,11 @@ namespace {
 constexpr size_t kEntryBytes = 128;
 constexpr size_t kIdBytes = 48;
 constexpr size_t kPrefixBytesMax = 256 * kKiB;  // every write is compared with every prefix
+// A key takes about 30 ns to list for one client, so this is a sixth of the time.
+constexpr size_t kListedKeyBytes = 90;
+constexpr size_t kListedBytesPerMicrosecond = 500;
+constexpr size_t kFreeListBytes = 2 * kKiB;  // which costs little more than to say "everything"
+constexpr Duration kListingAheadMax = 500ms;
 
 size_t cost_of_prefix(View prefix) { return kEntryBytes + 2 * prefix.size(); }
 
@@ -109,14 +114,16 @@ void Tracker::make_room() {
   }
 }
 
-void Tracker::on_events(std::span<const keyspace::Event> events) {
+void Tracker::on_events(std::span<const keyspace::Event> events, Instant now) {
   if (std::ranges::count(events, keyspace::kDatabase, &keyspace::Event::kind) > 0) invalidate_all();
   for (const keyspace::Event& event : events) {
     if (!changes_a_key(event)) continue;
     if (const auto key = readers_.find(event.subject); key != readers_.end()) invalidate(key, author_);
   }
-  broadcast(events);
-  if (events.empty() || !events.back().more_parts) author_ = 0;
+  broadcast(events, now);
+  if (!events.empty() && events.back().more_parts) return;
+  author_ = 0;
+  ++operation_;
 }
 
 void Tracker::set_serving(bool serving) {
@@ -140,7 +147,18 @@ void Tracker::invalidate_all() {
   for (auto& [id, client] : clients_) tell(client, {});
 }
 
-void Tracker::broadcast(std::span<const keyspace::Event> events) {
+// Listing keys for many clients happens while the log is applied, so it may take only a part of the node's time.
+bool Tracker::can_afford(std::span<const View> keys, size_t clients, Instant now) {
+  size_t bytes = 0;
+  for (const View key : keys) bytes += kListedKeyBytes + key.size();
+  if (bytes <= kFreeListBytes) return true;
+  const Instant until = std::max(busy_until_, now) + Duration(bytes * clients / kListedBytesPerMicrosecond);
+  if (until > now + kListingAheadMax) return false;
+  busy_until_ = until;
+  return true;
+}
+
+void Tracker::broadcast(std::span<const keyspace::Event> events, Instant now) {
   std::vector<View> keys;
   for (const auto& [prefix, ids] : listeners_) {
     keys.clear();
@@ -149,8 +167,12 @@ void Tracker::broadcast(std::span<const keyspace::Event> events) {
       if (changes_a_key(event) && event.subject.starts_with(prefix) && !repeated) keys.emplace_back(event.subject);
     }
     if (keys.empty()) continue;
+    const bool lists = can_afford(keys, ids.size(), now);
     for (const uint64_t id : ids) {
-      if (id != author_) tell_what_it_may_read(clients_.at(id), keys);
+      Client& client = clients_.at(id);
+      if (id == author_ || client.cleared_at == operation_) continue;
+      if (!lists) client.cleared_at = operation_;
+      lists ? tell_what_it_may_read(client, keys) : tell(client, {});
     }
   }
 }

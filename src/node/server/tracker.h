@@ -22,6 +22,7 @@ class Tracker {
     bool ignores_own_writes = false;
     bool exception = false;  // CLIENT CACHING has turned the rule round for the next command
     std::set<Bytes, std::less<>> prefixes;
+    uint64_t cleared_at = 0;  // the last operation for which it was told to forget everything, in place of keys
   };
   using Find = Callback<Connection*(uint64_t id)>;
 
@@ -44,7 +45,7 @@ class Tracker {
   void set_keys_max(int64_t keys);
 
   void set_author(uint64_t id) { author_ = id; }  // of the events that come next, or 0
-  void on_events(std::span<const keyspace::Event> events);
+  void on_events(std::span<const keyspace::Event> events, Instant now);
   // A node that does not serve misses changes, so its clients must forget everything.
   void set_serving(bool serving);
 
@@ -59,7 +60,8 @@ class Tracker {
   void invalidate(Table::iterator key, uint64_t author);
   void make_room();
   void invalidate_all();
-  void broadcast(std::span<const keyspace::Event> events);
+  void broadcast(std::span<const keyspace::Event> events, Instant now);
+  bool can_afford(std::span<const View> keys, size_t clients, Instant now);
   void tell_what_it_may_read(Client& client, std::span<const View> keys);
   void tell(Client& client, std::span<const View> keys);  // none stands for all
 
@@ -74,6 +76,8 @@ class Tracker {
   size_t bytes_max_;
   int64_t keys_max_ = 1'000'000;
   uint64_t author_ = 0;
+  uint64_t operation_ = 1;
+  Instant busy_until_;  // if the keys listed so far had been spread out over time
   bool serving_ = true;
 };
 

@@ -46,6 +46,26 @@ TEST_F(Tracking, OptionsChooseWhatIsTold) {
   EXPECT_EQ(told(), R"(>["invalidate", ["user:1", "user:2"]])");
 }
 
+TEST_F(Tracking, ARejectedCommandUsesUpTheWishNotToCache) {
+  client_("CLIENT TRACKING ON OPTOUT; CLIENT CACHING NO; GET; GET a");
+  writer_("SET a 1");
+  EXPECT_EQ(told(), R"(>["invalidate", ["a"]])");
+}
+
+TEST(ManyCaches, AreToldToForgetAllWhenListingTheKeysWouldStallTheNode) {
+  testing::Front front;
+  std::vector<testing::Front::Client*> caches;
+  for (int i = 0; i < 300; ++i) (*caches.emplace_back(&front.connect()))("HELLO 3; CLIENT TRACKING ON BCAST PREFIX u");
+  Bytes wide = "MSET";
+  for (int i = 0; i < 30'000; ++i) wide += fmt::format(" u{} 1", i);
+  testing::Front::Client& writer = front.connect();
+  EXPECT_EQ(writer(wide), "OK");
+  for (testing::Front::Client* cache : caches)
+    ASSERT_THAT(cache->receive(100, 100ms), ::testing::EndsWith(R"(>["invalidate", nil])"));
+  writer("MSET u1 2 u2 2");
+  EXPECT_EQ(caches.front()->receive(), R"(>["invalidate", ["u1", "u2"]])");
+}
+
 TEST_F(Tracking, ANodeThatStopsServingInvalidatesEverything) {
   client_("CLIENT TRACKING ON; GET a");
   front_.node(0).condition = feed::NodeState::kCutOff;

@@ -205,6 +205,7 @@ std::vector<machine::Figure> figures_of(Clients& clients) {
           {"stats", "writes", counters.writes, true},
           {"stats", "write_wait_us", counters.write_wait_us, true},
           {"stats", "slow_writes", counters.slow_writes, true},
+          {"lockstep", "unplaced_subscriptions", counters.unplaced_subscriptions, true},
           {"lockstep", "logged_reads", counters.logged_reads, true},
           {"stats", "in_doubt_writes", counters.in_doubt, true},
           {"stats", "tracking_total_keys", clients.tracker.keys()},

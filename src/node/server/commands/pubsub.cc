@@ -38,6 +38,7 @@ Flow run_timed(Call& call) {
 // in the log takes it all the same, and Delivery closes the connection if a message comes before it has been placed.
 template <Kind Which>
 Flow subscribe_unplaced(Call& call) {
+  ++call.clients.counters.unplaced_subscriptions;
   call.session.subscribed_by = call.clients.backend.request_barrier();
   return run_timed<subscribe<Which>>(call);
 }

@@ -113,8 +113,9 @@ bool turn_down(Call& call, const Transaction& transaction, std::span<const Step>
     call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
   } else if (transaction.unguarded) {
     const auto cause = call.connection.read_refusal();
-    if (!cause) refuse("NOTRUN the WATCH before this transaction was refused");  // a resend would be unguarded
-    call.connection.refuse(*cause);
+    if (!cause) call.session.transaction->bound = true;  // a resend would be unguarded
+    call.connection.refuse(cause.value_or(machine::Refusal::kTryAgain),
+                           cause ? View() : "the WATCH before this transaction was refused");
   }
   return transaction.was_shed() || transaction.unguarded;
 }
