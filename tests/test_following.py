@@ -72,6 +72,27 @@ def test_late_writes_that_depend_on_a_key_with_a_deadline(redis_server, shared_c
     assert held(shared_cluster) == contents(source)
 
 
+def test_writes_that_redis_may_order_as_it_likes_leave_what_the_source_has(redis_server, shared_cluster, following):
+    source, chance = redis_server.client(), random.Random(1)
+    names = [f"player{chance.randrange(10**6)}" for _ in range(500)]
+    source("GEOADD", "places", *(word for name in names for word in (13.4, 52.5, name)))
+    source("ZADD", "mixed", *(word for name in names for word in (chance.randrange(100), name)))
+    source("ZADD", "level", *(word for name in names for word in (0, name)))
+    source.pipeline(
+        [("ZADD", f"mixed{n}", *(w for name in names[:60] for w in (chance.random(), name))) for n in range(10)]
+    )
+    with following(redis_server) as importer:
+        run(
+            source,
+            "GEOSEARCHSTORE a places FROMLONLAT 13 52 BYRADIUS 500 km ASC COUNT 10;"
+            "GEORADIUS places 13 52 500 km COUNT 10 STORE b; ZRANGESTORE c mixed [player3 [player7 BYLEX;"
+            "ZREMRANGEBYLEX mixed [player3 [player7; ZREMRANGEBYLEX level [player3 [player7;"
+            + ";".join(f"ZREMRANGEBYLEX mixed{n} [player2 [player9" for n in range(10)),
+        )
+        cut_over(importer)
+    assert held(shared_cluster) == contents(source)
+
+
 def test_a_hash_keeps_its_own_deadline_past_deadlines_on_fields(redis_server, shared_cluster, following):
     source = redis_server.client()
     needs_deadlines_on_fields(source)

@@ -56,6 +56,9 @@ Effect::Effect(const commands::Command& command, int database, resp::Args args) 
       keys[1].database = to_database(args[option + 1]);
     }
   }
+  // The patterns of SORT name keys that no probe covers. The others may break ties, or round distances, another way.
+  is_unsure = name == "sort" || name == "geosearchstore" || name.starts_with("georadius") ||
+              (name == "zrangestore" && position_of(args, "bylex", 5) < args.size());
   deletes = name == "del" || name == "unlink";
   blind = deletes || name == "mset" || (name == "set" && is_unconditional_set(args));
   carries = name == "move" || name == "copy" || name.starts_with("rename");

@@ -17,6 +17,7 @@ struct Effect {
 
   std::vector<Key> keys;
   bool blind = false;            // nothing depends on what its keys held
+  bool is_unsure = false;        // what it writes may differ from what the source did, even on equal data
   bool deletes = false;          // all its keys
   bool carries = false;          // the second key becomes what the first was, deadlines and all
   SourceKeys::Traits gives = 0;  // to the keys that it writes

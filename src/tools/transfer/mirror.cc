@@ -224,9 +224,18 @@ class Mirror {
     if (effect.deletes) return delete_held(effect);
 
     if (!effect.blind) prepare(effect);
+    if (name == "zremrangebylex") probe_scores(args[1]);
     uploader_.add(database_, args, args.size() / 2, !effect.blind && effect.keys.size() > 1);
     note(effect);
-    if (name == "sort") doubt_written(effect);  // its patterns name keys that no probe covers
+    if (effect.is_unsure) doubt_written(effect);
+  }
+
+  // A range of members is defined only if all scores are equal. Fetching the set each time would cost far more.
+  void probe_scores(View key) {
+    for (const View end : {"0", "-1"}) {
+      uploader_.add(database_, {"ZRANGE", key, end, end, "WITHSCORES"}, 1, true);
+      uploader_.tie_next();
+    }
   }
 
   // Sees to it that the command meets what it met on the source, or else that this is noticed.
@@ -336,6 +345,12 @@ class Mirror {
       if (failed || gone) doubt({database, args[1]});
       return;
     }
+    if (command.name == "zrange") {
+      const Bytes score(reply.items.empty() ? View() : reply.items.back().text);
+      if (failed || (args[2] == "-1" && score != probed_score_)) doubt({database, args[1]});
+      probed_score_ = score;
+      return;
+    }
     if (command.name == "swapdb" && !failed) return swap_doubts(to_database(args[1]), to_database(args[2]));
     const Effect effect(command, database, args);
     if (failed && effect.keys.empty()) return judge_keyless(command, args, reply.text);
@@ -399,6 +414,7 @@ class Mirror {
   int database_;
   decltype(Handover::left_out) left_out_;
   bool in_transaction_ = false;
+  Bytes probed_score_;
   uint64_t writes_ = 0;
   uint64_t warnings_ = 0;
 
