@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import time
+from contextlib import ExitStack, contextmanager
 from datetime import datetime, timezone
 
 import pytest
@@ -200,17 +201,14 @@ def test_a_restore_can_leave_out_what_the_nodes_skipped(cluster, restore, tmp_pa
     assert restore(backup, "--skip", spot).client()("GET", "n") == b"1101"
 
 
-def back_up_and_lose_entries(cluster, backup, writes=10):
-    """The log is rebuilt without the backup's last entries."""
+@contextmanager
+def losing_entries(cluster):
+    """The log is rebuilt without what the block has written."""
     (log,), (node,) = cluster.logs, cluster.nodes
     node.stop()
     earlier = node.copy_disk()
     node.start()
-    for _ in range(2):
-        for _ in range(writes):
-            wait_until(lambda: node.client()("INCR", "before"))
-        lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True)
-
+    yield
     for member in cluster.members:
         member.kill()
     log.wipe()
@@ -219,6 +217,14 @@ def back_up_and_lose_entries(cluster, backup, writes=10):
         member.start()
     lockstep("rebuild", "--yes", *cluster.admin_flags, check=True)
     cluster.wait_until_serving()
+
+
+def back_up_and_lose_entries(cluster, backup, writes=10):
+    with losing_entries(cluster):
+        for _ in range(2):
+            for _ in range(writes):
+                wait_until(lambda: cluster.nodes[0].client()("INCR", "before"))
+            lockstep("backup", *cluster.admin_flags, "--dir", backup, check=True)
 
 
 def set_last_time(backup, unix_ms):
@@ -260,6 +266,30 @@ def test_a_backup_is_not_extended_with_another_history(make_cluster, restore, tm
     refused = lockstep("backup", *cluster.admin_flags, "--dir", backup)
     assert refused.returncode == 1 and "start a new one" in refused.stderr, refused.stdout
     assert restore(backup).client()("MGET", "before", "after") == [b"20", None]
+
+
+def test_a_new_backup_of_an_idle_log_does_not_follow_it_into_another_history(make_cluster, restore, tmp_path):
+    cluster, backup = make_cluster(logs=1, nodes=1), tmp_path / "backup"
+    with ExitStack() as stack:
+        with losing_entries(cluster):
+            for _ in range(20):
+                wait_until(lambda: cluster.nodes[0].client()("INCR", "before"))
+            follower = stack.enter_context(following(cluster, backup))
+            wait_until(lambda: "following" in follower.output())
+            follower.pause()  # so that its patience does not run out
+        client, end = cluster.client(), end_of(backup)
+        wait_until(lambda: client.pipeline([("INCR", "after"), ("LOCKSTEP", "POSITION")])[1] > end + 10)
+        follower.resume()
+        assert follower.wait() == 1 and "rebuilt" in follower.output()
+    assert restore(backup).client()("GET", "after") is None
+
+
+def test_find_says_if_a_command_was_in_a_transaction(cluster, tmp_path):
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    cluster.client().pipeline([["DEL", "alone"], ["MULTI"], ["INCR", "gold"], ["DEL", "within"], ["EXEC"]])
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    lines = lockstep("restore", "--from", tmp_path / "backup", "--find", "del", check=True).stdout.splitlines()[1:]
+    assert {("within" in line, "transaction of 2 commands" in line) for line in lines} == {(True, True), (False, False)}
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")

@@ -35,13 +35,19 @@ class Recorder final : private feed::Reader::Listener {
         survey_(errand_.env().loop.alarm([this] { survey(); })),
         heard_at_(errand_.now()) {
     // A rebuilt log uses positions again, so the last entry that the backup has is read once more, and compared.
-    read_ = archive.contents().last;
-    if (archive.whole()) {
-      end_ = archive.last_stamp();
-      read_ = std::min(read_, end_.position - 1);
-    }
+    // A new backup reads the one before its first, so that the log knows which history it follows.
+    if (archive.whole()) end_ = archive.last_stamp();
+    read_ = archive.whole() ? std::min(archive.contents().last, end_.position - 1) : archive.contents().last - 1;
     reader_.read_from(read_ + 1);
     survey_->after(kBetweenSurveys);
+  }
+
+  // The snapshot must be of the same history as the entries.
+  void match(raft::Stamp snapshot) {
+    if (snapshot.position > read_) return void(end_ = snapshot);
+    const auto later = terms_.upper_bound(snapshot.position);
+    if (later != terms_.begin() && std::prev(later)->second == snapshot.term) return;
+    fail("the log was rebuilt while the snapshot was copied; run this again");
   }
 
   void record_for(Duration time) {
@@ -100,6 +106,7 @@ class Recorder final : private feed::Reader::Listener {
   void on_entry(feed::Entry entry) override {
     hear();
     read_ = entry.position;
+    if (terms_.empty() || terms_.rbegin()->second != entry.term) terms_[entry.position] = entry.term;
     if (entry.position == end_.position && entry.term != end_.term) status_ = forked();
     try {
       if (status_.ok() && entry.position > archive_.contents().last) archive_.append(entry);
@@ -125,6 +132,7 @@ class Recorder final : private feed::Reader::Listener {
   Duration silence_{0};
   raft::Stamp end_;  // as it was found
   Position read_ = 0;
+  std::map<Position, raft::Term> terms_;  // by the first entry that was read of each
   Status status_;
   Status write_status_;
 };
@@ -176,7 +184,9 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
   if (!archive.whole()) archive.begin(head.cluster, head.commit);
   Recorder recorder(origin, archive);
   if (!archive.whole()) {
-    archive.set_snapshot(origin.fetch(archive.snapshot_directory(), head.commit));
+    const machine::Checkpoint snapshot = origin.fetch(archive.snapshot_directory(), head.commit);
+    recorder.match(snapshot.roster.bookmark().stamp);
+    archive.set_snapshot(snapshot);
     archive.commit();
   }
   recorder.reach(head.commit);

@@ -39,6 +39,8 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
             for (const View argument : step.args.first(std::min(step.args.size(), kShownArguments)).subspan(1)) {
               line += " " + quoted(argument);
             }
+            if (const size_t steps = operation.request.steps.size(); steps > 1)
+              line += fmt::format("  (in a transaction of {} commands, which can only be left out whole)", steps);
             fmt::print("{}\n", line);
           }
         });
