@@ -176,5 +176,23 @@ TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {
   heal();
 }
 
+TEST_F(ColdWork, ADigestReadsThePagesOfLargeValuesSideBySide) {
+  for (int first = 0; first < 30'000; first += 1000) {
+    ask({"EVAL",
+         "for i = ARGV[1], ARGV[1] + 999 do redis.call('HSETEX', 'h', 'EX', 9999, 'FIELDS', 1, i, ('v'):rep(30)) end "
+         "redis.call('APPEND', 's', ('v'):rep(300000))",
+         "0", std::to_string(first)});
+  }
+  ASSERT_EQ(ask({"STRLEN", "s"}), "9000000");
+  world.run_for(3s);
+  slow_down(0);
+  sim::Connection connection(cluster, verdict, 0);
+  connection.send({"LOCKSTEP", "DIGEST"},
+                  [](const sim::Answer& answer) { EXPECT_TRUE(answer.is(resp::Type::kArray)); });
+  const Duration began = world.now();
+  EXPECT_TRUE(world.run_until([&] { return connection.idle(); }, 200s));
+  EXPECT_LT(world.now() - began, 25s);
+}
+
 }  // namespace
 }  // namespace lockstep::node

@@ -11,7 +11,7 @@ static_assert(std::is_same_v<std::variant_alternative_t<keyspace::kSurveyNote, N
 
 constexpr Duration kRoundLife = 1s;     // maps are made from one summons for this long
 constexpr Duration kLongAbsence = 10s;  // longer than a restart
-constexpr Duration kWatchSpan = 2s;  // from WATCH to EXEC
+constexpr Duration kWatchSpan = 2s;     // from WATCH to EXEC
 
 uint64_t id_of(const Deal& deal) { return hash64(serialize(deal.hands)); }
 

@@ -246,16 +246,23 @@ Status walk_pieces(const store::Snapshot& snapshot, Space pages, View body, Visi
   Bytes joined;
   joined.reserve(joins ? pieces.length : 0);
   const auto pass = [&](View piece) { joins ? void(joined += piece) : visit(piece); };
-  for (uint64_t index = 0; index < pieces.count(); ++index) {
-    if (pieces.is_hole(index)) {
-      pass(zeros(pieces.bytes_in(index)));
+  for (uint64_t index = 0; index < pieces.count();) {
+    std::vector<Bytes> names;
+    for (; index < pieces.count() && !pieces.is_hole(index); ++index) names.push_back(pieces.name(index));
+    if (names.empty()) {
+      pass(zeros(pieces.bytes_in(index++)));
       continue;
     }
-    const Result<std::optional<Bytes>> piece = snapshot.get(store::Key::of(pages, pieces.name(index)));
-    RETURN_IF_ERROR(piece.status());
-    const std::optional<Bytes>& bytes = *piece;
-    if (!bytes) return absl::DataLossError("a piece of a long string is missing from the store");
-    pass(*bytes);
+    std::vector<store::Key> keys;
+    keys.reserve(names.size());
+    for (const Bytes& name : names) keys.push_back(store::Key::of(pages, name));
+    bool missing = false;
+    RETURN_IF_ERROR(snapshot.get_each(keys, [&](const std::optional<Bytes>& piece) {
+      missing = !piece;
+      if (piece) pass(*piece);
+      return !missing;
+    }));
+    if (missing) return absl::DataLossError("a piece of a long string is missing from the store");
   }
   if (joins) visit(joined);
   return {};

@@ -16,6 +16,11 @@ class Abandonable final : public Snapshot {
   Result<std::optional<Bytes>> get(const Key& key) const override {
     return abandoned_ ? absl::CancelledError() : snapshot_.get(key);
   }
+  Status get_each(std::span<const Key> keys, Visitor<bool(std::optional<Bytes>)> visit) const override {
+    const Status status =
+        snapshot_.get_each(keys, [&](std::optional<Bytes> value) { return !abandoned_ && visit(std::move(value)); });
+    return abandoned_ ? absl::CancelledError() : status;
+  }
   Status scan(Space space, uint64_t hash, Visitor<bool(const Key&, View)> visit) const override {
     const Status status =
         snapshot_.scan(space, hash, [&](const Key& key, View value) { return !abandoned_ && visit(key, value); });

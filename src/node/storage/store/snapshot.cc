@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kParkedValueBytesMax = kMiB;
 constexpr size_t kParkedWalksMax = 2;
+constexpr size_t kReadsTogetherMax = 24;
+constexpr size_t kBytesTogetherMax = 512 * kKiB;  // a walk of a tree holds so much at each level
 
 class RunsSnapshot final : public Snapshot {
  public:
@@ -21,18 +23,19 @@ class RunsSnapshot final : public Snapshot {
 
   Result<std::optional<Bytes>> get(const Key& key) const override {
     Window window(0);
-    Bytes scratch;
-    RunSpan rest = runs_;
-    while (const std::optional<Location> location = locate(rest, Point::of(key))) {
-      const auto [table, extent] = *location;
-      const Result<View> blocks = window.read(*table, extent);
-      RETURN_IF_ERROR(blocks.status());
-      const Search search = search_blocks(*blocks, {table->id().number, extent.offset}, key.name, scratch);
-      if (search.outcome == Search::kDamaged) return table->damage(extent.offset);
-      if (search.outcome == Search::kFound) return std::optional<Bytes>(search.value);
-      if (search.outcome == Search::kErased) break;
+    return get_through(window, key);
+  }
+
+  Status get_each(std::span<const Key> keys, Visitor<bool(std::optional<Bytes>)> visit) const override {
+    for (size_t next = 0; next < keys.size();) {
+      for (Window& window : read_first_of(keys.subspan(next))) {
+        Result<std::optional<Bytes>> value = get_through(window, keys[next++]);
+        window = Window(0);
+        if (!value.ok()) return value.status();
+        if (!visit(*std::move(value))) return {};
+      }
     }
-    return std::optional<Bytes>();
+    return {};
   }
 
   Status scan(Space space, uint64_t hash, Visitor<bool(const Key&, View)> visit) const override {
@@ -61,6 +64,41 @@ class RunsSnapshot final : public Snapshot {
   }
 
  private:
+  Result<std::optional<Bytes>> get_through(Window& window, const Key& key) const {
+    Bytes scratch;
+    RunSpan rest = runs_;
+    while (const std::optional<Location> location = locate(rest, Point::of(key))) {
+      const auto [table, extent] = *location;
+      const Result<View> blocks = window.read(*table, extent);
+      RETURN_IF_ERROR(blocks.status());
+      const Search search = search_blocks(*blocks, {table->id().number, extent.offset}, key.name, scratch);
+      if (search.outcome == Search::kDamaged) return table->damage(extent.offset);
+      if (search.outcome == Search::kFound) return std::optional<Bytes>(search.value);
+      if (search.outcome == Search::kErased) break;
+    }
+    return std::optional<Bytes>();
+  }
+
+  // A window for each of the first keys, on the blocks where it is likely to be. What fails is read again later.
+  std::vector<Window> read_first_of(std::span<const Key> keys) const {
+    std::vector<std::optional<Location>> locations;
+    uint64_t bytes = 0;
+    for (const Key& key : keys.first(std::min(keys.size(), kReadsTogetherMax))) {
+      RunSpan runs = runs_;
+      const std::optional<Location> location = locate(runs, Point::of(key));
+      bytes += location ? location->blocks.bytes : 0;
+      if (bytes > kBytesTogetherMax && !locations.empty()) break;
+      locations.push_back(location);
+    }
+    std::vector<Window> windows;
+    while (windows.size() < locations.size()) windows.emplace_back(0);
+    disk_.overlap(locations.size(), [&](size_t index) {
+      if (const auto& location = locations[index])
+        windows[index].read(*location->table, location->blocks).IgnoreError();
+    });
+    return windows;
+  }
+
   // A long scan comes in many calls. Going on from where the last one stopped saves a seek in every run, and keeps
   // what was read ahead.
   struct Walk {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/base/hash.h"
@@ -48,6 +49,15 @@ class Snapshot {
   virtual ~Snapshot() = default;
   virtual View checkpoint() const = 0;
   virtual Result<std::optional<Bytes>> get(const Key& key) const = 0;
+  // The same for each in turn, until `visit` returns false. Their waits for the disk may pass together.
+  virtual Status get_each(std::span<const Key> keys, Visitor<bool(std::optional<Bytes>)> visit) const {
+    for (const Key& key : keys) {
+      Result<std::optional<Bytes>> value = get(key);
+      if (!value.ok()) return value.status();
+      if (!visit(*std::move(value))) break;
+    }
+    return {};
+  }
   // In key order from the first record at or past (space, hash), on into later spaces, until `visit` returns false.
   virtual Status scan(Space space, uint64_t hash, Visitor<bool(const Key&, View value)> visit) const = 0;
 };

@@ -19,12 +19,14 @@ Bytes copy_page(const Home& from, View original, Home& to) {
   return page;
 }
 
-Result<Bytes> stored_page(const store::Snapshot& snapshot, store::Space space, View name) {
-  Result<std::optional<Bytes>> page = snapshot.get(store::Key::of(space, name));
-  RETURN_IF_ERROR(page.status());
-  std::optional<Bytes>& bytes = *page;
-  if (!bytes) return absl::DataLossError("a page of a large collection is missing from the store");
-  return *std::move(bytes);
+// Until `visit` returns false.
+Status each_stored_page(const store::Snapshot& snapshot, std::span<const store::Key> keys, Visitor<bool(Bytes)> visit) {
+  bool missing = false;
+  RETURN_IF_ERROR(snapshot.get_each(keys, [&](std::optional<Bytes> page) {
+    missing = !page;
+    return page && visit(*std::move(page));
+  }));
+  return missing ? absl::DataLossError("a page of a large collection is missing from the store") : Status();
 }
 
 void each_in_leaf(View leaf, Visitor<void(View item)> visit) {
@@ -65,13 +67,17 @@ Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visi
     return {};
   }
   const Inner inner(root);
-  for (uint32_t child = 0; child < inner.size(); ++child) {
-    const Result<Bytes> bytes = stored_page(snapshot, space, inner.name(child));
-    RETURN_IF_ERROR(bytes.status());
-    const View pending = inner.pending(child);
-    RETURN_IF_ERROR(walk(snapshot, space, pending.empty() ? View(*bytes) : with_pending(*bytes, pending), visit));
-  }
-  return {};
+  std::vector<store::Key> keys;
+  keys.reserve(inner.size());
+  for (uint32_t child = 0; child < inner.size(); ++child) keys.push_back(store::Key::of(space, inner.name(child)));
+  Status status;
+  uint32_t child = 0;
+  RETURN_IF_ERROR(each_stored_page(snapshot, keys, [&](const Bytes& page) {
+    const View pending = inner.pending(child++);
+    status = walk(snapshot, space, pending.empty() ? View(page) : with_pending(page, pending), visit);
+    return status.ok();
+  }));
+  return status;
 }
 
 void Cursor::enter(View page) {
@@ -80,16 +86,31 @@ void Cursor::enter(View page) {
     std::ranges::reverse(items_);
   } else {
     const Inner inner(page);
-    for (uint32_t child = inner.size(); child-- > 0;) pages_.push_back(inner.child(child).id);
+    for (uint32_t child = inner.size(); child-- > 0;) pages_.push_back({inner.child(child).id});
   }
+}
+
+Status Cursor::read_next_pages() {
+  constexpr size_t kPagesMax = 24;
+  constexpr size_t kBytesMax = 64 * kKiB;
+  std::vector<store::Key> keys;
+  for (auto page = pages_.rbegin(); page != pages_.rend() && !page->bytes && keys.size() < kPagesMax; ++page) {
+    keys.push_back(store::Key::of(space_, bytes_of(page->id)));
+  }
+  auto page = pages_.rbegin();
+  size_t held_bytes = 0;
+  return each_stored_page(snapshot_, keys, [&](Bytes bytes) {
+    held_bytes += page++->bytes.emplace(std::move(bytes)).size();
+    return held_bytes < kBytesMax;
+  });
 }
 
 Result<std::optional<View>> Cursor::peek() {
   while (items_.empty() && !pages_.empty()) {
-    const Result<Bytes> page = stored_page(snapshot_, space_, bytes_of(pages_.back()));
-    RETURN_IF_ERROR(page.status());
+    if (!pages_.back().bytes) RETURN_IF_ERROR(read_next_pages());
+    const std::optional<Bytes> page = std::move(pages_.back().bytes);
     pages_.pop_back();
-    enter(*page);
+    if (page) enter(*page);
   }
   return items_.empty() ? std::nullopt : std::optional<View>(items_.back());
 }

@@ -22,7 +22,7 @@ Status walk(const store::Snapshot& snapshot, store::Space space, View root, Visi
 class Cursor {
  public:
   Cursor(const store::Snapshot& snapshot, store::Space space, PageId root)
-      : snapshot_(snapshot), space_(space), pages_{root} {}
+      : snapshot_(snapshot), space_(space), pages_{{root}} {}
   Cursor(const store::Snapshot& snapshot, store::Space space, View root) : snapshot_(snapshot), space_(space) {
     enter(root);
   }
@@ -31,11 +31,17 @@ class Cursor {
   void advance() { items_.pop_back(); }
 
  private:
+  struct Page {
+    PageId id;
+    std::optional<Bytes> bytes;  // once it has been read
+  };
+
+  Status read_next_pages();
   void enter(View page);
 
   const store::Snapshot& snapshot_;
   store::Space space_;
-  std::vector<PageId> pages_;  // both with the next one last
+  std::vector<Page> pages_;  // both with the next one last
   std::vector<Bytes> items_;
 };
 
