@@ -23,12 +23,13 @@ constexpr Duration kPresumedLeadMax = 2s;  // more comes from a jump of this clo
 
 Leader::Leader(State& state, const std::map<Address, Incarnation>& voters)
     : state_(state), backlog_after_(state.log.last().position) {
-  for (const auto& [address, incarnation] : voters) voters_.push_back(incarnation);
+  Lead lead;
+  for (const auto& [address, incarnation] : voters) lead.voters.push_back(incarnation);
   state_.clock.begin_leading(state_.replicas());
   state_.clock.advance(state_.replicas());
   match_peers_to_replicas();
   for (Peer& peer : peers_) peer.streaming = true;  // most likely their logs match, and then the first entry fits
-  first_ = append(Lead{voters_});
+  first_ = append(lead);
   if (!voters.empty()) state_.trust(state_.log.last());
   for (const auto& [address, incarnation] : voters) {
     if (Peer* peer = find(address)) admit(*peer, incarnation, first_);
@@ -137,8 +138,8 @@ bool Leader::has_quorum() const {
   if (too_far_) return false;
   // A voter in a recovery may need long to reach the entry that makes it trusted. A peer not yet heard gets one period.
   return reached_by_majority(1, [&](const Peer& peer) {
-           const bool counts =
-               peer.trusted || peer.incarnation == 0 || std::ranges::count(voters_, peer.incarnation) > 0;
+           const bool awaits_first = peer.named == peer.incarnation && peer.named_at == first_;
+           const bool counts = peer.trusted || peer.incarnation == 0 || awaits_first;
            return counts && state_.now.steady - peer.heard < kQuorumLostAfter;
          }) != 0;
 }

@@ -103,7 +103,6 @@ class Leader {
   void send_records(Peer& peer, Records records);
 
   State& state_;
-  std::vector<Incarnation> voters_;
   std::vector<Peer> peers_;
   Address learner_;
   Position first_ = 0;

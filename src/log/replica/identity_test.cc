@@ -141,6 +141,19 @@ TEST_P(Addresses, AReplacedReplicaThatGetsItsAddressBackEarnsItsVoteAgain) {
   EXPECT_NE(cluster().leader(), std::nullopt);
 }
 
+TEST_P(Addresses, NorDoesItKeepInOfficeALeaderThatCanTrustNobody) {
+  begin();
+  sim::Machine& hung = replica(1);
+  hung.pause();
+  sim::Machine& successor = cluster().replace_replica(index(1));
+  ASSERT_TRUE(trusted_within(index(1), 5s));
+  successor.kill();
+  replica(2).restart();
+  cluster().reinstate_replica(index(1), hung);
+  hung.resume();
+  EXPECT_TRUE(cluster().settles_within(10s)) << report();
+}
+
 TEST_P(Addresses, AReplacedNodeIsNoWitnessForItsSuccessor) {
   begin({.nodes = 1});
   sim::Machine& replaced = node(0);
