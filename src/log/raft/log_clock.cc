@@ -98,20 +98,26 @@ void LogClock::begin_leading(const std::vector<Address>& replicas) {
 }
 
 // A machine that comes back with its clock behind its own log is plainly the wrong one. Where it is needed for a
-// majority, the others set the time.
+// majority, the others set the time. An older word may be that of a replica which has died, and makes no majority.
 void LogClock::pass_over_stopped_clock(const std::vector<Address>& replicas) {
   Times sound;
   size_t behind = 0;
-  const auto count = [&](UnixMs reached, UnixMs floor) {
-    reached < floor - (kDisagreementMax / 1ms) ? void(++behind) : sound.push_back(reached);
+  size_t fresh = 0;  // of the sound
+  const auto count = [&](UnixMs reached, UnixMs floor, Instant heard) {
+    if (reached < floor - (kDisagreementMax / 1ms)) return void(++behind);
+    sound.push_back(reached);
+    fresh += now_.steady - heard <= kFreshFor ? 1 : 0;
   };
-  count(std::max(now_.wall, reckoned()), floor_);
+  count(std::max(now_.wall, reckoned()), floor_, now_.steady);
   for (const Address& replica : replicas) {
-    if (const Witness* other = witness(replica)) count(other->reached(), other->floor);
+    if (const Witness* other = witness(replica)) count(other->reached(), other->floor, other->heard);
   }
-  if (behind != 1 || sound.empty() || sound.size() + 1 != majority_of(replicas.size())) return;
-  reckoning_.raise(std::ranges::min(sound), now_.steady);
-  raise_floor(std::ranges::min(sound));
+  const size_t others = majority_of(replicas.size()) - 1;
+  if (behind != 1 || others == 0 || fresh > others) return;
+  const std::optional<UnixMs> time = ranked(std::move(sound), others, std::greater{});
+  if (!time) return;
+  reckoning_.raise(*time, now_.steady);
+  raise_floor(*time);
 }
 
 void LogClock::advance(const std::vector<Address>& replicas) {

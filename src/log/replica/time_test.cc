@@ -81,6 +81,22 @@ TEST_P(Time, AWallClockThatWasWrongFromTheStartCostsNothingWhenTheLeaderDies) {
   }
 }
 
+TEST_P(Time, AClockBehindItsLogIsPassedOverThoughTheThirdHasOnlyJustDied) {
+  for (const size_t gone : {0, 1}) {
+    for (const Duration absence : {1200ms, 1600ms}) {
+      begin();
+      const size_t first = leader();
+      world().run_for(1s);
+      for (const size_t i : {gone, size_t{2}}) replica(first + i).kill();
+      world().run_for(absence);
+      replica(first + 2).loop().set_wall_error(-5min);
+      replica(first + 2).start();
+      world().run_for(2s);
+      expect_service_on_time();
+    }
+  }
+}
+
 TEST_P(Time, TwoClocksThatDriftApartStampNothingWrongAndKeepLeases) {
   for (const size_t slow : {0, 1}) {
     begin();
