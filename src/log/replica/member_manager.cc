@@ -148,7 +148,7 @@ void MemberManager::watch_space() {
     outlook_.checkpoint_wanted = core_.log().commit();
 }
 
-Status MemberManager::check_removal(View address) {
+Status MemberManager::check_removal(View address, Instant heard_since) {
   const raft::Seat* leaving = core_.log().latest().find_seat(address);
   if (leaving == nullptr) return absl::NotFoundError(fmt::format("no member has the peer address {}", quoted(address)));
   if (!has_held_copy(*leaving)) return {};
@@ -162,8 +162,9 @@ Status MemberManager::check_removal(View address) {
     if (other == address || !has_held_copy(seat)) continue;
     const feed::Vitals* vitals = census_.recent(seat, now());
     staying += vitals != nullptr || !absent ? 1 : 0;
-    running += vitals != nullptr ? 1 : 0;
-    copies += vitals != nullptr && vitals->report.checkpointed >= trimmed ? 1 : 0;
+    if (vitals == nullptr) continue;
+    ++running;
+    copies += vitals->report.checkpointed >= trimmed && census_.find(seat)->at >= heard_since ? 1 : 0;
   }
   const size_t needed = std::max(kCopiesMin, (staying + 1) / 2);
   if (copies >= needed) return {};
@@ -175,7 +176,8 @@ Status MemberManager::check_removal(View address) {
 }
 
 Status MemberManager::prepare_removal(View address) {
-  Status verdict = check_removal(address);
+  if (now() >= trimming_paused_until_) removal_asked_at_ = now();
+  Status verdict = check_removal(address, removal_asked_at_);
   if (absl::IsUnavailable(verdict)) trimming_paused_until_ = now() + kTrimmingPause;
   return verdict;
 }

@@ -27,8 +27,9 @@ class MemberManager {
 
   // Why that member cannot go without leaving trimmed entries on too few disks; OK if it can.
   // Unavailable: it can once the others have checkpointed, which they are now asked to.
-  Status check_removal(View address);
-  // The same for an operator, who asks again soon. Trimming waits meanwhile, or it could keep ahead of the checkpoints
+  Status check_removal(View address, Instant heard_since = {});
+  // The same for an operator, who asks again soon, by what the nodes say after the first time. It may follow a death.
+  // Trimming waits meanwhile, or it could keep ahead of the checkpoints
   // that the removal waits for.
   Status prepare_removal(View address);
   // Most nodes have checkpointed past the last change of replicas, so no former set can deceive them (succession.h).
@@ -54,6 +55,7 @@ class MemberManager {
   Instant began_;
   Instant review_at_;
   Instant trimming_paused_until_;
+  Instant removal_asked_at_;
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   std::map<feed::Incarnation, Instant> unheard_since_;
   feed::Outlook outlook_;

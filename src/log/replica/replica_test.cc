@@ -395,6 +395,14 @@ TEST_P(Story, AnAbsentMemberIsDroppedAndJoinsAgain) {
   EXPECT_EQ(cluster().ledger().expulsions, 1);
 }
 
+TEST_P(Story, ANodeThatHasJustDiedDoesNotCountAsOneThatStays) {
+  begin();
+  world().run_for(1s);
+  cluster().node_machine(1).kill();
+  world().run_for(500ms);
+  EXPECT_THAT(message_of(cluster().command(RemoveNode{"node2:7000"})), HasSubstr("at least 2"));
+}
+
 TEST_P(Story, AnOperatorRemovesNodes) {
   begin();
   world().run_for(1s);
