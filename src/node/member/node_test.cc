@@ -90,8 +90,7 @@ class Nodes : public ::testing::Test {
     member.start();
   }
 
-  void expect_that_an_operator_settles_the_tie(size_t wrong) {
-    const size_t right = 1 - wrong;
+  void expect_that_an_operator_settles_the_tie(size_t wrong, size_t chosen) {
     make_miss_a_write(wrong);
     world.run_for(10s);
     for (sim::Member& member : cluster.nodes()) {
@@ -102,12 +101,14 @@ class Nodes : public ::testing::Test {
     }
     ASSERT_FALSE(heals());
     EXPECT_THAT(ask(wrong, {"GET", "gold"}), ::testing::StartsWith("LOADING"));
-    cluster.node(wrong).lose_disk(false);
-    cluster.node(right).crash(false);
-    ASSERT_TRUE(cluster.node(right).machine.disk().remove("data/node").ok());
+    sim::Disk& disk = cluster.node(chosen).machine.disk();
+    cluster.node(chosen).crash(false);
+    ASSERT_TRUE(disk.remove("data/node").ok() && disk.sync_directory("data").ok());
+    cluster.node(1 - chosen).lose_disk(false, disk.copy());
     for (sim::Member& member : cluster.nodes()) member.start();
     ASSERT_TRUE(heals());
-    EXPECT_EQ(get(wrong, "gold"), "new");
+    world.run_for(10s);  // several audits
+    for (const size_t node : {0, 1}) EXPECT_EQ(get(node, "gold"), chosen == wrong ? "old" : "new");
   }
 
   // Flips a bit of the key's cached value on a node that has it in memory, and returns which.
@@ -510,8 +511,9 @@ TEST_F(ThreeNodes, OneThatDoubtsItsCopyWaitsForPeersThatAreAway) {
   EXPECT_FALSE(world.run_until([&] { return cluster.node(0).node()->state() != feed::NodeState::kDiverged; }, 20s));
 }
 
-TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheFirstHasMissedAWrite) { expect_that_an_operator_settles_the_tie(0); }
-TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheSecondHasMissedAWrite) { expect_that_an_operator_settles_the_tie(1); }
+TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheFirstHasMissedAWrite) { expect_that_an_operator_settles_the_tie(0, 1); }
+TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheSecondHasMissedAWrite) { expect_that_an_operator_settles_the_tie(1, 0); }
+TEST_F(TwoNodes, AnOperatorCanChooseTheCopyThatTheLogWouldNotGive) { expect_that_an_operator_settles_the_tie(1, 1); }
 
 TEST_F(ThreeNodes, NamesThatShareAHashRaiseNoAlarm) {
   sim::Connection connection(cluster, verdict, 0);

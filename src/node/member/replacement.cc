@@ -62,8 +62,8 @@ void Node::on_drift(Identity::Health health, const Status& cause) {
 void Node::explain_dispute() const {
   log_error(
       "the nodes' copies differ and no majority says which is right, so this node keeps its own and does not serve. To "
-      "choose one: stop all nodes, delete the file `node` in its directory, give the others empty directories, and "
-      "start them");
+      "choose one: stop all nodes, delete the file `node` in its directory, replace the others' directories by copies "
+      "of it, and start them");
 }
 
 void Node::stop_seeking() {
