@@ -1,5 +1,6 @@
 #include "node/member/copy.h"
 
+#include "log/raft/membership.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
 #include "node/storage/catchup/fetch.h"
@@ -15,6 +16,12 @@ constexpr size_t kBackloggedBytes = kMiB;
 constexpr size_t kBulkBytes = 128 * kKiB;  // of its own writes in flight
 // A copy goes to a peer at half the node's memory a second: a larger machine has more data, and more to spare.
 constexpr uint64_t kTransferBytesPerSecondMin = 64 * kMiB;
+constexpr Duration kMembersReturnWithin = 10s;
+
+bool is_rebuild(const feed::Entry& entry) {
+  const auto control = entry.control.empty() ? std::nullopt : deserialize<raft::Control>(entry.control);
+  return control && std::holds_alternative<raft::Rebuild>(*control);
+}
 
 }  // namespace
 
@@ -199,6 +206,7 @@ void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
     large_entry_ = entry.position;
     upgrade_unchecked_ = true;
   }
+  if (is_rebuild(entry)) members_return_by_ = loop_.now() + kMembersReturnWithin;
   machine_->receive(std::move(entry), &outbox);
 }
 
@@ -222,9 +230,15 @@ bool Copy::awaits_vetting() {
   return true;
 }
 
+// A rebuild unseats every member, so the first to join again would be all of them, and upgrade past the others.
+bool Copy::awaits_older_members() const {
+  const machine::Checkpoint& state = machine_->state();
+  return loop_.now() < members_return_by_ && state.catalog.behaviour > 0 && machine::can_upgrade(state);
+}
+
 void Copy::introduce() {
   machine::Outbox* outbox = owner_.outbox_if_current();
-  if (outbox == nullptr || awaits_vetting()) return;
+  if (outbox == nullptr || awaits_vetting() || awaits_older_members()) return;
   upgrade_unchecked_ = false;
   const auto say_memory = [&](uint64_t bytes) {
     if (!std::exchange(upgrade_proposed_, true)) outbox->add_signal(machine::Kind::kUpgrade, serialize(bytes));

@@ -1,0 +1,21 @@
+# A rebuild during an upgrade switched the behaviour, and ended the old nodes
+
+Found by: a tester of operations (a model), on the real system.
+
+**How it showed.** One node of three ran the new release, and all three were in touch. After `rebuild --yes` both 0.3.0 nodes aborted with "upgrade it", in 2 runs of 4.
+The cluster could no longer go back.
+
+**Cause.** A rebuild empties the roster. If the new node joined first, it was every member, and proposed the upgrade.
+
+**Fix.** For 10 s after a node has received a rebuild, it proposes no upgrade of a cluster that has a behaviour in force. As soon as one older node has joined there is
+nothing to upgrade to, and it goes on.
+
+**Tests.** `RebuildInAnUpgrade.KeepsTheOldBehaviourThoughTheOlderMemberIsLastToJoin`, and `GoesOnWithoutAnOlderMemberThatIsLost`.
+
+**Cost.** If no older node returns, the new ones serve 10 s later. They cannot serve meanwhile, since the operation that has their memory counted is the one that upgrades.
+
+**Not taken.** Keeping the former members in the roster, or making the operation do nothing: the old programs apply it by their own rule and abort, so the only cure is
+not to log it. Waiting without a bound: `remove-node` knows no member that a rebuild has unseated, so a lost old node would stop the cluster for good.
+
+**Left.** The wait is not on disk. A node that restarts, or copies a peer, past the rebuild and before any older node has joined does not wait. An older node that is down
+at the rebuild is no member any more, like one that was dropped as absent, and must be upgraded.
