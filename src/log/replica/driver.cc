@@ -215,6 +215,11 @@ Status Driver::restart(const Restart& request) {
       !core_.leader_address().empty()) {
     return absl::FailedPreconditionError("the log has changed meanwhile; look at `lockstep status`, and try again");
   }
+  if (request.order.replicas.size() == 1 && core_.state().listed.size() > 1) {  // it would wait for the others
+    return absl::FailedPreconditionError(
+        fmt::format("nothing was changed: to be the only replica, {0} must first be restarted with --log {0}",
+                    request.order.replicas.front()));
+  }
   wake();
   log_warning("rebuilding the log on an operator's order");
   core_.rebuild(request.epoch, request.base, request.order);

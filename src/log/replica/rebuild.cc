@@ -94,13 +94,21 @@ Result<RebuildPlan> plan_from(const Survey& survey, const Evidence& found) {
     return absl::UnavailableError(fmt::format("the node {} is not in touch with {}", furthest.address, best.address));
   }
   if (best.cluster != 0 && its_view->held) {
-    if (position + 1 < best.first) {
+    const bool is_out_of_reach = position + 1 < best.first;
+    if (is_out_of_reach && position > 0) {
       return failure(
-          "the log begins at position {}, and no node in touch has come further than {}. Start the other nodes",
+          "the log begins at position {}, and no node in touch has come further than {}. Start the other nodes. If "
+          "they are lost, have only a node on an empty directory in touch, so that a backup can get the log's last "
+          "writes",
           best.first, position);
     }
     plan.account = fmt::format("The log of {} is kept, through position {}. It has all that any node in touch has.\n",
                                best.address, best.last.position);
+    if (is_out_of_reach) {
+      plan.account +=
+          "No node in touch has any data, and the log has lost its start, so none will serve until one with a copy "
+          "starts. If all copies are lost, run the latest backup again after this, and restore it.\n";
+    }
   } else {
     if (furthest.checkpointed < position) {
       return absl::UnavailableError(fmt::format("the node {} is still saving what it has applied", furthest.address));

@@ -131,7 +131,7 @@ class Copy final : private machine::Machine::Listener {
   Fit fit_ = Fit::kGood;      // of the data to this node's memory, as far as is known
   Position large_entry_ = 0;  // the last that may make too large a record
   Position vetted_through_ = 0;
-  Instant members_return_by_;  // after a rebuild
+  Instant members_return_by_;    // after a rebuild
   bool lowered_limits_ = false;  // or has proposed to
   bool introduced_ = false;
   bool upgrade_unchecked_ = false;  // since the last upgrade, or this node last asked for an audit

@@ -90,7 +90,9 @@ TEST_P(RebuildInAnUpgrade, KeepsTheOldBehaviourThoughTheOlderMemberIsLastToJoin)
   expect_all_to_serve_with(kOlderVersion);
 }
 
-TEST_P(RebuildInAnUpgrade, GoesOnWithoutAnOlderMemberThatIsLost) { expect_all_to_serve_with(machine::kBehaviourVersion); }
+TEST_P(RebuildInAnUpgrade, GoesOnWithoutAnOlderMemberThatIsLost) {
+  expect_all_to_serve_with(machine::kBehaviourVersion);
+}
 
 }  // namespace
 }  // namespace lockstep::node
