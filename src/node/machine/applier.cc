@@ -27,6 +27,7 @@ constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the
 constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr int kScoutedWaitsMax =
     2 * cache::Tether::kOthersMaxIfSurveyed;  // or the chains of queued scripts would add up
+constexpr uint8_t kFutileRunsMax = 8;         // writes that work off one queue all wait for each page at its head
 constexpr size_t kScoutedAgainMax = 256;
 constexpr size_t kLookupsAgainMax = 16 * kScoutedAgainMax;  // at each stall, or large ones cost far more than it does
 constexpr size_t kBytesPerLookup = 32;                      // of an operation that has not been run dry
@@ -551,6 +552,7 @@ void Applier::look_over(Queued& queued) {
 void Applier::scout(keyspace::Version version) {
   Queued& queued = operations_[version - state_.version - 1];
   if (queued.hold && (queued.hold->waiting() || queued.hold->waits() >= kScoutedWaitsMax)) return;
+  if (queued.futile_runs >= kFutileRunsMax) return;
   // What it read now would be lost again before its turn, and would push out what those ahead of it need.
   if (queued.lookups > kLookupsOfWideOperation && cache_.much_is_held()) return;
   if (skipped_.contains(queued.operation_id) || !decode(queued)) return;
@@ -562,8 +564,12 @@ void Applier::scout(keyspace::Version version) {
   const auto dry_run = [&] {  // returns whether it found anything new to read
     ++counters_.dry_runs;
     const uint64_t misses = cache_.counters().misses;
-    return execute(runner_, queued, version, Runner::Purpose::kScout) == Runner::End::kCold &&
-           cache_.counters().misses > misses;
+    if (execute(runner_, queued, version, Runner::Purpose::kScout) != Runner::End::kCold) return false;
+    const bool found = cache_.counters().misses > misses;
+    const bool futile = !found && !queued.hold->awaits_listing();
+    queued.futile_runs = futile ? queued.futile_runs + 1 : 0;
+    if (futile) queued.hold->forget_wait();  // or it would seem stubborn in its turn, and read one record at a time
+    return found;
   };
   if (operation_.kind == Kind::kSweep) {
     dry_run();

@@ -97,7 +97,8 @@ class Applier {
     std::optional<uint16_t> kind;  // known once it has been scouted, or has stalled
     bool is_first = false;
     bool is_long = false;
-    uint16_t lookups = 0;  // of records; known once it has been run dry, or has stalled
+    uint8_t futile_runs = 0;  // dry ones in a row, that waited only for what others had asked for
+    uint16_t lookups = 0;     // of records; known once it has been run dry, or has stalled
   };
   struct QueuedEntry {
     feed::Entry entry;

@@ -41,5 +41,34 @@ INSTANTIATE_TEST_SUITE_P(Of, ColdQueue,
                                            "ZREMRANGEBYRANK z 0 0", "EVAL return(redis.call('lpop',KEYS[1])) 1 l",
                                            "EVAL return(redis.call('rpop',KEYS[1])) 1 l"));
 
+// Each of these removes several pages of small elements.
+class ColdBacklog : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(ColdBacklog, IsWorkedOffInBatchesWithFewWaits) {
+  constexpr int kBatches = 400;
+  sim::World world(1);
+  testing::WrittenLog log;
+  log.upgrade();
+  const Bytes batch = GetParam();
+  const auto names = [&](View key) { return batch.find(key) != Bytes::npos; };
+  const View add = names(" z ") ? "'ZADD', 'z', i" : names(" x ") ? "'XADD', 'x', i, 'job'" : "'RPUSH', 'l'";
+  const Bytes fill = fmt::format("for i = ARGV[1] + 1, ARGV[1] + 4000 do redis.call({}, i .. ('j'):rep(100)) end", add);
+  for (int first = 0; first < 100 * kBatches; first += 4000) log.write({{"EVAL", fill, "0", std::to_string(first)}});
+  testing::MachineRig rig(world, {});
+  rig.play(log);
+  rig.go_cold();
+  std::vector<Words> batches;
+  for (int done = 1; done < kBatches; ++done) batches.push_back(split(fmt::format(fmt::runtime(batch), 100 * done)));
+  log.write(batches);
+  EXPECT_LT(rig.play(log) / rig.options.read_delay, kBatches / 3);
+  EXPECT_LT(rig.machine->applier().counters().stalls, kBatches);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Of, ColdBacklog,
+    ::testing::Values("LTRIM l 100 -1", "LTRIM l 0 -101", "LPOP l 100", "RPOP l 100", "ZPOPMIN z 100",
+                      "ZREMRANGEBYRANK z 0 99", "ZREMRANGEBYSCORE z 0 {}", "XTRIM x MINID {}",
+                      "EVAL redis.call('lrange',KEYS[1],0,99)redis.call('ltrim',KEYS[1],100,-1) 1 l"));
+
 }  // namespace
 }  // namespace lockstep::machine

@@ -28,7 +28,9 @@ class Hold {
   View fetch(View footprint);
 
   bool waiting() const { return missing_ > 0 || queued_; }
+  bool awaits_listing() const { return listings_missing_ > 0; }
   int waits() const { return waits_; }
+  void forget_wait() { --waits_; }  // the last run missed only what others had asked for
   // Whether its transaction finds so few misses in each run that running it again for them is quadratic. Or its scans
   // need more windows than can be kept from one run to the next, or it has run so often that it may never get through.
   bool is_stubborn() const {

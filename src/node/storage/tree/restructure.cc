@@ -21,7 +21,8 @@ Bytes Pages::place(View parent, uint32_t index, Bytes page, bool shrank) {
   const Inner inner(parent);
   uint32_t first = index;
   uint32_t end = index + 1;
-  if (shrank && (first == 0 || end == inner.size())) read_inward(inner, first == 0);
+  if (shrank && (first == 0 || end == inner.size()))
+    read_inward(inner, first == 0, inner.size() % kPagesPerLongReadAhead == 0 ? kLongReadAhead : kShortReadAhead);
   if (entries(page) == 0) {
     find(inner.child(index).id).erase();
     return replace_children(parent, first, end, {});
@@ -88,8 +89,7 @@ void Pages::erase(uint64_t first, uint64_t end) {
 }
 
 // A tree that loses pages at one end is likely a queue, and its next pages have been idle for longest.
-void Pages::read_inward(Inner inner, bool from_first) {
-  uint32_t reach = inner.size() % kPagesPerLongReadAhead == 0 ? kLongReadAhead : kShortReadAhead;
+void Pages::read_inward(Inner inner, bool from_first, uint32_t reach) {
   for (uint32_t step = 1; step <= reach && step < inner.size(); ++step) {
     const uint32_t child = from_first ? step : inner.size() - 1 - step;
     if (inner.count(child) == 1) continue;  // it may be huge
@@ -125,7 +125,10 @@ Bytes Pages::cut(View page, uint64_t first, uint64_t end) {
     }
     kept.push_back(child);
   }
-  return inner_page(page[0], kept);
+  Bytes rest = inner_page(page[0], kept);
+  if (!kept.empty() && kept.size() < entries(page) && (first == 0 || end == start))
+    read_inward(Inner(rest), first == 0, kLongReadAhead);
+  return rest;
 }
 
 // A few small leaves go at once. The rest is not even read, so that cutting any range takes O(log n).

@@ -24,7 +24,7 @@ class Pages {
 
  private:
   cache::Record find(PageId id) { return home_.txn().find(home_.space(), bytes_of(id)); }
-  void read_inward(Inner inner, bool from_first);
+  void read_inward(Inner inner, bool from_first, uint32_t reach);
   Bytes cut(View page, uint64_t first, uint64_t end);
   void drop(const Child& child, bool is_leaf);
   std::vector<Child> write(std::vector<Piece>& pieces, std::optional<PageId> old_id);  // they point into the pieces
