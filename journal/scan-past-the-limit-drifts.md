@@ -9,7 +9,7 @@ writes that the others never ran, and the audit then outvoted it. 0.3.0 has the 
 That count goes into `Allowances::spent_`, which decides which later writes bounce. It is first cut to the allowance, and that hid the difference unless the work limit was the lower of the two.
 We had read this very code for drift twenty minutes before, and passed it because of that cut.
 
-**Fix,** from behaviour 3. No units past the limit are counted, whatever charged them. Stopping the scan at the exact record would have mended only scans.
+**Fix,** from behaviour 3. Only one unit past the limit is counted, whatever charged the rest. Stopping the scan at the exact record would have mended only scans.
 
 **What is left.** Behaviour 2 has to charge as 0.3.0 does, so the fault lasts until the last node is upgraded. The default limit is safe.
 

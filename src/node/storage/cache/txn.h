@@ -191,7 +191,7 @@ class Txn {
   void expect_growth(size_t bytes);                       // of memory that is not charged
   uint64_t units() const { return units_; }               // charged so far. Lasts until `begin`
   // How far a scan gets past the limit depends on what is in memory, so that must not be counted.
-  void forget_units_past_limit() { units_ = std::min(units_, limit_.units); }
+  void forget_units_past_limit() { units_ = units_ > limit_.units ? limit_.units + 1 : units_; }
   uint64_t bytes() const { return bytes_; }
   const WorkLimit& limit() const { return limit_; }
   void lift_limit() { set_limit({UINT64_MAX, UINT64_MAX}); }  // for bounded bookkeeping after the work is done
