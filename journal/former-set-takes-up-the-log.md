@@ -104,4 +104,4 @@ are, in the same 2 s. `OneSoundLogRepairsTwoDamagedOnes` starts two nodes where 
 
 ## Cost
 
-After the replicas' machines restart, or all replicas were down for 7 s, there is no leader until half of the nodes run. After such a restart there is none for 8 s in any case. They count from the start of the process, so reading the log adds nothing to them (`FormerLog.NothingIsAddedToThatWait` times the rest). If more than half are gone for good, it takes `lockstep rebuild`.
+After the replicas' machines restart, or all replicas were down for 7 s, there is no leader until half of the nodes run. After such a restart there is none for 8 s in any case. They count from the start of the process, so reading the log adds nothing to them (`Home.TheTimeThatItTookToReadTheLogCountsTowardsTheWaitAfterAMove`; `FormerLog.NothingIsAddedToThatWait` times the rest). If more than half are gone for good, it takes `lockstep rebuild`.
