@@ -22,3 +22,17 @@ waited over 0.24 s (`ThreeNodes.ADigestGivesWayWhileMergesStillHaveRoomToWorkIn`
 **When its client leaves.** At first such a digest still ran to its end, and later ones waited for it. Each asker is now a weak reference, and a digest
 with none left is withdrawn. A client that has left looks like one that has only closed its sending side, as `nc` does, so it first gets the usual
 time of a read, and then `TRYAGAIN` (`test_a_digest_does_not_wait_for_one_that_nobody_wants`).
+
+**The second case on a loaded machine.** It failed twice beside a full test run, with `LOADING` for bystanders, and we suspected the digest again. It rewrites about 25 MB a second, which merges make over 50. We ran it with and without its digests,
+and with delays added to the nodes' disk calls.
+
+| disk | with digests | without |
+| --- | --- | --- |
+| the real one, beside 12 busy loops on 4 cores | holds | not run |
+| all nodes: 3 ms a call, 20 ms a sync | holds | holds |
+| all nodes: 1 ms a call, 150 ms a sync | `TRYAGAIN`, 30 s after the last digest had ended | holds, with a wait of 1.4 s |
+| all nodes: 6 ms a call, 20 ms a sync, beside 8 busy loops | `TRYAGAIN` | `TRYAGAIN` |
+| one node: 6 ms a call, 20 ms a sync | `LOADING` there after 15 s | `LOADING` there after 26 s |
+
+That node's disk took about 35 MB a second. It fell behind with or without a digest, and a node that is merely slow holds nobody back, so `LOADING` was true. A digest hastens that, since merges wait for up to 5 s until it gives way.
+The original runs left no output, so this is their likely cause. Nothing was changed. `bounds/long-read-beside-stalled-readers` fails on such a machine [in its own set-up](closed-in-place-of-an-answer.md).

@@ -28,4 +28,8 @@ order: told first, and refused at any later time, say by a short outage of the l
 **Tests.** `ClusterMode.NodeRedisIsToldOnANewConnectionInPlaceOfOneThatTakesNoMoreWrites`, `ARefusalDoesNotCostNodeRedisAConnectionOnWhichItWasTold` and `NodeRedisIsToldOfANodeThatDiedJustBeforeItConnectedAgain`. With node-redis 4.7,
 a pause of the log for 3 s came before a node's death, just after it, or 14 s after. In each order all of 60 later writes failed before the fix, and none after.
 
+**Is that `NOTRUN` too wide?** It is defined as a refusal behind a write in the same pipeline, and a told connection gets it with no write ahead. Its guarantee, no effect now or ever, holds. A model looked for a narrower rule, and found none.
+node-redis itself resends only on `MOVED` and `ASK`, but the promise that no write runs behind `LOADING` is made to applications too, and any later bytes may be that pipeline's tail. So a true prefix, even for a lone read or `PING`, must bar
+the connection. Then it is either closed, which loses the node for good, or never writes again. Not telling the library at all loses a dead node's keys for good.
+
 **Cost.** The reads under way on the closed connection fail. A client that starts within 10 s of a node's death is told needlessly, and so meets the library's fault at a later restart, as older ones do.
