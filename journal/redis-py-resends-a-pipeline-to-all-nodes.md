@@ -24,4 +24,8 @@ Commands without keys, such as `PING`, always get the true prefix.
 
 **Cost.** A plain client without a name, or of redis-py, is treated so too until its first key of another node.
 
-**What is left.** A node that has just started knows of no map until it has caught up, and says `LOADING`. Its clients have lost their connections then, after which this library may resend in any case.
+**The first fix missed every node that had restarted** (found by a model that tried to break it). The deal is a note, kept only in memory, and nobody dealt anew unless some connection had been recognised. So such a node had no deal,
+or an old one from the log without a hand for it, and said `CLUSTERDOWN` as before. After a restart of all nodes, no client was told of anything either. A serving node that finds reads strict by default, and itself in no deal, now surveys and deals
+(`RestartedNodes.DealTheSlotsAgainIfAMapIsInUse`). It cannot tell an operator's `CONFIG SET default-consistency strict` from a map in use, so that leads to a deal too.
+
+**What is left.** A node that has just started is in no deal until about a second after it has caught up, and says `LOADING`. Its clients have lost their connections then, after which this library may resend in any case.

@@ -8,7 +8,7 @@ Found by: a tester of the clients (a model), on the real system, with ioredis 5 
 Redis Cluster has the same gap in a resharding. But Lockstep deals anew by itself, and prompted that fetch at once.
 
 **Fix, in part.** Unless a node has gone, ioredis is told of a deal only after 2 s, by when earlier transactions are over. Meanwhile a lone `WATCH` of a key that has moved gets a true redirect, so that its transaction begins where it will end.
-With a node added every 6 s, none of 16,000 increments was lost. With one every 3 s, 1 of 9,500 was; probably the fetch for one deal brought the next.
+With a node added every 6 s, 1 of 32,000 increments was lost, and with one every 3 s, 1 of 9,500. Neither was traced. The fetch for one deal can bring the next, and a connection that has not been recognised is not redirected.
 
 | option | why not |
 | --- | --- |

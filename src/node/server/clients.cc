@@ -285,6 +285,7 @@ void Clients::on_progress() {
   options.request_limits = request_limits_in(std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes()));
   waiters.on_progress();
   census.on_progress();
+  rebalancer.on_progress();
   if (tracker.any()) tracker.set_serving(!read_refusal());
   if (awaiting_progress_.empty() && awaiting_room_.empty()) return;
   woken_.splice(woken_.end(), awaiting_progress_);

@@ -93,7 +93,9 @@ std::optional<Flow> send_for_new_map(Call& call) {
 std::optional<Flow> send_watch_to_owner(Call& call) {
   if (call.command->name != "watch" || call.session.transaction || call.more_has_arrived()) return std::nullopt;
   const std::optional<Bytes> owner = call.clients.slot_map.address_to_watch_at(call.session);
-  return owner && !call.connection.read_refusal() ? std::optional(redirect(call, *owner)) : std::nullopt;
+  if (!owner || call.connection.read_refusal()) return std::nullopt;
+  if (!call.session.slot_use->may_redirect(call.clients.slot_map.deal_number())) return std::nullopt;
+  return redirect(call, *owner);
 }
 
 // INFO answers in every state, unless it is itself asked to be strict.

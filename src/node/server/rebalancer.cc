@@ -26,6 +26,10 @@ void Rebalancer::on_deal() {
   if (!alarm_->pending()) alarm_->after(kPeriod);
 }
 
+void Rebalancer::on_progress() {
+  if (!alarm_->pending() && map_.lacks_deal()) alarm_->after(kPeriod);
+}
+
 bool Rebalancer::look_for_cluster_clients() {
   const bool any = std::ranges::any_of(clients_.connections(), [](const auto& entry) {
     const Session& session = entry.second.session();
@@ -36,7 +40,8 @@ bool Rebalancer::look_for_cluster_clients() {
 }
 
 void Rebalancer::survey() {
-  if (look_for_cluster_clients() && !clients_.backend.refusal()) clients_.announcer.post(Survey{});
+  const bool is_wanted = look_for_cluster_clients() || map_.lacks_deal();
+  if (is_wanted && !clients_.backend.refusal()) clients_.announcer.post(Survey{});
   alarm_->after(kIdlePeriod);
 }
 
@@ -57,7 +62,8 @@ void Rebalancer::on_survey(feed::Incarnation origin) {
 void Rebalancer::on_own_standing(const Standing& standing, UnixMs time) {
   if (answered_.size() < kAnswersKept) answered_.push_back({standing.question, time});
   while (answered_.size() > 1 && time - answered_[1].time >= kLateMs) answered_.pop_front();
-  if (std::exchange(leads_, false) && time - answered_.front().time >= kLateMs) dealer_->this_turn();
+  const bool deals = std::exchange(leads_, false) || map_.lacks_deal();
+  if (deals && time - answered_.front().time >= kLateMs) dealer_->this_turn();
 }
 
 void Rebalancer::deal_if_changed() {

@@ -16,6 +16,7 @@ class Rebalancer {
   explicit Rebalancer(Clients& clients);
 
   void on_deal();
+  void on_progress();
   void on_survey(feed::Incarnation origin);
   void on_own_standing(const Standing& standing, UnixMs time);
 

@@ -81,6 +81,10 @@ bool SlotMap::is_agreed(std::span<const feed::Member> present) const {
          });
 }
 
+bool SlotMap::lacks_deal() const {
+  return dealt_in_as_ != backend_.incarnation() && backend_.behaviour() >= 3 && reads_strictly();
+}
+
 bool SlotMap::reads_strictly() const {
   if (backend_.behaviour() < 3) return summoned_ || !deal_.hands.empty();  // the log does not keep it yet
   return backend_.settings().default_consistency == keyspace::Settings::Consistency::kStrict;
@@ -88,7 +92,7 @@ bool SlotMap::reads_strictly() const {
 
 bool SlotMap::note_keys(Session& session, const commands::Command& command, resp::Args args) const {
   if (!deal_.hands.empty()) {
-    if (!session.slot_use) session.slot_use = std::make_unique<SlotUse>(deal_number_);
+    if (!session.slot_use) session.slot_use = std::make_unique<SlotUse>();
     SlotUse& use = *session.slot_use;
     const Share& share = session.strict_port ? strict_ : plain_;
     use.routed_by.reset();
@@ -166,6 +170,8 @@ void SlotMap::on_deal(feed::Incarnation origin, const Deal& deal) {
   watches_end_at_ = loop_.now() + (is_urgent ? 0s : kWatchSpan);
   deal_ = deal;
   ++deal_number_;
+  dealt_in_as_ =
+      std::ranges::count(deal.hands, backend_.incarnation(), &Deal::Hand::node) > 0 ? backend_.incarnation() : 0;
   dealt_at_ = backend_.shown();
   own_.deal = id_of(deal);
   plain_ = share_of(false);

@@ -23,7 +23,8 @@ class SlotMap {
   std::vector<feed::Member> members_to_await() const;   // not those that were away at the last deal and still are
   // The members that `is_present` get the weight that they ask for, and the others none.
   Deal propose(Visitor<bool(feed::Incarnation)> is_present) const;
-  const Deal& deal() const { return deal_; }                    // without hands, if there has been none
+  const Deal& deal() const { return deal_; }  // without hands, if there has been none
+  bool lacks_deal() const;  // with a hand for this node, though a map is in use. So it is after a restart
   bool is_agreed(std::span<const feed::Member> present) const;  // the deal is among just these, and all know it
   const Standing& standing_of(feed::Incarnation node) const;
   const std::map<feed::Incarnation, Standing>& standings() const { return standings_; }
@@ -77,7 +78,8 @@ class SlotMap {
   Deal deal_;
   uint64_t deal_number_ = 0;
   Position dealt_at_ = 0;
-  Instant watches_end_at_;  // those that were begun by an earlier deal are taken to be over then
+  feed::Incarnation dealt_in_as_ = 0;  // if the deal has a hand for this node
+  Instant watches_end_at_;             // those that were begun by an earlier deal are taken to be over then
   Share plain_;
   Share strict_;
 

@@ -262,6 +262,51 @@ TEST_F(ClusterMode, MovedGoesToNoClientWhoseNumberedKeysLieTogetherByChance) {
   EXPECT_EQ(read_for(3s, old, own_keys_) + read_for(3s, fresh, own_keys_), 0);
 }
 
+TEST_F(ClusterMode, NorToOneThatWasConnectedAtAnEarlierDeal) {
+  Client& client = client_of("ioredis");
+  front_.node(2).condition = feed::NodeState::kCatchingUp;
+  asker_("CLUSTER SLOTS");
+  front_.world.run_for(2s);
+  EXPECT_THAT(asker_("CLUSTER NODES"), Not(HasSubstr(":6002")));
+  EXPECT_EQ(read_for(3s, client, many_keys_), 0);
+}
+
+TEST_F(ClusterMode, AClientThatIsTakenForOneInClusterModeIsNotRedirectedForGood) {
+  Client& client = client_of("ioredis");
+  read_for(1s, client, own_keys_);
+  for (const auto state : {feed::NodeState::kCatchingUp, feed::NodeState::kServing}) {
+    front_.node(2).condition = state;
+    read_for(4s, client, own_keys_);
+  }
+  const auto redirects = [&](const std::vector<Bytes>& keys) {
+    return std::ranges::count_if(keys, [&](const Bytes& key) {
+      const bool moved = client("WATCH " + key) != "OK";
+      client("UNWATCH");
+      return moved;
+    });
+  };
+  EXPECT_EQ(redirects(keys_in(11'000, 12'000, 20)), 4);  // it once had those
+  EXPECT_EQ(redirects(keys_in(7000, 8000, 20)), 0);
+  front_.node(1).kill();
+  read_for(2s, client_of("go-redis"), own_keys_);
+  EXPECT_EQ(read_for(1s, client, own_keys_), 0);
+}
+
+TEST(RestartedNodes, DealTheSlotsAgainIfAMapIsInUse) {
+  for (const bool in_use : {false, true}) {
+    testing::Front front(3);
+    front.data.catalog.behaviour = machine::kBehaviourVersion;
+    front.after_each_request = [&, start = front.data.now] { front.data.now = start + front.world.now() / 1ms; };
+    if (in_use) front.data.catalog.settings.default_consistency = keyspace::Settings::Consistency::kStrict;
+    front.world.run_for(5s);
+    const uint64_t submitted = front.node(0).submitted;
+    front.world.run_for(5s);
+    EXPECT_EQ(front.node(0).submitted, submitted);
+    front.node(0).condition = feed::NodeState::kCutOff;
+    EXPECT_THAT(front.connect(0)("INCR b"), StartsWith(in_use ? "-TRYAGAIN" : "-CLUSTERDOWN"));
+  }
+}
+
 // It would send its whole pipeline again, to the nodes that have run their parts too.
 TEST_F(ClusterMode, RedisPyIsNotToldThatTheClusterIsDownOrLoadingButLosesItsConnection) {
   const Bytes pipeline = fmt::format("GET {0}; INCR {0}", own_keys_[0]);

@@ -12,6 +12,7 @@ constexpr size_t kNearlyHalf = kBuckets * 2 / 5;
 constexpr size_t kSlotsNeededOfHalf = 128;
 constexpr size_t kMostBuckets = kBuckets * 3 / 4;
 constexpr uint8_t kTimesToldMax = 8;
+constexpr uint8_t kRedirectsMax = 4;
 
 }  // namespace
 
@@ -22,8 +23,9 @@ size_t SlotUse::slots_needed(size_t buckets) {
 }
 
 void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number) {
-  sent_foreign_key_ = sent_foreign_key_ || !share.ever[slot / kBucketSlots];
-  if (follows_map_ && (deal_number != deal_number_ || was_told())) return;  // an old map explains any key
+  const bool foreign = !share.ever[slot / kBucketSlots];
+  sent_foreign_key_ = sent_foreign_key_ || foreign;
+  if (follows_map_ && !foreign && (deal_number != deal_number_ || was_told())) return;  // an old map explains it
   if (!share.expected[slot / kBucketSlots]) {
     seen_.reset();
     seen_count_ = 0;
@@ -32,6 +34,7 @@ void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number) {
   } else if (!follows_map_ && !seen_[slot % seen_.size()]) {
     seen_[slot % seen_.size()] = true;
     follows_map_ = ++seen_count_ >= std::max(share.slots_needed, sent_unexpected_key_ ? kSlotsNeededOfHalf : 0);
+    deal_number_ = deal_number;  // its keys fit that one
   }
 }
 
@@ -47,6 +50,13 @@ void SlotUse::on_told(uint64_t deal_number, Instant now) {
   told_at_ = now;
   batches_without_write_ = 0;
   batch_writes_ = false;
+}
+
+bool SlotUse::may_redirect(uint64_t deal_number) {
+  if (std::exchange(redirected_in_, deal_number) != deal_number) redirects_ = 0;
+  if (redirects_ == kRedirectsMax) return false;
+  ++redirects_;
+  return true;
 }
 
 bool SlotUse::may_answer_moved(bool writes, bool ends_input) {

@@ -8,8 +8,6 @@ namespace lockstep::server {
 
 class SlotUse {
  public:
-  explicit SlotUse(uint64_t deal_number) : deal_number_(deal_number) {}
-
   // This node's part of the deal, on one kind of port.
   struct Share {
     Buckets own;
@@ -28,6 +26,7 @@ class SlotUse {
   // Whether its map may be older than that deal. `astray`: it has just sent a key of another node.
   bool may_have_old_map(uint64_t deal_number, bool astray, Instant now) const;
   void on_told(uint64_t deal_number, Instant now);
+  bool may_redirect(uint64_t deal_number);  // to another node. A few times for each deal, in case it follows none
 
   // Libraries resend a pipeline for one MOVED, so that is kept away from writes: it may answer only a read that ends
   // the input, when neither the requests that came with it nor the batch before them held a write.
@@ -45,7 +44,9 @@ class SlotUse {
   uint8_t batches_without_write_ = 0;
   bool batch_writes_ = false;
   uint8_t times_told_ = 0;
-  uint64_t deal_number_;  // that it knows of, or was told to ask for
+  uint8_t redirects_ = 0;
+  uint64_t redirected_in_ = 0;  // a deal
+  uint64_t deal_number_ = 0;    // that it knows of, or was told to ask for
   std::optional<Instant> told_at_;
 };
 
