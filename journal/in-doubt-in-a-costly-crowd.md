@@ -34,5 +34,10 @@ A window was 131,072 units, however long those take. `SlowCores.*` makes a simul
 
 The first try at that gave every lone connection twice what its delay exceeded 0.3 s by. It passed on four seeds, and failed 19 of 250 runs on others. The rule above failed none of those.
 
-What is left are writes that take half a second each, from several nodes at once (seen under the first try), and one that alone outlasts its deadline (`SlowCores.KnownFaultAWriteThatOutlastsItsDeadlineIsInDoubt`). The first are sent before anything has
+What is left are writes that take half a second each, from several nodes at once (seen under the first try), and one that alone outlasts its deadline (`SlowCores.KnownLimitAWriteThatOutlastsItsDeadlineIsInDoubt`). The first are sent before anything has
 been measured, since a write's cost is known only once it has run. The last could be timed by a dry run and refused, but then it would never run while the cores are slow, where now it runs and `ONCE` fetches its reply. Stopping it by the clock would differ between nodes.
+
+No fix can end that last case. An answer is due in 2 s, a write that is in the log will run, so it may not be refused, and its reply does not exist yet. `INDOUBT` is what the interface has for it, and the manual lists it with the limits.
+
+A node that is much slower than the others, by its cores or by a small cache, loses its lease instead (`SlowCores.KnownFaultANodeThatIsFarSlower...`). It must stop serving once they have acknowledged writes that it lacks. Only slowing all
+writes to its pace would spare it, and then one sick node would slow the cluster. So that is left as it is.

@@ -105,6 +105,10 @@ A follower that becomes the leader sheds its six subtrees. It shed one a second,
 bottom: 200 nodes were 6 deep. A test saw that in one seed of eight. We first blamed moves from slow hops, and a stricter rule for those changed nothing. Shedding ten times as
 fast was not enough either. A subtree without a place now displaces a child of under a quarter of its weight. Letting a node that merely wants a better place do so moved nodes when all limped alike.
 
+`Tree.ANoisyNetworkStallsNobody` still sees 6 levels on about 1 seed in 40, though no write is late. We blamed moves from slow hops again, and then a leader that takes and sheds children by turns; holding them for 10 s changed nothing at all.
+A trace of four seeds shows the cause. The noise makes the leader seem to limp, and it hands over once, after about 1.7 s. Its successor sheds its subtrees, each of which displaces a lighter one by a level. A second later the tree is 4 deep again.
+No depth is promised just after a change of leader, so we left the placing alone, and the test too: it passes on its own seed.
+
 ## What failed
 
 - *A slow parent will show as entries arriving after barriers.* Both were equally late, and its children stayed. A parent

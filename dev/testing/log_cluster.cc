@@ -45,7 +45,7 @@ void LogCluster::boot_replica(size_t i) {
     const std::vector<Bytes>& list = frozen_lists_.contains(i) ? frozen_lists_[i] : addresses_;
     log::Options options{Bytes(kDirectory), addresses_[i],       list,
                          zone(i),           shape_.retain_bytes, shape_.drop_absent_after};
-    options.directory_id = directory_id;
+    if (shape_.labelled) options.directory_id = directory_id;
     if (shape_.mementos) options.memento = &mementos_[&env];
     return std::make_unique<ReplicaProgram>(env, options);
   });
@@ -62,7 +62,9 @@ void LogCluster::boot_node(size_t i) {
   const feed::Member self{.peer_address = fmt::format("node{}:{}", i, kPort), .zone = zone(i)};
   nodes_[i]->boot([this, i, self, directory_id = hash64(nodes_[i]->name())](io::Env& env) {
     feed::ClientOptions options{.replicas = addresses_, .self = self, .directory_id = directory_id};
-    options.origin = std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
+    if (shape_.labelled)
+      options.origin =
+          std::make_shared<feed::Origin>(env.disk, Bytes(ToyNode::kDirectory), [](Task write) { write(); });
     if (frozen_node_lists_.contains(i)) options.replicas = frozen_node_lists_[i];
     return std::make_unique<ToyNode>(env, ledger_, std::move(options));
   });

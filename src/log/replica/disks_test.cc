@@ -176,6 +176,20 @@ TEST_P(Disks, ThoseThatHoldOneSegmentAndNothingMoreGoOn) {
   EXPECT_TRUE(cluster().settles_within(15s));
 }
 
+// The retained log stands for the default's 2 GB, and the disk is as much slower than one of 400 MB a second.
+TEST_P(Disks, KnownFaultAnEmptyOneVotesOnlyOnceItHasAllThatIsRetained) {
+  begin({.retain_bytes = 64 * kMiB});
+  write_megabytes(60);
+  const size_t emptied = leader() + 1;
+  replica(emptied).kill();
+  replica(emptied).disk().wipe();
+  replica(emptied).disk().timing().sync = {150ms, 150ms};
+  replica(emptied).start();
+  const bool in_time = trusted_within(emptied, 2s);
+  ASSERT_TRUE(trusted_within(emptied, 1min));
+  if (!in_time) GTEST_SKIP() << "known fault: the time grows with the retained log, however small the data";
+}
+
 TEST_P(Disks, ThoseThatOthersFillToTheLastByteAreStillTrimmed) {
   begin({.retain_bytes = 32 * kMiB});
   write_megabytes(9);

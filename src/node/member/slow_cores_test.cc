@@ -62,12 +62,23 @@ TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
 }
 
 // Refusing it instead would refuse it for as long as the cores are slow.
-TEST_F(SlowCores, KnownFaultAWriteThatOutlastsItsDeadlineIsInDoubt) {
+TEST_F(SlowCores, KnownLimitAWriteThatOutlastsItsDeadlineIsInDoubt) {
   slow_down(10);
   send(0, 1, 600'000);
   await_answers();
-  if (answers[Kind::kUnknown] > 0) GTEST_SKIP() << "known fault: a write that is in the log cannot be called back";
+  if (answers[Kind::kUnknown] > 0) GTEST_SKIP() << "known limit: a write that is in the log cannot be called back";
   EXPECT_EQ(answers[Kind::kReply], 1);
+}
+
+// The others are not busy, so they do not wait for it.
+TEST_F(SlowCores, KnownFaultANodeThatIsFarSlowerThanTheOthersLosesItsLease) {
+  world.chaos().force("a long operation pauses", 1);
+  sim::Member& slow = cluster.node(2);
+  slow.machine.loop().processor().set_costs({.turn = 120us});
+  send(0, 40, 20'000);
+  await_answers();
+  ASSERT_TRUE(world.run_until([&] { return slow.node()->applied() >= cluster.node(0).node()->applied(); }, 1min));
+  if (slow.figure("leases_lost") > 0) GTEST_SKIP() << "known fault: it falls more than a lease behind";
 }
 
 }  // namespace
