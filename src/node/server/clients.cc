@@ -42,7 +42,7 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       users(environment, options.password_file, [this] { review_logins(); }),
       pubsub([this](TopicKind kind, View topic) { census.on_local_change(kind, topic); }),
       delivery(loop, pubsub, options.buffer_bytes / 2),
-      tracker(options.buffer_bytes / 3, [this](uint64_t id) { return find(id); }),
+      tracker(loop, options.buffer_bytes / 3, [this](uint64_t id) { return find(id); }),
       announcer(loop, backend),
       waiters(loop, backend, announcer, options.buffer_bytes),
       census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
@@ -299,7 +299,7 @@ machine::Observer::Backlog Clients::reply_backlog() const {
 
 void Clients::on_events(std::span<const keyspace::Event> events) {
   if (pubsub.any()) delivery.on_events(events, backend.settings().notified_events, barrier_passed_);
-  if (tracker.any()) tracker.on_events(events, loop.now());
+  if (tracker.any()) tracker.on_events(events);
   if (waiters.any()) waiters.on_events(events);
 }
 

@@ -8,11 +8,6 @@ namespace {
 constexpr size_t kEntryBytes = 128;
 constexpr size_t kIdBytes = 48;
 constexpr size_t kPrefixBytesMax = 256 * kKiB;  // every write is compared with every prefix
-// A key takes about 30 ns to list for one client, so this is a sixth of the time.
-constexpr size_t kListedKeyBytes = 90;
-constexpr size_t kListedBytesPerMicrosecond = 500;
-constexpr size_t kFreeListBytes = 2 * kKiB;  // which costs little more than to say "everything"
-constexpr Duration kListingAheadMax = 500ms;
 
 size_t cost_of_prefix(View prefix) { return kEntryBytes + 2 * prefix.size(); }
 
@@ -21,6 +16,11 @@ bool changes_a_key(const keyspace::Event& event) {
 }
 
 }  // namespace
+
+Tracker::Tracker(io::Loop& loop, size_t bytes_max, Find find)
+    : find_(std::move(find)),
+      gathered_(loop, bytes_max / 4, [this](View prefix, auto changes) { broadcast(prefix, changes); }),
+      bytes_max_(bytes_max) {}
 
 Tracker::Client* Tracker::find(uint64_t id) {
   const auto found = clients_.find(id);
@@ -114,16 +114,14 @@ void Tracker::make_room() {
   }
 }
 
-void Tracker::on_events(std::span<const keyspace::Event> events, Instant now) {
+void Tracker::on_events(std::span<const keyspace::Event> events) {
   if (std::ranges::count(events, keyspace::kDatabase, &keyspace::Event::kind) > 0) invalidate_all();
   for (const keyspace::Event& event : events) {
     if (!changes_a_key(event)) continue;
     if (const auto key = readers_.find(event.subject); key != readers_.end()) invalidate(key, author_);
   }
-  broadcast(events, now);
-  if (!events.empty() && events.back().more_parts) return;
-  author_ = 0;
-  ++operation_;
+  gather(events);
+  if (events.empty() || !events.back().more_parts) author_ = 0;
 }
 
 void Tracker::set_serving(bool serving) {
@@ -147,33 +145,26 @@ void Tracker::invalidate_all() {
   for (auto& [id, client] : clients_) tell(client, {});
 }
 
-// Listing keys for many clients happens while the log is applied, so it may take only a part of the node's time.
-bool Tracker::can_afford(std::span<const View> keys, size_t clients, Instant now) {
-  size_t bytes = 0;
-  for (const View key : keys) bytes += kListedKeyBytes + key.size();
-  if (bytes <= kFreeListBytes) return true;
-  const Instant until = std::max(busy_until_, now) + Duration(bytes * clients / kListedBytesPerMicrosecond);
-  if (until > now + kListingAheadMax) return false;
-  busy_until_ = until;
-  return true;
+void Tracker::gather(std::span<const keyspace::Event> events) {
+  for (const auto& [prefix, ids] : listeners_) {
+    for (const keyspace::Event& event : events) {
+      if (changes_a_key(event) && event.subject.starts_with(prefix))
+        gathered_.add(prefix, ids.size(), event.subject, author_);
+    }
+  }
 }
 
-void Tracker::broadcast(std::span<const keyspace::Event> events, Instant now) {
+void Tracker::broadcast(View prefix, std::span<const GatheredKeys::Change> changes) {
+  const auto listeners = listeners_.find(prefix);
+  if (listeners == listeners_.end()) return;
   std::vector<View> keys;
-  for (const auto& [prefix, ids] : listeners_) {
+  for (const uint64_t id : listeners->second) {
     keys.clear();
-    for (const keyspace::Event& event : events) {
-      const bool repeated = !keys.empty() && keys.back() == event.subject;
-      if (changes_a_key(event) && event.subject.starts_with(prefix) && !repeated) keys.emplace_back(event.subject);
+    for (const auto& [key, author] : changes) {
+      if (author != id) keys.emplace_back(key);
     }
-    if (keys.empty()) continue;
-    const bool lists = can_afford(keys, ids.size(), now);
-    for (const uint64_t id : ids) {
-      Client& client = clients_.at(id);
-      if (id == author_ || client.cleared_at == operation_) continue;
-      if (!lists) client.cleared_at = operation_;
-      lists ? tell_what_it_may_read(client, keys) : tell(client, {});
-    }
+    if (changes.empty()) tell(clients_.at(id), {});
+    if (!keys.empty()) tell_what_it_may_read(clients_.at(id), keys);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "node/machine/request.h"
+#include "node/server/gathered_keys.h"
 
 namespace lockstep::server {
 
@@ -22,11 +23,10 @@ class Tracker {
     bool ignores_own_writes = false;
     bool exception = false;  // CLIENT CACHING has turned the rule round for the next command
     std::set<Bytes, std::less<>> prefixes;
-    uint64_t cleared_at = 0;  // the last operation for which it was told to forget everything, in place of keys
   };
   using Find = Callback<Connection*(uint64_t id)>;
 
-  Tracker(size_t bytes_max, Find find) : find_(std::move(find)), bytes_max_(bytes_max) {}
+  Tracker(io::Loop& loop, size_t bytes_max, Find find);
 
   bool any() const { return !clients_.empty(); }
   Client* find(uint64_t id);
@@ -45,7 +45,7 @@ class Tracker {
   void set_keys_max(int64_t keys);
 
   void set_author(uint64_t id) { author_ = id; }  // of the events that come next, or 0
-  void on_events(std::span<const keyspace::Event> events, Instant now);
+  void on_events(std::span<const keyspace::Event> events);
   // A node that does not serve misses changes, so its clients must forget everything.
   void set_serving(bool serving);
 
@@ -60,12 +60,13 @@ class Tracker {
   void invalidate(Table::iterator key, uint64_t author);
   void make_room();
   void invalidate_all();
-  void broadcast(std::span<const keyspace::Event> events, Instant now);
-  bool can_afford(std::span<const View> keys, size_t clients, Instant now);
+  void gather(std::span<const keyspace::Event> events);
+  void broadcast(View prefix, std::span<const GatheredKeys::Change> changes);
   void tell_what_it_may_read(Client& client, std::span<const View> keys);
   void tell(Client& client, std::span<const View> keys);  // none stands for all
 
   Find find_;
+  GatheredKeys gathered_;
   std::map<uint64_t, Client> clients_;
   Table readers_;    // by key, in whichever database. When it is full, keys are invalidated in rotation
   Table listeners_;  // by prefix
@@ -76,8 +77,6 @@ class Tracker {
   size_t bytes_max_;
   int64_t keys_max_ = 1'000'000;
   uint64_t author_ = 0;
-  uint64_t operation_ = 1;
-  Instant busy_until_;  // if the keys listed so far had been spread out over time
   bool serving_ = true;
 };
 

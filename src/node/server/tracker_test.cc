@@ -66,6 +66,21 @@ TEST(ManyCaches, AreToldToForgetAllWhenListingTheKeysWouldStallTheNode) {
   EXPECT_EQ(caches.front()->receive(), R"(>["invalidate", ["u1", "u2"]])");
 }
 
+TEST(ManyCaches, AreToldOfManySmallWritesInFewMessages) {
+  testing::Front front;
+  front.requests_per_commit = 1;
+  std::vector<testing::Front::Client*> caches;
+  for (int i = 0; i < 300; ++i) (*caches.emplace_back(&front.connect()))("HELLO 3; CLIENT TRACKING ON BCAST PREFIX u");
+  constexpr int kWrites = 600;
+  Bytes writes = "SET u0 1";
+  for (int i = 1; i < kWrites; ++i) writes += fmt::format("; SET u{} 1", i);
+  front.connect()(writes);
+  front.world.run_for(1s);
+  EXPECT_LT(caches.back()->replies.size(), kWrites / 4);
+  const Bytes told = caches.back()->receive(kWrites, 1ms);
+  for (int i = 0; i < kWrites; ++i) ASSERT_THAT(told, ::testing::HasSubstr(fmt::format("\"u{}\"", i)));
+}
+
 TEST_F(Tracking, ANodeThatStopsServingInvalidatesEverything) {
   client_("CLIENT TRACKING ON; GET a");
   front_.node(0).condition = feed::NodeState::kCutOff;
