@@ -1,11 +1,24 @@
-# The way to choose a copy after a tie did not work on a young log
+# An empty node did not take the chosen copy while the log had its start
 
 Found by: a tester of the tools (a model), on the real system.
 
 **How it showed.** After a tied audit the manual said to keep one directory and empty the others. While the log had its start, the emptied nodes applied it and did not copy the chosen one, so the next audit could tie again.
-Our test had always chosen the copy that the log gives.
+Our test had always chosen the copy that the log gives. A node that was added later, or lost its disk, did the same, and served other data than its peers until the next audit.
+By reading, the manual's way past an entry that crashes only some nodes had the same flaw: an emptied node meets the entry again.
 
-**Fix.** The manual and the node's message now say to replace the other directories by copies of the chosen one. Not taken: having every empty node prefer a peer. It would have to wait for one that may not have started yet, and a cluster's first nodes have none.
-The manual also puts `inspect` after the deletion of `node`, before which it calls every disputed copy damaged.
+**Cause.** An empty node asked for a peer's data only if the log was trimmed.
 
-**Test.** `TwoNodes.AnOperatorCanChooseTheCopyThatTheLogWouldNotGive`.
+**Fix.**
+- The manual and the node's message now say to replace the other directories by copies of the chosen one, which works in whatever order they start.
+  The manual also puts `inspect` after the deletion of `node`, before which it calls every disputed copy damaged.
+- A node that starts empty and, applying the log, meets two findings of one audit that differ, copies a peer before it serves. If none offers within 4 s it goes on from the log, as it must when all disks are lost.
+- A crash leaves no such sign in the log. There the manual has the node start with an empty file `node`: it then doubts its directory, and asks its peers first.
+
+**Tests.** `TwoNodes.AnOperatorCanChooseTheCopyThatTheLogWouldNotGive`, `TwoNodes.OneThatStartsEmptyAfterATieTakesTheChosenCopy`, and
+`ThreeNodes.OneWithOnlyAnEmptyIdentityFileCopiesAPeerThoughTheLogHasItsStart`, which holds the manual's step and passed before.
+
+**Cost.** Up to 4 s at such a start, if no peer serves.
+
+**Not taken.** Having every empty node prefer a peer. It would have to wait for one that may not have started yet, a cluster's first nodes have none, and the tests that empty a node to check a replay would check nothing.
+
+**Left.** A node that starts empty while no peer serves, or is restarted before it has caught up, still goes by the log, until the next audit.

@@ -16,8 +16,8 @@ Status Foresight::check(const Checkpoint& state, const std::set<OperationId>& sk
     if (!has_passed(state, id) || known_from == 0 || id.position < known_from) continue;
     return failure(
         "this node's data is past operation {}.{}, which was not skipped. If no node has served with that --skip, take "
-        "it off every node, and start those that cannot get past on empty directories. If one has, start this node on "
-        "an empty directory",
+        "it off every node, and start those that cannot get past on directories that hold only an empty file `node`. "
+        "If one has, start this node on an empty directory",
         id.position, id.index);
   }
   return {};

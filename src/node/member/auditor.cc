@@ -113,7 +113,10 @@ void Auditor::examined(const Examination& examination, const Status& status) {
 
 void Auditor::on_finding(feed::Incarnation origin, View finding) {
   const std::optional<Finding> found = deserialize<Finding>(finding);
-  if (!found || found->position != position_) return;
+  if (!found) return;
+  if (found->position > latest_.position) latest_ = *found;
+  saw_difference_ = saw_difference_ || (found->position == latest_.position && found->sum != latest_.sum);
+  if (found->position != position_) return;
   findings_.emplace_back(origin, found->sum);
   judge();
 }

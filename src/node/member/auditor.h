@@ -31,6 +31,7 @@ class Auditor {
   void on_finding(feed::Incarnation origin, View finding);
 
   uint64_t agreed() const { return agreed_; }
+  bool saw_difference() const { return saw_difference_; }  // between any members' findings, in the entries applied
 
  private:
   struct Examination;
@@ -46,6 +47,8 @@ class Auditor {
   std::optional<uint64_t> own_;
   std::vector<std::pair<feed::Incarnation, uint64_t>> findings_;  // in log order
   uint64_t agreed_ = 0;
+  Finding latest_;  // the first of the latest audit, whether or not this node took part
+  bool saw_difference_ = false;
   std::unique_ptr<io::Worker> worker_;
 };
 

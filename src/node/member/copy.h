@@ -58,6 +58,7 @@ class Copy final : private machine::Machine::Listener {
   Digests& digests() { return *digests_; }
   catchup::Donor& donor() { return *donor_; }
   uint64_t audits_agreed() const { return auditor_->agreed(); }
+  bool copies_have_differed() const { return auditor_->saw_difference(); }
   void sweep_now_if_due() { sweeper_->sweep_now_if_due(); }
   // Whether the newest behaviour that all nodes know has been put in force, and this node's memory counted, since the
   // copy was opened. No client may be served before: its commands would run under the old rules and limits.

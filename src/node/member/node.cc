@@ -71,6 +71,7 @@ Status Node::start() {
     const auto gate = std::make_shared<Gate>(env_);
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
   }
+  began_empty_ = copy_ && applied() == 0;
   if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
   for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
     endpoint_.serve(service, [this](std::unique_ptr<wire::Link> link) {
@@ -295,6 +296,7 @@ void Node::on_rest() {
   if (damaged_ || incarnation_ == 0) return;
   machine::Machine& machine = copy_->machine();
   if (machine.applier().outgrown()) return seek_later_state();
+  if (gives_up_replay()) return;
   drain_tail();
   if (checkpoint_wanted_ != 0 && applied() >= checkpoint_wanted_) {
     if (machine.checkpointed() < std::exchange(checkpoint_wanted_, 0)) machine.checkpoint_soon();

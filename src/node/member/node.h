@@ -123,6 +123,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   bool replays();
   void watch_replay();
   void cut_replay_short(Position checkpointed_by_half);
+  bool gives_up_replay();
   void begin_replacement(Position commit);
   void on_sought(Seeker::Result result);
   void finish_replacement();
@@ -210,6 +211,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<LastResort> last_resort_;
   SlowReplay slow_replay_{env_.loop, endpoint_, [this](Position position) { cut_replay_short(position); }};
   bool sought_copy_ = false;    // since it last was current
+  bool began_empty_ = false;    // and has not been current since
   bool copy_optional_ = false;  // the one that it seeks: its own would do
   Brake brake_;
   Instant braked_at_;

@@ -515,6 +515,35 @@ TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheFirstHasMissedAWrite) { expect_that_a
 TEST_F(TwoNodes, BothKeepTheirCopiesWhenTheSecondHasMissedAWrite) { expect_that_an_operator_settles_the_tie(1, 0); }
 TEST_F(TwoNodes, AnOperatorCanChooseTheCopyThatTheLogWouldNotGive) { expect_that_an_operator_settles_the_tie(1, 1); }
 
+TEST_F(TwoNodes, OneThatStartsEmptyAfterATieTakesTheChosenCopy) {
+  expect_that_an_operator_settles_the_tie(1, 1);
+  ASSERT_EQ(cluster.leader()->replica()->standing(false).first, 1);
+  cluster.node(0).lose_disk(false);
+  cluster.node(0).start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "old");
+  world.run_for(10s);
+  EXPECT_TRUE(cluster.healthy());
+
+  for (sim::Member& member : cluster.nodes()) member.lose_disk(false);  // so only the log is left
+  for (sim::Member& member : cluster.nodes()) member.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "new");
+}
+
+TEST_F(ThreeNodes, OneWithOnlyAnEmptyIdentityFileCopiesAPeerThoughTheLogHasItsStart) {
+  ask(1, {"SET", "gold", "value"});
+  sim::Member& member = cluster.node(0);
+  member.lose_disk(false);
+  io::Disk& disk = member.machine.disk();
+  ASSERT_TRUE(disk.make_directory("data").ok() && disk.create("data/node", io::Access::kBuffered).ok());
+  member.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(cluster.leader()->replica()->standing(false).first, 1);
+  EXPECT_EQ(member.figure("snapshots_installed"), 1);
+  EXPECT_EQ(get(0, "gold"), "value");
+}
+
 TEST_F(ThreeNodes, NamesThatShareAHashRaiseNoAlarm) {
   sim::Connection connection(cluster, verdict, 0);
   for (const char* database : {"0", "1"}) {

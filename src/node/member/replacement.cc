@@ -105,6 +105,18 @@ void Node::cut_replay_short(Position checkpointed_by_half) {
   soon(&Node::replace_copy);
 }
 
+// Where audits have differed, the copy that an operator chose need not be the one that the log gives.
+bool Node::gives_up_replay() {
+  if (began_empty_ && lease_.is_current(env_.loop.now())) began_empty_ = false;
+  if (!began_empty_ || sought_copy_ || !options_.skipped.empty() || !copy_->copies_have_differed()) return false;
+  if (replacing_ == Replacing::kNo && !stepper_->pending()) {
+    log_info("the log shows that the nodes' copies have differed, so this node copies a peer if one serves");
+    copy_optional_ = true;
+    soon(&Node::replace_copy);
+  }
+  return true;
+}
+
 void Node::begin_replacement(Position commit) {
   sought_copy_ = true;
   replacing_ = Replacing::kSeeking;
