@@ -20,7 +20,7 @@ Rejected: to run it in a child process anyway. That needs a time limit that tell
 ## The fix
 
 Nodes and restores ask one question before the operation: *could* an old node's later request have been refused? `Scarcity` answers from a bound. A command that stores only its arguments counts twice their length, and any other that adds data, or a script, as much as the
-work limit allows. The share of `ONCE` ids is checked alike. A call by hash is in doubt behind anything that loads or flushes a script. So is any change to functions, and any call behind one.
+work limit allows. The share of `ONCE` ids is checked alike. A call by hash is in doubt behind anything that loads or flushes a script. So is any change to functions, any call behind one, and any blocking pop.
 
 If it could, nodes exit with nothing changed, and name the two ways on: a restore, or one node of the old release with the same `--skip`. A restore finishes, says what is in doubt, and exits with 1. A backup made 10 s later makes it exact.
 

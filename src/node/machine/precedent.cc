@@ -30,7 +30,7 @@ std::optional<Fence> fence_in(const Operation& operation) {
 }
 
 Notice notice_for(const Outcome& outcome) {
-  if (outcome.turned_down) return {outcome.version};
+  if (outcome.turned_down || outcome.blocked) return {outcome.version};
   return {outcome.version, {outcome.refused_steps.begin(), outcome.refused_steps.end()}};
 }
 

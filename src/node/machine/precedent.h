@@ -23,7 +23,7 @@ void each_operation(const feed::Entry& entry, feed::Roster& roster,
                     Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit);
 std::optional<Fence> fence_in(const Operation& operation);
 
-// A place which says that a request was refused for what a skip can change (withheld.h).
+// A place which says that a request was refused for what a skip can change, or had to wait (withheld.h).
 struct Notice {
   keyspace::Version version = 0;
   std::vector<uint32_t> steps;  // the commands that were refused, in order. None if the request was, as a whole

@@ -179,6 +179,71 @@ TEST_P(Replays, GiveEveryOtherWriteTheFateThatItHad) {
   EXPECT_TRUE(restarted.checkpoint()->checkpoint() == steady.checkpoint()->checkpoint());
 }
 
+// One node's requests, each answered before the next.
+class Story : public ::testing::Test {
+ protected:
+  Story() {
+    first.outbox.add_signal(Kind::kUpgrade, {});
+    first.on_proposal = [this](Bytes payload) { log.propose(std::move(payload)); };
+  }
+
+  void send(const Words& words, std::optional<Once> once = {}, uint32_t connection = 1) {
+    testing::Parsed parsed({words});
+    parsed.request.once = once;
+    parsed.request.connection = connection;
+    parsed.request.expires = Instant::max();
+    first.submit(parsed.request, 1);
+    for (int round = 0; round < 3; ++round) {
+      world.run_for(1ms);
+      first.play(log);
+    }
+  }
+
+  void make_mistake(const Words& words) {
+    mistake = {log.entries.size() + 1, 0};
+    send(words);
+  }
+
+  Bytes read_without_mistake(const Bytes& command) {
+    Bytes announcement;
+    encode_signal(Kind::kPlace, Foresight::announcement_of(mistake), announcement);
+    log.propose(std::move(announcement));
+    testing::MachineRig second(world, {});
+    replay(second, log, {mistake}, log.entries.size());
+    return second.read(command);
+  }
+
+  sim::World world{1};
+  testing::WrittenLog log;
+  testing::MachineRig first{world, {}};
+  OperationId mistake;
+};
+
+TEST_F(Story, ATryOfAPopThatHadToWaitTakesNothingInAReplay) {
+  send({"RPUSH", "jobs", "a", "b", "c"});
+  make_mistake({"DEL", "jobs"});
+  const Words take = {"BLMOVE", "jobs", "done", "LEFT", "RIGHT", "0"};
+  send(take);
+  send({"RPUSH", "jobs", "d"});
+  send(take);
+  EXPECT_EQ(first.read("LLEN done"), "1");
+  EXPECT_EQ(read_without_mistake("LLEN done"), "1");
+}
+
+TEST_F(Story, ARefusalThatOnlyARetryWasToldOfStaysOneInAReplay) {
+  const Words load = {"FUNCTION", "LOAD",
+                      "#!lua name=shop\nredis.register_function('pay', function() return redis.call('INCR', 'paid') end)"};
+  send(load);
+  make_mistake({"FUNCTION", "FLUSH"});
+  const Words pay = {"FCALL", "pay", "0"};
+  send(pay, Once{"client", 1}, 0);  // gets no notice, as if its node had died
+  send(pay, Once{"client", 1});
+  send(load);
+  send(pay, Once{"client", 2});
+  EXPECT_EQ(first.read("GET paid"), "\"1\"");
+  EXPECT_EQ(read_without_mistake("GET paid"), "\"1\"");
+}
+
 TEST(Notices, AreReadAsWrittenAndOtherTextIsIgnored) {
   const auto read = [](const Bytes& detail) { return notice_in(static_cast<char>(Kind::kPlace) + detail); };
   for (const Notice& notice : {Notice{7}, Notice{uint64_t{1} << 40, {0, 3, 100'000}}}) {

@@ -71,6 +71,7 @@ struct Outcome {
   uint64_t reply_weight = 0;      // see resp::Reply; also of one that outgrew its room
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
+  keyspace::Version first_refused = 0;  // the earlier attempt whose `refused_steps` ONCE has remembered, if any
   std::optional<Once> once;  // the request's
   const commands::ScriptTrace* trace = nullptr;
 

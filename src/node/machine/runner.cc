@@ -263,7 +263,12 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
     txn_.lift_limit();
     OnceLedger ledger(context, request, once);
     reply.limit_weight(UINT64_MAX);
-    if (ledger.replay(reply)) return void(outcome.reply_weight = UINT64_MAX - reply.room());
+    if (Notice refusal; ledger.replay(reply, refusal)) {
+      outcome.reply_weight = UINT64_MAX - reply.room();
+      outcome.refused_steps = refused_steps_ = std::move(refusal.steps);
+      outcome.first_refused = refusal.version;
+      return;
+    }
     ledger.admit();
     txn_.restart_limit(limit);
 
@@ -277,7 +282,7 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
     const bool no_script = resp2.starts_with("-NOSCRIPT") && txn_.mark().undo == writes_before;
     if (!no_script && !outcome.refused_as_full && !outcome.bounced && !outcome.blocked) {
       txn_.lift_limit();
-      ledger.remember(resp2, resp3);
+      ledger.remember(resp2, resp3, outcome);
       // A removal gets through wrapped too. The records of ONCE keep to shares of their own.
       if (const std::optional<Bytes> error = context.room_for_removals ? std::nullopt : lack_of_room(before, context))
         refuse(*error);

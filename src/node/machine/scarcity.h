@@ -21,7 +21,7 @@ class Scarcity {
   bool has_vague_requests_ = false;
   bool touches_scripts_ = false;
   bool touches_functions_ = false;
-  bool has_vague_uses_ = false;  // of either, since then
+  bool has_vague_uses_ = false;  // of either, since then; or pops, which may have had to wait
   uint64_t bytes_ = 0;
   uint64_t largest_bytes_ = 0;
   uint64_t multipliers_ = 0;  // requests that may store far more than their own bytes

@@ -17,11 +17,18 @@ size_t counted_bytes(View reply, const Outcome& outcome) {
 
 bool Withheld::take(uint32_t connection, uint64_t ticket, View reply, const Outcome& outcome, Outbox& outbox) {
   if (connection == 0) return false;  // no client's
-  // A command that blocks is alone on its connection, which may only share its number with another.
-  if (!outcome.needs_notice() && (!holds(connection) || outcome.blocked)) return false;
+  // A command that blocks is alone on its connection, and tells its client nothing yet. Its next try follows the notice.
+  if (outcome.blocked) {
+    outbox.add_signal(Kind::kPlace, detail_of(notice_for(outcome)));
+    return false;
+  }
+  if (!outcome.needs_notice() && !holds(connection)) return false;
   bytes_ += counted_bytes(reply, outcome);
   if (outcome.needs_notice()) {
-    outbox.add_signal(Kind::kPlace, detail_of(notice_for(outcome)));
+    const Notice notice = notice_for(outcome);
+    // The node of that attempt may have died before it logged one.
+    if (outcome.first_refused != 0) outbox.add_signal(Kind::kPlace, detail_of({outcome.first_refused, notice.steps}));
+    outbox.add_signal(Kind::kPlace, detail_of(notice));
     awaited_[outcome.version] = connection;
   }
   Reply held{ticket, Bytes(reply), {outcome.step_ends.begin(), outcome.step_ends.end()}, outcome};
@@ -32,10 +39,10 @@ bool Withheld::take(uint32_t connection, uint64_t ticket, View reply, const Outc
   return true;
 }
 
-// Notices come in the order of their requests.
+// Notices come in the order of their requests, but one for a first attempt may come again.
 void Withheld::on_notice(keyspace::Version refused) {
   full_at_.reset();
-  if (awaited_.contains(refused)) noticed_.push_back(refused);
+  if (awaited_.contains(refused) && (noticed_.empty() || noticed_.back() < refused)) noticed_.push_back(refused);
 }
 
 bool Withheld::release(Instant now, Answer answer, Lost lost) {

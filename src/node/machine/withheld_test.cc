@@ -69,6 +69,18 @@ TEST_F(WithheldReplies, WaitBehindATransactionThatLackedAScript) {
   EXPECT_THAT(commit(), ElementsAre(StartsWith("1 [1")));
 }
 
+TEST_F(WithheldReplies, WaitOnceThoughARetryRepeatsTheNoticeOfItsFirstAttempt) {
+  for (const uint32_t connection : {1, 2, 1}) {
+    testing::Parsed parsed({{"FCALL", "none", "0"}});
+    parsed.request.once = Once{"client", 1};
+    parsed.request.connection = connection;
+    parsed.request.expires = Instant::max();
+    rig.submit(parsed.request, ++tickets);
+  }
+  EXPECT_THAT(commit(), ElementsAre());
+  EXPECT_THAT(commit(), ElementsAre("1 -ERR Func", "2 -ERR Func", "3 -ERR Func"));
+}
+
 class LargeWithheldReplies : public WithheldReplies {
  protected:
   LargeWithheldReplies() {

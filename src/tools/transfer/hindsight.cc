@@ -96,9 +96,9 @@ bool Hindsight::awaits(const script::Digest& digest, machine::OperationId /*oper
 void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) {
   if (!rehearsal_ || operation_id < first_skipped_ || outcome.bounced) return;
   const bool is_sure = rehearsal_->skipped.empty() || operation_id < *rehearsal_->skipped.begin();
-  if (vague_origins_.contains(attempt.origin) && outcome.needs_notice()) {
+  if (vague_origins_.contains(attempt.origin) && (outcome.needs_notice() || outcome.blocked)) {
     note(machine::notice_for(outcome));
-    if (!is_sure) doubt(operation_id, "which was refused here for lack of room or of its script");
+    if (!is_sure) doubt(operation_id, "which here had to wait, or lacked room, its script or its function");
   }
   if (vague_.contains(attempt)) {
     forget_fence(attempt);
