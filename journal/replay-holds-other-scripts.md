@@ -31,7 +31,7 @@ The store of a replay decides nothing any more, so it may hold too much, and onl
 *Refusals.* A notice now also names the single commands of a transaction that got `NOSCRIPT`, or `OOM` for a share. A replay refuses just those, with the same error. A lack of room for a `ONCE` id gets a notice like any other.
 
 *Scripts.* While it reads ahead, a replay notes the last call of each hash. Before a request runs, or is skipped, those of its sources that a call still awaits are stored, whatever the share and whatever the request then does.
-A `SCRIPT FLUSH` takes effect only if it is alone. In a transaction or under `ONCE` it may have had none the first time.
+A `SCRIPT FLUSH` takes effect only if no call is still to come, since it may have had none the first time. At first a lone one always did. A tester's fuzzer then lost a call behind one that had bounced, and whose node died before its fence.
 
 The waiver behind a skipped flush is deleted, with its flag in the catalog, and so is the hidden command that stored a skipped `EVAL`'s source. The first run is as it was.
 
@@ -48,5 +48,5 @@ A copy from between the operation and its horizon read ahead only to where its p
 
 ## Cost
 
-A transaction with such a command is answered a round later. A replay hashes each source once more, and remembers each hash that is called. It may end with more scripts than their share, and with some that a transaction had flushed; `SCRIPT FLUSH` frees them.
+A transaction with such a command is answered a round later. A replay hashes each source once more, and remembers each hash that is called. It may end with more scripts than their share, and with some that had been flushed; `SCRIPT FLUSH` frees them.
 A source that does not compile is stored if some client went on to call it by hash.

@@ -13,11 +13,18 @@ Functions had been taken for data, on which later writes may rightly fare otherw
 
 ## The fix
 
-The rule for [scripts](replay-holds-other-scripts.md) now holds for functions. A command that is refused because a function or library is missing, or exists already, gets a notice, and a replay refuses it again. Any other load succeeded, so in a replay it replaces the libraries that are in its way.
+The rule for [scripts](replay-holds-other-scripts.md) now holds for functions. A command that is refused because a function or library is missing, or exists already, gets a notice, and a replay refuses it again. The skipped flush or delete marks the libraries that it would have removed, and in the replay those give way to any other load.
 A skipped `FUNCTION LOAD` stays undone, and so do the calls of what only it had loaded: a library is named by its author and not by its content, so undoing one is the purpose of that skip.
 
 A notice for a lone command had made a replay leave out the whole request. That was wrong under `ONCE`, which remembers `Function not found` as the reply: with the number unused, a second attempt would have run. Lone commands are now refused like those of a transaction.
 
+## What the fix broke
+
+At first every load without a notice replaced what was in its way. A tester (a model) showed that this lost calls under any skip at all. A load that had been refused as `already exists`, and whose node died before the notice, put an old version in place of the live one.
+"It ran, or was never answered" does not mean that forcing it is harmless. And behind a skipped `LOAD REPLACE`, a later library removed a whole other one that shared a function with it. Hence the marks: only what the skip itself has left gives way.
+
+A flush or delete that had bounced, and whose node died before the fence, still takes effect in a replay, as any write in doubt may. Only that node knew to say so, and ignoring all of them would lose acknowledged ones.
+
 ## Tests and cost
 
-`flush_functions_and_load_a_newer_library` in `tests/test_skipping_and_room.py`, and the functions in `precedent_test.cc`. These errors take a round longer. If a function has moved to another library since a skipped delete, its old library is gone whole.
+`flush_functions_and_load_a_newer_library` in `tests/test_skipping_and_room.py`, and the functions and the stories in `precedent_test.cc`. These errors take a round longer. If a function has moved to another library since a skipped delete, its old library is gone whole.

@@ -224,7 +224,7 @@ bool Applier::step(Queued& queued) {
   const bool skipped = !skipped_.empty() && skipped_.contains(queued.operation_id);
   if (skipped && !queued.hold)
     log_warning("skipping operation {}.{}, as told", queued.operation_id.position, queued.operation_id.index);
-  if (skipped && !suspended() && !leaves_scripts(queued)) {
+  if (skipped && !suspended() && !leaves_traces(queued)) {
     if (precedent_ != nullptr && decode(queued)) {
       bounce_as_before(queued);
       // Without it, every later write of its connection would be void.
@@ -257,11 +257,12 @@ bool Applier::step(Queued& queued) {
   return true;
 }
 
-// Turns a skipped request into an empty one that only leaves the scripts which later calls need, if there are any.
-bool Applier::leaves_scripts(const Queued& queued) {
-  if (!decode(queued) || !find_rerun(queued) || rerun_.scripts.empty()) return false;
-  operation_.request = {.transaction = true, .terms = operation_.request.terms};
-  return true;
+// Of a skipped request only this stays: the scripts that later calls need, and marks on the libraries that it removed.
+bool Applier::leaves_traces(const Queued& queued) {
+  if (!decode(queued) || !find_rerun(queued)) return false;
+  rerun_.is_skipped = true;
+  rerun_.refused_steps = {};
+  return operation_.keep_removals_of_libraries() || !rerun_.scripts.empty();
 }
 
 bool Applier::find_rerun(const Queued& queued) {

@@ -112,7 +112,7 @@ class Applier {
   void fetch_queue() const;
   bool was_scouted_in_vain(const Queued& queued);
   bool step(Queued& queued);
-  bool leaves_scripts(const Queued& queued);
+  bool leaves_traces(const Queued& queued);
   bool find_rerun(const Queued& queued);  // returns whether it is one
   bool is_current_sweep() const;
   Observer::Backlog reply_backlog() const;

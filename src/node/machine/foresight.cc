@@ -139,10 +139,10 @@ Precedent::Fate Foresight::fate_of(OperationId operation_id, const Attempt& atte
 }
 
 // Each skip has its own calls, since a copy may have been saved before the next was given.
-bool Foresight::awaits(const script::Digest& digest, OperationId operation_id, keyspace::Version version) const {
-  return std::ranges::any_of(skips_, [&](const auto& skip) {
-    return skip.first <= operation_id && skip.second.calls.awaits(digest, version);
-  });
+void Foresight::visit_calls(OperationId operation_id, Visitor<void(const ScriptCalls&)> visit) const {
+  for (const auto& [id, skip] : skips_) {
+    if (id <= operation_id) visit(skip.calls);
+  }
 }
 
 void Foresight::on_entry_applied(Position position, keyspace::Skips& skips) {

@@ -54,7 +54,7 @@ class Foresight final : public Precedent {
   };
 
   Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
-  bool awaits(const script::Digest& digest, OperationId operation_id, keyspace::Version version) const override;
+  void visit_calls(OperationId operation_id, Visitor<void(const ScriptCalls&)> visit) const override;
   void on_entry_applied(Position position, keyspace::Skips& skips) override;
 
   feed::Roster roster_;

@@ -169,4 +169,12 @@ bool Operation::decode(View bytes) {
   return request.transaction || steps_.size() <= 1;
 }
 
+bool Operation::keep_removals_of_libraries() {
+  std::erase_if(steps_, [](const Step& step) {
+    return step.command->name != "function|flush" && step.command->name != "function|delete";
+  });
+  request = {.steps = steps_, .transaction = true, .privilege = request.privilege, .terms = request.terms};
+  return !steps_.empty();
+}
+
 }  // namespace lockstep::machine

@@ -30,6 +30,8 @@ class Operation {
   // One operation, without its length. Safe on any input; the views point into it.
   [[nodiscard]] bool decode(View bytes);
 
+  bool keep_removals_of_libraries();  // and nothing else of a request. Returns whether it has any
+
   Kind kind = Kind::kRequest;
   Request request;
   View detail;

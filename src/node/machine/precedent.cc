@@ -71,6 +71,7 @@ std::optional<View> script_in(const Step& step) {
 void ScriptCalls::note(const Request& request, keyspace::Version version) {
   for (const Step& step : request.steps) {
     if (!calls_by_hash(step) || step.args.size() < 2) continue;
+    last_of_all_ = version;
     if (const auto digest = script::Digest::parse(step.args[1])) last_[Bytes(digest->view())] = version;
   }
 }
@@ -86,8 +87,12 @@ Rerun Precedent::rerun_of(OperationId operation_id, keyspace::Version version, c
   for (const Step& step : request.steps) {
     const std::optional<View> source = script_in(step);
     if (!source || source->size() > cache::kValueBytesMax) continue;
-    if (awaits(script::Digest::of(*source), operation_id, version)) rerun.scripts.push_back(*source);
+    const script::Digest digest = script::Digest::of(*source);
+    bool awaited = false;
+    visit_calls(operation_id, [&](const ScriptCalls& calls) { awaited = awaited || calls.awaits(digest, version); });
+    if (awaited) rerun.scripts.push_back(*source);
   }
+  visit_calls(operation_id, [&](const ScriptCalls& calls) { rerun.keeps_scripts |= calls.awaits_any(version); });
   return rerun;
 }
 

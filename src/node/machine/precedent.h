@@ -43,9 +43,11 @@ class ScriptCalls {
  public:
   void note(const Request& request, keyspace::Version version);
   bool awaits(const script::Digest& digest, keyspace::Version from) const;
+  bool awaits_any(keyspace::Version from) const { return last_of_all_ >= from; }
 
  private:
   std::map<Bytes, keyspace::Version, std::less<>> last_;
+  keyspace::Version last_of_all_ = 0;
 };
 
 // A request that bounced is in the log again, and one that did not is there once. So a replay that decided bounces
@@ -53,7 +55,7 @@ class ScriptCalls {
 //
 // Which scripts a replay happens to hold therefore decides nothing. A call that a notice names is refused. Any other
 // had found its script, and finds it again, because a replay stores each script that is called later as soon as a
-// request brings it, and forgets scripts only where the first run must have done so too.
+// request brings it, and forgets none while any call is still to come.
 class Precedent {
  public:
   enum class Fate : uint8_t { kOpen, kRan, kBounced, kTurnedDown };
@@ -72,8 +74,8 @@ class Precedent {
   virtual void on_entry_applied(Position /*position*/, keyspace::Skips& /*skips*/) {}
 
  protected:
-  // Whether the request of that version, or a later one that is held to its fate, calls the script by its hash.
-  virtual bool awaits(const script::Digest& digest, OperationId operation_id, keyspace::Version version) const = 0;
+  // Of each stretch that holds requests to their fates, and begins at that operation or before.
+  virtual void visit_calls(OperationId operation_id, Visitor<void(const ScriptCalls&)> visit) const = 0;
 
   void note(const Fence& fence, feed::Incarnation origin) { fenced_.insert({fence.bounced, origin, fence.connection}); }
   void note(Notice notice) { notices_[notice.version] = std::move(notice.steps); }

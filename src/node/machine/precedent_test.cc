@@ -230,15 +230,47 @@ TEST_F(Story, ATryOfAPopThatHadToWaitTakesNothingInAReplay) {
   EXPECT_EQ(read_without_mistake("LLEN done"), "1");
 }
 
+Words load(View library, std::initializer_list<View> functions) {
+  Bytes source = fmt::format("#!lua name={}", library);
+  for (const View name : functions)
+    source += fmt::format("\nredis.register_function('{}', function() return redis.call('INCR', 'paid') end)", name);
+  return {"FUNCTION", "LOAD", source};
+}
+
+TEST_F(Story, ALibraryGivesWayOnlyIfTheSkippedOperationHadRemovedIt) {
+  send(load("shop", {"look"}));
+  send(load("bank", {"look2", "lend"}));
+  make_mistake({"FUNCTION", "DELETE", "shop"});
+  send(load("shop", {"look", "pay"}));
+  for (const Words& refused : {load("shop", {"look"}), load("bank", {"look2"}), load("window", {"look2"})})
+    send(refused, {}, 0);  // gets no notice, as if its node had died
+  send({"FCALL", "pay", "0"});
+  send({"FCALL", "lend", "0"});
+  EXPECT_EQ(read_without_mistake("GET paid"), "\"2\"");
+}
+
+TEST_F(Story, AFlushWhoseBounceTheLogDoesNotShowLosesNoCall) {
+  const Bytes source = "return redis.call('INCR', 'paid')";
+  send({"SCRIPT", "LOAD", source});
+  make_mistake({"DEL", "board"});
+  testing::Parsed flush({{"SCRIPT", "FLUSH"}});
+  flush.request.terms = {.connection = 9, .scale = 0};
+  Bytes payload;
+  encode_request(flush.request, payload);
+  log.propose(std::move(payload));
+  log.write({{"EVALSHA", Bytes(script::Digest::of(source).view()), "0"}});
+  first.play(log);
+  EXPECT_EQ(first.read("GET paid"), "\"1\"");
+  EXPECT_EQ(read_without_mistake("GET paid"), "\"1\"");
+}
+
 TEST_F(Story, ARefusalThatOnlyARetryWasToldOfStaysOneInAReplay) {
-  const Words load = {"FUNCTION", "LOAD",
-                      "#!lua name=shop\nredis.register_function('pay', function() return redis.call('INCR', 'paid') end)"};
-  send(load);
+  send(load("shop", {"pay"}));
   make_mistake({"FUNCTION", "FLUSH"});
   const Words pay = {"FCALL", "pay", "0"};
   send(pay, Once{"client", 1}, 0);  // gets no notice, as if its node had died
   send(pay, Once{"client", 1});
-  send(load);
+  send(load("shop", {"pay"}));
   send(pay, Once{"client", 2});
   EXPECT_EQ(first.read("GET paid"), "\"1\"");
   EXPECT_EQ(read_without_mistake("GET paid"), "\"1\"");

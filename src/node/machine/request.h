@@ -72,7 +72,7 @@ struct Outcome {
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
   keyspace::Version first_refused = 0;  // the earlier attempt whose `refused_steps` ONCE has remembered, if any
-  std::optional<Once> once;  // the request's
+  std::optional<Once> once;             // the request's
   const commands::ScriptTrace* trace = nullptr;
 
   bool needs_notice() const { return turned_down || !refused_steps.empty(); }

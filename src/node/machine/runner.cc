@@ -185,7 +185,8 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     }
     if (how.rerun != nullptr) {
       store_scripts(how.rerun->scripts);
-      context.keeps_scripts = request->transaction || request->once;
+      context.keeps_scripts = how.rerun->keeps_scripts;
+      context.is_skipped = how.rerun->is_skipped;
     }
     const bool tethered = request->terms && catalog_.behaviour >= 3 && hides_keys(*request);
     if (tethered) {

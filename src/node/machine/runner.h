@@ -9,7 +9,9 @@ namespace lockstep::machine {
 // What a request that has run is held to in a replay, besides having room (precedent.h).
 struct Rerun {
   std::span<const uint32_t> refused_steps;
-  std::vector<View> scripts;  // the sources in it that are called by hash later: stored first, whatever it then does
+  std::vector<View> scripts;   // the sources in it that are called by hash later: stored first, whatever it then does
+  bool keeps_scripts = false;  // these two: see keyspace::Context
+  bool is_skipped = false;
 };
 
 class Runner {

@@ -42,7 +42,8 @@ void Scarcity::note(const Request& request, size_t bytes, bool is_vague) {
   for (const Step& step : request.steps) {
     const View name = step.command->name;
     const bool changes_functions = name.starts_with("function|") && step.command->has(commands::kWrite);
-    const bool may_fare_otherwise = changes_functions || (step.command->has(commands::kBlocking) && writes(request)) || (touches_functions_ && name.starts_with("fcall")) ||
+    const bool may_fare_otherwise = changes_functions || (step.command->has(commands::kBlocking) && writes(request)) ||
+                                    (touches_functions_ && name.starts_with("fcall")) ||
                                     (touches_scripts_ && calls_by_hash(step));
     has_vague_uses_ = has_vague_uses_ || (is_vague && may_fare_otherwise);
     touches_functions_ = touches_functions_ || changes_functions;

@@ -17,7 +17,8 @@ size_t counted_bytes(View reply, const Outcome& outcome) {
 
 bool Withheld::take(uint32_t connection, uint64_t ticket, View reply, const Outcome& outcome, Outbox& outbox) {
   if (connection == 0) return false;  // no client's
-  // A command that blocks is alone on its connection, and tells its client nothing yet. Its next try follows the notice.
+  // A command that blocks is alone on its connection, and tells its client nothing yet. Its next try follows the
+  // notice.
   if (outcome.blocked) {
     outbox.add_signal(Kind::kPlace, detail_of(notice_for(outcome)));
     return false;

@@ -272,7 +272,7 @@ machine::Observer* Node::observer() {
 void Node::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   if (submitter_ == nullptr) return;
   if (!damaged_ && !disputed()) {
-    if (!outcome.bounced && copy_) answered_ = copy_->machine().state().version + 1;
+    if (!outcome.bounced) answered_ = std::max(answered_, outcome.version);
     return submitter_->on_applied(ticket, reply, outcome);
   }
   if (!outcome.withheld) submitter_->on_lost(ticket);

@@ -143,8 +143,9 @@ void function_restore(Call& call) {
   // All the old ones go first, since a function may have moved from one library to another.
   for (const Bytes& source : sources) {
     const Bytes name = script::Header::parse(script::Kind::kLibrary, source).library;
+    if (libraries.is_spared(name)) libraries.remove(name);
     if (libraries.remove(name) && !replace)
-      script::object_to_name(call.context(), fmt::format("ERR Library {} already exists", name));
+      script::turn_down(call.context(), fmt::format("ERR Library {} already exists", name));
   }
   for (const Bytes& source : sources) libraries.add(source, false);
   call.reply.ok();

@@ -29,10 +29,6 @@ void turn_down(keyspace::Context& context, View error) {
   refuse(error);
 }
 
-void object_to_name(keyspace::Context& context, View error) {
-  if (!context.has_room || context.must_lack) turn_down(context, error);
-}
-
 void replace_space(keyspace::Context& context, keyspace::Space& space) {
   context.txn.drop(space);
   keyspace::assign(context.txn, space, context.catalog.new_space(context.txn));

@@ -18,8 +18,6 @@ void run_with_flags(commands::Call& call, const Program& program, Invocation inv
 
 // Refuses for what the cluster has or lacks of scripts and functions. A replay then does so too (machine/precedent.h).
 [[noreturn]] void turn_down(keyspace::Context& context, View error);
-// For a name that is taken. A replay goes on, if the first run did, and replaces what a skip has left there.
-void object_to_name(keyspace::Context& context, View error);
 
 void replace_space(keyspace::Context& context, keyspace::Space& space);  // by an empty one
 void flush_space(commands::Call& call, View container, keyspace::Space& space);

@@ -33,6 +33,10 @@ void function_load(Call& call) {
 }
 
 void function_delete(Call& call) {
+  if (call.context().is_skipped) {
+    Libraries(call.scope).spare(call.args[2]);
+    return call.reply.ok();
+  }
   if (call.context().must_lack || !Libraries(call.scope).remove(call.args[2]))
     script::turn_down(call.context(), "ERR Library not found");
   call.reply.ok();
@@ -40,7 +44,10 @@ void function_delete(Call& call) {
 
 void function_flush(Call& call) {
   if (call.args.size() > 3) refuse(script::wrong_function_use(call.args));
-  script::flush_space(call, "FUNCTION", call.context().catalog.functions);
+  if (!call.context().is_skipped) return script::flush_space(call, "FUNCTION", call.context().catalog.functions);
+  Libraries libraries(call.scope);
+  for (const Library& library : libraries.all()) libraries.spare(library.name);
+  call.reply.ok();
 }
 
 void describe(const script::Function& function, resp::Reply& reply) {

@@ -11,6 +11,7 @@ namespace {
 // The first byte of a record's name.
 constexpr char kLibrary = 'l';   // then the library's name. The value is a Library
 constexpr char kFunction = 'f';  // then a function's name in lower case. The value is a Pointer and the library's name
+constexpr char kSpared = 's';    // then the name of a library that a skipped operation had removed
 
 struct Pointer {
   Digest digest;  // of the library's source
@@ -35,7 +36,8 @@ std::optional<Library> Libraries::in_record(View name, View value) {
 void Libraries::add(View source, bool replace) {
   commands::check_value_size(source.size());
   const Bytes name = Header::parse(Kind::kLibrary, source).library;
-  if (remove(name) && !replace) object_to_name(scope_.context, fmt::format("ERR Library '{}' already exists", name));
+  if (is_spared(name)) remove(name);
+  if (remove(name) && !replace) turn_down(scope_.context, fmt::format("ERR Library '{}' already exists", name));
   const Digest digest = Digest::of(source);
   const Program& program = scope_.scripts.compile(Kind::kLibrary, digest, source, Origin::kNew, scope_.context);
   Pointer pointer{digest, 0, static_cast<uint32_t>(source.size())};
@@ -44,8 +46,7 @@ void Libraries::add(View source, bool replace) {
     if (named.exists()) {
       const Bytes error = fmt::format("ERR Function {} already exists", function.name);
       const Bytes owner(named.value().substr(sizeof(Pointer)));
-      if (owner == name) refuse(error);  // twice in this library, in another case
-      object_to_name(scope_.context, error);
+      if (!is_spared(owner)) turn_down(scope_.context, error);
       remove(owner);
       named = record(kFunction, function.name);
     }
@@ -65,7 +66,16 @@ bool Libraries::remove(View name) {
   if (!library) return false;
   for (const Function& function : library->functions) record(kFunction, function.name).erase();
   found.erase();
+  if (is_spared(name)) record(kSpared, name).erase();
   return true;
+}
+
+void Libraries::spare(View name) {
+  if (record(kLibrary, name).exists()) record(kSpared, name).assign("1");
+}
+
+bool Libraries::is_spared(View name) {
+  return scope_.context.has_room && !scope_.context.must_lack && record(kSpared, name).exists();
 }
 
 std::vector<Library> Libraries::all() {

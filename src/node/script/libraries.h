@@ -18,6 +18,9 @@ class Libraries {
   explicit Libraries(commands::Scope& scope) : scope_(scope), txn_(scope.context.txn) {}
 
   void add(View source, bool replace);
+  // A library that a skipped operation had removed gives way, in that replay, to one that was loaded in its place.
+  void spare(View name);
+  bool is_spared(View name);
   bool remove(View name);
   std::vector<Library> all();  // by name
 

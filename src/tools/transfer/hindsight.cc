@@ -88,11 +88,6 @@ machine::Precedent::Fate Hindsight::fate_of(machine::OperationId operation_id, c
   return rehearsal_ || operation_id < first_skipped_ ? Fate::kOpen : noted_fate_of(attempt);
 }
 
-bool Hindsight::awaits(const script::Digest& digest, machine::OperationId /*operation_id*/,
-                       keyspace::Version version) const {
-  return calls_.awaits(digest, version);
-}
-
 void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) {
   if (!rehearsal_ || operation_id < first_skipped_ || outcome.bounced) return;
   const bool is_sure = rehearsal_->skipped.empty() || operation_id < *rehearsal_->skipped.begin();

@@ -28,8 +28,10 @@ class Hindsight final : public machine::Precedent {
 
  private:
   Fate fate_of(machine::OperationId operation_id, const Attempt& attempt) const override;
-  bool awaits(const script::Digest& digest, machine::OperationId operation_id,
-              keyspace::Version version) const override;
+  void visit_calls(machine::OperationId /*operation_id*/,
+                   Visitor<void(const machine::ScriptCalls&)> visit) const override {
+    visit(calls_);
+  }
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
   void doubt(machine::OperationId operation_id, View reason);
 

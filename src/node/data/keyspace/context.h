@@ -42,7 +42,8 @@ struct Context {
   bool full = false;           // the cluster is at its limit of stored data: commands that can add data are refused
   bool met_full = false;       // one was, so the whole operation is undone: its OOM promises no effect
   bool has_room = false;       // however much is stored, since it had when it first ran (machine/precedent.h)
-  bool keeps_scripts = false;  // through a SCRIPT FLUSH, which may not have taken effect then
+  bool keeps_scripts = false;  // through a SCRIPT FLUSH, since that replay has calls to come
+  bool is_skipped = false;     // so it only marks the libraries that it would remove
   bool lacked = false;         // the command was refused for its script or function, or for room in a share
   bool must_lack = false;      // as it did when it first ran
   // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
