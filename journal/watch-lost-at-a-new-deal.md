@@ -10,6 +10,8 @@ Redis Cluster has the same gap in a resharding. But Lockstep deals anew by itsel
 **Fix, in part.** Unless a node has gone, ioredis is told of a deal only after 2 s, by when earlier transactions are over. Meanwhile a lone `WATCH` of a key that has moved gets a true redirect, so that its transaction begins where it will end.
 With a node added every 6 s, 1 of 32,000 increments was lost, and with one every 3 s, 1 of 9,500. Neither was traced. The fetch for one deal can bring the next, and a connection that has not been recognised is not redirected.
 
+At first only the `WATCH` was redirected. A model that tried to break that sent a `GET` just behind it, which was answered here before the watch was set there: a new way to lose an update. What follows on that slot is now redirected too, as in Redis.
+
 | option | why not |
 | --- | --- |
 | answer such a `WATCH` with `MOVED` to the same node, as reads are | the library sends it there again at once, and the new map then arrives just before `EXEC` |

@@ -89,12 +89,18 @@ std::optional<Flow> send_for_new_map(Call& call) {
   return redirect(call, call.clients.slot_map.own_address(call.session.strict_port));
 }
 
-// A library sends a pipeline again for one MOVED, so this is only for a WATCH with nothing behind it.
+// A library sends a pipeline again for one MOVED, so this is only for a WATCH with nothing behind it yet, and then for
+// what follows it on that slot.
 std::optional<Flow> send_watch_to_owner(Call& call) {
-  if (call.command->name != "watch" || call.session.transaction || call.more_has_arrived()) return std::nullopt;
-  const std::optional<Bytes> owner = call.clients.slot_map.address_to_watch_at(call.session);
+  SlotUse* use = call.session.slot_use.get();
+  if (use == nullptr) return std::nullopt;
+  const SlotMap& map = call.clients.slot_map;
+  const bool follows = use->follows_redirect(call.clients.coarse_now());
+  if (!follows && (call.command->name != "watch" || call.session.transaction || call.more_has_arrived()))
+    return std::nullopt;
+  const std::optional<Bytes> owner = map.address_to_watch_at(call.session);
   if (!owner || call.connection.read_refusal()) return std::nullopt;
-  if (!call.session.slot_use->may_redirect(call.clients.slot_map.deal_number())) return std::nullopt;
+  if (!follows && !use->may_redirect(map.deal_number(), call.clients.coarse_now())) return std::nullopt;
   return redirect(call, *owner);
 }
 

@@ -167,8 +167,11 @@ TEST_F(ClusterMode, IoredisIsToldOfMovedSlotsOnlyOnceEarlierWatchesAreOverAndLat
   EXPECT_EQ(client("UNWATCH"), "OK");
   front_.node(2).condition = feed::NodeState::kServing;
   EXPECT_EQ(read_for(1500ms, client, {own_keys_[0]}), 0);
-  EXPECT_EQ(client("WATCH " + key), fmt::format("-MOVED {} servers:6002", slot_of(key)));
   EXPECT_EQ(client(fmt::format("WATCH {0}; MULTI; GET {0}; EXEC", key)), "OK; OK; QUEUED; [nil]");
+  const Bytes moved = fmt::format("-MOVED {} servers:6002", slot_of(key));
+  EXPECT_EQ(client("WATCH " + key), moved);
+  EXPECT_EQ(client(fmt::format("GET {}; GET {}", key, own_keys_[0])), moved + "; nil") << "or it would pass the WATCH";
+  EXPECT_THAT(client(fmt::format("MULTI; INCR {}; EXEC", key)), StartsWith("OK; " + moved + "; -EXECABORT"));
   EXPECT_EQ(plain("WATCH " + key), "OK");
   EXPECT_EQ(read_for(2s, client, own_keys_), 1);
 }

@@ -13,6 +13,7 @@ constexpr size_t kSlotsNeededOfHalf = 128;
 constexpr size_t kMostBuckets = kBuckets * 3 / 4;
 constexpr uint8_t kTimesToldMax = 8;
 constexpr uint8_t kRedirectsMax = 4;
+constexpr Duration kRedirectSpan = 5s;
 
 }  // namespace
 
@@ -52,11 +53,17 @@ void SlotUse::on_told(uint64_t deal_number, Instant now) {
   batch_writes_ = false;
 }
 
-bool SlotUse::may_redirect(uint64_t deal_number) {
+bool SlotUse::may_redirect(uint64_t deal_number, Instant now) {
   if (std::exchange(redirected_in_, deal_number) != deal_number) redirects_ = 0;
   if (redirects_ == kRedirectsMax) return false;
   ++redirects_;
+  redirected_slot_ = routed_by.value_or(0);
+  redirected_at_ = now;
   return true;
+}
+
+bool SlotUse::follows_redirect(Instant now) const {
+  return redirects_ > 0 && routed_by == redirected_slot_ && now < redirected_at_ + kRedirectSpan;
 }
 
 bool SlotUse::may_answer_moved(bool writes, bool ends_input) {

@@ -26,7 +26,10 @@ class SlotUse {
   // Whether its map may be older than that deal. `astray`: it has just sent a key of another node.
   bool may_have_old_map(uint64_t deal_number, bool astray, Instant now) const;
   void on_told(uint64_t deal_number, Instant now);
-  bool may_redirect(uint64_t deal_number);  // to another node. A few times for each deal, in case it follows none
+  // Of the latest command, to another node. A few times for each deal, in case it follows none.
+  bool may_redirect(uint64_t deal_number, Instant now);
+  // The latest command is of that slot, and may have been sent before its client knew. It must not pass.
+  bool follows_redirect(Instant now) const;
 
   // Libraries resend a pipeline for one MOVED, so that is kept away from writes: it may answer only a read that ends
   // the input, when neither the requests that came with it nor the batch before them held a write.
@@ -45,6 +48,8 @@ class SlotUse {
   bool batch_writes_ = false;
   uint8_t times_told_ = 0;
   uint8_t redirects_ = 0;
+  uint16_t redirected_slot_ = 0;
+  Instant redirected_at_;
   uint64_t redirected_in_ = 0;  // a deal
   uint64_t deal_number_ = 0;    // that it knows of, or was told to ask for
   std::optional<Instant> told_at_;
