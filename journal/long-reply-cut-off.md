@@ -65,10 +65,12 @@ A checkpoint ended with its store. So a reply with no room in the spool was cut 
 *Wrong guess: the files cannot be kept, because the fetch opens a store of its own.* A store already knows how to keep tables for a snapshot: it counts them, does not write over them, puts off merges that would free nothing,
 and says when it is short of disk. It only had to learn of the earlier store's. A closing store notes its tables, weakly. The next one opens those that are still read, and shares their indexes, so a table is *lent* for
 as long as its index has another owner, and no index is in memory twice. The long reads now belong to the node, not to one copy, so the limits on checkpoints, the brake and giving way hold across a replacement as they do without one.
-The wait is gone.
+
+We first dropped the wait altogether. A model that tried to break that filled 41% of the disk and replaced all of it: the fetch was short of room at once, and a client at 35 MB a second, whose reply the wait had saved, was closed after 0.7 s.
+So the same bounds now apply to the fetch's wait for room, and only to that.
 
 A copy that is damaged or outvoted still takes its replies along, as does a store that has to be emptied. Their bytes may be wrong, or gone.
 
-**Tests.** `ThreeNodesAndAHugeReply.*`, `RunStore.KeepsAndCountsTheTablesThatAClosedOneHasLent`, and `test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy`.
+**Tests.** `ThreeNodesAndAHugeReply.*`, `AHugeReplyOnASmallDisk.*`, `RunStore.KeepsAndCountsTheTablesThatAClosedOneHasLent`, and `test_a_reply_larger_than_the_spool_outlasts_its_nodes_copy`.
 
-**Cost.** A second descriptor for each lent table. A fetch shares the disk with the old checkpoint until the reply ends, or until it has to wait for room, at which the client is closed.
+**Cost.** A second descriptor for each lent table. A fetch shares the disk with the old checkpoint until the reply ends, or until it has waited that long for room, at which the client is closed. A node cannot both keep the old data and take the new on a disk that does not hold the two.

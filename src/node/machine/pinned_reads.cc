@@ -22,6 +22,9 @@ constexpr size_t kRestingKeysMax = 64;
 constexpr uint64_t kFrozenCopiesMax = 4;
 constexpr uint64_t kMemoryBytesPerFrozenCopy = 32 * kMiB;
 constexpr size_t kFrozenCacheShare = 32;
+constexpr Duration kPatienceMin = 3s;  // and a second for each so many bytes stored
+constexpr uint64_t kPatienceBytesPerSecond = 32 * kMiB;
+constexpr Duration kStandstillMax = 2s;
 
 // Most reads want only the keys that they name, and then writes to other keys need keep nothing for them.
 void rest_on_keys(cache::Version& version, const Request& request, const keyspace::Catalog& catalog) {
@@ -113,6 +116,7 @@ class PinnedReads::Read final : public ReadHold {
       reply_.clear();
       if (reply_.capacity() >= kLightBytes) reply_.shrink_to_fit();
       has_sent_ = true;
+      if (outlasts_source) reads_->moved_at_ = reads_->env_.loop.now();
       progress_ = Progress::kWaiting;
       reads_->schedule(*this);
     }
@@ -298,6 +302,9 @@ void PinnedReads::attach(Source source) {
 void PinnedReads::detach() {
   abandon_if([](const Read& read) { return !read.is_in_mid_reply(); });
   for (Place& place : all_) place.read->outlasts_source = true;
+  moved_at_ = env_.loop.now();
+  patient_until_ =
+      moved_at_ + kPatienceMin + 1s * static_cast<int64_t>(source_->cache.stored_bytes() / kPatienceBytesPerSecond);
   idle_lanes_.clear();
   freezing_ = false;
   source_.reset();
@@ -362,6 +369,14 @@ void PinnedReads::on_frozen(std::shared_ptr<const store::Snapshot> snapshot, boo
 
 void PinnedReads::give_up_checkpoints() {
   abandon_if([](const Read& read) { return read.is_frozen(); });
+}
+
+bool PinnedReads::are_worth_waiting_for() const {
+  const auto holds_old_files = [](const Place& place) {
+    return place.read->outlasts_source && place.read->is_frozen();
+  };
+  return std::ranges::any_of(all_, holds_old_files) &&
+         env_.loop.now() < std::min(patient_until_, moved_at_ + kStandstillMax);
 }
 
 PinnedReads::Progress PinnedReads::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {

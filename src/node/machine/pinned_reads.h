@@ -57,6 +57,9 @@ class PinnedReads {
   void on_frozen(std::shared_ptr<const store::Snapshot> snapshot, bool (*allocated_much)());
   bool holds_checkpoints() const { return frozen_copies() > 0; }
   void give_up_checkpoints();
+  // Whether a node that does not serve should rather wait for the disk space of replies from an earlier copy. While
+  // they move they get a time that grows with the data, as that of a catch-up does.
+  bool are_worth_waiting_for() const;
   uint64_t frozen_steps() const { return frozen_steps_; }  // counts the headway of the reads that hold them
 
   uint64_t begun() const { return begun_; }
@@ -95,6 +98,8 @@ class PinnedReads {
   bool freezing_ = false;
   std::vector<std::weak_ptr<FrozenCopy>> frozen_;
   uint64_t frozen_steps_ = 0;
+  Instant moved_at_;  // a part has left, or a source has gone
+  Instant patient_until_;
   size_t turns_ = 0;
   size_t lanes_in_use_ = 0;
   std::vector<std::unique_ptr<Lane>> idle_lanes_;

@@ -6,6 +6,7 @@
 #include "common/base/logging.h"
 #include "node/machine/behaviour.h"
 #include "sim/cluster/connection.h"
+#include "sim/cluster/new_node.h"
 #include "testing/recorder.h"
 #include "testing/store_driver.h"
 
@@ -287,9 +288,13 @@ class ThreeNodesAndAHugeReply : public ThreeNodes {
 
   void SetUp() override {
     ThreeNodes::SetUp();
+    begin_reply_at(0);
+  }
+  void begin_reply_at(size_t node) {
     const std::vector<Bytes> values = rewrite();
-    get(0, "0");
-    reader.emplace(cluster.clients().network.connect(cluster.client_address(0)));
+    world.run_for(5s);  // for merges
+    get(node, "0");
+    reader.emplace(cluster.clients().network.connect(cluster.client_address(node)));
     Bytes& request = reader->socket->output() = "MGET";
     for (size_t index = 0; index < kValues; ++index) {
       request += fmt::format(" {}", index % kKeys);
@@ -365,6 +370,32 @@ TEST_F(ThreeNodesAndAHugeReply, DamageToTheFilesOfAnEarlierCopyEndsOnlyTheReply)
   EXPECT_FALSE(arrives_whole());
   member.machine.disk().fail_reads(false);
   EXPECT_TRUE(heals());
+}
+
+// Its node's disk cannot hold the reply's data beside the new, and its fetch has come to wait for room.
+class AHugeReplyOnASmallDisk : public ThreeNodesAndAHugeReply {
+ protected:
+  void SetUp() override {
+    ThreeNodes::SetUp();  // NOLINT(bugprone-parent-virtual-call): the reply is another node's
+    sim::Member& member = sim::add_node(cluster, 64 * kMiB, 25 * kMiB / 2);
+    ASSERT_TRUE(heals());
+    begin_reply_at(3);
+    member.pause();
+    for (int round = 0; round < 4; ++round) rewrite();
+    member.resume();
+    ASSERT_TRUE(world.run_until([&] { return member.figure("snapshot_bytes_received") > 0; }, 5s));
+    world.run_for(1s);
+  }
+};
+
+TEST_F(AHugeReplyOnASmallDisk, IsWaitedForWhileItMoves) {
+  EXPECT_TRUE(arrives_whole());
+  EXPECT_TRUE(heals());
+}
+
+TEST_F(AHugeReplyOnASmallDisk, DoesNotKeepItsNodeFromCatchingUp) {
+  EXPECT_TRUE(heals());
+  EXPECT_FALSE(arrives_whole());
 }
 
 TEST_F(ThreeNodes, OneTurnsToAnotherPeerWhenItsDonorsDiskHangs) {

@@ -36,7 +36,10 @@ void Node::fit_disk() {
     copy_->donor().hang_up();
     abandon_dump("the node is short of disk");
   }
-  if (usage && usage->short_of_disk) long_reads_->give_up_checkpoints();
+  if (usage && usage->short_of_disk &&
+      (announced_state_ == feed::NodeState::kServing || !long_reads_->are_worth_waiting_for())) {
+    long_reads_->give_up_checkpoints();
+  }
 
   const std::shared_ptr<machine::Dump> dump = dump_.lock();
   if (copy_ && (copy_->donor().is_giving() || (dump && dump->holds_snapshot()) || long_reads_->holds_checkpoints())) {
