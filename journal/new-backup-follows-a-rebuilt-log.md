@@ -9,3 +9,5 @@ The log turns away a reader whose last entry it does not hold, and a resumed bac
 It now reads the entry before its first too. A sibling is closed with it: a snapshot can be ahead of the entries read so far, or come from a node of the other history. Its own stamp is now compared with the entry at that position, whichever of the two arrives first.
 
 Test: `test_a_new_backup_of_an_idle_log_does_not_follow_it_into_another_history` in `tests/test_backup.py`; the sibling has none. A new backup of an idle log can take half a second longer.
+
+Found in review (by a model, by reading): if the rebuilt log was still shorter than such a snapshot when the backup was stopped, the comparison never came, and it ended with 0. It now has to read as far as its snapshot. That has no test either, as the log must be lost in the half second by which a reader lags.

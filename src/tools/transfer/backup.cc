@@ -199,7 +199,7 @@ void run_backup(Origin origin, const Bytes& directory, bool follow) {
       recorder.record_for(kBetweenCommits);
       archive.check_presence(snapshot_files);
     }
-    recorder.reach(origin.head().commit);
+    recorder.reach(std::max(origin.head().commit, archive.snapshot().position));  // a rebuilt log may be shorter
   }
   fmt::print("{} can restore {}\n", directory, archive.describe());
 }
