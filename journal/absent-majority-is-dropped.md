@@ -16,6 +16,10 @@ No operator had acted, and only a minority of the disks was lost.
 
 So a cluster still shrinks by itself in steps: once two of five have been dropped it is a cluster of three, and two disks are its majority.
 
-**Test.** `Reach.AnAbsentMajorityIsDroppedOnlyByAnOperator`.
+**The fix bred a bug**, found by a tester who tried to break it (a model). A node that returns at a new address leaves its seat behind. After four such moves in five minutes, three nodes were a minority of seven seats, which were never dropped, and
+the log filled. Now, while most seats are silent, each node that the leader has seen arrive stands in for one that fell silent before it joined, 10 s later. The cluster does not shrink by that. Knowing a moved directory by its label would have missed
+nodes that return empty. A new leader knows of no earlier arrivals, so many moves between quick changes of leader can still need `remove-node`.
+
+**Tests.** `Reach.AnAbsentMajorityIsDroppedOnlyByAnOperator` and `Reach.TheSeatsThatNodesLeaveForNewAddressesAreDroppedHoweverMany`.
 
 **Cost.** Whoever shuts down more than half of the nodes at once and for good must run `remove-node`, or writes are refused once the log is full.

@@ -9,7 +9,9 @@ namespace {
 
 constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kTrimmingPause = 1s;
+constexpr Duration kSucceededAfter = 10s;
 constexpr size_t kCopiesMin = 2;
+constexpr size_t kArrivalsMax = 4096;
 
 // Of a disk with that room, what leaves enough for the writes that are on their way when the log closes.
 uint64_t usable(uint64_t room) { return room - std::min<uint64_t>(room / 2, 32 * kMiB); }
@@ -105,7 +107,10 @@ void MemberManager::note_holders() {
     if (const feed::Vitals* vitals = believed(seat)) core_.set_shown(vitals->seen.position);
     if (!has_held_copy(seat)) continue;
     holders_.insert(seat.incarnation);
-    if (!seat.holder) counted.addresses.push_back(address);
+    if (seat.holder) continue;
+    counted.addresses.push_back(address);
+    arrivals_.insert(seat.incarnation);
+    if (arrivals_.size() > kArrivalsMax) arrivals_.erase(arrivals_.begin());
   }
   if (!counted.addresses.empty()) {
     uncommitted_.push_back({newcomers_round_.value_or(leader().request_round(false)), leader().append(counted)});
@@ -197,21 +202,37 @@ bool MemberManager::hears_half_of_holders() const {
   return lead >= 0;
 }
 
+// A node that returns at a new address leaves its seat behind, and those could come to outnumber the nodes. Each node
+// that has arrived stands in for one that had fallen silent before, so the cluster does not shrink by this.
+void MemberManager::drop_succeeded(const raft::Address& address, Position last_seen) {
+  const auto successor = arrivals_.upper_bound(last_seen);
+  if (successor == arrivals_.end() || !check_removal(address).ok()) return;
+  arrivals_.erase(successor);
+  log_info("dropping the data node {}, which is absent, for one that has joined since", address);
+  leader().append(raft::Remove{address});
+}
+
 void MemberManager::drop_absent() {
   std::map<feed::Incarnation, Instant> unheard;
   std::vector<raft::Address> absent;
+  std::optional<std::pair<Position, raft::Address>> first_silent;  // of the holders, with the last entry that it saw
   for (const auto& [address, seat] : core_.log().latest().seats) {
     Instant heard = now();
+    Position seen = seat.incarnation;
     if (const Census::Word* word = census_.find(seat)) {
       heard = std::max(word->at, began_);
+      seen = std::max(seen, word->vitals.seen.position);
     } else {
       heard = unheard[seat.incarnation] = unheard_since_.try_emplace(seat.incarnation, now()).first->second;
     }
     if (now() - heard > options_.drop_absent_after) absent.push_back(address);
+    if (seat.holder && now() - heard > kSucceededAfter && (!first_silent || seen < first_silent->first))
+      first_silent = {seen, address};
   }
   unheard_since_ = std::move(unheard);
-  if (!absent.empty() && !hears_half_of_holders()) {
+  if (!hears_half_of_holders()) {
     std::erase_if(absent, [&](View address) { return has_held_copy(*core_.log().latest().find_seat(address)); });
+    if (first_silent) drop_succeeded(first_silent->second, first_silent->first);
   }
   for (const raft::Address& address : absent) {
     if (!check_removal(address).ok()) break;

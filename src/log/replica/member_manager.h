@@ -43,6 +43,7 @@ class MemberManager {
   void admit();
   void note_holders();
   bool hears_half_of_holders() const;
+  void drop_succeeded(const raft::Address& address, Position last_seen);
   void drop_absent();
   void find_trimmable();
   void watch_space();
@@ -58,6 +59,7 @@ class MemberManager {
   Instant removal_asked_at_;
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   std::map<feed::Incarnation, Instant> unheard_since_;
+  std::set<feed::Incarnation> arrivals_;  // became holders in this term, and have not stood in for another
   feed::Outlook outlook_;
 
   struct Counting {

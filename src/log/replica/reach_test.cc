@@ -29,7 +29,7 @@ TEST_P(Reach, AnAbsentMajorityIsDroppedOnlyByAnOperator) {
   world().run_for(1s);
   for (const size_t i : {2, 3, 4}) cluster().node_machine(i).kill();
   const Position absent_from = cluster().standing(leader())->commit;
-  world().run_for(7s);
+  world().run_for(12s);
   write_megabytes(20);
   EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 5);
   EXPECT_LE(cluster().standing(leader())->first, absent_from + 1);
@@ -37,6 +37,18 @@ TEST_P(Reach, AnAbsentMajorityIsDroppedOnlyByAnOperator) {
   EXPECT_EQ(cluster().command(RemoveNode{"node4:7000"}), Status());
   world().run_for(1s);
   EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 2);
+}
+
+TEST_P(Reach, TheSeatsThatNodesLeaveForNewAddressesAreDroppedHoweverMany) {
+  begin({.drop_absent_after = 30s});
+  for (size_t moving = 2; moving < 7; ++moving) {
+    world().run_for(500ms);
+    cluster().node_machine(moving).kill();
+    cluster().add_node();
+    ASSERT_TRUE(cluster().settles_within(5s));
+  }
+  world().run_for(33s);
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 3);
 }
 
 TEST_P(Reach, AFarNodeJoinsPastTheLogsStartAndStaysInPlace) {
