@@ -99,18 +99,19 @@ void LogClock::begin_leading(const std::vector<Address>& replicas) {
 
 // A machine that comes back with its clock behind its own log is plainly the wrong one. Where it is needed for a
 // majority, the others set the time. An older word may be that of a replica which has died, and makes no majority.
+// Only wall clocks count: a reckoning may come from a leader that was repeating its last time.
 void LogClock::pass_over_stopped_clock(const std::vector<Address>& replicas) {
   Times sound;
   size_t behind = 0;
   size_t fresh = 0;  // of the sound
-  const auto count = [&](UnixMs reached, UnixMs floor, Instant heard) {
-    if (reached < floor - (kDisagreementMax / 1ms)) return void(++behind);
-    sound.push_back(reached);
+  const auto count = [&](UnixMs wall, UnixMs floor, Instant heard) {
+    if (wall < floor - (kDisagreementMax / 1ms)) return void(++behind);
+    sound.push_back(wall);
     fresh += now_.steady - heard <= kFreshFor ? 1 : 0;
   };
-  count(std::max(now_.wall, reckoned()), floor_, now_.steady);
+  count(now_.wall, floor_, now_.steady);
   for (const Address& replica : replicas) {
-    if (const Witness* other = witness(replica)) count(other->reached(), other->floor, other->heard);
+    if (const Witness* other = witness(replica)) count(other->wall, other->floor, other->heard);
   }
   const size_t others = majority_of(replicas.size()) - 1;
   if (behind != 1 || others == 0 || fresh > others) return;

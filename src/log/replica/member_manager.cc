@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kTrimmingPause = 1s;
+constexpr Duration kRemovalRememberedFor = 5s;
 constexpr Duration kSucceededAfter = 10s;
 constexpr size_t kCopiesMin = 2;
 constexpr size_t kArrivalsMax = 4096;
@@ -181,8 +182,11 @@ Status MemberManager::check_removal(View address, Instant heard_since) {
 }
 
 Status MemberManager::prepare_removal(View address) {
-  if (now() >= trimming_paused_until_) removal_asked_at_ = now();
-  Status verdict = check_removal(address, removal_asked_at_);
+  std::erase_if(removals_, [&](const auto& asked) { return now() - asked.second.last > kRemovalRememberedFor; });
+  const auto asked = removals_.try_emplace(raft::Address(address), Asked{.first = now()}).first;
+  asked->second.last = now();
+  Status verdict = check_removal(address, asked->second.first);
+  if (!absl::IsUnavailable(verdict)) removals_.erase(asked);
   if (absl::IsUnavailable(verdict)) trimming_paused_until_ = now() + kTrimmingPause;
   return verdict;
 }

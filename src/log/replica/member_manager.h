@@ -56,7 +56,11 @@ class MemberManager {
   Instant began_;
   Instant review_at_;
   Instant trimming_paused_until_;
-  Instant removal_asked_at_;
+  struct Asked {
+    Instant first;
+    Instant last;
+  };
+  std::map<raft::Address, Asked> removals_;
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   std::map<feed::Incarnation, Instant> unheard_since_;
   std::set<feed::Incarnation> arrivals_;  // became holders in this term, and have not stood in for another

@@ -403,6 +403,15 @@ TEST_P(Story, ANodeThatHasJustDiedDoesNotCountAsOneThatStays) {
   EXPECT_THAT(message_of(cluster().command(RemoveNode{"node2:7000"})), HasSubstr("at least 2"));
 }
 
+TEST_P(Story, NorJustAfterAnotherWasRemoved) {
+  begin({.nodes = 4});
+  world().run_for(1s);
+  ASSERT_EQ(cluster().command(RemoveNode{"node3:7000"}), Status());
+  cluster().node_machine(1).kill();
+  world().run_for(100ms);
+  EXPECT_THAT(message_of(cluster().command(RemoveNode{"node2:7000"})), HasSubstr("at least 2"));
+}
+
 TEST_P(Story, AnOperatorRemovesNodes) {
   begin();
   world().run_for(1s);

@@ -97,6 +97,20 @@ TEST_P(Time, AClockBehindItsLogIsPassedOverThoughTheThirdHasOnlyJustDied) {
   }
 }
 
+TEST_P(Time, AlsoIfItReturnsWhileItsLeaderStillRepeatsTheLastTime) {
+  begin();
+  const size_t first = leader();
+  replica(first + 1).kill();
+  for (int restart = 0; restart < 5; ++restart) {
+    replica(first + 2).kill();
+    world().run_for(400ms);
+    replica(first + 2).loop().set_wall_error(-5min);
+    replica(first + 2).start();
+    world().run_for(2500ms);
+  }
+  expect_service_on_time();
+}
+
 TEST_P(Time, TwoClocksThatDriftApartStampNothingWrongAndKeepLeases) {
   for (const size_t slow : {0, 1}) {
     begin();
