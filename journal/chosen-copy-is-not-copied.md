@@ -10,7 +10,8 @@ By reading, the manual's way past an entry that crashes only some nodes had the 
 
 **Fix.**
 - The manual and the node's message now say to replace the other directories by copies of the chosen one, which works in whatever order they start.
-  The manual also puts `inspect` after the deletion of `node`, before which it calls every disputed copy damaged.
+  The manual also puts `inspect` after the deletion of `node`, before which it calls every disputed copy damaged. Another tester (a model) found that `inspect` then no longer
+  knew the directory for a node's. It now goes by `store` too (`test_inspect_checks_a_copy_whose_file_node_was_deleted_to_choose_it`).
 - A node that starts empty and, applying the log, meets two findings of one audit that differ, copies a peer before it serves. If none offers within 4 s it goes on from the log, as it must when all disks are lost.
 - A crash leaves no such sign in the log. There the manual has the node start with an empty file `node`: it then doubts its directory, and asks its peers first.
 
@@ -21,4 +22,5 @@ By reading, the manual's way past an entry that crashes only some nodes had the 
 
 **Not taken.** Having every empty node prefer a peer. It would have to wait for one that may not have started yet, a cluster's first nodes have none, and the tests that empty a node to check a replay would check nothing.
 
-**Left.** A node that starts empty while no peer serves, or is restarted before it has caught up, still goes by the log, until the next audit.
+**Left.** A node that starts empty while no peer serves, or is restarted before it has caught up, still goes by the log, until the next audit
+(`TwoNodes.KnownFaultOneThatStartsEmptyWhileTheChosenCopyIsAwayGoesByTheLog`).

@@ -20,3 +20,10 @@ def test_inspect_names_a_damaged_table_and_changes_nothing(cluster):
     damaged = lockstep("inspect", "--dir", node.directory)
     assert damaged.returncode == 1 and f"{table.name} is damaged at byte 0" in damaged.stdout
     assert table.read_bytes() == contents
+
+
+def test_inspect_checks_a_copy_whose_file_node_was_deleted_to_choose_it(make_cluster):
+    node = make_cluster(logs=1, nodes=1).nodes[0]
+    node.stop()
+    (node.directory / "node").unlink()
+    assert "checkpoint: position" in lockstep("inspect", "--dir", node.directory, check=True).stdout

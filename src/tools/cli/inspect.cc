@@ -42,7 +42,8 @@ class Inspect final : public Verb {
       return transfer::Errand::run(system, [&](transfer::Errand& errand) { check_backup(errand, directory_); });
     }
     RETURN_IF_ERROR(disk.lock_directory(directory_));
-    return of_node ? inspect_node(disk) : inspect_replica(disk);
+    const bool has_store = std::ranges::binary_search(*names, View("store"));  // `node` is deleted to choose a copy
+    return of_node || has_store ? inspect_node(disk) : inspect_replica(disk);
   }
 
   Status inspect_replica(io::Disk& disk) const {
