@@ -122,7 +122,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void replace_copy();
   bool replays();
   void watch_replay();
-  void cut_replay_short(Position checkpointed_by_half);
+  void cut_replay_short(Position checkpointed_by_most);
   bool gives_up_replay();
   void begin_replacement(Position commit);
   void on_sought(Seeker::Result result);

@@ -98,8 +98,8 @@ void Node::watch_replay() {
                      log_->replicas());
 }
 
-void Node::cut_replay_short(Position checkpointed_by_half) {
-  if (!replays() || checkpointed_by_half <= applied()) return;
+void Node::cut_replay_short(Position checkpointed_by_most) {
+  if (!replays() || checkpointed_by_most <= applied()) return;
   log_info("applying the log from position {} would take long, so this node copies a peer", applied());
   copy_optional_ = true;
   soon(&Node::replace_copy);

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kCopyTimeMin = 4s;
 constexpr uint64_t kCopyBytesPerSecond = 64 * kMiB;
 
-Position checkpointed_by_half(const log::Standing& leader) {
+Position checkpointed_by_most(const log::Standing& leader) {
   std::vector<Position> checkpoints;
   for (const log::NodeStanding& node : leader.nodes) {
     const bool serves = node.vitals && node.vitals->report.state == feed::NodeState::kServing &&
@@ -16,7 +16,7 @@ Position checkpointed_by_half(const log::Standing& leader) {
     if (node.holder) checkpoints.push_back(serves ? node.vitals->report.checkpointed : 0);
   }
   std::ranges::sort(checkpoints, std::greater());
-  return checkpoints.empty() ? 0 : checkpoints[(checkpoints.size() - 1) / 2];
+  return checkpoints.empty() ? 0 : checkpoints[checkpoints.size() / 2];
 }
 
 }  // namespace
@@ -31,7 +31,7 @@ void SlowReplay::watch(const Progress& progress, const std::vector<Bytes>& repli
   if (!slow || std::exchange(asking_, true)) return;
   admin_.emplace(loop_, endpoint_, replicas).survey([this](const log::Survey& survey) {
     asking_ = false;
-    if (const log::Standing* leader = log::leader_in(survey)) on_slow_(checkpointed_by_half(*leader));
+    if (const log::Standing* leader = log::leader_in(survey)) on_slow_(checkpointed_by_most(*leader));
   });
 }
 

@@ -2,7 +2,7 @@
 //
 // What a replay costs is known only by trying. So it gets as long as a copy would take, and goes on if it has then come
 // a third of the way. The node's own checkpoint may be one that trimming has counted on, so it is given up only if
-// half of the nodes serve and have later ones.
+// a majority of the nodes serves and has later ones.
 #pragma once
 
 #include "log/replica/admin.h"
@@ -17,7 +17,7 @@ class SlowReplay {
     uint64_t stored_bytes = 0;
   };
 
-  // `on_slow` gets the position that half of the nodes have checkpointed.
+  // `on_slow` gets the position that such a majority has checkpointed.
   SlowReplay(io::Loop& loop, wire::Endpoint& endpoint, Callback<void(Position)> on_slow)
       : loop_(loop), endpoint_(endpoint), on_slow_(std::move(on_slow)) {}
 

@@ -67,6 +67,17 @@ TEST_F(LongHistory, ButNotIfThatWouldLeaveTheDataOnAMinority) {
   expect_service_within(5min, 0);
 }
 
+TEST_F(LongHistory, NorOnOneDiskOfTwo) {
+  cluster.node(1).crash(false);
+  std::optional<Status> removed;
+  cluster.admin().command(
+      log::RemoveNode{sim::Cluster::peer_address("node1"), true}, [](View /*progress*/) {},
+      [&](const Status& status) { removed = status; });
+  ASSERT_TRUE(world.run_until([&] { return removed == Status(); }, 10s));
+  late().start();
+  expect_service_within(5min, 0);
+}
+
 TEST_F(LongHistory, ItGoesOnWithItsOwnCopyIfThePeersGoMeanwhile) {
   late().start();
   ASSERT_TRUE(world.run_until([&] { return late().node()->applied() > 0; }, 2s));
