@@ -219,7 +219,7 @@ void MemberManager::drop_succeeded(const raft::Address& address, Position last_s
 void MemberManager::drop_absent() {
   std::map<feed::Incarnation, Instant> unheard;
   std::vector<raft::Address> absent;
-  std::optional<std::pair<Position, raft::Address>> first_silent;  // of the holders, with the last entry that it saw
+  std::map<Position, raft::Address> silent;  // holders, by the last entry that each saw
   for (const auto& [address, seat] : core_.log().latest().seats) {
     Instant heard = now();
     Position seen = seat.incarnation;
@@ -230,13 +230,12 @@ void MemberManager::drop_absent() {
       heard = unheard[seat.incarnation] = unheard_since_.try_emplace(seat.incarnation, now()).first->second;
     }
     if (now() - heard > options_.drop_absent_after) absent.push_back(address);
-    if (seat.holder && now() - heard > kSucceededAfter && (!first_silent || seen < first_silent->first))
-      first_silent = {seen, address};
+    if (seat.holder && now() - heard > kSucceededAfter) silent.try_emplace(seen, address);
   }
   unheard_since_ = std::move(unheard);
   if (!hears_half_of_holders()) {
     std::erase_if(absent, [&](View address) { return has_held_copy(*core_.log().latest().find_seat(address)); });
-    if (first_silent) drop_succeeded(first_silent->second, first_silent->first);
+    if (!silent.empty()) drop_succeeded(silent.begin()->second, silent.begin()->first);
   }
   for (const raft::Address& address : absent) {
     if (!check_removal(address).ok()) break;
