@@ -18,7 +18,7 @@ At first only the `WATCH` was redirected. A model that tried to break that sent 
 | hold back the deal until no watch is open | on a busy cluster one always is |
 | announce such watches through the log, and fail unwatched transactions on their keys | nothing links a client's connections to two nodes, so other clients' plain transactions would get nil |
 
-**Test.** `ClusterMode.IoredisIsToldOfMovedSlotsOnlyOnceEarlierWatchesAreOverAndLaterOnesGoToTheNewNode`. The older test that a client is told at once now names another library.
+**Test.** `ClusterMode.IoredisIsToldOfMovedSlotsOnlyOnceEarlierWatchesAreOverAndLaterOnesGoToTheNewNode`. `KnownFaultAWatchInAPipelineStaysAtTheOldNodeAndAnUpdateIsLost` shows a part that is left. The older test that a client is told at once now names another library.
 
 **Cost.** ioredis uses a new or returning node, or eases a strained one, 2 s later.
 

@@ -288,11 +288,9 @@ class ThreeNodesAndAHugeReply : public ThreeNodes {
 
   void SetUp() override {
     ThreeNodes::SetUp();
-    begin_reply_at(0);
+    begin_reply_at(0, rewrite());
   }
-  void begin_reply_at(size_t node) {
-    const std::vector<Bytes> values = rewrite();
-    world.run_for(5s);  // for merges
+  void begin_reply_at(size_t node, const std::vector<Bytes>& values) {
     get(node, "0");
     reader.emplace(cluster.clients().network.connect(cluster.client_address(node)));
     Bytes& request = reader->socket->output() = "MGET";
@@ -379,7 +377,9 @@ class AHugeReplyOnASmallDisk : public ThreeNodesAndAHugeReply {
     ThreeNodes::SetUp();  // NOLINT(bugprone-parent-virtual-call): the reply is another node's
     sim::Member& member = sim::add_node(cluster, 64 * kMiB, 25 * kMiB / 2);
     ASSERT_TRUE(heals());
-    begin_reply_at(3);
+    const std::vector<Bytes> values = rewrite();
+    world.run_for(5s);  // for merges, or the node would have too little room to begin it
+    begin_reply_at(3, values);
     member.pause();
     for (int round = 0; round < 4; ++round) rewrite();
     member.resume();

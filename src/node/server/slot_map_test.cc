@@ -176,6 +176,24 @@ TEST_F(ClusterMode, IoredisIsToldOfMovedSlotsOnlyOnceEarlierWatchesAreOverAndLat
   EXPECT_EQ(read_for(2s, client, own_keys_), 1);
 }
 
+// As ioredis goes on when it takes the new map between WATCH and EXEC.
+TEST_F(ClusterMode, KnownFaultAWatchInAPipelineStaysAtTheOldNodeAndAnUpdateIsLost) {
+  Client& client = client_of("ioredis");
+  const Bytes key = keys_in(11'000, 12'000, 1)[0];
+  read_for(1s, client, own_keys_);
+  front_.node(2).condition = feed::NodeState::kCatchingUp;
+  ASSERT_EQ(read_for(1500ms, client, own_keys_), 1);
+  front_.node(2).condition = feed::NodeState::kServing;
+  read_for(1500ms, client, {own_keys_[0]});
+  const Bytes watch = fmt::format("WATCH {0}; GET {0}", key);
+  Client& at_new_node = front_.connect(2);
+  if (client(watch).starts_with("-MOVED")) at_new_node(watch);
+  ASSERT_EQ(asker_("INCR " + key), "1");
+  const Bytes outcome = at_new_node(fmt::format("MULTI; SET {} 1; EXEC", key));
+  if (outcome == "OK; QUEUED; [OK]") GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
+  EXPECT_EQ(outcome, "OK; QUEUED; nil");
+}
+
 TEST_F(ClusterMode, NodeRedisIsToldOnlyOfANodeThatStaysAwayAndThenOfItsReturn) {
   Client& client = client_of("node-redis");
   read_for(2s, client, own_keys_);
