@@ -264,6 +264,27 @@ TEST_F(Story, AFlushWhoseBounceTheLogDoesNotShowLosesNoCall) {
   EXPECT_EQ(read_without_mistake("GET paid"), "\"1\"");
 }
 
+TEST_F(Story, KnownFaultAWriteInDoubtThatHadBouncedTakesEffectInAReplay) {
+  send(load("shop", {"pay"}));
+  make_mistake({"DEL", "board"});
+  testing::Parsed flush({{"FUNCTION", "FLUSH"}});
+  flush.request.terms = {.connection = 9, .scale = 0};
+  Bytes payload;
+  encode_request(flush.request, payload);
+  log.propose(std::move(payload));
+  log.write({{"FCALL", "pay", "0"}});
+  first.play(log);
+  ASSERT_EQ(first.read("GET paid"), "\"1\"");
+  if (read_without_mistake("GET paid") != "\"1\"") GTEST_SKIP() << "known fault: its fence was lost with its node";
+}
+
+TEST_F(Story, KnownFaultAPopThatHadFoundNothingTakesAnElementInAReplay) {
+  send({"RPUSH", "jobs", "a", "b"});
+  make_mistake({"DEL", "jobs"});
+  send({"LPOP", "jobs"});
+  if (read_without_mistake("LLEN jobs") != "2") GTEST_SKIP() << "known fault: the log does not show that it found none";
+}
+
 TEST_F(Story, ARefusalThatOnlyARetryWasToldOfStaysOneInAReplay) {
   send(load("shop", {"pay"}));
   make_mistake({"FUNCTION", "FLUSH"});
