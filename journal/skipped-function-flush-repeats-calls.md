@@ -21,7 +21,7 @@ A notice for a lone command had made a replay leave out the whole request. That 
 ## What the fix broke
 
 At first every load without a notice replaced what was in its way. A tester (a model) showed that this lost calls under any skip at all. A load that had been refused as `already exists`, and whose node died before the notice, put an old version in place of the live one.
-"It ran, or was never answered" does not mean that forcing it is harmless. And behind a skipped `LOAD REPLACE`, a later library removed a whole other one that shared a function with it. Hence the marks: only what the skip itself has left gives way.
+"It ran, or was never answered" does not mean that forcing it is harmless. And behind a skipped `LOAD REPLACE`, a later library removed a whole other one that shared a function with it. Hence the marks: only what the skip itself has left gives way. Another tester found that they had forgotten `FUNCTION RESTORE ... FLUSH`, which now leaves them too.
 
 A flush or delete that had bounced, and whose node died before the fence, still takes effect in a replay, as any write in doubt may. Only that node knew to say so, and ignoring all of them would lose acknowledged ones.
 

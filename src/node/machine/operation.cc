@@ -171,7 +171,8 @@ bool Operation::decode(View bytes) {
 
 bool Operation::keep_removals_of_libraries() {
   std::erase_if(steps_, [](const Step& step) {
-    return step.command->name != "function|flush" && step.command->name != "function|delete";
+    const View name = step.command->name;
+    return name != "function|flush" && name != "function|delete" && name != "function|restore";
   });
   request = {.steps = steps_, .transaction = true, .privilege = request.privilege, .terms = request.terms};
   return !steps_.empty();

@@ -249,6 +249,20 @@ TEST_F(Story, ALibraryGivesWayOnlyIfTheSkippedOperationHadRemovedIt) {
   EXPECT_EQ(read_without_mistake("GET paid"), "\"2\"");
 }
 
+TEST_F(Story, SoDoThoseThatASkippedRestoreHadFlushed) {
+  Bytes reply;
+  first.on_reply = [&](uint64_t /*ticket*/, View given) { reply = given; };
+  send({"FUNCTION", "DUMP"});
+  const size_t start = reply.find('\n') + 1;
+  const Bytes no_libraries = reply.substr(start, reply.size() - start - 2);
+  send(load("shop", {"look"}));
+  make_mistake({"FUNCTION", "RESTORE", no_libraries, "FLUSH"});
+  ASSERT_EQ(reply, "+OK\r\n");
+  send(load("shop", {"look", "pay"}));
+  send({"FCALL", "pay", "0"});
+  EXPECT_EQ(read_without_mistake("GET paid"), "\"1\"");
+}
+
 TEST_F(Story, AFlushWhoseBounceTheLogDoesNotShowLosesNoCall) {
   const Bytes source = "return redis.call('INCR', 'paid')";
   send({"SCRIPT", "LOAD", source});

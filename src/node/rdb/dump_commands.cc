@@ -138,6 +138,10 @@ void function_restore(Call& call) {
   } catch (const rdb::Malformed&) {
     refuse("ERR failed loading the given functions payload");
   }
+  if (call.context().is_skipped) {
+    if (is_word(policy, "flush")) script::Libraries(call.scope).spare_all();
+    return call.reply.ok();
+  }
   if (is_word(policy, "flush")) script::replace_space(call.context(), call.context().catalog.functions);
   script::Libraries libraries(call.scope);
   // All the old ones go first, since a function may have moved from one library to another.

@@ -45,8 +45,7 @@ void function_delete(Call& call) {
 void function_flush(Call& call) {
   if (call.args.size() > 3) refuse(script::wrong_function_use(call.args));
   if (!call.context().is_skipped) return script::flush_space(call, "FUNCTION", call.context().catalog.functions);
-  Libraries libraries(call.scope);
-  for (const Library& library : libraries.all()) libraries.spare(library.name);
+  Libraries(call.scope).spare_all();
   call.reply.ok();
 }
 

@@ -74,6 +74,10 @@ void Libraries::spare(View name) {
   if (record(kLibrary, name).exists()) record(kSpared, name).assign("1");
 }
 
+void Libraries::spare_all() {
+  for (const Library& library : all()) spare(library.name);
+}
+
 bool Libraries::is_spared(View name) {
   return scope_.context.has_room && !scope_.context.must_lack && record(kSpared, name).exists();
 }

@@ -20,6 +20,7 @@ class Libraries {
   void add(View source, bool replace);
   // A library that a skipped operation had removed gives way, in that replay, to one that was loaded in its place.
   void spare(View name);
+  void spare_all();
   bool is_spared(View name);
   bool remove(View name);
   std::vector<Library> all();  // by name
