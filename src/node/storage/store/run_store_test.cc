@@ -283,6 +283,21 @@ TEST(RunStore, HoldsNoWriteForLongWhenMergesCannotKeepUp) {
   EXPECT_LT(longest, 300ms);
 }
 
+// Waiting until they had read twelve times its size took 50 ms.
+TEST(RunStore, HoldsAWriteOnlyForMergesOfFourTimesItsSize) {
+  Node node(1, kGiB, 8 * kMiB);
+  for (uint64_t first = 0; first < 8192; first += 512) node.put(1, first, 512, kKiB);
+  node.machine.disk().timing().read = {3ms, 3ms};
+  Duration longest{0};
+  for (int round = 0; round < 400; ++round) {
+    const Duration began = node.world.now();
+    node.put(1, node.rng.below(8192 - 64), 64, kKiB, false);
+    longest = std::max(longest, node.world.now() - began);
+  }
+  EXPECT_GT(longest, 10ms);
+  EXPECT_LT(longest, 40ms);
+}
+
 TEST(RunStore, StaysWithinASmallDisk) {
   constexpr uint64_t kDiskBytes = 16 * kMiB;
   Node node(1, kDiskBytes);
