@@ -106,6 +106,12 @@ Vouchers Applier::vouchers(feed::Incarnation self) const {
   return vouchers;
 }
 
+bool Applier::waits_in_sweep_of_another() const {
+  if (operations_.empty()) return false;
+  const Queued& first = operations_.front();
+  return first.hold && first.hold->waiting() && first.own == nullptr && kind_of(first.bytes) == Kind::kSweep;
+}
+
 void Applier::pump() {
   const Instant start = env_.loop.now();
   const bool behind = operations_.size() > kBehindOperations;

@@ -64,6 +64,7 @@ class Applier {
   Position shown() const { return begun_ ? state_.position + 1 : state_.position; }
   bool between_entries() const { return !begun_; }
   bool suspended() const { return lane_.running(); }  // between two slices of a long operation
+  bool waits_in_sweep_of_another() const;             // node, for the disk
   std::optional<UnixMs> next_time() const {
     return entries_.empty() ? std::nullopt : std::optional(entries_.front().entry.time);
   }

@@ -28,6 +28,8 @@ class Chore {
     alarm_->cancel();
   }
 
+  void take_over() { mine_ = true; }  // from the next `due_in` that counts
+
   void try_now() {
     if (proposed_) return;
     proposed_ = propose_();

@@ -3,6 +3,7 @@
 
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
+#include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
 
 namespace lockstep::node {
@@ -159,6 +160,30 @@ TEST_F(ColdWork, NorDoThoseThatExpireOneAfterAnother) {
   fill_and_go_cold(", 'PX', 30000 + math.floor(i / 3)");
   let_all_expire();
   EXPECT_LT(longest_write, 3 * kSlowRead);
+}
+
+TEST_F(ColdWork, NorDoThoseThatAreColdOnOnlyOneNode) {
+  for (sim::Member& member : cluster.nodes()) member.retire();
+  for (int node = 0; node < 2; ++node) sim::add_node(cluster, 256 * kMiB);
+  heal();
+  sim::Connection connection(cluster, verdict, 3);
+  const auto await = [&] { ASSERT_TRUE(world.run_until([&] { return connection.idle(); }, 10s)); };
+  constexpr int kMany = 3 * kKeys;
+  for (int first = 0; first < kMany; first += 1000) {
+    connection.send({"EVAL", "for i = ARGV[1], ARGV[1] + 999 do redis.call('SET', i, 1, 'PX', 30000) end", "0",
+                     std::to_string(first)});
+    await();
+  }
+  sim::Member& cold = cluster.node(4);
+  cold.stop();
+  world.run_for(2s);
+  cold.start();
+  heal();
+  cold.machine.disk().timing().read = {10ms, 10ms};
+  bystander.emplace(cluster, verdict, 4);
+  write_on();
+  world.run_until([&] { return cold.figure("expired_keys") == kMany || HasFailure(); }, 90s);
+  EXPECT_EQ(cold.figure("expired_keys"), kMany);
 }
 
 TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {

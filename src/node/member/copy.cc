@@ -128,6 +128,8 @@ void Copy::on_strain(bool own, View detail) {
     if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
     giving_way_.on_plea(now);
     giving_way_.advance(now, members());
+  } else if (detail == Sweeper::kOutrun) {
+    sweeper_->on_outrun(own);
   } else if (detail == Inquiry::kQuestion) {
     if (own) return inquiry_.end();
     if (serves) answers_.due_in(0ms, members());
@@ -183,6 +185,8 @@ void Copy::on_rest() {
     pace_->after(Pacer::kPeriod);
   }
   sweeper_->schedule();
+  if (applier.waits_in_sweep_of_another() && sweeper_->tells_of_cold_sweep())
+    propose(machine::Kind::kStrain, Sweeper::kOutrun);
   owner_.on_rest();
   if (!introduced_ || upgrade_unchecked_) introduce();
   if (!introduced_) return preload_if_slow();

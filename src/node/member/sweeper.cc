@@ -12,13 +12,17 @@ constexpr UnixMs kLookAheadMs = 150;
 constexpr UnixMs kLookAheadMsIfSlow = 1500;
 constexpr Duration kSlowReading = 25ms;
 constexpr int kSlackDivisor = 2;
+constexpr Duration kTellingGap = 300ms;
+constexpr Duration kTakenFor = 1s;
+constexpr Duration kTakenMax = 60s;  // a node that cannot keep up with steady expiry must not fill the cluster
 
 }  // namespace
 
 Sweeper::Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose)
     : ground_(ground),
       log_time_(std::move(log_time)),
-      chore_(ground.env.loop, std::move(propose)),
+      chore_(ground.env.loop,
+             [this, propose = std::move(propose)]() mutable { return (taken_here_ || !is_taken_over()) && propose(); }),
       reader_(ground.env.loop.alarm([this] { read(); })) {}
 
 void Sweeper::schedule() {
@@ -31,10 +35,35 @@ void Sweeper::schedule() {
 
 void Sweeper::on_swept(bool by_this_node) {
   chore_.done(by_this_node);
+  if (taken_here_ && is_taken_over()) chore_.take_over();
   next_.reset();
   last_ = ground_.state.time;
   reader_->cancel();
   run_.reset();
+}
+
+bool Sweeper::tells_of_cold_sweep() {
+  const Instant now = ground_.env.loop.now();
+  const keyspace::Version sweep = ground_.state.version + 1;
+  if (ground_.state.catalog.behaviour < 3 || sweep == told_of_ || now < told_at_ + kTellingGap) return false;
+  told_of_ = sweep;
+  told_at_ = now;
+  return true;
+}
+
+void Sweeper::on_outrun(bool this_node) {
+  const Instant now = ground_.env.loop.now();
+  if (now > std::exchange(taken_until_, now + kTakenFor) + kTakenFor) taken_since_ = now;
+  taken_here_ = this_node;
+  if (!this_node || !is_taken_over()) return;
+  chore_.done(false);
+  chore_.take_over();
+  next_.reset();
+  if (run_) reader_->this_turn();
+}
+
+bool Sweeper::is_taken_over() const {
+  return ground_.env.loop.now() < std::min(taken_until_, taken_since_ + kTakenMax);
 }
 
 // If sweeps have lately been cold, a second sweep beside the one that is coming would meet keys that nobody has read.

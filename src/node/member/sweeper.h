@@ -1,7 +1,9 @@
 // Proposes sweeps when they are due, and reads their keys first, so that writes do not wait behind a sweep for the
 // disk.
 //
-// Every node knows when the next sweep is due and what it will meet, so all read at the same time without a word.
+// Every node knows when the next sweep is due and what it will meet, so all read at the same time without a word. But
+// one that has the keys in memory would sweep them far faster than another can read them. So a node that has to wait
+// for the disk in another's sweep says so, and all leave the sweeps to it for a while.
 #pragma once
 
 #include "node/machine/dry_run.h"
@@ -11,15 +13,20 @@ namespace lockstep::node {
 
 class Sweeper {
  public:
+  static constexpr View kOutrun = "s";  // the detail of a strain
+
   // `log_time` gives 0 while it is unknown. `propose` is as for a Chore.
   Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose);
 
   void schedule();  // after anything has been applied
   void on_swept(bool by_this_node);
   void sweep_now_if_due();
+  bool tells_of_cold_sweep();  // call it while apply waits for the disk in another node's sweep
+  void on_outrun(bool this_node);
 
  private:
   void read();
+  bool is_taken_over() const;
 
   machine::DryRun::Ground ground_;
   Callback<UnixMs()> log_time_;
@@ -33,6 +40,12 @@ class Sweeper {
   Instant tried_at_;
   bool cold_ = false;  // the last one that was run dry
   bool slow_ = false;  // the last one that was cold
+
+  Instant told_at_;
+  keyspace::Version told_of_ = 0;
+  Instant taken_since_;  // without a break
+  Instant taken_until_;
+  bool taken_here_ = false;
 };
 
 }  // namespace lockstep::node
