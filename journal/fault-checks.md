@@ -433,7 +433,7 @@ and asked it for `INFO` all the while. 0.3.0 left it unanswered for 0.31, 0.32 a
 A wait for a core, at that run's load of 80, would explain it too.
 
 **The wrong answer in 2 million.** Of its two possible causes, the error "this read was too slow" has gone, with [the reads that could get it](reads-between-writes.md). The other, two generators that overwrite each other's stamps, is no fault of the server.
-No run can tell them apart now. Nothing like it came back in this search:
+No run can tell them apart now, so it stays unexplained. The drift [of allowances](scan-past-the-limit-drifts.md) is no third cause: it needs a lowered work limit and a scan, and the benchmark sets no limit. Nothing like it came back in this search:
 
 | run | compared | wrong |
 | --- | --- | --- |

@@ -163,23 +163,22 @@ TEST_F(ColdWork, NorDoThoseThatExpireOneAfterAnother) {
 }
 
 TEST_F(ColdWork, NorDoThoseThatAreColdOnOnlyOneNode) {
-  for (sim::Member& member : cluster.nodes()) member.retire();
   for (int node = 0; node < 2; ++node) sim::add_node(cluster, 256 * kMiB);
   heal();
   sim::Connection connection(cluster, verdict, 3);
   const auto await = [&] { ASSERT_TRUE(world.run_until([&] { return connection.idle(); }, 10s)); };
-  constexpr int kMany = 3 * kKeys;
+  constexpr int kMany = 2 * kKeys;
   for (int first = 0; first < kMany; first += 1000) {
-    connection.send({"EVAL", "for i = ARGV[1], ARGV[1] + 999 do redis.call('SET', i, 1, 'PX', 30000) end", "0",
+    connection.send({"EVAL", "for i = ARGV[1], ARGV[1] + 999 do redis.call('SET', i, 1, 'PX', 8000) end", "0",
                      std::to_string(first)});
     await();
   }
   sim::Member& cold = cluster.node(4);
   cold.stop();
-  world.run_for(2s);
+  ASSERT_TRUE(world.run_until([&] { return !cold.machine.running(); }, 20s));
   cold.start();
   heal();
-  cold.machine.disk().timing().read = {10ms, 10ms};
+  cold.machine.disk().timing().read = {20ms, 20ms};
   bystander.emplace(cluster, verdict, 4);
   write_on();
   world.run_until([&] { return cold.figure("expired_keys") == kMany || HasFailure(); }, 90s);

@@ -12,7 +12,7 @@ constexpr UnixMs kLookAheadMs = 150;
 constexpr UnixMs kLookAheadMsIfSlow = 1500;
 constexpr Duration kSlowReading = 25ms;
 constexpr int kSlackDivisor = 2;
-constexpr Duration kTellingGap = 300ms;
+constexpr Duration kTellingGap = 30ms;  // of several nodes that wait, the slowest so has the last word
 constexpr Duration kTakenFor = 1s;
 constexpr Duration kTakenMax = 60s;  // a node that cannot keep up with steady expiry must not fill the cluster
 
@@ -45,8 +45,9 @@ void Sweeper::on_swept(bool by_this_node) {
 bool Sweeper::tells_of_cold_sweep() {
   const Instant now = ground_.env.loop.now();
   const keyspace::Version sweep = ground_.state.version + 1;
-  if (ground_.state.catalog.behaviour < 3 || sweep == told_of_ || now < told_at_ + kTellingGap) return false;
-  told_of_ = sweep;
+  if (std::exchange(cold_sweep_, sweep) != sweep) cold_since_ = now;
+  const bool is_stuck = now > cold_since_ + kTakenFor;
+  if (ground_.state.catalog.behaviour < 3 || is_stuck || now < told_at_ + kTellingGap) return false;
   told_at_ = now;
   return true;
 }

@@ -41,8 +41,9 @@ class Sweeper {
   bool cold_ = false;  // the last one that was run dry
   bool slow_ = false;  // the last one that was cold
 
+  keyspace::Version cold_sweep_ = 0;
+  Instant cold_since_;
   Instant told_at_;
-  keyspace::Version told_of_ = 0;
   Instant taken_since_;  // without a break
   Instant taken_until_;
   bool taken_here_ = false;
