@@ -22,10 +22,14 @@ Commands without keys, such as `PING`, always get the true prefix.
 
 **Tests.** `ClusterMode.RedisPyIsNotToldThatTheClusterIsDownOrLoadingButLosesItsConnection`, and `test_a_pipeline_of_redis_py_is_not_run_again_for_one_nodes_refusal` with the library itself.
 
-**Cost.** A plain client without a name, or of redis-py, is treated so too until its first key of another node.
+**Cost.** A plain client without a name, or of redis-py, is treated so too until its keys are spread over the slots, which takes about 25.
 
 **The first fix missed every node that had restarted** (found by a model that tried to break it). The deal is a note, kept only in memory, and nobody dealt anew unless some connection had been recognised. So such a node had no deal,
 or an old one from the log without a hand for it, and said `CLUSTERDOWN` as before. After a restart of all nodes, no client was told of anything either. A serving node that finds reads strict by default, and itself in no deal, now surveys and deals
 (`RestartedNodes.DealTheSlotsAgainIfAMapIsInUse`). It cannot tell an operator's `CONFIG SET default-consistency strict` from a map in use, so that leads to a deal too.
+
+**The second fix missed old maps** (found by another tester, a model). redis-py keeps its map through new deals, and a restarted node knows only the deals since its start. So after a node was added and the others
+restarted, one key passed for a plain client's, and the pipeline ran three times again. It now takes keys in over three quarters of 16 equal parts of the slots, which no hand has unless many nodes were away.
+`test_a_pipeline_of_redis_py_runs_once_though_its_map_is_older_than_a_restart` shows it.
 
 **What is left.** A node that has just started is in no deal until about a second after it has caught up, and says `LOADING`. Its clients have lost their connections then, after which this library may resend in any case.

@@ -1,8 +1,10 @@
 """What clients in cluster mode, and subscribers, learn of the other nodes."""
 
 import re
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import redis
@@ -79,6 +81,38 @@ def test_a_pipeline_of_redis_py_is_not_run_again_for_one_nodes_refusal(cluster):
         done.exception()  # an error is honest
     cluster.wait_until_serving()
     assert int(healthy.client()("STRICT", "GET", keys[healthy.port]) or 0) <= 1
+
+
+def test_a_pipeline_of_redis_py_runs_once_though_its_map_is_older_than_a_restart(cluster):
+    first, third = cluster.nodes[0], cluster.nodes[2]
+    wait_until(lambda: len(ports_in_maps(first.client())[0]) == 3)
+    library = wait_until(lambda: with_all_nodes(redis.RedisCluster("127.0.0.1", first.port)))
+    keys = [str(number) for number in range(300)]
+    routed = {library.get_node_from_key(key).port: key for key in keys}
+    for key in keys:
+        library.get(key)
+    cluster.add_node().start()
+    for node in cluster.nodes[:3]:
+        cluster.wait_until_serving()
+        time.sleep(2)  # for the slots to be dealt
+        node.stop()
+        node.start()
+    cluster.wait_until_serving()
+    wait_until(lambda: all(len(ports_in_maps(node.client())[0]) == 4 for node in cluster.nodes))
+    time.sleep(3)
+    for key in keys:
+        with suppress(redis.RedisError):
+            library.get(key)
+    for paused, other in [(first, third), (third, first)]:
+        before = int(other.client()("STRICT", "GET", routed[other.port]) or 0)
+        paused.pause()
+        resuming = threading.Timer(3, paused.resume)
+        resuming.start()
+        with suppress(redis.RedisError):  # an error is honest
+            library.pipeline().incr(routed[paused.port]).incr(routed[other.port]).execute()
+        resuming.join()
+        cluster.wait_until_serving()
+        assert int(other.client()("STRICT", "GET", routed[other.port]) or 0) <= before + 1
 
 
 def test_functions_are_loaded_and_deleted_through_every_node_at_once(cluster):

@@ -342,6 +342,11 @@ TEST_F(ClusterMode, RedisPyIsNotToldThatTheClusterIsDownOrLoadingButLosesItsConn
     }
     EXPECT_THAT(client_of("ioredis")(pipeline), StartsWith(cause));
     Client& plain = client_of("redis-py");
+    EXPECT_THAT(client_of("redis-py")("GET " + keys_in(8000, 9000, 1)[0]), StartsWith("-TRYAGAIN"))
+        << "an older map may explain it";
+    front_.node(0).condition = feed::NodeState::kServing;
+    for (const Bytes& key : keys_in(0, kSlots, 100)) plain("GET " + key);
+    front_.node(0).condition = state;
     EXPECT_THAT(plain("GET " + keys_in(8000, 9000, 1)[0]), StartsWith(cause));
     EXPECT_THAT(plain(pipeline), StartsWith(cause));
   }

@@ -26,6 +26,7 @@ size_t SlotUse::slots_needed(size_t buckets) {
 void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number) {
   const bool foreign = !share.ever[slot / kBucketSlots];
   sent_foreign_key_ = sent_foreign_key_ || foreign;
+  sectors_[slot * sectors_.size() / kSlots] = true;
   if (follows_map_ && !foreign && (deal_number != deal_number_ || was_told())) return;  // an old map explains it
   if (!share.expected[slot / kBucketSlots]) {
     seen_.reset();

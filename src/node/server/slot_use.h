@@ -20,7 +20,8 @@ class SlotUse {
   static size_t slots_needed(size_t buckets);
 
   bool follows_map() const { return follows_map_; }
-  bool may_follow_map() const { return !sent_foreign_key_; }  // nothing has spoken against it
+  // Its map may be from before this node's start, so one key of another node's does not speak against it.
+  bool may_follow_map() const { return !sent_foreign_key_ || sectors_.count() <= sectors_.size() * 3 / 4; }
   bool was_told() const { return told_at_.has_value(); }
 
   // Whether its map may be older than that deal. `astray`: it has just sent a key of another node.
@@ -41,6 +42,7 @@ class SlotUse {
   std::bitset<256> seen_;  // by their low bits: the slots since the last unexpected one
   uint16_t seen_count_ = 0;
   bool follows_map_ = false;
+  std::bitset<16> sectors_;  // equal parts of all slots: those in which it has had a key
   bool sent_unexpected_key_ = false;
   bool sent_foreign_key_ = false;  // that no deal gave this node
 
