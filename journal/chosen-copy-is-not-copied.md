@@ -12,15 +12,16 @@ By reading, the manual's way past an entry that crashes only some nodes had the 
 - The manual and the node's message now say to replace the other directories by copies of the chosen one, which works in whatever order they start.
   The manual also puts `inspect` after the deletion of `node`, before which it calls every disputed copy damaged. Another tester (a model) found that `inspect` then no longer
   knew the directory for a node's. It now goes by `store` too (`test_inspect_checks_a_copy_whose_file_node_was_deleted_to_choose_it`).
-- A node that starts empty and, applying the log, meets two findings of one audit that differ, copies a peer before it serves. If none offers within 4 s it goes on from the log, as it must when all disks are lost.
+- A node that starts empty and, applying the log, meets two findings of one audit that differ, copies a peer before it serves. It goes on from the log only once no other member can have a copy, as when all disks are lost.
+  A first form waited only 4 s, and so served the other data while the chosen copy was down.
 - A crash leaves no such sign in the log. There the manual has the node start with an empty file `node`: it then doubts its directory, and asks its peers first.
 
-**Tests.** `TwoNodes.AnOperatorCanChooseTheCopyThatTheLogWouldNotGive`, `TwoNodes.OneThatStartsEmptyAfterATieTakesTheChosenCopy`, and
+**Tests.** `TwoNodes.AnOperatorCanChooseTheCopyThatTheLogWouldNotGive`, `TwoNodes.OneThatStartsEmptyAfterATieTakesTheChosenCopy`,
+`TwoNodes.OneThatStartsEmptyWaitsForTheChosenCopyThatIsAway`, and
 `ThreeNodes.OneWithOnlyAnEmptyIdentityFileCopiesAPeerThoughTheLogHasItsStart`, which holds the manual's step and passed before.
 
-**Cost.** Up to 4 s at such a start, if no peer serves.
+**Cost.** Such a node does not serve while all its peers are down or in a tie, until they return or are removed. That holds also if the difference was only a node that was outvoted.
 
 **Not taken.** Having every empty node prefer a peer. It would have to wait for one that may not have started yet, a cluster's first nodes have none, and the tests that empty a node to check a replay would check nothing.
 
-**Left.** A node that starts empty while no peer serves, or is restarted before it has caught up, still goes by the log, until the next audit
-(`TwoNodes.KnownFaultOneThatStartsEmptyWhileTheChosenCopyIsAwayGoesByTheLog`).
+**Left.** By reading: that it began empty is not on disk, so a node that is restarted after a checkpoint of its replay, and before it has its copy, goes by the log until the next audit.

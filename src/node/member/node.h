@@ -210,9 +210,10 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<Seeker> seeker_;
   std::optional<LastResort> last_resort_;
   SlowReplay slow_replay_{env_.loop, endpoint_, [this](Position position) { cut_replay_short(position); }};
-  bool sought_copy_ = false;    // since it last was current
-  bool began_empty_ = false;    // and has not been current since
-  bool copy_optional_ = false;  // the one that it seeks: its own would do
+  bool sought_copy_ = false;         // since it last was current
+  bool began_empty_ = false;         // and has not been current since
+  bool awaits_chosen_copy_ = false;  // its own, made from the log, does only as a last resort
+  bool copy_optional_ = false;       // the one that it seeks: its own would do
   Brake brake_;
   Instant braked_at_;
   Comeback comeback_;

@@ -562,15 +562,16 @@ TEST_F(TwoNodes, OneThatStartsEmptyAfterATieTakesTheChosenCopy) {
   EXPECT_EQ(get(0, "gold"), "new");
 }
 
-TEST_F(TwoNodes, KnownFaultOneThatStartsEmptyWhileTheChosenCopyIsAwayGoesByTheLog) {
+TEST_F(TwoNodes, OneThatStartsEmptyWaitsForTheChosenCopyThatIsAway) {
   expect_that_an_operator_settles_the_tie(1, 1);
   cluster.node(1).crash(false);
   cluster.node(0).lose_disk(false);
   cluster.node(0).start();
   world.run_for(15s);
-  const Bytes gold = get(0, "gold");
-  if (gold == "new") GTEST_SKIP() << "known fault: the log does not say which copy was chosen";
-  EXPECT_THAT(gold, ::testing::StartsWith("LOADING"));
+  EXPECT_THAT(get(0, "gold"), ::testing::StartsWith("LOADING"));
+  cluster.node(1).start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "old");
 }
 
 TEST_F(ThreeNodes, OneWithOnlyAnEmptyIdentityFileCopiesAPeerThoughTheLogHasItsStart) {

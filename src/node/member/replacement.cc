@@ -108,10 +108,14 @@ void Node::cut_replay_short(Position checkpointed_by_most) {
 // Where audits have differed, the copy that an operator chose need not be the one that the log gives.
 bool Node::gives_up_replay() {
   if (began_empty_ && lease_.is_current(env_.loop.now())) began_empty_ = false;
-  if (!began_empty_ || sought_copy_ || !options_.skipped.empty() || !copy_->copies_have_differed()) return false;
+  const bool in_doubt = began_empty_ && !sought_copy_ && options_.skipped.empty() && copy_->copies_have_differed();
+  if (!in_doubt && !awaits_chosen_copy_) return false;  // it still awaits that after joining again
   if (replacing_ == Replacing::kNo && !stepper_->pending()) {
-    log_info("the log shows that the nodes' copies have differed, so this node copies a peer if one serves");
-    copy_optional_ = true;
+    log_warning(
+        "the log shows that the nodes' copies have differed, so this node waits to copy a peer. It goes by the log "
+        "only "
+        "once no other member can have a copy: start them, or remove those that are lost");
+    awaits_chosen_copy_ = true;
     soon(&Node::replace_copy);
   }
   return true;
@@ -163,7 +167,7 @@ void Node::on_sought(Seeker::Result result) {
   if (std::exchange(peer_past_skip_, PeerPastSkip::kNotSought) == PeerPastSkip::kFound ||
       std::exchange(copy_optional_, false))
     return rejoiner_->this_turn();  // with its own copy
-  log_is_trimmed_ ? consider_own_copy() : soon(&Node::try_log);
+  log_is_trimmed_ || awaits_chosen_copy_ ? consider_own_copy() : soon(&Node::try_log);
 }
 
 // Part of an old state and part of the new can take more room than either.
@@ -177,10 +181,11 @@ void Node::empty_store() {
 }
 
 void Node::consider_own_copy() {
-  if (!damaged_ || identity_.health >= Identity::Health::kOutvoted) return;
+  if (!(damaged_ || awaits_chosen_copy_) || identity_.health >= Identity::Health::kOutvoted) return;
   if (!last_resort_) {
     last_resort_.emplace(env_, endpoint_, options_, store_options().directory, [this] {
-      if (damaged_ && replacing_ == Replacing::kSeeking && !stepper_->pending()) take_back_own_copy();
+      if ((damaged_ || awaits_chosen_copy_) && replacing_ == Replacing::kSeeking && !stepper_->pending())
+        take_back_own_copy();
     });
   }
   last_resort_->consider();
@@ -215,7 +220,7 @@ void Node::finish_replacement() {
   stop_seeking();
   replacing_ = Replacing::kInstalling;
   trimmed_while_installing_.reset();
-  must_salvage_ = emptied_ = outgrown_ = copy_optional_ = false;
+  must_salvage_ = emptied_ = outgrown_ = copy_optional_ = awaits_chosen_copy_ = false;
   const bool repaired = std::exchange(damaged_, false);
   if (repaired) remember(Identity::Health::kSound);
   open_copy([this, repaired] { on_installed(repaired); });
