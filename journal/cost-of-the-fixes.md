@@ -83,3 +83,18 @@ tools/headline.py --dir DIR --cores 0-21 two eight logins saves --rows lone,pool
 | large saves | 11.7, 8.5, 8.7 | 8.8, 8.5, 11.2 | no change that shows |
 | a lone `SET`: median, ms | 0.89, 1.2, 1.1 | 1.3, 1.5, 1.4 | **0.2 ms more**, about the added round |
 | hot `GET` beside a board's rebuilding: p99, ms | 5.7, 7.6, 6.5 | 7.0, 8.1, 6.4 | no change that shows |
+
+## With the last batch
+
+The first method, with 39a5760, after which only tests and documents changed. The host took up to 2 s from a run.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| pooled, thousands a second | 106, 103, 122 | 107, 118, 125 |
+| pooled, strict | 94, 95, 113 | 100, 97, 104 |
+| multiplexed | 609, 616, 799 | **301, 299, 350** |
+| one of twelve, pooled at 50: read p99, ms | 13, 3.1, 2.3 | **5.3, 6.4, 5.8** |
+| multiplexed at 50: read p99 | 11, 6.5, 5.2 | **64**, 15, **96** |
+| multiplexed at 75: read p99 | 16, 8.1, 9.6 | **60, 28, 524** |
+
+So the fixes as a whole halve what multiplexing clients get, and lengthen their tail. The pooled rate is as it was, but its read p99 now missed 5 ms in all three runs.

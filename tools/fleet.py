@@ -52,7 +52,7 @@ def parse_step() -> argparse.Namespace:
     add("--rate", type=int, default=50_000, help="operations a second on each node")
     add("--seconds", type=int, default=30)
     add("--warm-up", type=int, default=10)
-    # Gains the traffic of clients that share connections: 315,000 a second on two cores, against 112,000 pooled
+    # Gains the traffic of clients that share connections: 301,000 a second on two cores, against 118,000 pooled
     # (journal/cost-of-the-fixes.md). Off, as pooled clients are the harder case. Turn it on if yours multiplex.
     add("--multiplexed", action="store_true")
     # Gains where the time went; not measured, and with no journal entry. Off, as perf disturbs the run. Turn it on to

@@ -143,7 +143,7 @@ class Run final : public Reporting {
     flags.real("--step", run_.step_s, "Seconds for each step of a search.", 0.1, kSecondsMax);
     flags.integer("--operations", run_.operations, "Stop after so many, with no warm-up; 0 for no limit.");
     flags.integer("--seed", run_.seed, "Decides the operations and the active players; 0 draws a new one.");
-    // Gains the traffic of clients that share connections: 315,000 a second on two cores, against 112,000 pooled
+    // Gains the traffic of clients that share connections: 301,000 a second on two cores, against 118,000 pooled
     // (journal/cost-of-the-fixes.md). Off, as pooled clients are the harder case. Turn it on if yours multiplex.
     flags.toggle("--multiplexed", run_.traffic.multiplexed,
                  "Share a few connections among all requests. The defaults become --connections 4 --pipeline 1024 "
@@ -165,7 +165,7 @@ class Run final : public Reporting {
                  });
     pipeline_ = flags.integer("--pipeline", run_.traffic.pipeline, "Operations in flight on a connection.", 1, 10'000);
     flags.integer("--churn", run_.traffic.churn, "Replace a connection after so many requests; 0 for never.");
-    // Gains a check and a measure of strict reads, which ran at 82 to 101% of the plain rate
+    // Gains a check and a measure of strict reads, which ran at 82 to 94% of the plain rate
     // (journal/cost-of-the-fixes.md). Off, as reads are plain by default. Turn it on if your application's are strict.
     flags.toggle("--strict", target_.strict, "Make every read strict, and check that it is.");
     read_limit_ = flags.real("--read-p99", run_.limits.read_p99_ms, "The limit for reads, in milliseconds.");

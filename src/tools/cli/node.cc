@@ -29,7 +29,7 @@ class Node final : public Verb {
     flags.address("--listen", serving_.listen, "For clients.").required();
     flags.address("--peer-listen", peer_listen_, "For other members. It is also this node's identity.").required();
     // Gains strict reads by a change of address alone. Off, as it takes a port, and each read a barrier: pooled clients
-    // get 82 to 101% of the plain rate (journal/cost-of-the-fixes.md). Turn it on for clients that must see every other
+    // get 82 to 94% of the plain rate (journal/cost-of-the-fixes.md). Turn it on for clients that must see every other
     // node's writes, or on machines that may be frozen (journal/frozen-node-gives-stale-reads.md).
     flags.address("--strict-listen", serving_.strict_listen, "For clients whose every read is strict.");
     flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", keyspace::kMemoryBytesMin);

@@ -94,7 +94,7 @@ constexpr auto kSettings = std::to_array<Setting>({
     {"work-limit-units", [](const Settings& settings) { return std::to_string(settings.work.units); }, set_units},
     {"work-limit-bytes", [](const Settings& settings) { return std::to_string(settings.work.bytes); }, set_bytes},
     // `strict` gains a client its own writes through any node. Off until a client asks for the slot map, as each read
-    // then passes a barrier: 82 to 101% of the plain rate, pooled (journal/cost-of-the-fixes.md). Turn it on by hand
+    // then passes a barrier: 82 to 94% of the plain rate, pooled (journal/cost-of-the-fixes.md). Turn it on by hand
     // for other clients that spread over nodes (journal/cluster-mode-misses-own-write.md).
     {"default-consistency", get_consistency, set_consistency},
 });
