@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import Cluster, Process, lockstep, wait_until
+from harness import Cluster, Process, RedisServer, lockstep, wait_until
 from harness.releases import release
 
 
@@ -39,7 +39,7 @@ def test_redis_loads_an_export_with_a_library_that_uses_server(cluster, tmp_path
     client("SET", "gold", 7)
     (tmp_path / "redis").mkdir()
     lockstep("export", *cluster.admin_flags, "--to", tmp_path / "redis/dump.rdb", check=True)
-    command = ["redis-server", "--port", 0, "--unixsocket", "socket", "--dir", tmp_path / "redis"]
+    command = RedisServer(tmp_path / "redis").command  # which would itself wait a minute for an answer
     with Process(command, tmp_path / "redis.log") as redis:
         wait_until(lambda: "DB loaded" in redis.output() or not redis.running)
         assert "keys loaded: 1" in redis.output()
