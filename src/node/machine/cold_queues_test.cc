@@ -45,7 +45,7 @@ INSTANTIATE_TEST_SUITE_P(Of, ColdQueue,
 class ColdBacklog : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(ColdBacklog, IsWorkedOffInBatchesWithFewWaits) {
-  constexpr int kBatches = 120;
+  constexpr int kBatches = 400;
   sim::World world(1);
   testing::WrittenLog log;
   log.upgrade();
@@ -67,7 +67,7 @@ TEST_P(ColdBacklog, IsWorkedOffInBatchesWithFewWaits) {
 INSTANTIATE_TEST_SUITE_P(
     Of, ColdBacklog,
     ::testing::Values("LTRIM l 100 -1", "LTRIM l 0 -101", "LPOP l 100", "RPOP l 100", "ZPOPMIN z 100",
-                      "ZREMRANGEBYRANK z 0 99", "XTRIM x MINID {}",
+                      "ZREMRANGEBYRANK z 0 99", "ZREMRANGEBYSCORE z 0 {}", "XTRIM x MINID {}",
                       "EVAL redis.call('lrange',KEYS[1],0,99)redis.call('ltrim',KEYS[1],100,-1) 1 l"));
 
 }  // namespace

@@ -348,7 +348,7 @@ int seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SameLog, ::testing::Range(0, seeds()));
-INSTANTIATE_TEST_SUITE_P(Seeds, ChainedScripts, ::testing::Range(0, (seeds() + 7) / 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, ChainedScripts, ::testing::Range(0, (seeds() + 3) / 4));
 
 }  // namespace
 }  // namespace lockstep::machine
