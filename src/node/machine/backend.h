@@ -89,6 +89,7 @@ class Backend {
     std::unique_ptr<ReadHold> hold;
     bool takes_parts = false;
     Footing footing = Footing::kPin;
+    bool has_read_much = false;  // in some try at this request. The owner resets both for the next
 
     bool is_pinned() const { return hold && hold->is_pinned(); }
   };

@@ -89,6 +89,7 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
                                   : runner_.run(&request, how, reply, outcome,
                                                 [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
   reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
+  if (end != Runner::End::kDone && !is_long && PinnedReads::is_much(runner_.txn())) waiter.has_read_much = true;
   if (end == Runner::End::kCold) {
     if (runner_.has_keys(request)) prefetcher_.note_deep_miss(request);
     return Backend::Read::kCold;
@@ -109,6 +110,7 @@ bool Machine::could_keep_checkpoint() const {
 }
 
 Backend::Read Machine::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
+  waiter.has_read_much = waiter.has_read_much || waiter.hold->is_huge();
   switch (PinnedReads::collect(reply, waiter, outcome)) {
     case PinnedReads::Progress::kWaiting:
       return Backend::Read::kCold;

@@ -17,6 +17,7 @@ constexpr size_t kBudgetBytesPerLane = 2 * kMiB;
 constexpr size_t kLanesMin = 8;
 constexpr size_t kLightBytes = kMiB;  // a read that streams and holds no more waits without a turn
 constexpr uint64_t kHugeRecords = 4096;
+constexpr cache::WorkLimit kMuchForOneCommand{.units = 1024, .bytes = 4 * kMiB, .records = 128};
 constexpr size_t kIdleLanesMax = 2;
 constexpr size_t kRestingKeysMax = 64;
 constexpr uint64_t kFrozenCopiesMax = 4;
@@ -50,6 +51,7 @@ class PinnedReads::Read final : public ReadHold {
         how_(how),
         takes_parts_(waiter.takes_parts),
         rehearsed_(waiter.footing == Backend::Footing::kRehearsed),
+        had_read_much_(waiter.has_read_much),
         wake_(waiter.wake),
         owner_(waiter.owner) {
     CHECK(operation_.decode(bytes_));
@@ -71,7 +73,7 @@ class PinnedReads::Read final : public ReadHold {
     make_hold();
     reads_->schedule(*this);
   }
-  void on_checkpoint_begun() { huge_ = is_lone_command(); }
+  void on_checkpoint_begun() { huge_ = had_read_much_ && is_lone_command(); }
 
   bool waiting() const override { return progress_ == Progress::kWaiting; }
   bool is_pinned() const override { return true; }
@@ -179,10 +181,10 @@ class PinnedReads::Read final : public ReadHold {
     return request.steps.size() == 1 && !request.steps[0].command->has(commands::kNoScript);
   }
 
-  // A lone command is long only for what it reads. A script may be so for computing, or for a chain of cold keys.
+  // A script may be long for computing, or for a chain of cold keys.
   bool proves_huge() const {
-    if (is_lone_command()) return true;
     const cache::Txn& txn = lane_->runner().txn();
+    if (is_lone_command()) return had_read_much_ || is_much(txn);
     return txn.records_met() >= kHugeRecords || txn.bytes() + reply_.size() >= kUnslicedWork.bytes;
   }
 
@@ -262,6 +264,7 @@ class PinnedReads::Read final : public ReadHold {
   bool takes_parts_;
   const bool rehearsed_;
   bool rehearsing_ = rehearsed_;
+  const bool had_read_much_;
   Backend::Wake wake_;
   void* owner_;
 
@@ -315,6 +318,11 @@ void PinnedReads::abandon_if(Visitor<bool(const Read&)> is_lost) {
   for (auto next = all_.begin(); next != all_.end();) {
     if (Read& read = *next++->read; is_lost(read)) read.abandon();
   }
+}
+
+bool PinnedReads::is_much(const cache::Txn& txn) {
+  return txn.streams() || txn.units() >= kMuchForOneCommand.units || txn.bytes() >= kMuchForOneCommand.bytes ||
+         txn.records_met() >= kMuchForOneCommand.records;
 }
 
 void PinnedReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {

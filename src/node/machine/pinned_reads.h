@@ -37,6 +37,9 @@ class PinnedReads {
   void attach(Source source);
   void detach();  // ends every read but those whose replies have begun to leave
 
+  // Whether a lone command that has got so far is long for what it reads, and not only for how often it has waited.
+  static bool is_much(const cache::Txn& txn);
+
   // Pins the state as it is, or as it will soon be, and puts a hold into the waiter. `how` has the clocks and the seed.
   void begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter);
 

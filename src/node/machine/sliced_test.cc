@@ -165,26 +165,56 @@ TEST(Sliced, ARehearsedReadHandsOverNothingIfItWouldFailLater) {
 }
 
 // The deadline of what is behind a huge read starts afresh.
-TEST(Sliced, KnownFaultAShortReadThatWaitsForACheckpointCountsAsHuge) {
-  WrittenLog log;
-  log.write({{"RPUSH", "list", "only"}});
-  sim::World world(1);
-  MachineRig rig(world, {.memory_bytes = 64 * kMiB, .read_delay = 100ms});
-  rig.play(log);
-  rig.go_cold();
+class LongRead : public ::testing::TestWithParam<Backend::Footing> {
+ protected:
+  LongRead() {
+    log.write({{"EVAL", "for i = 1, 30000 do redis.call('RPUSH', 'list', string.rep('a', 100)) end", "0"}});
+    rig.play(log);
+  }
 
+  Backend::Read read(const testing::Parsed& parsed) {
+    resp::Reply reply(out, resp::Protocol::kResp2);
+    Outcome outcome;
+    return rig.machine->read(parsed.request, 0, reply, waiter, outcome);
+  }
+
+  WrittenLog log;
+  sim::World world{1};
+  MachineRig rig{world, {.memory_bytes = 64 * kMiB, .read_delay = 100ms}};
+  Bytes out;
+  Backend::Waiter waiter{.wake = [](void*) {}, .footing = GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(On, LongRead, ::testing::Values(Backend::Footing::kPin, Backend::Footing::kCheckpoint));
+
+TEST_P(LongRead, OfLittleDataIsNeverHuge) {
+  rig.go_cold();
   world.chaos().force("a read seems long", 1);  // as if its record had been evicted again and again
   const testing::Parsed length({split("LLEN list")});
-  Bytes out;
-  resp::Reply reply(out, resp::Protocol::kResp2);
-  Backend::Waiter waiter{.wake = [](void*) {}};
-  waiter.footing = Backend::Footing::kCheckpoint;
-  Outcome outcome;
-  ASSERT_NE(rig.machine->read(length.request, 0, reply, waiter, outcome), Backend::Read::kDone);
+  ASSERT_NE(read(length), Backend::Read::kDone);
   ASSERT_TRUE(world.run_until([&] { return !waiter.hold->waiting(); }, 10s));
-  if (waiter.hold->is_huge()) GTEST_SKIP() << "known fault: a write behind it may be answered late";
-  ASSERT_EQ(rig.machine->read(length.request, 0, reply, waiter, outcome), Backend::Read::kDone);
-  EXPECT_EQ(out, ":1\r\n");
+  EXPECT_FALSE(waiter.hold->is_huge());
+  ASSERT_EQ(read(length), Backend::Read::kDone);
+  EXPECT_EQ(out, ":30000\r\n");
+}
+
+TEST_P(LongRead, OfMuchIsHugeBeforeItWaitsForAnyDiskRead) {
+  const testing::Parsed all({split("LRANGE list 0 -1")});
+  ASSERT_NE(read(all), Backend::Read::kDone);
+  EXPECT_TRUE(world.run_until([&] { return waiter.hold->is_huge(); }, 1ms));
+}
+
+TEST_P(LongRead, StaysHugeWhenItHasBeenOvertaken) {
+  rig.go_cold();
+  world.chaos().force("a read seems long", 1);
+  const testing::Parsed all({split("LRANGE list 0 -1")});
+  ASSERT_NE(read(all), Backend::Read::kDone);
+  ASSERT_TRUE(world.run_until([&] { return waiter.hold->is_huge(); }, 1s));
+  rig.machine->long_reads().end();
+  ASSERT_EQ(read(all), Backend::Read::kOvertaken);
+
+  waiter.footing = Backend::Footing::kCheckpoint;
+  ASSERT_NE(read(all), Backend::Read::kDone);
+  EXPECT_TRUE(world.run_until([&] { return waiter.hold->is_huge(); }, 1ms));
 }
 
 TEST(Sliced, KeysLetsAnotherLongReadPassWhileItWaitsForTheDisk) {

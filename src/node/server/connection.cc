@@ -221,6 +221,7 @@ void Connection::finish_request() {
   parts_failed_ = false;
   times_overtaken_ = 0;
   waiter_.footing = machine::Backend::Footing::kPin;
+  waiter_.has_read_much = false;
   draft_.reset();
   preview_.on_request_done();
   waiter_.hold.reset();
