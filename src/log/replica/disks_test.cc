@@ -232,6 +232,20 @@ TEST_P(Disks, ABlockThatCannotBeReadIsRepairedFromPeers) {
   }
 }
 
+TEST_P(Disks, SoIsOneBesideABallotThatCannotBeRead) {
+  begin();
+  const size_t hurt = leader() + 1;
+  sim::Disk& disk = replica(hurt).disk();
+  replica(hurt).kill();
+  const Contents contents = *scan(disk, LogCluster::kDirectory, [](const raft::LogRecord&) {});
+  disk.spoil_sector(segment_path(LogCluster::kDirectory, contents.end.segment), 0);
+  for (const size_t offset : {size_t{0}, io::kBlockBytes})
+    disk.spoil_sector(hard_state_path(LogCluster::kDirectory), offset);
+  replica(hurt).start();
+  ASSERT_TRUE(trusted_within(hurt, 2s));
+  expect_all_current();
+}
+
 TEST_P(Disks, OneThatWasEmptyIsNotCalledCaughtUpBeforeItsDiskSaysSo) {
   begin();
   const size_t emptied = (leader() + 1) % 3;

@@ -59,8 +59,10 @@ class Scanner {
 
 // A disk that reads nothing may be back in a moment, and then no log must have been cut for it.
 bool disk_reads(io::Disk& disk, View directory) {
-  const auto file = disk.open(hard_state_path(directory), io::Access::kDirect);
-  return file.ok() && read_hard_state(**file).has_value();
+  return std::ranges::any_of(disk.list(directory).value_or(std::vector<Bytes>()), [&](const Bytes& name) {
+    const auto file = disk.open(fmt::format("{}/{}", directory, name), io::Access::kDirect);
+    return file.ok() && (*file)->size() > 0 && read_blocks(**file, 0, io::kBlockBytes).ok();
+  });
 }
 
 struct Salvage {
