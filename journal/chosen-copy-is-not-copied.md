@@ -24,5 +24,4 @@ By reading, the manual's way past an entry that crashes only some nodes had the 
 
 **Not taken.** Having every empty node prefer a peer. It would have to wait for one that may not have started yet, a cluster's first nodes have none, and the tests that empty a node to check a replay would check nothing.
 
-**Left.** A tester (a model) reproduced this, and `TwoNodes.KnownFaultOneWithACheckpointFromBeforeATieGoesByTheLog` shows it. That it began empty is not on disk, so a node that is restarted after a checkpoint of its replay, and before it has its copy, goes by the log until the next audit. So does one on an older directory.
-Noting the wait in the file `node` should mend the first; that was not tried.
+**Left.** An earlier directory still went by the log: see [earlier-directory-ignores-the-choice.md](earlier-directory-ignores-the-choice.md), which replaced this rule.

@@ -229,6 +229,7 @@ void Machine::write_if_due() {
 }
 
 void Machine::write_checkpoint() {
+  if (checkpoints_ended_) return;
   checkpoint_wanted_ = false;
   checkpoint_version_ = state_.version;
   checkpoint_busy_ = applier_->counters().busy;

@@ -45,6 +45,7 @@ class Machine final : private Applier::Listener {
     checkpoint_wanted_ = true;
     write_if_due();
   }
+  void end_checkpoints() { checkpoints_ended_ = true; }  // none begins from now on, so its end must be near
   Position checkpointed() const { return checkpointed_; }
 
   const Checkpoint& state() const { return state_; }
@@ -122,6 +123,7 @@ class Machine final : private Applier::Listener {
 
   std::vector<Callback<void(SnapshotPtr)>> checkpoint_waiters_;
   bool checkpoint_wanted_ = false;
+  bool checkpoints_ended_ = false;
   Position checkpointed_;
   keyspace::Version checkpoint_version_;  // of the last one begun
   Duration checkpoint_busy_{0};           // likewise

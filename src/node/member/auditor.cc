@@ -12,6 +12,7 @@ constexpr uint64_t kLastHash = ~uint64_t{0};
 
 constexpr uint64_t kSmallRangeBytes = 16 * kMiB;
 constexpr uint64_t kAuditsPerDay = 8640;
+constexpr size_t kAuditsKept = 16;
 constexpr size_t kAbsentNameBytesMax = kMiB;
 
 // The last hash of the range that starts at `from` and holds about that many of the stored bytes.
@@ -21,6 +22,12 @@ uint64_t range_end(uint64_t from, uint64_t range_bytes, uint64_t stored_bytes) {
 }
 
 uint64_t sum_of(const store::Key& key, View value) { return hash64(value, key.hash + key.space); }
+
+size_t total_of(const std::map<uint64_t, size_t>& votes) {
+  size_t total = 0;
+  for (const auto& [sum, count] : votes) total += count;
+  return total;
+}
 
 }  // namespace
 
@@ -86,7 +93,6 @@ void Auditor::audit(bool examine) {
   examining_ = true;
   position_ = examination->position;
   own_.reset();
-  findings_.clear();
   // The cache is walked on the loop, so of a long range only a part is, and another in each cycle.
   const uint64_t part = range_end(0, kSmallRangeBytes, stored_bytes);
   const uint64_t slack = examination->last - examination->from - std::min(part, examination->last - examination->from);
@@ -111,34 +117,44 @@ void Auditor::examined(const Examination& examination, const Status& status) {
   report_(serialize(Finding{examination.position, examination.sum}));
 }
 
-void Auditor::on_finding(feed::Incarnation origin, View finding) {
+std::optional<Position> Auditor::on_finding(View finding) {
   const std::optional<Finding> found = deserialize<Finding>(finding);
-  if (!found) return;
-  if (found->position > latest_.position) latest_ = *found;
-  saw_difference_ = saw_difference_ || (found->position == latest_.position && found->sum != latest_.sum);
-  if (found->position != position_) return;
-  findings_.emplace_back(origin, found->sum);
-  judge();
+  if (!found || found->position <= opened_at_) return std::nullopt;
+  if (audits_.size() > kAuditsKept)
+    audits_.erase(std::next(audits_.begin(), audits_.begin()->first == position_ ? 1 : 0));
+  Votes& votes = audits_[found->position];
+  ++votes[found->sum];
+  if (found->position == position_) judge();
+  const size_t won = winners(votes).size();
+  const bool parted = won > 1 || (won == 1 && votes.size() > 1 && opened_at_ == 0);
+  return parted ? std::optional(found->position) : std::nullopt;
+}
+
+// Without a majority, the commonest finding decides only once every member has spoken.
+std::vector<uint64_t> Auditor::winners(const Votes& votes) const {
+  const size_t members = machine_.state().roster.seats().size();
+  size_t most = 0;
+  for (const auto& [sum, count] : votes) most = std::max(most, count);
+  std::vector<uint64_t> sums;
+  if (most <= members / 2 && total_of(votes) < members) return sums;
+  for (const auto& [sum, count] : votes) {
+    if (count == most) sums.push_back(sum);
+  }
+  return sums;
 }
 
 void Auditor::judge() {
-  const size_t members = machine_.state().roster.seats().size();
-  if (!own_ || findings_.size() <= members / 2) return;
-  // Without a majority, the commonest finding decides only once every member has spoken.
-  std::map<uint64_t, size_t> votes;
-  for (const auto& [origin, sum] : findings_) ++votes[sum];
-  const size_t most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->second;
-  if (most <= members / 2 && findings_.size() < members) return;
-
+  Votes& votes = audits_[position_];
+  const std::vector<uint64_t> won = winners(votes);
+  if (!own_ || won.empty()) return;
   const uint64_t own = *std::exchange(own_, std::nullopt);
-  const auto leaders = std::ranges::count_if(votes, [&](const auto& vote) { return vote.second == most; });
-  if (leaders == 1 && votes[own] == most) {
+  if (won == std::vector{own}) {
     ++agreed_;
     return;
   }
-  on_drift_(leaders == 1 ? Identity::Health::kOutvoted : Identity::Health::kDisputed,
+  on_drift_(won.size() == 1 ? Identity::Health::kOutvoted : Identity::Health::kDisputed,
             failure("at position {} this node's data differs from that of {} of the {} members", position_,
-                    findings_.size() - votes[own], members));
+                    total_of(votes) - (votes.contains(own) ? votes[own] : 0), machine_.state().roster.seats().size()));
 }
 
 }  // namespace lockstep::node

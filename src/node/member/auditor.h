@@ -28,27 +28,30 @@ class Auditor {
 
   // At the end of an entry that held an audit. A node that is catching up does not `examine`.
   void audit(bool examine);
-  void on_finding(feed::Incarnation origin, View finding);
+  // Returns the audit's position if it came after this copy was opened, and shows that the log need not give the
+  // members' data: it has ended in a tie or, for a copy that has nothing to lose, with any member outvoted.
+  std::optional<Position> on_finding(View finding);
 
   uint64_t agreed() const { return agreed_; }
-  bool saw_difference() const { return saw_difference_; }  // between any members' findings, in the entries applied
 
  private:
   struct Examination;
+  using Votes = std::map<uint64_t, size_t>;  // by sum
+
+  std::vector<uint64_t> winners(const Votes& votes) const;  // none while the audit is undecided
   void examined(const Examination& examination, const Status& status);
   void judge();
 
   machine::Machine& machine_;
   Callback<void(View)> report_;
   OnDrift on_drift_;
+  const Position opened_at_ = machine_.state().position;
 
   bool examining_ = false;
   Position position_ = 0;  // of the audit that is being judged
   std::optional<uint64_t> own_;
-  std::vector<std::pair<feed::Incarnation, uint64_t>> findings_;  // in log order
+  std::map<Position, Votes> audits_;  // that one, and the latest others
   uint64_t agreed_ = 0;
-  Finding latest_;  // the first of the latest audit, whether or not this node took part
-  bool saw_difference_ = false;
   std::unique_ptr<io::Worker> worker_;
 };
 

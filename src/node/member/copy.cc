@@ -115,7 +115,7 @@ void Copy::on_signal(machine::Kind kind, feed::Incarnation origin, View detail) 
     upgrade_unchecked_ = true;
     upgrade_proposed_ = upgrade_proposed_ && !own;
   } else if (kind == machine::Kind::kFinding) {
-    auditor_->on_finding(origin, detail);
+    if (const std::optional<Position> audit = auditor_->on_finding(detail)) owner_.on_parting(*audit);
   }
 }
 
@@ -128,6 +128,8 @@ void Copy::on_strain(bool own, View detail) {
     if (own || !serves || machine_->cache().stored_bytes() >= catchup::kLargeDataBytes) return;
     giving_way_.on_plea(now);
     giving_way_.advance(now, members());
+  } else if (detail == kChosen) {
+    owner_.on_choice(own);
   } else if (detail == Sweeper::kOutrun) {
     sweeper_->on_outrun(own);
   } else if (detail == Inquiry::kQuestion) {

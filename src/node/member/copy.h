@@ -32,7 +32,10 @@ class Copy final : private machine::Machine::Listener {
     virtual Duration lease_left() = 0;
     virtual void on_damage(const Status& cause) = 0;
     virtual void on_drift(Identity::Health health, const Status& cause) = 0;
-    virtual void on_too_large() = 0;  // for this node's memory
+    // From that position on, the members' data need not be what this copy gets by applying the log.
+    virtual void on_parting(Position position) = 0;
+    virtual void on_choice(bool own) = 0;  // see kChosen
+    virtual void on_too_large() = 0;       // for this node's memory
     virtual void on_growth(size_t bytes) = 0;
     virtual void on_large_message(size_t bytes) = 0;
     // Null unless the node is serving, and so may propose.
@@ -43,6 +46,8 @@ class Copy final : private machine::Machine::Listener {
     virtual UnixMs log_time() = 0;
     virtual bool awaits_entries() const = 0;  // it knows of committed ones that it has not applied
   };
+
+  static constexpr View kChosen = "c";  // the detail of a strain: an operator has chosen its node's copy
 
   static Status check(store::Store& store);  // Aborted: it holds an unfinished copy
   // `store` is built on `gate`, and has been checked.
@@ -58,7 +63,6 @@ class Copy final : private machine::Machine::Listener {
   Digests& digests() { return *digests_; }
   catchup::Donor& donor() { return *donor_; }
   uint64_t audits_agreed() const { return auditor_->agreed(); }
-  bool copies_have_differed() const { return auditor_->saw_difference(); }
   void sweep_now_if_due() { sweeper_->sweep_now_if_due(); }
   // Whether the newest behaviour that all nodes know has been put in force, and this node's memory counted, since the
   // copy was opened. No client may be served before: its commands would run under the old rules and limits.

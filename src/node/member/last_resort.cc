@@ -23,7 +23,7 @@ bool is_whole(const Result<store::Inspection>& store) {
 }  // namespace
 
 LastResort::LastResort(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory,
-                       Task on_yes)
+                       Callback<void(bool)> on_yes)
     : disk_(env.disk),
       own_address_(options.self.peer_address),
       store_directory_(std::move(store_directory)),
@@ -47,7 +47,7 @@ void LastResort::check_files() {
   worker_->run([this, whole] { *whole = is_whole(store::inspect(disk_, store_directory_)); },
                [this, whole] {
                  busy_ = false;
-                 if (*whole) on_yes_();
+                 on_yes_(*whole);
                });
 }
 

@@ -1,5 +1,5 @@
-// Finds out whether a node that doubts its own copy had better go on with it: its files are intact, and no other member
-// has a copy to give, now or once it is back.
+// Finds out whether a node that doubts its own copy is left to itself: no other member has a copy to give, now or once
+// it is back. It then says whether the node's files are intact.
 #pragma once
 
 #include "log/replica/admin.h"
@@ -9,7 +9,8 @@ namespace lockstep::node {
 
 class LastResort {
  public:
-  LastResort(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory, Task on_yes);
+  LastResort(io::Env& env, wire::Endpoint& endpoint, const Options& options, Bytes store_directory,
+             Callback<void(bool)> on_yes);
 
   void consider();  // does nothing while it is still at it
 
@@ -19,7 +20,7 @@ class LastResort {
   io::Disk& disk_;
   Bytes own_address_;
   Bytes store_directory_;
-  Task on_yes_;
+  Callback<void(bool)> on_yes_;
   log::Admin admin_;
   bool busy_ = false;
   std::unique_ptr<io::Worker> worker_;

@@ -71,7 +71,7 @@ Status Node::start() {
     const auto gate = std::make_shared<Gate>(env_);
     RETURN_IF_ERROR(adopt_copy(gate, store::open(gate->env(), store_options())));
   }
-  began_empty_ = copy_ && applied() == 0;
+  chosen_ = identity_.cluster == 0 && applied() > 0;
   if (copy_ && identity_.cluster == 0) identity_.cluster = copy_->machine().state().cluster;
   for (const wire::Service service : {wire::Service::kSnapshot, wire::Service::kShare}) {
     endpoint_.serve(service, [this](std::unique_ptr<wire::Link> link) {
@@ -173,6 +173,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   incarnation_ = incarnation;
   outbox_.emplace(env_.loop, *log_, incarnation);
   if (const Status announced = announce_skips(); !announced.ok()) return on_fatal_(announced);
+  announce_choice();
   work_on_files(
       [&disk = env_.disk, path = fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName)] {
         disk.remove(path).IgnoreError();  // most have none
@@ -297,6 +298,7 @@ void Node::on_rest() {
   machine::Machine& machine = copy_->machine();
   if (machine.applier().outgrown()) return seek_later_state();
   if (gives_up_replay()) return;
+  settle_choice();
   drain_tail();
   if (checkpoint_wanted_ != 0 && applied() >= checkpoint_wanted_) {
     if (machine.checkpointed() < std::exchange(checkpoint_wanted_, 0)) machine.checkpoint_soon();
@@ -313,7 +315,7 @@ void Node::on_room() {
 void Node::announce() {
   const Position checkpointed = usable() ? copy_->machine().checkpointed() : 0;
   lease_.set_withheld(!log_ || !log_->may_serve_with(checkpointed) || !usable() || !copy_->is_introduced() ||
-                      disputed());
+                      disputed() || chosen_ || awaits_chosen_copy_);
   const feed::NodeState current = state();
   if (log_) {
     log_->report({.state = current,
@@ -339,7 +341,7 @@ void Node::tick() {
   if (copy_) copy_->digests().drop_unwanted();
   seek_peer_past_skip();
   go_past_skip();
-  watch_replay();
+  if (!gives_up_replay()) watch_replay();
   if (usable()) copy_->machine().write_if_due();
   if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
   announce();

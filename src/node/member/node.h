@@ -89,6 +89,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   }
   void on_damage(const Status& cause) override { on_drift(Identity::health_after(cause), cause); }
   void on_drift(Identity::Health health, const Status& cause) override;
+  void on_parting(Position position) override;
+  void on_choice(bool own) override;
   machine::Outbox* outbox() override;
   machine::Submitter* submitter() override { return submitter_; }
   machine::Outbox* outbox_if_current() override;
@@ -123,7 +125,6 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   bool replays();
   void watch_replay();
   void cut_replay_short(Position checkpointed_by_most);
-  bool gives_up_replay();
   void begin_replacement(Position commit);
   void on_sought(Seeker::Result result);
   void finish_replacement();
@@ -143,6 +144,11 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void remember(Identity::Health health);
   void distrust(Identity::Health health);
   void soon(void (Node::*step)());
+
+  // In choice.cc.
+  void announce_choice();
+  void settle_choice();
+  bool gives_up_replay();
 
   // In room.cc.
   uint64_t tail_bytes_max() const;
@@ -210,8 +216,10 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<Seeker> seeker_;
   std::optional<LastResort> last_resort_;
   SlowReplay slow_replay_{env_.loop, endpoint_, [this](Position position) { cut_replay_short(position); }};
-  bool sought_copy_ = false;         // since it last was current
-  bool began_empty_ = false;         // and has not been current since
+  bool sought_copy_ = false;  // since it last was current
+  bool chosen_ = false;       // by an operator, as the lack of the file `node` says
+  Position choice_logged_at_ = 0;
+  Position trusts_log_through_ = 0;  // whatever it shows of the members' copies
   bool awaits_chosen_copy_ = false;  // its own, made from the log, does only as a last resort
   bool copy_optional_ = false;       // the one that it seeks: its own would do
   Brake brake_;

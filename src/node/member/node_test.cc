@@ -91,6 +91,34 @@ class Nodes : public ::testing::Test {
     member.start();
   }
 
+  sim::DiskImage disk_after_a_stop(size_t node) {
+    ask(node, {"SET", "early", "value"});
+    cluster.node(node).stop();
+    world.run_for(5s);
+    sim::DiskImage disk = cluster.node(node).machine.disk().copy();
+    cluster.node(node).start();
+    EXPECT_TRUE(heals());
+    return disk;
+  }
+
+  void choose(size_t chosen) {
+    sim::Disk& disk = cluster.node(chosen).machine.disk();
+    cluster.node(chosen).crash(false);
+    ASSERT_TRUE(disk.remove("data/node").ok() && disk.sync_directory("data").ok());
+    cluster.node(1 - chosen).lose_disk(false, disk.copy());
+    for (sim::Member& member : cluster.nodes()) member.start();
+  }
+
+  void expect_to_wait_for_the_chosen_copy(const sim::DiskImage& disk) {
+    cluster.node(1).crash(false);
+    cluster.node(0).lose_disk(false, disk);
+    cluster.node(0).start();
+    EXPECT_FALSE(world.run_until([&] { return cluster.node(0).node()->state() == feed::NodeState::kServing; }, 15s));
+    cluster.node(1).start();
+    ASSERT_TRUE(heals());
+    EXPECT_EQ(get(0, "gold"), "old");
+  }
+
   void expect_that_an_operator_settles_the_tie(size_t wrong, size_t chosen) {
     make_miss_a_write(wrong);
     world.run_for(10s);
@@ -102,11 +130,7 @@ class Nodes : public ::testing::Test {
     }
     ASSERT_FALSE(heals());
     EXPECT_THAT(ask(wrong, {"GET", "gold"}), ::testing::StartsWith("LOADING"));
-    sim::Disk& disk = cluster.node(chosen).machine.disk();
-    cluster.node(chosen).crash(false);
-    ASSERT_TRUE(disk.remove("data/node").ok() && disk.sync_directory("data").ok());
-    cluster.node(1 - chosen).lose_disk(false, disk.copy());
-    for (sim::Member& member : cluster.nodes()) member.start();
+    choose(chosen);
     ASSERT_TRUE(heals());
     world.run_for(10s);  // several audits
     for (const size_t node : {0, 1}) EXPECT_EQ(get(node, "gold"), chosen == wrong ? "old" : "new");
@@ -575,21 +599,90 @@ TEST_F(TwoNodes, OneThatStartsEmptyWaitsForTheChosenCopyThatIsAway) {
 }
 
 // As one that began empty has, if it is restarted in the middle of its replay.
-TEST_F(TwoNodes, KnownFaultOneWithACheckpointFromBeforeATieGoesByTheLog) {
-  ask(0, {"SET", "early", "value"});
-  cluster.node(0).stop();
-  world.run_for(5s);
-  auto early = cluster.node(0).machine.disk().copy();
-  cluster.node(0).start();
+TEST_F(TwoNodes, OneWithACheckpointFromBeforeATieTakesTheChosenCopy) {
+  const sim::DiskImage early = disk_after_a_stop(0);
+  expect_that_an_operator_settles_the_tie(1, 1);
+  expect_to_wait_for_the_chosen_copy(early);
+}
+
+TEST_F(TwoNodes, SoDoesOneWithTheCheckpointOfTheAuditThatTied) {
+  make_miss_a_write(1);
+  sim::DiskImage last;
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        if (Identity::read(cluster.node(0).machine.disk(), "data")->health != Identity::Health::kSound) return true;
+        last = cluster.node(0).machine.disk().copy();
+        return false;
+      },
+      10s));
+  world.run_for(1s);
+  choose(1);
   ASSERT_TRUE(heals());
+  expect_to_wait_for_the_chosen_copy(last);
+}
+
+TEST_F(TwoNodes, OneWithACheckpointFromBeforeATieDoesNotServeBeforeTheChoice) {
+  const sim::DiskImage early = disk_after_a_stop(0);
+  make_miss_a_write(1);
+  world.run_for(10s);
+  cluster.node(0).lose_disk(false, early);
+  cluster.node(0).start();
+  EXPECT_FALSE(world.run_until([&] { return cluster.node(0).node()->state() == feed::NodeState::kServing; }, 15s));
+}
+
+TEST_F(TwoNodes, OneThatAwaitsTheChosenCopyStillDoesAfterARestartAtAnyMoment) {
   expect_that_an_operator_settles_the_tie(1, 1);
   cluster.node(1).crash(false);
-  cluster.node(0).lose_disk(false, std::move(early));
-  cluster.node(0).start();
-  world.run_for(3s);
-  const Bytes gold = get(0, "gold");
-  if (gold == "new") GTEST_SKIP() << "known fault: it serves what the log gives, and not the chosen copy";
-  EXPECT_THAT(gold, ::testing::AnyOf("old", ::testing::StartsWith("LOADING")));
+  sim::Member& member = cluster.node(0);
+  member.lose_disk(false);
+  world.chaos().force("slice ends", 1);
+  for (Position step = 1; step < 100; step += 3) {
+    member.start();
+    world.run_until([&] { return member.node()->applied() >= step; }, 1s);
+    member.stop();
+    world.run_for(1s);
+  }
+  member.start();
+  EXPECT_FALSE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 15s));
+  for (sim::Member& each : cluster.nodes()) each.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "old");
+}
+
+TEST_F(TwoNodes, OneThatDoubtsItsCopyDoesNotGoByTheLogPastATie) {
+  expect_that_an_operator_settles_the_tie(1, 1);
+  ASSERT_TRUE(Identity{.health = Identity::Health::kDoubted}.write(cluster.node(0).machine.disk(), "data").ok());
+  expect_to_wait_for_the_chosen_copy(cluster.node(0).machine.disk().copy());
+}
+
+TEST_F(TwoNodes, OneWhoseFilesAreNoLongerWholeGoesByTheLogOnceTheChosenCopyIsLost) {
+  const sim::DiskImage early = disk_after_a_stop(0);
+  expect_that_an_operator_settles_the_tie(1, 1);
+  cluster.node(1).crash(false);
+  sim::Member& member = cluster.node(0);
+  member.lose_disk(false, early);
+  member.start();
+  ASSERT_FALSE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 3s));
+  for (const Bytes& path : member.machine.disk().paths()) {
+    if (path.ends_with(".table")) member.machine.disk().flip_bit(path, 8);
+  }
+  std::optional<Status> removed;
+  cluster.admin().command(
+      log::RemoveNode{"node1:7000", true}, [](View) {}, [&](const Status& status) { removed = status; });
+  ASSERT_TRUE(world.run_until([&] { return removed == Status(); }, 10s));
+  ASSERT_TRUE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 15s));
+  EXPECT_EQ(get(0, "gold"), "new");
+}
+
+TEST_F(ThreeNodes, AnEmptyOneDecidesAnAuditByTheLogAndNotByAPeer) {
+  cluster.node(2).lose_disk(false);
+  make_miss_a_write(0);
+  world.run_for(5s);
+  cluster.node(2).start();
+  ASSERT_TRUE(world.run_until([&] { return cluster.node(0).found_wrong(); }, 15s));
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(cluster.node(2).figure("snapshots_installed"), 0);
+  for (size_t node = 0; node < 3; ++node) EXPECT_EQ(get(node, "gold"), "new");
 }
 
 TEST_F(ThreeNodes, OneWithOnlyAnEmptyIdentityFileCopiesAPeerThoughTheLogHasItsStart) {

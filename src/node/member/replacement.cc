@@ -16,6 +16,7 @@ void Node::soon(void (Node::*step)()) {
 
 void Node::remember(Identity::Health health) {
   identity_.health = health;
+  chosen_ = false;
   auto written = std::make_shared<Status>();
   caretaker_.run_at_once([&disk = env_.disk, written, identity = identity_,
                           directory = options_.directory] { *written = identity.write(disk, directory); },
@@ -105,22 +106,6 @@ void Node::cut_replay_short(Position checkpointed_by_most) {
   soon(&Node::replace_copy);
 }
 
-// Where audits have differed, the copy that an operator chose need not be the one that the log gives.
-bool Node::gives_up_replay() {
-  if (began_empty_ && lease_.is_current(env_.loop.now())) began_empty_ = false;
-  const bool in_doubt = began_empty_ && !sought_copy_ && options_.skipped.empty() && copy_->copies_have_differed();
-  if (!in_doubt && !awaits_chosen_copy_) return false;  // it still awaits that after joining again
-  if (replacing_ == Replacing::kNo && !stepper_->pending()) {
-    log_warning(
-        "the log shows that the nodes' copies have differed, so this node waits to copy a peer. It goes by the log "
-        "only "
-        "once no other member can have a copy: start them, or remove those that are lost");
-    awaits_chosen_copy_ = true;
-    soon(&Node::replace_copy);
-  }
-  return true;
-}
-
 void Node::begin_replacement(Position commit) {
   sought_copy_ = true;
   replacing_ = Replacing::kSeeking;
@@ -183,9 +168,11 @@ void Node::empty_store() {
 void Node::consider_own_copy() {
   if (!(damaged_ || awaits_chosen_copy_) || identity_.health >= Identity::Health::kOutvoted) return;
   if (!last_resort_) {
-    last_resort_.emplace(env_, endpoint_, options_, store_options().directory, [this] {
-      if ((damaged_ || awaits_chosen_copy_) && replacing_ == Replacing::kSeeking && !stepper_->pending())
-        take_back_own_copy();
+    last_resort_.emplace(env_, endpoint_, options_, store_options().directory, [this](bool intact) {
+      if (!(damaged_ || awaits_chosen_copy_) || replacing_ != Replacing::kSeeking || stepper_->pending()) return;
+      trusts_log_through_ = incarnation_;
+      if (intact) return take_back_own_copy();
+      if (!log_is_trimmed_) soon(&Node::try_log);
     });
   }
   last_resort_->consider();

@@ -1,0 +1,44 @@
+// After a tied audit an operator chooses a copy, which need not be the one that the log gives.
+//
+// A chosen node logs that before it serves. One that meets such a choice, or a tie, in what was logged before it joined
+// copies a peer. It makes no checkpoint past that place, so it meets it again after any restart.
+#include "common/base/logging.h"
+#include "node/member/node.h"
+
+namespace lockstep::node {
+
+void Node::announce_choice() {
+  if (!chosen_) return;
+  log_warning("the file `node` is missing, so this copy counts as chosen: nodes that start from now on will take it");
+  trusts_log_through_ = incarnation_;
+  choice_logged_at_ = 0;
+  outbox_->add_signal(machine::Kind::kStrain, Copy::kChosen);
+}
+
+void Node::on_choice(bool own) {
+  const Position position = applied() + 1;
+  own ? void(choice_logged_at_ = position) : on_parting(position);
+  copy_->machine().checkpoint(nullptr);  // so that a restart does not meet it
+}
+
+void Node::settle_choice() {
+  if (chosen_ && choice_logged_at_ != 0 && copy_->machine().checkpointed() >= choice_logged_at_)
+    remember(identity_.health);
+}
+
+void Node::on_parting(Position position) {
+  if (position <= trusts_log_through_ || position > incarnation_ || disputed() || !options_.skipped.empty()) return;
+  copy_->machine().end_checkpoints();
+  if (std::exchange(awaits_chosen_copy_, true)) return;
+  log_warning(
+      "the log shows that the nodes' copies have differed, so this node waits to copy a peer. It goes by the log only "
+      "once no other member can have a copy: start them, or remove those that are lost");
+}
+
+bool Node::gives_up_replay() {
+  if (!awaits_chosen_copy_ || !usable() || incarnation_ == 0) return false;
+  if (replacing_ == Replacing::kNo && !stepper_->pending()) soon(&Node::replace_copy);
+  return true;
+}
+
+}  // namespace lockstep::node
