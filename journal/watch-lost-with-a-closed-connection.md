@@ -20,3 +20,5 @@ of `EXEC` itself, which ioredis in cluster mode answers by sending the transacti
 **Tests.** `Pipeline.AConnectionThatTakesNoMoreWritesIsClosedBeforeItWatches`, `NoRefusalTakesAWatchAway` and `NoRefusalInvitesAResendOfAWatchedTransaction`.
 
 **Cost.** `NOTRUN` now also comes with no write ahead of it, and then does not speak of other writes. node-redis fails the `WATCH` at which it is closed, as it would have failed the first write.
+
+That broke the interface, and was [narrowed](notrun-with-no-write-ahead.md).

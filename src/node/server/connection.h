@@ -244,6 +244,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   static Bytes error_reply(View text);
 
   // answers.cc
+  bool watch_forbids_resend() const;
   bool holds_watched_exec();  // among those in flight
   void end_overdue(Instant now);
   void fail_first(View error);

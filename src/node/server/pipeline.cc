@@ -24,6 +24,8 @@ constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
 constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
+constexpr View kBarredWhileWatching =
+    "an earlier command on this connection was refused; end the transaction by EXEC or UNWATCH, and begin it again";
 
 // A logged read waits for as long as the next write may. An earlier write's refusal must not wait with it.
 bool holds_back_an_error(const InFlight& request) {
@@ -170,11 +172,13 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
                                            .writes = intent.writes,
                                            .asked = asking_ && !intent.tells_time,
                                            .muted = session_.reply_mode != ReplyMode::kOn,
-                                           .watched = session_.is_watching() && request.transaction,
+                                           .watched = request.transaction && watch_forbids_resend(),
                                            .tells_time = intent.tells_time,
                                            .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   if (intent.writes) refusals_.on_write_logged(clients_.note_write());
   wrote_ = wrote_ || intent.writes;
+  // Such a watch may have been forgotten, and a bar on writes would then never end.
+  if (intent.writes && session_.is_watching() && !session_.in_multi()) session_.transaction->forbids_resend = true;
   machine::Request own = request;
   own.reply_room = promise_room(unanswered_.last(), 0).value_or(Budget::kLeastBytes);
   own.connection = 1 + session_.id % kConnectionNumbers;
@@ -184,6 +188,8 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
 }
 
 Flow Connection::turn_away() {
+  // Its library would connect again in silence, and go on to EXEC where nothing is watched.
+  if (session_.is_watching()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
   if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
   clients_.slot_map.on_turned_away(session_);
   close();
@@ -232,11 +238,15 @@ Flow Connection::refuse(Refusal cause, View text) {
   return Flow::kDone;
 }
 
-// Libraries would send EXEC again on a new connection, where nothing is watched. So a watch is never followed by a
-// refusal that invites that, or that has the connection closed.
+// In cluster mode a library would send EXEC again to another node, where nothing is watched.
+bool Connection::watch_forbids_resend() const {
+  return session_.is_watching() &&
+         (session_.transaction->forbids_resend || clients_.slot_map.may_be_in_cluster_mode(session_));
+}
+
 Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
   using Resend = Refusals::Resend;
-  const Resend resend = watched || session_.is_watching()                     ? Resend::kNothing
+  const Resend resend = watched || watch_forbids_resend()                     ? Resend::kNothing
                         : clients_.slot_map.may_resend_to_all_nodes(session_) ? Resend::kOnlyRefused
                                                                               : Resend::kAnything;
   ++clients_.counters.refused;

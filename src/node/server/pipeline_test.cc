@@ -451,14 +451,14 @@ TEST_F(Pipeline, ATransactionWhoseWatchWasRefusedDoesNotRunUnguarded) {
   node_.condition = NodeState::kCatchingUp;
   EXPECT_EQ(codes("WATCH k"), "LOADING");
   node_.condition = NodeState::kServing;
-  EXPECT_EQ(codes("MULTI; INCR k; EXEC"), "OK QUEUED NOTRUN");
+  EXPECT_EQ(codes("MULTI; INCR k; EXEC"), "OK QUEUED TRYAGAIN");
 }
 
 TEST_F(Pipeline, WhatIsBehindATransactionWhoseWatchWasRefusedIsRefusedToo) {
   node_.condition = NodeState::kCatchingUp;
   EXPECT_EQ(codes("WATCH k"), "LOADING");
   node_.condition = NodeState::kServing;
-  EXPECT_EQ(codes("MULTI; INCR k; EXEC; GET n; INCR n"), "OK QUEUED NOTRUN TRYAGAIN TRYAGAIN");
+  EXPECT_EQ(codes("MULTI; INCR k; EXEC; GET n; INCR n"), "OK QUEUED TRYAGAIN TRYAGAIN TRYAGAIN");
 }
 
 // Libraries go on with MULTI and EXEC on a new connection, where nothing is watched.
@@ -471,8 +471,33 @@ TEST_F(Pipeline, AConnectionThatTakesNoMoreWritesIsClosedBeforeItWatches) {
   EXPECT_TRUE(client_.closed);
 }
 
-TEST_F(Pipeline, NoRefusalTakesAWatchAway) {
+TEST_F(Pipeline, ARefusalUnderWatchHasItsUsualPrefixAndTheConnectionStaysUntilTheTransactionEnds) {
   EXPECT_EQ(codes("WATCH k"), "OK");
+  node_.condition = NodeState::kCutOff;
+  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
+  node_.condition = NodeState::kServing;
+  front_.connect()("INCR k");
+  front_.world.run_for(60s);
+  EXPECT_EQ(codes("INCR n"), "TRYAGAIN");
+  EXPECT_EQ(codes("WATCH other"), "OK");
+  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED TRYAGAIN");
+  EXPECT_EQ(codes("GET k"), R"("1")");
+  EXPECT_EQ(codes("WATCH k"), "");
+  EXPECT_TRUE(client_.closed);
+}
+
+TEST_F(Pipeline, AWatchedTransactionIsRefusedWithTheUsualPrefixAndDoesNotRunIfSentAgain) {
+  EXPECT_EQ(codes("WATCH k"), "OK");
+  node_.condition = NodeState::kCutOff;
+  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED CLUSTERDOWN");
+  node_.condition = NodeState::kServing;
+  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED");
+  EXPECT_EQ(front_.connect()("GET k"), "nil");
+}
+
+// It may have been forgotten, and would then bar the connection for good.
+TEST_F(Pipeline, NoRefusalTakesAwayAWatchThatHasOutlivedAWrite) {
+  EXPECT_EQ(codes("WATCH k; SET n 0"), "OK OK");
   node_.condition = NodeState::kCutOff;
   EXPECT_EQ(codes("GET k"), "NOTRUN");
   node_.condition = NodeState::kServing;
@@ -483,7 +508,8 @@ TEST_F(Pipeline, NoRefusalTakesAWatchAway) {
   EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
 }
 
-TEST_F(Pipeline, NoRefusalInvitesAResendOfAWatchedTransaction) {
+TEST_F(Pipeline, NoRefusalInvitesAResendOfAWatchedTransactionWhileAMapIsInUse) {
+  front_.connect()("CLUSTER SLOTS");
   EXPECT_EQ(codes("WATCH k"), "OK");
   node_.condition = NodeState::kCutOff;
   EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED NOTRUN");

@@ -116,6 +116,10 @@ bool SlotMap::has_old_map(const Session& session, Instant now) const {
   return use->may_have_old_map(deal_number_, use->routed_by && !share.own[*use->routed_by / kBucketSlots], now);
 }
 
+bool SlotMap::may_be_in_cluster_mode(const Session& session) const {
+  return session.slot_use ? session.slot_use->may_follow_map() : reads_strictly();
+}
+
 bool SlotMap::may_resend_to_all_nodes(const Session& session) const {
   const SlotUse* use = session.slot_use.get();
   return use != nullptr && use->routed_by && use->may_follow_map() && deal_.hands.size() > 1 &&

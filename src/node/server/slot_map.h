@@ -37,6 +37,7 @@ class SlotMap {
   bool has_old_map(const Session& session, Instant now) const;
   // node-redis never reopens a connection on which it was told, so such a one must not be closed.
   static bool is_spoiled_by_telling(const Session& session) { return session.library.starts_with("node-redis"); }
+  bool may_be_in_cluster_mode(const Session& session) const;  // a map is in use, and its keys do not rule that out
   // In cluster mode, redis-py answers one node's CLUSTERDOWN or LOADING by sending a pipeline again to all of its
   // nodes. Whether the latest command may be of such a client.
   bool may_resend_to_all_nodes(const Session& session) const;

@@ -11,10 +11,11 @@ class Transaction {
  public:
   static constexpr size_t kWatchBytes = 96;  // besides its key
 
-  bool open = false;       // MULTI was sent
-  bool rejected = false;   // a command could not be queued, so EXEC aborts
-  bool unguarded = false;  // the last WATCH was refused, so EXEC is too
-  bool bound = false;      // by a plain WATCH, whose guard no other connection would have
+  bool open = false;            // MULTI was sent
+  bool rejected = false;        // a command could not be queued, so EXEC aborts
+  bool unguarded = false;       // the last WATCH was refused, so EXEC is too
+  bool bound = false;           // by a plain WATCH, whose guard no other connection would have
+  bool forbids_resend = false;  // so its refusals are NOTRUN
   bool strict = false;
 
   void queue(const commands::Command& command, resp::Args args);

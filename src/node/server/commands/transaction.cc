@@ -73,8 +73,8 @@ void add_watches(Call& call, resp::Args keys, keyspace::Version version, UnixMs 
 template <bool TellsPoint>
 Flow watch(Call& call) {
   check_watch(call);
-  // Or the next write would close the connection, and its library would go on as if the watch still held.
-  if (!TellsPoint && call.connection.bars_writes() && !call.connection.read_refusal())
+  // Its transaction could not run here. An earlier watch has to be kept, though.
+  if (!TellsPoint && call.connection.bars_writes() && !call.session.is_watching() && !call.connection.read_refusal())
     return call.connection.turn_away();
   const std::optional<Answer> now = call.connection.ask(call.request(), call.intent());
   if (!now) return Flow::kLater;
@@ -113,7 +113,10 @@ bool turn_down(Call& call, const Transaction& transaction, std::span<const Step>
     call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
   } else if (transaction.unguarded) {
     const auto cause = call.connection.read_refusal();
-    if (!cause) call.session.transaction->bound = true;  // a resend would be unguarded
+    if (!cause) {  // a resend would be unguarded
+      call.session.transaction->bound = true;
+      call.session.transaction->forbids_resend = !call.connection.bars_writes();
+    }
     call.connection.refuse(cause.value_or(machine::Refusal::kTryAgain),
                            cause ? View() : "the WATCH before this transaction was refused");
   }

@@ -1,0 +1,26 @@
+# A refusal under WATCH was NOTRUN, with no write ahead of it
+
+Found by: `test_promises_hold_while_real_processes_fail`, now and then: when a fault began between a new connection's `WATCH` and its `EXEC`.
+
+**Cause.** The [fix for a lost watch](watch-lost-with-a-closed-connection.md) made every refusal under `WATCH` a `NOTRUN`, so that the connection was never barred and then closed. The interface
+has that prefix only behind a write, and promises `CLUSTERDOWN` and `LOADING` otherwise.
+
+**Fix.** Such a refusal has its usual prefix, and bars the connection. But one that holds a watch is never closed: its writes get `TRYAGAIN`, and so does its `EXEC`. A further `WATCH` does not close it either, since it may
+be of the same transaction. Once the transaction has ended, the next write or `WATCH` closes it.
+
+`NOTRUN` stays where the usual prefix is not safe:
+
+- **A map is in use, and the connection's keys do not rule cluster mode out.** ioredis then answers `CLUSTERDOWN` by fetching the map and sending `MULTI` to `EXEC` again, to another node. That is a lost update.
+- **A write has been sent under the watch.** The refusal is then behind a write. The program has probably forgotten `UNWATCH`, and its connection would never write again.
+- **`EXEC` after a `WATCH` that was too large.** Sending it again must not be invited.
+
+| option | why not |
+| --- | --- |
+| answer the refused `EXEC` with nil | it says that a key has changed |
+| close at the next `WATCH` in any case | `WATCH a`, a refused and repeated read, `WATCH b`: the first watch is lost in silence |
+| close after some seconds of refused writes | a program that repeats such a write until it succeeds goes on to an unguarded `EXEC` |
+
+**Tests.** `Pipeline.ARefusalUnderWatchHasItsUsualPrefixAndTheConnectionStaysUntilTheTransactionEnds` and `AWatchedTransactionIsRefusedWithTheUsualPrefixAndDoesNotRunIfSentAgain`. The two tests of `NOTRUN` under `WATCH` now set up
+the first two cases above, and the two of `EXEC` after a refused `WATCH` expect `TRYAGAIN`.
+
+**Cost.** A program that gives up a transaction at a refused read, and sends no `UNWATCH`, has its writes on that connection refused until its next `EXEC`. The error says so.
