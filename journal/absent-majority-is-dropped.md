@@ -20,6 +20,8 @@ So a cluster still shrinks by itself in steps: once two of five have been droppe
 the log filled. Now, while most seats are silent, each node that the leader has seen arrive stands in for one that fell silent before it joined, 10 s later. The cluster does not shrink by that. Knowing a moved directory by its label would have missed
 nodes that return empty. A new leader knows of no earlier arrivals, so many moves between quick changes of leader can still need `remove-node`.
 
+[absent-majority-goes-in-steps.md](absent-majority-goes-in-steps.md) has since replaced this rule, and mended both.
+
 **Tests.** `Reach.AnAbsentMajorityIsDroppedOnlyByAnOperator` and `Reach.TheSeatsThatNodesLeaveForNewAddressesAreDroppedHoweverMany`.
 
 **Cost.** Whoever shuts down more than half of the nodes at once and for good must run `remove-node`, or writes are refused once the log is full.

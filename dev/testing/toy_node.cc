@@ -105,7 +105,7 @@ void ToyNode::record(const feed::Entry& entry) {
     }
   }
   ledger_.time_lead_max = std::max(ledger_.time_lead_max, entry.time - (ledger_.wall_at_start + now / 1ms));
-  history.push_back({state_.hash, entry.time, now});
+  history.push_back({state_.hash, entry.time, now, !entry.proposals.empty()});
 }
 
 void ToyNode::on_entry(feed::Entry entry) {

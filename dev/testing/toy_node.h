@@ -17,6 +17,7 @@ struct Ledger {
     uint64_t hash = 0;  // of the state after it
     UnixMs time = 0;
     Duration at{};  // true time, when it first reached a node
+    bool has_writes = false;
   };
 
   explicit Ledger(sim::World& simulated) : world(simulated) {}

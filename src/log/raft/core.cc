@@ -202,6 +202,7 @@ void Core::receive(const Address& from, Message message, Records records) {
                  [&](Rebase& rebase) {
                    check_base(rebase.base.stamp);
                    if (message.extra) rebase.base.membership.removed = std::move(message.extra->removed);
+                   if (message.extra) rebase.base.membership.crew = std::move(message.extra->crew);
                    if (Follower* follower = follow_sender())
                      follower->on_rebase(from, incarnation, std::move(rebase.base));
                  },

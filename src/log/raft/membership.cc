@@ -7,6 +7,15 @@ namespace {
 
 constexpr size_t kRemovedMax = 1024;
 
+// It may have taken the place of one that is only away, which then has it again.
+void discharge(Membership& membership, const Address& address) {
+  if (!membership.in_crew(address)) return;
+  membership.set_in_crew(address, false);
+  const auto succeeded = std::ranges::find_if(
+      membership.seats, [&](const auto& seat) { return seat.second.holder && !membership.in_crew(seat.first); });
+  if (succeeded != membership.seats.end()) membership.set_in_crew(succeeded->first, true);
+}
+
 }  // namespace
 
 void Membership::apply(Stamp stamp, const Control& control) {
@@ -28,18 +37,24 @@ void Membership::apply(Stamp stamp, const Control& control) {
                    }
                  },
                  [&](const CountCopies& counted) {
+                   const bool names_crew = std::ranges::count(counted.addresses, Address()) > 0;
+                   bool enters = true;
                    for (const Address& address : counted.addresses) {
                      if (const auto found = seats.find(address); found != seats.end()) found->second.holder = true;
+                     enters = enters && !address.empty();
+                     if (names_crew) set_in_crew(address, enters);
                    }
                  },
                  [&](const Remove& remove) {
                    const auto gone = seats.extract(remove.address);
+                   if (remove.by_operator) discharge(*this, remove.address);
                    if (gone && remove.by_operator) removed.push_back(gone.mapped().nonce);
                    if (removed.size() > kRemovedMax) removed.erase(removed.begin());
                  },
                  [&](const Rebuild& rebuild) {
                    replicas = rebuild.replicas;
                    seats.clear();
+                   crew.clear();
                    rebuilds.push_back(stamp);
                  },
              },
@@ -47,6 +62,20 @@ void Membership::apply(Stamp stamp, const Control& control) {
 }
 
 bool Membership::has_replica(View address) const { return std::ranges::find(replicas, address) != replicas.end(); }
+
+bool Membership::in_crew(View address) const { return std::ranges::binary_search(crew, address, std::less<>()); }
+
+void Membership::set_in_crew(const Address& address, bool in) {
+  if (in_crew(address) == in) return;
+  const auto place = std::ranges::lower_bound(crew, address);
+  in ? crew.insert(place, address) : crew.erase(place);
+}
+
+std::vector<Address> Membership::dropped() const {
+  std::vector<Address> addresses = crew;
+  std::erase_if(addresses, [&](const Address& address) { return seats.contains(address); });
+  return addresses;
+}
 
 const Seat* Membership::find_seat(View address) const {
   const auto found = seats.find(address);

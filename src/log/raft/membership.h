@@ -40,6 +40,7 @@ struct Admit {
   FIELDS(through)
 };
 // These members have held a copy of the data, so from now on trimming waits for a majority that counts them.
+// If an empty address is among them, those before it enter the crew and those after it leave.
 struct CountCopies {
   std::vector<Address> addresses;
   FIELDS(addresses)
@@ -76,11 +77,17 @@ struct Membership {
   std::vector<Stamp> rebuilds;
   std::vector<uint64_t>
       removed;  // the nonces of the last nodes that an operator removed. They are stored and sent apart
+  // The nodes that make up the cluster's size, by which no minority may have the only copies. One that is dropped stays
+  // in it until an operator removes it or a newcomer takes its place. It is stored and sent apart too.
+  std::vector<Address> crew;  // sorted
   FIELDS(replicas, seats, rebuilds)
 
   void apply(Stamp stamp, const Control& control);
   bool has_replica(View address) const;
   const Seat* find_seat(View address) const;
+  bool in_crew(View address) const;
+  void set_in_crew(const Address& address, bool in);
+  std::vector<Address> dropped() const;  // those of the crew that have no seat
 };
 
 // What stands in for the entries that were trimmed.

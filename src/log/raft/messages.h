@@ -76,7 +76,8 @@ struct Extra {
   std::vector<uint64_t> removed;  // of the base's membership
   std::optional<uint64_t> room;   // for entries on its disk, once that has been full
   std::optional<Stamp> vouched;
-  FIELDS(admitted, roll, removed, no_later_than, room, vouched)
+  std::vector<Address> crew;  // of the base's membership
+  FIELDS(admitted, roll, removed, no_later_than, room, vouched, crew)
 };
 
 struct Message {

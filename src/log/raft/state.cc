@@ -102,7 +102,10 @@ void State::send(const Address& to, Message::Body body, Incarnation asker, Recor
   if (clock.no_later_than() < now.wall) extra.no_later_than = clock.no_later_than();
   const auto is_control = [](const LogRecord& record) { return !record.control.empty(); };
   if (std::holds_alternative<Rebase>(body) || std::ranges::any_of(records, is_control)) extra.roll = roll;
-  if (const auto* rebase = std::get_if<Rebase>(&body)) extra.removed = rebase->base.membership.removed;
+  if (const auto* rebase = std::get_if<Rebase>(&body)) {
+    extra.removed = rebase->base.membership.removed;
+    extra.crew = rebase->base.membership.crew;
+  }
   effects.sends.push_back(
       {to, {term(), incarnation, asker, now.wall, std::move(body), std::move(extra)}, std::move(records)});
 }

@@ -108,7 +108,8 @@ std::vector<raft::Address> named_in(const Survey& survey) {
 Status find_subject(const AdminRequest& request, const Standing& leader) {
   const auto* removal = std::get_if<RemoveNode>(&request);
   const auto is_it = [&](const NodeStanding& node) { return node.member.peer_address == removal->address; };
-  if (removal != nullptr && std::ranges::none_of(leader.nodes, is_it)) {
+  if (removal != nullptr && std::ranges::none_of(leader.nodes, is_it) &&
+      !(leader.dropped && std::ranges::count(*leader.dropped, removal->address) > 0)) {
     return failure("no member has the peer address {}; see `lockstep status`", removal->address);
   }
   const auto* change = std::get_if<ChangeReplica>(&request);

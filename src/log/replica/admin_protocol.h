@@ -93,11 +93,12 @@ struct Standing {
   std::vector<NodeStanding> nodes;
   std::vector<Waiter> waiters;
   std::vector<raft::Stamp> rebuilds;
-  Added<std::vector<raft::Address>> heard;  // on the leader: the other replicas that answer it
-  Added<bool> clocks_disagree;              // likewise: so it refuses writes
+  Added<std::vector<raft::Address>> heard;    // on the leader: the other replicas that answer it
+  Added<bool> clocks_disagree;                // likewise: so it refuses writes
+  Added<std::vector<raft::Address>> dropped;  // likewise: the nodes that still count toward the cluster's size
   FIELDS(address, zone, cluster, replicas, leader, term, trusted, full, first, commit, last, log_time, wall_time,
          log_bytes, retain_bytes, checkpoint_wanted, awaited, counters, nodes, waiters, rebuilds, heard,
-         clocks_disagree)
+         clocks_disagree, dropped)
 
   bool leads() const { return cluster != 0 && leader == address; }
 };

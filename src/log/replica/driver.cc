@@ -257,6 +257,7 @@ void Driver::describe(Standing& standing, bool with_nodes) {
   if (core_.leader() != nullptr) {
     standing.heard = core_.leader()->heard();
     standing.clocks_disagree = state.clock.disputed();
+    if (with_nodes) standing.dropped = state.log.latest().dropped();
   }
   if (sequencer_) {
     standing.full = sequencer_->member_manager().outlook().full;
@@ -292,8 +293,9 @@ Result<raft::Leader*> Driver::settled_leader() {
 Status Driver::remove_node(const RemoveNode& request) {
   const auto leader = settled_leader();
   if (!leader.ok()) return leader.status();
-  if (core_.log().latest().find_seat(request.address) == nullptr) return {};
-  if (!request.force) RETURN_IF_ERROR(sequencer_->member_manager().prepare_removal(request.address));
+  const bool seated = core_.log().latest().find_seat(request.address) != nullptr;
+  if (!seated && !core_.log().latest().in_crew(request.address)) return {};
+  if (seated && !request.force) RETURN_IF_ERROR(sequencer_->member_manager().prepare_removal(request.address));
   (*leader)->append(raft::Remove{request.address, true});
   return absl::UnavailableError("the removal is not committed yet");
 }

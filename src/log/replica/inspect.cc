@@ -26,7 +26,11 @@ Bytes contents_text(const raft::LogRecord& record) {
           [](const raft::Join& join) { return fmt::format("{} joins", join.address); },
           [](const raft::Admit& admit) { return fmt::format("nodes that joined by {} are admitted", admit.through); },
           [](const raft::CountCopies& counted) {
-            return fmt::format("a copy is held by {}", fmt::join(counted.addresses, ","));
+            const std::vector<raft::Address>& all = counted.addresses;
+            const auto mark = std::ranges::find(all, raft::Address());
+            if (mark == all.end()) return fmt::format("a copy is held by {}", fmt::join(all, ","));
+            return fmt::format("the crew gains [{}] and loses [{}]", fmt::join(all.begin(), mark, ","),
+                               fmt::join(mark + 1, all.end(), ","));
           },
           [](const raft::Remove& remove) { return fmt::format("{} is removed", remove.address); },
           [](const raft::Rebuild&) { return Bytes("an operator rebuilds the log"); },

@@ -10,6 +10,7 @@ namespace {
 
 constexpr View kRootName = "base";
 constexpr View kRemovedName = "removed";  // beside the base, which older releases must still be able to read
+constexpr View kCrewName = "crew";        // likewise
 constexpr View kSegmentPrefix = "segment-";
 constexpr uint32_t kFrameMagic = 0x474f4c4c;  // "LLOG"
 
@@ -32,6 +33,11 @@ size_t record_bytes(const raft::Records& records) {
   return bytes;
 }
 
+std::vector<raft::Address> read_crew(io::Disk& disk, View directory) {
+  const Bytes bytes = io::read_sealed(disk, directory, kCrewName).value_or("");
+  return deserialize<std::vector<raft::Address>>(bytes).value_or(std::vector<raft::Address>());
+}
+
 }  // namespace
 
 Bytes root_path(View directory) { return fmt::format("{}/{}", directory, kRootName); }
@@ -39,6 +45,9 @@ Bytes root_path(View directory) { return fmt::format("{}/{}", directory, kRootNa
 Status write_root(io::Disk& disk, View directory, const Root& root) {
   const std::vector<uint64_t>& removed = root.base.membership.removed;
   if (!removed.empty()) RETURN_IF_ERROR(io::write_sealed(disk, directory, kRemovedName, serialize(removed)));
+  const std::vector<raft::Address>& crew = root.base.membership.crew;
+  if (crew != read_crew(disk, directory))
+    RETURN_IF_ERROR(io::write_sealed(disk, directory, kCrewName, serialize(crew)));
   return io::write_sealed(disk, directory, kRootName, serialize(root));
 }
 
@@ -53,6 +62,7 @@ Result<Root> read_root(io::Disk& disk, View directory) {
   if (!root) return absl::DataLossError(fmt::format("{} is damaged", root_path(directory)));
   const Bytes removed = io::read_sealed(disk, directory, kRemovedName).value_or("");
   root->base.membership.removed = deserialize<std::vector<uint64_t>>(removed).value_or(std::vector<uint64_t>());
+  root->base.membership.crew = read_crew(disk, directory);
   return std::move(*root);
 }
 

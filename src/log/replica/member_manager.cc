@@ -1,5 +1,7 @@
 #include "log/replica/member_manager.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "common/base/logging.h"
@@ -12,7 +14,6 @@ constexpr Duration kTrimmingPause = 1s;
 constexpr Duration kRemovalRememberedFor = 5s;
 constexpr Duration kSucceededAfter = 10s;
 constexpr size_t kCopiesMin = 2;
-constexpr size_t kArrivalsMax = 4096;
 
 // Of a disk with that room, what leaves enough for the writes that are on their way when the log closes.
 uint64_t usable(uint64_t room) { return room - std::min<uint64_t>(room / 2, 32 * kMiB); }
@@ -78,6 +79,8 @@ void MemberManager::work() {
     review_at_ = now() + kReviewInterval;
     note_holders();
     find_trimmable();
+    note_silences();
+    muster_crew();
     if (core_.log().controls_settled() && !nodes_remember_replicas())
       outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, core_.log().replicas_changed_at());
     drop_absent();
@@ -108,10 +111,7 @@ void MemberManager::note_holders() {
     if (const feed::Vitals* vitals = believed(seat)) core_.set_shown(vitals->seen.position);
     if (!has_held_copy(seat)) continue;
     holders_.insert(seat.incarnation);
-    if (seat.holder) continue;
-    counted.addresses.push_back(address);
-    arrivals_.insert(seat.incarnation);
-    if (arrivals_.size() > kArrivalsMax) arrivals_.erase(arrivals_.begin());
+    if (!seat.holder) counted.addresses.push_back(address);
   }
   if (!counted.addresses.empty()) {
     uncommitted_.push_back({newcomers_round_.value_or(leader().request_round(false)), leader().append(counted)});
@@ -130,7 +130,9 @@ void MemberManager::find_trimmable() {
   }
   if (checkpoints.empty()) return;
   std::ranges::sort(checkpoints, std::greater{});
-  core_.set_trimmable(checkpoints[raft::majority_of(checkpoints.size()) - 1]);
+  const size_t half_of_crew = (core_.log().latest().crew.size() + 1) / 2;
+  const size_t needed = std::clamp(half_of_crew, raft::majority_of(checkpoints.size()), checkpoints.size());
+  core_.set_trimmable(checkpoints[needed - 1]);
 }
 
 void MemberManager::watch_space() {
@@ -172,13 +174,17 @@ Status MemberManager::check_removal(View address, Instant heard_since) {
     ++running;
     copies += vitals->report.checkpointed >= trimmed && census_.find(seat)->at >= heard_since ? 1 : 0;
   }
-  const size_t needed = std::max(kCopiesMin, (staying + 1) / 2);
+  const std::vector<raft::Address> dropped = absent ? std::vector<raft::Address>() : core_.log().latest().dropped();
+  const size_t needed = std::max(kCopiesMin, (staying + dropped.size() + 1) / 2);
   if (copies >= needed) return {};
   outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, trimmed);
   return Status(
       running >= needed ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
-      fmt::format("without {}, {} running node(s) would hold the data that the log has trimmed, and at least {} should",
-                  address, copies, needed));
+      fmt::format(
+          "without {}, {} running node(s) would hold the data that the log has trimmed, and at least {} should{}",
+          address, copies, needed,
+          dropped.empty() ? ""
+                          : fmt::format(". If they are gone for good, first remove {}", fmt::join(dropped, ", "))));
 }
 
 Status MemberManager::prepare_removal(View address) {
@@ -197,45 +203,72 @@ bool MemberManager::nodes_remember_replicas() const {
          std::ranges::none_of(log.latest().seats, [&](const auto& seat) { return log.trims_by(seat.second); });
 }
 
-// Otherwise the log would go on to trim on the checkpoints of a minority, whose disks may be lost.
-bool MemberManager::hears_half_of_holders() const {
-  int lead = 0;
-  for (const auto& [address, seat] : core_.log().latest().seats) {
-    if (has_held_copy(seat)) lead += census_.recent(seat, now()) != nullptr ? 1 : -1;
-  }
-  return lead >= 0;
+Duration MemberManager::silence_of(const raft::Seat& seat) const {
+  const Census::Word* word = census_.find(seat);
+  return now() - (word != nullptr ? std::max(word->at, began_) : unheard_since_.at(seat.incarnation));
 }
 
-// A node that returns at a new address leaves its seat behind, and those could come to outnumber the nodes. Each node
-// that has arrived stands in for one that had fallen silent before, so the cluster does not shrink by this.
-void MemberManager::drop_succeeded(const raft::Address& address, Position last_seen) {
-  const auto successor = arrivals_.upper_bound(last_seen);
-  if (successor == arrivals_.end() || !check_removal(address).ok()) return;
-  arrivals_.erase(successor);
-  log_info("dropping the data node {}, which is absent, for one that has joined since", address);
-  leader().append(raft::Remove{address});
-}
-
-void MemberManager::drop_absent() {
+void MemberManager::note_silences() {
   std::map<feed::Incarnation, Instant> unheard;
-  std::vector<raft::Address> absent;
-  std::map<Position, raft::Address> silent;  // holders, by the last entry that each saw
   for (const auto& [address, seat] : core_.log().latest().seats) {
-    Instant heard = now();
-    Position seen = seat.incarnation;
-    if (const Census::Word* word = census_.find(seat)) {
-      heard = std::max(word->at, began_);
-      seen = std::max(seen, word->vitals.seen.position);
-    } else {
-      heard = unheard[seat.incarnation] = unheard_since_.try_emplace(seat.incarnation, now()).first->second;
-    }
-    if (now() - heard > options_.drop_absent_after) absent.push_back(address);
-    if (seat.holder && now() - heard > kSucceededAfter) silent.try_emplace(seen, address);
+    if (census_.find(seat) == nullptr)
+      unheard[seat.incarnation] = unheard_since_.try_emplace(seat.incarnation, now()).first->second;
   }
   unheard_since_ = std::move(unheard);
-  if (!hears_half_of_holders()) {
-    std::erase_if(absent, [&](View address) { return has_held_copy(*core_.log().latest().find_seat(address)); });
-    if (!silent.empty()) drop_succeeded(silent.begin()->second, silent.begin()->first);
+}
+
+// A node that returns at a new address looks like a new one. So a newcomer takes the place of one that had fallen
+// silent before it joined, and makes the crew larger only once all the others have seen it join.
+void MemberManager::muster_crew() {
+  const raft::Membership& members = core_.log().latest();
+  std::map<feed::Incarnation, raft::Address> newcomers;
+  for (const auto& [address, seat] : members.seats) {
+    if (seat.holder && !members.in_crew(address) && (members.crew.empty() || census_.recent(seat, now()) != nullptr))
+      newcomers[seat.incarnation] = address;
+  }
+  if (newcomers.empty()) return;
+  std::multimap<Position, raft::Address> crew;  // by the last entry that each has seen
+  for (const raft::Address& address : members.crew) {
+    const raft::Seat* seat = members.find_seat(address);
+    const Census::Word* word = seat != nullptr ? census_.find(*seat) : nullptr;
+    crew.emplace(std::max(seat != nullptr ? seat->incarnation : 0, word != nullptr ? word->vitals.seen.position : 0),
+                 address);
+  }
+  raft::CountCopies change;
+  std::vector<raft::Address> leaving{{}};
+  for (const auto& [joined, address] : newcomers) {
+    const auto saw_it = crew.lower_bound(joined);
+    const auto gone = std::find_if(crew.begin(), saw_it, [&](const auto& other) {
+      const raft::Seat* seat = members.find_seat(other.second);
+      return seat == nullptr || silence_of(*seat) > Census::kUnreachableAfter;
+    });
+    if (gone == saw_it && saw_it != crew.begin()) break;
+    change.addresses.push_back(address);
+    if (gone == saw_it) continue;
+    leaving.push_back(crew.extract(gone).mapped());
+    break;  // the next may be this one's successor
+  }
+  if (change.addresses.empty()) return;
+  change.addresses.insert(change.addresses.end(), leaving.begin(), leaving.end());
+  leader().append(change);
+}
+
+// One of the crew goes only while half run, or the log would trim on the checkpoints of a minority, whose disks may be
+// lost. The seats of those who have been succeeded go early if they keep the running nodes from being a majority.
+void MemberManager::drop_absent() {
+  const raft::Membership& members = core_.log().latest();
+  size_t holders = 0;
+  size_t running = 0;
+  for (const auto& [address, seat] : members.seats) {
+    holders += has_held_copy(seat) ? 1 : 0;
+    running += has_held_copy(seat) && census_.recent(seat, now()) != nullptr ? 1 : 0;
+  }
+  std::vector<raft::Address> absent;
+  for (const auto& [address, seat] : members.seats) {
+    const bool succeeded = seat.holder && !members.in_crew(address);
+    const bool may_go = succeeded || !has_held_copy(seat) || 2 * running >= std::max(holders, members.crew.size());
+    const bool early = succeeded && 2 * running < holders && silence_of(seat) > kSucceededAfter;
+    if (early || (may_go && silence_of(seat) > options_.drop_absent_after)) absent.push_back(address);
   }
   for (const raft::Address& address : absent) {
     if (!check_removal(address).ok()) break;

@@ -42,8 +42,9 @@ class MemberManager {
   bool has_held_copy(const raft::Seat& seat) const;
   void admit();
   void note_holders();
-  bool hears_half_of_holders() const;
-  void drop_succeeded(const raft::Address& address, Position last_seen);
+  Duration silence_of(const raft::Seat& seat) const;
+  void note_silences();
+  void muster_crew();
   void drop_absent();
   void find_trimmable();
   void watch_space();
@@ -63,7 +64,6 @@ class MemberManager {
   std::map<raft::Address, Asked> removals_;
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   std::map<feed::Incarnation, Instant> unheard_since_;
-  std::set<feed::Incarnation> arrivals_;  // became holders in this term, and have not stood in for another
   feed::Outlook outlook_;
 
   struct Counting {

@@ -209,6 +209,7 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
     if (node.holder && (!node.vitals || node.vitals->report.checkpointed < best_->checkpoint_wanted))
       not_checkpointed.push_back(address);
   }
+  if (best_->dropped) not_checkpointed.insert(not_checkpointed.end(), best_->dropped->begin(), best_->dropped->end());
   if (best_->full) {
     problems.push_back(fmt::format(
         "The log is full and refuses writes. It trims once most data nodes have checkpointed, and is waiting for {}. "

@@ -39,6 +39,78 @@ TEST_P(Reach, AnAbsentMajorityIsDroppedOnlyByAnOperator) {
   EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 2);
 }
 
+TEST_P(Reach, NorDoesAMajorityGoInSteps) {
+  begin({.nodes = 5, .drop_absent_after = 5s});
+  world().run_for(1s);
+  for (const size_t i : {3, 4}) cluster().node_machine(i).kill();
+  world().run_for(7s);
+  ASSERT_EQ(cluster().standing(leader(), true)->nodes.size(), 3);
+
+  // Each replica comes to know of them only by a base: its own, or one that it is sent.
+  write_megabytes(20);
+  for (size_t i = 0; i < 3; ++i) {
+    replica(i).kill();
+    if (i != 0) replica(i).disk().wipe();
+    replica(i).start();
+    ASSERT_TRUE(trusted_within(i, 5s));
+  }
+  cluster().node_machine(2).kill();
+  const Position absent_from = cluster().standing(leader())->commit;
+  world().run_for(12s);
+  write_megabytes(60);
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 3);
+  EXPECT_LE(cluster().standing(leader())->first, absent_from + 1);
+  EXPECT_THAT(report(), ::testing::HasSubstr("node2:7000, node3:7000, node4:7000"));
+
+  EXPECT_EQ(cluster().command(RemoveNode{"node4:7000"}), Status());
+  EXPECT_TRUE(cluster().settles_within(5s));
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 2);
+}
+
+TEST_P(Reach, ARunningNodeIsNotRemovedIfTheDroppedOnesWouldThenBeMost) {
+  begin({.nodes = 6, .drop_absent_after = 5s});
+  world().run_for(1s);
+  for (const size_t i : {3, 4, 5}) cluster().node_machine(i).kill();
+  world().run_for(7s);
+  EXPECT_THAT(Bytes(message_of(cluster().command(RemoveNode{"node2:7000"}))),
+              ::testing::HasSubstr("first remove node3:7000"));
+  EXPECT_EQ(cluster().command(RemoveNode{"node3:7000"}), Status());
+  EXPECT_EQ(cluster().command(RemoveNode{"node2:7000"}), Status());
+}
+
+TEST_P(Reach, ANewcomerThatHasBeenRemovedStandsInForNobody) {
+  begin({.nodes = 7, .drop_absent_after = 15s});
+  world().run_for(1s);
+  for (const size_t i : {3, 4, 5, 6}) cluster().node_machine(i).kill();
+  const Position absent_from = cluster().standing(leader())->commit;
+  world().run_for(3s);
+  sim::Machine& newcomer = cluster().add_node();
+  world().run_for(1s);
+  newcomer.kill();
+  world().run_for(3s);
+  ASSERT_EQ(cluster().command(RemoveNode{"node7:7000"}), Status());
+  world().run_for(20s);
+  write_megabytes(20);
+  EXPECT_LE(cluster().standing(leader())->first, absent_from + 1);
+}
+
+TEST_P(Reach, SeatsThatWereLeftForNewAddressesAreDroppedByALaterLeader) {
+  begin({.drop_absent_after = 30s});
+  for (size_t moving = 2; moving < 7; ++moving) {
+    world().run_for(500ms);
+    cluster().node_machine(moving).kill();
+    cluster().add_node();
+    ASSERT_TRUE(cluster().settles_within(5s));
+  }
+  replica(leader()).restart();
+  world().run_for(40s);
+  EXPECT_EQ(cluster().standing(leader(), true)->nodes.size(), 3);
+  cluster().node_machine(0).kill();
+  const Position absent_from = cluster().standing(leader())->commit;
+  write_megabytes(20);
+  EXPECT_GT(cluster().standing(leader())->first, absent_from);
+}
+
 TEST_P(Reach, TheSeatsThatNodesLeaveForNewAddressesAreDroppedHoweverMany) {
   begin({.drop_absent_after = 30s});
   for (size_t moving = 2; moving < 7; ++moving) {

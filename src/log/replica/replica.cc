@@ -180,6 +180,7 @@ class LogReplica final : public Replica {
               if (caller.channel.link().peer_dialect() == 0) {
                 own.heard.reset();
                 own.clocks_disagree.reset();
+                own.dropped.reset();
               }
               return AdminReply(std::move(own));
             },

@@ -49,7 +49,9 @@ TEST_P(Time, AWriteThatWaitedWhileTheLeadersMachineStoodStillIsStampedOnTime) {
     const size_t before = cluster().ledger().history.size();
     ASSERT_TRUE(cluster().node(0)->write(10));
     ASSERT_TRUE(cluster().poll_until([&] { return cluster().node(0)->idle(); }, 3s));
-    EXPECT_GT(cluster().ledger().history.at(before).time, sent - 125);
+    size_t written = before;
+    while (!cluster().ledger().history.at(written).has_writes) ++written;  // past a change of members
+    EXPECT_GT(cluster().ledger().history.at(written).time, sent - 125);
   }
 }
 

@@ -16,7 +16,10 @@ Position checkpointed_by_most(const log::Standing& leader) {
     if (node.holder) checkpoints.push_back(serves ? node.vitals->report.checkpointed : 0);
   }
   std::ranges::sort(checkpoints, std::greater());
-  return checkpoints.empty() ? 0 : checkpoints[checkpoints.size() / 2];
+  if (checkpoints.empty()) return 0;
+  const size_t dropped = leader.dropped ? leader.dropped->size() : 0;
+  return checkpoints[std::clamp((checkpoints.size() + dropped - 1) / 2, checkpoints.size() / 2,
+                                checkpoints.size() - 1)];
 }
 
 }  // namespace
