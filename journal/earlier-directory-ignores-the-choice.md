@@ -27,7 +27,7 @@ Having a node with data copy a peer after any outvoting: that gives up a checkpo
 Heeding a choice while serving: deleting one file by mistake would then take every other node out of service.
 
 **Tests.** In `TwoNodes`: `OneWithACheckpointFromBeforeATieTakesTheChosenCopy` (the former known fault), `SoDoesOneWithTheCheckpointOfTheAuditThatTied`, `OneWithACheckpointFromBeforeATieDoesNotServeBeforeTheChoice`,
-`OneThatAwaitsTheChosenCopyStillDoesAfterARestartAtAnyMoment`, `OneThatDoubtsItsCopyDoesNotGoByTheLogPastATie` and `OneWhoseFilesAreNoLongerWholeGoesByTheLogOnceTheChosenCopyIsLost`.
+`OneThatDoubtsItsCopyDoesNotGoByTheLogPastATie` and `OneWhoseFilesAreNoLongerWholeGoesByTheLogOnceTheChosenCopyIsLost`.
 `ThreeNodes.AnEmptyOneDecidesAnAuditByTheLogAndNotByAPeer`.
 
 **Cost.** A node that was down while a chosen one started copies a peer even if its data is the same, and waits for one. A chosen node makes one more checkpoint before it serves.

@@ -18,4 +18,4 @@ Not taken: always copying when the directory is empty. That misses the node that
 
 **Tests.** `LongHistory.*`: 4.4 s of simulated time, against 89 s. The simulator's faults are too short to reach the rule, so it was run once with the waits taken out.
 
-**Cost.** A replay that would have ended within seconds may be given up for a copy. With two nodes, or while half or more are away or behind, replays are as long as before.
+**Cost.** A replay that would have ended within seconds may be given up for a copy. For two nodes, or while half or more are away, see [one-of-two-replays-all-history.md](one-of-two-replays-all-history.md).

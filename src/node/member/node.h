@@ -124,12 +124,13 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void replace_copy();
   bool replays();
   void watch_replay();
-  void cut_replay_short(Position checkpointed_by_most);
+  void cut_replay_short(SlowReplay::Checkpointed checkpointed);
   void begin_replacement(Position commit);
   void on_sought(Seeker::Result result);
   void finish_replacement();
   void on_installed(bool repaired);
   void stop_seeking();
+  void resume_replay();
   void rebuild_from_log();
   void try_log();
   void consider_own_copy();
@@ -155,6 +156,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void fit_disk();
   void seek_later_state();
   Status check_memory_for(View checkpoint);
+  bool fits_beside_kept_copy(View checkpoint) const;
   void brake(uint64_t room_bytes, uint64_t steps);
   void refuse_as_too_small(View flag, uint64_t bytes);
 
@@ -215,13 +217,14 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it
   std::optional<Seeker> seeker_;
   std::optional<LastResort> last_resort_;
-  SlowReplay slow_replay_{env_.loop, endpoint_, [this](Position position) { cut_replay_short(position); }};
+  SlowReplay slow_replay_{env_.loop, endpoint_, [this](auto checkpointed) { cut_replay_short(checkpointed); }};
   bool sought_copy_ = false;  // since it last was current
   bool chosen_ = false;       // by an operator, as the lack of the file `node` says
   Position choice_logged_at_ = 0;
-  Position trusts_log_through_ = 0;  // whatever it shows of the members' copies
-  bool awaits_chosen_copy_ = false;  // its own, made from the log, does only as a last resort
-  bool copy_optional_ = false;       // the one that it seeks: its own would do
+  Position trusts_log_through_ = 0;       // whatever it shows of the members' copies
+  bool awaits_chosen_copy_ = false;       // its own, made from the log, does only as a last resort
+  bool copy_optional_ = false;            // the one that it seeks: its own would do
+  std::optional<cache::SpaceSize> kept_;  // the size of its own, if that must stay until the other is whole
   Brake brake_;
   Instant braked_at_;
   Comeback comeback_;

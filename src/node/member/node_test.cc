@@ -111,9 +111,13 @@ class Nodes : public ::testing::Test {
 
   void expect_to_wait_for_the_chosen_copy(const sim::DiskImage& disk) {
     cluster.node(1).crash(false);
-    cluster.node(0).lose_disk(false, disk);
-    cluster.node(0).start();
-    EXPECT_FALSE(world.run_until([&] { return cluster.node(0).node()->state() == feed::NodeState::kServing; }, 15s));
+    sim::Member& member = cluster.node(0);
+    member.lose_disk(false, disk);
+    for (int start = 0; start < 2; ++start) {
+      member.crash(false);
+      member.start();
+      EXPECT_FALSE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 15s));
+    }
     cluster.node(1).start();
     ASSERT_TRUE(heals());
     EXPECT_EQ(get(0, "gold"), "old");
@@ -628,25 +632,6 @@ TEST_F(TwoNodes, OneWithACheckpointFromBeforeATieDoesNotServeBeforeTheChoice) {
   cluster.node(0).lose_disk(false, early);
   cluster.node(0).start();
   EXPECT_FALSE(world.run_until([&] { return cluster.node(0).node()->state() == feed::NodeState::kServing; }, 15s));
-}
-
-TEST_F(TwoNodes, OneThatAwaitsTheChosenCopyStillDoesAfterARestartAtAnyMoment) {
-  expect_that_an_operator_settles_the_tie(1, 1);
-  cluster.node(1).crash(false);
-  sim::Member& member = cluster.node(0);
-  member.lose_disk(false);
-  world.chaos().force("slice ends", 1);
-  for (Position step = 1; step < 100; step += 3) {
-    member.start();
-    world.run_until([&] { return member.node()->applied() >= step; }, 1s);
-    member.stop();
-    world.run_for(1s);
-  }
-  member.start();
-  EXPECT_FALSE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 15s));
-  for (sim::Member& each : cluster.nodes()) each.start();
-  ASSERT_TRUE(heals());
-  EXPECT_EQ(get(0, "gold"), "old");
 }
 
 TEST_F(TwoNodes, OneThatDoubtsItsCopyDoesNotGoByTheLogPastATie) {

@@ -99,11 +99,18 @@ void Node::watch_replay() {
                      log_->replicas());
 }
 
-void Node::cut_replay_short(Position checkpointed_by_most) {
-  if (!replays() || checkpointed_by_most <= applied()) return;
+void Node::cut_replay_short(SlowReplay::Checkpointed checkpointed) {
+  if (!replays() || checkpointed.by_any <= applied()) return;
+  if (checkpointed.by_most <= applied()) kept_ = total_of(copy_->machine().cache().sizes());
   log_info("applying the log from position {} would take long, so this node copies a peer", applied());
   copy_optional_ = true;
   soon(&Node::replace_copy);
+}
+
+void Node::resume_replay() {
+  copy_optional_ = false;
+  kept_.reset();
+  rejoin();
 }
 
 void Node::begin_replacement(Position commit) {
@@ -119,6 +126,11 @@ void Node::begin_replacement(Position commit) {
 }
 
 Result<store::Options> Node::prepare_to_fill() {
+  if (kept_ && !fits_beside_kept_copy(seeker_->offer())) {
+    soon(&Node::resume_replay);
+    return failure("it does not fit beside this node's own copy, which too few others could replace");
+  }
+  if (kept_) seeker_->keep_old_state();
   RETURN_IF_ERROR(check_memory_for(seeker_->offer()));
   store::Options options = store_options();
   options.disk_bytes -= tail_bytes_max();
@@ -147,11 +159,10 @@ void Node::on_sought(Seeker::Result result) {
   if (stepper_->pending()) return;
   if (result == Seeker::Result::kInstalled) return soon(&Node::finish_replacement);
   if (result == Seeker::Result::kStoreDamaged) return distrust(Identity::Health::kUnreadable);
-  if (result == Seeker::Result::kNoRoom) return soon(&Node::empty_store);
+  if (result == Seeker::Result::kNoRoom) return soon(kept_ ? &Node::resume_replay : &Node::empty_store);
   if (result == Seeker::Result::kTooLarge || outgrown_) return on_too_large();
-  if (std::exchange(peer_past_skip_, PeerPastSkip::kNotSought) == PeerPastSkip::kFound ||
-      std::exchange(copy_optional_, false))
-    return rejoiner_->this_turn();  // with its own copy
+  if (std::exchange(peer_past_skip_, PeerPastSkip::kNotSought) == PeerPastSkip::kFound || copy_optional_)
+    return soon(&Node::resume_replay);
   log_is_trimmed_ || awaits_chosen_copy_ ? consider_own_copy() : soon(&Node::try_log);
 }
 
@@ -208,6 +219,7 @@ void Node::finish_replacement() {
   replacing_ = Replacing::kInstalling;
   trimmed_while_installing_.reset();
   must_salvage_ = emptied_ = outgrown_ = copy_optional_ = awaits_chosen_copy_ = false;
+  kept_.reset();
   const bool repaired = std::exchange(damaged_, false);
   if (repaired) remember(Identity::Health::kSound);
   open_copy([this, repaired] { on_installed(repaired); });

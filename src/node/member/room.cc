@@ -10,6 +10,7 @@ namespace lockstep::node {
 namespace {
 
 constexpr uint64_t kTailShareOfDisk = 8;
+constexpr uint64_t kBothCopiesShareOfDisk = 2;
 
 }  // namespace
 
@@ -74,6 +75,15 @@ Status Node::check_memory_for(View checkpoint) {
   seeker_->limit_chunks(record_bytes_max(options_.memory_bytes));
   return index_fits(total_of(state->sizes), options_.memory_bytes) ? Status()
                                                                    : absl::OutOfRangeError("its index is too large");
+}
+
+bool Node::fits_beside_kept_copy(View checkpoint) const {
+  const Result<machine::Checkpoint> state = machine::Checkpoint::decode(checkpoint);
+  if (!state.ok()) return false;
+  cache::SpaceSize both = total_of(state->sizes);
+  both.add(kept_.value_or(cache::SpaceSize()));
+  return both.stored_bytes() <= options_.self.disk_bytes / kBothCopiesShareOfDisk &&
+         index_fits(both, options_.memory_bytes);
 }
 
 void Node::refuse_as_too_small(View flag, uint64_t bytes) {

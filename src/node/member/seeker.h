@@ -29,6 +29,7 @@ class Seeker {
   // Of the fetch that is under way.
   View offer() const { return fetch_->offer(); }
   void limit_chunks(size_t bytes) { fetch_->limit_chunks(bytes); }
+  void keep_old_state() { fetch_->keep_old_state(); }
   uint64_t chunks_received() const { return fetch_ ? fetch_->chunks_received() : 0; }
   std::optional<store::Usage> store_usage() const { return fetch_ ? fetch_->store_usage() : std::nullopt; }
 

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kCopyTimeMin = 4s;
 constexpr uint64_t kCopyBytesPerSecond = 64 * kMiB;
 
-Position checkpointed_by_most(const log::Standing& leader) {
+SlowReplay::Checkpointed checkpointed(const log::Standing& leader) {
   std::vector<Position> checkpoints;
   for (const log::NodeStanding& node : leader.nodes) {
     const bool serves = node.vitals && node.vitals->report.state == feed::NodeState::kServing &&
@@ -16,10 +16,10 @@ Position checkpointed_by_most(const log::Standing& leader) {
     if (node.holder) checkpoints.push_back(serves ? node.vitals->report.checkpointed : 0);
   }
   std::ranges::sort(checkpoints, std::greater());
-  if (checkpoints.empty()) return 0;
+  if (checkpoints.empty()) return {};
   const size_t dropped = leader.dropped ? leader.dropped->size() : 0;
-  return checkpoints[std::clamp((checkpoints.size() + dropped - 1) / 2, checkpoints.size() / 2,
-                                checkpoints.size() - 1)];
+  const size_t members = checkpoints.size();
+  return {checkpoints.front(), checkpoints[std::clamp((members + dropped - 1) / 2, members / 2, members - 1)]};
 }
 
 }  // namespace
@@ -34,7 +34,7 @@ void SlowReplay::watch(const Progress& progress, const std::vector<Bytes>& repli
   if (!slow || std::exchange(asking_, true)) return;
   admin_.emplace(loop_, endpoint_, replicas).survey([this](const log::Survey& survey) {
     asking_ = false;
-    if (const log::Standing* leader = log::leader_in(survey)) on_slow_(checkpointed_by_most(*leader));
+    if (const log::Standing* leader = log::leader_in(survey)) on_slow_(checkpointed(*leader));
   });
 }
 

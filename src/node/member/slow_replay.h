@@ -2,7 +2,7 @@
 //
 // What a replay costs is known only by trying. So it gets as long as a copy would take, and goes on if it has then come
 // a third of the way. The node's own checkpoint may be one that trimming has counted on, so it is given up only if
-// a majority of the nodes serves and has later ones.
+// a majority of the nodes serves and has later ones. Otherwise it stays on disk until the copy is whole.
 #pragma once
 
 #include "log/replica/admin.h"
@@ -17,8 +17,12 @@ class SlowReplay {
     uint64_t stored_bytes = 0;
   };
 
-  // `on_slow` gets the position that such a majority has checkpointed.
-  SlowReplay(io::Loop& loop, wire::Endpoint& endpoint, Callback<void(Position)> on_slow)
+  struct Checkpointed {  // by nodes that serve
+    Position by_any = 0;
+    Position by_most = 0;
+  };
+
+  SlowReplay(io::Loop& loop, wire::Endpoint& endpoint, Callback<void(Checkpointed)> on_slow)
       : loop_(loop), endpoint_(endpoint), on_slow_(std::move(on_slow)) {}
 
   void watch(const Progress& progress, const std::vector<Bytes>& replicas);  // often, while it replays
@@ -27,7 +31,7 @@ class SlowReplay {
  private:
   io::Loop& loop_;
   wire::Endpoint& endpoint_;
-  Callback<void(Position)> on_slow_;
+  Callback<void(Checkpointed)> on_slow_;
   std::optional<Instant> began_;
   uint64_t entries_left_ = 0;  // then
   std::optional<log::Admin> admin_;

@@ -2,9 +2,11 @@
 #include <gtest/gtest.h>
 
 #include "common/base/logging.h"
+#include "node/storage/store/inspect.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/invariants.h"
 #include "sim/cluster/seeds.h"
+#include "testing/store_driver.h"
 
 namespace lockstep::node {
 namespace {
@@ -61,21 +63,45 @@ TEST_F(LongHistory, SoDoesOneThatIsEmpty) {
   expect_service_within(10s, 1);
 }
 
-TEST_F(LongHistory, ButNotIfThatWouldLeaveTheDataOnAMinority) {
+TEST_F(LongHistory, AndOneWhoseOnlyRunningPeerIsNoMajority) {
   cluster.node(1).lose_disk(false);
   late().start();
-  expect_service_within(5min, 0);
+  expect_service_within(10s, 1);
 }
 
-TEST_F(LongHistory, NorOnOneDiskOfTwo) {
-  cluster.node(1).crash(false);
-  std::optional<Status> removed;
-  cluster.admin().command(
-      log::RemoveNode{sim::Cluster::peer_address("node1"), true}, [](View /*progress*/) {},
-      [&](const Status& status) { removed = status; });
-  ASSERT_TRUE(world.run_until([&] { return removed == Status(); }, 10s));
-  late().start();
+// Trimming has counted on the late node's checkpoint, and its one peer has much that it lacks.
+class LongHistoryOfTwo : public LongHistory {
+ protected:
+  static constexpr int kValues = 200;
+
+  void SetUp() override {
+    LongHistory::SetUp();
+    cluster.node(1).crash(false);
+    std::optional<Status> removed;
+    cluster.admin().command(
+        log::RemoveNode{sim::Cluster::peer_address("node1"), true}, [](View /*progress*/) {},
+        [&](const Status& status) { removed = status; });
+    ASSERT_TRUE(world.run_until([&] { return removed == Status(); }, 10s));
+    for (int key = 0; key < kValues; ++key)
+      ASSERT_EQ(ask(0, {"SET", std::to_string(key), testing::random_bytes(world.rng(), 100 * kKiB)}), "OK");
+    late().start();
+  }
+  bool has_whole_checkpoint() {
+    const Result<store::Inspection> store = store::inspect(late().machine.disk(), "data/store");
+    return store.ok() && store->checkpoint != catchup::kUnfinished;
+  }
+};
+
+TEST_F(LongHistoryOfTwo, TheLateNodeCopiesItsPeerInTime) { expect_service_within(15s, 1); }
+
+TEST_F(LongHistoryOfTwo, ItKeepsItsOwnCheckpointUntilTheCopyIsWhole) {
+  late().machine.disk().timing().sync = {100ms, 100ms};
+  ASSERT_TRUE(world.run_until([&] { return late().figure("snapshot_bytes_received") > 18 * kMiB; }, 30s));
+  cluster.node(0).lose_disk(false);
+  world.run_for(3s);
+  EXPECT_TRUE(has_whole_checkpoint());
   expect_service_within(5min, 0);
+  EXPECT_EQ(ask(2, {"GET", std::to_string(kValues - 1)}).size(), 100 * kKiB);
 }
 
 TEST_F(LongHistory, ItGoesOnWithItsOwnCopyIfThePeersGoMeanwhile) {

@@ -161,7 +161,8 @@ void Fetch::write(bool last) {
   // A whole old state stays the checkpoint until the new one replaces it, unless the disk has no room for both.
   if (last) {
     writing_->checkpoint = checkpoint_;
-  } else if (store_->wants_checkpoint() || (unfinished_ && bytes_since_checkpoint_ >= kBytesPerCheckpoint)) {
+  } else if (unfinished_ ? store_->wants_checkpoint() || bytes_since_checkpoint_ >= kBytesPerCheckpoint
+                         : store_->wants_checkpoint() && !keeps_old_state_) {
     writing_->checkpoint = kUnfinished;
   }
   slow_write_->after(kSlowWrite);

@@ -36,6 +36,8 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
     jobs_.assign(1, {});
     in_order_ = true;
   }
+  // Likewise. A whole old state then stays the checkpoint to the end, and ResourceExhausted is likelier.
+  void keep_old_state() { keeps_old_state_ = true; }
   // A donor that owes a message for so long is given up, with DeadlineExceeded. It may only have a hung disk.
   void set_patience(Duration patience);
   size_t first_donor() const { return first_donor_; }  // to offer, by its place among them
@@ -82,6 +84,7 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   uint64_t chunks_received_ = 0;
   size_t chunk_bytes_max_ = SIZE_MAX;
   bool in_order_ = false;
+  bool keeps_old_state_ = false;
   bool ended_ = false;
 
   bool unfinished_ = false;  // the store's checkpoint is not a state worth keeping

@@ -1,0 +1,15 @@
+# With two nodes, a returning one still applied all the history
+
+Found by: the fix of [returning-node-replays-all-history.md](returning-node-replays-all-history.md), which left it open.
+
+**How it showed.** In a cluster of two, or with half of the nodes away, a node that returned to a costly history replayed for minutes on small data. 15 s are promised.
+
+**Cause.** It copied a peer only if a majority had later checkpoints, because a fetch could write over its own, and the loss of the donor's disk would then have lost data.
+
+**Fix.** A fetch writes over the old checkpoint only to let merges free space, once it has changed a sixteenth of the memory's size. Without a majority it now never does, and the last write replaces one whole state by the other.
+So any peer that serves will do. If the two copies would not fit together, in half of the disk and in the index's memory, or the disk fills all the same, the node goes back to its replay.
+
+**Tests.** `LongHistory.AndOneWhoseOnlyRunningPeerIsNoMajority` and `LongHistoryOfTwo.TheLateNodeCopiesItsPeerInTime`. They replace two tests which required that no copy is made, for the sake of the node's checkpoint.
+`LongHistoryOfTwo.ItKeepsItsOwnCheckpointUntilTheCopyIsWhole` now holds that directly: the donor loses its disk three quarters of the way through, and nothing is lost.
+
+**Cost.** Room for both copies while it lasts. Data of over a quarter of `--disk` is still replayed.
