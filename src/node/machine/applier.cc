@@ -5,6 +5,7 @@
 #include "common/base/logging.h"
 #include "common/base/planted.h"
 #include "common/base/prefetch.h"
+#include "node/commands/tally.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
 
@@ -268,6 +269,7 @@ bool Applier::leaves_traces(const Queued& queued) {
   if (!decode(queued) || !find_rerun(queued)) return false;
   rerun_.is_skipped = true;
   rerun_.refused_steps = {};
+  rerun_.duds = {};
   return operation_.keep_removals_of_libraries() || !rerun_.scripts.empty();
 }
 
@@ -312,7 +314,10 @@ Precedent::Fate Applier::fate_of(const Queued& queued) const {
 }
 
 void Applier::bounce_as_before(const Queued& queued) {
-  if (fate_of(queued) != Precedent::Fate::kBounced || is_void(queued)) return;
+  const Precedent::Fate fate = fate_of(queued);
+  if (fate == Precedent::Fate::kBounced || fate == Precedent::Fate::kTurnedDown)
+    precedent_->on_left_out(queued.operation_id, attempt_of(queued), fate);
+  if (fate != Precedent::Fate::kBounced || is_void(queued)) return;
   state_.allowances.bounce(queued.origin, operation_.request.terms->connection, state_.version + 1);
 }
 
@@ -459,6 +464,12 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   const bool owed = real && queued.own != nullptr && queued.own->ticket;
   how.traced = owed && queued.own->traced;
   resp::Reply reply = owed ? resp::Reply(reply_, queued.own->protocol) : resp::Reply(nullptr, nullptr);
+  Bytes unsent;
+  if (real && precedent_ != nullptr) {
+    how.lists_duds = precedent_->wants_duds(queued.operation_id);
+    const auto is_try = [](const Step& step) { return commands::is_try(*step.command); };
+    if (!owed && std::ranges::any_of(operation_.request.steps, is_try)) reply = {unsent, resp::Protocol::kResp2};
+  }
   const uint64_t lookups_before = cache_.counters().lookups;
   const Runner::End end = runner.run(operation_.kind == Kind::kSweep ? nullptr : &operation_.request, how, reply,
                                      outcome_, [&]() -> cache::Hold& { return hold_of(queued, version); });

@@ -53,6 +53,8 @@ class ScriptCalls {
 // A request that bounced is in the log again, and one that did not is there once. So a replay that decided bounces
 // anew would double some writes and lose others. So would one that decided anew which find room, or their script.
 //
+// A node has only the log's fences and notices to go by. A restore can also run the operation first, and see.
+//
 // Which scripts a replay happens to hold therefore decides nothing. A call that a notice names is refused. Any other
 // had found its script, and finds it again, because a replay stores each script that is called later as soon as a
 // request brings it, and forgets none while any call is still to come.
@@ -68,7 +70,10 @@ class Precedent {
 
   virtual ~Precedent() = default;
   virtual Fate fate_of(OperationId operation_id, const Attempt& attempt) const = 0;
-  Rerun rerun_of(OperationId operation_id, keyspace::Version version, const Request& request) const;  // for kRan
+  // For kRan.
+  virtual Rerun rerun_of(OperationId operation_id, keyspace::Version version, const Request& request) const;
+  virtual bool wants_duds(OperationId /*operation_id*/) const { return false; }  // in its outcome
+  virtual void on_left_out(OperationId /*operation_id*/, const Attempt& /*attempt*/, Fate /*fate*/) {}
   // If it is run.
   virtual void on_outcome(OperationId /*operation_id*/, const Attempt& /*attempt*/, const Outcome& /*outcome*/) {}
   virtual void on_entry_applied(Position /*position*/, keyspace::Skips& /*skips*/) {}

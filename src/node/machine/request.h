@@ -1,6 +1,7 @@
 // One operation as the server hands it over: a command, or the commands of a transaction.
 #pragma once
 
+#include "common/base/serial.h"
 #include "node/commands/command.h"
 #include "node/data/keyspace/upkeep.h"
 #include "node/machine/terms.h"
@@ -51,6 +52,22 @@ struct Request {
   bool timely = false;      // a read that was sent before the last entry applied, whose time is therefore late enough
 };
 
+// A write, or a whole request, that came to nothing, and so must come to nothing in a replay (precedent.h).
+struct Dud {
+  static constexpr uint32_t kWhole = UINT32_MAX;
+  enum class Kind : uint8_t {
+    kFailed,
+    kIdle,       // see commands::Tally
+    kEmptyPops,  // of a script that did something else
+  };
+
+  uint32_t step = 0;
+  Kind kind = Kind::kFailed;
+  Bytes resp2;  // its reply, if ONCE has to remember that
+  Bytes resp3;
+  FIELDS(step, kind, resp2, resp3)
+};
+
 // What became of a request, besides its reply. The views end with the call that passes it.
 struct Outcome {
   std::span<const uint32_t> step_ends;      // where each step's reply ends, if a transaction ran; else empty
@@ -73,6 +90,8 @@ struct Outcome {
   UnixMs time = 0;
   keyspace::Version first_refused = 0;  // the earlier attempt whose `refused_steps` ONCE has remembered, if any
   std::optional<Once> once;             // the request's
+  bool repeated = false;                // ONCE answered it, and nothing ran
+  std::span<const Dud> duds;            // if they were asked for
   const commands::ScriptTrace* trace = nullptr;
 
   bool needs_notice() const { return turned_down || !refused_steps.empty(); }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "node/commands/tally.h"
 #include "node/data/keyspace/cluster_mode.h"
 #include "node/data/keyspace/subscribers.h"
 #include "node/data/types/sorted_set_repair.h"
@@ -132,7 +133,9 @@ void Runner::store_scripts(std::span<const View> sources) {
 }
 
 keyspace::Context Runner::context_for(const Run& how) {
-  steps_to_refuse_ = how.rerun != nullptr ? how.rerun->refused_steps : std::span<const uint32_t>();
+  rerun_ = how.rerun;
+  lists_duds_ = how.lists_duds;
+  duds_.clear();
   return {.txn = txn_,
           .catalog = catalog_,
           .now = how.now,
@@ -203,6 +206,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     if (how.reply_room > 0) hold_to_room(how.reply_room, outcome);
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
+    outcome.duds = duds_;
     outcome.failed = !ran_through_;
     outcome.turned_down = outcome.refused_as_full || context.lacked;
   }
@@ -268,6 +272,7 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
       outcome.reply_weight = UINT64_MAX - reply.room();
       outcome.refused_steps = refused_steps_ = std::move(refusal.steps);
       outcome.first_refused = refusal.version;
+      outcome.repeated = true;
       return;
     }
     ledger.admit();
@@ -342,6 +347,8 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   outcome.too_long_to_log = over_limit && !outcome.bounced && !writes(request);
   if (catalog_.behaviour >= 3) txn_.forget_units_past_limit();
   reply.error(*error);
+  duds_.clear();
+  note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
 }
 
 // It goes by what the operation has done, so no command can add to the data unnoticed.
@@ -367,6 +374,45 @@ void Runner::on_reply_growth(size_t bytes) {
   txn_.expect_growth(2 * bytes);  // its buffer doubles
 }
 
+void Runner::note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
+                      resp::Reply::Mark start) {
+  if (!lists_duds_) return;
+  const auto [resp2, resp3] =
+      request.once && kind != Dud::Kind::kEmptyPops ? reply.since(start) : std::pair<View, View>();
+  duds_.push_back({step, kind, Bytes(resp2), Bytes(resp3)});
+}
+
+// A write that was idle runs again, for what it does by the way, such as keeping its script or making its consumer.
+bool Runner::run_weighed(const Request& request, uint32_t number, commands::Scope& scope, resp::Reply& reply) {
+  const Step& step = request.steps[number];
+  const std::span<const Dud> duds = rerun_ != nullptr ? rerun_->duds : std::span<const Dud>();
+  const auto found = std::ranges::lower_bound(duds, number, {}, &Dud::step);
+  const Dud* dud = found != duds.end() && found->step == number ? &*found : nullptr;
+  if (dud != nullptr && dud->kind == Dud::Kind::kFailed) {
+    reply.raw(dud->resp2, dud->resp3);
+    return false;
+  }
+  commands::Tally tally(dud != nullptr && dud->kind == Dud::Kind::kEmptyPops);
+  scope.context.tally = &tally;
+  const absl::Cleanup ends = [&] { scope.context.tally = nullptr; };
+  const cache::Txn::Savepoint before = txn_.mark();
+  const resp::Reply::Mark start = reply.mark();
+  const bool ran = commands::run(*step.command, step.args, scope, reply);
+  if (dud != nullptr && dud->kind == Dud::Kind::kIdle) {
+    if (tally.has_effect()) txn_.rollback(before);
+    reply.rewind(start);
+    reply.raw(dud->resp2, dud->resp3);
+  }
+  txn_.release(before);
+  if (!step.command->has(commands::kWrite)) return ran;
+  if (!ran || !tally.has_effect()) {
+    note_dud(request, number, ran ? Dud::Kind::kIdle : Dud::Kind::kFailed, reply, start);
+  } else if (tally.popped_in_vain()) {
+    note_dud(request, number, Dud::Kind::kEmptyPops, reply, start);
+  }
+  return ran;
+}
+
 void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
   const absl::Cleanup ends = [&] {
     scripts_.end_operation();
@@ -382,10 +428,13 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
                         .has_waited = request.has_waited};
   outcome.database = request.database;
   refused_steps_.clear();
+  const bool has_duds = rerun_ != nullptr && !rerun_->duds.empty();
+  if (has_duds && rerun_->duds[0].step == Dud::kWhole) return reply.raw(rerun_->duds[0].resp2, rerun_->duds[0].resp3);
   const auto run_step = [&](uint32_t number) {
     const Step& step = request.steps[number];
-    context.must_lack = std::ranges::binary_search(steps_to_refuse_, number);
-    ran_through_ &= commands::run(*step.command, step.args, scope, reply);
+    context.must_lack = rerun_ != nullptr && std::ranges::binary_search(rerun_->refused_steps, number);
+    ran_through_ &= has_duds || lists_duds_ ? run_weighed(request, number, scope, reply)
+                                            : commands::run(*step.command, step.args, scope, reply);
     if (!std::exchange(context.lacked, false)) return;
     refused_steps_.push_back(number);
     outcome.refused_steps = refused_steps_;
@@ -397,10 +446,11 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
     return;
   }
 
-  if (std::ranges::any_of(request.watches, [&](const auto& watch) { return changed_since(context, watch); }) &&
-      !txn_.cold()) {
+  const auto has_changed = [&](const auto& watch) { return changed_since(context, watch); };
+  if ((rerun_ == nullptr || !rerun_->is_exact) && std::ranges::any_of(request.watches, has_changed) && !txn_.cold()) {
+    const resp::Reply::Mark start = reply.mark();
     reply.null_array();
-    return;
+    return note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
   }
   const auto written = [&] { return reply.mark().resp2 + reply.mark().resp3; };
   const size_t start = written();

@@ -9,6 +9,8 @@ namespace lockstep::machine {
 // What a request that has run is held to in a replay, besides having room (precedent.h).
 struct Rerun {
   std::span<const uint32_t> refused_steps;
+  std::span<const Dud> duds;
+  bool is_exact = false;       // those are all, so if they do not say otherwise, its watches had held
   std::vector<View> scripts;   // the sources in it that are called by hash later: stored first, whatever it then does
   bool keeps_scripts = false;  // these two: see keyspace::Context
   bool is_skipped = false;
@@ -36,7 +38,8 @@ class Runner {
     cache::Hold* hold = nullptr;   // of an earlier cold run
     keyspace::Events* events = nullptr;
     bool traced = false;
-    Spill* spill = nullptr;  // lets a lone read command with a long reply stream it, free of the work limit
+    bool lists_duds = false;  // for which the reply of each commands::is_try must be written
+    Spill* spill = nullptr;   // lets a lone read command with a long reply stream it, free of the work limit
     cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
     uint64_t reply_room = 0;                             // see Terms
     bool allows_links = true;
@@ -91,6 +94,9 @@ class Runner {
   void run_bounded(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   std::optional<Bytes> lack_of_room(cache::SpaceSize before, keyspace::Context& context) const;  // the error
   void on_reply_growth(size_t bytes);
+  bool run_weighed(const Request& request, uint32_t number, commands::Scope& scope, resp::Reply& reply);
+  void note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
+                resp::Reply::Mark start);
   void run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
 
   cache::Cache& cache_;
@@ -112,7 +118,9 @@ class Runner {
   keyspace::Stretch stretch_;
   std::vector<uint32_t> step_ends_;
   std::vector<uint32_t> refused_steps_;
-  std::span<const uint32_t> steps_to_refuse_;
+  const Rerun* rerun_ = nullptr;
+  bool lists_duds_ = false;
+  std::vector<Dud> duds_;
   std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced
 };
 

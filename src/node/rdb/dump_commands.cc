@@ -127,6 +127,10 @@ void function_restore(Call& call) {
   if (!replace && !is_word(policy, "append") && !is_word(policy, "flush")) {
     refuse("ERR Wrong restore policy given, value should be either FLUSH, APPEND or REPLACE.");
   }
+  if (call.context().is_skipped) {  // its payload may be what crashes
+    if (is_word(policy, "flush")) script::Libraries(call.scope).spare_all();
+    return call.reply.ok();
+  }
   rdb::Input in(contents_of(call, call.args[2]), call.context());
   std::vector<Bytes> sources;
   try {
@@ -137,10 +141,6 @@ void function_restore(Call& call) {
     }
   } catch (const rdb::Malformed&) {
     refuse("ERR failed loading the given functions payload");
-  }
-  if (call.context().is_skipped) {
-    if (is_word(policy, "flush")) script::Libraries(call.scope).spare_all();
-    return call.reply.ok();
   }
   if (is_word(policy, "flush")) script::replace_space(call.context(), call.context().catalog.functions);
   script::Libraries libraries(call.scope);

@@ -63,6 +63,10 @@ class Reply {
     size_t resp3 = 0;
   };
   Mark mark() const { return {resp2_ != nullptr ? resp2_->size() : 0, resp3_ != nullptr ? resp3_->size() : 0}; }
+  std::pair<View, View> since(Mark mark) const {  // in RESP2 and RESP3
+    return {resp2_ != nullptr ? View(*resp2_).substr(mark.resp2) : View(),
+            resp3_ != nullptr ? View(*resp3_).substr(mark.resp3) : View()};
+  }
   void rewind(Mark mark);  // gives back no weight
   void free_rewound();     // the memory that held it, if that was much
   // For a count that is known last: `insert_at(gap, [&](Reply& head) { head.array(n); })`.

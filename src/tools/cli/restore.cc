@@ -9,6 +9,7 @@
 
 #include "common/base/logging.h"
 #include "tools/cli/skipping.h"
+#include "tools/cli/trial.h"
 #include "tools/cli/verb.h"
 #include "tools/transfer/examine.h"
 
@@ -41,7 +42,7 @@ Status hand_to_owner(const Bytes& directory) {
   return {};
 }
 
-class Restore final : public Verb {
+class Restore final : public Verb, private transfer::Guard {
  public:
   void declare(Flags& flags) override {
     flags.path("--from", options_.backup, "The backup.").shown_as("DIR").required();
@@ -68,19 +69,37 @@ class Restore final : public Verb {
                        !options_.rdb_path.empty())) {
       return misuse("--dir is needed, to restore into");
     }
+    if (options_.skipped.empty()) return restore(nullptr);
+    const Result<Trial::Side> side = trial_.emplace().split();
+    RETURN_IF_ERROR(side.status());
+    if (*side == Trial::Side::kChild) return restore(this);
+    if (const std::optional<int> status = trial_->status()) return *status;
+    log_warning("what is to be skipped crashes or hangs here too, so the restore begins again without trying it");
+    std::error_code error;
+    std::filesystem::remove_all(options_.directory + "/store", error);
+    if (error) return failure("cannot empty {}: {}", options_.directory, error.message());
+    return restore(nullptr);
+  }
+
+ private:
+  Result<int> restore(Guard* guard) {
+    const bool restoring = !options_.directory.empty();
     explain_crashes();
     Status verdict;
     RETURN_IF_ERROR(transfer::Errand::run(*io::make_system(), [&](transfer::Errand& errand) {
       if (!restoring) return search_backup(errand, options_.backup, command_);
-      verdict = run_restore(errand, options_);
+      verdict = run_restore(errand, options_, guard);
     }));
     if (restoring) RETURN_IF_ERROR(hand_to_owner(options_.directory));
     RETURN_IF_ERROR(verdict);
     return 0;
   }
 
- private:
+  void set_at_risk(bool at_risk) override { trial_->set_at_risk(at_risk); }
+  void set_timed(bool timed) override { Trial::set_timed(timed); }
+
   transfer::RestoreOptions options_;
+  std::optional<Trial> trial_;
   Bytes command_;
   Position position_ = 0;
   Flag position_given_;

@@ -1,41 +1,61 @@
-// Holds a restore that leaves out operations to the fates that requests had, which the log's fences and notices name.
+// Holds a restore that leaves out operations to the fates that requests had.
+//
+// It learns them in a *rehearsal*, which applies the log as the cluster did. Behind an operation that the rehearsal
+// cannot run, or that old nodes may have skipped without a word, it goes by the log's fences and notices instead.
 #pragma once
 
 #include <set>
 
-#include "node/machine/scarcity.h"
+#include "node/machine/foresight.h"
 #include "tools/transfer/archive.h"
+#include "tools/transfer/fates.h"
 
 namespace lockstep::transfer {
 
 class Hindsight final : public machine::Precedent {
  public:
-  // Reads the backup's whole log, and throws unless that has each of the operations.
-  Hindsight(Errand& errand, const Archive& archive, const std::set<machine::OperationId>& skipped);
+  // Reads the backup's whole log, and throws unless that has each of the operations. `dares`: the rehearsal also runs
+  // those that no node is known to have survived.
+  Hindsight(Errand& errand, const Archive& archive, const std::set<machine::OperationId>& skipped, bool dares);
 
-  // Older releases log no notices, and a fence of 0.3.0 may name a request that ran. To tell, the log must first be
-  // replayed as the cluster applied it.
   struct Rehearsal {
-    Position to = 0;
-    std::set<machine::OperationId> skipped;  // those that no node is known to have run
+    Position to = UINT64_MAX;
+    std::set<machine::OperationId> skipped;
+    std::set<Position> dared;  // the entries of those that it runs unproven
   };
   const std::optional<Rehearsal>& rehearsal() const { return rehearsal_; }  // while it is due, a replay is taken for it
-  // With the rehearsal's copy just before the entry of the first operation that it skips.
-  void weigh(const keyspace::Catalog& catalog, const cache::Cache& cache);
-  void end_rehearsal() { rehearsal_.reset(); }
+  void begin_rehearsal(io::Disk& disk, View directory) { fates_.open(disk, directory); }
+  bool must_weigh(Position next) const { return rehearsal_ && next == first_unsure_.position; }
+  void weigh(const keyspace::Catalog& catalog, const cache::Cache& cache);  // the copy just before that entry
+  void end_rehearsal();
 
+  void check() const { must(fates_.status()); }
   Status verdict() const;  // after the replay: a failure if a write may have fared otherwise than in the cluster
 
  private:
+  struct Evidence;
+
+  Evidence examine(Errand& errand, const Archive& archive, const std::set<machine::OperationId>& skipped);
   Fate fate_of(machine::OperationId operation_id, const Attempt& attempt) const override;
+  machine::Rerun rerun_of(machine::OperationId operation_id, keyspace::Version version,
+                          const machine::Request& request) const override;
   void visit_calls(machine::OperationId /*operation_id*/,
                    Visitor<void(const machine::ScriptCalls&)> visit) const override {
     visit(calls_);
   }
+  bool wants_duds(machine::OperationId operation_id) const override { return rehearsal_ && is_known(operation_id); }
+  void on_left_out(machine::OperationId operation_id, const Attempt& attempt, Fate fate) override {
+    if (wants_duds(operation_id)) fates_.add({attempt.version, fate});
+  }
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
+  bool is_known(machine::OperationId id) const { return first_skipped_ <= id && id < first_unsure_; }
+  const Precedent& nodes() const { return *nodes_; }
   void doubt(machine::OperationId operation_id, View reason);
 
   machine::OperationId first_skipped_;
+  machine::OperationId first_unsure_{UINT64_MAX};  // that the rehearsal skips, though the nodes may have run it
+  std::optional<machine::Foresight> nodes_;        // what they went by, where they skipped
+  mutable Fates fates_;
   machine::ScriptCalls calls_;
   std::map<machine::OperationId, machine::Scarcity> scarcities_;
   std::set<Attempt> vague_;  // named by fences

@@ -52,10 +52,12 @@ void copy_snapshot(Errand& errand, const Archive& archive, const Bytes& director
 
 class Replay final : private machine::Machine::Listener {
  public:
-  Replay(Errand& errand, const Archive& archive, const store::Options& store, Hindsight* hindsight)
+  Replay(Errand& errand, const Archive& archive, const store::Options& store, Hindsight* hindsight,
+         Guard* guard = nullptr)
       : errand_(errand),
         archive_(archive),
         hindsight_(hindsight),
+        guard_(guard),
         memory_bytes_(store.memory_bytes),
         disk_bytes_max_(store.disk_bytes),
         machine_(must(machine::Machine::open(errand.env(), must(store::open(errand.env(), store)), *this))),
@@ -67,7 +69,7 @@ class Replay final : private machine::Machine::Listener {
 
   void run(const RestoreOptions& options) {
     if (!done(options)) archive_.replay([&](feed::Entry entry) { return take(std::move(entry), options); });
-    await([&] { return machine_->state().position == received_; });
+    catch_up();
   }
 
   void save() {
@@ -87,10 +89,15 @@ class Replay final : private machine::Machine::Listener {
           "and give --skip {0}.{1} here too",
           id.position, id.index);
     }
-    if (hindsight_ != nullptr && hindsight_->rehearsal() && !options.skipped.empty() &&
-        options.skipped.begin()->position == entry.position) {
-      await([&] { return machine_->state().position == received_; });
+    if (hindsight_ != nullptr && hindsight_->must_weigh(entry.position)) {
+      catch_up();
       hindsight_->weigh(machine_->state().catalog, machine_->cache());
+    }
+    const bool is_dared = guard_ != nullptr && hindsight_->rehearsal()->dared.contains(entry.position);
+    if (is_dared) {
+      catch_up();
+      guard_->set_at_risk(true);
+      guard_->set_timed(true);
     }
     std::set<machine::OperationId> left_out = options.skipped;
     machine::each_operation(entry, roster_,
@@ -100,10 +107,18 @@ class Replay final : private machine::Machine::Listener {
     machine_->applier().skip(std::move(left_out));
     received_ = entry.position;
     machine_->receive(std::move(entry), nullptr);
+    if (is_dared) {
+      catch_up();
+      guard_->set_timed(false);
+    }
     if (machine_->applier().backlog_bytes() > kBacklogBytesMax) {
       await([&] { return machine_->applier().backlog_bytes() <= kBacklogBytesMax / 2; });
     }
     return !done(options);
+  }
+
+  void catch_up() {
+    await([&] { return machine_->state().position == received_; });
   }
 
   bool done(const RestoreOptions& options) const {
@@ -114,6 +129,7 @@ class Replay final : private machine::Machine::Listener {
     errand_.progress([&] { return fmt::format("applying the log: at {}", format_time(machine_->state().time)); });
     errand_.wait([&] {
       must(damage_);
+      if (hindsight_ != nullptr) hindsight_->check();
       machine_->set_memory(memory_bytes_ / 4 * 3);
       fit_disk();
       return reached();
@@ -140,6 +156,7 @@ class Replay final : private machine::Machine::Listener {
   Errand& errand_;
   const Archive& archive_;
   Hindsight* hindsight_;
+  Guard* guard_;
   uint64_t memory_bytes_;
   uint64_t disk_bytes_max_;
   uint64_t more_disk_bytes_ = 0;
@@ -185,13 +202,13 @@ Result<Restored> Restored::read(io::Disk& disk, View directory) {
       directory);
 }
 
-Status run_restore(Errand& errand, const RestoreOptions& options) {
+Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) {
   io::Disk& disk = errand.env().disk;
   const Archive archive = Archive::open_whole(errand.env().disk, options.backup);
   check_range(archive, options);
   const Bytes rdb_path = options.rdb_path.empty() ? Bytes() : file_to_replace(options.rdb_path);
   std::optional<Hindsight> hindsight;
-  if (!options.skipped.empty()) hindsight.emplace(errand, archive, options.skipped);
+  if (!options.skipped.empty()) hindsight.emplace(errand, archive, options.skipped, guard != nullptr);
   must(disk.make_directory(options.directory));
   if (!must(disk.list(options.directory)).empty()) fail("{} is not empty", options.directory);
   must(disk.lock_directory(options.directory));
@@ -199,8 +216,12 @@ Status run_restore(Errand& errand, const RestoreOptions& options) {
   const store::Options store = store_in(options.directory + "/store", options.memory_bytes);
   if (hindsight && hindsight->rehearsal()) {
     copy_snapshot(errand, archive, store.directory);
-    Replay(errand, archive, store, &*hindsight)
-        .run({.skipped = hindsight->rehearsal()->skipped, .position = hindsight->rehearsal()->to});
+    hindsight->begin_rehearsal(disk, options.directory);
+    RestoreOptions as_it_was = options;
+    as_it_was.skipped = hindsight->rehearsal()->skipped;
+    as_it_was.position = std::min(hindsight->rehearsal()->to, options.position.value_or(UINT64_MAX));
+    Replay(errand, archive, store, &*hindsight, guard).run(as_it_was);
+    if (guard != nullptr) guard->set_at_risk(false);
     hindsight->end_rehearsal();
     must(store::destroy(errand.env(), store));
   }
@@ -209,6 +230,7 @@ Status run_restore(Errand& errand, const RestoreOptions& options) {
     Replay replay(errand, archive, store, hindsight ? &*hindsight : nullptr);
     replay.run(options);
     replay.save();
+    if (hindsight) hindsight->check();
   }
   const Restored restored = make_new_cluster(errand, store);
   must(node::Identity{.cluster = restored.cluster}.write(disk, options.directory));

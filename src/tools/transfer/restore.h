@@ -18,8 +18,18 @@ struct RestoreOptions {
   std::optional<machine::OperationId> before;
 };
 
+// To learn what became of later writes, a restore first runs what it is to skip. Unless the log shows that a node
+// survived that, it may crash or hang.
+class Guard {
+ public:
+  virtual ~Guard() = default;
+  virtual void set_at_risk(bool at_risk) = 0;  // meanwhile the directory holds only `store`
+  virtual void set_timed(bool timed) = 0;      // for the entry of such an operation
+};
+
+// With no guard it runs no such operation.
 // Returns a failure if the directory is finished, but what was skipped may have changed the fate of other writes.
-Status run_restore(Errand& errand, const RestoreOptions& options);
+Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard);
 
 // What a restored directory says of the log that has to be formed above it.
 struct Restored {

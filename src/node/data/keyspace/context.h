@@ -5,6 +5,10 @@
 #include "node/data/keyspace/catalog.h"
 #include "node/data/keyspace/events.h"
 
+namespace lockstep::commands {
+class Tally;
+}
+
 namespace lockstep::keyspace {
 
 // For INFO. Hits and misses are counted only in reads.
@@ -56,6 +60,7 @@ struct Context {
   bool needs_sweep = false;
   Events* events = nullptr;    // null when nobody here listens
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
+  commands::Tally* tally = nullptr;
   KeyCounts counts;
 
   UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached

@@ -1,0 +1,34 @@
+// Runs work in a child process, so that it can be done another way if a part of it crashes or hangs.
+#pragma once
+
+#include <optional>
+
+#include "common/base/status.h"
+
+namespace lockstep::cli {
+
+class Trial {
+ public:
+  Trial();
+  ~Trial();
+  Trial(const Trial&) = delete;
+  Trial& operator=(const Trial&) = delete;
+
+  // Before the process has threads. It returns in both processes, and in the parent once the child has ended.
+  enum class Side : uint8_t { kChild, kParent };
+  Result<Side> split();
+
+  // For the child.
+  void set_at_risk(bool at_risk) { *at_risk_ = at_risk; }
+  static void set_timed(bool timed);  // meanwhile it ends if it uses far more CPU time than any operation takes
+
+  // For the parent: the child's exit status, or nothing if it died while at risk.
+  std::optional<int> status() const;
+
+ private:
+  bool* at_risk_;  // in memory that both see
+  int ending_ = 0;
+  bool was_stopped_ = false;
+};
+
+}  // namespace lockstep::cli

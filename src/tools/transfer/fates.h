@@ -1,0 +1,35 @@
+// What became of each request that did not simply run, in log order. There may be as many as the log has requests, so
+// they go through a file, which has no name.
+#pragma once
+
+#include "node/machine/precedent.h"
+
+namespace lockstep::transfer {
+
+class Fates {
+ public:
+  struct Record {
+    keyspace::Version version = 0;
+    machine::Precedent::Fate fate = machine::Precedent::Fate::kRan;
+    std::vector<machine::Dud> duds;
+    FIELDS(version, fate, duds)
+  };
+
+  void open(io::Disk& disk, View directory);  // throws
+  void add(const Record& record);
+  void end_adding();
+  const Record* find(keyspace::Version version);  // never below one that was asked for. It lasts until a higher one is
+  const Status& status() const { return status_; }
+
+ private:
+  View take(size_t bytes);
+
+  std::unique_ptr<io::File> file_;
+  uint64_t offset_ = 0;  // of the buffer's start while adding, and then of its end
+  Bytes buffer_;
+  size_t taken_ = 0;
+  Record current_;
+  Status status_;
+};
+
+}  // namespace lockstep::transfer

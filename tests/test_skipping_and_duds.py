@@ -1,0 +1,160 @@
+"""In a restore with --skip, a write that had come to nothing stays so, though it now meets other data."""
+
+import os
+import random
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import PROGRAM, lockstep, wait_until
+from test_skipping import incident_on
+from test_skipping_and_room import EARN, start_restored
+
+POLL = "redis.call('INCR', 'polls') return redis.call('LPOP', 'jobs') or redis.call('ZPOPMIN', 'board')[1]"
+CLAIM = "if redis.call('EXISTS', 'lock') == 1 then return redis.call('INCR', 'gold') end"
+
+
+def restore_without(command, incident, make_cluster):
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    directory, spots = restored.nodes[0].directory, incident.find(command)
+    lockstep("restore", "--from", incident.backup, "--dir", directory, "--skip", spots, check=True)
+    return start_restored(restored)
+
+
+@pytest.mark.parametrize("version", [None, "0.3.0"])
+def test_what_found_nothing_takes_nothing(make_cluster, tmp_path, version):
+    incident = incident_on(version, make_cluster, tmp_path)
+    client, watcher = incident.cluster.client(), incident.cluster.client()
+    client.pipeline([("RPUSH", "jobs", *"abcdefgh"), ("MSET", "lock", 1, "session", 1, "gold", "text")])
+    client("UNLINK", "jobs", "board", "lock", "session")
+    client("DEL", "gold")
+    idle = [
+        ("LPOP", "jobs"),
+        ("RPOP", "jobs", 2),
+        ("ZPOPMIN", "board"),
+        ("LMOVE", "jobs", "done", "LEFT", "LEFT"),
+        ("BLPOP", "jobs", 0.05),
+        ("ONCE", "worker", 1, "BLPOP", "jobs", 0.05),
+        ("ONCE", "worker", 2, "LPOP", "jobs"),
+        ("GETDEL", "lock"),
+        ("SET", "lock", 2, "XX"),
+        ("EVAL", CLAIM, 0),
+        ("EVAL", POLL, 0),
+    ]
+    assert not any(client(*command) for command in idle)
+    assert "no such key" in str(client.ask("RENAME", "jobs", "done"))
+    assert client.pipeline([["MULTI"], ("LPOP", "jobs"), ("INCR", "polls"), ["EXEC"]])[-1] == [None, 2]
+    assert client("DEL", "session") == 0  # which promises that it is gone
+    watcher("WATCH", "lock")
+    assert client("ZREM", "board", "player:7") == 0
+    watcher("WATCH", "board")
+    assert client("ZREM", "board", "player:8") == 0
+    assert watcher.pipeline([["MULTI"], ("INCR", "polls"), ["EXEC"]])[-1] == [3]
+
+    restored = restore_without("unlink", incident, make_cluster)
+    assert restored.pipeline([("LLEN", "jobs"), ("ZCARD", "board"), ("EXISTS", "done")]) == [8, 4998, 0]
+    assert restored("MGET", "lock", "session", "gold", "polls") == [b"1", None, None, b"3"]
+    assert restored("ONCE", "worker", 2, "LPOP", "jobs") is None
+
+
+def test_an_aborted_transaction_and_a_repeated_once_stay_without_effect(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client, watcher = incident.cluster.client(), incident.cluster.client()
+    watcher("WATCH", "board")
+    client("ONCE", "admin", 1, "UNLINK", "board")
+    assert watcher.pipeline([["MULTI"], ("INCR", "gold"), ["EXEC"]])[-1] is None
+    first = incident.find("unlink")
+    client("ONCE", "admin", 1, "UNLINK", "board")
+    incident.back_up()
+    incident.find = lambda command: first
+    assert restore_without("unlink", incident, make_cluster).pipeline([("ZCARD", "board"), ("GET", "gold")]) == [
+        5000,
+        None,
+    ]
+
+
+def test_a_write_in_doubt_that_had_bounced_stays_without_effect(make_cluster, tmp_path):
+    """Its node dies before it has seen the bounce, so the log has no fence for it."""
+    incident = incident_on(None, make_cluster, tmp_path)
+    cluster = incident.cluster
+    client = cluster.client(0)
+    client("FUNCTION", "LOAD", f"#!lua name=shop\nredis.register_function('pay', function() {EARN} end)")
+    client("UNLINK", "board")
+    heavy = ("EVAL", "for i = 1, 100000 do redis.call('EXISTS', 'none') end", 0)
+
+    def is_logged_by_a_node_that_dies():
+        doomed = cluster.client(1)
+        cluster.logs[0].signal(signal.SIGSTOP)
+        doomed.pipeline([["MULTI"], ("FUNCTION", "FLUSH"), heavy, ["EXEC"]])
+        cluster.nodes[1].signal(signal.SIGSTOP)
+        cluster.logs[0].signal(signal.SIGCONT)
+        wait_until(lambda: cluster.client(0)("SET", "tick", 1))
+        cluster.nodes[1].kill()
+        cluster.nodes[1].start()
+        cluster.wait_until_serving()
+        return incident.find("function flush")
+
+    wait_until(is_logged_by_a_node_that_dies)
+    gold = wait_until(lambda: cluster.client(0)("FCALL", "pay", 0))
+    assert restore_without("unlink", incident, make_cluster)("GET", "gold") == b"%d" % gold
+
+
+def test_a_restore_gets_past_an_operation_that_crashes_it(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    cluster, client = incident.cluster, incident.cluster.client()
+    audits = client.info("lockstep")["audits_agreed"]
+    wait_until(lambda: client.info("lockstep")["audits_agreed"] != audits, "an audit, so that none comes soon")
+    poison = "redis.call('DEL', 'board') for i = 1, 400 do redis.log(redis.LOG_WARNING, ('x'):rep(99)) end"
+    client("EVAL", poison, 0)
+    client("INCR", "gold")
+    spots = incident.find("eval")
+    cluster.close()
+
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    command = [PROGRAM, "restore", "--from", incident.backup, "--dir", restored.nodes[0].directory, "--skip", spots]
+    # The script stands still half way, since the pipe is full.
+    with subprocess.Popen(command, stderr=subprocess.PIPE, pipesize=4096, bufsize=0) as restore:
+        while b"xxxx" not in (line := restore.stderr.readline()):
+            assert line
+        os.kill(int(Path(f"/proc/{restore.pid}/task/{restore.pid}/children").read_text()), signal.SIGABRT)
+        assert b"begins again" in restore.stderr.read()
+    assert restore.returncode == 0
+    assert start_restored(restored).pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, b"1"]
+
+
+def any_write(rng):
+    key, other, word = (f"k{rng.randrange(4)}" for _ in range(3))
+    return rng.choice(
+        [
+            *[(name, key) for name in ("LPOP", "SPOP", "ZPOPMIN", "GETDEL", "INCR", "DEL", "DEL")],
+            *[(name, key, word) for name in ("RPUSH", "RPUSHX", "SADD", "SETNX")],
+            *[(name, key, other) for name in ("RPOPLPUSH", "RENAMENX", "COPY")],
+            ("ZADD", key, 1, word),
+            ("SET", key, 1, rng.choice(["NX", "XX", "GET"])),
+            ("XGROUP", "CREATE", key, "workers", 0, "MKSTREAM"),
+            ("XADD", key, "NOMKSTREAM", "*", "job", word),
+            ("XREADGROUP", "GROUP", "workers", word, "STREAMS", key, ">"),
+            ("EVAL", "redis.call('INCR', 'polls') return redis.pcall('LPOP', KEYS[1])", 1, key),
+            ("EVAL", "return redis.call('SPOP', KEYS[1], 2)", 1, key),
+        ]
+    )
+
+
+def test_skipping_what_made_no_difference_gives_the_clusters_data(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client, rng = incident.cluster.client(), random.Random(1)
+    client("UNLINK", "none")
+    for number in range(1, 3000):
+        once = ("ONCE", "worker", number) if rng.random() < 0.3 else ()
+        if rng.random() < 0.2:
+            client.pipeline(
+                [("WATCH", "k0"), any_write(rng), ["MULTI"], any_write(rng), any_write(rng), (*once, "EXEC")]
+            )
+        else:
+            client.ask(*once, *any_write(rng))
+        if number % 20 == 0:  # keeps what the keys hold, and frees them for other types
+            client.pipeline([("RENAME", f"k{key}", f"kept:{number}:{key}") for key in range(4)])
+    restored = restore_without("unlink", incident, make_cluster)
+    assert restored("LOCKSTEP", "DIGEST")[1] == client("LOCKSTEP", "DIGEST")[1]
