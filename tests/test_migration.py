@@ -384,3 +384,22 @@ def test_a_long_bitmap_comes_in_and_goes_out(redis_server, target, client, tmp_p
     lockstep("export", *target.admin_flags, "--to", tmp_path / "out/dump.rdb", check=True)
     with RedisServer(tmp_path / "out") as loaded:
         assert loaded.client()("GET", "seen") == source("GET", "seen")
+
+
+def test_redis_runs_an_exported_library_that_uses_server(target, client, tmp_path):
+    library = """#!lua name=shop
+        local api = server
+        server.register_function('price', function() return server.call('GET', 'gold') end)
+        api.register_function{function_name = 'tax', callback = function() return server.LOG_WARNING end}"""
+    client("FUNCTION", "LOAD", library)
+    client("SET", "gold", 7)
+    (tmp_path / "redis").mkdir()
+    lockstep("export", *target.admin_flags, "--to", tmp_path / "redis/dump.rdb", check=True)
+    server = RedisServer(tmp_path / "redis")  # which would itself wait a minute for an answer
+    with Process(server.command, tmp_path / "redis.log") as redis:
+        wait_until(lambda: "Ready to accept" in redis.output() or not redis.running)
+        assert "keys loaded: 1" in redis.output()
+        assert server.client().pipeline([("FCALL", "price", 0), ("FCALL", "tax", 0)]) == [b"7", 3]
+        (exported,) = server.client()("FUNCTION", "LIST", "WITHCODE")
+    client("FUNCTION", "LOAD", "REPLACE", exported[-1])
+    assert client("FCALL", "price", 0) == b"7"

@@ -7,6 +7,7 @@
 #include "node/data/types/any.h"
 #include "node/data/values/values.h"
 #include "node/rdb/stored_stream.h"
+#include "node/script/for_redis.h"
 #include "node/script/libraries.h"
 
 namespace lockstep::rdb {
@@ -19,7 +20,8 @@ class Exporter {
   // All but the checksum. Returns the number of keys.
   Result<uint64_t> write() {
     RETURN_IF_ERROR(scan(source_.catalog.functions, [&](View name, View value) {
-      if (const auto library = script::Libraries::in_record(name, value)) writer_.library(library->source);
+      if (const auto library = script::Libraries::in_record(name, value))
+        writer_.library(script::source_for_redis(library->source));
       return Status();
     }));
     for (uint64_t database = 0; database < keyspace::kDatabases; ++database) {
