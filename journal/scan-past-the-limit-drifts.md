@@ -11,7 +11,7 @@ We had read this very code for drift twenty minutes before, and passed it becaus
 
 **Fix,** from behaviour 3. Only one unit past the limit is counted, whatever charged the rest. Stopping the scan at the exact record would have mended only scans.
 
-**What is left.** Behaviour 2 has to charge as 0.3.0 does, so the fault lasts until the last node is upgraded. The default limit is safe.
+**What is left.** Behaviour 2 has to charge as 0.3.0 does, which has [a fix of its own](scan-drifts-during-an-upgrade.md).
 
 **Tests.** `AScanPastTheWorkLimit.CostsTheSameHotAndCold`, and `ChainedScripts.*`, which failed on 10 of 80 seeds without the fix and on none with it. **Cost.** None.
 

@@ -4,12 +4,13 @@ import itertools
 import os
 import secrets
 import subprocess
+import time
 
 import pytest
 
 from datasets import contents, fill
 from differential import TEMPLATES, Generator, has_one_reply
-from harness import PROGRAM, Process, lockstep, wait_until
+from harness import PROGRAM, Cluster, Process, lockstep, wait_until
 from harness.counting import FORMS, Counting
 from harness.releases import VERSIONS, release
 from samples.make import await_newest_behaviour
@@ -123,3 +124,28 @@ def test_either_release_copies_the_others_data(make_cluster, tmp_path, old, from
     assert figures(late)["snapshots_installed"] != "0"
     cluster.agreed_digest()
     subprocess.run([receiver, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup"], check=True, timeout=120)
+
+
+def test_scans_past_a_low_work_limit_leave_copies_equal_during_an_upgrade(tmp_path):
+    cluster = Cluster(tmp_path)
+    cluster.nodes[1].command[0] = release("0.3.0")
+    try:
+        cluster.form()
+        client = cluster.client()
+        client("MSET", *(word for number in range(2600) for word in (f"key{number}", "v")))
+        wait_until(lambda: client.info("lockstep")["behaviour_version"] == "2")
+        assert "no node of 0.3.0" in str(client.ask("CONFIG", "SET", "work-limit-units", 5000))
+        cluster.client(1)("CONFIG", "SET", "work-limit-units", 5000)
+        cluster.nodes[2].stop()
+        cluster.nodes[2].start()
+        cluster.wait_until_serving()
+        audits = client.info("lockstep")["audits_agreed"]
+        wait_until(lambda: client.info("lockstep")["audits_agreed"] != audits, "an audit, so that none comes soon")
+        end = time.monotonic() + 6
+        while time.monotonic() < end:
+            client.ask("EVAL", "return redis.call('KEYS', 'nothing')", 0)
+        for writer in range(3):
+            cluster.client(writer).ask("EVAL", "for i = 1, 200 do redis.call('INCR', KEYS[1]) end", 1, writer)
+            assert len({repr(node.client(strict=True).ask("GET", writer)) for node in cluster.nodes}) == 1
+    finally:
+        cluster.close()

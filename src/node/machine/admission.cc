@@ -65,7 +65,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
   request.terms = {.connection = request.connection,
-                   .scale = waiting_operations_ > 0 ? kModestScale : Terms::kOrdinaryScale,
+                   .scale = waiting_operations_ > 0 ? kModestScale : ordinary_scale(),
                    .until = state_.allowances.mark(pace_.window_units(loop_.now())),
                    .reply_room = room_in_terms(request.reply_room),
                    .links_seen = links_seen(submission)};
@@ -75,6 +75,13 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
   if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = room_in_terms(1);
   outbox.add(request, submission);
+}
+
+// Under behaviour 2, what a scan is charged past the work limit depends on the cache, unless its allowance is no
+// higher.
+uint8_t Admission::ordinary_scale() const {
+  if (state_.catalog.behaviour >= 3) return Terms::kOrdinaryScale;
+  return std::min<uint8_t>(std::bit_width(state_.catalog.settings.work.units) - 1, Terms::kOrdinaryScale);
 }
 
 // Before behaviour 3 the terms name no room for the reply. But an allowance bounds that too, though loosely.
@@ -162,7 +169,7 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
     own.needed_room = outcome.reply_weight;
   } else if (!outcome.strayed) {
     if (granted_units < uint64_t{1} << own.scale && own.times_late < UINT8_MAX) ++own.times_late;
-    const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
+    const bool heavy = granted_units >= uint64_t{1} << ordinary_scale();
     own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));
   }
   if (own.restless || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
@@ -454,6 +461,7 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
   CHECK(operation_.decode(operation));
   if (*reply_room > 0 && scale_bounds_reply(operation_.request))
     scale = std::min(scale, std::max(submission.scale, Allowances::scale_for_reply(*reply_room, state_.catalog)));
+  if (scale <= Terms::kOrdinaryScale) scale = std::min(scale, ordinary_scale());
   const uint64_t windows_max = scale <= kModestScale + kScaleStep ? kWindowsMaxIfModest : kWindowsMax;
   const uint64_t windows = submission.probe ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
   operation_.request.terms = {submission.connection, scale,

@@ -4,6 +4,7 @@
 #include "common/base/glob.h"
 #include "common/io/address.h"
 #include "node/commands/arguments.h"
+#include "node/machine/allowances.h"
 #include "node/machine/behaviour.h"
 #include "node/server/clients.h"
 #include "node/storage/cache/txn.h"
@@ -136,6 +137,11 @@ struct Change {
     if (const auto setting = std::ranges::find(shared, View(name), &keyspace::Setting::name); setting != shared.end()) {
       keyspace::Settings trial;
       if (const View wrong = setting->set(trial, value); !wrong.empty()) refuse_value(name, wrong);
+      // A scan that is on its way would pass the new limit, and be charged otherwise on each node.
+      if (clients.backend.behaviour() == 2 &&
+          trial.work.units < std::min(clients.backend.settings().work.units, machine::Allowances::kOrdinaryUnits)) {
+        refuse_value(name, "it can be lowered below 131072 only once no node of 0.3.0 is left");
+      }
       logged.insert(logged.end(), {Bytes(setting->name), Bytes(value)});
     } else if (const auto* own = std::ranges::find(kNodeSettings, View(name), &NodeSetting::name);
                own != std::end(kNodeSettings)) {
