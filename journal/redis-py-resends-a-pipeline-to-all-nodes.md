@@ -32,4 +32,4 @@ or an old one from the log without a hand for it, and said `CLUSTERDOWN` as befo
 restarted, one key passed for a plain client's, and the pipeline ran three times again. It now takes keys in over three quarters of 16 equal parts of the slots, which no hand has unless many nodes were away.
 `test_a_pipeline_of_redis_py_runs_once_though_its_map_is_older_than_a_restart` shows it.
 
-**What is left.** A node that has just started is in no deal until about a second after it has caught up, and says `LOADING`. Its clients have lost their connections then, after which this library may resend in any case.
+**What is left.** A node that has just started is in no deal until about a second after it has caught up, and says `LOADING`. Its clients have lost their connections then, after which this library may resend in any case. That has since been [fixed](redis-py-resends-after-loading.md).

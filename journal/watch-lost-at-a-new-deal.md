@@ -22,4 +22,4 @@ At first only the `WATCH` was redirected. A model that tried to break that sent 
 
 **Cost.** ioredis uses a new or returning node, or eases a strained one, 2 s later.
 
-**What no fix can remove.** The library can fetch a map at any time, and must when the node of its watch stops serving. Its `EXEC` at the new node is then the same bytes as that of a client which never watched. With each node paused for 2.5 s in turn, 3 and 7 of about 4,600 increments were still lost (before: 6 and 12).
+**What was left** (and is now [fixed](watch-left-at-another-node.md)). The library can fetch a map at any time, and must when the node of its watch stops serving. Its `EXEC` at the new node is then the same bytes as that of a client which never watched. With each node paused for 2.5 s in turn, 3 and 7 of about 4,600 increments were still lost (before: 6 and 12).

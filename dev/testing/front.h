@@ -33,6 +33,7 @@ class Front {
     Position applied() const override { return front_.position_; }
     Position shown() const override { return front_.position_; }
     void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
+    bool has_served() const override { return served; }
     feed::Incarnation incarnation() const override { return index_ + 1; }
     uint32_t behaviour() const override { return behaviour_in_force; }
     ClusterId cluster() const override { return 1; }
@@ -50,6 +51,7 @@ class Front {
     void answer(size_t index, View reply, const machine::Outcome& outcome = {});
 
     feed::NodeState condition = feed::NodeState::kServing;
+    bool served = true;
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted

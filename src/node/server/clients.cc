@@ -48,6 +48,7 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
       slot_map(loop, backend, announcer, options),
       rebalancer(*this),
+      stray_watches(loop, backend, announcer, slot_map),
       pings(loop, backend, [this](Position ping) { announcer.post(Pong{ping}); }),
       named_clients(*this),
       diagnostics(loop),
@@ -310,7 +311,10 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
       Cases{[&](const Attempt& attempt) { waiters.on_attempt(origin, attempt, outcome); },
             [&](const Departure& departure) { waiters.on_departure(origin, departure); },
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
-            [&](const Summons&) { slot_map.on_summons(origin); },
+            [&](const Summons&) {
+ slot_map.on_summons(origin);
+ stray_watches.on_summons();
+},
             [&](const Presence& presence) { slot_map.roll_call.on_answer(origin, presence.summons); },
             [&](const Standing& standing) {
               slot_map.on_standing(origin, standing);
@@ -318,9 +322,15 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             },
             [&](const Survey&) { rebalancer.on_survey(origin); },
             [&](const Deal& deal) {
+              const bool is_new = deal.hands != slot_map.deal().hands;
               slot_map.on_deal(origin, deal);
+              if (is_new) {
+                stray_watches.on_new_deal();
+                for (const auto& [id, connection] : connections()) stray_watches.repeat(connection.session());
+              }
               rebalancer.on_deal();
             },
+            [&](const Watching& watching) { stray_watches.on_note(origin, watching); },
             [&](const FunctionChange& change) {
               if (outcome.failed || origin == backend.incarnation() || read_refusal()) return;
               function_changes.on_succeeded_elsewhere(change, loop.now());

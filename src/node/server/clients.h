@@ -18,6 +18,7 @@
 #include "node/server/pause.h"
 #include "node/server/pubsub.h"
 #include "node/server/rebalancer.h"
+#include "node/server/stray_watches.h"
 #include "node/server/routes.h"
 #include "node/server/tracker.h"
 #include "node/server/users.h"
@@ -69,6 +70,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Census census;
   SlotMap slot_map;
   Rebalancer rebalancer;
+  StrayWatches stray_watches;
   RollCall pings;  // for WAIT
   NamedClients named_clients;
   Diagnostics diagnostics;

@@ -227,6 +227,7 @@ void Connection::finish_request() {
   waiter_.hold.reset();
   job_.reset();
   answer_.reset();
+  if (!session_.transaction && !session_.announced_slots.empty()) clients_.stray_watches.withdraw(session_);
   // CLIENT CACHING holds for the next command, or the next transaction.
   if (session_.tracking && !session_.in_multi() && !session_.last_command->name.starts_with("client|")) {
     clients_.tracker.find(session_.id)->exception = false;
@@ -389,7 +390,8 @@ bool Connection::finished() const {
   if (!unanswered_.empty() || unsent() > 0) return false;
   if (wait_ == Wait::kNextTurn || wait_ == Wait::kTurn) return false;
   if (phase_ == Phase::kClosing) return !leaving_ || inbox_.rest().empty() || wait_ == Wait::kInput;
-  return hung_up_ ? wait_ == Wait::kInput : inbox_.rest().empty() && !session_.in_multi();
+  if (hung_up_) return wait_ == Wait::kInput;
+  return inbox_.rest().empty() && !session_.in_multi() && !session_.is_watching();  // EXEC would go on unguarded
 }
 
 void Connection::account() {

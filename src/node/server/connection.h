@@ -113,6 +113,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool has_job() const { return job_ != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});
+  std::optional<Flow> await_barrier_for_write();  // nothing, once all that was acknowledged before it is applied here
   Flow wait(Wait reason);
   Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
   Duration waited();

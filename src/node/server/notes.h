@@ -111,8 +111,21 @@ struct FunctionChange {
   FIELDS(request)
 };
 
+// That connection watches keys of these slots too, or none any more: see stray_watches.h.
+struct Watching {
+  struct Slot {
+    uint16_t number = 0;
+    bool by_map = false;  // a cluster map may have led to that node
+    FIELDS(number, by_map)
+  };
+  feed::Incarnation node = 0;
+  uint64_t client = 0;
+  std::vector<Slot> slots;
+  FIELDS(node, client, slots)
+};
+
 using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,
-                          Subscriptions, ListWanted, Survey, Deal, FunctionChange>;
+                          Subscriptions, ListWanted, Survey, Deal, FunctionChange, Watching>;
 static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 
 // Whether the member's program knows the notes from Standing on.

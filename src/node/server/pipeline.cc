@@ -127,6 +127,12 @@ bool Connection::strict_barrier_passed() {
   return barrier_ <= clients_.barrier_passed();
 }
 
+std::optional<Flow> Connection::await_barrier_for_write() {
+  if (const auto cause = read_refusal()) return refuse(*cause);
+  if (strict_barrier_passed()) return std::nullopt;
+  return waited() >= kWriteWaitMax ? refuse(Refusal::kTryAgain) : wait(Wait::kBarrier);
+}
+
 // Waits or refuses, unless the first request may go to the log now.
 std::optional<Flow> Connection::hold_back(const Intent& intent) {
   if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
@@ -192,6 +198,7 @@ Flow Connection::turn_away() {
   if (session_.is_watching()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
   if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
   clients_.slot_map.on_turned_away(session_);
+  clients_.stray_watches.on_refused(session_);
   close();
   return Flow::kLater;
 }
@@ -240,8 +247,10 @@ Flow Connection::refuse(Refusal cause, View text) {
 
 // In cluster mode a library would send EXEC again to another node, where nothing is watched.
 bool Connection::watch_forbids_resend() const {
-  return session_.is_watching() &&
-         (session_.transaction->forbids_resend || clients_.slot_map.may_be_in_cluster_mode(session_));
+  if (!session_.is_watching()) return false;
+  const SlotMap& map = clients_.slot_map;
+  return session_.transaction->forbids_resend ||
+         (SlotMap::moves_watches(session_) ? map.is_in_use() : map.may_be_in_cluster_mode(session_));
 }
 
 Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
@@ -250,6 +259,7 @@ Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
                         : clients_.slot_map.may_resend_to_all_nodes(session_) ? Resend::kOnlyRefused
                                                                               : Resend::kAnything;
   ++clients_.counters.refused;
+  clients_.stray_watches.on_refused(session_);
   if (text.empty() && cause == Refusal::kTryAgain) text = clients_.backend.hindrance();
   return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), clients_.loop.now()));
 }

@@ -600,6 +600,16 @@ TEST_F(Pipeline, DrainingAnswersWhatWasTakenOn) {
   EXPECT_TRUE(front_.world.run_until([&] { return done; }, 200ms));
 }
 
+TEST_F(Pipeline, AStoppingNodeWaitsForTheTransactionOfAWatch) {
+  EXPECT_EQ(codes("WATCH k"), "OK");
+  front_.connect()("INCR k");
+  bool done = false;
+  node_.drain([&] { done = true; });
+  front_.world.run_for(500ms);
+  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED nil");
+  EXPECT_TRUE(front_.world.run_until([&] { return done; }, 200ms));
+}
+
 TEST_F(Pipeline, KeysWalksTheWholeKeyspaceInSteps) {
   for (int i = 0; i < 3000; ++i) front_.data(fmt::format("SET key:{} v", i));
   EXPECT_THAT(client_("KEYS key:299?; PING"), MatchesRegex(R"(\[("key:299.",? ?){10}\]; PONG)"));

@@ -1,6 +1,8 @@
 // What a client has chosen for its connection.
 #pragma once
 
+#include <set>
+
 #include "node/commands/rules.h"
 #include "node/server/slot_use.h"
 #include "node/server/tally.h"
@@ -26,6 +28,7 @@ struct Session {
   int database = 0;
   std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
   std::unique_ptr<SlotUse> slot_use;         // once anyone has asked for the cluster map
+  std::set<uint16_t> announced_slots;        // of its watches: see StrayWatches
   const commands::Command* last_command = nullptr;
   Tally* tally = nullptr;  // of that command
   Instant last_active;

@@ -28,8 +28,6 @@ bool may_be_redis_py(const Session& session) {
   return session.library.empty() || session.library.starts_with("redis-py") || session.library.starts_with("valkey-py");
 }
 
-bool moves_watches(const Session& session) { return session.library.starts_with("ioredis"); }
-
 }  // namespace
 
 SlotMap::SlotMap(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const Options& options)
@@ -91,7 +89,7 @@ bool SlotMap::reads_strictly() const {
 }
 
 bool SlotMap::note_keys(Session& session, const commands::Command& command, resp::Args args) const {
-  if (!deal_.hands.empty()) {
+  if (!deal_.hands.empty() || session.slot_use || may_have_missed_map_of(session)) {
     if (!session.slot_use) session.slot_use = std::make_unique<SlotUse>();
     SlotUse& use = *session.slot_use;
     const Share& share = session.strict_port ? strict_ : plain_;
@@ -99,7 +97,7 @@ bool SlotMap::note_keys(Session& session, const commands::Command& command, resp
     commands::for_each_key(command, args, [&](size_t index) {
       if (use.routed_by) return;
       use.routed_by = slot_of(args[index]);
-      use.note(*use.routed_by, share, deal_number_);
+      if (!deal_.hands.empty()) use.note(*use.routed_by, share, deal_number_);
     });
   }
   return !session.chose_consistency && reads_strictly();
@@ -117,13 +115,26 @@ bool SlotMap::has_old_map(const Session& session, Instant now) const {
 }
 
 bool SlotMap::may_be_in_cluster_mode(const Session& session) const {
-  return session.slot_use ? session.slot_use->may_follow_map() : reads_strictly();
+  const SlotUse* use = session.slot_use.get();
+  return is_in_use() && (use == nullptr || use->may_follow_map() || use->has_followed_map());
+}
+
+bool SlotMap::may_have_routed(const Session& session, uint16_t slot) const {
+  if (session.slot_use && session.slot_use->has_followed_map()) return true;
+  const Share& share = session.strict_port ? strict_ : plain_;
+  return may_be_in_cluster_mode(session) && (dealt_in_as_ != backend_.incarnation() || share.ever[slot / kBucketSlots]);
+}
+
+// Deals are not stored, and a node that has yet to serve cannot know whether a map is in use. Only the releases of
+// redis-py that give their name resend for LOADING.
+bool SlotMap::may_have_missed_map_of(const Session& session) const {
+  return !session.library.empty() && may_be_redis_py(session) && (!backend_.has_served() || lacks_deal());
 }
 
 bool SlotMap::may_resend_to_all_nodes(const Session& session) const {
   const SlotUse* use = session.slot_use.get();
-  return use != nullptr && use->routed_by && use->may_follow_map() && deal_.hands.size() > 1 &&
-         may_be_redis_py(session);
+  return use != nullptr && use->routed_by && use->may_follow_map() && may_be_redis_py(session) &&
+         (deal_.hands.size() > 1 || may_have_missed_map_of(session));
 }
 
 bool SlotMap::has_long_absence_unknown_to(const Session& session, Instant now) const {

@@ -24,6 +24,7 @@ class SlotMap {
   // The members that `is_present` get the weight that they ask for, and the others none.
   Deal propose(Visitor<bool(feed::Incarnation)> is_present) const;
   const Deal& deal() const { return deal_; }  // without hands, if there has been none
+  bool is_in_use() const { return !deal_.hands.empty() || reads_strictly(); }
   bool lacks_deal() const;  // with a hand for this node, though a map is in use. So it is after a restart
   bool is_agreed(std::span<const feed::Member> present) const;  // the deal is among just these, and all know it
   const Standing& standing_of(feed::Incarnation node) const;
@@ -38,11 +39,15 @@ class SlotMap {
   // node-redis never reopens a connection on which it was told, so such a one must not be closed.
   static bool is_spoiled_by_telling(const Session& session) { return session.library.starts_with("node-redis"); }
   bool may_be_in_cluster_mode(const Session& session) const;  // a map is in use, and its keys do not rule that out
+  bool may_have_routed(const Session& session, uint16_t slot) const;  // some map, that key of it to this node
   // In cluster mode, redis-py answers one node's CLUSTERDOWN or LOADING by sending a pipeline again to all of its
   // nodes. Whether the latest command may be of such a client.
   bool may_resend_to_all_nodes(const Session& session) const;
-  // ioredis sends WATCH and EXEC each by the map of the moment, so a new map between them would lose the watch. Where
-  // the latest key has to be watched, if that is not here.
+  // ioredis sends WATCH and EXEC each by the map of the moment, so a new map between them parts the two.
+  static bool moves_watches(const Session& session) {
+    return session.library.starts_with("ioredis") || session.library.starts_with("iovalkey");
+  }
+  // Where the latest key has to be watched, if that is not here.
   std::optional<Bytes> address_to_watch_at(const Session& session) const;
   Bytes own_address(bool strict) const { return address_of(backend_.incarnation(), strict).value_or(options_.listen); }
   uint64_t deal_number() const { return deal_number_; }
@@ -60,6 +65,7 @@ class SlotMap {
 
   std::optional<Bytes> address_of(feed::Incarnation node, bool strict) const;
   bool reads_strictly() const;
+  bool may_have_missed_map_of(const Session& session) const;
   void note_absences();
   bool has_long_absence_unknown_to(const Session& session, Instant now) const;
   void answer(Position question);

@@ -105,8 +105,10 @@ class ClusterMode : public ::testing::Test {
     }
     return keys;
   }
-  Client& client_of(View library) {
-    Client& client = front_.connect(0);
+  static constexpr View kRan = "OK; QUEUED; [OK]";
+  static Bytes set_in_multi(View key) { return fmt::format("MULTI; SET {} 1; EXEC", key); }
+  Client& client_of(View library, size_t node = 0) {
+    Client& client = front_.connect(node);
     client(fmt::format("CLIENT SETINFO LIB-NAME {}", library));
     return client;
   }
@@ -177,7 +179,7 @@ TEST_F(ClusterMode, IoredisIsToldOfMovedSlotsOnlyOnceEarlierWatchesAreOverAndLat
 }
 
 // As ioredis goes on when it takes the new map between WATCH and EXEC.
-TEST_F(ClusterMode, KnownFaultAWatchInAPipelineStaysAtTheOldNodeAndAnUpdateIsLost) {
+TEST_F(ClusterMode, ATransactionIsDiscardedIfItsWatchHasStayedAtTheOldNode) {
   Client& client = client_of("ioredis");
   const Bytes key = keys_in(11'000, 12'000, 1)[0];
   read_for(1s, client, own_keys_);
@@ -186,12 +188,55 @@ TEST_F(ClusterMode, KnownFaultAWatchInAPipelineStaysAtTheOldNodeAndAnUpdateIsLos
   front_.node(2).condition = feed::NodeState::kServing;
   read_for(1500ms, client, {own_keys_[0]});
   const Bytes watch = fmt::format("WATCH {0}; GET {0}", key);
-  Client& at_new_node = front_.connect(2);
-  if (client(watch).starts_with("-MOVED")) at_new_node(watch);
+  ASSERT_EQ(client(watch), "OK; nil");
   ASSERT_EQ(asker_("INCR " + key), "1");
-  const Bytes outcome = at_new_node(fmt::format("MULTI; SET {} 1; EXEC", key));
-  if (outcome == "OK; QUEUED; [OK]") GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
-  EXPECT_EQ(outcome, "OK; QUEUED; nil");
+  front_.world.run_for(30s);
+  Client& at_new_node = client_of("ioredis", 2);
+  EXPECT_THAT(at_new_node(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+  EXPECT_EQ(at_new_node(watch), R"(OK; "1")");
+  EXPECT_EQ(at_new_node(set_in_multi(key)), kRan);
+}
+
+TEST_F(ClusterMode, OrAtANodeThatHasDied) {
+  const std::vector<Bytes> keys = keys_in(11'000, 12'000, 3);
+  Client& old = client_of("ioredis", 2);
+  EXPECT_EQ(old(fmt::format("WATCH {}; {}", keys[0], set_in_multi(keys[0]))), fmt::format("OK; {}", kRan));
+  EXPECT_EQ(old("WATCH " + keys[1]), "OK");
+  front_.node(2).kill();
+  front_.world.run_for(2s);
+  asker_("CLUSTER SLOTS");
+  Client& client = client_of("ioredis");
+  EXPECT_EQ(client(set_in_multi(keys[0])), kRan) << "that watch is over";
+  EXPECT_EQ(client(set_in_multi(keys[2])), kRan);
+  EXPECT_EQ(client_of("go-redis")(set_in_multi(keys[1])), kRan);
+  EXPECT_THAT(client_of("redis-py")(set_in_multi(keys[1])), StartsWith("OK; QUEUED; -EXECABORT"));
+  EXPECT_THAT(client(set_in_multi(keys[1])), StartsWith("OK; QUEUED; -EXECABORT"));
+  EXPECT_EQ(client(set_in_multi(keys[1])), kRan) << "it may never have watched";
+}
+
+TEST_F(ClusterMode, OrAtANodeToWhichItWasSentAgainAfterARefusal) {
+  const Bytes& key = own_keys_[0];
+  Client& elsewhere = client_of("ioredis", 1);
+  front_.world.run_for(11s);
+  EXPECT_EQ(elsewhere("WATCH " + key), "OK");
+  EXPECT_EQ(client_of("ioredis")(set_in_multi(key)), kRan) << "these are two plain clients";
+  EXPECT_EQ(elsewhere(set_in_multi(key)), "OK; QUEUED; nil");
+  EXPECT_THAT(refuse(client_of("ioredis")), StartsWith("-LOADING"));
+  EXPECT_EQ(elsewhere("WATCH " + key), "OK");
+  EXPECT_THAT(client_of("ioredis")(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+}
+
+// ioredis before 5.8 gives no name.
+TEST_F(ClusterMode, KnownFaultAClientWithoutANameLosesAWatchThatHasStayedAtAnotherNode) {
+  const Bytes key = keys_in(11'000, 12'000, 1)[0];
+  ASSERT_EQ(front_.connect(2)("WATCH " + key), "OK");
+  front_.node(2).kill();
+  front_.world.run_for(2s);
+  asker_("CLUSTER SLOTS");
+  ASSERT_EQ(asker_("INCR " + key), "1");
+  const Bytes outcome = front_.connect(0)(set_in_multi(key));
+  if (outcome == kRan) GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
+  EXPECT_THAT(outcome, StartsWith("OK; QUEUED; -EXECABORT"));
 }
 
 TEST_F(ClusterMode, NodeRedisIsToldOnlyOfANodeThatStaysAwayAndThenOfItsReturn) {
@@ -326,6 +371,26 @@ TEST(RestartedNodes, DealTheSlotsAgainIfAMapIsInUse) {
     front.node(0).condition = feed::NodeState::kCutOff;
     EXPECT_THAT(front.connect(0)("INCR b"), StartsWith(in_use ? "-TRYAGAIN" : "-CLUSTERDOWN"));
   }
+}
+
+// It tries each refused command again alone, and for a second LOADING sends the whole pipeline again to all nodes.
+TEST(RestartedNodes, DoNotSayLoadingToRedisPyBeforeTheyKnowWhetherAMapIsInUse) {
+  testing::Front front(3);
+  front.data.catalog.behaviour = machine::kBehaviourVersion;
+  const auto ask = [&](View command) {
+    Client& client = front.connect(0);
+    client("CLIENT SETINFO LIB-NAME redis-py");
+    return client(command);
+  };
+  front.node(0).condition = feed::NodeState::kCatchingUp;
+  front.node(0).served = false;
+  EXPECT_THAT(ask("INCR b"), StartsWith("-TRYAGAIN this node is catching up"));
+  EXPECT_THAT(ask("PING"), StartsWith("-LOADING"));
+  EXPECT_THAT(front.connect(0)("INCR b"), StartsWith("-LOADING"));
+  front.node(0).served = true;
+  EXPECT_THAT(ask("INCR b"), StartsWith("-LOADING"));
+  front.data.catalog.settings.default_consistency = keyspace::Settings::Consistency::kStrict;
+  EXPECT_THAT(ask("INCR b"), StartsWith("-TRYAGAIN"));
 }
 
 // It would send its whole pipeline again, to the nodes that have run their parts too.

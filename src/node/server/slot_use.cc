@@ -36,6 +36,7 @@ void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number) {
   } else if (!follows_map_ && !seen_[slot % seen_.size()]) {
     seen_[slot % seen_.size()] = true;
     follows_map_ = ++seen_count_ >= std::max(share.slots_needed, sent_unexpected_key_ ? kSlotsNeededOfHalf : 0);
+    has_followed_map_ = has_followed_map_ || follows_map_;
     deal_number_ = deal_number;  // its keys fit that one
   }
 }

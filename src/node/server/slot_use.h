@@ -20,6 +20,7 @@ class SlotUse {
   static size_t slots_needed(size_t buckets);
 
   bool follows_map() const { return follows_map_; }
+  bool has_followed_map() const { return has_followed_map_; }  // ioredis leaves it while a node fails it
   // Its map may be from before this node's start, so one key of another node's does not speak against it.
   bool may_follow_map() const { return !sent_foreign_key_ || sectors_.count() <= sectors_.size() * 3 / 4; }
   bool was_told() const { return told_at_.has_value(); }
@@ -42,6 +43,7 @@ class SlotUse {
   std::bitset<256> seen_;  // by their low bits: the slots since the last unexpected one
   uint16_t seen_count_ = 0;
   bool follows_map_ = false;
+  bool has_followed_map_ = false;
   std::bitset<16> sectors_;  // equal parts of all slots: those in which it has had a key
   bool sent_unexpected_key_ = false;
   bool sent_foreign_key_ = false;  // that no deal gave this node

@@ -1,0 +1,17 @@
+# LOADING from a node that had just started made redis-py 8 run writes twice
+
+Found by: an engineer (a model), reading the library's source. Confirmed with release 8.0.0: a pipeline with an `INCR` for each of three nodes, one of them restarted, gave `[1, 2, 2]` and no error.
+
+**Cause.** The library tries a refused command again alone. A second `LOADING` is a kind of `ConnectionError` to it, for which it sends the whole pipeline again, since a change of February 2025. The [earlier fix](redis-py-resends-a-pipeline-to-all-nodes.md)
+needs a deal, and a node that has just started has none.
+
+**Fix.** A node that has not served yet, or finds a map in use and itself in no deal, gives a connection with redis-py's name `TRYAGAIN` for commands with a key. The same case gives `[1, 1, 1]`. Connections without a name keep `LOADING`.
+
+| option | why not |
+| --- | --- |
+| go by the stored `default-consistency` alone | an empty or old directory does not have it |
+| `LOADING` the first time | the second try comes on a new connection, and looks like a first |
+
+**Test.** `RestartedNodes.DoNotSayLoadingToRedisPyBeforeTheyKnowWhetherAMapIsInUse`.
+
+**Cost.** Plain redis-py 5 or later gets `TRYAGAIN` from a starting node too, which it does not retry by itself. `PING` says `LOADING`.

@@ -1,0 +1,36 @@
+# EXEC ran unguarded at another node than its WATCH
+
+Found by: a tester of the clients (a model), with ioredis, as what the [first fix](watch-lost-at-a-new-deal.md) left; and another, with redis-py 7.4 in a rolling restart.
+
+**How it showed.** Twelve clients of ioredis in cluster mode incremented 20 counters under `WATCH`, half of them in a pipeline, some taking up to 1.5 s. With five faults a run:
+
+| fault | confirmed increments lost before | after | `EXECABORT` after |
+| --- | --- | --- | --- |
+| a node is added | 16 of 2,122 | 0 of 2,144 | 18 |
+| paused for 2.5 s | 7 of 1,951 | 0 of 3,463 (2 runs) | 30 |
+| killed and restarted | 89 of 3,516 | 0 of 9,878 (3 runs) | 410 |
+
+The measure is confirmed increments less the counters' sum, so a write in doubt that took effect could hide a loss. There were at most 7 such errors a run.
+
+**Cause.** These libraries route `WATCH` and `EXEC` each by the map of the moment. ioredis also sends to a random node after a refusal or a lost connection, and for as long as its map names a node that it has dropped.
+A stopping node closed a connection between `WATCH` and `MULTI` at once.
+
+**Fix.** `StrayWatches`. While a map is in use, such a library's `WATCH` is answered only once a note of its slot is in the log. A second note ends it. A writing transaction with a slot that it does not watch waits for a barrier,
+and gets `EXECABORT` if another node's watch on that slot may be its own. Notes are repeated at each new deal for nodes that have joined. A stopping node keeps a watching connection as it keeps one in `MULTI`.
+
+This had been rejected since it would give nil to clients that never watched. An error says nothing untrue, and no library resends it.
+
+| option | why not |
+| --- | --- |
+| never move slots between live nodes | a node that is added or returns would get no load, and a death moves them anyway |
+| announce watches only at a new deal | a dead or paused node announces nothing |
+| count a watch only if both nodes have had its slot, and the connection's keys fit a map | tried first, and lost 74 of 3,306 under kills: ioredis's random sends make its connections look plain |
+| match the client's host | it may differ from node to node |
+| do it for clients without a name too | every plain client on a bare socket would risk the error after each fault |
+
+**Tests.** `ClusterMode.ATransactionIsDiscardedIfItsWatchHasStayedAtTheOldNode` (was the known fault), `OrAtANodeThatHasDied`, `OrAtANodeToWhichItWasSentAgainAfterARefusal`, and `Pipeline.AStoppingNodeWaitsForTheTransactionOfAWatch`.
+
+**Cost.** For those libraries, once a map is in use: two small log entries for each watched transaction, a round of the log for `WATCH`, and a barrier before other writing transactions. A transaction that never watched can be discarded once.
+A forgotten watch delays a node's stop by about 3 s. Up to 2 MB of memory.
+
+**What is left.** Libraries that give no name (`KnownFaultAClientWithoutANameLosesAWatchThatHasStayedAtAnotherNode`), watches older than 60 s or than 8,192 others, and a node that restarts from a checkpoint later than the note and gets the `EXEC` before the next deal.
