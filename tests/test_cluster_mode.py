@@ -64,6 +64,12 @@ def test_a_client_sees_its_writes_by_a_map_that_is_older_than_every_node(cluster
         assert read_beside_a_write(writer, reader, cluster.nodes[1], f"key:{number}") == b"written"
 
 
+def test_redis_py_can_publish(cluster):
+    library = redis.RedisCluster("127.0.0.1", cluster.nodes[0].port)
+    assert library.publish("news", "x") == 0
+    assert cluster.client()("COMMAND", "INFO", "spublish")[0][3:6] == [1, 1, 1]
+
+
 def test_a_pipeline_of_redis_py_is_not_run_again_for_one_nodes_refusal(cluster):
     healthy, away = cluster.nodes[0], cluster.nodes[2]
     wait_until(lambda: len(ports_in_maps(healthy.client())[0]) == 3)

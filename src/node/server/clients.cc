@@ -304,6 +304,19 @@ void Clients::on_events(std::span<const keyspace::Event> events) {
   if (waiters.any()) waiters.on_events(events);
 }
 
+void Clients::on_deal(feed::Incarnation origin, const Deal& deal) {
+  const bool is_new = deal.hands != slot_map.deal().hands;
+  slot_map.on_deal(origin, deal);
+  rebalancer.on_deal();
+  if (!is_new) return;
+  stray_watches.on_new_deal();
+  for (auto& [id, connection] : connections_) {
+    stray_watches.repeat(connection.session());
+    if (slot_map.is_misplaced_subscriber(connection.session(), pubsub.topics_of(id, TopicKind::kShardChannel)))
+      connection.leave();
+  }
+}
+
 void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcome) {
   const std::optional<Note> parsed = deserialize<Note>(note);
   if (!parsed) return;  // from a later release: notes are only advice
@@ -312,24 +325,15 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const Departure& departure) { waiters.on_departure(origin, departure); },
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
             [&](const Summons&) {
- slot_map.on_summons(origin);
- stray_watches.on_summons();
-},
+              slot_map.on_summons(origin);
+              stray_watches.on_summons();
+            },
             [&](const Presence& presence) { slot_map.roll_call.on_answer(origin, presence.summons); },
             [&](const Standing& standing) {
               slot_map.on_standing(origin, standing);
               if (origin == backend.incarnation()) rebalancer.on_own_standing(standing, outcome.time);
             },
-            [&](const Survey&) { rebalancer.on_survey(origin); },
-            [&](const Deal& deal) {
-              const bool is_new = deal.hands != slot_map.deal().hands;
-              slot_map.on_deal(origin, deal);
-              if (is_new) {
-                stray_watches.on_new_deal();
-                for (const auto& [id, connection] : connections()) stray_watches.repeat(connection.session());
-              }
-              rebalancer.on_deal();
-            },
+            [&](const Survey&) { rebalancer.on_survey(origin); }, [&](const Deal& deal) { on_deal(origin, deal); },
             [&](const Watching& watching) { stray_watches.on_note(origin, watching); },
             [&](const FunctionChange& change) {
               if (outcome.failed || origin == backend.incarnation() || read_refusal()) return;

@@ -18,8 +18,8 @@
 #include "node/server/pause.h"
 #include "node/server/pubsub.h"
 #include "node/server/rebalancer.h"
-#include "node/server/stray_watches.h"
 #include "node/server/routes.h"
+#include "node/server/stray_watches.h"
 #include "node/server/tracker.h"
 #include "node/server/users.h"
 #include "node/server/waiters.h"
@@ -138,6 +138,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void start_following(Connection& connection);
   void sweep();
   void continue_draining();
+  void on_deal(feed::Incarnation origin, const Deal& deal);
 
   io::Network& network_;
   std::vector<std::unique_ptr<io::Listener>> listeners_;

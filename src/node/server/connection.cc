@@ -40,8 +40,8 @@ void Connection::on_data(View bytes) {
   clients_.counters.input_bytes += bytes.size();
   session_.last_active = clients_.coarse_now();
   const bool filled = bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite();
-  refusals_.on_input(inbox_.received(), bytes.size(), unanswered_.empty() && inbox_.rest().empty(), filled,
-                     [this] { return now(); });
+  refusals_.on_input(inbox_.received(), bytes.size(), unanswered_.empty() && inbox_.rest().empty(),
+                     !inbox_.rest().empty(), filled, [this] { return now(); });
   if (send_times_.behind()) {
     if (dry_since_ && now() - *dry_since_ >= kRoundTrip) send_times_.catch_up(inbox_.received());
     dry_since_ = filled ? std::nullopt : std::optional(now());
@@ -81,6 +81,8 @@ void Connection::advance() {
     // One that cannot read on would not learn that its client has gone, and would keep its memory for the whole pause.
     if (paused_ && clients_.pause.active()) refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());
   }
+  if (!invalidations_.empty())  // by another's write, unless the first request is being applied in parts
+    release_invalidations(outgoing(), unanswered_.first().withheld || unanswered_.first().tracked_keys != nullptr);
   if (queue_) flush();
   wait_ = Wait::kInput;
   serving_ = false;
@@ -337,6 +339,24 @@ bool Connection::drop_messages() {
 
 void Connection::push(View message) {
   if (takes_push(message.size(), false)) append_push(message.front(), message.substr(1));
+}
+
+void Connection::push_invalidation(View message) {
+  if (unanswered_.empty() || defers_pushes()) return push(message);
+  if (!takes_push(message.size(), false)) return;
+  invalidations_.append(message);
+  wake();
+}
+
+// `again`: a reply that is still to come may be older than they are.
+void Connection::release_invalidations(Bytes& to, bool again) {
+  if (invalidations_.empty()) return;
+  to.append(invalidations_);
+  if (again) {
+    stream().append(invalidations_);
+    count_held_back();
+  }
+  Bytes().swap(invalidations_);
 }
 
 // Only shared messages can be dropped. So behind one, all are shared, or dropping would leave holes. They then pass the

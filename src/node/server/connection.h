@@ -138,8 +138,9 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void wake();
   void push(View message);  // closes the connection instead, if it is too far behind
   void push(Broadcast& message);
-  void close();  // once what is in flight has been answered
-  void leave();  // the same, but what it has received beyond that is refused first
+  void push_invalidation(View message);  // it does not wait for requests that have yet to run
+  void close();                          // once what is in flight has been answered
+  void leave();                          // the same, but what it has received beyond that is refused first
   bool blocked() const { return wait_ == Wait::kPause || (job_ && job_->blocks()); }
   bool unblock(bool with_error) { return job_ && job_->unblock(with_error); }
   uint64_t received_bytes() const { return inbox_.received(); }
@@ -148,7 +149,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   }
   size_t input_bytes() const { return inbox_.rest().size(); }
   size_t output_bytes() const {
-    return unsent() + unanswered_.held_back_bytes() + late_pushes_.size() +
+    return unsent() + unanswered_.held_back_bytes() + late_pushes_.size() + invalidations_.size() +
            (late_messages_ ? late_messages_->bytes() : 0);
   }
   size_t held_bytes() const { return charged_bytes_; }
@@ -204,6 +205,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool defers_pushes() const { return answer_ || waiter_.is_pinned(); }
   void append_push(char first, View rest);
   void release_late_pushes();
+  void release_invalidations(Bytes& to, bool again);
   bool drop_messages();
   void keep_input();
   void run_requests();
@@ -291,6 +293,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
 
   std::unique_ptr<PushQueue> queue_;          // it goes out behind the socket's output
   std::unique_ptr<PushQueue> draft_;          // the parts so far of the first request's reply
+  Bytes invalidations_;                       // until the operation that caused them is over
   Bytes late_pushes_;                         // to follow the first request's reply
   std::unique_ptr<PushQueue> late_messages_;  // and these follow those
   uint64_t barrier_ = 0;

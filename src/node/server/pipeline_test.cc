@@ -370,6 +370,20 @@ TEST_F(Pipeline, AFullClusterAnswersAsRedisDoesAndRunsWhatIsBehind) {
   EXPECT_EQ(codes("SET a 1"), "OK");
 }
 
+// A close would have its library send all of it again, with the writes that have run.
+TEST_F(Pipeline, APipelineOnASlowLinkIsNotTakenToEndWhereAPacketDoes) {
+  const Bytes command = "*2\r\n$4\r\nINCR\r\n$1\r\nn\r\n";
+  Bytes bytes;
+  for (int count = 0; count < 400; ++count) bytes += command;
+  for (size_t packet = 0; packet * 20 < bytes.size(); ++packet) {
+    node_.condition = packet >= 10 && packet < 310 ? NodeState::kCutOff : NodeState::kServing;
+    client_.send_raw(View(bytes).substr(packet * 20, 20));
+    front_.world.run_for(10ms);
+  }
+  EXPECT_FALSE(client_.closed);
+  EXPECT_THAT(codes(400), MatchesRegex("([0-9]+ )+(NOTRUN )+[0-9 ]*(NOTRUN)?"));
+}
+
 TEST_F(Pipeline, NoWriteRunsBehindAReplyThatInvitesAResendHoweverLateItComes) {
   for (const Duration delay : {0ms, 1ms, 300ms, 60'000ms}) {
     auto& client = front_.connect();

@@ -11,6 +11,7 @@ using machine::Refusal;
 
 // Input that follows a refusal without a break is refused with it for this long, so that a pipeline has no holes.
 constexpr Duration kRefusalSpan = 250ms;
+constexpr uint8_t kOverlapsMax = 8;
 
 struct Wording {
   View prefix;
@@ -31,9 +32,15 @@ Wording wording_of(Refusal cause) {
 
 }  // namespace
 
-void Refusals::on_input(uint64_t from, size_t bytes, bool idle, bool filled_buffer, Visitor<Instant()> now) {
+void Refusals::on_input(uint64_t from, size_t bytes, bool idle, bool overlaps, bool filled_buffer,
+                        Visitor<Instant()> now) {
+  if (overlaps && overlaps_ < kOverlapsMax) ++overlaps_;
   if (idle && !more_expected_) {
-    burst_writes_ = 0;
+    // Refusals keep up with a slow link, and now and then a packet ends just where a command does.
+    const bool goes_on =
+        overlaps_ > kOverlapsMax / 2 && refused_until_ == from && now() - last_refused_at_ < kRefusalSpan;
+    overlaps_ = goes_on ? overlaps_ - 1 : 0;
+    if (!goes_on) burst_writes_ = 0;
   } else if (refused_until_ == from && now() - refused_at_ < kRefusalSpan) {
     refused_until_ += bytes;
   }
@@ -52,6 +59,7 @@ void Refusals::cover(Refusal cause, uint64_t received) {
 
 Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offset, uint64_t received, Instant now) {
   if (offset >= refused_until_) refused_at_ = now;
+  last_refused_at_ = now;
   refused_until_ = received;
   cause_ = cause;
   const Wording wording = wording_of(cause);

@@ -11,7 +11,8 @@ namespace lockstep::server {
 class Refusals {
  public:
   // Offsets count the connection's input from its start. `idle`: all before `from` has been answered.
-  void on_input(uint64_t from, size_t bytes, bool idle, bool filled_buffer, Visitor<Instant()> now);
+  // `overlaps`: some of it has not even been run, or has come only in part.
+  void on_input(uint64_t from, size_t bytes, bool idle, bool overlaps, bool filled_buffer, Visitor<Instant()> now);
   void on_write_logged(uint64_t sweeps);
   void on_write_without_effect() { --burst_writes_; }
   void cover(machine::Refusal cause, uint64_t received);  // all up to there is to be refused
@@ -41,9 +42,11 @@ class Refusals {
   bool may_invite_resend_ = true;
   bool invited_resend_ = false;
   bool more_expected_ = false;  // the last input filled the buffer, so the socket probably holds more
+  uint8_t overlaps_ = 0;        // lately, in this burst
   uint32_t burst_writes_ = 0;   // since the connection was last idle
   uint64_t refused_until_ = 0;
   Instant refused_at_;
+  Instant last_refused_at_;
   uint64_t closable_at_ = 0;
 };
 

@@ -161,6 +161,12 @@ std::optional<Bytes> SlotMap::address_to_watch_at(const Session& session) const 
   return std::nullopt;
 }
 
+bool SlotMap::is_misplaced_subscriber(const Session& session, const std::set<View>& shard_channels) const {
+  if (dealt_in_as_ != backend_.incarnation() || !session.name.starts_with("ioredis-cluster(ssubscriber)")) return false;
+  const Buckets& own = (session.strict_port ? strict_ : plain_).own;
+  return std::ranges::any_of(shard_channels, [&](View channel) { return !own[slot_of(channel) / kBucketSlots]; });
+}
+
 std::optional<Bytes> SlotMap::address_of(feed::Incarnation node, bool strict) const {
   if (strict) {
     const Bytes& address = standing_of(node).strict_address;

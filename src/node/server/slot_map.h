@@ -49,6 +49,9 @@ class SlotMap {
   }
   // Where the latest key has to be watched, if that is not here.
   std::optional<Bytes> address_to_watch_at(const Session& session) const;
+  // In cluster mode ioredis subscribes at a shard channel's new node, and leaves it to the old one to end that there.
+  // Whether the session is of such a subscriber, with a channel that is another node's. A close has it start afresh.
+  bool is_misplaced_subscriber(const Session& session, const std::set<View>& shard_channels) const;
   Bytes own_address(bool strict) const { return address_of(backend_.incarnation(), strict).value_or(options_.listen); }
   uint64_t deal_number() const { return deal_number_; }
 

@@ -239,6 +239,33 @@ TEST_F(ClusterMode, KnownFaultAClientWithoutANameLosesAWatchThatHasStayedAtAnoth
   EXPECT_THAT(outcome, StartsWith("OK; QUEUED; -EXECABORT"));
 }
 
+// It would go on listening here beside the channel's new node, and hear each message twice.
+TEST_F(ClusterMode, AShardSubscriberOfIoredisIsClosedOnceOneOfItsChannelsIsAnotherNodes) {
+  const auto subscriber = [&](View name, const Bytes& channel) -> Client& {
+    Client& client = client_of("ioredis");
+    client(fmt::format("CLIENT SETNAME {}", name));
+    EXPECT_THAT(client("SSUBSCRIBE " + channel), HasSubstr("ssubscribe"));
+    return client;
+  };
+  constexpr View kName = "ioredis-cluster(ssubscriber)";
+  const Bytes channel = keys_in(11'000, 12'000, 1)[0];
+  Client& reader = client_of("go-redis");
+  read_for(1s, reader, own_keys_);
+  front_.node(2).condition = feed::NodeState::kCatchingUp;
+  read_for(1500ms, reader, own_keys_);
+  Client& moved = subscriber(kName, channel);
+  Client& staying = subscriber(kName, own_keys_[0]);
+  Client& plain = subscriber("plain", channel);
+  read_for(500ms, reader, own_keys_);
+  EXPECT_FALSE(moved.closed);
+  front_.node(2).condition = feed::NodeState::kServing;
+  read_for(1500ms, reader, own_keys_);
+  Client& late = subscriber(kName, channel);
+  front_.world.run_for(100ms);
+  EXPECT_TRUE(moved.closed && late.closed);
+  EXPECT_FALSE(staying.closed || plain.closed);
+}
+
 TEST_F(ClusterMode, NodeRedisIsToldOnlyOfANodeThatStaysAwayAndThenOfItsReturn) {
   Client& client = client_of("node-redis");
   read_for(2s, client, own_keys_);

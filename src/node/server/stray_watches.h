@@ -1,7 +1,8 @@
 // In cluster mode, ioredis and redis-py send WATCH and EXEC each by the map of the moment, and ioredis sends either to
 // any node while the right one fails it. So EXEC may come to a node that does not hold its watch, and nothing links a
 // client's connections to two nodes. Their watches are therefore announced through the log, and a transaction is
-// discarded if another node holds one that may be its own. That is an error, not nil: its client may never have watched.
+// discarded if another node holds one that may be its own. That is an error, not nil: its client may never have
+// watched.
 #pragma once
 
 #include <list>

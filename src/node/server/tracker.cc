@@ -197,7 +197,7 @@ void Tracker::tell(Client& client, std::span<const View> keys) {
   writer.bulk(pushes ? "invalidate" : "__redis__:invalidate");
   keys.empty() ? writer.null() : writer.array(keys.size());
   for (const View key : keys) writer.bulk(key);
-  told->push(message);
+  told->push_invalidation(message);
 }
 
 }  // namespace lockstep::server

@@ -37,6 +37,22 @@ TEST_F(Tracking, AnInvalidationNeverOvertakesTheReplyThatItConcerns) {
   EXPECT_EQ(told(), R"(>["invalidate", ["a"]])");
 }
 
+TEST_F(Tracking, AnInvalidationFollowsItsOwnWriteAndDoesNotWaitForLaterOnes) {
+  client_("CLIENT TRACKING ON; GET a");
+  front_.requests_per_commit = 1;
+  client_.send("SET a 1; SET b 1");
+  EXPECT_EQ(told(), R"(OK; >["invalidate", ["a"]]; OK)");
+}
+
+TEST_F(Tracking, NorDoesThatOfANodeThatStopsServing) {
+  client_("CLIENT TRACKING ON; GET a");
+  front_.stall_log();
+  client_.send("SET b 1");
+  front_.world.run_for(10ms);
+  front_.node(0).condition = feed::NodeState::kCutOff;
+  EXPECT_EQ(client_.receive(1, 1100ms), R"(>["invalidate", nil])");
+}
+
 TEST_F(Tracking, OptionsChooseWhatIsTold) {
   client_("CLIENT TRACKING ON OPTIN; GET a; CLIENT CACHING YES; GET b; GET c");
   writer_("MSET a 1 b 1 c 1");

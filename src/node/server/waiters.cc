@@ -51,6 +51,13 @@ void Waiters::Local::listen(int database, const std::vector<Bytes>& keys) {
   turn_ = true;  // for what may have changed since it looked
 }
 
+bool Waiters::Local::is_in_line() const {
+  const auto found = waiters_.waiters_.find({kHere, attempt_.waiter});
+  return found != waiters_.waiters_.end() && std::ranges::any_of(found->second.queues, [](const auto& entry) {
+           return !entry.second->listeners && entry.second->ready_since;
+         });
+}
+
 void Waiters::Local::give_turn() {
   if (std::exchange(turn_, true)) return;
   turn_since_ = waiters_.loop_.now();

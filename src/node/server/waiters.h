@@ -30,7 +30,8 @@ class Waiters {
     Local& operator=(const Local&) = delete;
 
     bool has_turn() const { return turn_; }
-    bool lacks_room() const { return lacks_room_; }           // for its places, so it cannot wait
+    bool lacks_room() const { return lacks_room_; }  // for its places, so it cannot wait
+    bool is_in_line() const;  // for a key that may have data, and whose waiters are taking their turns
     Bytes note() const { return serialize(Note(attempt_)); }  // for a try that goes through the log
     // For a command that takes nothing away, and so need not queue: it gets a turn at each change of these keys.
     void listen(int database, const std::vector<Bytes>& keys);

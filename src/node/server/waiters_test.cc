@@ -35,6 +35,21 @@ TEST_F(ThreeNodes, WaitersAreServedOldestFirst) {
   EXPECT_EQ(front_.node(1).submitted, 3) << "a waiter tries only when there is something for it";
 }
 
+TEST_F(ThreeNodes, AWaiterDoesNotTimeOutWhileThoseAheadClaimTheirElements) {
+  std::vector<Client*> waiters;
+  for (size_t count = 0; count < 201; ++count) {
+    waiters.emplace_back(&front_.connect(count % 3))->send("BLPOP q 1");
+  }
+  front_.world.run_for(950ms);
+  Bytes push = "RPUSH q";
+  for (int count = 0; count < 200; ++count) push += " job";
+  EXPECT_EQ(other_(push), "200");
+  front_.world.run_for(1s);
+  std::map<Bytes, int> replies;
+  for (Client* waiter : waiters) ++replies[waiter->receive(1, 1ms)];
+  EXPECT_EQ(replies, (std::map<Bytes, int>{{R"(["q", "job"])", 200}, {"nil", 1}}));
+}
+
 TEST_F(ThreeNodes, AWaiterThatDoesNotReadHoldsUpNobodyOnItsNode) {
   Client& stalled = front_.connect(0);
   stalled("HELLO 3; SUBSCRIBE news");

@@ -7,6 +7,9 @@
 namespace lockstep::server {
 namespace {
 
+constexpr Duration kOvertimeStep = 20ms;
+constexpr Duration kOvertimeMax = 5s;
+
 keyspace::EventClass kind_of(const commands::Command& command) {
   if (command.name.starts_with('x')) return keyspace::kStream;
   return command.name.starts_with("bz") ? keyspace::kSortedSet : keyspace::kList;
@@ -99,8 +102,15 @@ class BlockingJob final : public Job {
     resp::Reply(timeout_reply_, call.session.protocol).null_array();
     if (!takes(call)) waiter_.listen(call.session.database, answer.blocked->keys);
     if (answer.blocked->timeout == Duration::zero()) return;
-    alarm_ = call.clients.loop.alarm([this] { unblock(false); });
+    alarm_ = call.clients.loop.alarm([this] { on_timeout(); });
     alarm_->after(std::min(answer.blocked->timeout, kForever));
+  }
+
+  // Each waiter's claim takes a round of the log. One that Redis would have served at the push waits for its turn.
+  void on_timeout() {
+    if (!waiter_.is_in_line() || overtime_ >= kOvertimeMax) return void(unblock(false));
+    overtime_ += kOvertimeStep;
+    alarm_->after(kOvertimeStep);
   }
 
   Flow finish_last_try(Call& call, View replies) {
@@ -135,6 +145,7 @@ class BlockingJob final : public Job {
   std::unique_ptr<io::Alarm> alarm_;
   Bytes timeout_reply_;  // empty until the first try has found nothing
   std::vector<Bytes> retry_;
+  Duration overtime_{};
   bool trying_ = false;
   bool timed_out_ = false;
   bool last_try_ = false;

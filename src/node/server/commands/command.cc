@@ -60,6 +60,12 @@ std::vector<const Listing*> chosen(const Call& call) {
   return list;
 }
 
+// redis-py in cluster mode routes these by their flag, and knows no other way for PUBLISH.
+bool is_of_channels(const Command& command) {
+  return command.name.ends_with("publish") || command.name.ends_with("subscribe") ||
+         (command.name.starts_with("pubsub|") && command.name != "pubsub|help");
+}
+
 std::vector<Bytes> flags_of(const Command& command) {
   constexpr std::pair<commands::Flag, View> kNames[] = {
       {commands::kWrite, "write"},       {commands::kGrows, "denyoom"},     {commands::kAdmin, "admin"},
@@ -69,6 +75,7 @@ std::vector<Bytes> flags_of(const Command& command) {
   for (const auto& [flag, name] : kNames) {
     if (command.has(flag)) flags.emplace_back(name);
   }
+  if (is_of_channels(command)) flags.emplace_back("pubsub");
   if (command.keys.find != nullptr) flags.emplace_back("movablekeys");
   return flags;
 }
@@ -112,7 +119,9 @@ void write_info(resp::Reply& reply, const Listing& listing) {
   reply.bulk(command.name);
   reply.integer(command.arity);
   write_words(reply, flags_of(command));
-  for (const int position : {command.keys.first, command.keys.last, command.keys.step}) reply.integer(position);
+  // A shard channel is routed as a key.
+  const commands::KeySpec keys = command.name == "spublish" ? commands::KeySpec{1, 1, 1} : command.keys;
+  for (const int position : {keys.first, keys.last, keys.step}) reply.integer(position);
   write_words(reply, categories_of(listing));
   reply.set(0);
   write_key_specs(reply, command);
