@@ -27,7 +27,7 @@ A skipped `FUNCTION RESTORE` parsed its payload, which may be what crashed. It n
 ## What stays
 
 Notices could not be deleted: nodes need them, since they must not run the operation. So a node's `--skip` keeps both faults for the writes that some node answered behind the operation (`KnownFault` in `precedent_test.cc`). It takes a node that survived what killed the others, and was then
-rolled back or died before a checkpoint. A cure would be a notice before the reply of every empty pop, which doubles the log and the latency of polling, and no cure exists for a bounce whose only witness died.
+rolled back or died before a checkpoint. A cure would be a notice before the reply of every empty pop, which doubles the log and the latency of polling, and was not made. For the bounce whose only witness died there is none: "the flush bounced, and the call behind it was acknowledged" and "the flush was acknowledged, and the call was refused by a node that died before its notice" leave the same log.
 
 A pop that had taken something takes something again, perhaps another element. Giving it the same one is a merge of two histories, and not a replay.
 

@@ -27,8 +27,8 @@ def restore_without(command, incident, make_cluster):
 def test_what_found_nothing_takes_nothing(make_cluster, tmp_path, version):
     incident = incident_on(version, make_cluster, tmp_path)
     client, watcher = incident.cluster.client(), incident.cluster.client()
-    client.pipeline([("RPUSH", "jobs", *"abcdefgh"), ("MSET", "lock", 1, "session", 1, "gold", "text")])
-    client("UNLINK", "jobs", "board", "lock", "session")
+    client.pipeline([("RPUSH", "jobs", *"abcdefgh"), ("MSET", "lock", 1, "session", 1, "token", 1, "gold", "text")])
+    client("UNLINK", "jobs", "board", "lock", "session", "token")
     client("DEL", "gold")
     idle = [
         ("LPOP", "jobs"),
@@ -39,6 +39,7 @@ def test_what_found_nothing_takes_nothing(make_cluster, tmp_path, version):
         ("ONCE", "worker", 1, "BLPOP", "jobs", 0.05),
         ("ONCE", "worker", 2, "LPOP", "jobs"),
         ("GETDEL", "lock"),
+        ("LINSERT", "jobs", "BEFORE", "a", "z"),
         ("SET", "lock", 2, "XX"),
         ("EVAL", CLAIM, 0),
         ("EVAL", POLL, 0),
@@ -47,6 +48,7 @@ def test_what_found_nothing_takes_nothing(make_cluster, tmp_path, version):
     assert "no such key" in str(client.ask("RENAME", "jobs", "done"))
     assert client.pipeline([["MULTI"], ("LPOP", "jobs"), ("INCR", "polls"), ["EXEC"]])[-1] == [None, 2]
     assert client("DEL", "session") == 0  # which promises that it is gone
+    client("SET", "token", 2, "PXAT", 1)  # and so does this
     watcher("WATCH", "lock")
     assert client("ZREM", "board", "player:7") == 0
     watcher("WATCH", "board")
@@ -55,7 +57,7 @@ def test_what_found_nothing_takes_nothing(make_cluster, tmp_path, version):
 
     restored = restore_without("unlink", incident, make_cluster)
     assert restored.pipeline([("LLEN", "jobs"), ("ZCARD", "board"), ("EXISTS", "done")]) == [8, 4998, 0]
-    assert restored("MGET", "lock", "session", "gold", "polls") == [b"1", None, None, b"3"]
+    assert restored("MGET", "lock", "session", "token", "gold", "polls") == [b"1", None, None, None, b"3"]
     assert restored("ONCE", "worker", 2, "LPOP", "jobs") is None
 
 

@@ -8,13 +8,13 @@
 
 namespace lockstep::commands {
 
-bool is_try(const Command& command);
+bool is_pop(const Command& command);
 
 class Tally {
  public:
   explicit Tally(bool empties_pops) : empties_pops_(empties_pops) {}
 
-  // After each command that has succeeded, with where it began. The reply of a try must have been written.
+  // After each command that has succeeded, with where it began. The reply of a pop must have been written.
   void note(const Command& command, cache::Txn& txn, cache::Txn::Savepoint before, resp::Reply& reply,
             resp::Reply::Mark start);
 

@@ -467,8 +467,8 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   Bytes unsent;
   if (real && precedent_ != nullptr) {
     how.lists_duds = precedent_->wants_duds(queued.operation_id);
-    const auto is_try = [](const Step& step) { return commands::is_try(*step.command); };
-    if (!owed && std::ranges::any_of(operation_.request.steps, is_try)) reply = {unsent, resp::Protocol::kResp2};
+    const auto pops = [](const Step& step) { return commands::is_pop(*step.command); };
+    if (!owed && std::ranges::any_of(operation_.request.steps, pops)) reply = {unsent, resp::Protocol::kResp2};
   }
   const uint64_t lookups_before = cache_.counters().lookups;
   const Runner::End end = runner.run(operation_.kind == Kind::kSweep ? nullptr : &operation_.request, how, reply,
