@@ -26,5 +26,5 @@ The real case now takes 0.7 s with no error, and 24,000 dry runs where it took a
 **Test.** `ColdBacklog.IsWorkedOffInBatchesWithFewWaits`. **Cost.** A lone removal of a range from a cold collection may read up to 64 pages of each level in vain.
 
 **What is left.** The rows for sorted sets hold only on simulated time, where running dry costs nothing. A second tester found that on real nodes 1,200 pipelined `ZPOPMIN z 40` or `ZREMRANGEBY...` still get `INDOUBT` on a disk of 5 ms, about as in 0.3.0. Each needs 40 pages of
-the index by member, and apply stalls at about every second one. We guessed that a rehearsal of 0.5 ms finds too few, and gave it up to 5 ms: dry runs rose two- to fourfold, stalls fell by a fifth to a half, and the errors stayed (one run of each command, on a very busy machine). That was taken out, and the cause
-is not known. `tests/known/test_cold_data.py` shows it.
+the index by member, and apply stalls at about every second one. We guessed that a rehearsal of 0.5 ms finds too few, and gave it up to 5 ms: dry runs rose two- to fourfold, stalls fell by a fifth to a half, and the errors stayed (one run of each command, on a very busy machine). That was taken out.
+[pops-of-many-cold-members-end-in-doubt.md](pops-of-many-cold-members-end-in-doubt.md) has the causes.

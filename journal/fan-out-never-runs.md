@@ -8,10 +8,10 @@ Found by: a tester of data (a model), on the real system. 0.3.0 ran it; the [tet
 
 **Fix.** After a survey for which all held still, `XADD *` goes by its time too. And where all data is in memory, a script that has left its plan is sent with one that allows any record, so it needs no such turn at all.
 
-**Not taken.** Running the whole script at the survey's time: a key that a read had meanwhile shown as expired would come back. Holding `PTTL` to it: a script could then read more time left than it had just set.
+**Not taken.** Running the whole script at the survey's time: a key that a read had meanwhile shown as expired would come back.
 
 **Tests.** `Admitted.SoDoesOneThatPutsANewStreamIdInManyColdSortedSets` and `WhereNothingIsColdAScriptMayTakeAnyWay`.
 
 **Cost.** As with [links](scripts-that-follow-each-other.md), a node that has just restarted is not protected from such a script of a node that has everything in memory.
 
-**What is left.** Where some data is cold, a script that chooses over 100 records by the millisecond of a deadline is still refused (`Admitted.KnownFault...ByATimeToLive...`). Letting it run would hold up all writes for as many reads in a row.
+**What was left** is in [script-that-goes-by-a-time-to-live.md](script-that-goes-by-a-time-to-live.md).

@@ -26,5 +26,8 @@ A load is forgotten after a second, so keys that were written long ago still exp
 
 **Cost.** Under such a flood a sweep and its dry run each take up to 32 times as long, and writes slow down by what their removal takes. A checkpoint has four numbers more.
 
-**What is left.** A sweep's bytes are bounded by the smallest node's memory: at `--memory 64mb` it frees 4 MB of pages, and the flood of lists, at 7 MB a round, still got `OOM` (`Flood.KnownFault...`).
-And a key that has left the cache costs a disk read to remove, where writing it cost none: at 64 MB, keys that lived for 4 s were removed only as fast as they came, and `DBSIZE` got `TRYAGAIN`.
+**Small nodes.** A sweep's bytes are bounded by the smallest node's memory: at `--memory 64mb` it frees 4 MB of pages, and the flood of lists, at 7 MB a round, still got `OOM`. Now a sweep that has freed all that it may runs again
+at once, as a new transaction, until it has done what a large node's does. Further logged sweeps would have needed a rule for when the first is void; a pass needs nothing in the log. Later passes are not read ahead, so they take 4,096 keys at most,
+and follow only under a heavy load (`Floods.NorThoseOfASmallNode`, `Flood.OfMegabytes...`, `ASweepInPasses.*`). Nodes of 216 MB and more never have one.
+
+**What is left.** A key that has left the cache costs a disk read to remove, where writing it cost none: at 64 MB, keys that lived for 4 s were removed only as fast as they came, and `DBSIZE` got `TRYAGAIN`.

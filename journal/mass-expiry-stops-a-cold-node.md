@@ -16,3 +16,5 @@ The same run then had no error, and its slowest write took 0.05 s.
 **Cost.** Such keys are removed, and their events sent, at the slowest node's pace, and `DBSIZE` waits for that on every node. They are hidden from their deadline on, as before.
 
 **What is left.** A few sweeps are logged before the word is heard. On a simulated disk of 50 ms each takes 0.4 s, and beside other cold nodes with fast disks the slow one's client still got an error on 9 seeds of 21. At 20 ms it got none.
+
+`MassExpiry.KnownFault...` show that, and the refused `DBSIZE`. Letting `DBSIZE` wait for as long as the sweeps get on would break its 5 s. Counting the due keys itself would help only the nodes that have them in memory.

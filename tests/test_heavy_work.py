@@ -128,3 +128,16 @@ def test_many_small_copies_at_once_cost_no_lease(make_cluster, tmp_path):
     while time.monotonic() < end:
         assert watcher.info("lockstep")["leases_lost"] == "0"
         time.sleep(0.1)
+
+
+def test_batches_popped_off_a_cold_sorted_set_are_not_left_in_doubt(make_cluster):
+    cluster = make_cluster(nodes=2, node_flags=["--read-delay-ms", "10"])
+    client = cluster.client()
+    for first in range(0, 120_000, 2000):
+        client("ZADD", "jobs", *(word for job in range(first, first + 2000) for word in (job, f"{job:08}" + "j" * 97)))
+    for node in cluster.nodes:
+        node.stop()
+        node.start()
+        cluster.wait_until_serving()
+    replies = cluster.client().pipeline([("ZPOPMIN", "jobs", 40)] * 1200)
+    assert sum(isinstance(reply, Error) and reply.prefix == "INDOUBT" for reply in replies) == 0

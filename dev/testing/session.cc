@@ -45,11 +45,11 @@ Bytes Session::run(const machine::Request& request) {
   return reply;
 }
 
-Bytes Session::run(const machine::Request* request) {
+Bytes Session::run(const machine::Request* request, uint32_t sweep_pass) {
   using machine::Runner;
   before_command();
   const bool writes = request == nullptr || machine::writes(*request);
-  if (writes) ++version;
+  if (writes && sweep_pass == 0) ++version;
   cache::Hold hold(cache_, [] {});
   hold.make_urgent();
   Runner::Run how{.now = now,
@@ -58,7 +58,8 @@ Bytes Session::run(const machine::Request* request) {
                   .seed = hash64(bytes_of(++commands_), options.seed),
                   .full = full,
                   .hold = &hold,
-                  .events = &emitted_};
+                  .events = &emitted_,
+                  .sweep_pass = sweep_pass};
   if (writes) how.allowance.units = allowance;
   if (writes && catalog.behaviour >= 3) how.allowance.disk_units = allowance;
   how.purpose = writes ? Runner::Purpose::kApply : Runner::Purpose::kRead;
@@ -107,6 +108,10 @@ void Session::transact(Visitor<void(keyspace::Context&)> body) {
     txn.abort_and_wait(hold);
     await(hold);
   }
+}
+
+void Session::sweep_once() {
+  for (uint32_t pass = 0; pass == 0 || outcome.sweeps_on; ++pass) run(nullptr, pass);
 }
 
 void Session::sweep() {

@@ -34,7 +34,7 @@ class Session {
   // Runs `body` as a write until it is not cold, so it must bear being run several times.
   void transact(Visitor<void(keyspace::Context&)> body);
   void sweep();  // until nothing is due
-  void sweep_once() { run(nullptr); }
+  void sweep_once();
   void go_cold();
   std::shared_ptr<const store::Snapshot> checkpoint();
 
@@ -60,7 +60,7 @@ class Session {
   void list_events();
 
   keyspace::Events emitted_;
-  Bytes run(const machine::Request* request);
+  Bytes run(const machine::Request* request, uint32_t sweep_pass = 0);
   void before_command();
   void write(std::optional<Bytes> checkpoint);
   void await(const cache::Hold& hold);

@@ -73,10 +73,12 @@ void spop(Call& call) {
     set.changed("spop");
     return;
   }
+  const uint64_t met = call.txn().records_met();
   std::vector<Bytes> popped;
   sample.draw(call.context(), set.size(), [&](Range range) {
     set.each(range, [&](View member) { call.reply.bulk(popped.emplace_back(keep(call.txn(), member))); });
   });
+  call.txn().charge_scattered(met);
   for (const Bytes& member : popped) set.erase(member);
   if (!popped.empty()) set.changed("spop");
 }

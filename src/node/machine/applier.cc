@@ -248,6 +248,10 @@ bool Applier::step(Queued& queued) {
     const bool done = !runs || run_in_turn(queued);
     if (!suspended()) running_id = {};  // one that never ends may be aborted between two slices
     if (!done) return false;
+    if (runs && outcome_.sweeps_on) {
+      begin_next_pass(queued);
+      return false;
+    }
     if (operation_.kind == Kind::kUpgrade) {
       upgrade(state_, cache_.sizes());
       note_memory(state_, queued.origin, operation_.detail);
@@ -439,7 +443,8 @@ Runner::Run Applier::how_to_run(const Queued& queued, keyspace::Version version,
           .version = version,
           .seed = terms && terms->plan ? terms->plan->seed : queued.seed,
           .full = state_.catalog.behaviour < 2 ? full_ : full(),
-          .hold = queued.hold.get()};
+          .hold = queued.hold.get(),
+          .sweep_pass = queued.sweep_pass};
 }
 
 Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version version, Runner::Purpose purpose) {
@@ -448,6 +453,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   const Observer* observer = real ? listener_.observer() : nullptr;
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
+  if (real) how.followers = &followers_;
   if (real && fate_of(queued) == Precedent::Fate::kRan) how.rerun = &rerun_;
   // A scout is held to the allowance too, or apply would wait for reads of which the operation can use none.
   if (const auto& terms = operation_.request.terms; terms && how.rerun == nullptr) {
@@ -508,15 +514,27 @@ std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspend
   return sliced_end_;
 }
 
+// Reads may run in between. What a pass removes is hidden from them already.
+void Applier::begin_next_pass(Queued& sweep) {
+  deliver_events(sweep.origin);
+  ++sweep.sweep_pass;
+  sweep.hold.reset();
+  pump_->next_turn();
+}
+
+void Applier::deliver_events(feed::Incarnation origin) {
+  if (Observer* observer = operation_.request.note.empty() && events_.empty() ? nullptr : listener_.observer()) {
+    if (!operation_.request.note.empty()) observer->on_note(origin, operation_.request.note, outcome_);
+    events_.visit_in_parts([&](std::span<const keyspace::Event> part) { observer->on_events(part); });
+  }
+  events_.clear();
+}
+
 void Applier::deliver(Queued& queued) {
   if (operation_.kind != Kind::kRequest && operation_.kind != Kind::kPlace) {
     listener_.on_signal(operation_.kind, queued.origin, operation_.detail);
   }
-  if (Observer* observer = operation_.request.note.empty() && events_.empty() ? nullptr : listener_.observer()) {
-    if (!operation_.request.note.empty()) observer->on_note(queued.origin, operation_.request.note, outcome_);
-    events_.visit_in_parts([&](std::span<const keyspace::Event> part) { observer->on_events(part); });
-  }
-  events_.clear();
+  deliver_events(queued.origin);
   if (queued.own == nullptr) return;
   late_replies_ += state_.version < late_until_ ? 1 : 0;
   answer(*queued.own);

@@ -99,7 +99,8 @@ class Applier {
     bool is_first = false;
     bool is_long = false;
     uint8_t futile_runs = 0;  // dry ones in a row, that waited only for what others had asked for
-    uint16_t lookups = 0;     // of records; known once it has been run dry, or has stalled
+    uint8_t sweep_pass = 0;
+    uint16_t lookups = 0;  // of records; known once it has been run dry, or has stalled
   };
   struct QueuedEntry {
     feed::Entry entry;
@@ -131,6 +132,8 @@ class Applier {
   void note_stall();
   void rehearse();
   Runner::Run how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const;
+  void begin_next_pass(Queued& sweep);
+  void deliver_events(feed::Incarnation origin);
   void deliver(Queued& queued);
   void answer(Outbox::Submission& own);
   bool scout_ahead(Instant deadline);
@@ -152,6 +155,9 @@ class Applier {
   std::deque<QueuedEntry> entries_;
   std::deque<Queued> operations_;  // the first has version `state_.version + 1`
   Lookahead lookahead_{cache_, state_.catalog};
+  Callback<size_t(View)> followers_ = [this](View key) {
+    return lookahead_.count_behind(operations_.front().keys, key);
+  };
   size_t entry_bytes_ = 0;
   std::set<OperationId> skipped_;
   Precedent* precedent_ = nullptr;

@@ -70,5 +70,47 @@ INSTANTIATE_TEST_SUITE_P(
                       "ZREMRANGEBYRANK z 0 99", "ZREMRANGEBYSCORE z 0 {}", "XTRIM x MINID {}",
                       "EVAL redis.call('lrange',KEYS[1],0,99)redis.call('ltrim',KEYS[1],100,-1) 1 l"));
 
+// No two of these scripts are of one kind, so none is rehearsed. On real cores there is no time for that either.
+TEST(ColdSortedSet, IsPoppedInBatchesWithFewWaitsFromEitherEnd) {
+  constexpr int kPops = 200;
+  for (const View pop : {"zpopmin", "zpopmax"}) {
+    sim::World world(1);
+    testing::WrittenLog log;
+    log.upgrade();
+    for (const Bytes first : {"0", "20000"}) {
+      log.write({{"EVAL", "for i = ARGV[1] + 1, ARGV[1] + 20000 do redis.call('ZADD', 'z', i, i .. ('j'):rep(100)) end",
+                  "0", first}});
+    }
+    testing::MachineRig rig(world, {});
+    rig.play(log);
+    rig.go_cold();
+    std::vector<Words> pops;
+    for (int index = 0; index < kPops; ++index)
+      pops.push_back({"EVAL", fmt::format("redis.call('{}', KEYS[1], 40) return {}", pop, index), "1", "z"});
+    log.write(pops);
+    EXPECT_LT(rig.play(log) / rig.options.read_delay, kPops / 2) << pop;
+    EXPECT_EQ(rig.read("ZCARD z"), "32000");
+  }
+}
+
+TEST(SlowDisk, GetsManyReadsAtOnceThoughTheLoopIsBusy) {
+  constexpr int kKeys = 20'000;
+  sim::World world(1);
+  testing::WrittenLog log;
+  log.write({{"EVAL", "for i = 1, ARGV[1] do redis.call('SET', i, 1) end", "0", std::to_string(kKeys)}});
+  testing::MachineRig rig(world, {.read_delay = 10ms});
+  rig.play(log);
+  rig.go_cold();
+  std::unique_ptr<io::Alarm> other_work = rig.env.loop.alarm([&] {
+    world.machines().front().loop().processor().work(Duration(world.rng().below(6000)));
+    other_work->after(2ms);
+  });
+  other_work->after(2ms);
+  Words erase{"DEL"};
+  for (int key = 1; key <= kKeys; ++key) erase.push_back(std::to_string(key));
+  log.write({erase});
+  EXPECT_LT(rig.play(log) / rig.options.read_delay, kKeys / 200);
+}
+
 }  // namespace
 }  // namespace lockstep::machine

@@ -1,4 +1,4 @@
-// Reads on a node whose estimate of the time has passed a deadline that its last entry has not.
+// Reads on a node whose estimate of the time has passed a deadline that its last entry has not, and logged sweeps.
 #include <gtest/gtest.h>
 
 #include "testing/machine_rig.h"
@@ -78,6 +78,36 @@ TEST_F(NearADeadline, ReadsThatMeetNoSuchKeyDoNotWait) {
   EXPECT_EQ(read(split("KEYS *"), 1800), Read::kDone);
   EXPECT_EQ(read(split("DBSIZE"), 1800), Read::kDone);
   EXPECT_EQ(out, ":2\r\n");
+}
+
+TEST(ASweepInPasses, KeepsUpWithAFloodAndLeavesHotAndColdNodesEqual) {
+  const auto signal = [](Kind kind, View detail) {
+    Bytes payload;
+    encode_signal(kind, detail, payload);
+    return payload;
+  };
+  sim::World world(1);
+  testing::WrittenLog log;
+  testing::MachineRig hot(world, {});
+  testing::MachineRig cold(world, {.memory_bytes = 4 * kMiB});
+  log.upgrade();
+  log.propose(signal(Kind::kUpgrade, serialize(uint64_t{64 * kMiB})));
+  for (int round = 0; round < 8; ++round) {
+    for (int part = 0; part < 3; ++part) {
+      log.write({{"EVAL", "for i = 1, 500 do redis.call('SET', ARGV[1] .. i, ('v'):rep(5000), 'PX', 1) end", "0",
+                  fmt::format("{}.{}.", round, part)}});
+    }
+    log.now += 10;
+    log.propose(signal(Kind::kSweep, {}));
+  }
+  hot.play(log);
+  world.chaos().force("an operation seems long", 0.5);
+  cold.play(log);
+  ASSERT_EQ(hot.machine->state().catalog.capacity.memory_bytes, 64 * kMiB);
+  EXPECT_LT(hot.machine->cache().stored_bytes(), kMiB);
+  EXPECT_EQ(hot.machine->key_counts().expired, 8 * 3 * 500);
+  EXPECT_EQ(cold.machine->fingerprint(), hot.machine->fingerprint());
+  EXPECT_EQ(cold.machine->state().catalog.encode(), hot.machine->state().catalog.encode());
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ constexpr size_t kTogether = 32;
 constexpr size_t kKeysListedMax = 64;             // of one operation
 constexpr size_t kOperationBytesMax = 16 * kKiB;  // a longer one is not worth decoding twice
 constexpr size_t kPassedKeysKept = 1024;
+constexpr size_t kCountedMax = 8192;
 
 }  // namespace
 
@@ -26,6 +27,11 @@ Lookahead::Keys Lookahead::add(View operation) {
   keys.count = std::min(named, kKeysListedMax);
   if (named == keys.count) keys.kind = Depths::kind_of(operation_.request);
   return keys;
+}
+
+size_t Lookahead::count_behind(const Keys& keys, View key) const {
+  const std::span behind = std::span(keys_).subspan(keys.first + keys.count - begin_);
+  return std::ranges::count(behind.first(std::min(behind.size(), kCountedMax)), hash64(key), &cache::Expected::hash);
 }
 
 std::span<cache::Expected> Lookahead::batch_from(uint64_t first) {

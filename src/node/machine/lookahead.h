@@ -22,7 +22,8 @@ class Lookahead {
   void prepare_to_run(const Keys& keys) {  // and forget those before
     if (keys.first + keys.count + kLead > prepared_) prepare(keys);
   }
-  cache::Expected::State coldest_of(const Keys& keys);  // which lie behind those last asked about
+  cache::Expected::State coldest_of(const Keys& keys);    // which lie behind those last asked about
+  size_t count_behind(const Keys& keys, View key) const;  // how often the next few thousand are that one
   size_t memory_bytes() const { return keys_.capacity() * sizeof(cache::Expected); }
 
  private:

@@ -49,10 +49,10 @@ cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   return {std::min(limit.units, kLoggedLimit.units), std::min(limit.bytes, kLoggedLimit.bytes)};
 }
 
-// Or a script that chooses its keys by the time, or by a new stream id, could never follow its plan.
+// Or a script that chooses its keys by the time, a time to live or a new stream id could never follow its plan.
 void keep_time_of_survey(const Terms& terms, keyspace::Context& context) {
   if (!terms.plan || context.now - terms.plan->time > kSurveyAgeMsMax) return;
-  context.surveyed_at = terms.plan->time;
+  context.survey = {.time = terms.plan->time, .version = terms.plan->survey.at};
   keyspace::ToldTime& told = context.catalog.since3.told_time;
   keyspace::assign(context.txn, told, {context.version, std::max(terms.plan->time * 1000, told.microseconds + 1)});
 }
@@ -147,7 +147,8 @@ keyspace::Context Runner::context_for(const Run& how) {
           .dry = is_dry(how.purpose),
           .full = how.full && how.rerun == nullptr,
           .has_room = how.rerun != nullptr,
-          .events = how.events};
+          .events = how.events,
+          .followers = how.followers};
 }
 
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
@@ -176,9 +177,11 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   if (request == nullptr) {
     txn_.lift_limit();  // a sweep bounds itself, and a low limit must not stop expiry
     try {
-      keyspace::sweep(context);
-      convert_old_once_ids(context);
-      types::repair_sorted_sets(context);
+      outcome.sweeps_on = keyspace::sweep_pass(context, how.sweep_pass);
+      if (how.sweep_pass == 0) {
+        convert_old_once_ids(context);
+        types::repair_sorted_sets(context);
+      }
     } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): it has met enough cold records for one run
     }
   } else {

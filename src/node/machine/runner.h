@@ -37,6 +37,8 @@ class Runner {
     const Rerun* rerun = nullptr;  // if it has run before, on other data
     cache::Hold* hold = nullptr;   // of an earlier cold run
     keyspace::Events* events = nullptr;
+    Callback<size_t(View key)>* followers = nullptr;  // see keyspace::Context
+    uint32_t sweep_pass = 0;
     bool traced = false;
     bool lists_duds = false;  // for which the reply of each commands::is_pop must be written
     Spill* spill = nullptr;   // lets a lone read command with a long reply stream it, free of the work limit

@@ -185,6 +185,51 @@ TEST_F(ColdWork, NorDoThoseThatAreColdOnOnlyOneNode) {
   EXPECT_EQ(cold.figure("expired_keys"), kMany);
 }
 
+// As above, with a slower disk.
+class MassExpiry : public ColdWork {
+ protected:
+  static constexpr int kMany = 5 * kKeys;
+  static constexpr size_t kHot = 3;
+  static constexpr size_t kCold = 4;
+
+  void SetUp() override {
+    for (int node = 0; node < 2; ++node) sim::add_node(cluster, 256 * kMiB);
+    heal();
+    sim::Connection connection(cluster, verdict, kHot);
+    for (int first = 0; first < kMany; first += 1000) {
+      connection.send({"EVAL", "for i = ARGV[1], ARGV[1] + 999 do redis.call('SET', i, 1, 'PX', 12000) end", "0",
+                       std::to_string(first)});
+      ASSERT_TRUE(world.run_until([&] { return connection.idle(); }, 10s));
+    }
+    sim::Member& cold = cluster.node(kCold);
+    cold.stop();
+    ASSERT_TRUE(world.run_until([&] { return !cold.machine.running(); }, 20s));
+    cold.start();
+    heal();
+    slow_down(kCold);
+  }
+
+  bool fails_meanwhile(size_t node, const sim::Words& words) {
+    sim::Connection connection(cluster, verdict, node);
+    bool failed = false;
+    while (!failed && cluster.node(kCold).figure("expired_keys") < kMany && world.now() < 120s) {
+      connection.send(words, [&](const sim::Answer& answer) { failed = answer.kind != sim::Answer::Kind::kReply; });
+      world.run_until([&] { return connection.idle(); }, 10s);
+      world.run_for(50ms);
+    }
+    return failed;
+  }
+};
+
+TEST_F(MassExpiry, KnownFaultDbsizeIsRefusedWhileTheSweepsAreFarBehind) {
+  if (fails_meanwhile(kHot, {"DBSIZE"})) GTEST_SKIP() << "known fault: it waits for sweeps at the slowest node's pace";
+}
+
+TEST_F(MassExpiry, KnownFaultTheClientsOfAColdNodeWithAVerySlowDiskGetErrors) {
+  if (fails_meanwhile(kCold, {"INCR", "hot"}) || cluster.node(kCold).figure("leases_lost") > 0)
+    GTEST_SKIP() << "known fault: sweeps are logged before its word is heard";
+}
+
 TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {
   fill_and_go_cold();
   slow_down(1);

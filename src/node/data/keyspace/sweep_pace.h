@@ -28,6 +28,10 @@ class SweepPace {
     return {fitting(512 * kKiB), std::min(fitting(8 * kMiB), kByteStepsMax)};
   }
 
+  uint64_t passes(uint64_t memory_bytes) const {
+    return std::min(steps_, kByteStepsMax) / std::max<uint64_t>(width(memory_bytes).bytes, 1);
+  }
+
   void on_deadline(cache::Txn& txn, uint64_t value_bytes) {
     assign(txn, load_, load_ + 1 + value_bytes / kBytesPerKey);
   }

@@ -3,12 +3,13 @@
 #include "node/data/keyspace/garbage.h"
 
 namespace lockstep::keyspace {
+namespace {
 
-void sweep(Context& context) {
-  Catalog& catalog = context.catalog;
-  std::vector<Contents>& databases = catalog.databases;
-  const SweepWidth width = catalog.since3.sweeps.width(catalog.capacity.memory_bytes);
-  if (catalog.behaviour >= 3) catalog.since3.sweeps.on_sweep(context.txn, context.now, catalog.last_id);
+constexpr uint64_t kFreedBytesOfFullStep = 3 * kMiB / 2;
+constexpr uint64_t kItemStepsOfLaterPass = 4;  // since nobody has read ahead for it
+
+void sweep_within(Context& context, SweepWidth width) {
+  std::vector<Contents>& databases = context.catalog.databases;
   // The most overdue database goes first, so that none starves.
   size_t keys_left = SweepPace::kKeysPerStep * width.items;
   for (int round = 0; round < kDatabases && keys_left > 0 && !context.txn.cold(); ++round) {
@@ -19,6 +20,22 @@ void sweep(Context& context) {
   }
   const auto littered = std::ranges::max_element(databases, {}, &Contents::garbage);
   if (littered->garbage > 0) reclaim_garbage(Database(context, static_cast<int>(littered - databases.begin())), width);
+}
+
+}  // namespace
+
+void sweep(Context& context) { sweep_pass(context, 0); }
+
+bool sweep_pass(Context& context, uint32_t pass) {
+  Catalog& catalog = context.catalog;
+  SweepPace& pace = catalog.since3.sweeps;
+  SweepWidth width = pace.width(catalog.capacity.memory_bytes);
+  if (pass > 0) width.items = std::min(width.items, kItemStepsOfLaterPass);
+  if (pass == 0 && catalog.behaviour >= 3) pace.on_sweep(context.txn, context.now, catalog.last_id);
+  const uint64_t stored_bytes = context.txn.total().bytes;
+  sweep_within(context, width);
+  return pass + 1 < pace.passes(catalog.capacity.memory_bytes) &&
+         context.txn.total().bytes + kFreedBytesOfFullStep * width.bytes <= stored_bytes;
 }
 
 std::optional<UnixMs> next_sweep(const Catalog& catalog) {

@@ -11,6 +11,9 @@ namespace lockstep::keyspace {
 // holds the same records. A sweep does a step of whatever is due at `context.now`: a millisecond or two, or more if
 // writes need that (sweep_pace.h). It bounds its own work, so it is run with no work limit.
 void sweep(Context& context);
+// On small nodes one transaction holds too little for a flood. So a sweep that has freed all that it may is followed at
+// once by another pass, up to as much as a large node frees in one. Returns whether that is so. `pass` counts from 0.
+bool sweep_pass(Context& context, uint32_t pass);
 // The earliest log time at which a sweep has work; possibly too early, never too late.
 std::optional<UnixMs> next_sweep(const Catalog& catalog);
 

@@ -83,10 +83,11 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_P(Floods, DoNotOutrunTheSweeps) { EXPECT_TRUE(sweeps_keep_up_with(GetParam(), 256 * kMiB)); }
 
-TEST(Flood, KnownFaultOfMegabytesInEachRoundOutrunsTheSweepsOfASmallNode) {
-  const View script =
-      "local long = ('v'):rep(5000) for i = 1, 600 do redis.call('SET', ARGV[1] .. i, long, 'PX', 1) end";
-  if (!sweeps_keep_up_with(script, 64 * kMiB)) GTEST_SKIP() << "known fault: a sweep must fit in the node's memory";
+TEST_P(Floods, NorThoseOfASmallNode) { EXPECT_TRUE(sweeps_keep_up_with(GetParam(), 64 * kMiB)); }
+
+TEST(Flood, OfMegabytesInEachRoundDoesNotOutrunTheSweepsOfASmallNode) {
+  EXPECT_TRUE(sweeps_keep_up_with(
+      "local long = ('v'):rep(5000) for i = 1, 600 do redis.call('SET', ARGV[1] .. i, long, 'PX', 1) end", 64 * kMiB));
 }
 
 TEST_P(Keyspace, SweepsStayShortForWhatWasWrittenLongAgo) {

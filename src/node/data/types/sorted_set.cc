@@ -18,6 +18,10 @@ namespace {
 constexpr uint64_t kUnindexedMembersMax = 128;
 constexpr size_t kGatheredTwiceBytesMax = 4 * kMiB;
 constexpr uint64_t kMembersPerStep = 1024;
+constexpr uint64_t kMembersAheadMax = 4096;  // a few milliseconds of lookups
+constexpr uint64_t kMembersScoutedMax = 512;
+constexpr uint64_t kMembersOfPacedErasure = 8;
+constexpr uint64_t kUnseenPerFollower = 32;  // paced writes wait outside the log
 constexpr uint64_t kUnitsPerMember = 2;
 constexpr uint64_t kUnitsPerBufferedMember = 16;  // the pages on its way are seldom in the processor's caches
 
@@ -310,12 +314,16 @@ void SortedSet::erase(Range range) {
     clear();
     return;
   }
+  // Most of it may be gone by its turn, as with rising bounds on the score. If not, few such fit in the log at once.
+  if (db_.context().scouting && range.count > kMembersScoutedMax) return;
   const uint64_t kept = size() - range.count;
   const bool many = in_batches() && range.count >= kMembersPerStep;
   if (many && range.count >= 8 * kept) return keep_all_but(range);
   if (many && 8 * range.count >= kept) {
     sift_index(range);
   } else if (indexed()) {
+    const uint64_t met = txn().records_met();
+    const uint64_t loads = txn().loads_begun();
     keyspace::IndexHome home(db_, object_);
     NameTree index(home, shape_for(object_, true));
     Gathered erased(txn());
@@ -329,8 +337,31 @@ void SortedSet::erase(Range range) {
       }
     });
     erased.apply_to(index.tree(), tree::Writing::kWhileWarm);
+    if (txn().loads_begun() != loads) look_past(range, index.tree());
+    txn().charge_scattered(met);
   }
   Order(db_, object_).to_edit().erase(range);
+}
+
+// The log waits for the disk. If more operations on this set are queued, they are likely to take the next members, and
+// each of those has a page of its own in the index. No scout finds them, since it sees the members that go now.
+void SortedSet::look_past(Range erased, const tree::Tree& index) const {
+  if (db_.context().followers == nullptr || is_buffered(object_)) return;
+  const uint64_t followers =
+      (*db_.context().followers)(key()) * (erased.count > kMembersOfPacedErasure ? kUnseenPerFollower : 1);
+  const uint64_t count = std::min({followers * erased.count, txn().looks_ahead_max(), kMembersAheadMax});
+  const uint64_t end = erased.first + erased.count;
+  const bool is_at_start = end + erased.first <= size();
+  const auto next = [&](uint64_t members) {
+    return is_at_start ? Range{end, members}
+                       : Range{erased.first - std::min(members, erased.first), std::min(members, erased.first)};
+  };
+  Order order(db_, object_);
+  order.tree().look_ahead(next(2 * count), [](View /*item*/) {});  // for the next wait
+  order.tree().look_ahead(next(count), [&](View item) {
+    tree::Scratch key;
+    index.look_ahead_to_erase(NameTree::write_key(key, Scored::unpack(item).member));
+  });
 }
 
 void SortedSet::keep_all_but(Range range) {

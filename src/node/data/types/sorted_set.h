@@ -49,6 +49,7 @@ class SortedSet : public Collection {
                      std::optional<double> to);
   void keep_all_but(Range range);
   void sift_index(Range range);
+  void look_past(Range erased, const tree::Tree& index) const;
   using Source = Visitor<void(Visit add)>;
   void index_if_large();
   void index_if_large(Source members);

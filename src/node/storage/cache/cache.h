@@ -49,7 +49,7 @@ class Cache final : private store::Store::Reader {
   void set_budget(size_t bytes);
   void cap_budget(size_t bytes) { budget_bytes_max_ = bytes; }  // from the next `set_budget` on
   // The most that one operation may be charged for. The room that is kept for one, and for its reads, follows it.
-  void set_work_bytes(size_t bytes) { work_bytes_ = std::min(bytes, kWorkBytesMax); }
+  void set_work_bytes(size_t bytes) { trickle_.set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax)); }
   size_t budget_bytes() const { return budget_bytes_; }
   size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes(); }
   // Whether it is well over its budget, and only the end of a write can help that.

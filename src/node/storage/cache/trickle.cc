@@ -30,9 +30,10 @@ void Trickle::hold_back(Load& load) {
 }
 
 // A read that took longer than the quickest has stood in a queue. Until they do, the disk has room for more.
+// A busy loop adds milliseconds too, and on a slow disk the least number under way would then get little read.
 void Trickle::on_read(const Load& load, size_t bytes) {
   if (load.may_be_huge) {
-    huge_bytes_ = std::max({bytes, huge_bytes_ - huge_bytes_ / 8, kHugeBytesAtOnce / kHugeUnderWayMax});
+    huge_bytes_ = std::max({bytes, huge_bytes_ - huge_bytes_ / 8, huge_bytes_at_once_ / kHugeUnderWayMax});
     huge_under_way_ -= load.trickled_at ? 1 : 0;
     if (!held_back_.empty()) alarm_->this_turn();
     return;
@@ -40,7 +41,7 @@ void Trickle::on_read(const Load& load, size_t bytes) {
   if (!load.trickled_at) return;
   const Duration took = loop_.now() - *load.trickled_at;
   quickest_ = std::min(quickest_, took);
-  if (took > quickest_ + kQueueingMax) {
+  if (took > quickest_ + std::max(quickest_, kQueueingMax)) {
     under_way_max_ = std::max(under_way_max_ - 1, kUnderWayMin);
   } else if (!waiting_.empty()) {
     under_way_max_ = std::min(under_way_max_ + 1, kUnderWayMax);
@@ -58,7 +59,9 @@ void Trickle::let_out() {
   let_out(held_back_, huge_under_way_, huge_at_once());
 }
 
-size_t Trickle::huge_at_once() const { return std::max<size_t>(kHugeBytesAtOnce / huge_bytes_, 2); }
+size_t Trickle::huge_at_once() const { return std::max<size_t>(huge_bytes_at_once_ / huge_bytes_, 2); }
+
+void Trickle::set_work_bytes(size_t bytes) { huge_bytes_at_once_ = std::min(bytes / 2, kHugeBytesAtOnce); }
 
 void Trickle::let_out(Loads& loads, size_t& under_way, size_t under_way_max) {
   while (!loads.empty() && under_way < under_way_max) {

@@ -39,6 +39,7 @@ class Trickle {
   // For one that may take megabytes. Only a few of those are under way at once, fewer the larger the last have been.
   void hold_back(Load& load);
   size_t huge_at_once() const;
+  void set_work_bytes(size_t bytes);  // of one operation
   void on_read(const Load& load, size_t bytes);
 
  private:
@@ -52,6 +53,7 @@ class Trickle {
   Callback<bool(Load&)> forget_;
   Loads waiting_;
   Loads held_back_;
+  size_t huge_bytes_at_once_ = 16 * kMiB;
   size_t huge_under_way_ = 0;
   size_t huge_bytes_ = 2 * kMiB;  // the largest of late
   size_t under_way_ = 0;

@@ -24,6 +24,8 @@ constexpr size_t kUndosBetweenPauses = 1024;
 constexpr size_t kSlotsKept = 1024;
 constexpr uint32_t kUnforeseenMax = 16;
 constexpr int kRunsOnMax = 12;
+constexpr uint64_t kScatteredRecordsFree = 8;
+constexpr uint64_t kUnitsPerScatteredRecord = 32;  // so the log holds about 4,096
 
 bool overlaps(View bytes, const Item& item) {
   const auto start = reinterpret_cast<uintptr_t>(&item);
@@ -80,6 +82,12 @@ Record Txn::find_maybe_huge(Space space, View name) {
   return record;
 }
 
+void Txn::charge_scattered(uint64_t met_before) {
+  const uint64_t met = records_met_ - met_before;
+  if (huge_records_cost_ && met > kScatteredRecordsFree)
+    charge_allowance((met - kScatteredRecordsFree) * kUnitsPerScatteredRecord);
+}
+
 Record Txn::fresh(Space space, View name) { return open(space, name, true, 0); }
 
 bool Txn::read_ahead(Space space, View name, bool may_be_huge) {
@@ -91,6 +99,14 @@ bool Txn::read_ahead(Space space, View name, bool may_be_huge) {
   Load& load = cache_.loads_.find(key)->second;
   may_be_huge ? cache_.trickle_.hold_back(load) : cache_.trickle_.issue(load);
   return true;
+}
+
+View Txn::look_ahead(Space space, View name) {
+  const store::Key key = store::Key::of(space, name);
+  if (const Item* item = cache_.find(key)) return item->value();
+  SpaceState* state = cache_.find_space(space);
+  if (state != nullptr && cache_.load_bytes_ < cache_.load_bytes_max() / 2) cache_.admit(*state, key, false);
+  return {};
 }
 
 Record Txn::open(Space space, View name, bool known_absent, size_t expected_bytes) {
@@ -420,7 +436,7 @@ void Txn::abort_and_wait(Hold& hold) {
   CHECK(cold_ && kind_ != Kind::kShared);
   undo_all();
   hold.let_go({});
-  hold.bytes_max_ = std::min(limit_.bytes, WorkLimit{}.bytes);  // a sweep has no limit of its own
+  hold.bytes_max_ = std::min({limit_.bytes, WorkLimit{}.bytes, cache_.work_bytes_});  // a sweep has no limit of its own
   ++hold.waits_;
   hold.units_per_miss_ = units_ / (1 + missed_.size() + wanted_.size());
   for (uint32_t index = 0; index < slot_count_; ++index) {

@@ -137,8 +137,13 @@ class Txn {
   std::optional<View> peek(const store::Key& key);  // likewise, but it is nothing unless the record is in memory
   // For a later transaction: it is not charged, and leaves this one warm. Returns whether a read began.
   bool read_ahead(Space space, View name, bool may_be_huge = false);
+  // The same for operations that are in the log already, however much scouts hold. Gives the value if it is in memory,
+  // as it is now whatever this transaction sees. The view ends with the next charge or lookup.
+  View look_ahead(Space space, View name);
+  size_t looks_ahead_max() const { return cache_.budget_bytes() / kBudgetBytesPerLookAhead; }  // that the cache keeps
   size_t huge_reads_at_once() const { return cache_.trickle_.huge_at_once(); }
-  uint64_t misses_in_turn() const { return misses_in_turn_; }  // grows when the log has to wait for a record
+  uint64_t misses_in_turn() const { return misses_in_turn_; }        // grows when the log has to wait for a record
+  uint64_t loads_begun() const { return cache_.counters().misses; }  // by anybody
   Streaks& streaks() { return cache_.streaks_; }
   bool cold() const { return cold_; }
   uint64_t holes() const { return holes_ + wanted_.size(); }  // grows whenever it is given one, or a scan is cold
@@ -149,6 +154,8 @@ class Txn {
   // Likewise.
   uint64_t disk_units() const { return disk_bytes_ / kDiskBytesPerUnit; }
   void charge_allowance(uint64_t units) { count_for_disk(units * kDiskBytesPerUnit); }  // other work that counts so
+  // For the records met since `records_met` was so, if they lie apart and the write before decides which they are.
+  void charge_scattered(uint64_t met_before);
   // To its end, and unless its limit is lifted, meeting what that does not allow counts as meeting too many.
   void keep_to(Tether& tether) { tether_ = &tether; }
   Tether* tether() const { return limit_.records != UINT64_MAX ? tether_ : nullptr; }
@@ -256,6 +263,7 @@ class Txn {
   static constexpr size_t kBytesPerRecordTouched = 128;  // its header and the transaction's notes of it
   static constexpr uint64_t kBytesPassedPerUnit = kKiB;
   static constexpr uint64_t kDiskBytesPerUnit = 128;
+  static constexpr size_t kBudgetBytesPerLookAhead = 24 * kKiB;
   static constexpr uint64_t kUnitsBetweenLooks = 512;
 
   void set_limit(const WorkLimit& limit) {

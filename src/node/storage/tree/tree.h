@@ -127,6 +127,11 @@ class Tree {
   void each(Range range, Direction direction, Visitor<void(View item)> visit) const;
   void search(Range range, Direction direction, Visitor<bool(View item)> visit) const;
 
+  // For later transactions: these start the reads of the first missing pages on the way, but for any that may be huge.
+  // They are not charged, and leave this one warm. The second visits what is in memory, without pending changes.
+  void look_ahead_to_erase(View key) const;
+  void look_ahead(Range range, Visitor<void(View item)> visit) const;
+
   // For mending a tree in which a key has had two items at once.
   bool holds(View item) const;  // whatever the counts say
   void each_separator(View after, View last, Visitor<void(View separator)> visit) const;
