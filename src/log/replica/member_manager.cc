@@ -13,6 +13,7 @@ constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kTrimmingPause = 1s;
 constexpr Duration kRemovalRememberedFor = 5s;
 constexpr Duration kSucceededAfter = 10s;
+constexpr Duration kMembersRejoinWithin = 2s;  // of each other
 constexpr size_t kCopiesMin = 2;
 
 // Of a disk with that room, what leaves enough for the writes that are on their way when the log closes.
@@ -27,6 +28,10 @@ MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Cen
   for (const auto& [address, seat] : core_.log().latest().seats) {
     if (!seat.may_serve()) unadmitted_ = std::min(unadmitted_, seat.incarnation);
   }
+  const raft::Base& base = core_.log().base();
+  const std::vector<raft::Stamp>& rebuilds = core_.log().latest().rebuilds;
+  outlook_.full = base_is_exposed_ = base.stamp.position > 0 && base.membership.seats.empty() && !rebuilds.empty() &&
+                                     rebuilds.back().position == base.stamp.position + 1;
 }
 
 // A deposed leader may hear from nodes that have followed another history.
@@ -81,6 +86,7 @@ void MemberManager::work() {
     find_trimmable();
     note_silences();
     muster_crew();
+    watch_base();
     if (core_.log().controls_settled() && !nodes_remember_replicas())
       outlook_.checkpoint_wanted = std::max(outlook_.checkpoint_wanted, core_.log().replicas_changed_at());
     drop_absent();
@@ -135,6 +141,22 @@ void MemberManager::find_trimmable() {
   core_.set_trimmable(checkpoints[needed - 1]);
 }
 
+// Writes wait meanwhile, or they would be acknowledged though only a minority of the nodes could ever apply them.
+void MemberManager::watch_base() {
+  if (!base_is_exposed_) return;
+  const auto& seats = core_.log().latest().seats;
+  if (seats.empty()) all_join_by_ = now() + kMembersRejoinWithin;
+  size_t running = 0;
+  size_t copies = 0;
+  for (const auto& [address, seat] : seats) {
+    if (silence_of(seat) > Census::kUnreachableAfter) continue;
+    const feed::Vitals* vitals = believed(seat);
+    ++running;
+    copies += vitals != nullptr && vitals->report.checkpointed >= core_.log().base().stamp.position ? 1 : 0;
+  }
+  base_is_exposed_ = now() < all_join_by_ || copies == 0 || 2 * copies < running;
+}
+
 void MemberManager::watch_space() {
   const Position trimmable = std::max(core_.state().trimmable, core_.log().base().stamp.position);
   // Another replica's room is not measured in this one's segments.
@@ -144,7 +166,7 @@ void MemberManager::watch_space() {
   const auto is_far_behind = [&](Position position) {
     return exceeds(position, options_.retain_bytes / 2, usable(leader().least_room()) / 2);
   };
-  const bool full =
+  const bool full = base_is_exposed_ ||
       exceeds(trimmable, options_.retain_bytes + options_.headroom_bytes(), usable(leader().room_of_majority()));
   if (full && !outlook_.full)
     log_warning("the log is full, and refuses writes until most data nodes have checkpointed");

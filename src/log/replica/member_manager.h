@@ -47,6 +47,7 @@ class MemberManager {
   void muster_crew();
   void drop_absent();
   void find_trimmable();
+  void watch_base();
   void watch_space();
   uint32_t depth_enough() const;
 
@@ -64,6 +65,8 @@ class MemberManager {
   std::map<raft::Address, Asked> removals_;
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   std::map<feed::Incarnation, Instant> unheard_since_;
+  bool base_is_exposed_ = false;  // a rebuild took it from one node, and too few have it yet
+  Instant all_join_by_;           // after that rebuild
   feed::Outlook outlook_;
 
   struct Counting {

@@ -1,10 +1,11 @@
-// A log that is rebuilt while one member still runs an older release.
-#include <gtest/gtest.h>
+// A log that is rebuilt while members are behind, have crashed, or still run an older release.
+#include <gmock/gmock.h>
 
 #include "common/base/logging.h"
 #include "log/replica/rebuild.h"
 #include "node/machine/behaviour.h"
-#include "sim/cluster/cluster.h"
+#include "sim/cluster/connection.h"
+#include "sim/cluster/seeds.h"
 
 namespace lockstep::node {
 namespace {
@@ -37,6 +38,72 @@ class OlderMember final : private feed::LogClient::Listener {
   bool joined_ = false;
 };
 
+// Of a log whose replicas all lose their disks. Returns what the operator is told.
+Result<Bytes> rebuild(sim::Cluster& cluster) {
+  for (sim::Member& replica : cluster.replicas()) {
+    if (!replica.spare) replica.lose_disk(false);
+  }
+  cluster.world().network().heal();
+  cluster.world().run_for(5s);
+  for (sim::Member& replica : cluster.replicas()) {
+    if (!replica.spare) replica.start();
+  }
+  std::optional<Result<Bytes>> done;
+  log::plan_rebuild(cluster.clients().loop, cluster.admin(), true, [&](const Result<log::RebuildPlan>& plan) {
+    if (!plan.ok()) return void(done = plan.status());
+    cluster.admin().found(plan->replica, plan->order, [&, account = plan->account](const Status& status) {
+      done = status.ok() ? Result<Bytes>(account) : status;
+    });
+  });
+  CHECK(cluster.world().run_until([&] { return done.has_value(); }, 60s));
+  return done.value_or(failure("no outcome"));
+}
+
+class RebuildOfThree : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    set_least_severity(Severity::kFatal);
+    ASSERT_TRUE(world_.run_until([&] { return cluster_.healthy(); }, 15s));
+  }
+  Bytes increment() {
+    sim::Connection connection(cluster_, verdict_, 0);
+    Bytes error = "no answer";
+    connection.send({"INCR", "gold"}, [&](const sim::Answer& answer) { error = answer.is(resp::Type::kInteger) ? "" : answer.value.text; });
+    world_.run_until([&] { return connection.idle(); }, 10s);
+    return error;
+  }
+
+  sim::World world_{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
+  sim::Verdict verdict_{world_};
+  sim::Cluster cluster_{world_};
+};
+
+TEST_F(RebuildOfThree, NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsWith) {
+  for (const char* behind : {"node1", "node2"}) world_.network().isolate(behind);
+  ASSERT_EQ(increment(), "");
+  for (const size_t behind : {1, 2}) cluster_.node(behind).pause();
+  for (const size_t behind : {1, 2}) {
+    for (sim::Member* other : cluster_.members()) world_.network().reset(cluster_.node(behind).machine.name(), other->machine.name());
+  }
+  for (const size_t behind : {1, 2}) world_.after(1s, [this, behind] { cluster_.node(behind).resume(); });
+  world_.after(1s, [this] { world_.network().partition({"node0"}, {"node1", "node2"}); });
+  ASSERT_THAT(rebuild(cluster_).value_or(""), ::testing::HasSubstr("The data of the node node0:7000 is kept"));
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    ASSERT_NE(increment(), "");
+    world_.run_for(100ms);
+  }
+  world_.network().heal();
+  ASSERT_TRUE(world_.run_until([&] { return cluster_.healthy(); }, 15s));
+  EXPECT_EQ(increment(), "");
+}
+
+TEST_F(RebuildOfThree, TheOperatorIsToldOfNodesThatHadCrashed) {
+  ASSERT_EQ(increment(), "");
+  cluster_.node(0).crash(false);
+  world_.after(1s, [this] { cluster_.node(0).start(); });
+  EXPECT_THAT(rebuild(cluster_).value_or(""), ::testing::HasSubstr("have only what they had saved: node0:7000."));
+}
+
 class RebuildInAnUpgrade : public ::testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override {
@@ -48,28 +115,12 @@ class RebuildInAnUpgrade : public ::testing::TestWithParam<uint64_t> {
     for (sim::Member& node : cluster_.nodes()) node.start();
     expect_all_to_serve_with(kOlderVersion);
     older_.reset();
-    rebuild();
+    ASSERT_TRUE(rebuild(cluster_).ok());
   }
 
   bool older_member_joins() {
     older_.emplace(cluster_.clients(), replicas_);
     return world_.run_until([&] { return older_->joined(); }, 15s);
-  }
-  void rebuild() {
-    for (sim::Member& replica : cluster_.replicas()) {
-      if (!replica.spare) replica.lose_disk(false);
-    }
-    world_.run_for(5s);
-    for (sim::Member& replica : cluster_.replicas()) {
-      if (!replica.spare) replica.start();
-    }
-    std::optional<Status> done;
-    log::plan_rebuild(cluster_.clients().loop, cluster_.admin(), true, [&](const Result<log::RebuildPlan>& plan) {
-      if (!plan.ok()) return void(done = plan.status());
-      cluster_.admin().found(plan->replica, plan->order, [&](const Status& status) { done = status; });
-    });
-    ASSERT_TRUE(world_.run_until([&] { return done.has_value(); }, 60s));
-    ASSERT_EQ(done, Status());
   }
   void expect_all_to_serve_with(uint32_t version) {
     ASSERT_TRUE(world_.run_until([&] { return cluster_.healthy(); }, 15s)) << cluster_.describe();

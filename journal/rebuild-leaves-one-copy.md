@@ -1,0 +1,16 @@
+# After a rebuild, one node acknowledged writes as the only copy
+
+Found by: a tester of operations (a model), on the real system.
+
+**How it showed.** Two nodes of three miss the last entries, and all replicas lose their disks. `rebuild` keeps the third node's data, and that node serves at once. It loses its disk while the others still fetch.
+The writes that it had acknowledged since are in the log, and nothing can apply them.
+
+**Cause.** The new log begins at one node's checkpoint, which is a trim on the word of a minority. The rebuild also unseats all members, so that node was a majority by itself.
+
+**Fix.** While the log begins at such a base, each leader treats it as full until half of the running members have checkpointed that far. It gives them 2 s from the first to join again. A full log still lets nodes join and copy.
+
+**Not taken.** Withholding barriers, as for a newcomer's first checkpoint: the others need one to begin their fetch. Waiting for all who were in touch: the order would have to name them, which earlier replicas cannot read, and one that then died would stop the cluster.
+
+**Test.** `RebuildOfThree.NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsWith`.
+
+**Cost.** Service after such a rebuild begins 2 s later, or once half of the nodes have copied.
