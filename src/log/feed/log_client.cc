@@ -357,13 +357,14 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   void improve_place(Instant now) {
     const bool too_deep = uplink_->depth() > outlook_.depth_enough;
     const bool slow = uplink_->depth() > 1 && (uplink_->sluggish() || uplink_->parent_limps());
-    if (!too_deep && !slow && !placer_.insisted()) {
+    const bool receded = uplink_->depth() == 1 && uplink_->has_receded();  // nearer replicas make their offers first
+    if (!too_deep && !slow && !receded && !placer_.insisted()) {
       if (now - moved_at_ > 2 * improve_wait_) improve_wait_ = kImproveSoonest;
       deep_enough_at_ = now + Duration(self_.rng.below(kImproveSoonest.count()));  // so that a crowd moves one by one
     } else if (now >= improve_at_ && (slow || now >= deep_enough_at_)) {
       improve_wait_ = std::min(improve_wait_ * 2, kImproveLatest);
       improve_at_ = now + (improve_wait_ / 2) + Duration(self_.rng.below(improve_wait_.count()));
-      placer_.improve(too_deep && !slow ? uplink_->depth() : kDepthMax, uplink_->parent());
+      placer_.improve(receded ? 2 : too_deep && !slow ? uplink_->depth() : kDepthMax, uplink_->parent());
     }
   }
 

@@ -10,6 +10,7 @@ constexpr Duration kSilenceMax = 300ms;
 constexpr Duration kUnheededMax = 500ms;
 constexpr Duration kSuspectFor = 10s;
 constexpr Duration kSlowHop = 30ms;
+constexpr Duration kRecededBy = 200ms;
 constexpr Duration kTimeHopEvery = 90ms;
 constexpr int kSlowHopsOfEight = 3;
 // With one ask in flight at a time, all strict readers come to wait together, and the node stands idle meanwhile.
@@ -120,6 +121,7 @@ void Uplink::time_hop(const Answer& answer) {
   if (hop >= 0us) round_trip_ = std::min(round_trip_, hop);
   const bool slow = hop > kSlowHop;
   slow_hops_ = static_cast<uint8_t>(slow_hops_ << 1 | (slow ? 1 : 0));
+  long_hops_ = static_cast<uint8_t>(long_hops_ << 1 | (hop > round_trip_ + kRecededBy ? 1 : 0));
   sluggish_ = std::popcount(slow_hops_) >= kSlowHopsOfEight;
 }
 

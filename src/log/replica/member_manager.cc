@@ -166,8 +166,8 @@ void MemberManager::watch_space() {
   const auto is_far_behind = [&](Position position) {
     return exceeds(position, options_.retain_bytes / 2, usable(leader().least_room()) / 2);
   };
-  const bool full = base_is_exposed_ ||
-      exceeds(trimmable, options_.retain_bytes + options_.headroom_bytes(), usable(leader().room_of_majority()));
+  const bool full = base_is_exposed_ || exceeds(trimmable, options_.retain_bytes + options_.headroom_bytes(),
+                                                usable(leader().room_of_majority()));
   if (full && !outlook_.full)
     log_warning("the log is full, and refuses writes until most data nodes have checkpointed");
   if (!full && outlook_.full) log_info("the log takes writes again");

@@ -135,6 +135,18 @@ TEST_P(Reach, AFarNodeJoinsPastTheLogsStartAndStaysInPlace) {
   EXPECT_FALSE(cluster().poll_until([&] { return !cluster().node(3)->serving(); }, 10s));
 }
 
+TEST_P(Reach, NodesLeaveAFollowerThatHasBecomeFar) {
+  for (const size_t far : {1, 2}) {
+    begin();
+    set_distance(replica(leader() + far).name(), 270ms);
+    cluster().load(700ms, 100);  // too thin for detours
+    world().run_for(7s);
+    for (size_t i = 0; i < 3; ++i) cluster().node(i)->take_slowest_write();
+    world().run_for(2s);
+    for (size_t i = 0; i < 3; ++i) EXPECT_LT(cluster().node(i)->take_slowest_write(), 100ms);
+  }
+}
+
 TEST_P(Reach, AFarOperatorFindsTheLeader) {
   begin();
   set_distance("admin", 220ms);

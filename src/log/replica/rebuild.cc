@@ -78,14 +78,15 @@ Bytes describe_risk(const Evidence& found) {
     if (node->epoch == 0) restarted.push_back(address);
   }
   return fmt::format(
-      "{} data node(s) are in touch.{}{}\nAny later write is lost, even if it was acknowledged. There can be one only if "
+      "{} data node(s) are in touch.{}{}\nAny later write is lost, even if it was acknowledged. There can be one only "
+      "if "
       "a node is absent, or has crashed and not caught up since; a following backup may still have it. An absent node "
       "that has such writes will be refused until its directory is emptied, so first start every node that can be "
       "started.\nDo not go on if a majority of the old replicas may still be running somewhere.\n",
       found.nodes.size(), absent.empty() ? "" : fmt::format(" These members are not: {}.", fmt::join(absent, ", ")),
-      restarted.empty() ? ""
-                        : fmt::format(" These have restarted, and have only what they had saved: {}.",
-                                      fmt::join(restarted, ", ")));
+      restarted.empty()
+          ? ""
+          : fmt::format(" These have restarted, and have only what they had saved: {}.", fmt::join(restarted, ", ")));
 }
 
 // Unavailable if it is too early to tell.
