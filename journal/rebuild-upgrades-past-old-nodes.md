@@ -17,5 +17,8 @@ nothing to upgrade to, and it goes on.
 **Not taken.** Keeping the former members in the roster, or making the operation do nothing: the old programs apply it by their own rule and abort, so the only cure is
 not to log it. Waiting without a bound: `remove-node` knows no member that a rebuild has unseated, so a lost old node would stop the cluster for good.
 
+Two ways to serve during a longer wait were weighed later, and not built. Serving without that operation leaves the limits without any node's memory. Registering as the older release needs a second join of every node
+to end it, and a replay with `--skip` takes the registered version for what the node logs.
+
 **Left.** The wait is not on disk. A node that restarts, or copies a peer, past the rebuild and before any older node has joined does not wait. An older node that is down
 at the rebuild is no member any more, like one that was dropped as absent, and must be upgraded.

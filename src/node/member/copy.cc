@@ -253,7 +253,7 @@ void Copy::introduce() {
   const bool counted = !machine::wants_memory(state, owner_.incarnation(), memory_bytes_);
   if (fit_ == Fit::kTooLarge) {
     // It takes its word back first, or the values would stay beyond the limits, and its next start would not look.
-    counted ? say_memory(kMemoryBytesOfNoAccount) : owner_.on_too_large();
+    counted&& state.catalog.behaviour >= 2 ? say_memory(kMemoryBytesOfNoAccount) : owner_.on_too_large();
   } else if (machine::can_upgrade(state) || !counted) {
     lowered_limits_ = lowered_limits_ || machine::is_smaller_than_all(state, memory_bytes_);
     say_memory(memory_bytes_);

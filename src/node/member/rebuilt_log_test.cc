@@ -68,7 +68,9 @@ class RebuildOfThree : public ::testing::Test {
   Bytes increment() {
     sim::Connection connection(cluster_, verdict_, 0);
     Bytes error = "no answer";
-    connection.send({"INCR", "gold"}, [&](const sim::Answer& answer) { error = answer.is(resp::Type::kInteger) ? "" : answer.value.text; });
+    connection.send({"INCR", "gold"}, [&](const sim::Answer& answer) {
+      error = answer.is(resp::Type::kInteger) ? "" : answer.value.text;
+    });
     world_.run_until([&] { return connection.idle(); }, 10s);
     return error;
   }
@@ -83,7 +85,8 @@ TEST_F(RebuildOfThree, NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsW
   ASSERT_EQ(increment(), "");
   for (const size_t behind : {1, 2}) cluster_.node(behind).pause();
   for (const size_t behind : {1, 2}) {
-    for (sim::Member* other : cluster_.members()) world_.network().reset(cluster_.node(behind).machine.name(), other->machine.name());
+    for (sim::Member* other : cluster_.members())
+      world_.network().reset(cluster_.node(behind).machine.name(), other->machine.name());
   }
   for (const size_t behind : {1, 2}) world_.after(1s, [this, behind] { cluster_.node(behind).resume(); });
   world_.after(1s, [this] { world_.network().partition({"node0"}, {"node1", "node2"}); });

@@ -30,16 +30,18 @@ bool index_fits(cache::SpaceSize total, uint64_t memory_bytes) {
 }
 
 // The members' limits bound what they have stored, so only a node that is smaller than all can be too small.
+// But before behaviour 2 no limit followed the memory.
 bool Vetting::is_needed(const machine::Machine& machine, uint64_t memory_bytes) {
-  if (!machine::is_smaller_than_all(machine.state(), memory_bytes)) return false;
   const cache::SpaceSize total = total_of(machine.cache().sizes());
+  if (machine.state().catalog.behaviour < 2) return may_hold_too_large(total, memory_bytes);
+  if (!machine::is_smaller_than_all(machine.state(), memory_bytes)) return false;
   return !index_fits(total, memory_bytes) || may_hold_too_large(total, memory_bytes);
 }
 
 Vetting::Vetting(machine::Machine& machine, std::unique_ptr<io::Worker> worker, uint64_t memory_bytes,
                  Callback<void(const Status&)> done)
     : record_bytes_max_(record_bytes_max(memory_bytes)), done_(std::move(done)), worker_(std::move(worker)) {
-  if (index_fits(total_of(machine.cache().sizes()), memory_bytes)) {
+  if (machine.state().catalog.behaviour < 2 || index_fits(total_of(machine.cache().sizes()), memory_bytes)) {
     machine.checkpoint([this](const machine::Machine::SnapshotPtr& snapshot) { read(snapshot, {}); });
   } else {
     worker_->run(nullptr, [this] { done_(absl::OutOfRangeError("its index is too large")); });
