@@ -138,8 +138,12 @@ TEST_P(Reach, AFarNodeJoinsPastTheLogsStartAndStaysInPlace) {
 TEST_P(Reach, NodesLeaveAFollowerThatHasBecomeFar) {
   for (const size_t far : {1, 2}) {
     begin();
-    set_distance(replica(leader() + far).name(), 270ms);
-    cluster().load(700ms, 100);  // too thin for detours
+    cluster().load(100ms, 100);
+    const Bytes name = replica(leader() + far).name();
+    for (Duration one_way = 0ms; one_way <= 270ms; one_way += 10ms) {
+      set_distance(name, one_way);
+      world().run_for(50ms);
+    }
     world().run_for(7s);
     for (size_t i = 0; i < 3; ++i) cluster().node(i)->take_slowest_write();
     world().run_for(2s);
