@@ -91,9 +91,13 @@ bool Runner::has_keys(const Request& request) const {
   return all;
 }
 
+// A plan may name a space that has been dropped since. Opening that would make it again, and a pinned read would then
+// miss that it is gone.
 void Runner::open_keys(const Request& request) {
   try {
-    for_each_named_key(request, catalog_, [&](store::Space space, View key) { txn_.find(space, key); });
+    for_each_named_key(request, catalog_, [&](store::Space space, View key) {
+      if (cache_.has_space(space)) txn_.find(space, key);
+    });
   } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): the rest can wait for its run
   }
 }

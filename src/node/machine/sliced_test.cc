@@ -143,6 +143,34 @@ TEST(Sliced, NotEvenAFlushOvertakesAReadOfACheckpoint) {
   }
 }
 
+TEST(Sliced, AFlushOvertakesAPinnedReadThoughALaterPlanNamesWhatItDropped) {
+  for (const Bytes flush : {"FLUSHDB", "FLUSHALL"}) {
+    WrittenLog log;
+    log.upgrade();
+    log.write({{"EVAL", "for i = 1, 30000 do redis.call('RPUSH', 'list', string.rep('a', 100)) end", "0"}});
+    sim::World world(1);
+    MachineRig rig(world, {});
+    rig.play(log);
+    const testing::Parsed walk({{"EVAL", "redis.call('LINDEX', 'list', 20000)", "0"}});
+    DryRun survey(rig.machine->ground(), [] {});
+    ASSERT_EQ(survey.run(rig.machine->ground().runner, &walk.request, {}), Runner::End::kDone);
+    const keyspace::Contents dropped = rig.machine->state().catalog.databases[0];
+    Bytes out;
+    const Backend::Read end = read_in_parts(world, rig, "LRANGE list 0 -1", Backend::Footing::kPin, out, [&] {
+      Request planned = walk.request;
+      planned.terms = {.connection = 1, .scale = Terms::kOrdinaryScale, .until = 100};
+      planned.terms->plan = {.records = survey.findings.records, .footprint = survey.findings.footprint};
+      Bytes payload;
+      encode_request(testing::Parsed({{flush}}).request, payload);
+      encode_request(planned, payload);
+      log.propose(payload);
+      rig.play(log);
+    });
+    EXPECT_EQ(end, Backend::Read::kOvertaken);
+    EXPECT_FALSE(rig.machine->cache().has_space(dropped.keys) || rig.machine->cache().has_space(dropped.pages));
+  }
+}
+
 TEST(Sliced, ARehearsedReadHandsOverNothingIfItWouldFailLater) {
   WrittenLog log;
   log.write({{"EVAL", "for i = 1, 6 do redis.call('SET', i, string.rep('a', 1e6)) end", "0"}});

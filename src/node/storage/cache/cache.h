@@ -80,6 +80,7 @@ class Cache final : private store::Store::Reader {
   void write(std::optional<Bytes> checkpoint, Task done);
 
   // Whether holds keep so much that what is read ahead now might be gone before its turn.
+  bool has_space(Space id) const { return find_space(id) != nullptr; }  // else it is empty, or has been dropped
   bool much_is_held() const { return held_bytes_ > held_bytes_max() / 2 || load_bytes_ > load_bytes_max() / 2; }
 
   // The record as this cache knows it, without counting as a use. Null if it is cold.

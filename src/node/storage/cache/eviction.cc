@@ -172,7 +172,6 @@ void Cache::expect_growth(size_t bytes) {
 }
 
 void Cache::evict(Item* item) {
-  // Looking ahead by an outdated list of names can make a dropped space again, without its old items.
   SpaceState* state = find_space(item->space);
   if (state != nullptr && state->table.find(item->hash, item->name(), 0) == item) {
     windows_.keep(*item);
