@@ -8,9 +8,12 @@ The writes that it had acknowledged since are in the log, and nothing can apply 
 **Cause.** The new log begins at one node's checkpoint, which is a trim on the word of a minority. The rebuild also unseats all members, so that node was a majority by itself.
 
 **Fix.** While the log begins at such a base, each leader treats it as full until half of the running members have checkpointed that far. It gives them 2 s from the first to join again. A full log still lets nodes join and copy.
+A restored cluster begins in the same way, and is treated alike. Nothing counts as trimmable meanwhile, which is how a later leader knows that the wait is over.
+
+The first form began the 2 s only if it saw a moment without members. On the real system two nodes had joined before that, one copy of two was half, and the case still failed.
 
 **Not taken.** Withholding barriers, as for a newcomer's first checkpoint: the others need one to begin their fetch. Waiting for all who were in touch: the order would have to name them, which earlier replicas cannot read, and one that then died would stop the cluster.
 
-**Test.** `RebuildOfThree.NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsWith`.
+**Test.** `RebuildOfThree.NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsWith` and `NoneIsBeforeTheOthersHaveHadTimeToJoin`.
 
-**Cost.** Service after such a rebuild begins 2 s later, or once half of the nodes have copied.
+**Cost.** Service after such a rebuild, or a restore, begins 2 s later, or once half of the nodes have copied.

@@ -29,9 +29,9 @@ MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Cen
     if (!seat.may_serve()) unadmitted_ = std::min(unadmitted_, seat.incarnation);
   }
   const raft::Base& base = core_.log().base();
-  const std::vector<raft::Stamp>& rebuilds = core_.log().latest().rebuilds;
-  outlook_.full = base_is_exposed_ = base.stamp.position > 0 && base.membership.seats.empty() && !rebuilds.empty() &&
-                                     rebuilds.back().position == base.stamp.position + 1;
+  outlook_.full = base_is_exposed_ = base.membership.seats.empty() && core_.state().trimmable < base.stamp.position;
+  if (std::ranges::none_of(core_.log().latest().seats, [](const auto& seat) { return seat.second.holder; }))
+    all_join_by_ = Instant::max();
 }
 
 // A deposed leader may hear from nodes that have followed another history.
@@ -128,7 +128,7 @@ void MemberManager::note_holders() {
 
 void MemberManager::find_trimmable() {
   if (!core_.log().controls_settled()) return;  // the majority is one of committed members
-  if (now() < trimming_paused_until_) return;
+  if (now() < trimming_paused_until_ || base_is_exposed_) return;
   std::vector<Position> checkpoints;
   for (const auto& [address, seat] : core_.log().latest().seats) {
     const feed::Vitals* vitals = believed(seat);
@@ -145,7 +145,7 @@ void MemberManager::find_trimmable() {
 void MemberManager::watch_base() {
   if (!base_is_exposed_) return;
   const auto& seats = core_.log().latest().seats;
-  if (seats.empty()) all_join_by_ = now() + kMembersRejoinWithin;
+  if (!seats.empty()) all_join_by_ = std::min(all_join_by_, now() + kMembersRejoinWithin);
   size_t running = 0;
   size_t copies = 0;
   for (const auto& [address, seat] : seats) {

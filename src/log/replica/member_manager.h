@@ -65,8 +65,8 @@ class MemberManager {
   std::map<raft::Address, Asked> removals_;
   Position unadmitted_ = UINT64_MAX;  // the first such seat, at the latest
   std::map<feed::Incarnation, Instant> unheard_since_;
-  bool base_is_exposed_ = false;  // a rebuild took it from one node, and too few have it yet
-  Instant all_join_by_;           // after that rebuild
+  bool base_is_exposed_ = false;  // a rebuild or a restore took it from one node, and too few have it yet
+  Instant all_join_by_;           // after that
   feed::Outlook outlook_;
 
   struct Counting {

@@ -83,7 +83,9 @@ void Overview::take_rates_from(const Overview& earlier, Duration elapsed) {
 View Overview::state_of(const Result<Standing>& replica) const {
   if (!replica.ok()) return "unreachable";
   if (&*replica == leader_) return "leader";
-  return replica->trusted && replica->cluster == best_->cluster ? "follower" : "recovering";
+  const bool votes = replica->trusted && replica->cluster == best_->cluster &&
+                     std::ranges::count(best_->replicas, replica->address) > 0;
+  return votes ? "follower" : "recovering";
 }
 
 View Overview::state_of(const NodeStanding& node) {

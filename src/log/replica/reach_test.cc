@@ -151,6 +151,19 @@ TEST_P(Reach, NodesLeaveAFollowerThatHasBecomeFar) {
   }
 }
 
+TEST_P(Reach, ARemovedReplicaThatStillAnswersIsShownAsNoFollower) {
+  begin();
+  const Bytes address = cluster().addresses()[(leader() + 1) % 3];
+  Survey survey = cluster().survey();
+  ASSERT_EQ(cluster().command(ChangeReplica{address, false}), Status());
+  for (auto& [asked, standing] : survey) {
+    for (size_t i = 0; i < 3; ++i) {
+      if (cluster().addresses()[i] == asked) standing = cluster().standing(i).value();
+    }
+  }
+  EXPECT_THAT(Overview(survey).json(), ::testing::HasSubstr(fmt::format(R"("{}","state":"recovering")", address)));
+}
+
 TEST_P(Reach, AFarOperatorFindsTheLeader) {
   begin();
   set_distance("admin", 220ms);

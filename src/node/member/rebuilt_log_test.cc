@@ -100,6 +100,15 @@ TEST_F(RebuildOfThree, NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsW
   EXPECT_EQ(increment(), "");
 }
 
+TEST_F(RebuildOfThree, NoneIsBeforeTheOthersHaveHadTimeToJoin) {
+  for (const size_t late : {1, 2}) cluster_.node(late).crash(false);
+  ASSERT_EQ(increment(), "");
+  ASSERT_TRUE(rebuild(cluster_).ok());
+  for (const Duration end = world_.now() + 1500ms; world_.now() < end; world_.run_for(50ms)) ASSERT_NE(increment(), "");
+  world_.run_for(2s);
+  EXPECT_EQ(increment(), "");
+}
+
 TEST_F(RebuildOfThree, TheOperatorIsToldOfNodesThatHadCrashed) {
   ASSERT_EQ(increment(), "");
   cluster_.node(0).crash(false);
