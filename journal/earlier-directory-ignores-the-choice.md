@@ -22,6 +22,9 @@ Three more faults of the earlier rule showed on the way.
 | An empty node copied a peer when two findings differed and the third member, itself, was missing. Half the time it took the wrong copy and outvoted the right one, which lost an acknowledged write | An undecided audit counts for nothing, so the log decides it |
 | A node that waited for the chosen copy, and whose own files were no longer whole, waited for ever once that copy was lost, though the log had its start. It never asked whether the log was trimmed | It applies the log from its start |
 
+**The fix bred a bug**, found by a tester who tried to break it (a model). A copy of the chosen directory that started after a trim fetched a checkpoint past its own choice, never met that, and never served.
+A choice is now logged only by a copy that has caught up, and a fetch ends it (`ThreeNodes.ACopyOfAChosenDirectoryThatHasFallenOffTheLogServes`).
+
 **Not taken.** Noting the wait in `node`: a checkpoint can overtake that write, and it does nothing for an earlier directory. Keeping the last tie in the checkpoint: a change of format, and of no use before behaviour 3.
 Having a node with data copy a peer after any outvoting: that gives up a checkpoint on which trimming has counted, for no likely gain.
 Heeding a choice while serving: deleting one file by mistake would then take every other node out of service.

@@ -228,6 +228,9 @@ void Overview::explain_nodes(std::vector<Bytes>& problems) const {
   const auto note = [&](const std::vector<Bytes>& addresses, View what) {
     if (!addresses.empty()) problems.push_back(fmt::format("{}: {}", some_of(addresses), what));
   };
+  note(best_->dropped.value_or(std::vector<Bytes>()),
+       "dropped as absent, but still counted: the log fills once over half of the nodes are away. Restart, or if gone "
+       "for good run `lockstep remove-node`.");
   note(unadmitted, "waiting to be admitted, which takes a running data node or else every replica.");
   note(by_state["unreachable"], "not heard from. Restart, or if gone for good run `lockstep remove-node`.");
   note(by_state["diverged"], "found to differ from the other copies, and fetching a good one. Check the hardware.");

@@ -45,6 +45,7 @@ TEST_P(Reach, NorDoesAMajorityGoInSteps) {
   for (const size_t i : {3, 4}) cluster().node_machine(i).kill();
   world().run_for(7s);
   ASSERT_EQ(cluster().standing(leader(), true)->nodes.size(), 3);
+  EXPECT_THAT(report(), ::testing::HasSubstr("node3:7000, node4:7000: dropped as absent, but still counted"));
 
   // Each replica comes to know of them only by a base: its own, or one that it is sent.
   write_megabytes(20);

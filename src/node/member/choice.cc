@@ -7,12 +7,10 @@
 
 namespace lockstep::node {
 
-void Node::announce_choice() {
+void Node::prepare_choice() {
   if (!chosen_) return;
-  log_warning("the file `node` is missing, so this copy counts as chosen: nodes that start from now on will take it");
   trusts_log_through_ = incarnation_;
-  choice_logged_at_ = 0;
-  outbox_->add_signal(machine::Kind::kStrain, Copy::kChosen);
+  choice_logged_at_.reset();
 }
 
 void Node::on_choice(bool own) {
@@ -21,9 +19,15 @@ void Node::on_choice(bool own) {
   copy_->machine().checkpoint(nullptr);  // so that a restart does not meet it
 }
 
+// Only a copy that could catch up is announced. One that has to be replaced is chosen no longer.
 void Node::settle_choice() {
-  if (chosen_ && choice_logged_at_ != 0 && copy_->machine().checkpointed() >= choice_logged_at_)
-    remember(identity_.health);
+  if (!chosen_) return;
+  if (!choice_logged_at_ && outbox_if_current() != nullptr) {
+    log_warning("the file `node` is missing, so this copy counts as chosen: nodes that start from now on will take it");
+    choice_logged_at_ = UINT64_MAX;
+    outbox_->add_signal(machine::Kind::kStrain, Copy::kChosen);
+  }
+  if (choice_logged_at_ && copy_->machine().checkpointed() >= *choice_logged_at_) remember(identity_.health);
 }
 
 void Node::on_parting(Position position) {

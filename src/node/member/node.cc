@@ -173,7 +173,7 @@ void Node::on_joined(ClusterId cluster, feed::Incarnation incarnation) {
   incarnation_ = incarnation;
   outbox_.emplace(env_.loop, *log_, incarnation);
   if (const Status announced = announce_skips(); !announced.ok()) return on_fatal_(announced);
-  announce_choice();
+  prepare_choice();
   work_on_files(
       [&disk = env_.disk, path = fmt::format("{}/{}", options_.directory, Identity::kRestoredFileName)] {
         disk.remove(path).IgnoreError();  // most have none

@@ -147,7 +147,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void soon(void (Node::*step)());
 
   // In choice.cc.
-  void announce_choice();
+  void prepare_choice();
   void settle_choice();
   bool gives_up_replay();
 
@@ -218,13 +218,13 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<Seeker> seeker_;
   std::optional<LastResort> last_resort_;
   SlowReplay slow_replay_{env_.loop, endpoint_, [this](auto checkpointed) { cut_replay_short(checkpointed); }};
-  bool sought_copy_ = false;  // since it last was current
-  bool chosen_ = false;       // by an operator, as the lack of the file `node` says
-  Position choice_logged_at_ = 0;
-  Position trusts_log_through_ = 0;       // whatever it shows of the members' copies
-  bool awaits_chosen_copy_ = false;       // its own, made from the log, does only as a last resort
-  bool copy_optional_ = false;            // the one that it seeks: its own would do
-  std::optional<cache::SpaceSize> kept_;  // the size of its own, if that must stay until the other is whole
+  bool sought_copy_ = false;                  // since it last was current
+  bool chosen_ = false;                       // by an operator, as the lack of the file `node` says
+  std::optional<Position> choice_logged_at_;  // the highest of all while it is on its way
+  Position trusts_log_through_ = 0;           // whatever it shows of the members' copies
+  bool awaits_chosen_copy_ = false;           // its own, made from the log, does only as a last resort
+  bool copy_optional_ = false;                // the one that it seeks: its own would do
+  std::optional<cache::SpaceSize> kept_;      // the size of its own, if that must stay until the other is whole
   Brake brake_;
   Instant braked_at_;
   Comeback comeback_;

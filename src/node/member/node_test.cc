@@ -659,6 +659,16 @@ TEST_F(TwoNodes, OneWhoseFilesAreNoLongerWholeGoesByTheLogOnceTheChosenCopyIsLos
   EXPECT_EQ(get(0, "gold"), "new");
 }
 
+TEST_F(ThreeNodes, ACopyOfAChosenDirectoryThatHasFallenOffTheLogServes) {
+  sim::Member& member = cluster.node(0);
+  member.crash(false);
+  ASSERT_TRUE(member.machine.disk().remove("data/node").ok());
+  write_past_the_logs_start();
+  member.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(member.figure("snapshots_installed"), 1);
+}
+
 TEST_F(ThreeNodes, AnEmptyOneDecidesAnAuditByTheLogAndNotByAPeer) {
   cluster.node(2).lose_disk(false);
   make_miss_a_write(0);

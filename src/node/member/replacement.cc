@@ -221,7 +221,7 @@ void Node::finish_replacement() {
   must_salvage_ = emptied_ = outgrown_ = copy_optional_ = awaits_chosen_copy_ = false;
   kept_.reset();
   const bool repaired = std::exchange(damaged_, false);
-  if (repaired) remember(Identity::Health::kSound);
+  if (repaired || chosen_) remember(Identity::Health::kSound);
   open_copy([this, repaired] { on_installed(repaired); });
 }
 
