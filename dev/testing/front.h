@@ -33,6 +33,7 @@ class Front {
     Position applied() const override { return front_.position_; }
     Position shown() const override { return front_.position_; }
     void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
+    Duration expiry_lag() const override { return sweeps_behind; }
     bool has_served() const override { return served; }
     feed::Incarnation incarnation() const override { return index_ + 1; }
     uint32_t behaviour() const override { return behaviour_in_force; }
@@ -52,6 +53,7 @@ class Front {
 
     feed::NodeState condition = feed::NodeState::kServing;
     bool served = true;
+    Duration sweeps_behind{};
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted

@@ -139,6 +139,7 @@ class Backend {
   virtual std::vector<feed::Member> members() const = 0;
   virtual size_t member_count() const { return members().size(); }
   virtual const keyspace::Settings& settings() const = 0;
+  virtual Duration expiry_lag() const { return {}; }  // how long keys may have been waiting for their sweep
   virtual DatabaseSize database_size(int database) const = 0;
   virtual std::vector<Figure> figures() const = 0;
 };

@@ -145,6 +145,14 @@ const keyspace::Settings& Node::settings() const {
   return copy_ ? copy_->machine().state().catalog.settings : kDefaults;
 }
 
+Duration Node::expiry_lag() const {
+  if (!copy_) return {};
+  const auto& state = copy_->machine().state();
+  UnixMs first = state.time;
+  for (const keyspace::Contents& contents : state.catalog.databases) first = std::min(first, contents.first_indexed);
+  return std::chrono::milliseconds(state.time - first);
+}
+
 machine::DatabaseSize Node::database_size(int database) const {
   if (!copy_) return {};
   const auto& spaces = copy_->machine().state().catalog.databases[database];

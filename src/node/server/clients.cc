@@ -287,7 +287,11 @@ void Clients::on_progress() {
   waiters.on_progress();
   census.on_progress();
   rebalancer.on_progress();
-  if (tracker.any()) tracker.set_serving(!read_refusal());
+  if (tracker.any()) {
+    const bool serving = !read_refusal();
+    tracker.set_serving(serving);
+    if (serving) tracker.on_expiry_lag(backend.expiry_lag(), loop.now());
+  }
   if (awaiting_progress_.empty() && awaiting_room_.empty()) return;
   woken_.splice(woken_.end(), awaiting_progress_);
   woken_alarm_->this_turn();

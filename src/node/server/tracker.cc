@@ -5,6 +5,7 @@
 namespace lockstep::server {
 namespace {
 
+constexpr Duration kExpiryLagMax = 1s;
 constexpr size_t kEntryBytes = 128;
 constexpr size_t kIdBytes = 48;
 constexpr size_t kPrefixBytesMax = 256 * kKiB;  // every write is compared with every prefix
@@ -126,6 +127,12 @@ void Tracker::on_events(std::span<const keyspace::Event> events) {
 
 void Tracker::set_serving(bool serving) {
   if (std::exchange(serving_, serving) && !serving) invalidate_all();
+}
+
+void Tracker::on_expiry_lag(Duration lag, Instant now) {
+  if (lag < kExpiryLagMax || now < cleared_for_lag_at_ + kExpiryLagMax) return;
+  cleared_for_lag_at_ = now;
+  invalidate_all();
 }
 
 void Tracker::invalidate(Table::iterator key, uint64_t author) {

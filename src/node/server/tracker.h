@@ -48,6 +48,8 @@ class Tracker {
   void on_events(std::span<const keyspace::Event> events);
   // A node that does not serve misses changes, so its clients must forget everything.
   void set_serving(bool serving);
+  // Only its sweep tells of a key that has expired. While sweeps are far behind, they must forget again and again.
+  void on_expiry_lag(Duration lag, Instant now);
 
   size_t clients() const { return clients_.size(); }
   size_t keys() const { return readers_.size(); }
@@ -78,6 +80,7 @@ class Tracker {
   int64_t keys_max_ = 1'000'000;
   uint64_t author_ = 0;
   bool serving_ = true;
+  Instant cleared_for_lag_at_ = Instant::min();
 };
 
 }  // namespace lockstep::server

@@ -103,6 +103,14 @@ TEST_F(Tracking, ANodeThatStopsServingInvalidatesEverything) {
   EXPECT_EQ(client_.receive(1, 1100ms), R"(>["invalidate", nil])");
 }
 
+TEST_F(Tracking, SoDoesOneWhoseSweepsAreFarBehindAndAgainWhileThatLasts) {
+  client_("CLIENT TRACKING ON; GET a");
+  front_.node(0).sweeps_behind = 500ms;
+  EXPECT_EQ(client_.receive(1, 2s), "");
+  front_.node(0).sweeps_behind = 1s;
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(client_.receive(1, 1500ms), R"(>["invalidate", nil])");
+}
+
 TEST_F(Tracking, AFullTableInvalidatesWhatItForgets) {
   client_("CLIENT TRACKING ON");
   constexpr size_t kKeys = 2000;
