@@ -12,6 +12,7 @@ be of the same transaction. Once the transaction has ended, the next write or `W
 
 - **A map is in use, and the connection's keys do not rule cluster mode out.** ioredis then answers `CLUSTERDOWN` by fetching the map and sending `MULTI` to `EXEC` again, to another node. That is a lost update.
 - **A write has been sent under the watch.** The refusal is then behind a write. The program has probably forgotten `UNWATCH`, and its connection would never write again.
+- **The connection is of ioredis or node-redis.** See below.
 - **`EXEC` after a `WATCH` that was too large.** Sending it again must not be invited.
 
 | option | why not |
@@ -23,4 +24,7 @@ be of the same transaction. Once the transaction has ended, the next write or `W
 **Tests.** `Pipeline.ARefusalUnderWatchHasItsUsualPrefixAndTheConnectionStaysUntilTheTransactionEnds` and `AWatchedTransactionIsRefusedWithTheUsualPrefixAndDoesNotRunIfSentAgain`. The two tests of `NOTRUN` under `WATCH` now set up
 the first two cases above, and the two of `EXEC` after a refused `WATCH` expect `TRYAGAIN`.
 
-**Cost.** A program that gives up a transaction at a refused read, and sends no `UNWATCH`, has its writes on that connection refused until its next `EXEC`. The error says so.
+**The first fix stopped Node.js programs for good** (found by a model that tried to break it). Their one shared connection gets no `UNWATCH` when the read under `WATCH` throws, so 0 of 20 later writes worked. Those libraries get `NOTRUN` again.
+Any other connection is closed once it has gone on to a different write 5 s after its first barred one, which no program does that means to `EXEC`. Test: `AWatchThatIsAbandonedAtARefusalDoesNotStopWritesForGood`.
+
+**Cost.** Such a connection's writes are refused for those 5 s, or until its next `EXEC` if they are all the same. The error says so.

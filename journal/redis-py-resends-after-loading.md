@@ -5,13 +5,17 @@ Found by: an engineer (a model), reading the library's source. Confirmed with re
 **Cause.** The library tries a refused command again alone. A second `LOADING` is a kind of `ConnectionError` to it, for which it sends the whole pipeline again, since a change of February 2025. The [earlier fix](redis-py-resends-a-pipeline-to-all-nodes.md)
 needs a deal, and a node that has just started has none.
 
-**Fix.** A node that has not served yet, or finds a map in use and itself in no deal, gives a connection with redis-py's name `TRYAGAIN` for commands with a key. The same case gives `[1, 1, 1]`. Connections without a name keep `LOADING`.
+**Fix.** A node that has not served yet lets a command under redis-py's name wait for 1.3 s. After that it says `TRYAGAIN` for commands with a key, if it has no copy, or finds a map in use and itself in no deal. The same case gives `[1, 1, 1]`.
+Connections without a name keep `LOADING`.
 
 | option | why not |
 | --- | --- |
 | go by the stored `default-consistency` alone | an empty or old directory does not have it |
+| `TRYAGAIN` from every node that has not served | the first fix. Plain redis-py retries only `LOADING`, and a model that tried to break it got 261 errors in one restart |
 | `LOADING` the first time | the second try comes on a new connection, and looks like a first |
 
 **Test.** `RestartedNodes.DoNotSayLoadingToRedisPyBeforeTheyKnowWhetherAMapIsInUse`.
 
-**Cost.** Plain redis-py 5 or later gets `TRYAGAIN` from a starting node too, which it does not retry by itself. `PING` says `LOADING`.
+**Cost.** Plain redis-py 5 or later gets `TRYAGAIN`, which it does not retry, from a node that is without a copy for longer than that.
+
+**What is left.** A copy from before the first request for a map, whose replay up to there takes longer than that wait.

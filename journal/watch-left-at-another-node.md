@@ -15,8 +15,8 @@ The measure is confirmed increments less the counters' sum, so a write in doubt 
 **Cause.** These libraries route `WATCH` and `EXEC` each by the map of the moment. ioredis also sends to a random node after a refusal or a lost connection, and for as long as its map names a node that it has dropped.
 A stopping node closed a connection between `WATCH` and `MULTI` at once.
 
-**Fix.** `StrayWatches`. While a map is in use, such a library's `WATCH` is answered only once a note of its slot is in the log. A second note ends it. A writing transaction with a slot that it does not watch waits for a barrier,
-and gets `EXECABORT` if another node's watch on that slot may be its own. Notes are repeated at each new deal for nodes that have joined. A stopping node keeps a watching connection as it keeps one in `MULTI`.
+**Fix.** `StrayWatches`. While a map is in use, such a library's `WATCH` is answered only once a note of its slot is in the log. A second note ends it. A writing transaction with a key that it does not watch waits for a barrier,
+and gets `EXECABORT` if another node's watch on that slot may be its own. That takes a note that the same library has asked for the map: ever for ioredis, and since shortly before the watch for redis-py. Notes are repeated at each new deal for nodes that have joined. A stopping node keeps a watching connection as it keeps one in `MULTI`.
 
 This had been rejected since it would give nil to clients that never watched. An error says nothing untrue, and no library resends it.
 
@@ -26,11 +26,13 @@ This had been rejected since it would give nil to clients that never watched. An
 | announce watches only at a new deal | a dead or paused node announces nothing |
 | count a watch only if both nodes have had its slot, and the connection's keys fit a map | tried first, and lost 74 of 3,306 under kills: ioredis's random sends make its connections look plain |
 | match the client's host | it may differ from node to node |
-| do it for clients without a name too | every plain client on a bare socket would risk the error after each fault |
+| count a watch by the slots that its node has had, and for 10 s after any deal, refusal or request for the map | the second try. Plain clients got the error whenever anyone had asked for a map, and ioredis can send at random for much longer |
 
-**Tests.** `ClusterMode.ATransactionIsDiscardedIfItsWatchHasStayedAtTheOldNode` (was the known fault), `OrAtANodeThatHasDied`, `OrAtANodeToWhichItWasSentAgainAfterARefusal`, and `Pipeline.AStoppingNodeWaitsForTheTransactionOfAWatch`.
+The first version also announced only a `WATCH`'s first key, and let a second stray transaction pass on a watch that had been claimed once. And a left-over watch of another key in the slot passed for the right one. A model that tried to break it found all three.
+
+**Tests.** `ClusterMode.ATransactionIsDiscardedIfItsWatchHasStayedAtTheOldNode` (was the known fault), `OrAtANodeThatHasDied`, `OrAtAnyNodeThatIoredisHasPickedAndAgainForEachWatch`, `OrIfRedisPyHasFetchedAMapSince`, and `Pipeline.AStoppingNodeWaitsForTheTransactionOfAWatch`.
 
 **Cost.** For those libraries, once a map is in use: two small log entries for each watched transaction, a round of the log for `WATCH`, and a barrier before other writing transactions. A transaction that never watched can be discarded once.
 A forgotten watch delays a node's stop by about 3 s. Up to 2 MB of memory.
 
-**What is left.** Libraries that give no name (`KnownFaultAClientWithoutANameLosesAWatchThatHasStayedAtAnotherNode`), watches older than 60 s or than 8,192 others, and a node that restarts from a checkpoint later than the note and gets the `EXEC` before the next deal.
+**What is left.** Watches older than 60 s (`KnownFaultAWatchAtAnotherNodeIsLostAfterAMinute`) or than 8,192 others, and a node that restarts from a checkpoint later than the note and gets the `EXEC` before the next deal.

@@ -30,7 +30,7 @@ class Front {
     std::optional<machine::Refusal> refusal() override;
     void submit(const machine::Request& request, uint64_t ticket) override;
     uint64_t request_barrier() override;
-    Position applied() const override { return front_.position_; }
+    Position applied() const override { return has_copy ? front_.position_ : 0; }
     Position shown() const override { return front_.position_; }
     void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
     Duration expiry_lag() const override { return sweeps_behind; }
@@ -53,6 +53,7 @@ class Front {
 
     feed::NodeState condition = feed::NodeState::kServing;
     bool served = true;
+    bool has_copy = true;
     Duration sweeps_behind{};
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;

@@ -328,10 +328,8 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
       Cases{[&](const Attempt& attempt) { waiters.on_attempt(origin, attempt, outcome); },
             [&](const Departure& departure) { waiters.on_departure(origin, departure); },
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
-            [&](const Summons&) {
-              slot_map.on_summons(origin);
-              stray_watches.on_summons();
-            },
+            [&](const Summons&) { slot_map.on_summons(origin); },
+            [&](const MapUser& user) { stray_watches.on_map_user(user); },
             [&](const Presence& presence) { slot_map.roll_call.on_answer(origin, presence.summons); },
             [&](const Standing& standing) {
               slot_map.on_standing(origin, standing);

@@ -248,6 +248,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
 
   // answers.cc
   bool watch_forbids_resend() const;
+  bool has_abandoned_watch();
+  bool awaits_start();
   bool holds_watched_exec();  // among those in flight
   void end_overdue(Instant now);
   void fail_first(View error);

@@ -111,21 +111,26 @@ struct FunctionChange {
   FIELDS(request)
 };
 
-// That connection watches keys of these slots too, or none any more: see stray_watches.h.
+// As far as it matters for stray_watches.h.
+enum class Library : uint8_t { kOther, kIoredis, kRedisPy, kUnnamed };
+
+// That connection watches keys of these slots too, or none any more.
 struct Watching {
-  struct Slot {
-    uint16_t number = 0;
-    bool by_map = false;  // a cluster map may have led to that node
-    FIELDS(number, by_map)
-  };
   feed::Incarnation node = 0;
   uint64_t client = 0;
-  std::vector<Slot> slots;
-  FIELDS(node, client, slots)
+  Library library = Library::kOther;
+  std::vector<uint16_t> slots;
+  FIELDS(node, client, library, slots)
+};
+
+// A client of that library has asked for the cluster map.
+struct MapUser {
+  Library library = Library::kOther;
+  FIELDS(library)
 };
 
 using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,
-                          Subscriptions, ListWanted, Survey, Deal, FunctionChange, Watching>;
+                          Subscriptions, ListWanted, Survey, Deal, FunctionChange, Watching, MapUser>;
 static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 
 // Whether the member's program knows the notes from Standing on.

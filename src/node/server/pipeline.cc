@@ -7,6 +7,7 @@
 //
 // What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
 // behind a read while the log is silent, since that read would have to be refused.
+#include "common/base/hash.h"
 #include "node/commands/arguments.h"
 #include "node/machine/returns_data.h"
 #include "node/server/clients.h"
@@ -20,6 +21,8 @@ using Read = machine::Backend::Read;
 
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
+constexpr Duration kAbandonedAfter = 5s;
+constexpr Duration kStartWaitMax = kWriteWaitMax - 200ms;
 constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
@@ -113,6 +116,12 @@ std::optional<Refusal> Connection::read_refusal() {
   return cause;
 }
 
+// Which refusal is safe for redis-py depends on whether a map is in use, and most starts are over in a moment.
+bool Connection::awaits_start() {
+  return !clients_.backend.has_served() && SlotMap::resends_for_loading(session_) && !clients_.draining() &&
+         !refusals_.covering(inbox_.offset()) && waited() < kStartWaitMax;
+}
+
 bool Connection::can_be_held() {
   if (hung_up() || clients_.draining()) refusals_.cover(Refusal::kTryAgain, inbox_.received());
   return !refusals_.covering(inbox_.offset());
@@ -138,7 +147,7 @@ std::optional<Flow> Connection::hold_back(const Intent& intent) {
   if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   if (!unanswered_.empty() && holds_back_an_error(unanswered_.last())) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
-  if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
+  if (cause && *cause != Refusal::kTryAgain) return awaits_start() ? wait(Wait::kProgress) : refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
   if (now() - sent_at() >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
   if (cause || (intent.writes && clients_.backend.gives_way(write_bytes()))) return wait(Wait::kRoom);
@@ -193,12 +202,20 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   return Flow::kDone;
 }
 
+// A program that is still in its transaction may repeat a refused write, but does not go on to others for long.
+bool Connection::has_abandoned_watch() {
+  Transaction& transaction = *session_.transaction;
+  if (transaction.open || clients_.write_refusal()) return false;
+  const uint64_t write = hash64(inbox_.rest().substr(0, request_bytes_));
+  if (!transaction.first_barred) transaction.first_barred = {write, now()};
+  return write != transaction.first_barred->write && now() - transaction.first_barred->at >= kAbandonedAfter;
+}
+
 Flow Connection::turn_away() {
   // Its library would connect again in silence, and go on to EXEC where nothing is watched.
-  if (session_.is_watching()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
+  if (session_.is_watching() && !has_abandoned_watch()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
   if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
   clients_.slot_map.on_turned_away(session_);
-  clients_.stray_watches.on_refused(session_);
   close();
   return Flow::kLater;
 }
@@ -245,12 +262,12 @@ Flow Connection::refuse(Refusal cause, View text) {
   return Flow::kDone;
 }
 
-// In cluster mode a library would send EXEC again to another node, where nothing is watched.
+// In cluster mode a library would send EXEC again to another node, where nothing is watched. And the libraries of
+// Node.js share one connection, and send no UNWATCH after an error, so a bar on its writes would stop their program.
 bool Connection::watch_forbids_resend() const {
-  if (!session_.is_watching()) return false;
-  const SlotMap& map = clients_.slot_map;
-  return session_.transaction->forbids_resend ||
-         (SlotMap::moves_watches(session_) ? map.is_in_use() : map.may_be_in_cluster_mode(session_));
+  return session_.is_watching() &&
+         (session_.transaction->forbids_resend || SlotMap::moves_watches(session_) ||
+          session_.library.starts_with("node-redis") || clients_.slot_map.may_be_in_cluster_mode(session_));
 }
 
 Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
@@ -259,7 +276,6 @@ Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
                         : clients_.slot_map.may_resend_to_all_nodes(session_) ? Resend::kOnlyRefused
                                                                               : Resend::kAnything;
   ++clients_.counters.refused;
-  clients_.stray_watches.on_refused(session_);
   if (text.empty() && cause == Refusal::kTryAgain) text = clients_.backend.hindrance();
   return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), clients_.loop.now()));
 }

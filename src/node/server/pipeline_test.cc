@@ -500,6 +500,23 @@ TEST_F(Pipeline, ARefusalUnderWatchHasItsUsualPrefixAndTheConnectionStaysUntilTh
   EXPECT_TRUE(client_.closed);
 }
 
+TEST_F(Pipeline, AWatchThatIsAbandonedAtARefusalDoesNotStopWritesForGood) {
+  auto& shared = front_.connect();
+  EXPECT_EQ(shared("CLIENT SETINFO LIB-NAME ioredis; WATCH k"), "OK; OK");
+  EXPECT_EQ(codes("WATCH k"), "OK");
+  node_.condition = NodeState::kCutOff;
+  EXPECT_THAT(shared("GET k"), StartsWith("-NOTRUN"));
+  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
+  node_.condition = NodeState::kServing;
+  EXPECT_EQ(shared("SET a 1"), "OK");
+  EXPECT_EQ(codes("SET a 1"), "TRYAGAIN");
+  EXPECT_EQ(codes("SET a 2"), "TRYAGAIN");
+  front_.world.run_for(6s);
+  EXPECT_EQ(codes("SET a 1"), "TRYAGAIN") << "it may be repeating that within its transaction";
+  EXPECT_EQ(codes("SET a 2"), "");
+  EXPECT_TRUE(client_.closed);
+}
+
 TEST_F(Pipeline, AWatchedTransactionIsRefusedWithTheUsualPrefixAndDoesNotRunIfSentAgain) {
   EXPECT_EQ(codes("WATCH k"), "OK");
   node_.condition = NodeState::kCutOff;

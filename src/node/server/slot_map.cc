@@ -119,16 +119,13 @@ bool SlotMap::may_be_in_cluster_mode(const Session& session) const {
   return is_in_use() && (use == nullptr || use->may_follow_map() || use->has_followed_map());
 }
 
-bool SlotMap::may_have_routed(const Session& session, uint16_t slot) const {
-  if (session.slot_use && session.slot_use->has_followed_map()) return true;
-  const Share& share = session.strict_port ? strict_ : plain_;
-  return may_be_in_cluster_mode(session) && (dealt_in_as_ != backend_.incarnation() || share.ever[slot / kBucketSlots]);
+// Deals are not stored, and a node without a copy cannot even know whether a map is in use.
+bool SlotMap::may_have_missed_map_of(const Session& session) const {
+  return resends_for_loading(session) && (lacks_deal() || (!backend_.has_served() && backend_.applied() == 0));
 }
 
-// Deals are not stored, and a node that has yet to serve cannot know whether a map is in use. Only the releases of
-// redis-py that give their name resend for LOADING.
-bool SlotMap::may_have_missed_map_of(const Session& session) const {
-  return !session.library.empty() && may_be_redis_py(session) && (!backend_.has_served() || lacks_deal());
+bool SlotMap::resends_for_loading(const Session& session) {
+  return !session.library.empty() && may_be_redis_py(session);
 }
 
 bool SlotMap::may_resend_to_all_nodes(const Session& session) const {

@@ -39,10 +39,10 @@ class SlotMap {
   // node-redis never reopens a connection on which it was told, so such a one must not be closed.
   static bool is_spoiled_by_telling(const Session& session) { return session.library.starts_with("node-redis"); }
   bool may_be_in_cluster_mode(const Session& session) const;  // a map is in use, and its keys do not rule that out
-  bool may_have_routed(const Session& session, uint16_t slot) const;  // some map, that key of it to this node
   // In cluster mode, redis-py answers one node's CLUSTERDOWN or LOADING by sending a pipeline again to all of its
   // nodes. Whether the latest command may be of such a client.
   bool may_resend_to_all_nodes(const Session& session) const;
+  static bool resends_for_loading(const Session& session);  // only the releases that give their name do
   // ioredis sends WATCH and EXEC each by the map of the moment, so a new map between them parts the two.
   static bool moves_watches(const Session& session) {
     return session.library.starts_with("ioredis") || session.library.starts_with("iovalkey");

@@ -107,6 +107,7 @@ class ClusterMode : public ::testing::Test {
   }
   static constexpr View kRan = "OK; QUEUED; [OK]";
   static Bytes set_in_multi(View key) { return fmt::format("MULTI; SET {} 1; EXEC", key); }
+  void fetch_map(View library) { client_of(library, 1)("CLUSTER SLOTS"); }
   Client& client_of(View library, size_t node = 0) {
     Client& client = front_.connect(node);
     client(fmt::format("CLIENT SETINFO LIB-NAME {}", library));
@@ -180,6 +181,7 @@ TEST_F(ClusterMode, IoredisIsToldOfMovedSlotsOnlyOnceEarlierWatchesAreOverAndLat
 
 // As ioredis goes on when it takes the new map between WATCH and EXEC.
 TEST_F(ClusterMode, ATransactionIsDiscardedIfItsWatchHasStayedAtTheOldNode) {
+  fetch_map("ioredis");
   Client& client = client_of("ioredis");
   const Bytes key = keys_in(11'000, 12'000, 1)[0];
   read_for(1s, client, own_keys_);
@@ -204,37 +206,58 @@ TEST_F(ClusterMode, OrAtANodeThatHasDied) {
   EXPECT_EQ(old("WATCH " + keys[1]), "OK");
   front_.node(2).kill();
   front_.world.run_for(2s);
-  asker_("CLUSTER SLOTS");
+  fetch_map("ioredis");
   Client& client = client_of("ioredis");
   EXPECT_EQ(client(set_in_multi(keys[0])), kRan) << "that watch is over";
   EXPECT_EQ(client(set_in_multi(keys[2])), kRan);
   EXPECT_EQ(client_of("go-redis")(set_in_multi(keys[1])), kRan);
-  EXPECT_THAT(client_of("redis-py")(set_in_multi(keys[1])), StartsWith("OK; QUEUED; -EXECABORT"));
   EXPECT_THAT(client(set_in_multi(keys[1])), StartsWith("OK; QUEUED; -EXECABORT"));
   EXPECT_EQ(client(set_in_multi(keys[1])), kRan) << "it may never have watched";
 }
 
-TEST_F(ClusterMode, OrAtANodeToWhichItWasSentAgainAfterARefusal) {
+TEST_F(ClusterMode, OrAtAnyNodeThatIoredisHasPickedAndAgainForEachWatch) {
   const Bytes& key = own_keys_[0];
-  Client& elsewhere = client_of("ioredis", 1);
-  front_.world.run_for(11s);
-  EXPECT_EQ(elsewhere("WATCH " + key), "OK");
-  EXPECT_EQ(client_of("ioredis")(set_in_multi(key)), kRan) << "these are two plain clients";
-  EXPECT_EQ(elsewhere(set_in_multi(key)), "OK; QUEUED; nil");
-  EXPECT_THAT(refuse(client_of("ioredis")), StartsWith("-LOADING"));
-  EXPECT_EQ(elsewhere("WATCH " + key), "OK");
-  EXPECT_THAT(client_of("ioredis")(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+  for (const View library : {"ioredis", ""}) {  // before 5.8 it names only the connection that asks for the map
+    const auto connect = [&](size_t node) -> Client& {
+      return library.empty() ? front_.connect(node) : client_of(library, node);
+    };
+    Client& elsewhere = connect(1);
+    Client& client = connect(0);
+    EXPECT_EQ(elsewhere("WATCH " + key), "OK");
+    EXPECT_EQ(client(set_in_multi(key)), kRan) << "these are two plain clients";
+    connect(2)("CLIENT SETNAME ioredis-cluster(refresher); CLUSTER SLOTS");
+    front_.world.run_for(100s);
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_EQ(elsewhere("WATCH " + key), "OK");
+      EXPECT_THAT(client(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+    }
+    EXPECT_EQ(elsewhere("WATCH " + key), "OK");
+    EXPECT_EQ(client(fmt::format("WATCH {{{}}}left-over", key)), "OK");
+    EXPECT_THAT(client(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+    EXPECT_EQ(elsewhere("WATCH " + key), "OK");
+    EXPECT_EQ(client(fmt::format("WATCH other {}; {}", key, set_in_multi(key))), fmt::format("OK; {}", kRan));
+  }
 }
 
-// ioredis before 5.8 gives no name.
-TEST_F(ClusterMode, KnownFaultAClientWithoutANameLosesAWatchThatHasStayedAtAnotherNode) {
-  const Bytes key = keys_in(11'000, 12'000, 1)[0];
-  ASSERT_EQ(front_.connect(2)("WATCH " + key), "OK");
-  front_.node(2).kill();
-  front_.world.run_for(2s);
+TEST_F(ClusterMode, OrIfRedisPyHasFetchedAMapSince) {
+  const Bytes& key = own_keys_[0];
+  fetch_map("redis-py");
+  front_.world.run_for(11s);
+  Client& client = client_of("redis-py");
+  EXPECT_EQ(client_of("redis-py", 1)("WATCH " + key), "OK");
   asker_("CLUSTER SLOTS");
+  EXPECT_EQ(client(set_in_multi(key)), kRan);
+  fetch_map("redis-py");
+  EXPECT_THAT(client(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+}
+
+TEST_F(ClusterMode, KnownFaultAWatchAtAnotherNodeIsLostAfterAMinute) {
+  const Bytes& key = own_keys_[0];
+  fetch_map("ioredis");
+  ASSERT_EQ(client_of("ioredis", 1)("WATCH " + key), "OK");
   ASSERT_EQ(asker_("INCR " + key), "1");
-  const Bytes outcome = front_.connect(0)(set_in_multi(key));
+  front_.world.run_for(61s);
+  const Bytes outcome = client_of("ioredis")(set_in_multi(key));
   if (outcome == kRan) GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
   EXPECT_THAT(outcome, StartsWith("OK; QUEUED; -EXECABORT"));
 }
@@ -410,12 +433,20 @@ TEST(RestartedNodes, DoNotSayLoadingToRedisPyBeforeTheyKnowWhetherAMapIsInUse) {
     return client(command);
   };
   front.node(0).condition = feed::NodeState::kCatchingUp;
-  front.node(0).served = false;
+  front.node(0).served = front.node(0).has_copy = false;
   EXPECT_THAT(ask("INCR b"), StartsWith("-TRYAGAIN this node is catching up"));
   EXPECT_THAT(ask("PING"), StartsWith("-LOADING"));
   EXPECT_THAT(front.connect(0)("INCR b"), StartsWith("-LOADING"));
+  EXPECT_EQ(front.connect(1)("INCR b"), "1");
+  front.node(0).has_copy = true;
+  EXPECT_THAT(ask("INCR b"), StartsWith("-LOADING")) << "its copy shows no map in use";
+  Client& patient = front.connect(0);
+  patient.send("CLIENT SETINFO LIB-NAME redis-py; INCR b");
+  front.world.run_for(500ms);
+  front.node(0).condition = feed::NodeState::kServing;
   front.node(0).served = true;
-  EXPECT_THAT(ask("INCR b"), StartsWith("-LOADING"));
+  EXPECT_EQ(patient.receive(2), "OK; 2");
+  front.node(0).condition = feed::NodeState::kCatchingUp;
   front.data.catalog.settings.default_consistency = keyspace::Settings::Consistency::kStrict;
   EXPECT_THAT(ask("INCR b"), StartsWith("-TRYAGAIN"));
 }

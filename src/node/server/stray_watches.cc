@@ -4,19 +4,24 @@ namespace lockstep::server {
 namespace {
 
 constexpr Duration kWatchLife = 60s;  // from when its node last announced it
-constexpr Duration kUnrest = 10s;     // after a disturbance, in which a library may send anything anywhere
+constexpr Duration kFetchSpan = 10s;  // from a note that the map is wanted until its library goes by it
+constexpr Duration kFetchNoteGap = 1s;
 constexpr size_t kWatchesMax = 8192;  // about 2 MB
 
-bool may_part_from_watch(const Session& session) {
-  return SlotMap::moves_watches(session) || session.library.starts_with("redis-py") ||
-         session.library.starts_with("valkey-py");
+Library library_of(const Session& session) {
+  if (session.library.empty()) return Library::kUnnamed;
+  if (SlotMap::moves_watches(session)) return Library::kIoredis;
+  const bool is_python = session.library.starts_with("redis-py") || session.library.starts_with("valkey-py");
+  return is_python ? Library::kRedisPy : Library::kOther;
 }
 
+// By keys: a watch of another key in the slot may be left over from a transaction that went elsewhere.
 std::set<uint16_t> unwatched_slots(const Session& session, std::span<const machine::Step> steps) {
   std::set<uint16_t> slots;
   for (const machine::Step& step : steps) {
     commands::for_each_key(*step.command, step.args, [&](size_t index) {
-      if (const uint16_t slot = slot_of(step.args[index]); !session.announced_slots.contains(slot)) slots.insert(slot);
+      const View key = step.args[index];
+      if (!session.transaction->is_watched(session.database, key)) slots.insert(slot_of(key));
     });
   }
   return slots;
@@ -24,21 +29,37 @@ std::set<uint16_t> unwatched_slots(const Session& session, std::span<const machi
 
 }  // namespace
 
-bool StrayWatches::concern(const Session& session) const {
-  return may_part_from_watch(session) && backend_.behaviour() >= 3 && map_.is_in_use();
+// Before 5.8 ioredis gives no name, but it names the connection on which it asks.
+bool StrayWatches::on_map_wanted(const Session& session) {
+  const Library library = library_of(session);
+  if (library == Library::kOther || backend_.behaviour() < 3) return false;
+  if (library == Library::kUnnamed && !session.name.starts_with("ioredis-cluster(")) return false;
+  const auto last = map_fetched_at_.find(library);
+  if (last != map_fetched_at_.end() && loop_.now() < last->second + kFetchNoteGap) return false;
+  announcer_.post(MapUser{library});
+  return true;
 }
 
-Bytes StrayWatches::note_for(Session& session, View key) const {
-  const uint16_t slot = slot_of(key);
-  session.announced_slots.insert(slot);
-  return serialize(Note(Watching{backend_.incarnation(), session.id, {{slot, map_.may_have_routed(session, slot)}}}));
+void StrayWatches::on_map_user(const MapUser& note) { map_fetched_at_[note.library] = loop_.now(); }
+
+bool StrayWatches::concern(const Session& session) const {
+  if (backend_.behaviour() < 3 || !map_.is_in_use()) return false;
+  const Library library = library_of(session);
+  return library == Library::kUnnamed ? map_fetched_at_.contains(library) : library != Library::kOther;
+}
+
+Bytes StrayWatches::note_for(Session& session, resp::Args keys) const {
+  std::set<uint16_t> slots;
+  for (const View key : keys) slots.insert(slot_of(key));
+  session.announced_slots.insert(slots.begin(), slots.end());
+  return serialize(
+      Note(Watching{backend_.incarnation(), session.id, library_of(session), {slots.begin(), slots.end()}}));
 }
 
 void StrayWatches::repeat(const Session& session) {
-  if (session.announced_slots.empty()) return;
-  Watching note{backend_.incarnation(), session.id};
-  for (const uint16_t slot : session.announced_slots) note.slots.push_back({slot, map_.may_have_routed(session, slot)});
-  announcer_.post(note);
+  const std::set<uint16_t>& slots = session.announced_slots;
+  if (!slots.empty())
+    announcer_.post(Watching{backend_.incarnation(), session.id, library_of(session), {slots.begin(), slots.end()}});
 }
 
 void StrayWatches::withdraw(Session& session) {
@@ -46,19 +67,17 @@ void StrayWatches::withdraw(Session& session) {
   announcer_.post(Watching{backend_.incarnation(), session.id});
 }
 
-void StrayWatches::on_refused(const Session& session) {
-  if (may_part_from_watch(session)) disturbed_at_ = loop_.now();
-}
-
-// A node that has restarted learns from the others what was watched at it before.
+// A node that has restarted learns from the others that ioredis uses the map, and what was watched at it before.
 void StrayWatches::on_new_deal() {
-  disturbed_at_ = loop_.now();
+  for (const Library library : {Library::kIoredis, Library::kUnnamed}) {
+    if (map_fetched_at_.contains(library)) announcer_.post(MapUser{library});
+  }
   forget_old();
   std::set<feed::Incarnation> members;
   for (const Deal::Hand& hand : map_.deal().hands) members.insert(hand.node);
   for (const Watch& watch : watches_) {
     const auto [node, client] = watch.watcher;
-    if (!members.contains(node)) announcer_.post(Watching{node, client, {watch.slot}});
+    if (!members.contains(node)) announcer_.post(Watching{node, client, watch.library, {watch.slot}});
   }
 }
 
@@ -69,20 +88,20 @@ void StrayWatches::on_note(feed::Incarnation origin, const Watching& note) {
     for (auto at = by_watcher_.lower_bound({watcher, 0}); at != by_watcher_.end() && at->first.first == watcher;)
       forget((at++)->second);
   }
-  for (const Watching::Slot& slot : note.slots) {
-    const auto [entry, is_new] = by_watcher_.try_emplace({watcher, slot.number});
-    Place& watch = entry->second;
-    if (is_new) by_slot_[{slot.number, watcher}] = watch = watches_.insert(watches_.end(), {watcher, slot});
-    if (!is_new && origin != note.node) continue;
-    watches_.splice(watches_.end(), watches_, watch);
-    watch->since = loop_.now();
+  for (const uint16_t slot : note.slots) {
+    if (const auto known = by_watcher_.find({watcher, slot}); known != by_watcher_.end()) {
+      if (origin != note.node) continue;
+      forget(known->second);  // this may be for another transaction, and so counts anew
+    }
+    by_watcher_[{watcher, slot}] = by_slot_[{slot, watcher}] =
+        watches_.insert(watches_.end(), {watcher, slot, note.library, loop_.now()});
   }
   forget_old();
 }
 
 void StrayWatches::forget(Place watch) {
-  by_watcher_.erase({watch->watcher, watch->slot.number});
-  by_slot_.erase({watch->slot.number, watch->watcher});
+  by_watcher_.erase({watch->watcher, watch->slot});
+  by_slot_.erase({watch->slot, watch->watcher});
   watches_.erase(watch);
 }
 
@@ -95,12 +114,11 @@ bool StrayWatches::may_lack_watch(const Session& session, std::span<const machin
   return concern(session) && session.transaction->writes() && !unwatched_slots(session, steps).empty();
 }
 
-// Two plain clients may well use one slot at two nodes. A library that has lost a node fetches the map before any
-// deal shows that.
-bool StrayWatches::may_belong_to(const Watch& watch, const Session& session) const {
-  return (watch.slot.by_map && map_.may_have_routed(session, watch.slot.number)) ||
-         watch.since < disturbed_at_ + kUnrest ||
-         (watch.since < map_fetched_at_ + kUnrest && map_.may_be_in_cluster_mode(session));
+// redis-py changes a key's node only by a new map. ioredis may go without one for as long as it likes.
+bool StrayWatches::may_have_strayed(const Watch& watch) const {
+  const auto fetched = map_fetched_at_.find(watch.library);
+  if (fetched == map_fetched_at_.end()) return false;
+  return watch.library != Library::kRedisPy || watch.since < fetched->second + kFetchSpan;
 }
 
 bool StrayWatches::claim(const Session& session, std::span<const machine::Step> steps) {
@@ -108,7 +126,9 @@ bool StrayWatches::claim(const Session& session, std::span<const machine::Step> 
   bool any = false;
   for (const uint16_t slot : unwatched_slots(session, steps)) {
     for (auto at = by_slot_.lower_bound({slot, {}}); at != by_slot_.end() && at->first.first == slot; ++at) {
-      if (may_belong_to(*at->second, session) && at->second->claimed_by.insert(session.id).second) any = true;
+      Watch& watch = *at->second;
+      if (watch.library == library_of(session) && may_have_strayed(watch))
+        any = watch.claimed_by.insert(session.id).second || any;
     }
   }
   return any;

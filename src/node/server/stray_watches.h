@@ -1,8 +1,7 @@
 // In cluster mode, ioredis and redis-py send WATCH and EXEC each by the map of the moment, and ioredis sends either to
-// any node while the right one fails it. So EXEC may come to a node that does not hold its watch, and nothing links a
-// client's connections to two nodes. Their watches are therefore announced through the log, and a transaction is
-// discarded if another node holds one that may be its own. That is an error, not nil: its client may never have
-// watched.
+// any node once the right one has failed it. So EXEC may come to a node that does not hold its watch, and nothing links
+// a client's connections to two nodes. Their watches are therefore announced through the log, and a transaction is
+// discarded if another node holds one that may be its own. That is an error, not nil: it may never have watched.
 #pragma once
 
 #include <list>
@@ -16,21 +15,24 @@ class StrayWatches {
   StrayWatches(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const SlotMap& map)
       : loop_(loop), backend_(backend), announcer_(announcer), map_(map) {}
 
-  bool concern(const Session& session) const;  // it is of such a library, and a map is in use
+  // Who uses the map.
+
+  // Returns whether it has sent a note, which must have been through the log before the map is given.
+  bool on_map_wanted(const Session& session);
+  void on_map_user(const MapUser& note);
+  bool concern(const Session& session) const;  // it may be of such a library
 
   // This node's watches.
 
-  Bytes note_for(Session& session, View key) const;  // to go through the log before WATCH is answered
-  void repeat(const Session& session);               // at a new deal, for nodes that have joined since
-  void withdraw(Session& session);                   // its transaction has ended
+  Bytes note_for(Session& session, resp::Args keys) const;  // to go through the log before WATCH is answered
+  void repeat(const Session& session);                      // at a new deal, for nodes that have joined since
+  void withdraw(Session& session);                          // its transaction has ended
 
   // The others'.
 
   void on_note(feed::Incarnation origin, const Watching& note);
   void on_new_deal();
-  void on_summons() { map_fetched_at_ = loop_.now(); }
-  void on_refused(const Session& session);
-  // Whether the transaction writes, and has a slot that it does not watch. It may then run only if `claim`, asked
+  // Whether the transaction writes, and has a key that it does not watch. It may then run only if `claim`, asked
   // behind a barrier, finds nothing.
   bool may_lack_watch(const Session& session, std::span<const machine::Step> steps) const;
   // A watch counts once for each connection, so one that was abandoned stops nobody for good.
@@ -40,13 +42,14 @@ class StrayWatches {
   using Watcher = std::pair<feed::Incarnation, uint64_t>;
   struct Watch {
     Watcher watcher;
-    Watching::Slot slot;
+    uint16_t slot = 0;
+    Library library = Library::kOther;
     Instant since;
     std::set<uint64_t> claimed_by;
   };
   using Place = std::list<Watch>::iterator;
 
-  bool may_belong_to(const Watch& watch, const Session& session) const;
+  bool may_have_strayed(const Watch& watch) const;
   void forget(Place watch);
   void forget_old();
 
@@ -54,8 +57,7 @@ class StrayWatches {
   machine::Backend& backend_;
   Announcer& announcer_;
   const SlotMap& map_;
-  Instant disturbed_at_ = Instant::min();  // by a new deal, or a refusal here
-  Instant map_fetched_at_ = Instant::min();
+  std::map<Library, Instant> map_fetched_at_;
   std::list<Watch> watches_;  // oldest first
   std::map<std::pair<Watcher, uint16_t>, Place> by_watcher_;
   std::map<std::pair<uint16_t, Watcher>, Place> by_slot_;

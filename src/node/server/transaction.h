@@ -17,6 +17,11 @@ class Transaction {
   bool bound = false;           // by a plain WATCH, whose guard no other connection would have
   bool forbids_resend = false;  // so its refusals are NOTRUN
   bool strict = false;
+  struct Barred {
+    uint64_t write = 0;  // a hash of it
+    Instant at;
+  };
+  std::optional<Barred> first_barred;  // outside MULTI, on a connection that takes no more writes
 
   void queue(const commands::Command& command, resp::Args args);
   void watch(const keyspace::Watch& watch);  // a key that is watched already keeps its earlier point
@@ -30,6 +35,7 @@ class Transaction {
   bool writes() const {
     return std::ranges::any_of(queued_, [](const Queued& one) { return one.command->has(commands::kWrite); });
   }
+  bool is_watched(int database, View key) const { return watches_.contains({database, Bytes(key)}); }
   size_t watched() const { return watches_.size(); }
   size_t size() const { return queued_.size(); }
   size_t local_steps() const { return local_steps_; }

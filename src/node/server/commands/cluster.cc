@@ -77,10 +77,11 @@ Flow with_shards(Call& call) {
   constexpr int kRoundsMax = 6;
   SlotMap& map = call.clients.slot_map;
   RollJob& job = RollJob::of(call, [&] {
+    const bool follows_note = call.clients.stray_watches.on_map_wanted(call.session);
     return RollJob::Plan{.roll_call = &map.roll_call,
                          .question = Summons{},
                          .asked = map.members_to_await(),
-                         .reuse = map.recent_round()};
+                         .reuse = follows_note ? std::nullopt : map.recent_round()};
   });
   for (;;) {
     Flow flow{};

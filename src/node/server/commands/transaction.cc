@@ -79,7 +79,8 @@ Flow watch(Call& call) {
   machine::Request request = call.request();
   Intent intent = call.intent();
   StrayWatches& strays = call.clients.stray_watches;
-  const Bytes note = !TellsPoint && strays.concern(call.session) ? strays.note_for(call.session, call.args[1]) : "";
+  const Bytes note =
+      !TellsPoint && strays.concern(call.session) ? strays.note_for(call.session, call.args.subspan(1)) : "";
   request.note = note;
   intent.logged = !note.empty();
   const std::optional<Answer> now = call.connection.ask(request, intent);
