@@ -13,6 +13,7 @@ constexpr size_t kInFlightAppendsMax = 1024;
 constexpr Duration kYieldRetryAfter = 30s;  // a handover that fails stops writes for a while
 constexpr Duration kRoundTripMax = 500ms;   // a write may take three
 // Beyond this a leader that was near makes way, since the others may still be near each other.
+constexpr Duration kRoundTripNear = 150ms;
 constexpr Duration kRoundTripBorne = 200ms;
 constexpr Duration kFarFor = 3s;
 constexpr size_t kRoundsMax = 256;
@@ -125,6 +126,7 @@ void Leader::time_majority() {
   const bool may_make_way = state_.ways_to_make > 0 && sound_followers() >= state_.majority();
   const Duration waited = unanswered == 0 ? 0us : now - round_starts_[round_starts_.size() - unanswered];
   if (unanswered == 0 && established()) state_.note_nearness();
+  if (waited < kRoundTripNear) near_at_ = now;
   if (waited < (may_make_way ? kRoundTripBorne : kRoundTripMax)) {
     far_since_.reset();
   } else if (!far_since_) {
@@ -186,6 +188,8 @@ void Leader::on_complaint(const Address& from) {
   state_.vigil.on_yielded();
   hand_over(from);
 }
+
+bool Leader::followers_are_far() const { return near_at_ && state_.now.steady - *near_at_ > kFarFor; }
 
 size_t Leader::sound_followers() const {
   const Instant now = state_.now.steady;

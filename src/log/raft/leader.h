@@ -71,6 +71,7 @@ class Leader {
   void hand_over(Address successor = {});
   bool yields_for_limping() const { return handing_over() && !successor_.empty(); }
   size_t sound_followers() const;  // they keep up, and do not limp
+  bool followers_are_far() const;
 
   void on_ack(const Address& from, Incarnation incarnation, const Ack& ack);
   void on_room(const Address& from, uint64_t bytes);
@@ -119,6 +120,7 @@ class Leader {
   uint64_t round_ = 0;
   std::deque<Instant> round_starts_;  // of the newest rounds
   std::optional<Instant> far_since_;  // a majority answers, but too late
+  std::optional<Instant> near_at_;
   bool too_far_ = false;
   struct Round {
     uint64_t number;

@@ -300,11 +300,11 @@ void MemberManager::drop_absent() {
 }
 
 // The leader has all the proposals to receive. So it feeds nodes only while it is short of followers to do that, or
-// they may be in other zones.
+// they are far or may be in other zones.
 size_t MemberManager::leader_fanout() const {
   const size_t followers = core_.leader()->sound_followers();
   const bool enough = followers > 1 || core_.log().latest().seats.size() <= followers * feed::kFollowerFanout;
-  return enough && options_.zone.empty() ? 0 : feed::kLeaderFanout;
+  return enough && options_.zone.empty() && !core_.leader()->followers_are_far() ? 0 : feed::kLeaderFanout;
 }
 
 bool MemberManager::hears_most_nodes() const {

@@ -165,6 +165,18 @@ TEST_P(Reach, ARemovedReplicaThatStillAnswersIsShownAsNoFollower) {
   EXPECT_THAT(Overview(survey).json(), ::testing::HasSubstr(fmt::format(R"("{}","state":"recovering")", address)));
 }
 
+TEST_P(Reach, ALeaderFeedsTheNodesBesideItIfItsFollowersAreFar) {
+  begin();
+  const size_t first = leader();
+  cluster().load(20ms, 100);
+  for (const size_t far : {1, 2}) set_distance(replica(first + far).name(), 120ms);
+  world().run_for(20s);
+  const auto one_is_cut_off = [&] {
+    return std::ranges::any_of(std::array{0, 1, 2}, [&](size_t i) { return !cluster().node(i)->serving(); });
+  };
+  EXPECT_FALSE(cluster().poll_until(one_is_cut_off, 10s));
+}
+
 TEST_P(Reach, AFarOperatorFindsTheLeader) {
   begin();
   set_distance("admin", 220ms);
