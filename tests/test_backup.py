@@ -292,6 +292,14 @@ def test_find_says_if_a_command_was_in_a_transaction(cluster, tmp_path):
     assert {("within" in line, "transaction of 2 commands" in line) for line in lines} == {(True, True), (False, False)}
 
 
+def test_find_follows_a_select_in_a_transaction(cluster, tmp_path):
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    cluster.client().pipeline([["MULTI"], ["FLUSHDB"], ["SELECT", 1], ["SELECT", 99], ["FLUSHDB"], ["EXEC"]])
+    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    found = lockstep("restore", "--from", tmp_path / "backup", "--find", "flushdb", check=True).stdout
+    assert re.findall(r" db (\d+) ", found)[:2] == ["0", "1"]
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")
 def test_root_restores_for_the_user_whose_directory_it_is(shared_cluster, tmp_path):
     lockstep("backup", *shared_cluster.admin_flags, "--dir", tmp_path / "backup", check=True)

@@ -313,3 +313,30 @@ def test_a_shard_whose_slots_have_changed_is_no_success(shards, following):
     with following(shards[0], "--replace", "--skip-unsupported") as importer:
         shards[0].client()("CLUSTER", "ADDSLOTS", 16000)
         assert importer.stop() == 1 and "moving slots" in importer.output()
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "SET a part; SET new 1; FLUSHDB; MSET a {0} b {0}",
+        "SET a {0}; SELECT 1; DEL gone; SET there 1; SWAPDB 1 2; SET gone 1; SELECT 0; SET b {0}",
+        "SET new 1; SWAPDB 0 1; SELECT 1; FLUSHDB; SELECT 0; MSET a {0} b {0}",
+    ],
+)
+def test_with_replace_a_transaction_that_flushes_or_swaps_is_seen_whole(redis_server, client, following, steps):
+    source = redis_server.client()
+    source("MSET", "a", 0, "b", 0, "old", 0)
+    with following(redis_server, "--replace") as importer:
+        for number in range(1, 31):
+            run(source, f"MULTI; {steps.format(number)}; EXEC")
+
+            def has_arrived():
+                a, b = client("MGET", "a", "b")
+                assert a == b and a is not None
+                return a == b"%d" % number
+
+            end = time.monotonic() + 60
+            while not has_arrived():
+                assert time.monotonic() < end, importer.output()
+        cut_over(importer)
+    assert contents(client) == contents(source)

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "common/base/logging.h"
+#include "common/base/numbers.h"
 #include "tools/transfer/archive.h"
 
 namespace lockstep::transfer {
@@ -32,10 +33,16 @@ void search_backup(Errand& errand, const Bytes& backup, View command) {
     machine::each_operation(
         entry, roster, [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View bytes) {
           if (!operation.decode(bytes) || operation.kind != machine::Kind::kRequest) return;
+          int64_t selected = operation.request.database;
           for (const machine::Step& step : operation.request.steps) {
+            const int64_t database = selected;
+            if (step.command->name == "select") {
+              const int64_t number = parse_integer(step.args[1]).value_or(-1);
+              if (number >= 0 && number < keyspace::kDatabases) selected = number;
+            }
             if (std::ranges::count(wanted, step.command) == 0) continue;
             Bytes line = fmt::format("{}.{}  {}  db {}  {}", operation_id.position, operation_id.index,
-                                     format_time(entry.time), operation.request.database, step.command->name);
+                                     format_time(entry.time), database, step.command->name);
             for (const View argument : step.args.first(std::min(step.args.size(), kShownArguments)).subspan(1)) {
               line += " " + quoted(argument);
             }

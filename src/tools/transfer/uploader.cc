@@ -1,9 +1,12 @@
 #include "tools/transfer/uploader.h"
 
+#include <ranges>
+
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "node/data/keyspace/catalog.h"
 #include "node/machine/once.h"
+#include "tools/transfer/effect.h"
 
 namespace lockstep::transfer {
 namespace {
@@ -65,15 +68,48 @@ uint64_t Uploader::count_keys() {
   return keys;
 }
 
-void Uploader::scan(int database, Visitor<void(View key)> visit) {
+void Uploader::finish_closed() {
+  auto start = gathered_.end();
+  for (Bond bond = next_bond_; bond != Bond::kNone && start != gathered_.begin();) bond = (--start)->bond;
+  std::vector<Command> open(std::make_move_iterator(start), std::make_move_iterator(gathered_.end()));
+  gathered_.erase(start, gathered_.end());
   finish();
+  gathered_ = std::move(open);
+  for (const Command& command : gathered_) gathered_bytes_ += command.encoded.size();
+  gathered_elements_ = gathered_.size();
+}
+
+std::set<Bytes, std::less<>> Uploader::scan(int database, Visitor<void(View key)> visit) {
+  finish_closed();
+  std::set<Bytes, std::less<>> written;
+  int origin = database;  // where those keys are until the open whole is applied
+  for (const Command& open : gathered_ | std::views::reverse) {
+    const std::vector<View> args = arguments_of(open.encoded);
+    const commands::Command* command = commands::lookup(args);
+    if (command == nullptr) continue;
+    if (command->name == "swapdb") {
+      const int one = to_database(args[1]);
+      const int other = to_database(args[2]);
+      if (origin == one || origin == other) origin = one + other - origin;
+    }
+    for (const Effect::Key& key : Effect(*command, open.database, args).keys) {
+      if (key.written && key.database == origin) written.emplace(key.name);
+    }
+  }
+  std::vector<Bytes> put_off;  // since what `visit` adds may part the whole, and its swap would then upset the scan
+  const auto visit_unwritten = [&](View key) {
+    if (written.contains(key)) return;
+    origin == database ? visit(key) : void(put_off.emplace_back(key));
+  };
   // A cursor is not taken to another node.
   for (Instant progressed = errand_.now();;) {
-    const Status status = scan_once(database, visit, progressed);
-    if (status.ok()) return;
-    finish();
+    const Status status = scan_once(origin, visit_unwritten, progressed);
+    if (status.ok()) break;
+    finish_closed();
     retry_or_fail(status, progressed);
   }
+  for (const Bytes& key : put_off) visit(key);
+  return written;
 }
 
 Status Uploader::scan_once(int database, Visitor<void(View key)> visit, Instant& progressed) {
@@ -103,9 +139,10 @@ Status Uploader::scan_once(int database, Visitor<void(View key)> visit, Instant&
 }
 
 void Uploader::delete_keys(int database, Visitor<bool(View key)> chosen) {
-  scan(database, [&](View key) {
+  const auto visit = [&](View key) {
     if (chosen(key)) add(database, {"DEL", key});
-  });
+  };
+  for (const Bytes& key : scan(database, visit)) visit(key);
 }
 
 void Uploader::add(int database, resp::Args args, size_t elements, bool watched) {

@@ -2,6 +2,8 @@
 // in flight while the next is gathered.
 #pragma once
 
+#include <set>
+
 #include "node/machine/request.h"
 #include "tools/transfer/client.h"
 #include "tools/transfer/limits.h"
@@ -38,8 +40,9 @@ class Uploader {
   const Limits& limits() const { return limits_; }  // as they were at the start
 
   uint64_t count_keys();
-  // After all that was added. A key may come more than once, and `visit` may add commands.
-  void scan(int database, Visitor<void(View key)> visit);
+  // After all that was added. A key may come more than once, and `visit` may add commands. A whole that is still open is
+  // not sent, so the keys that it writes are left out, and returned.
+  std::set<Bytes, std::less<>> scan(int database, Visitor<void(View key)> visit);
   void delete_keys(int database, Visitor<bool(View key)> chosen);
 
  private:
@@ -56,6 +59,7 @@ class Uploader {
     size_t replies = 0;
   };
 
+  void finish_closed();  // all but an open whole, which stays gathered
   Status scan_once(int database, Visitor<void(View key)> visit, Instant& progressed);
   static size_t weakest_bond(Commands commands);
   void note_parted(Bond bond);
