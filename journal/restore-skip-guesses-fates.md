@@ -24,6 +24,11 @@ begins again the old way. Where the log has the nodes' confirmation of a skip, t
 
 A skipped `FUNCTION RESTORE` parsed its payload, which may be what crashed. It no longer looks at it.
 
+## What the fix broke
+
+At first every pop of such a script was emptied. A tester (a model) showed that this lost its other writes: a script that goes by `LLEN` or `ZCARD` raised an error, or looped to the work limit. Now only the very calls that had found nothing are emptied, each once, and a script that then fails
+runs again on the data as it is. Test: `test_a_script_that_sees_more_than_its_empty_pop_keeps_its_other_writes`. `XCLAIM`, `XAUTOCLAIM` and `GETEX` count as pops since then.
+
 ## What stays
 
 Notices could not be deleted: nodes need them, since they must not run the operation. So a node's `--skip` keeps both faults for the writes that some node answered behind the operation (`KnownFault` in `precedent_test.cc`). It takes a node that survived what killed the others, and was then

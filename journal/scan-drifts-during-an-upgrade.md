@@ -14,4 +14,5 @@ were meant to be refused, and the old node's scans before it still drift. It is 
 
 **Test.** `test_scans_past_a_low_work_limit_leave_copies_equal_during_an_upgrade` in `tests/test_upgrade.py`, which was the expected failure. It now has the old node set the limit.
 
-**Cost.** Only under behaviour 2 with such a limit: a write that needs between half of it and all, or passes it, waits for a turn.
+**Cost.** Only under behaviour 2 with such a limit: a write that needs between half of it and all, or passes it, waits for a turn. The cluster has about 100 of those a second, so in a tester's pipelines of 300 such scripts, 60 to 75% got `NOTRUN`, where none had.
+Any script may scan, so the cut cannot spare them. Raising the limit before the upgrade avoids it.

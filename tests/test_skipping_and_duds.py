@@ -61,6 +61,24 @@ def test_what_found_nothing_takes_nothing(make_cluster, tmp_path, version):
     assert restored("ONCE", "worker", 2, "LPOP", "jobs") is None
 
 
+def test_a_script_that_sees_more_than_its_empty_pop_keeps_its_other_writes(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client.pipeline([("RPUSH", "jobs", *"abcdefgh"), ("SET", "coupon", 1), ("SADD", "prizes", 1, 2)])
+    client("UNLINK", "jobs", "board", "coupon", "prizes")
+    scripts = [
+        "local n = math.max(0, c('ZCARD', 'board') - 4998) local old = c('ZPOPMIN', 'board', n)"
+        " for i = 1, n do c('DEL', 'item:' .. old[2 * i - 1]) end",
+        "local n, job = c('LLEN', 'jobs'), c('LPOP', 'jobs') if n > 0 then job = 'job:' .. job end",
+        "c('GETDEL', 'coupon') while c('LLEN', 'jobs') > 3 do c('RPOP', 'jobs') end",
+        "redis.setresp(3) for _ in pairs(c('SPOP', 'prizes', 2).set) do end",
+    ]
+    for script in scripts:
+        client("EVAL", f"local c = redis.call {script} {EARN}", 0)
+    restored = restore_without("unlink", incident, make_cluster)
+    assert restored.pipeline([("MGET", "gold", "coupon"), ("SCARD", "prizes")]) == [[b"4", b"1"], 2]
+
+
 def test_an_aborted_transaction_and_a_repeated_once_stay_without_effect(make_cluster, tmp_path):
     incident = incident_on(None, make_cluster, tmp_path)
     client, watcher = incident.cluster.client(), incident.cluster.client()

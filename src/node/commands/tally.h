@@ -4,6 +4,8 @@
 // tell its client that nothing was done.
 #pragma once
 
+#include <set>
+
 #include "node/commands/command.h"
 
 namespace lockstep::commands {
@@ -12,20 +14,26 @@ bool is_pop(const Command& command);
 
 class Tally {
  public:
-  explicit Tally(bool empties_pops) : empties_pops_(empties_pops) {}
+  // Each of these pops, if it comes again and finds something, is undone once and says that it found nothing.
+  explicit Tally(std::span<const uint64_t> pops_to_empty = {})
+      : to_empty_(pops_to_empty.begin(), pops_to_empty.end()) {}
 
   // After each command that has succeeded, with where it began. The reply of a pop must have been written.
-  void note(const Command& command, cache::Txn& txn, cache::Txn::Savepoint before, resp::Reply& reply,
-            resp::Reply::Mark start);
+  void note(const Command& command, const Call& call, cache::Txn::Savepoint before, resp::Reply::Mark start);
+  void note_failed_script() { has_failed_ = true; }  // which keeps its writes
 
   bool has_effect() const { return has_effect_; }
-  bool popped_in_vain() const { return has_popped_ && !has_taken_; }
+  bool has_failed() const { return has_failed_; }
+  bool has_emptied() const { return has_emptied_; }
+  std::vector<uint64_t> vain_pops() const { return has_taken_ ? std::vector<uint64_t>() : vain_; }  // if all were
 
  private:
-  bool empties_pops_;  // one that finds something is undone, and says that it found nothing
+  std::multiset<uint64_t> to_empty_;
+  std::vector<uint64_t> vain_;  // hashes of their arguments
   bool has_effect_ = false;
-  bool has_popped_ = false;
+  bool has_failed_ = false;
   bool has_taken_ = false;
+  bool has_emptied_ = false;
 };
 
 }  // namespace lockstep::commands

@@ -189,6 +189,10 @@ class Story : public ::testing::Test {
 
   void send(const Words& words, std::optional<Once> once = {}, uint32_t connection = 1) {
     testing::Parsed parsed({words});
+    send(parsed, once, connection);
+  }
+
+  void send(testing::Parsed& parsed, std::optional<Once> once, uint32_t connection) {
     parsed.request.once = once;
     parsed.request.connection = connection;
     parsed.request.expires = Instant::max();
@@ -197,6 +201,13 @@ class Story : public ::testing::Test {
       world.run_for(1ms);
       first.play(log);
     }
+  }
+
+  void earn_unless_changed(View key, keyspace::Version since) {
+    testing::Parsed parsed({{"INCR", "gold"}}, true);
+    const keyspace::Watch watch{0, key, since, first.machine->state().time};
+    parsed.request.watches = {&watch, 1};
+    send(parsed, {}, 1);
   }
 
   void make_mistake(const Words& words) {
@@ -228,6 +239,35 @@ TEST_F(Story, ATryOfAPopThatHadToWaitTakesNothingInAReplay) {
   send(take);
   EXPECT_EQ(first.read("LLEN done"), "1");
   EXPECT_EQ(read_without_mistake("LLEN done"), "1");
+}
+
+Words for_many_keys(const Bytes& command) {
+  Words words{command};
+  for (int key = 0; key < 3000; ++key) words.insert(words.end(), command == "MSET" ? 2 : 1, std::to_string(key));
+  return words;
+}
+
+// Whether a missing key has changed is told by a filter, which the removals of other keys fill.
+TEST_F(Story, AWatchOfAMissingKeyThatFailedFailsInAReplay) {
+  send({"SET", "gold", "0"});
+  send(for_many_keys("MSET"));
+  const keyspace::Version before = first.machine->state().version;
+  make_mistake(for_many_keys("DEL"));
+  for (int player = 0; player < 50; ++player) earn_unless_changed(fmt::format("banned:{}", player), before);
+  const Bytes gold = first.read("GET gold");
+  EXPECT_NE(gold, "\"50\"");
+  EXPECT_EQ(read_without_mistake("GET gold"), gold);
+}
+
+TEST_F(Story, AndOneThatHeldHolds) {
+  send({"SET", "gold", "0"});
+  send(for_many_keys("MSET"));
+  make_mistake({"FLUSHDB"});
+  const keyspace::Version before = first.machine->state().version;
+  send(for_many_keys("DEL"));
+  for (int player = 0; player < 50; ++player) earn_unless_changed(fmt::format("banned:{}", player), before);
+  EXPECT_EQ(first.read("GET gold"), "\"50\"");
+  EXPECT_EQ(read_without_mistake("GET gold"), "\"50\"");
 }
 
 Words load(View library, std::initializer_list<View> functions) {

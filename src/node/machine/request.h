@@ -65,11 +65,16 @@ struct Dud {
   Kind kind = Kind::kFailed;
   Bytes resp2;  // its reply, if ONCE has to remember that
   Bytes resp3;
-  FIELDS(step, kind, resp2, resp3)
+  std::vector<uint64_t> pops;  // see commands::Tally::vain_pops
+  FIELDS(step, kind, resp2, resp3, pops)
 };
 
 // What became of a request, besides its reply. The views end with the call that passes it.
 struct Outcome {
+  // Last among `refused_steps`, for a transaction whose watches might decide otherwise on other data.
+  static constexpr uint32_t kWatchesHeld = UINT32_MAX - 1;
+  static constexpr uint32_t kWatchFailed = UINT32_MAX;
+
   std::span<const uint32_t> step_ends;      // where each step's reply ends, if a transaction ran; else empty
   std::span<const uint32_t> refused_steps;  // for lack of room, or of their script or function: see Withheld
   int database = 0;                         // selected at its end

@@ -384,8 +384,7 @@ void Runner::on_reply_growth(size_t bytes) {
 void Runner::note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
                       resp::Reply::Mark start) {
   if (!lists_duds_) return;
-  const auto [resp2, resp3] =
-      request.once && kind != Dud::Kind::kEmptyPops ? reply.since(start) : std::pair<View, View>();
+  const auto [resp2, resp3] = request.once ? reply.since(start) : std::pair<View, View>();
   duds_.push_back({step, kind, Bytes(resp2), Bytes(resp3)});
 }
 
@@ -399,12 +398,18 @@ bool Runner::run_weighed(const Request& request, uint32_t number, commands::Scop
     reply.raw(dud->resp2, dud->resp3);
     return false;
   }
-  commands::Tally tally(dud != nullptr && dud->kind == Dud::Kind::kEmptyPops);
+  commands::Tally tally = dud != nullptr ? commands::Tally(dud->pops) : commands::Tally();
   scope.context.tally = &tally;
   const absl::Cleanup ends = [&] { scope.context.tally = nullptr; };
   const cache::Txn::Savepoint before = txn_.mark();
   const resp::Reply::Mark start = reply.mark();
-  const bool ran = commands::run(*step.command, step.args, scope, reply);
+  bool ran = commands::run(*step.command, step.args, scope, reply);
+  if (tally.has_emptied() && (!ran || tally.has_failed())) {  // it may have seen the elements by other commands
+    txn_.rollback(before);
+    reply.rewind(start);
+    tally = commands::Tally();
+    ran = commands::run(*step.command, step.args, scope, reply);
+  }
   if (dud != nullptr && dud->kind == Dud::Kind::kIdle) {
     if (tally.has_effect()) txn_.rollback(before);
     reply.rewind(start);
@@ -414,10 +419,19 @@ bool Runner::run_weighed(const Request& request, uint32_t number, commands::Scop
   if (!step.command->has(commands::kWrite)) return ran;
   if (!ran || !tally.has_effect()) {
     note_dud(request, number, ran ? Dud::Kind::kIdle : Dud::Kind::kFailed, reply, start);
-  } else if (tally.popped_in_vain()) {
-    note_dud(request, number, Dud::Kind::kEmptyPops, reply, start);
+  } else if (std::vector<uint64_t> pops = tally.vain_pops(); lists_duds_ && !pops.empty()) {
+    duds_.push_back({.step = number, .kind = Dud::Kind::kEmptyPops, .pops = std::move(pops)});
   }
   return ran;
+}
+
+bool Runner::watches_hold(const Request& request, keyspace::Context& context) const {
+  if (rerun_ != nullptr) {
+    const uint32_t last = rerun_->refused_steps.empty() ? 0 : rerun_->refused_steps.back();
+    if (rerun_->is_exact || last >= Outcome::kWatchesHeld) return last != Outcome::kWatchFailed;
+  }
+  const auto has_changed = [&](const auto& watch) { return changed_since(context, watch); };
+  return std::ranges::none_of(request.watches, has_changed) || txn_.cold();
 }
 
 void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
@@ -453,8 +467,13 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
     return;
   }
 
-  const auto has_changed = [&](const auto& watch) { return changed_since(context, watch); };
-  if ((rerun_ == nullptr || !rerun_->is_exact) && std::ranges::any_of(request.watches, has_changed) && !txn_.cold()) {
+  const auto note_verdict = [&](uint32_t verdict) {
+    if (catalog_.behaviour < 3 || !context.writable || !writes(request)) return;
+    refused_steps_.push_back(verdict);
+    outcome.refused_steps = refused_steps_;
+  };
+  if (!watches_hold(request, context)) {
+    note_verdict(Outcome::kWatchFailed);
     const resp::Reply::Mark start = reply.mark();
     reply.null_array();
     return note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
@@ -467,6 +486,7 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
     run_step(number);
     step_ends_.push_back(static_cast<uint32_t>(written() - start));
   }
+  if (context.met_removals) note_verdict(Outcome::kWatchesHeld);
   outcome.step_ends = step_ends_;
   outcome.database = scope.database;
 }

@@ -99,6 +99,7 @@ class Runner {
   bool run_weighed(const Request& request, uint32_t number, commands::Scope& scope, resp::Reply& reply);
   void note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
                 resp::Reply::Mark start);
+  bool watches_hold(const Request& request, keyspace::Context& context) const;
   void run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
 
   cache::Cache& cache_;

@@ -40,8 +40,8 @@ class Uploader {
   const Limits& limits() const { return limits_; }  // as they were at the start
 
   uint64_t count_keys();
-  // After all that was added. A key may come more than once, and `visit` may add commands. A whole that is still open is
-  // not sent, so the keys that it writes are left out, and returned.
+  // After all that was added. A key may come more than once, and `visit` may add commands. A whole that is still open
+  // is not sent, so the keys that it writes are left out, and returned.
   std::set<Bytes, std::less<>> scan(int database, Visitor<void(View key)> visit);
   void delete_keys(int database, Visitor<bool(View key)> chosen);
 

@@ -58,6 +58,7 @@ struct Context {
   bool keeps_scripts = false;  // through a SCRIPT FLUSH, since that replay has calls to come
   bool is_skipped = false;     // so it only marks the libraries that it would remove
   bool lacked = false;         // the command was refused for its script or function, or for room in a share
+  bool met_removals = false;   // a watch went by the removals of other keys too
   bool must_lack = false;      // as it did when it first ran
   // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
   std::optional<cache::SpaceSize> room_for_removals;

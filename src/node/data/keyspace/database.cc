@@ -302,6 +302,7 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   if (object.emptied_) header.deadline = FieldDeadlines(*this, object).end_of_hash();
   if (object) return catalog.upheavals[index_].swap > version;
   if (header.deadline != kNoDeadline && !header.expired(time)) return true;
+  context_->met_removals = true;
   return catalog.upheavals[index_].unlisted_removal > version || catalog.removals.any_since(index_, key, version, time);
 }
 
