@@ -79,6 +79,19 @@ def test_a_script_that_sees_more_than_its_empty_pop_keeps_its_other_writes(make_
     assert restored.pipeline([("MGET", "gold", "coupon"), ("SCARD", "prizes")]) == [[b"4", b"1"], 2]
 
 
+def test_no_write_is_dropped_in_silence_for_work_that_the_skip_has_added(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client("CONFIG", "SET", "work-limit-units", 2000)
+    client("UNLINK", "board")
+    assert client.pipeline([["MULTI"], ("ZRANGE", "board", 0, -1), ("INCR", "gold"), ["EXEC"]])[-1] == [[], 1]
+    assert restore_without("unlink", incident, make_cluster)("GET", "gold") == b"1"
+    client("EVAL", f"redis.call('ZRANGE', 'board', 0, -1) {EARN}", 0)
+    spots = incident.find("unlink")
+    result = lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "node", "--skip", spots)
+    assert result.returncode == 1 and "pass the work limit" in result.stderr
+
+
 def test_an_aborted_transaction_and_a_repeated_once_stay_without_effect(make_cluster, tmp_path):
     incident = incident_on(None, make_cluster, tmp_path)
     client, watcher = incident.cluster.client(), incident.cluster.client()

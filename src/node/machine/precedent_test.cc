@@ -339,6 +339,15 @@ TEST_F(Story, KnownFaultAPopThatHadFoundNothingTakesAnElementInAReplay) {
   if (read_without_mistake("LLEN jobs") != "2") GTEST_SKIP() << "known fault: the log does not show that it found none";
 }
 
+TEST_F(Story, KnownFaultAWriteThatPassesTheWorkLimitOnlyInAReplayIsLost) {
+  send({"SET", "gold", "0"});
+  send({"SET", "rounds", "1000000000"});
+  make_mistake({"DEL", "rounds"});
+  send({"EVAL", "for i = 1, redis.call('GET', 'rounds') or 0 do end redis.call('INCR', 'gold')", "0"});
+  ASSERT_EQ(first.read("GET gold"), "\"1\"");
+  if (read_without_mistake("GET gold") != "\"1\"") GTEST_SKIP() << "known fault: it is undone on the other data";
+}
+
 TEST_F(Story, ARefusalThatOnlyARetryWasToldOfStaysOneInAReplay) {
   send(load("shop", {"pay"}));
   make_mistake({"FUNCTION", "FLUSH"});

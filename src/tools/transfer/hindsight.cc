@@ -137,7 +137,12 @@ machine::Rerun Hindsight::rerun_of(machine::OperationId operation_id, keyspace::
 }
 
 void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) {
-  if (!rehearsal_ || operation_id < first_skipped_) return;
+  if (!rehearsal_) {
+    const bool is_undone = !outcome.duds.empty() && outcome.duds[0].step == machine::Dud::kWhole;
+    if (is_undone && ++undone_ == 1) first_undone_ = operation_id;
+    return;
+  }
+  if (operation_id < first_skipped_) return;
   if (is_known(operation_id)) {
     if (outcome.bounced) return fates_.add({attempt.version, Fate::kBounced});
     if (outcome.turned_down || outcome.blocked || outcome.repeated)
@@ -172,6 +177,12 @@ void Hindsight::doubt(machine::OperationId operation_id, View reason) {
 }
 
 Status Hindsight::verdict() const {
+  if (undone_ > 0) {
+    return failure(
+        "writes are missing that had run, since they pass the work limit on the data that the skip has kept: {}, from "
+        "{}.{}. Send them again, or use --before instead",
+        undone_, first_undone_.position, first_undone_.index);
+  }
   if (doubts_ == 0) return {};
   return failure(
       "if the nodes were given the same --skip, the result is exact. If they ran what was skipped, writes may be lost "

@@ -43,9 +43,9 @@ class Hindsight final : public machine::Precedent {
                    Visitor<void(const machine::ScriptCalls&)> visit) const override {
     visit(calls_);
   }
-  bool wants_duds(machine::OperationId operation_id) const override { return rehearsal_ && is_known(operation_id); }
+  bool wants_duds(machine::OperationId operation_id) const override { return is_known(operation_id); }
   void on_left_out(machine::OperationId operation_id, const Attempt& attempt, Fate fate) override {
-    if (wants_duds(operation_id)) fates_.add({attempt.version, fate});
+    if (rehearsal_ && is_known(operation_id)) fates_.add({attempt.version, fate});
   }
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
   bool is_known(machine::OperationId id) const { return first_skipped_ <= id && id < first_unsure_; }
@@ -61,6 +61,8 @@ class Hindsight final : public machine::Precedent {
   std::set<Attempt> vague_;  // named by fences
   std::set<feed::Incarnation> vague_origins_;
   std::optional<Rehearsal> rehearsal_;
+  uint64_t undone_ = 0;  // requests that had run, and pass the work limit on the other data
+  machine::OperationId first_undone_;
   uint64_t doubts_ = 0;
   Bytes first_doubt_;
 };
