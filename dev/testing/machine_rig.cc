@@ -141,6 +141,7 @@ Bytes MachineRig::digest() {
 void MachineRig::on_damage(const Status& cause) { DIE(cause.ToString()); }
 
 void MachineRig::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
+  answered_version = outcome.version;
   if (on_reply && !outcome.withheld) on_reply(ticket, reply);
 }
 

@@ -89,7 +89,8 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   Callback<void(Bytes payload)> on_proposal;
   Callback<void(uint64_t ticket, View reply)> on_reply;
   Callback<void(uint64_t ticket)> on_doubt;
-  Callback<void()> on_entry;  // has been applied
+  Callback<void()> on_entry;               // has been applied
+  keyspace::Version answered_version = 0;  // during `on_reply`, which comes later for a reply that was withheld
   uint64_t sweeps = 0;
   UnixMs swept_at = 0;
 

@@ -253,7 +253,7 @@ class ChainedScripts : public ::testing::TestWithParam<int> {
     };
     uint64_t answered = 0;
     sender->on_reply = [&](uint64_t /*ticket*/, View reply) {
-      replies[sender->machine->state().version + 1] = reply;
+      replies[sender->answered_version] = reply;
       ++answered;
     };
     sender->outbox.add(testing::Parsed({{"EVAL", Bytes(kFill), "0"}}).request, ++sent);
