@@ -11,4 +11,4 @@ A notice for failures alone was rejected. A transaction without one would then h
 
 **Tests.** `Story.AWatchOfAMissingKeyThatFailedFailsInAReplay` and `Story.AndOneThatHeldHolds`.
 
-**Cost.** Those transactions, and the replies behind them, take one more round of the log and some 30 bytes of it. If the log fails in between, the reply is `INDOUBT`. A node's `--skip` in a log from before behaviour 3 still decides watches anew.
+**Cost.** Those transactions, and the replies behind them, take one more round of the log and some 30 bytes of it. If the log fails in between, or stalls for 400 ms while over 1 MB of such replies waits, the reply is `INDOUBT`. A node's `--skip` in a log from before behaviour 3 still decides watches anew.

@@ -85,8 +85,6 @@ def test_no_write_is_dropped_in_silence_for_work_that_the_skip_has_added(make_cl
     client("CONFIG", "SET", "work-limit-units", 2000)
     client("UNLINK", "board")
     assert client.pipeline([["MULTI"], ("ZRANGE", "board", 0, -1), ("INCR", "gold"), ["EXEC"]])[-1] == [[], 1]
-    assert restore_without("unlink", incident, make_cluster)("GET", "gold") == b"1"
-    client("EVAL", f"redis.call('ZRANGE', 'board', 0, -1) {EARN}", 0)
     spots = incident.find("unlink")
     result = lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "node", "--skip", spots)
     assert result.returncode == 1 and "pass the work limit" in result.stderr

@@ -453,9 +453,6 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
   if (has_duds && rerun_->duds[0].step == Dud::kWhole) return reply.raw(rerun_->duds[0].resp2, rerun_->duds[0].resp3);
   const auto run_step = [&](uint32_t number) {
     const Step& step = request.steps[number];
-    // Nobody gets its reply, and on other data it could take the writes beside it past the work limit.
-    const bool only_reads = step.command->has(commands::kRead) && !step.command->has(commands::kWrite);
-    if (rerun_ != nullptr && rerun_->is_exact && only_reads && !request.once) return;
     context.must_lack = rerun_ != nullptr && std::ranges::binary_search(rerun_->refused_steps, number);
     ran_through_ &= has_duds || lists_duds_ ? run_weighed(request, number, scope, reply)
                                             : commands::run(*step.command, step.args, scope, reply);
