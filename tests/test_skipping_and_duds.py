@@ -83,8 +83,10 @@ def test_no_write_is_dropped_in_silence_for_work_that_the_skip_has_added(make_cl
     incident = incident_on(None, make_cluster, tmp_path)
     client = incident.cluster.client()
     client("CONFIG", "SET", "work-limit-units", 2000)
+    transaction = [["MULTI"], *[("ZRANGE", "board", 0, -1)] * 20, ("INCR", "gold"), ["EXEC"]]
+    assert "too much work" in str(client.pipeline(transaction)[-1])
     client("UNLINK", "board")
-    assert client.pipeline([["MULTI"], ("ZRANGE", "board", 0, -1), ("INCR", "gold"), ["EXEC"]])[-1] == [[], 1]
+    assert client.pipeline(transaction)[-1][-1] == 1
     spots = incident.find("unlink")
     result = lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "node", "--skip", spots)
     assert result.returncode == 1 and "pass the work limit" in result.stderr
