@@ -315,7 +315,11 @@ void Clients::on_deal(feed::Incarnation origin, const Deal& deal) {
   if (!is_new) return;
   stray_watches.on_new_deal();
   for (auto& [id, connection] : connections_) {
-    stray_watches.repeat(connection.session());
+    const Session& session = connection.session();
+    stray_watches.repeat(session);
+    // It sends a dead node's keys to any other, until it has a new map.
+    if (session.slot_use && SlotMap::moves_watches(session) && stray_watches.is_map_user(Library::kIoredis))
+      session.slot_use->excuse_recent_keys(loop.now());
     if (slot_map.is_misplaced_subscriber(connection.session(), pubsub.topics_of(id, TopicKind::kShardChannel)))
       connection.leave();
   }

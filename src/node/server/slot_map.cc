@@ -97,7 +97,7 @@ bool SlotMap::note_keys(Session& session, const commands::Command& command, resp
     commands::for_each_key(command, args, [&](size_t index) {
       if (use.routed_by) return;
       use.routed_by = slot_of(args[index]);
-      if (!deal_.hands.empty()) use.note(*use.routed_by, share, deal_number_);
+      if (!deal_.hands.empty()) use.note(*use.routed_by, share, deal_number_, session.last_active);
     });
   }
   return !session.chose_consistency && reads_strictly();

@@ -289,6 +289,17 @@ TEST_F(ClusterMode, AShardSubscriberOfIoredisIsClosedOnceOneOfItsChannelsIsAnoth
   EXPECT_FALSE(staying.closed || plain.closed);
 }
 
+TEST_F(ClusterMode, IoredisIsStillToldOfDealsAfterItHasSentADeadNodesKeysHere) {
+  fetch_map("ioredis");
+  Client& client = client_of("ioredis");
+  read_for(1s, client, own_keys_);
+  Client& other = client_of("go-redis");
+  read_for(1s, other, own_keys_);
+  front_.node(2).kill();
+  client("GET " + keys_in(11'000, 12'000, 1)[0]);
+  EXPECT_EQ(read_for(3s, client, own_keys_), 1);
+}
+
 TEST_F(ClusterMode, NodeRedisIsToldOnlyOfANodeThatStaysAwayAndThenOfItsReturn) {
   Client& client = client_of("node-redis");
   read_for(2s, client, own_keys_);

@@ -13,6 +13,7 @@ constexpr size_t kSlotsNeededOfHalf = 128;
 constexpr size_t kMostBuckets = kBuckets * 3 / 4;
 constexpr uint8_t kTimesToldMax = 8;
 constexpr uint8_t kRedirectsMax = 4;
+constexpr Duration kExcuseSpan = 5s;
 constexpr Duration kRedirectSpan = 5s;
 
 }  // namespace
@@ -23,7 +24,7 @@ size_t SlotUse::slots_needed(size_t buckets) {
   return static_cast<size_t>(std::ceil(kBitsOfEvidence / std::log2(double{kBuckets} / static_cast<double>(buckets))));
 }
 
-void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number) {
+void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number, Instant now) {
   const bool foreign = !share.ever[slot / kBucketSlots];
   sent_foreign_key_ = sent_foreign_key_ || foreign;
   sectors_[slot * sectors_.size() / kSlots] = true;
@@ -31,7 +32,7 @@ void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number) {
   if (!share.expected[slot / kBucketSlots]) {
     seen_.reset();
     seen_count_ = 0;
-    follows_map_ = false;
+    if (std::exchange(follows_map_, false)) left_map_at_ = now;
     sent_unexpected_key_ = true;
   } else if (!follows_map_ && !seen_[slot % seen_.size()]) {
     seen_[slot % seen_.size()] = true;
@@ -40,6 +41,8 @@ void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number) {
     deal_number_ = deal_number;  // its keys fit that one
   }
 }
+
+void SlotUse::excuse_recent_keys(Instant now) { follows_map_ = follows_map_ || now < left_map_at_ + kExcuseSpan; }
 
 bool SlotUse::may_have_old_map(uint64_t deal_number, bool astray, Instant now) const {
   if (!follows_map_) return false;

@@ -15,7 +15,9 @@ class SlotUse {
     Buckets ever;      // expected in any deal that it has seen
     size_t slots_needed = SIZE_MAX;
   };
-  void note(uint16_t slot, const Share& share, uint64_t deal_number);
+  void note(uint16_t slot, const Share& share, uint64_t deal_number, Instant now);
+  // At a new deal. If it has just ceased to follow the map, a node's death explains that.
+  void excuse_recent_keys(Instant now);
   // How many different slots in a row, all among that many buckets, are too many to be chance.
   static size_t slots_needed(size_t buckets);
 
@@ -44,6 +46,7 @@ class SlotUse {
   uint16_t seen_count_ = 0;
   bool follows_map_ = false;
   bool has_followed_map_ = false;
+  Instant left_map_at_ = Instant::min();
   std::bitset<16> sectors_;  // equal parts of all slots: those in which it has had a key
   bool sent_unexpected_key_ = false;
   bool sent_foreign_key_ = false;  // that no deal gave this node

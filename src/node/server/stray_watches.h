@@ -20,6 +20,7 @@ class StrayWatches {
   // Returns whether it has sent a note, which must have been through the log before the map is given.
   bool on_map_wanted(const Session& session);
   void on_map_user(const MapUser& note);
+  bool is_map_user(Library library) const { return map_fetched_at_.contains(library); }
   bool concern(const Session& session) const;  // it may be of such a library
 
   // This node's watches.
