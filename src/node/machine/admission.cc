@@ -108,7 +108,7 @@ void Admission::survey_the_crowded_out(Queue& queue) {
     if (!was_crowded_out(waiting.submission) || waiting.submission.surveyed) continue;
     CHECK(operation_.decode(waiting.operation));
     waiting.submission.surveyed = true;
-    waiting.survey = surveyor_.survey(operation_.request, false);
+    waiting.survey = surveyor_.survey(operation_.request, false, waiting.submission.seed);
   }
 }
 
@@ -159,7 +159,8 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
   own.surveyed = own.surveyed || outcome.strayed;
   if (state_.catalog.behaviour >= 3) {
     CHECK(operation_.decode(operation));
-    const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->plan;
+    const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->is_surveyed();
+    if (outcome.drawn_with) own.seed = outcome.drawn_with;
     own.roams = left_plan && !own.roams && !may_meet_cold_records();
     own.restless = (left_plan && !own.roams) || chaos_.sometimes("a write seems restless");
   }
@@ -199,7 +200,8 @@ void Admission::on_voided(Outbox::Submission& own, View operation) {
   Waiting waiting{std::exchange(own, {}), Bytes(operation)};
   if (waiting.submission.surveyed && !waiting.submission.restless) {
     CHECK(operation_.decode(operation));
-    waiting.survey = surveyor_.survey(operation_.request, queue.returned == 0 || names_many_keys(operation_.request));
+    waiting.survey = surveyor_.survey(operation_.request, queue.returned == 0 || names_many_keys(operation_.request),
+                                      waiting.submission.seed);
   }
   wait(queue, queue.returned++, std::move(waiting));
 }
@@ -270,6 +272,7 @@ void Admission::plan_first(Queue& queue) {
   if (queue.waiting.empty()) return;
   Waiting& first = queue.waiting.front();
   if (first.survey && first.survey->too_long) {  // it will bounce, and then be surveyed as the first of its connection
+    if (state_.catalog.behaviour >= 3 && first.survey->drawn_with) first.submission.seed = first.survey->drawn_with;
     first.survey.reset();
     first.submission.surveyed = false;
   }
@@ -417,7 +420,7 @@ void Admission::survey_restless() {
   first->submission.restless = false;
   first->still_at = state_.version;
   CHECK(operation_.decode(first->operation));
-  chosen_ = first->survey = surveyor_.survey(operation_.request, true);
+  chosen_ = first->survey = surveyor_.survey(operation_.request, true, first->submission.seed);
 }
 
 std::optional<Bytes> Admission::footprint_of_restless() {
@@ -473,8 +476,11 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
     operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
     const View filter = submission.roams ? cache::kFilterOfAll : found.filter;
     if (state_.catalog.behaviour >= 3) operation_.request.terms->plan->survey = {filter, found.version};
-    if (found.version >= still_at) operation_.request.terms->plan->time = found.time;  // else older than the request
+    if (found.version >= still_at) operation_.request.terms->plan->time = found.time;    // else older than the request
+    if (state_.catalog.behaviour >= 3 && found.has_drawn) submission.seed = found.seed;  // it may yet be void
     surveyor_.use_up(survey);
+  } else if (submission.seed) {
+    operation_.request.terms->plan = {.seed = *submission.seed};
   }
   listener_.outbox()->add(operation_.request, submission);
   plan_first(queue);

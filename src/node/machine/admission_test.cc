@@ -277,6 +277,23 @@ TEST_F(Admitted, KnownFaultAScriptThatChoosesManyColdKeysByADeadlineOfItsOwnNeve
   EXPECT_EQ(replies[sum], "300");
 }
 
+TEST_F(Admitted, KnownFaultAScriptThatIsToldTheTimeOfItsSurveyExpiresKeysByALaterOne) {
+  fill_and_go_cold("redis.call('SET', 'key', 1)");
+  testing::Parsed script({{"EVAL",
+                           "local time = redis.call('TIME') "
+                           "redis.call('PEXPIREAT', 'key', time[1] * 1000 + math.floor(time[2] / 1000) + 50) "
+                           "return redis.call('EXISTS', 'key')",
+                           "0"}});
+  script.request.terms = {.connection = 1, .scale = Terms::kOrdinaryScale, .until = 1};
+  script.request.terms->plan = {.survey = {cache::kFilterOfAll, rig.machine->state().version},
+                                .time = rig.machine->state().time};
+  log.now += 100;
+  rig.outbox.add(script.request, 1);
+  ASSERT_TRUE(world.run_until([&] { return replies.contains(1); }, 1s));
+  if (replies[1] == "0") GTEST_SKIP() << "known fault: the key is gone 50 ms before its deadline, as TIME tells it";
+  EXPECT_EQ(replies[1], "1");
+}
+
 TEST_F(Admitted, NoScriptReadsMoreTimeLeftThanWasSet) {
   fill_and_go_cold("redis.call('SET', 'old', 1, 'PX', 9000)");
   const keyspace::Version surveyed = rig.machine->state().version;
@@ -510,6 +527,48 @@ TEST_P(AdmittedCrowd, HoldsUpNobodyAndRunsEachWriteOnceInOrder) {
   EXPECT_EQ(hot.machine->fingerprint(), rig.machine->fingerprint());
   EXPECT_EQ(serialize(hot.machine->state().links), serialize(rig.machine->state().links));
   EXPECT_EQ(hot.machine->state().version, rig.machine->state().version);
+}
+
+// A win bounces, for its records or for its work.
+class AdmittedDraws : public Admitted, public ::testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Wins, AdmittedDraws,
+                         ::testing::Values("for i = 1, 50 do redis.call('INCR', i) end", "for i = 1, 2e7 do end"));
+
+TEST_P(AdmittedDraws, ComeUpAsOftenAsIfTheyWereCheap) {
+  fill_and_go_cold("for i = 1, 50 do redis.call('SET', i, 1) end");
+  const Bytes script = fmt::format("if math.random() >= 0.01 then return 0 end {} return 1", GetParam());
+  int wins = 0;
+  for (int draw = 0; draw < 2500; ++draw) {
+    const uint64_t ticket = send({{"EVAL", script, "0"}});
+    ASSERT_TRUE(world.run_until([&] { return replies.contains(ticket); }, 10s));
+    wins += replies[ticket] == "1" ? 1 : 0;
+  }
+  EXPECT_NEAR(wins, 25, 14);
+}
+
+// Whether it is sent in time to be void depends on how long its survey takes, and so on its draw.
+TEST_F(Admitted, ASurveyedWriteKeepsItsDrawWhenItIsVoid) {
+  fill_and_go_cold("for i = 1, 50 do redis.call('SET', i, 1) end");
+  Words draw = {"EVAL", "return math.random(10^9)", "5000"};  // so many keys that it is surveyed at once
+  draw.resize(5003, "key");
+  std::vector<std::optional<uint64_t>> seeds;
+  rig.on_proposal = [&, propose = std::move(rig.on_proposal)](Bytes payload) mutable {
+    Operation operation;
+    for (Decoder in(payload); !in.empty();) {
+      const View bytes = in.string();
+      if (!operation.decode(bytes) || bytes.size() < 5000) continue;
+      const auto& plan = operation.request.terms->plan;
+      seeds.push_back(plan ? std::optional(plan->seed) : std::nullopt);
+    }
+    propose(std::move(payload));
+  };
+  round_of_the_log = 100ms;
+  send({{"EVAL", "for i = 1, 50 do redis.call('INCR', i) end", "0"}}, kPipeline);
+  const uint64_t ticket = send({draw}, kPipeline);
+  ASSERT_TRUE(world.run_until([&] { return replies.contains(ticket); }, 10s));
+  ASSERT_GE(seeds.size(), 2);
+  EXPECT_TRUE(seeds.front());
+  EXPECT_EQ(seeds.front(), seeds.back());
 }
 
 TEST_F(Admitted, EqualScriptsThatShareASurveyDrawApart) {

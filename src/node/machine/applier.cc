@@ -610,7 +610,8 @@ void Applier::scout(keyspace::Version version) {
   if (operation_.kind == Kind::kSweep) {
     dry_run();
   } else if (runner_.load_keys(request, [&]() -> cache::Hold& { return hold_of(queued, version); }) &&
-             (!(request.terms && request.terms->plan) || hides_keys(request)) && depths_.spend(kind) && dry_run()) {
+             (!(request.terms && request.terms->is_surveyed()) || hides_keys(request)) && depths_.spend(kind) &&
+             dry_run()) {
     depths_.went_deep(kind);
   }
   running_id = {};

@@ -89,13 +89,14 @@ class Backend {
     std::unique_ptr<ReadHold> hold;
     bool takes_parts = false;
     Footing footing = Footing::kPin;
-    bool has_read_much = false;  // in some try at this request. The owner resets both for the next
+    bool has_read_much = false;    // in some try at this request. The owner resets these three for the next
+    std::optional<uint64_t> seed;  // every try draws alike, or the draws that need another would come up too seldom
 
     bool is_pinned() const { return hold && hold->is_pinned(); }
   };
   virtual Read read(const Request& request, resp::Reply& reply, Waiter& waiter, Outcome& outcome) = 0;
   // The same on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.
-  // Returns false unless the node serves and the read is hot and short.
+  // Returns false unless the node serves and the read is hot and short, and draws nothing.
   virtual bool read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/) {
     return false;
   }

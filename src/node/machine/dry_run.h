@@ -21,7 +21,8 @@ class DryRun {
     uint64_t units = 0;
     uint64_t disk_units = 0;
     uint64_t seed = 0;  // each run draws alike, or it would meet other records each time
-    size_t marks = 0;   // these three are for a cache::Tether
+    bool has_drawn = false;
+    size_t marks = 0;  // these three are for a cache::Tether
     Bytes filter;
     keyspace::Version version = 0;
     UnixMs time = 0;
@@ -53,6 +54,7 @@ class DryRun {
                 .units = runner.txn().units(),
                 .disk_units = runner.txn().disk_units(),
                 .seed = findings.seed,
+                .has_drawn = outcome.drawn_with.has_value(),
                 .marks = footprint.marks().size(),
                 .version = how.version - 1,
                 .time = how.now};

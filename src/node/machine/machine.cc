@@ -76,18 +76,21 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   if (waiter.is_pinned()) return collect(reply, waiter, outcome);
   auto* cold = static_cast<ColdRead*>(waiter.hold.get());
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
+  if (!waiter.seed) waiter.seed = rng_();
+  // The log draws anew for a read that passes its trial, so the draw of one that fails it must not stand either.
+  const uint64_t seed = request.trial ? ~*waiter.seed : *waiter.seed;
   const Runner::Run how{.now = state_.time,
                         .clock = request.timely ? state_.time : std::max(clock, state_.time),
                         .clock_doubt_ms = request.timely ? 0 : clock_doubt_ms_,
                         .version = state_.version,
-                        .seed = hold != nullptr ? cold->seed : rng_(),
+                        .seed = seed,
                         .hold = hold,
                         .traced = request.traced,
                         .patience = request.trial ? kPatienceOnTrial : kUnslicedWork};
   const bool is_long = (hold != nullptr && hold->waits() > kReadWaitsMax) || env_.chaos.sometimes("a read seems long");
-  const Runner::End end = is_long ? Runner::End::kGaveUp
-                                  : runner_.run(&request, how, reply, outcome,
-                                                [&]() -> cache::Hold& { return *cold_read(waiter, how.seed).hold; });
+  const Runner::End end =
+      is_long ? Runner::End::kGaveUp
+              : runner_.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter).hold; });
   reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
   if (end != Runner::End::kDone && !is_long && PinnedReads::is_much(runner_.txn())) waiter.has_read_much = true;
   if (end == Runner::End::kCold) {
@@ -134,7 +137,7 @@ Backend::Read Machine::collect(resp::Reply& reply, Backend::Waiter& waiter, Outc
 }
 
 Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
-  ColdRead& read = cold_read(waiter, rng_());
+  ColdRead& read = cold_read(waiter);
   read.parked = true;
   read.unlink();
   awaiting_sweep_.push_back(read);
@@ -144,12 +147,11 @@ Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
 bool Machine::read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply,
                          size_t thread) {
   std::unique_ptr<ClientThread>& own = client_threads_[thread];
-  if (!own) own = std::make_unique<ClientThread>(cache_, state_.catalog, env_.loop.entropy());
+  if (!own) own = std::make_unique<ClientThread>(cache_, state_.catalog);
   const Runner::Run how{.now = state_.time,
                         .clock = std::max(clock, state_.time),
                         .clock_doubt_ms = clock_doubt_ms,
                         .version = state_.version,
-                        .seed = own->rng(),
                         .patience = kPatienceAside};
   Outcome outcome;
   return own->runner.run(&request, how, reply, outcome, []() -> cache::Hold& { DIE("a client thread cannot wait"); }) ==
@@ -166,11 +168,10 @@ keyspace::KeyCounts Machine::key_counts() const {
   return counts;
 }
 
-Machine::ColdRead& Machine::cold_read(Backend::Waiter& waiter, uint64_t seed) {
+Machine::ColdRead& Machine::cold_read(Backend::Waiter& waiter) {
   if (!waiter.hold) waiter.hold = std::make_unique<ColdRead>();
   auto& read = static_cast<ColdRead&>(*waiter.hold);
   if (read.hold) return read;
-  read.seed = seed;
   read.wake = waiter.wake;
   read.owner = waiter.owner;
   read.hold.emplace(cache_, [&read] { read.wake(read.owner); });

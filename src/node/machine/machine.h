@@ -69,18 +69,15 @@ class Machine final : private Applier::Listener {
     bool waiting() const override { return parked || (hold && hold->waiting()); }
 
     std::optional<cache::Hold> hold;
-    uint64_t seed = 0;    // each run must draw alike, or it would meet other cold records each time
     bool parked = false;  // for a sweep, or its turn
     Backend::Wake wake = nullptr;
     void* owner = nullptr;
   };
 
   struct alignas(64) ClientThread {
-    ClientThread(cache::Cache& cache, keyspace::Catalog& catalog, uint64_t seed)
-        : runner(cache, catalog, cache::Txn::Kind::kShared), rng(seed) {}
+    ClientThread(cache::Cache& cache, keyspace::Catalog& catalog) : runner(cache, catalog, cache::Txn::Kind::kShared) {}
 
     Runner runner;
-    Rng rng;
   };
 
   using ColdReads = boost::intrusive::list<ColdRead, boost::intrusive::constant_time_size<false>>;
@@ -97,7 +94,7 @@ class Machine final : private Applier::Listener {
   void on_rest() override;
 
   Backend::Read collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome);
-  ColdRead& cold_read(Backend::Waiter& waiter, uint64_t seed);
+  ColdRead& cold_read(Backend::Waiter& waiter);
   Backend::Read await_sweep(Backend::Waiter& waiter);
   static void release(ColdReads& reads);
   bool could_keep_checkpoint() const;

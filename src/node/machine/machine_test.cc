@@ -32,6 +32,43 @@ TEST(Machine, AResentProposalIsAppliedOnceAlsoAcrossARestart) {
   EXPECT_EQ(rig.read("GET n"), R"("1")");
 }
 
+// The server runs a read again for many causes: it needs the time, writes overtake it, or its reply has no room.
+TEST(Machine, EveryTryAtAReadDrawsAlikeButItsTrialDoesNot) {
+  WrittenLog log;
+  Words add = split("SADD set");
+  for (int member = 0; member < 100; ++member) add.push_back(std::to_string(member));
+  log.write({add});
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.play(log);
+  testing::Parsed draw({split("SRANDMEMBER set -20")});
+  Backend::Waiter waiter;
+  const auto try_it = [&] {
+    Bytes out;
+    resp::Reply reply(out, resp::Protocol::kResp2);
+    Outcome outcome;
+    EXPECT_EQ(rig.machine->read(draw.request, 0, reply, waiter, outcome), Backend::Read::kDone);
+    return out;
+  };
+  const Bytes first = try_it();
+  EXPECT_EQ(try_it(), first);
+  draw.request.trial = true;
+  EXPECT_NE(try_it(), first);
+}
+
+TEST(Machine, AClientThreadKeepsNoDraw) {
+  WrittenLog log;
+  log.write({split("SADD set a b c")});
+  sim::World world(1);
+  MachineRig rig(world, {});
+  rig.play(log);
+  Bytes out;
+  resp::Reply reply(out, resp::Protocol::kResp2);
+  EXPECT_TRUE(rig.machine->read_aside(testing::Parsed({split("SCARD set")}).request, 0, 0, reply, 0));
+  EXPECT_FALSE(rig.machine->read_aside(testing::Parsed({split("SRANDMEMBER set")}).request, 0, 0, reply, 0));
+  EXPECT_EQ(out, ":3\r\n");
+}
+
 TEST(Machine, ARestartHasOnlyAFewSecondsOfWorkToDoAgain) {
   WrittenLog log;
   sim::World world(1);

@@ -22,6 +22,7 @@ class Outbox {
     bool restless = false;         // it has left its plan, so its next survey waits for a turn in which all hold still
     bool roams = false;            // it has left its plan where nothing is cold, so its next one allows any record
     std::optional<uint16_t> kind;  // if it may need links
+    std::optional<uint64_t> seed;  // once it has drawn: or only cheap draws would stand, and costly ones be made again
     uint32_t connection = 0;
     uint32_t expected_units = 0;  // if it was sent from a queue
     Instant expires;

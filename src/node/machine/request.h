@@ -87,6 +87,7 @@ struct Outcome {
   bool strayed = false;                  // it bounced for meeting too many records
   bool crowded_out = false;              // or for needing a link while the log held too many: see Links
   std::span<const cache::Mark> unnamed;  // what it met that may be links
+  std::optional<uint64_t> drawn_with;    // its seed, if it has drawn
   bool sweeps_on = false;                // it was a pass of a sweep, and another follows
   bool failed = false;                   // one of its commands replied with an error
   bool outgrew_room = false;             // it bounced for its reply

@@ -213,13 +213,16 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     if (how.reply_room > 0) hold_to_room(how.reply_room, outcome);
     if (trace_) outcome.trace = &*trace_;
     outcome.once = request->once;
+    if (context.rng() != Rng(how.seed)()) outcome.drawn_with = how.seed;
     outcome.duds = duds_;
     outcome.failed = !ran_through_;
     outcome.turned_down = outcome.refused_as_full || context.lacked;
   }
 
   const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
-  const bool gave_up = txn_.gave_up() || (txn_.cold() && txn_.kind() == cache::Txn::Kind::kShared);
+  // A client thread keeps no draw, since it could keep only those that are hot and small.
+  const bool gave_up =
+      txn_.gave_up() || ((txn_.cold() || outcome.drawn_with) && txn_.kind() == cache::Txn::Kind::kShared);
   if (!txn_.cold() && !gave_up && !too_early && !context.dry && !outcome.bounced) {
     txn_.commit();
     fingerprint_ = fingerprint;

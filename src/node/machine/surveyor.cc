@@ -14,13 +14,18 @@ constexpr Duration kKeptWhileOthersWait = 500ms;  // for its client to send the 
 
 }  // namespace
 
-Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long) {
+Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long, std::optional<uint64_t> seed) {
   Request bare = request;
   bare.terms.reset();
   Bytes operation = operation_of(bare);
-  const auto same = std::ranges::find(long_, operation, &Survey::operation_);
+  const auto same = std::ranges::find_if(long_, [&](const SurveyPtr& other) {
+    return other->operation_ == operation && (other.use_count() == 1 || (!seed && !other->has_own_seed_));
+  });
   alarm_->this_turn();
-  if (may_be_long && same != long_.end()) return *same;
+  if (may_be_long && same != long_.end()) {
+    (*same)->has_own_seed_ = seed.has_value();
+    return *same;
+  }
 
   ++begun_;
   auto survey = std::make_shared<Survey>();
@@ -30,6 +35,8 @@ Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long) {
     due_.push_back(weak);
     alarm_->this_turn();
   });
+  survey->has_own_seed_ = seed.has_value();
+  if (seed) survey->run_->findings.seed = *seed;
   due_.push_back(survey);
   return survey;
 }
@@ -54,6 +61,7 @@ void Surveyor::run_short(const SurveyPtr& survey) {
       ground_.env.chaos.sometimes("a survey seems long")) {
     survey->is_long_ = true;
     survey->too_long = !survey->may_be_long_;
+    if (const DryRun::Findings& found = survey->run_->findings; found.has_drawn) survey->drawn_with = found.seed;
     survey->too_long ? on_found_() : long_.push_back(survey);
   } else if (end != Runner::End::kCold) {
     finish(*survey);

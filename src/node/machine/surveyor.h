@@ -18,7 +18,8 @@ class Surveyor {
   class Survey {
    public:
     std::optional<DryRun::Findings> findings;
-    bool too_long = false;  // instead
+    bool too_long = false;               // instead
+    std::optional<uint64_t> drawn_with;  // by then
 
    private:
     friend class Surveyor;
@@ -35,6 +36,7 @@ class Surveyor {
     std::unique_ptr<Aside> aside_;
     bool may_be_long_ = false;
     bool is_long_ = false;
+    bool has_own_seed_ = false;
     Instant wanted_at_;
   };
   using SurveyPtr = std::shared_ptr<Survey>;
@@ -44,7 +46,8 @@ class Surveyor {
       : ground_(ground), on_found_(std::move(on_found)), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
 
   // A long one is worth its time only if the writes before it have run, since they may change its way.
-  SurveyPtr survey(const Request& request, bool may_be_long);
+  // One that must draw with `seed` is shared with no other, but may take over one that has been left.
+  SurveyPtr survey(const Request& request, bool may_be_long, std::optional<uint64_t> seed = std::nullopt);
   // The next such write needs a new one. Those that share this one keep its findings, but draw other numbers.
   void use_up(const SurveyPtr& survey) {
     long_.remove(survey);

@@ -28,6 +28,10 @@ struct Terms {
   };
   std::optional<Plan> plan;
 
+  // A plan may also be there only for its seed.
+  bool is_surveyed() const {
+    return plan && (plan->records > 0 || !plan->footprint.empty() || !plan->survey.filter.empty());
+  }
   bool heavy() const { return scale > kOrdinaryScale; }
 };
 

@@ -224,6 +224,7 @@ void Connection::finish_request() {
   times_overtaken_ = 0;
   waiter_.footing = machine::Backend::Footing::kPin;
   waiter_.has_read_much = false;
+  waiter_.seed.reset();
   draft_.reset();
   preview_.on_request_done();
   waiter_.hold.reset();

@@ -300,6 +300,11 @@ bool Database::changed_since(View key, Version version, UnixMs time) {
   const Catalog& catalog = context_->catalog;
   if (header.version > version) return true;
   if (object.emptied_) header.deadline = FieldDeadlines(*this, object).end_of_hash();
+  if (object && catalog.behaviour >= 3 && has_field_deadlines(header.type, object.body()) &&
+      first_field_deadline(object.body()) < context_->now) {
+    const FieldDeadlines fields(*this, object);
+    if (fields.count_before(context_->now) > fields.count_before(time)) return true;
+  }
   if (object) return catalog.upheavals[index_].swap > version;
   if (header.deadline != kNoDeadline && !header.expired(time)) return true;
   context_->met_removals = true;

@@ -302,6 +302,18 @@ TEST_P(Keyspace, WatchCountsTheEndOfAHashOnlyIfAFieldWasAlive) {
   EXPECT_FALSE(changed(after));
 }
 
+TEST_P(Keyspace, WatchSeesAFieldExpireBeforeItIsSwept) {
+  redis.catalog.behaviour = 3;
+  redis("HSET k lasting 1");
+  redis("HSETEX k PX 10 FIELDS 1 brief 1");
+  const Watch alive = watch("k");
+  redis.now += 10;
+  EXPECT_FALSE(changed(alive));
+  redis.now += 1;
+  EXPECT_TRUE(changed(alive));
+  EXPECT_FALSE(changed(watch("k")));
+}
+
 TEST_P(Keyspace, WatchSeesTheFlushOfALargeDatabase) {
   set_many(1000, 100'000);
   const Watch watched = watch("k1");
