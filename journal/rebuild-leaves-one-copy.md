@@ -11,9 +11,10 @@ The writes that it had acknowledged since are in the log, and nothing can apply 
 A restored cluster begins in the same way, and is treated alike. Nothing counts as trimmable meanwhile, which is how a later leader knows that the wait is over.
 
 The first form began the 2 s only if it saw a moment without members. On the real system two nodes had joined before that, one copy of two was half, and the case still failed.
+A tester (a model) then lost a write with nodes that were 6 s late. So the replica that takes the order logs the nodes in touch as the [crew](absent-majority-goes-in-steps.md), and half of those must have the data too.
 
-**Not taken.** Withholding barriers, as for a newcomer's first checkpoint: the others need one to begin their fetch. Waiting for all who were in touch: the order would have to name them, which earlier replicas cannot read, and one that then died would stop the cluster.
+**Not taken.** Withholding barriers, as for a newcomer's first checkpoint: the others need one to begin their fetch.
 
-**Test.** `RebuildOfThree.NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsWith` and `NoneIsBeforeTheOthersHaveHadTimeToJoin`.
+**Test.** `RebuildOfThree.NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsWith`, `NoneIsBeforeTheOthersHaveHadTimeToJoin` and `NorWhileMostThatWereInTouchAreAwayUntilOneIsRemoved`.
 
-**Cost.** Service after such a rebuild, or a restore, begins 2 s later, or once half of the nodes have copied.
+**Cost.** Service after such a rebuild, or a restore, begins 2 s later, or once half of the nodes have copied. If most that were in touch never return, it takes `remove-node`.

@@ -154,7 +154,8 @@ void MemberManager::watch_base() {
     ++running;
     copies += vitals != nullptr && vitals->report.checkpointed >= core_.log().base().stamp.position ? 1 : 0;
   }
-  base_is_exposed_ = now() < all_join_by_ || copies == 0 || 2 * copies < running;
+  base_is_exposed_ =
+      now() < all_join_by_ || copies == 0 || 2 * copies < std::max(running, core_.log().latest().crew.size());
 }
 
 void MemberManager::watch_space() {

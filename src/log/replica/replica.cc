@@ -161,6 +161,9 @@ class LogReplica final : public Replica {
       if (request.base && caller.waiter && caller.waiter->cluster == request.cluster)
         request.base->time = std::max(request.base->time, caller.time);
     }
+    for (const Waiter& node : standing(true).waiters) {
+      if (request.base && node.cluster == request.cluster) request.base->membership.set_in_crew(node.address, true);
+    }
     if (!driver_) RETURN_IF_ERROR(form({request.cluster}));
     return driver_->restart(request);
   }

@@ -634,6 +634,25 @@ TEST_F(TwoNodes, OneWithACheckpointFromBeforeATieDoesNotServeBeforeTheChoice) {
   EXPECT_FALSE(world.run_until([&] { return cluster.node(0).node()->state() == feed::NodeState::kServing; }, 15s));
 }
 
+TEST_F(TwoNodes, OneThatAwaitsTheChosenCopyStillDoesAfterARestartAtAnyMoment) {
+  expect_that_an_operator_settles_the_tie(1, 1);
+  cluster.node(1).crash(false);
+  sim::Member& member = cluster.node(0);
+  member.lose_disk(false);
+  world.chaos().force("slice ends", 1);
+  for (Position step = 1; step < 100; step += 3) {
+    member.start();
+    world.run_until([&] { return member.node()->applied() >= step; }, 1s);
+    member.stop();
+    world.run_for(1s);
+  }
+  member.start();
+  EXPECT_FALSE(world.run_until([&] { return member.node()->state() == feed::NodeState::kServing; }, 15s));
+  for (sim::Member& each : cluster.nodes()) each.start();
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "gold"), "old");
+}
+
 TEST_F(TwoNodes, OneThatDoubtsItsCopyDoesNotGoByTheLogPastATie) {
   expect_that_an_operator_settles_the_tie(1, 1);
   ASSERT_TRUE(Identity{.health = Identity::Health::kDoubted}.write(cluster.node(0).machine.disk(), "data").ok());

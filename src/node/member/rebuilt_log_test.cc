@@ -109,6 +109,22 @@ TEST_F(RebuildOfThree, NoneIsBeforeTheOthersHaveHadTimeToJoin) {
   EXPECT_EQ(increment(), "");
 }
 
+TEST_F(RebuildOfThree, NorWhileMostThatWereInTouchAreAwayUntilOneIsRemoved) {
+  for (const size_t late : {1, 2}) cluster_.node(late).crash(false);
+  ASSERT_EQ(increment(), "");
+  for (const size_t late : {1, 2}) world_.after(1s, [this, late] { cluster_.node(late).start(); });
+  ASSERT_TRUE(rebuild(cluster_).ok());
+  for (const size_t late : {1, 2}) cluster_.node(late).crash(false);
+  for (const Duration end = world_.now() + 20s; world_.now() < end; world_.run_for(200ms)) ASSERT_NE(increment(), "");
+
+  std::optional<Status> removed;
+  cluster_.admin().command(
+      log::RemoveNode{"node2:7000", true}, [](View) {}, [&](const Status& status) { removed = status; });
+  ASSERT_TRUE(world_.run_until([&] { return removed == Status(); }, 10s));
+  world_.run_for(2s);
+  EXPECT_EQ(increment(), "");
+}
+
 TEST_F(RebuildOfThree, TheOperatorIsToldOfNodesThatHadCrashed) {
   ASSERT_EQ(increment(), "");
   cluster_.node(0).crash(false);
