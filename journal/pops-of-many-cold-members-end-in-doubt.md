@@ -29,5 +29,8 @@ Found by: a tester of data (a model), on the real system. `SPOP` proved to do th
 
 **Tests.** `AdmittedPops.*`, `ColdSortedSet.*`, `SlowDisk.*`, and `test_batches_popped_off_a_cold_sorted_set_are_not_left_in_doubt`, which had been expected to fail.
 
-**Cost.** Large pops count as costly on hot data too, so a deep pipeline of them is sent about 4,000 members in each round of the log. Up to 4,096 members' pages may be read in vain. On a disk that is slow because it queues,
+**Cost.** Large pops count as costly on hot data too, so a deep pipeline of them is sent about 4,000 members in each round of the log.
+A tester of the fix (a model) showed what follows: of 3,000 pipelined `ZPOPMIN k 100` on hot data, about 1,400 now get `NOTRUN` on a busy machine, where none did (`test_a_long_pipeline_of_large_pops_runs_whole_on_hot_data`, expected to fail).
+The charge must be the same on every node, so it cannot go by what is cold, and small data is cold too after a restart. The fix stays, since a pop in doubt loses its elements and a refused one does not.
+Up to 4,096 members' pages may be read in vain. On a disk that is slow because it queues,
 other reads may take twice as long beside a large write. `SPOP` is bounded but not read ahead, so more of its pipeline is refused.

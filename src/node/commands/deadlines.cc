@@ -26,7 +26,7 @@ void time_to_live(Call& call) {
   const Object object = call.db.find(call.args[1]);
   if (!object) return call.reply.integer(-2);
   if (object.deadline() == kNoDeadline) return call.reply.integer(-1);
-  call.reply.integer(kUnit.express(object.deadline(), call.context().clock_for(object.deadline())));
+  call.reply.integer(kUnit.express(object.deadline(), call.context().clock));
 }
 
 void persist_command(Call& call) {
@@ -89,7 +89,7 @@ UnixMs to_deadline(const Call& call, View argument, TimeUnit unit, int64_t least
       __builtin_add_overflow(deadline, unit.relative ? call.context().now : 0, &deadline)) {
     refuse(fmt::format("ERR invalid expire time in '{}' command", absl::AsciiStrToLower(to_absl(call.args[0]))));
   }
-  return unit.relative ? call.context().from_now(deadline - call.context().now) : deadline;
+  return deadline;
 }
 
 void expire_at(Call& call, Object& object, View key, UnixMs deadline) {

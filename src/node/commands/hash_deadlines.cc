@@ -94,7 +94,7 @@ void httl(Call& call) {
     const UnixMs deadline = hash.deadline_of(field);
     call.reply.integer(!hash.get(field)          ? kNoField
                        : deadline == kNoDeadline ? kHasNoDeadline
-                                                 : kUnit.express(deadline, call.context().clock_for(deadline)));
+                                                 : kUnit.express(deadline, call.context().clock));
   }
 }
 

@@ -239,8 +239,8 @@ void xclaim(Call& call) {
     } else if (options.take("justid")) {
       claim.ids_only = true;
     } else if (options.take("idle", 1)) {
-      claim.delivered = call.context().from_now(
-          -std::max<int64_t>(to_integer(options.next(), "ERR Invalid IDLE option argument for XCLAIM"), 0));
+      claim.delivered =
+          now - std::max<int64_t>(to_integer(options.next(), "ERR Invalid IDLE option argument for XCLAIM"), 0);
     } else if (options.take("time", 1)) {
       claim.delivered = to_integer(options.next(), "ERR Invalid TIME option argument for XCLAIM");
     } else if (options.take("retrycount", 1)) {

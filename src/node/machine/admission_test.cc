@@ -241,37 +241,9 @@ TEST_F(Admitted, WhereNothingIsColdAScriptMayTakeAnyWay) {
   EXPECT_EQ(replies[sum], "300");
 }
 
-// Each gives a number that differs with every millisecond.
-class AdmittedByTime : public Admitted, public ::testing::WithParamInterface<const char*> {};
-INSTANTIATE_TEST_SUITE_P(
-    Left, AdmittedByTime,
-    ::testing::Values("redis.call('PTTL', 1)", "redis.call('INCR', 1) + redis.call('PTTL', 1)",
-                      "redis.call('PEXPIRE', 2, 9e5) + redis.call('PTTL', 2) + redis.call('PTTL', 1)",
-                      "redis.call('HPTTL', 'hash', 'FIELDS', 1, 'field')[1]",
-                      "redis.call('XPENDING', 'stream', 'group', '-', '+', 1)[1][3]"));
-
-Bytes sum_by(View seed) {
-  return fmt::format(
-      "math.randomseed({}) local sum = 0 for i = 1, 300 do sum = sum + redis.call('GET', 2 + math.random(14998)) end "
-      "return sum",
-      seed);
-}
-
-TEST_P(AdmittedByTime, AScriptThatSoChoosesManyColdKeysGetsThrough) {
-  fill_and_go_cold(Bytes(kKeysAndADeadline) + R"(
-    redis.call('HSETEX', 'hash', 'EX', 1000, 'FIELDS', 1, 'field', 1)
-    redis.call('XGROUP', 'CREATE', 'stream', 'group', 0, 'MKSTREAM')
-    redis.call('XADD', 'stream', '*', 'job', 1)
-    redis.call('XREADGROUP', 'GROUP', 'group', 'worker', 'STREAMS', 'stream', '>'))");
-  const uint64_t sum = send({{"EVAL", sum_by(GetParam()), "0"}});
-  ASSERT_TRUE(world.run_until([&] { return replies.contains(sum); }, 1500ms));
-  EXPECT_EQ(replies[sum], "300");
-}
-
-TEST_F(Admitted, KnownFaultAScriptThatChoosesManyColdKeysByADeadlineOfItsOwnNeverRuns) {
+TEST_F(Admitted, KnownFaultAScriptThatChoosesManyColdKeysByATimeToLiveNeverRuns) {
   fill_and_go_cold(kKeysAndADeadline);
-  const uint64_t sum =
-      send({{"EVAL", sum_by("redis.call('PEXPIRE', 2, 9e5) + redis.call('PEXPIRETIME', 2) % 1e6"), "0"}});
+  const uint64_t sum = send({{"EVAL", Bytes(kSumByTimeLeft), "0"}});
   if (!world.run_until([&] { return replies.contains(sum); }, 1500ms))
     GTEST_SKIP() << "known fault: no survey can foresee its keys";
   EXPECT_EQ(replies[sum], "300");
@@ -294,22 +266,24 @@ TEST_F(Admitted, KnownFaultAScriptThatIsToldTheTimeOfItsSurveyExpiresKeysByALate
   EXPECT_EQ(replies[1], "1");
 }
 
-TEST_F(Admitted, NoScriptReadsMoreTimeLeftThanWasSet) {
+TEST_F(Admitted, ASurveyedScriptThatSetsTheTimeLeftKeepsTheDeadline) {
   fill_and_go_cold("redis.call('SET', 'old', 1, 'PX', 9000)");
   const keyspace::Version surveyed = rig.machine->state().version;
   const UnixMs surveyed_at = rig.machine->state().time;
-  const Bytes left_then = rig.read("PTTL old");
+  const Bytes deadline = rig.read("PEXPIRETIME old");
   log.now += 300;
   rig.outbox.add(testing::Parsed({testing::split("SET newer 1 PX 5000")}).request, 1);
-  testing::Parsed script({{"EVAL",
-                           "redis.call('SET', 'own', 1, 'PX', 7000) "
-                           "return {redis.call('PTTL', 'old'), redis.call('PTTL', 'own'), redis.call('PTTL', 'newer')}",
-                           "0"}});
+  testing::Parsed script(
+      {{"EVAL",
+        "redis.call('SET', 'old', 2, 'PX', redis.call('PTTL', 'old')) "
+        "redis.call('SET', 'own', 1, 'PX', 7000) "
+        "return {redis.call('PEXPIRETIME', 'old'), redis.call('PTTL', 'own'), redis.call('PTTL', 'newer')}",
+        "0"}});
   script.request.terms = {.connection = 1, .scale = Terms::kOrdinaryScale, .until = 1};
   script.request.terms->plan = {.survey = {cache::kFilterOfAll, surveyed}, .time = surveyed_at};
   rig.outbox.add(script.request, 2);
   ASSERT_TRUE(world.run_until([&] { return replies.contains(2); }, 1s));
-  EXPECT_EQ(replies[2], fmt::format("[{}, 7000, 5000]", left_then));
+  EXPECT_EQ(replies[2], fmt::format("[{}, 7000, 5000]", deadline));
 }
 
 // Each write is within its tether, and the next can begin only where it has stopped.

@@ -49,10 +49,10 @@ cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   return {std::min(limit.units, kLoggedLimit.units), std::min(limit.bytes, kLoggedLimit.bytes)};
 }
 
-// Or a script that chooses its keys by the time, a time to live or a new stream id could never follow its plan.
+// Or a script that chooses its keys by the time, or by a new stream id, could never follow its plan.
 void keep_time_of_survey(const Terms& terms, keyspace::Context& context) {
   if (!terms.plan || context.now - terms.plan->time > kSurveyAgeMsMax) return;
-  context.survey = {.time = terms.plan->time, .version = terms.plan->survey.at};
+  context.surveyed_at = terms.plan->time;
   keyspace::ToldTime& told = context.catalog.since3.told_time;
   keyspace::assign(context.txn, told, {context.version, std::max(terms.plan->time * 1000, told.microseconds + 1)});
 }

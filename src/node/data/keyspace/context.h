@@ -1,8 +1,6 @@
 // All that one operation (a command, a transaction or a script) may see and touch.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "common/base/random.h"
 #include "node/data/keyspace/catalog.h"
 #include "node/data/keyspace/events.h"
@@ -30,14 +28,6 @@ struct Stretch {
   size_t keys_left = 0;
 };
 
-// A script that must take the way of its survey is told the time of that, which lies within its request.
-struct Survey {
-  UnixMs time = 0;
-  Version version = 0;
-  bool met_newer_key = false;             // whose deadline may have been counted from a later time
-  absl::flat_hash_set<UnixMs> own_times;  // that the script has itself counted from `Context::now`
-};
-
 struct Context {
   cache::Txn& txn;
   Catalog& catalog;
@@ -46,7 +36,8 @@ struct Context {
   UnixMs clock = 0;
   int64_t clock_doubt_ms = 0;  // how far the true log time may be ahead of `clock`
   Version version = 0;         // of this operation; in a local read, of the last one applied
-  std::optional<Survey> survey;
+  // Of a script that must take the way of its survey: new stream ids go by that time, which lies within its request.
+  std::optional<UnixMs> surveyed_at;
   Rng rng{0};
   bool writable = false;  // a local read changes nothing, not even an expired key
   bool dry = false;       // it will be undone
@@ -76,14 +67,6 @@ struct Context {
   KeyCounts counts;
 
   UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached
-  UnixMs from_now(int64_t ms) {
-    if (survey) survey->own_times.insert(now + ms);
-    return now + ms;
-  }
-  // From which to tell how far off a stored time is.
-  UnixMs clock_for(UnixMs time) const {
-    return survey && !survey->met_newer_key && !survey->own_times.contains(time) ? survey->time : clock;
-  }
   bool exceeds(Space space, Share share) const {
     return must_lack || (!has_room && catalog.exceeds(txn, space, share));
   }

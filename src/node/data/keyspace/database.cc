@@ -22,10 +22,9 @@ void free_pages(const Database& db, Type type, View body) {
   type == Type::kString ? erase_pieces(db, body) : leave_garbage(db, type, body);
 }
 
-void note_if_new(Context& context, store::Space space, View key, const Header& header) {
-  if (header.version >= context.version) return;
-  if (cache::Tether* tether = context.txn.tether()) tether->excuse_if_new(space, key, header.version);
-  if (context.survey && header.version > context.survey->version) context.survey->met_newer_key = true;
+void excuse_if_new(const Context& context, store::Space space, View key, const Header& header) {
+  if (cache::Tether* tether = context.txn.tether(); tether != nullptr && header.version < context.version)
+    tether->excuse_if_new(space, key, header.version);
 }
 
 }  // namespace
@@ -66,7 +65,7 @@ void Object::set_paged(bool paged) {
 Object Database::find(View key) {
   Object object = open(key);
   const Header header = object.header();
-  note_if_new(*context_, contents().keys, key, header);
+  excuse_if_new(*context_, contents().keys, key, header);
   note_doubt(header);
   if (may_be_emptied(header) && is_emptied(object)) {
     context_->writable ? remove_emptied(object) : void(object.emptied_ = true);
@@ -111,7 +110,7 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   if (key.size() > kKeyBytesMax) refuse("ERR key is longer than the limit of 65536 bytes");
   Object object = open(key);
   Header header = object.header();
-  note_if_new(*context_, contents().keys, key, header);
+  excuse_if_new(*context_, contents().keys, key, header);
   if (header.expired(context_->now)) note_expiry(key);
   if ((context_->catalog.settings.notified_events & kNewKey) != 0 && !object) notify(kNewKey, "new", key);
   if (header.paged) free_pages(*this, header.type, object.body());
