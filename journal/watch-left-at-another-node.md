@@ -35,4 +35,10 @@ The first version also announced only a `WATCH`'s first key, and let a second st
 **Cost.** For those libraries, once a map is in use: two small log entries for each watched transaction, a round of the log for `WATCH`, and a barrier before other writing transactions. A transaction that never watched can be discarded once.
 A forgotten watch delays a node's stop by about 3 s. Up to 2 MB of memory.
 
+**The third version lost redis-py's updates again** (found by the same model): 3 to 9 a run when a node was killed and restarted. The library sends `EXEC` again to the new process, which had not seen it ask for the map. A watch that others report for a node that has gone now counts by itself.
+One more loss in four runs came of a watch that was withdrawn as its `EXEC` was logged, by a node that died before answering. It is now withdrawn with the reply.
+
+**Plain ioredis beside one in cluster mode** gets the error with no end, 74 times in 1,270 contended transactions (`KnownFaultPlainIoredisIsTakenForOneInClusterModeThatHasLongGone`). A client that was idle when a node died sends that node's keys at random for as long as it lives,
+asks for no map, and need hold no connection meanwhile. So any end to the suspicion, by time, by keys or by connections, brings its lost updates back. Suspecting only from the first death on would leave the second before that is noticed.
+
 **What is left.** Watches older than 60 s (`KnownFaultAWatchAtAnotherNodeIsLostAfterAMinute`) or than 8,192 others, and a node that restarts from a checkpoint later than the note and gets the `EXEC` before the next deal.

@@ -250,6 +250,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool watch_forbids_resend() const;
   bool has_abandoned_watch();
   bool awaits_start();
+  void withdraw_ended_watches();
   bool holds_watched_exec();  // among those in flight
   void end_overdue(Instant now);
   void fail_first(View error);

@@ -204,6 +204,7 @@ TEST_F(ClusterMode, OrAtANodeThatHasDied) {
   Client& old = client_of("ioredis", 2);
   EXPECT_EQ(old(fmt::format("WATCH {}; {}", keys[0], set_in_multi(keys[0]))), fmt::format("OK; {}", kRan));
   EXPECT_EQ(old("WATCH " + keys[1]), "OK");
+  EXPECT_EQ(client_of("redis-py", 2)("WATCH " + keys[1]), "OK");
   front_.node(2).kill();
   front_.world.run_for(2s);
   fetch_map("ioredis");
@@ -211,6 +212,8 @@ TEST_F(ClusterMode, OrAtANodeThatHasDied) {
   EXPECT_EQ(client(set_in_multi(keys[0])), kRan) << "that watch is over";
   EXPECT_EQ(client(set_in_multi(keys[2])), kRan);
   EXPECT_EQ(client_of("go-redis")(set_in_multi(keys[1])), kRan);
+  fetch_map("redis-py");
+  EXPECT_THAT(client_of("redis-py")(set_in_multi(keys[1])), StartsWith("OK; QUEUED; -EXECABORT"));
   EXPECT_THAT(client(set_in_multi(keys[1])), StartsWith("OK; QUEUED; -EXECABORT"));
   EXPECT_EQ(client(set_in_multi(keys[1])), kRan) << "it may never have watched";
 }
@@ -237,6 +240,51 @@ TEST_F(ClusterMode, OrAtAnyNodeThatIoredisHasPickedAndAgainForEachWatch) {
     EXPECT_EQ(elsewhere("WATCH " + key), "OK");
     EXPECT_EQ(client(fmt::format("WATCH other {}; {}", key, set_in_multi(key))), fmt::format("OK; {}", kRan));
   }
+}
+
+TEST_F(ClusterMode, OrAtANodeToWhichItWasSentAgainAfterARefusal) {
+  const Bytes& key = own_keys_[0];
+  Client& elsewhere = client_of("ioredis", 1);
+  EXPECT_EQ(elsewhere("WATCH " + key), "OK");
+  EXPECT_EQ(client_of("ioredis")(set_in_multi(key)), kRan) << "these are two plain clients";
+  EXPECT_EQ(elsewhere(set_in_multi(key)), "OK; QUEUED; nil");
+  fetch_map("ioredis");
+  front_.world.run_for(11s);
+  EXPECT_THAT(refuse(client_of("ioredis")), StartsWith("-LOADING"));
+  EXPECT_EQ(elsewhere("WATCH " + key), "OK");
+  EXPECT_THAT(client_of("ioredis")(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+}
+
+TEST_F(ClusterMode, AWatchIsWithdrawnOnlyOnceItsTransactionIsAnswered) {
+  Client& client = client_of("ioredis");
+  ASSERT_EQ(client("WATCH " + own_keys_[0]), "OK");
+  front_.stall_log();
+  const uint64_t submitted = front_.node(0).submitted;
+  client.send(set_in_multi(own_keys_[0]));
+  front_.world.run_for(10ms);
+  EXPECT_EQ(front_.node(0).submitted, submitted + 1);
+  front_.stall_log(false);
+  EXPECT_EQ(client.receive(3), kRan);
+  EXPECT_EQ(front_.node(0).submitted, submitted + 2);
+}
+
+// This node has seen no request for the map, as after its restart.
+TEST_F(ClusterMode, OrAtANodeThatIsNoMemberAnyMoreAsAnotherReports) {
+  const Bytes& key = own_keys_[0];
+  const Bytes note = serialize(Note(Watching{99, 1, Library::kRedisPy, {slot_of(key)}}));
+  front_.node(1).submit({.note = note}, 0);
+  front_.world.run_for(10ms);
+  EXPECT_THAT(client_of("redis-py")(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+}
+
+TEST_F(ClusterMode, KnownFaultPlainIoredisIsTakenForOneInClusterModeThatHasLongGone) {
+  const Bytes& key = own_keys_[0];
+  fetch_map("ioredis");
+  front_.world.run_for(100s);
+  ASSERT_EQ(client_of("ioredis", 1)("WATCH " + key), "OK");
+  const Bytes outcome = client_of("ioredis")(set_in_multi(key));
+  if (outcome.starts_with("OK; QUEUED; -EXECABORT")) GTEST_SKIP() << "known fault: it never watched";
+  EXPECT_EQ(outcome, kRan);
 }
 
 TEST_F(ClusterMode, OrIfRedisPyHasFetchedAMapSince) {
@@ -287,6 +335,17 @@ TEST_F(ClusterMode, AShardSubscriberOfIoredisIsClosedOnceOneOfItsChannelsIsAnoth
   front_.world.run_for(100ms);
   EXPECT_TRUE(moved.closed && late.closed);
   EXPECT_FALSE(staying.closed || plain.closed);
+}
+
+TEST_F(ClusterMode, KnownFaultNodeRedisHearsAMovedShardChannelAfterUnsubscribingAtItsNewNode) {
+  const Bytes channel = keys_in(11'000, 12'000, 1)[0];
+  Client& old = client_of("node-redis");
+  ASSERT_THAT(old("SSUBSCRIBE " + channel), HasSubstr("ssubscribe"));
+  client_of("node-redis", 2)("SUNSUBSCRIBE " + channel);
+  asker_(fmt::format("SPUBLISH {} news", channel));
+  const Bytes heard = old.receive(1, 100ms);
+  if (heard.find("news") != Bytes::npos) GTEST_SKIP() << "known fault: the old node goes on delivering";
+  EXPECT_THAT(heard, Not(HasSubstr("smessage")));
 }
 
 TEST_F(ClusterMode, IoredisIsStillToldOfDealsAfterItHasSentADeadNodesKeysHere) {
@@ -458,8 +517,19 @@ TEST(RestartedNodes, DoNotSayLoadingToRedisPyBeforeTheyKnowWhetherAMapIsInUse) {
   front.node(0).served = true;
   EXPECT_EQ(patient.receive(2), "OK; 2");
   front.node(0).condition = feed::NodeState::kCatchingUp;
+  EXPECT_THAT(ask("INCR b"), StartsWith("-LOADING"));
   front.data.catalog.settings.default_consistency = keyspace::Settings::Consistency::kStrict;
   EXPECT_THAT(ask("INCR b"), StartsWith("-TRYAGAIN"));
+}
+
+// Its copy is from before the first request for the map, so it looks like that of a cluster without one.
+TEST(RestartedNodes, KnownFaultSayLoadingToRedisPyWhileTheyReplayFromAnOldCopy) {
+  testing::Front front(3);
+  front.node(0).condition = feed::NodeState::kCatchingUp;
+  front.node(0).served = false;
+  const Bytes reply = front.connect(0)("CLIENT SETINFO LIB-NAME redis-py; INCR b");
+  if (reply.starts_with("OK; -LOADING")) GTEST_SKIP() << "known fault: in cluster mode it sends its pipeline again";
+  EXPECT_THAT(reply, StartsWith("OK; -TRYAGAIN"));
 }
 
 // It would send its whole pipeline again, to the nodes that have run their parts too.

@@ -77,24 +77,29 @@ void StrayWatches::on_new_deal() {
   for (const Deal::Hand& hand : map_.deal().hands) members.insert(hand.node);
   for (const Watch& watch : watches_) {
     const auto [node, client] = watch.watcher;
-    if (!members.contains(node)) announcer_.post(Watching{node, client, watch.library, {watch.slot}});
+    if (!members.contains(node) && is_map_user(watch.library))
+      announcer_.post(Watching{node, client, watch.library, {watch.slot}});
   }
 }
 
 void StrayWatches::on_note(feed::Incarnation origin, const Watching& note) {
   if (note.node == backend_.incarnation()) return;
   const Watcher watcher{note.node, note.client};
+  const bool is_relayed = origin != note.node;
   if (note.slots.empty()) {
     for (auto at = by_watcher_.lower_bound({watcher, 0}); at != by_watcher_.end() && at->first.first == watcher;)
       forget((at++)->second);
   }
   for (const uint16_t slot : note.slots) {
     if (const auto known = by_watcher_.find({watcher, slot}); known != by_watcher_.end()) {
-      if (origin != note.node) continue;
+      if (is_relayed) {
+        known->second->is_relayed = true;
+        continue;
+      }
       forget(known->second);  // this may be for another transaction, and so counts anew
     }
     by_watcher_[{watcher, slot}] = by_slot_[{slot, watcher}] =
-        watches_.insert(watches_.end(), {watcher, slot, note.library, loop_.now()});
+        watches_.insert(watches_.end(), {watcher, slot, note.library, is_relayed, loop_.now()});
   }
   forget_old();
 }
@@ -114,8 +119,9 @@ bool StrayWatches::may_lack_watch(const Session& session, std::span<const machin
   return concern(session) && session.transaction->writes() && !unwatched_slots(session, steps).empty();
 }
 
-// redis-py changes a key's node only by a new map. ioredis may go without one for as long as it likes.
+// redis-py leaves a live node only by a new map. ioredis may go without one for as long as it likes.
 bool StrayWatches::may_have_strayed(const Watch& watch) const {
+  if (watch.is_relayed) return true;
   const auto fetched = map_fetched_at_.find(watch.library);
   if (fetched == map_fetched_at_.end()) return false;
   return watch.library != Library::kRedisPy || watch.since < fetched->second + kFetchSpan;

@@ -45,6 +45,7 @@ class StrayWatches {
     Watcher watcher;
     uint16_t slot = 0;
     Library library = Library::kOther;
+    bool is_relayed = false;  // its node has gone, and its library uses the map
     Instant since;
     std::set<uint64_t> claimed_by;
   };
