@@ -33,10 +33,17 @@ The first version also announced only a `WATCH`'s first key, and let a second st
 **Tests.** `ClusterMode.ATransactionIsDiscardedIfItsWatchHasStayedAtTheOldNode` (was the known fault), `OrAtANodeThatHasDied`, `OrAtAnyNodeThatIoredisHasPickedAndAgainForEachWatch`, `OrIfRedisPyHasFetchedAMapSince`, and `Pipeline.AStoppingNodeWaitsForTheTransactionOfAWatch`.
 
 **Cost.** For those libraries, once a map is in use: two small log entries for each watched transaction, a round of the log for `WATCH`, and a barrier before other writing transactions. A transaction that never watched can be discarded once.
-A forgotten watch delays a node's stop by about 3 s. Up to 2 MB of memory.
+A forgotten watch delays a node's stop by about 3 s. Up to 3 MB of memory.
 
 **The third version lost redis-py's updates again** (found by the same model): 3 to 9 a run when a node was killed and restarted. The library sends `EXEC` again to the new process, which had not seen it ask for the map. A watch that others report for a node that has gone now counts by itself.
 One more loss in four runs came of a watch that was withdrawn as its `EXEC` was logged, by a node that died before answering. It is now withdrawn with the reply.
+
+**After a rolling restart it lost them still** (found by a model that tested that fix). No node remembered that redis-py uses the map, so none reported the watch of a node that had gone. That is now repeated at each deal, as for ioredis,
+with a mark so that it does not count as a new request. Test: `ANodeLearnsAtADealThatRedisPyUsesTheMapAndThenReportsItsWatches`.
+
+**A third of ioredis's watched transactions got `EXECABORT` for good** after a rolling restart (found by the same tester). Clients kept different maps and watched one key at different nodes, and a second, unwatched key made each suspect.
+The note now has the hashes of up to 8 keys, and a watch does not count if the transaction watches them all itself. Test: `AWatchAtAnotherNodeDoesNotCountIfAllItsKeysAreWatchedHereToo`.
+Letting the newer of two watches in a slot stand for both would lose the first of two `WATCH`es that went to different nodes. So different keys still collide (`KnownFaultAWatchOfAnotherKeyInTheSlotDiscardsATransactionThatHasItsOwn`).
 
 **Plain ioredis beside one in cluster mode** gets the error with no end, 74 times in 1,270 contended transactions (`KnownFaultPlainIoredisIsTakenForOneInClusterModeThatHasLongGone`). A client that was idle when a node died sends that node's keys at random for as long as it lives,
 asks for no map, and need hold no connection meanwhile. So any end to the suspicion, by time, by keys or by connections, brings its lost updates back. Suspecting only from the first death on would leave the second before that is noticed.

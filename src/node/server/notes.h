@@ -120,13 +120,15 @@ struct Watching {
   uint64_t client = 0;
   Library library = Library::kOther;
   std::vector<uint16_t> slots;
-  FIELDS(node, client, library, slots)
+  std::vector<uint64_t> keys;  // hashes of those keys. If empty, they may be any
+  FIELDS(node, client, library, slots, keys)
 };
 
 // A client of that library has asked for the cluster map.
 struct MapUser {
   Library library = Library::kOther;
-  FIELDS(library)
+  bool is_repeated = false;  // so that was at some earlier time
+  FIELDS(library, is_repeated)
 };
 
 using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,

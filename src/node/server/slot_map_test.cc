@@ -277,6 +277,56 @@ TEST_F(ClusterMode, OrAtANodeThatIsNoMemberAnyMoreAsAnotherReports) {
   EXPECT_THAT(client_of("redis-py")(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
 }
 
+// Node 0 has missed the request for the map, as after its restart, and is the only one to know of the watch.
+TEST_F(ClusterMode, ANodeLearnsAtADealThatRedisPyUsesTheMapAndThenReportsItsWatches) {
+  const Bytes& key = own_keys_[0];
+  front_.node(0).hears_notes = false;
+  fetch_map("redis-py");
+  front_.node(0).hears_notes = true;
+  front_.world.run_for(11s);
+  Client& reader = client_of("go-redis");
+  read_for(1s, reader, own_keys_);
+  front_.node(2).condition = feed::NodeState::kCatchingUp;
+  ASSERT_EQ(read_for(3s, reader, own_keys_), 1);
+
+  const Bytes other = keys_in(11'000, 12'000, 1)[0];
+  ASSERT_EQ(client_of("redis-py", 1)("WATCH " + other), "OK");
+  EXPECT_EQ(client_of("redis-py")(set_in_multi(other)), kRan) << "a deal is no request for the map";
+
+  front_.node(1).hears_notes = front_.node(2).hears_notes = false;
+  const Bytes note = serialize(Note(Watching{99, 1, Library::kRedisPy, {slot_of(key)}}));
+  front_.node(1).submit({.note = note}, 0);
+  front_.world.run_for(10ms);
+  front_.node(1).hears_notes = front_.node(2).hears_notes = true;
+  front_.node(2).condition = feed::NodeState::kServing;
+  ASSERT_EQ(read_for(6s, reader, own_keys_), 1);
+  EXPECT_THAT(client_of("redis-py", 1)(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+}
+
+// Clients with different maps watch one key at different nodes.
+TEST_F(ClusterMode, AWatchAtAnotherNodeDoesNotCountIfAllItsKeysAreWatchedHereToo) {
+  fetch_map("ioredis");
+  Client& elsewhere = client_of("ioredis", 1);
+  Client& client = client_of("ioredis");
+  constexpr View kEdit = "WATCH {u}gold; MULTI; SET {u}gold 1; SET {u}bag 1; EXEC";
+  ASSERT_EQ(elsewhere("WATCH {u}gold"), "OK");
+  EXPECT_EQ(client(kEdit), "OK; OK; QUEUED; QUEUED; [OK, OK]");
+  EXPECT_THAT(client(set_in_multi("{u}gold")), HasSubstr("-EXECABORT")) << "it still counts for one that lacks it";
+  ASSERT_EQ(elsewhere("WATCH {u}bag; WATCH {u}gold"), "OK; OK");
+  EXPECT_THAT(client(kEdit), HasSubstr("-EXECABORT"));
+  ASSERT_EQ(elsewhere("UNWATCH"), "OK");
+  ASSERT_EQ(elsewhere("WATCH {u}bag 1 2 3 4 5 6 7 8; WATCH {u}gold"), "OK; OK");
+  EXPECT_THAT(client(kEdit), HasSubstr("-EXECABORT")) << "too many keys to tell apart";
+}
+
+TEST_F(ClusterMode, KnownFaultAWatchOfAnotherKeyInTheSlotDiscardsATransactionThatHasItsOwn) {
+  fetch_map("ioredis");
+  ASSERT_EQ(client_of("ioredis", 1)("WATCH {u}bag"), "OK");
+  const Bytes outcome = client_of("ioredis")("WATCH {u}gold; MULTI; SET {u}gold 1; SET {u}edits 1; EXEC");
+  if (outcome.find("-EXECABORT") != Bytes::npos) GTEST_SKIP() << "known fault: that watch is another client's";
+  EXPECT_EQ(outcome, "OK; OK; QUEUED; QUEUED; [OK, OK]");
+}
+
 TEST_F(ClusterMode, KnownFaultPlainIoredisIsTakenForOneInClusterModeThatHasLongGone) {
   const Bytes& key = own_keys_[0];
   fetch_map("ioredis");

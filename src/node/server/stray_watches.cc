@@ -1,12 +1,15 @@
 #include "node/server/stray_watches.h"
 
+#include "common/base/hash.h"
+
 namespace lockstep::server {
 namespace {
 
 constexpr Duration kWatchLife = 60s;  // from when its node last announced it
 constexpr Duration kFetchSpan = 10s;  // from a note that the map is wanted until its library goes by it
 constexpr Duration kFetchNoteGap = 1s;
-constexpr size_t kWatchesMax = 8192;  // about 2 MB
+constexpr size_t kWatchesMax = 8192;  // about 3 MB
+constexpr size_t kKeysMax = 8;        // that are told apart in one watch
 
 Library library_of(const Session& session) {
   if (session.library.empty()) return Library::kUnnamed;
@@ -27,6 +30,24 @@ std::set<uint16_t> unwatched_slots(const Session& session, std::span<const machi
   return slots;
 }
 
+std::set<uint64_t> watched_keys(const Session& session) {
+  std::set<uint64_t> keys;
+  for (const keyspace::Watch& watch : session.transaction->watches()) {
+    if (watch.database == session.database) keys.insert(hash64(watch.key));
+  }
+  return keys;
+}
+
+// An empty list stands for any keys.
+std::vector<uint64_t> joined(std::vector<uint64_t> keys, const std::vector<uint64_t>& more) {
+  if (keys.empty() || more.empty()) return {};
+  for (const uint64_t key : more) {
+    if (std::ranges::count(keys, key) == 0) keys.push_back(key);
+  }
+  if (keys.size() > kKeysMax) return {};
+  return keys;
+}
+
 }  // namespace
 
 // Before 5.8 ioredis gives no name, but it names the connection on which it asks.
@@ -40,7 +61,10 @@ bool StrayWatches::on_map_wanted(const Session& session) {
   return true;
 }
 
-void StrayWatches::on_map_user(const MapUser& note) { map_fetched_at_[note.library] = loop_.now(); }
+void StrayWatches::on_map_user(const MapUser& note) {
+  map_fetched_at_.try_emplace(note.library, Instant::min());
+  if (!note.is_repeated) map_fetched_at_[note.library] = loop_.now();
+}
 
 bool StrayWatches::concern(const Session& session) const {
   if (backend_.behaviour() < 3 || !map_.is_in_use()) return false;
@@ -52,8 +76,11 @@ Bytes StrayWatches::note_for(Session& session, resp::Args keys) const {
   std::set<uint16_t> slots;
   for (const View key : keys) slots.insert(slot_of(key));
   session.announced_slots.insert(slots.begin(), slots.end());
-  return serialize(
-      Note(Watching{backend_.incarnation(), session.id, library_of(session), {slots.begin(), slots.end()}}));
+  Watching note{backend_.incarnation(), session.id, library_of(session), {slots.begin(), slots.end()}};
+  if (keys.size() <= kKeysMax) {
+    for (const View key : keys) note.keys.push_back(hash64(key));
+  }
+  return serialize(Note(std::move(note)));
 }
 
 void StrayWatches::repeat(const Session& session) {
@@ -67,11 +94,9 @@ void StrayWatches::withdraw(Session& session) {
   announcer_.post(Watching{backend_.incarnation(), session.id});
 }
 
-// A node that has restarted learns from the others that ioredis uses the map, and what was watched at it before.
+// A node that has restarted learns from the others which libraries use the map, and what was watched at it before.
 void StrayWatches::on_new_deal() {
-  for (const Library library : {Library::kIoredis, Library::kUnnamed}) {
-    if (map_fetched_at_.contains(library)) announcer_.post(MapUser{library});
-  }
+  for (const auto& [library, at] : map_fetched_at_) announcer_.post(MapUser{.library = library, .is_repeated = true});
   forget_old();
   std::set<feed::Incarnation> members;
   for (const Deal::Hand& hand : map_.deal().hands) members.insert(hand.node);
@@ -91,15 +116,18 @@ void StrayWatches::on_note(feed::Incarnation origin, const Watching& note) {
       forget((at++)->second);
   }
   for (const uint16_t slot : note.slots) {
+    std::vector<uint64_t> keys = note.keys;
     if (const auto known = by_watcher_.find({watcher, slot}); known != by_watcher_.end()) {
+      keys = joined(std::move(keys), known->second->keys);
       if (is_relayed) {
         known->second->is_relayed = true;
+        known->second->keys = std::move(keys);
         continue;
       }
       forget(known->second);  // this may be for another transaction, and so counts anew
     }
     by_watcher_[{watcher, slot}] = by_slot_[{slot, watcher}] =
-        watches_.insert(watches_.end(), {watcher, slot, note.library, is_relayed, loop_.now()});
+        watches_.insert(watches_.end(), {watcher, slot, note.library, is_relayed, loop_.now(), std::move(keys)});
   }
   forget_old();
 }
@@ -129,10 +157,13 @@ bool StrayWatches::may_have_strayed(const Watch& watch) const {
 
 bool StrayWatches::claim(const Session& session, std::span<const machine::Step> steps) {
   forget_old();
+  const std::set<uint64_t> watched = watched_keys(session);
+  const auto is_watched_here = [&](uint64_t key) { return watched.contains(key); };
   bool any = false;
   for (const uint16_t slot : unwatched_slots(session, steps)) {
     for (auto at = by_slot_.lower_bound({slot, {}}); at != by_slot_.end() && at->first.first == slot; ++at) {
       Watch& watch = *at->second;
+      if (!watch.keys.empty() && std::ranges::all_of(watch.keys, is_watched_here)) continue;
       if (watch.library == library_of(session) && may_have_strayed(watch))
         any = watch.claimed_by.insert(session.id).second || any;
     }

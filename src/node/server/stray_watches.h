@@ -36,7 +36,8 @@ class StrayWatches {
   // Whether the transaction writes, and has a key that it does not watch. It may then run only if `claim`, asked
   // behind a barrier, finds nothing.
   bool may_lack_watch(const Session& session, std::span<const machine::Step> steps) const;
-  // A watch counts once for each connection, so one that was abandoned stops nobody for good.
+  // A watch counts once for each connection, so one that was abandoned stops nobody for good. It does not count if
+  // the transaction watches all of its keys here too.
   bool claim(const Session& session, std::span<const machine::Step> steps);
 
  private:
@@ -47,6 +48,7 @@ class StrayWatches {
     Library library = Library::kOther;
     bool is_relayed = false;  // its node has gone, and its library uses the map
     Instant since;
+    std::vector<uint64_t> keys;  // as in Watching
     std::set<uint64_t> claimed_by;
   };
   using Place = std::list<Watch>::iterator;
@@ -59,8 +61,8 @@ class StrayWatches {
   machine::Backend& backend_;
   Announcer& announcer_;
   const SlotMap& map_;
-  std::map<Library, Instant> map_fetched_at_;
-  std::list<Watch> watches_;  // oldest first
+  std::map<Library, Instant> map_fetched_at_;  // Instant::min(), if this node has only been told that it was
+  std::list<Watch> watches_;                   // oldest first
   std::map<std::pair<Watcher, uint16_t>, Place> by_watcher_;
   std::map<std::pair<uint16_t, Watcher>, Place> by_slot_;
 };
