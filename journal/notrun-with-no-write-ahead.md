@@ -28,3 +28,12 @@ the first two cases above, and the two of `EXEC` after a refused `WATCH` expect 
 Any other connection is closed once it has gone on to a different write 5 s after its first barred one, which no program does that means to `EXEC`. Test: `AWatchThatIsAbandonedAtARefusalDoesNotStopWritesForGood`.
 
 **Cost.** Such a connection's writes are refused for those 5 s, or until its next `EXEC` if they are all the same. The error says so.
+
+**That close hit a fresh watch** (found by a model that tried to break the fix). The 5 s ran on across a new `WATCH`, so plain iovalkey, which gives no name and began again each second, was closed 1 ms behind one, and its `EXEC`
+ran unguarded. Now a granted `WATCH` starts them afresh. That alone would refuse such a program for good, so from 5 s after the first barred write `WATCH` is itself turned away: `TRYAGAIN`, and then the close.
+Closing at once at a `WATCH` would lose the first of two in one transaction. Cost: up to about 10 s of refusals instead of 5.
+Tests: `AProgramThatKeepsBeginningAgainIsClosedAtAWatchAndNeverBehindOne`, `AWatchIsNotTakenForAbandonedByWhatWasRefusedBeforeIt`.
+
+**Keys cannot rule out cluster mode for redis-py** (found by the same model). With a map from when only one node was up, it sends that node keys of all slots. After a restart the node took it for a plain client, answered `EXEC` with `CLUSTERDOWN`,
+and the library sent it again on a new connection: a lost update. Now every connection named redis-py gets `NOTRUN` under `WATCH` while a map is in use. Cost: plain redis-py does too.
+Test: `ClusterMode.RedisPyIsNotInvitedToResendAWatchedTransactionWhateverItsKeys`.

@@ -110,6 +110,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool bars_writes() const { return refusals_.bars_writes(); }  // the next one closes it
   void never_bar_writes() { refusals_.never_invite_resend(); }
   Flow turn_away();  // one that bars writes: closes it, or refuses if it is too soon for that
+  bool bars_watch();
   bool has_job() const { return job_ != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});

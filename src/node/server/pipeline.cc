@@ -208,7 +208,17 @@ bool Connection::has_abandoned_watch() {
   if (transaction.open || clients_.write_refusal()) return false;
   const uint64_t write = hash64(inbox_.rest().substr(0, request_bytes_));
   if (!transaction.first_barred) transaction.first_barred = {write, now()};
-  return write != transaction.first_barred->write && now() - transaction.first_barred->at >= kAbandonedAfter;
+  if (!transaction.barred_since) transaction.barred_since = now();
+  const bool goes_on = write != transaction.first_barred->write || transaction.unguarded;  // or begins again at WATCH
+  return goes_on && now() - transaction.first_barred->at >= kAbandonedAfter;
+}
+
+// Its transaction could not run here. A further WATCH may belong to one that is under way, and puts off the close. So
+// after a while none is granted, or a program that keeps beginning again would never write.
+bool Connection::bars_watch() {
+  if (!refusals_.bars_writes() || read_refusal()) return false;
+  const std::optional<Instant> since = session_.transaction->barred_since;
+  return !session_.is_watching() || (since && sent_at() - *since >= kAbandonedAfter);
 }
 
 Flow Connection::turn_away() {
@@ -264,10 +274,13 @@ Flow Connection::refuse(Refusal cause, View text) {
 
 // In cluster mode a library would send EXEC again to another node, where nothing is watched. And the libraries of
 // Node.js share one connection, and send no UNWATCH after an error, so a bar on its writes would stop their program.
+// The keys of redis-py cannot rule cluster mode out: it keeps a map however old, which may have only this node.
 bool Connection::watch_forbids_resend() const {
+  const SlotMap& map = clients_.slot_map;
   return session_.is_watching() &&
          (session_.transaction->forbids_resend || SlotMap::moves_watches(session_) ||
-          session_.library.starts_with("node-redis") || clients_.slot_map.may_be_in_cluster_mode(session_));
+          session_.library.starts_with("node-redis") || map.may_be_in_cluster_mode(session_) ||
+          (map.is_in_use() && SlotMap::resends_for_loading(session_)));
 }
 
 Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {

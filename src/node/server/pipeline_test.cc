@@ -517,6 +517,36 @@ TEST_F(Pipeline, AWatchThatIsAbandonedAtARefusalDoesNotStopWritesForGood) {
   EXPECT_TRUE(client_.closed);
 }
 
+TEST_F(Pipeline, AProgramThatKeepsBeginningAgainIsClosedAtAWatchAndNeverBehindOne) {
+  for (const bool writes_again : {true, false}) {
+    auto& client = front_.connect();
+    EXPECT_EQ(client("WATCH k"), "OK");
+    node_.condition = NodeState::kCutOff;
+    EXPECT_THAT(client("GET k"), StartsWith("-CLUSTERDOWN"));
+    node_.condition = NodeState::kServing;
+    for (int second = 0; second < 12 && !client.closed; ++second) {
+      if (client("WATCH k") == "OK" && (writes_again || second == 0))
+        ASSERT_THAT(client(fmt::format("SET seen {}", second)), StartsWith("-TRYAGAIN")) << second;
+      front_.world.run_for(1s);
+    }
+    EXPECT_TRUE(client.closed);
+  }
+}
+
+TEST_F(Pipeline, AWatchIsNotTakenForAbandonedByWhatWasRefusedBeforeIt) {
+  EXPECT_EQ(codes("WATCH k"), "OK");
+  node_.condition = NodeState::kCutOff;
+  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
+  node_.condition = NodeState::kServing;
+  EXPECT_EQ(codes("SET a 1"), "TRYAGAIN");
+  front_.world.run_for(4900ms);
+  EXPECT_EQ(codes("WATCH k"), "OK");
+  front_.world.run_for(200ms);
+  EXPECT_EQ(codes("SET a 2"), "TRYAGAIN");
+  EXPECT_EQ(codes("WATCH other"), "TRYAGAIN");
+  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED TRYAGAIN");
+}
+
 TEST_F(Pipeline, AWatchedTransactionIsRefusedWithTheUsualPrefixAndDoesNotRunIfSentAgain) {
   EXPECT_EQ(codes("WATCH k"), "OK");
   node_.condition = NodeState::kCutOff;

@@ -451,6 +451,15 @@ TEST_F(ClusterMode, ARefusalDoesNotCostNodeRedisAConnectionOnWhichItWasTold) {
   EXPECT_EQ(client("INCR " + own_keys_[0]), "1");
 }
 
+// Its map may be from a time when this node was the only one.
+TEST_F(ClusterMode, RedisPyIsNotInvitedToResendAWatchedTransactionWhateverItsKeys) {
+  Client& client = client_of("redis-py");
+  for (const Bytes& key : keys_in(0, kSlots, 100)) client("GET " + key);
+  ASSERT_EQ(client("WATCH " + own_keys_[0]), "OK");
+  front_.node(0).condition = feed::NodeState::kCutOff;
+  EXPECT_THAT(client(set_in_multi(own_keys_[0])), StartsWith("OK; QUEUED; -NOTRUN"));
+}
+
 TEST_F(ClusterMode, NodeRedisIsToldOfANodeThatDiedJustBeforeItConnectedAgain) {
   read_for(2s, client_of("ioredis"), own_keys_);
   front_.node(2).kill();

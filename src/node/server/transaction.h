@@ -21,7 +21,9 @@ class Transaction {
     uint64_t write = 0;  // a hash of it
     Instant at;
   };
-  std::optional<Barred> first_barred;  // outside MULTI, on a connection that takes no more writes
+  // Outside MULTI, on a connection that takes no more writes.
+  std::optional<Barred> first_barred;   // since the last WATCH that was granted
+  std::optional<Instant> barred_since;  // whatever was watched later
 
   void queue(const commands::Command& command, resp::Args args);
   void watch(const keyspace::Watch& watch);  // a key that is watched already keeps its earlier point

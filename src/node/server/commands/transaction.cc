@@ -73,9 +73,7 @@ void add_watches(Call& call, resp::Args keys, keyspace::Version version, UnixMs 
 template <bool TellsPoint>
 Flow watch(Call& call) {
   check_watch(call);
-  // Its transaction could not run here. An earlier watch has to be kept, though.
-  if (!TellsPoint && call.connection.bars_writes() && !call.session.is_watching() && !call.connection.read_refusal())
-    return call.connection.turn_away();
+  if (!TellsPoint && call.connection.bars_watch()) return call.connection.turn_away();
   machine::Request request = call.request();
   Intent intent = call.intent();
   StrayWatches& strays = call.clients.stray_watches;
@@ -91,6 +89,7 @@ Flow watch(Call& call) {
     call.reply().bulk(fmt::format("{}-{}", now->version, now->time));
   } else {
     call.session.transaction->bound = true;
+    call.session.transaction->first_barred.reset();
     call.reply().ok();
   }
   return Flow::kDone;
