@@ -40,9 +40,11 @@ One more loss in four runs came of a watch that was withdrawn as its `EXEC` was 
 
 **After a rolling restart it lost them still** (found by a model that tested that fix). No node remembered that redis-py uses the map, so none reported the watch of a node that had gone. That is now repeated at each deal, as for ioredis,
 with a mark so that it does not count as a new request. Test: `ANodeLearnsAtADealThatRedisPyUsesTheMapAndThenReportsItsWatches`.
+Three runs of six kills then lost 1 of 25,295, where each had lost 2 to 4. That `EXEC` came about 0.25 s after its node's restart, which is listed below as left.
 
 **A third of ioredis's watched transactions got `EXECABORT` for good** after a rolling restart (found by the same tester). Clients kept different maps and watched one key at different nodes, and a second, unwatched key made each suspect.
 The note now has the hashes of up to 8 keys, and a watch does not count if the transaction watches them all itself. Test: `AWatchAtAnotherNodeDoesNotCountIfAllItsKeysAreWatchedHereToo`.
+The errors fell from about 30% to between 2% and 7%. In three traced runs, all that remained were of two or three clients that went on sending `WATCH` and `EXEC` to different nodes.
 Letting the newer of two watches in a slot stand for both would lose the first of two `WATCH`es that went to different nodes. So different keys still collide (`KnownFaultAWatchOfAnotherKeyInTheSlotDiscardsATransactionThatHasItsOwn`).
 
 **Plain ioredis beside one in cluster mode** gets the error with no end, 74 times in 1,270 contended transactions (`KnownFaultPlainIoredisIsTakenForOneInClusterModeThatHasLongGone`). A client that was idle when a node died sends that node's keys at random for as long as it lives,
