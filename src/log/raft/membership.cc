@@ -38,6 +38,7 @@ void Membership::apply(Stamp stamp, const Control& control) {
                  },
                  [&](const CountCopies& counted) {
                    const bool names_crew = std::ranges::count(counted.addresses, Address()) > 0;
+                   base_is_shared |= counted.addresses.empty();
                    bool enters = true;
                    for (const Address& address : counted.addresses) {
                      if (const auto found = seats.find(address); found != seats.end()) found->second.holder = true;
@@ -55,6 +56,7 @@ void Membership::apply(Stamp stamp, const Control& control) {
                    replicas = rebuild.replicas;
                    seats.clear();
                    crew.clear();
+                   base_is_shared = false;
                    rebuilds.push_back(stamp);
                  },
              },

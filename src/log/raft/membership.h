@@ -41,6 +41,7 @@ struct Admit {
 };
 // These members have held a copy of the data, so from now on trimming waits for a majority that counts them.
 // If an empty address is among them, those before it enter the crew and those after it leave.
+// With no address at all: enough nodes have had the data with which a rebuilt or restored log begins.
 struct CountCopies {
   std::vector<Address> addresses;
   FIELDS(addresses)
@@ -79,7 +80,8 @@ struct Membership {
       removed;  // the nonces of the last nodes that an operator removed. They are stored and sent apart
   // The nodes that make up the cluster's size, by which no minority may have the only copies. One that is dropped stays
   // in it until an operator removes it or a newcomer takes its place. It is stored and sent apart too.
-  std::vector<Address> crew;  // sorted
+  std::vector<Address> crew;    // sorted
+  bool base_is_shared = false;  // a base has no need of this, since only such a one is ever trimmed
   FIELDS(replicas, seats, rebuilds)
 
   void apply(Stamp stamp, const Control& control);

@@ -27,6 +27,7 @@ Bytes contents_text(const raft::LogRecord& record) {
           [](const raft::Admit& admit) { return fmt::format("nodes that joined by {} are admitted", admit.through); },
           [](const raft::CountCopies& counted) {
             const std::vector<raft::Address>& all = counted.addresses;
+            if (all.empty()) return Bytes("enough nodes have the data with which the log begins");
             const auto mark = std::ranges::find(all, raft::Address());
             if (mark == all.end()) return fmt::format("a copy is held by {}", fmt::join(all, ","));
             return fmt::format("the crew gains [{}] and loses [{}]", fmt::join(all.begin(), mark, ","),

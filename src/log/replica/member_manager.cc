@@ -29,7 +29,8 @@ MemberManager::MemberManager(raft::Core& core, const Storage& storage, const Cen
     if (!seat.may_serve()) unadmitted_ = std::min(unadmitted_, seat.incarnation);
   }
   const raft::Base& base = core_.log().base();
-  outlook_.full = base_is_exposed_ = base.membership.seats.empty() && core_.state().trimmable < base.stamp.position;
+  outlook_.full = base_is_exposed_ = base.membership.seats.empty() && core_.state().trimmable < base.stamp.position &&
+                                     !core_.log().latest().base_is_shared;
   if (std::ranges::none_of(core_.log().latest().seats, [](const auto& seat) { return seat.second.holder; }))
     all_join_by_ = Instant::max();
 }
@@ -156,6 +157,7 @@ void MemberManager::watch_base() {
   }
   base_is_exposed_ =
       now() < all_join_by_ || copies == 0 || 2 * copies < std::max(running, core_.log().latest().crew.size());
+  if (!base_is_exposed_) leader().append(raft::CountCopies{});
 }
 
 void MemberManager::watch_space() {

@@ -9,6 +9,8 @@ constexpr size_t kSlicesPerDonor = 8;                 // so that a busy donor en
 constexpr uint64_t kBytesPerCheckpoint = 256 * kMiB;  // what an interruption can cost
 constexpr Duration kSlowWrite = 100ms;
 
+Status no_room() { return absl::ResourceExhaustedError("the disk has no room for the data"); }
+
 }  // namespace
 
 View Fetch::Changes::keep(Bytes storage) {
@@ -150,13 +152,18 @@ void Fetch::put(Bytes records) {
 
 // It may be waiting for the disk space of files that have been merged, and that only the bases still hold.
 void Fetch::on_slow_write() {
-  if (!store_->usage().short_of_disk) return slow_write_->after(kSlowWrite);
+  if (ended_) return;
+  const store::Usage usage = store_->usage();
+  if (usage.overfull) return finish(no_room());
+  slow_write_->after(kSlowWrite);
+  if (!usage.short_of_disk || std::exchange(bases_dropped_, true)) return;
   for (Lane& lane : lanes_) lane.set_base(nullptr);
 }
 
 void Fetch::write(bool last) {
   writing_ = std::exchange(gathering_, std::make_unique<Changes>());
   writing_->seal();
+  writing_->may_be_held = unfinished_;  // no old state can give way to it
   bytes_since_checkpoint_ += writing_->bytes();
   // A whole old state stays the checkpoint until the new one replaces it, unless the disk has no room for both.
   if (last) {
@@ -167,10 +174,10 @@ void Fetch::write(bool last) {
   }
   slow_write_->after(kSlowWrite);
   store_->write(*writing_, [this, last] {
-    const bool bases_dropped = !slow_write_->pending();
+    const bool bases_dropped = std::exchange(bases_dropped_, false);
     slow_write_->cancel();
     if (last) return finish({});
-    if (store_->usage().overfull) return finish(absl::ResourceExhaustedError("the disk has no room for the data"));
+    if (store_->usage().overfull) return finish(no_room());
     // New ones are as good as the old ones for the ranges still to come, and it frees their files.
     if (writing_->checkpoint || bases_dropped) renew_bases();
     if (writing_->checkpoint) {

@@ -87,7 +87,8 @@ class Fetch final : private Lane::Owner, private store::Store::Reader {
   bool keeps_old_state_ = false;
   bool ended_ = false;
 
-  bool unfinished_ = false;  // the store's checkpoint is not a state worth keeping
+  bool unfinished_ = false;     // the store's checkpoint is not a state worth keeping
+  bool bases_dropped_ = false;  // for the write that is under way
   uint64_t bytes_since_checkpoint_ = 0;
   std::unique_ptr<Changes> gathering_ = std::make_unique<Changes>();
   std::unique_ptr<Changes> writing_;

@@ -108,7 +108,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
             .bytes_removed = spares_.removed_bytes(),
             .room_bytes = room_end - std::min(room_end, stack_.disk_bytes()),
             .short_of_disk = merger_.short_of_disk() && write_ && write_->waiting_bytes,
-            .overfull = merger_.live_bytes() > options_.disk_bytes / 4 * 3};
+            .overfull = merger_.live_bytes() > options_.disk_bytes / 4 * 3 || (write_ && write_->held)};
   }
 
   void lend_tables(const std::shared_ptr<void>& disk) override {
@@ -126,6 +126,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     Instant admitted;
     std::optional<uint64_t> waiting_bytes;
     bool hurried = false;
+    bool held = false;
   };
 
   std::shared_ptr<const Runs> runs_with(Space space) override { return stack_.runs_with(space); }
@@ -167,6 +168,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   void offer_write(uint64_t bytes) {
     write_->waiting_bytes = bytes;
     if (!merger_.admits(bytes)) return trim_spares();
+    write_->held = write_->batch->may_be_held && stack_.disk_bytes() + bytes + (bytes / 8) > options_.disk_bytes;
+    if (write_->held) return;
     write_->waiting_bytes.reset();
     write_->admitted = env_.loop.now();
     auto tables = std::make_shared<Result<Tables>>();

@@ -40,6 +40,7 @@ class Batch {
   // Present: this batch and all before it become durable together, with these bytes (up to a few hundred KB).
   // Absent: a spill, which reads see but a crash forgets unless a checkpoint follows.
   std::optional<Bytes> checkpoint;
+  bool may_be_held = false;  // for good, with the store overfull, if it cannot be made to fit on the disk
 };
 
 // The store as of one checkpoint. Holding it keeps disk space, so let go of it promptly, and before the store ends,
@@ -82,7 +83,7 @@ struct Usage {
   uint64_t bytes_removed = 0;        // of files that were not written over
   uint64_t room_bytes = UINT64_MAX;  // that it can grow by, and still take a batch without being short of disk
   bool short_of_disk = false;        // a write is waiting for space, which snapshots may hold
-  bool overfull = false;             // the live records alone leave merges too little room
+  bool overfull = false;             // the live records alone leave merges too little room, or a batch is held
 };
 
 // Called from the loop, and never blocks it. A read or listing sees every write that was done before it was issued,
