@@ -98,3 +98,18 @@ The first method, with 39a5760, after which only tests and documents changed. Th
 | multiplexed at 75: read p99 | 16, 8.1, 9.6 | **60, 28, 524** |
 
 So the fixes as a whole halve what multiplexing clients get, and lengthen their tail. The pooled rate is as it was, but its read p99 now missed 5 ms in all three runs.
+
+## With watches in the log, and one seed for each request
+
+The same method, with 2865a4c. What changed after it is off the way of these requests. The host took up to 13 s from a run of 0.3.0, and 4 s from a new one.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| pooled, thousands a second | 106, 116, 106 | 113, 121, 112 |
+| pooled, strict | 98, 107, 86 | 91, 93, 117 |
+| multiplexed | 786, 804, 701 | **296, 307, 372** |
+| one of twelve, pooled at 50: read p99, ms | 2.2, 2.5, 6.3 | 3.9, 5.7, 1.8 |
+| multiplexed at 50: read p99 | 8.5, 6.1, 6.3 | **24, 137, 85** |
+| multiplexed at 75: read p99 | 11, 9.2, 13 | **50, 89, 23** |
+
+The new figures are as before. 0.3.0 was quicker in these runs, so multiplexing clients get two fifths of its rate.

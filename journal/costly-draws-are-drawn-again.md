@@ -26,3 +26,5 @@ and `tests/test_draws.py`. Each fails without its part. The first test of the cl
 **Cost.** `SRANDMEMBER`, `HRANDFIELD` and `ZRANDMEMBER` run on the loop alone, after a try on a client thread (not measured). A resent write that has drawn is about 13 bytes longer.
 
 **What is left.** A request that gets `TRYAGAIN` draws anew when its client sends it again, and costly requests are refused first.
+
+A tester of the fix (a model) found one more cost: a write with a seed of its own shares no survey, so 24 clients of one wide script that draws got `TRYAGAIN` for 7 to 11% of their calls, where none had. The fix stays, since the bias was silent.
