@@ -93,12 +93,21 @@ bool Lobby::is_own_cluster(ClusterId cluster, const std::vector<Address>& its_re
   return cluster_ != 0;
 }
 
+// One replica's address led to another. The call would outlast that mistake, and the first would never hear this node.
+// The one that answers may not know of the first, so what the others have said counts too.
+bool Lobby::is_misled(ServiceCall& call, const Offer* offer) const {
+  const Address& meant = call.replica();
+  if (call.callee_name().empty() || call.callee_name() == meant) return false;
+  return self_.named.contains(meant) || (offer != nullptr && std::ranges::count(offer->replicas, meant) > 0);
+}
+
+// The replica that must lead a recovery needs to hear this node, which may not know of it.
+void Lobby::learn_if_leaderless(ServiceCall& call, const Offer& offer) {
+  if (offers_.empty() && cluster_ != 0 && call.cluster() == cluster_) self_.learn(offer.replicas);
+}
+
 void Lobby::on_offer(ServiceCall& call, Offer offer) {
   const Address& replica = call.replica();
-  // One replica's address led to another. The call would outlast that mistake, and the first would never hear this
-  // node.
-  if (!call.callee_name().empty() && call.callee_name() != replica && std::ranges::count(offer.replicas, replica) > 0)
-    return on_hung_up(call, {});
   Line& line = lines_[replica];
   line.heard = true;
   line.denied = line.forked = false;
@@ -111,8 +120,7 @@ void Lobby::on_offer(ServiceCall& call, Offer offer) {
       offer.replicas.size() > self_.replicas.size() || std::ranges::count(offer.replicas, replica) > 0;
   if (!offer.routed || !known || !is_own_cluster(line.cluster, offer.replicas)) {
     offers_.erase(replica);
-    // The replica that must lead a recovery needs to hear this node, which may not know of it.
-    if (informative && offers_.empty() && cluster_ != 0 && line.cluster == cluster_) self_.learn(offer.replicas);
+    if (informative) learn_if_leaderless(call, offer);
     return listener_.on_offers();
   }
   if (!offer.leader && offer.zone == self_.caller.zone) self_.nearby.push_back(replica);
@@ -162,6 +170,10 @@ void Lobby::testify(ServiceCall& call, const Summon& summon) {
 }
 
 void Lobby::on_reply(ServiceCall& call, FromService reply, Slice /*bulk*/) {
+  if (const auto* offer = std::get_if<Offer>(&reply); is_misled(call, offer)) {
+    if (offer != nullptr) learn_if_leaderless(call, *offer);  // the address may have passed to a successor
+    return on_hung_up(call, {});
+  }
   std::visit(Cases{
                  [&](Offer& offer) { on_offer(call, std::move(offer)); },
                  [&](const Registered& registered) { on_registered(call, registered); },

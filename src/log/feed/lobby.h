@@ -39,6 +39,8 @@ class Lobby final : private ServiceCall::Listener {
 
   void on_reply(ServiceCall& call, FromService reply, Slice bulk) override;
   void on_hung_up(ServiceCall& call, const Status& cause) override;
+  bool is_misled(ServiceCall& call, const Offer* offer) const;
+  void learn_if_leaderless(ServiceCall& call, const Offer& offer);
   void on_offer(ServiceCall& call, Offer offer);
   void on_registered(ServiceCall& call, const Registered& registered);
   void on_forked(const Address& replica);

@@ -73,6 +73,46 @@ TEST_P(Addresses, NorOneThatReachedAnEmptyReplica) {
   EXPECT_TRUE(cluster().settles_within(5s));
 }
 
+// That one takes the address for an alias of its own. The one that was added has the best log, and must hear the node.
+TEST_P(Addresses, NorOneThatReachedAReplicaWhichMissedTheCalleesAddition) {
+  begin({.nodes = 1});
+  const std::array first_three{&replica(0), &replica(1), &replica(2)};
+  sim::Machine& behind = replica(2);
+  behind.kill();
+  sim::Machine& added = cluster().add_replica();
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[3], true}), Status());
+  ASSERT_TRUE(trusted_within(3, 2s));
+  const std::array disks{first_three[0]->disk().copy(), first_three[1]->disk().copy()};
+  for (const size_t i : {0, 1}) first_three[i]->disk().hang(true);
+  ASSERT_TRUE(cluster().node(0)->write(10));
+  run_for(50ms);
+  added.power_off();
+  for (const size_t i : {0, 1}) {
+    first_three[i]->power_off();
+    first_three[i]->disk().hang(false);
+    first_three[i]->disk().restore(disks[i]);
+  }
+  node(0).kill();
+  network().divert(added.name(), behind.name());
+  for (sim::Machine* machine : {first_three[0], first_three[1], &behind, &added, &node(0)}) machine->start();
+  run_for(2s);
+  network().divert(added.name(), added.name());
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
+TEST_P(Addresses, ANodeThatMissedAMoveFindsTheReplicaThatItsOldAddressNowLeadsTo) {
+  begin({.replicas = 1, .nodes = 3});
+  sim::Machine& former = replica(0);
+  lose_touch(node(0));
+  sim::Machine& successor = cluster().add_replica();
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[1], true}), Status());
+  ASSERT_EQ(cluster().command(ChangeReplica{cluster().addresses()[0], false}), Status());
+  former.kill();
+  network().divert(former.name(), successor.name());
+  network().heal();
+  EXPECT_TRUE(cluster().settles_within(5s)) << report();
+}
+
 TEST_P(Addresses, AFollowerDoesNotForwardToANodeThatTheLeadersAddressLedTo) {
   begin({.nodes = 6});
   network().partition({replica(1).name()}, {replica(2).name()});  // so the leader stays
