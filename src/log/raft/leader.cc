@@ -126,7 +126,7 @@ void Leader::time_majority() {
   const bool may_make_way = state_.ways_to_make > 0 && sound_followers() >= state_.majority();
   const Duration waited = unanswered == 0 ? 0us : now - round_starts_[round_starts_.size() - unanswered];
   if (unanswered == 0 && established()) state_.note_nearness();
-  if (waited < kRoundTripNear) near_at_ = now;
+  if (answered > 0 && waited < kRoundTripNear) near_at_ = now;
   if (waited < (may_make_way ? kRoundTripBorne : kRoundTripMax)) {
     far_since_.reset();
   } else if (!far_since_) {
@@ -189,7 +189,7 @@ void Leader::on_complaint(const Address& from) {
   hand_over(from);
 }
 
-bool Leader::followers_are_far() const { return near_at_ && state_.now.steady - *near_at_ > kFarFor; }
+bool Leader::followers_are_far() const { return near_at_ ? state_.now.steady - *near_at_ > kFarFor : established(); }
 
 size_t Leader::sound_followers() const {
   const Instant now = state_.now.steady;

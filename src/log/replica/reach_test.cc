@@ -12,6 +12,9 @@ class Reach : public lockstep::testing::LogStory {
       world().network().set_delay(other.name(), name, {one_way, one_way});
     }
   }
+  bool one_is_cut_off() {
+    return std::ranges::any_of(std::array{0, 1, 2}, [&](size_t i) { return !cluster().node(i)->serving(); });
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Reach, ::testing::Range<uint64_t>(1, 4));
 
@@ -171,10 +174,19 @@ TEST_P(Reach, ALeaderFeedsTheNodesBesideItIfItsFollowersAreFar) {
   cluster().load(20ms, 100);
   for (const size_t far : {1, 2}) set_distance(replica(first + far).name(), 120ms);
   world().run_for(20s);
-  const auto one_is_cut_off = [&] {
-    return std::ranges::any_of(std::array{0, 1, 2}, [&](size_t i) { return !cluster().node(i)->serving(); });
-  };
-  EXPECT_FALSE(cluster().poll_until(one_is_cut_off, 10s));
+  EXPECT_FALSE(cluster().poll_until([&] { return one_is_cut_off(); }, 10s));
+}
+
+TEST_P(Reach, ItDoesSoAsSoonAsItIsElected) {
+  begin();
+  const size_t first = leader();
+  cluster().load(20ms, 100);
+  for (const size_t far : {1, 2}) set_distance(replica(first + far).name(), 120ms);
+  world().run_for(20s);
+  for (size_t i = 0; i < 3; ++i) replica(i).restart();
+  ASSERT_TRUE(cluster().poll_until([&] { return cluster().leader().has_value(); }, 15s));
+  world().run_for(1500ms);
+  EXPECT_FALSE(cluster().poll_until([&] { return one_is_cut_off(); }, 10s));
 }
 
 TEST_P(Reach, AFarOperatorFindsTheLeader) {
