@@ -17,6 +17,6 @@ At first a later leader knew of the end only by what was trimmable, which is not
 
 **Not taken.** Withholding barriers, as for a newcomer's first checkpoint: the others need one to begin their fetch.
 
-**Test.** `RebuildOfThree.NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsWith`, `NoneIsBeforeTheOthersHaveHadTimeToJoin` and `NorWhileMostThatWereInTouchAreAwayUntilOneIsRemoved`.
+**Test.** `RebuildOfThree.NoWriteIsAcknowledgedWhileOnlyOneNodeHasWhatTheLogBeginsWith`, `NoneIsBeforeTheOthersHaveHadTimeToJoin` and `NorWhileMostThatWereInTouchAreAwayUntilOneIsRemoved`. `NorUnderTheNextLeader` fails if anything counts as trimmable meanwhile, and `test_a_restored_node_takes_no_write_before_others_have_had_time_to_join` if a restore is not treated alike.
 
 **Cost.** Service, reads too, after such a rebuild, or a restore, begins 2 s later, or once half of the nodes have copied. If most that were in touch never return, it takes `remove-node`.

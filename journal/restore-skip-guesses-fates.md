@@ -38,6 +38,6 @@ A pop that had taken something takes something again, perhaps another element. G
 
 ## Tests and cost
 
-`tests/test_skipping_and_duds.py`. Five fail without the fix, and the last checks that a skip of no consequence leaves the digest as it was. The payload has no test, since no payload is known to crash.
+`tests/test_skipping_and_duds.py`. Five fail without the fix, and the last checks that a skip of no consequence leaves the digest as it was. No payload is known to crash, so `Story.ASkippedRestoreDoesNotLookAtItsPayload` uses a damaged one, which must still leave its marks.
 
 A restore of a million writes, half of them empty pops, took 3.5 s in place of 1.3 s. The notes take about 15 bytes of disk for each dud, besides replies under `ONCE`; the second pass reuses the room of the first.

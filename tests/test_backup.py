@@ -93,6 +93,19 @@ def test_a_restored_cluster_has_everything_and_goes_on(cluster, restore, tmp_pat
     assert "another cluster" in lockstep("backup", *restored.admin_flags, "--dir", tmp_path / "backup").stderr
 
 
+def test_a_restored_node_takes_no_write_before_others_have_had_time_to_join(shared_cluster, make_cluster, tmp_path):
+    lockstep("backup", *shared_cluster.admin_flags, "--dir", tmp_path / "backup", check=True)
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    lockstep("restore", "--from", tmp_path / "backup", "--dir", restored.nodes[0].directory, check=True)
+    for member in restored.members:
+        member.start()
+    began = time.monotonic()
+    lockstep("init", *restored.admin_flags, "--from", restored.nodes[0].directory, check=True)
+    restored.wait_until_serving()
+    wait_until(lambda: restored.client().ask("SET", "gold", 1) == "OK")
+    assert time.monotonic() - began >= 2
+
+
 def test_going_back_to_just_before_a_mistake(cluster, restore, tmp_path):
     client = cluster.client()
     backup = tmp_path / "backup"

@@ -386,11 +386,22 @@ def test_a_long_bitmap_comes_in_and_goes_out(redis_server, target, client, tmp_p
         assert loaded.client()("GET", "seen") == source("GET", "seen")
 
 
-def test_redis_runs_an_exported_library_that_uses_server(target, client, tmp_path):
-    library = """#!lua name=shop
+NAMES = [f"v{number}" for number in range(198)]
+
+
+@pytest.mark.parametrize(
+    "more",
+    ["", "local redis", f"local {','.join(NAMES)} local function f() return server.log({','.join(NAMES[:60])}) end"],
+    ids=["plain", "hides_redis", "most_variables"],
+)
+def test_redis_runs_an_exported_library_that_uses_server(target, client, tmp_path, more):
+    library = (
+        f"#!lua name=shop\n{more}"
+        + """
         local api = server
         server.register_function('price', function() return server.call('GET', 'gold') end)
         api.register_function{function_name = 'tax', callback = function() return server.LOG_WARNING end}"""
+    )
     client("FUNCTION", "LOAD", library)
     client("SET", "gold", 7)
     (tmp_path / "redis").mkdir()

@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -59,6 +60,54 @@ def test_what_found_nothing_takes_nothing(make_cluster, tmp_path, version):
     assert restored.pipeline([("LLEN", "jobs"), ("ZCARD", "board"), ("EXISTS", "done")]) == [8, 4998, 0]
     assert restored("MGET", "lock", "session", "token", "gold", "polls") == [b"1", None, None, None, b"3"]
     assert restored("ONCE", "worker", 2, "LPOP", "jobs") is None
+
+
+def test_a_read_of_several_streams_consumes_nothing_of_one_that_it_had_found_empty(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    for stream in "ab":
+        client.pipeline([("XADD", stream, number, "job", number) for number in range(1, 7)])
+        client("XGROUP", "CREATE", stream, "workers", 0)
+    client("XTRIM", "a", "MAXLEN", 0)
+    read = ("XREADGROUP", "GROUP", "workers", "ann", "COUNT", 1)
+    assert len(client(*read, "NOACK", "STREAMS", "a", "b", ">", ">")) == 1
+    assert len(client(*read, "BLOCK", 50, "STREAMS", "b", "a", ">", ">")) == 1
+    assert len(client(*read, "STREAMS", "a", "b", ">", 0)) == 1
+    assert client("EVAL", "while redis.call(unpack(ARGV)) do end return 1", 0, *read, "STREAMS", "a", "b", ">", ">")
+    restored = restore_without("xtrim", incident, make_cluster)
+    ((stream, entries),) = restored("XREADGROUP", "GROUP", "workers", "bob", "STREAMS", "a", "b", ">", ">")
+    assert (stream, len(entries), restored("XPENDING", "b", "workers")[0]) == (b"a", 6, 5)
+
+
+def test_a_pop_passes_over_the_keys_that_it_had_found_empty(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client.pipeline([("RPUSH", "urgent", *"abc"), ("RPUSH", "jobs", *"defghijk"), ("SET", "text", 1)])
+    client("ZADD", "scores", 1, "a", 2, "b", 3, "c", 4, "d")
+    client("UNLINK", "urgent", "board", "text")
+    client("RPUSH", "text", "a")
+    pops = [
+        ("BLPOP", "urgent", "jobs", 0),
+        ("ONCE", "worker", 1, "BRPOP", "none", "urgent", "urgent", "jobs", 0),
+        ("LMPOP", 2, "urgent", "jobs", "LEFT", "COUNT", 2),
+        ("LMPOP", 2, "urgent", "text", "LEFT"),  # which fails in the restore
+        ("BZPOPMIN", "board", "scores", 0),
+        ("ZMPOP", 2, "board", "scores", "MAX"),
+        ("EVAL", "return redis.call('LPOP', 'urgent') or redis.call('LPOP', 'jobs')", 0),
+        ("EVAL", "while redis.call('LMPOP', 2, 'urgent', 'jobs', 'LEFT') do end return 1", 0),
+    ]
+    assert all(client(*pop) for pop in pops)
+    waiter = incident.cluster.client()
+    with ThreadPoolExecutor(1) as pool:
+        taken = pool.submit(waiter, "BLPOP", "urgent", "jobs", 0)
+        wait_until(
+            lambda: any(int(node.client().info("clients")["blocked_clients"]) for node in incident.cluster.nodes)
+        )
+        client("RPUSH", "jobs", "l")
+    assert taken.result() == [b"jobs", b"l"]
+    restored = restore_without("unlink", incident, make_cluster)
+    sizes = [("LLEN", "urgent"), ("LLEN", "jobs"), ("ZCARD", "board"), ("ZCARD", "scores")]
+    assert restored.pipeline(sizes) == [3, 0, 5000, 2]
 
 
 def test_a_script_that_sees_more_than_its_empty_pop_keeps_its_other_writes(make_cluster, tmp_path):
@@ -175,7 +224,21 @@ def any_write(rng):
     )
 
 
-def test_skipping_what_made_no_difference_gives_the_clusters_data(make_cluster, tmp_path):
+def any_write_of_two_keys(rng):
+    key, other = (f"k{rng.randrange(4)}" for _ in range(2))
+    rotate = "for i = 1, 2 do redis.pcall('LMPOP', 2, KEYS[1], KEYS[2], 'LEFT') redis.pcall('RPUSH', KEYS[i], i) end"
+    pops = [
+        ("LMPOP", 2, key, other, "LEFT"),
+        ("ZMPOP", 2, key, other, "MIN"),
+        ("XREADGROUP", "GROUP", "workers", "ann", "COUNT", 1, "STREAMS", key, other, ">", rng.choice([">", 0])),
+        ("EVAL", "return redis.call('LPOP', KEYS[1]) or redis.call('LPOP', KEYS[2])", 2, key, other),
+        ("EVAL", rotate, 2, key, other),
+    ]
+    return rng.choice(pops) if rng.random() < 0.3 else any_write(rng)
+
+
+@pytest.mark.parametrize("any_write", [any_write, any_write_of_two_keys])
+def test_skipping_what_made_no_difference_gives_the_clusters_data(make_cluster, tmp_path, any_write):
     incident = incident_on(None, make_cluster, tmp_path)
     client, rng = incident.cluster.client(), random.Random(1)
     client("UNLINK", "none")

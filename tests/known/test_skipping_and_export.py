@@ -7,21 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, Process, RedisServer, lockstep, wait_until
-from test_skipping import incident_on
-from test_skipping_and_duds import restore_without
-
-
-@pytest.mark.xfail(reason="a read that found something in one stream is applied whole", strict=False)
-def test_a_restore_consumes_nothing_of_a_stream_that_a_read_had_found_empty(make_cluster, tmp_path):
-    incident = incident_on(None, make_cluster, tmp_path)
-    client = incident.cluster.client()
-    for stream in "ab":
-        client("XADD", stream, "1-1", "job", 1)
-        client("XGROUP", "CREATE", stream, "workers", 0)
-    client("XTRIM", "a", "MAXLEN", 0)
-    assert len(client("XREADGROUP", "GROUP", "workers", "ann", "NOACK", "STREAMS", "a", "b", ">", ">")) == 1
-    restored = restore_without("xtrim", incident, make_cluster)
-    assert restored("XREADGROUP", "GROUP", "workers", "ann", "STREAMS", "a", ">")
 
 
 @pytest.mark.xfail(reason="its reply waits for a notice, and only 1 MB may wait for over 400 ms", strict=False)
@@ -49,8 +34,8 @@ def test_a_large_transaction_that_watches_a_missing_key_outlasts_a_short_stall(m
 
 
 @pytest.mark.xfail(reason="the definition of `server` is one local too many", strict=False)
-def test_redis_loads_an_export_with_a_library_that_uses_server_and_200_locals(cluster, tmp_path):
-    variables = " ".join(f"local v{number}" for number in range(200))
+def test_redis_loads_an_export_with_a_library_that_uses_server_hides_redis_and_has_200_locals(cluster, tmp_path):
+    variables = "local redis " + " ".join(f"local v{number}" for number in range(199))
     cluster.client()("FUNCTION", "LOAD", f"#!lua name=l\n{variables} server.register_function('f', function() end)")
     (tmp_path / "redis").mkdir()
     lockstep("export", *cluster.admin_flags, "--to", tmp_path / "redis/dump.rdb", check=True)

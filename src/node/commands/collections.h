@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "node/commands/arguments.h"
+#include "node/commands/tally.h"
 #include "node/data/types/collection.h"
 
 namespace lockstep::commands {
@@ -83,12 +84,13 @@ void erase_elements(Call& call, View event) {
   reply_count(call, erased);
 }
 
-// The first of the keys that exists.
+// For a pop: the first of the keys that exists.
 template <typename Collection>
 std::optional<Collection> first_present(Call& call, Args keys, keyspace::Type type) {
   for (const View key : keys) {
-    if (waits_past(call, key, type)) continue;
-    if (Collection collection(call.db, key); collection) return collection;
+    std::optional<Collection> collection;
+    if (!waits_past(call, key, type)) collection.emplace(call.db, key);
+    if (may_take(call, key, collection && *collection)) return collection;
   }
   return std::nullopt;
 }

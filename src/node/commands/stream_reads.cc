@@ -180,8 +180,8 @@ void xreadgroup(Call& call) {
                       id));
     }
     const bool history = id != ">" && to_id(id) != streams::kGreatestId;
-    const streams::Range fresh =
-        history ? streams::Range{0, 0} : entries_after(stream, progress->last_delivered, read.count);
+    streams::Range fresh = history ? streams::Range{0, 0} : entries_after(stream, progress->last_delivered, read.count);
+    if (!history && !may_take(call, key, fresh.count > 0, group_name)) fresh.count = 0;
     if (history || fresh.count > 0) start_stream(call.reply, key);
     if (history) deliver_again(call, read, stream, group, to_id(id));
     if (fresh.count > 0) deliver(call, read, stream, group, *progress, fresh);

@@ -3,10 +3,11 @@
 namespace lockstep::commands {
 namespace {
 
-constexpr auto kPops =
-    std::to_array<View>({"blmove",     "blmpop", "blpop",      "brpop", "brpoplpush", "bzmpop", "bzpopmax",  "bzpopmin",
-                         "getdel",     "getex",  "lmove",      "lmpop", "lpop",       "rpop",   "rpoplpush", "spop",
-                         "xautoclaim", "xclaim", "xreadgroup", "zmpop", "zpopmax",    "zpopmin"});
+// These ask Tally::lets_take, and the other pops are judged by their replies.
+constexpr auto kPopsOfManyKeys =
+    std::to_array<View>({"blmpop", "blpop", "brpop", "bzmpop", "bzpopmax", "bzpopmin", "lmpop", "xreadgroup", "zmpop"});
+constexpr auto kPopsOfOneKey = std::to_array<View>({"blmove", "brpoplpush", "getdel", "getex", "lmove", "lpop", "rpop",
+                                                    "rpoplpush", "spop", "xautoclaim", "xclaim", "zpopmax", "zpopmin"});
 // If these write nothing, their reply says that they did nothing.
 constexpr auto kConditionals =
     std::to_array<View>({"copy", "delifeq", "hgetdel", "hsetex", "hsetnx", "linsert", "lpushx", "move", "msetex",
@@ -30,7 +31,32 @@ void reply_empty(const Command& command, const Call& call) {
 
 }  // namespace
 
-bool is_pop(const Command& command) { return has(kPops, command.name); }
+bool is_pop(const Command& command) { return has(kPopsOfOneKey, command.name) || has(kPopsOfManyKeys, command.name); }
+
+bool Tally::keeps_find(uint64_t pop, bool has_any) {
+  if (!has_any) {
+    vain_.push_back(pop);
+    return false;
+  }
+  const auto found = to_empty_.find(pop);
+  if (found == to_empty_.end()) {
+    fruitful_.insert(pop);
+    return true;
+  }
+  to_empty_.erase(found);
+  has_emptied_ = true;
+  return false;
+}
+
+bool Tally::lets_take(const Call& call, View key, View group, bool has_any) {
+  return keeps_find(hash64(key, hash64(group, call.scope.database)), has_any);
+}
+
+std::vector<uint64_t> Tally::vain_pops() const {
+  std::vector<uint64_t> pops = vain_;
+  std::erase_if(pops, [&](uint64_t pop) { return fruitful_.contains(pop); });
+  return pops;
+}
 
 void Tally::note(const Command& command, const Call& call, cache::Txn::Savepoint before, resp::Reply::Mark start) {
   if (!command.has(kWrite) || runs_script(command)) return;
@@ -41,16 +67,14 @@ void Tally::note(const Command& command, const Call& call, cache::Txn::Savepoint
     has_effect_ |= after.undo != before.undo || !has(kConditionals, command.name);
     return;
   }
-  uint64_t sum = call.scope.database;
-  for (const View arg : call.args) sum = hash64(arg, sum);
   const auto [resp2, resp3] = call.reply.since(start);
   const View told = resp2.empty() ? resp3 : resp2;
-  if (command.name == "xautoclaim" ? told.ends_with("\r\n*0\r\n*0\r\n") : has(kEmptyReplies, told))
-    return vain_.push_back(sum);
-  const auto found = to_empty_.find(sum);
-  if (found == to_empty_.end()) return void(has_taken_ = has_effect_ = true);
-  to_empty_.erase(found);
-  has_emptied_ = true;
+  const bool found = command.name == "xautoclaim" ? !told.ends_with("\r\n*0\r\n*0\r\n") : !has(kEmptyReplies, told);
+  if (has(kPopsOfManyKeys, command.name)) return void(has_effect_ |= found);
+  uint64_t sum = call.scope.database;
+  for (const View arg : call.args) sum = hash64(arg, sum);
+  if (keeps_find(sum, found)) return void(has_effect_ = true);
+  if (!found) return;
   txn.rollback(before);
   call.reply.rewind(start);
   reply_empty(command, call);

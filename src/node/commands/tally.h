@@ -18,6 +18,8 @@ class Tally {
   explicit Tally(std::span<const uint64_t> pops_to_empty = {})
       : to_empty_(pops_to_empty.begin(), pops_to_empty.end()) {}
 
+  // Asked by a pop that has several keys to look at, for each in turn. Returns whether it is to take from this one.
+  bool lets_take(const Call& call, View key, View group, bool has_any);
   // After each command that has succeeded, with where it began. The reply of a pop must have been written.
   void note(const Command& command, const Call& call, cache::Txn::Savepoint before, resp::Reply::Mark start);
   void note_failed_script() { has_failed_ = true; }  // which keeps its writes
@@ -25,15 +27,22 @@ class Tally {
   bool has_effect() const { return has_effect_; }
   bool has_failed() const { return has_failed_; }
   bool has_emptied() const { return has_emptied_; }
-  std::vector<uint64_t> vain_pops() const { return has_taken_ ? std::vector<uint64_t>() : vain_; }  // if all were
+  std::vector<uint64_t> vain_pops() const;  // but not those that found something at another time
 
  private:
+  bool keeps_find(uint64_t pop, bool has_any);
+
   std::multiset<uint64_t> to_empty_;
-  std::vector<uint64_t> vain_;  // hashes of their arguments
+  std::vector<uint64_t> vain_;  // hashes of their arguments, or of each key that they asked about
+  std::set<uint64_t> fruitful_;
   bool has_effect_ = false;
   bool has_failed_ = false;
-  bool has_taken_ = false;
   bool has_emptied_ = false;
 };
+
+inline bool may_take(const Call& call, View key, bool has_any, View group = {}) {
+  Tally* tally = call.context().tally;
+  return tally != nullptr ? tally->lets_take(call, key, group, has_any) : has_any;
+}
 
 }  // namespace lockstep::commands

@@ -1,7 +1,7 @@
 // Replays that skip operations, against a model: each other write counts once if its reply said so, and else never.
 #include "node/machine/precedent.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "node/machine/foresight.h"
 #include "testing/machine_rig.h"
@@ -301,6 +301,14 @@ TEST_F(Story, SoDoThoseThatASkippedRestoreHadFlushed) {
   send(load("shop", {"look", "pay"}));
   send({"FCALL", "pay", "0"});
   EXPECT_EQ(read_without_mistake("GET paid"), "\"1\"");
+}
+
+// The payload may be what crashed. Were it read, this one would be refused before it left any mark.
+TEST_F(Story, ASkippedRestoreDoesNotLookAtItsPayload) {
+  send(load("shop", {"look"}));
+  make_mistake({"FUNCTION", "RESTORE", "no payload", "FLUSH"});
+  send(load("shop", {"look", "pay"}), {}, 0);  // gets no notice, as if its node had died
+  EXPECT_THAT(read_without_mistake("FUNCTION LIST"), ::testing::HasSubstr("pay"));
 }
 
 TEST_F(Story, AFlushWhoseBounceTheLogDoesNotShowLosesNoCall) {

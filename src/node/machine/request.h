@@ -58,7 +58,7 @@ struct Dud {
   enum class Kind : uint8_t {
     kFailed,
     kIdle,       // see commands::Tally
-    kEmptyPops,  // of a script that did something else
+    kEmptyPops,  // of a script, or a pop of several keys, that did something else
   };
 
   uint32_t step = 0;

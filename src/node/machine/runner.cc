@@ -407,7 +407,8 @@ bool Runner::run_weighed(const Request& request, uint32_t number, commands::Scop
   const cache::Txn::Savepoint before = txn_.mark();
   const resp::Reply::Mark start = reply.mark();
   bool ran = commands::run(*step.command, step.args, scope, reply);
-  if (tally.has_emptied() && (!ran || tally.has_failed())) {  // it may have seen the elements by other commands
+  // A script may have seen the elements by other commands.
+  if (tally.has_emptied() && !commands::is_pop(*step.command) && (!ran || tally.has_failed())) {
     txn_.rollback(before);
     reply.rewind(start);
     tally = commands::Tally();

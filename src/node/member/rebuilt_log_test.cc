@@ -125,6 +125,25 @@ TEST_F(RebuildOfThree, NorWhileMostThatWereInTouchAreAwayUntilOneIsRemoved) {
   EXPECT_EQ(increment(), "");
 }
 
+// A leader takes what is trimmable for shared.
+TEST_F(RebuildOfThree, NorUnderTheNextLeader) {
+  for (const size_t late : {1, 2}) cluster_.node(late).crash(false);
+  ASSERT_EQ(increment(), "");
+  for (const size_t late : {1, 2}) world_.after(1s, [this, late] { cluster_.node(late).start(); });
+  ASSERT_TRUE(rebuild(cluster_).ok());
+  for (const size_t late : {1, 2}) cluster_.node(late).crash(false);
+  world_.run_for(10s);
+  sim::Member* first = cluster_.leader();
+  ASSERT_NE(first, nullptr);
+  first->crash(false);
+  ASSERT_TRUE(world_.run_until([&] { return cluster_.leader() != nullptr; }, 15s));
+  for (const Duration end = world_.now() + 10s; world_.now() < end; world_.run_for(200ms)) ASSERT_NE(increment(), "");
+
+  for (const size_t late : {1, 2}) cluster_.node(late).start();
+  world_.run_for(15s);
+  EXPECT_EQ(increment(), "");
+}
+
 TEST_F(RebuildOfThree, TheOperatorIsToldOfNodesThatHadCrashed) {
   ASSERT_EQ(increment(), "");
   cluster_.node(0).crash(false);

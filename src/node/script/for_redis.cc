@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <utility>
+#include <vector>
 
 namespace lockstep::script {
 namespace {
@@ -40,19 +42,33 @@ size_t token_length(View code) {
     while (end < code.size() && code[end] != code[0]) end += code[end] == '\\' ? 2 : 1;
     return std::min(end + 1, code.size());
   }
-  if (code.starts_with("..")) return 2;
+  if (code.starts_with("..")) return code.starts_with("...") ? 3 : 2;
   if (is_in_name(code[0])) return std::ranges::find_if_not(code, is_in_name) - code.begin();
   return std::max<size_t>(long_string_length(code), 1);
 }
 
-bool names_server(View code) {
-  for (View previous; !code.empty();) {
-    const View token = code.substr(0, token_length(code));
-    if (token == "server" && previous != "." && previous != ":") return true;
-    if (!absl::ascii_isspace(token[0]) && !token.starts_with("--")) previous = token;
-    code.remove_prefix(token.size());
+struct Uses {
+  std::vector<size_t> of_server;  // offsets
+  bool are_global = true;         // surely, and those of `redis` too
+};
+
+// A name that follows `=`, or stands before `.`, is not being declared, and is no key in a table.
+Uses uses_in(View code) {
+  Uses uses;
+  View previous;
+  bool needs_dot = false;
+  for (size_t offset = 0; offset < code.size();) {
+    const View token = code.substr(offset, token_length(code.substr(offset)));
+    const size_t start = std::exchange(offset, offset + token.size());
+    if (absl::ascii_isspace(token[0]) || token.starts_with("--")) continue;
+    if (needs_dot && token != ".") uses.are_global = false;
+    const bool is_variable = (token == "server" || token == "redis") && previous != "." && previous != ":";
+    if (is_variable && token == "server") uses.of_server.push_back(start);
+    needs_dot = is_variable && previous != "=";
+    previous = token;
   }
-  return false;
+  if (needs_dot) uses.are_global = false;
+  return uses;
 }
 
 }  // namespace
@@ -60,9 +76,18 @@ bool names_server(View code) {
 Bytes source_for_redis(View source) {
   const size_t start = length_through(source, "\n", 0);
   const View code = source.substr(start);
+  const Uses uses = uses_in(code);
   Bytes result(source);
-  if (!code.starts_with(kDefinition) && names_server(code)) result.insert(start, kDefinition);
-  return result;
+  if (uses.of_server.empty() || code.starts_with(kDefinition)) return result;
+  // Lua bounds a function's locals and upvalues, and the definition takes one of each.
+  if (!uses.are_global) return result.insert(start, kDefinition);
+  result.resize(start);
+  size_t copied = 0;
+  for (const size_t offset : uses.of_server) {
+    result.append(code.substr(copied, offset - copied)).append("redis");
+    copied = offset + View("server").size();
+  }
+  return result.append(code.substr(copied));
 }
 
 }  // namespace lockstep::script

@@ -5,8 +5,8 @@
 
 namespace lockstep::script {
 
-// A library's source as it is, unless its code has a variable of that name. Then a definition comes before the code, on
-// the same line.
+// A library's source as it is, unless its code has a variable of that name. That is then renamed to `redis`, if both
+// names are surely the globals. Otherwise a definition comes before the code, on the same line.
 Bytes source_for_redis(View source);
 
 }  // namespace lockstep::script

@@ -1,0 +1,14 @@
+# In `restore --skip`, a pop of several keys took from one that it had found empty
+
+Found by: a tester of the fixes to `--skip` (a model), for `XREADGROUP`. It stood in the known issues. The other pops were found by reading.
+
+**How it showed.** Trim a stream by mistake while workers read it together with another, and restore without the `XTRIM`: their reads consumed its entries, which no client saw. Likewise `BLPOP urgent jobs` emptied the restored `urgent`, and left the jobs
+that it had really taken. So did `LMPOP`, `ZMPOP`, `BZPOPMIN`, and a script that pops one key or else another.
+
+**Cause.** The [rehearsal](restore-skip-guesses-fates.md) noted a pop only if it had found nothing at all, and a script's pops only if all had.
+
+**Fix.** Such a pop asks `Tally` about each key in turn. A key, or a script's pop, that had been tried only in vain is passed over as often as it was tried. One that had also given something in that command is left alone: a loop ends with a vain try, and emptying its first would end it early.
+
+**Tests.** `test_a_read_of_several_streams_consumes_nothing_of_one_that_it_had_found_empty` and `test_a_pop_passes_over_the_keys_that_it_had_found_empty`. The test that a skip of no consequence leaves the digest as it was now also runs with these pops.
+
+**Cost.** A restore notes 8 bytes for each key passed over. If the mistake had moved a job to a later key, the pop that took it there now leaves it in the first, as a pop of one key always did.
