@@ -11,4 +11,5 @@ With a late estimate, or several chunks in one batch, the last write went past t
 
 **Fix.** While no old state is kept, the store holds a fetch's batch that would pass the disk, and says that it is overfull. The fetch then gives up as before.
 
-**Test.** The one above, unchanged. It shows the fault only now and then.
+**Test.** The one above, unchanged. It shows the fault only now and then, and no longer gets as far, since [such a node is refused at the offer](small-disk-fills-the-cluster.md).
+`CatchUp.NoBatchTakesTheStorePastItsDisk` has records of 5 MB on a disk of 8, and reaches 10 MB without the fix.

@@ -32,6 +32,7 @@ Heeding a choice while serving: deleting one file by mistake would then take eve
 **Tests.** In `TwoNodes`: `OneWithACheckpointFromBeforeATieTakesTheChosenCopy` (the former known fault), `SoDoesOneWithTheCheckpointOfTheAuditThatTied`, `OneWithACheckpointFromBeforeATieDoesNotServeBeforeTheChoice`,
 `OneThatDoubtsItsCopyDoesNotGoByTheLogPastATie` and `OneWhoseFilesAreNoLongerWholeGoesByTheLogOnceTheChosenCopyIsLost`.
 `ThreeNodes.AnEmptyOneDecidesAnAuditByTheLogAndNotByAPeer`.
+All of those pass without `end_checkpoints()`, since the copy is closed in the same turn, before a checkpoint can be saved. `TwoNodes.OneThatMeetsTheChoiceOfAnotherBeginsNoCheckpoint` looks as it is closed, and fails without it.
 
 **Cost.** A node that was down while a chosen one started copies a peer even if its data is the same, and waits for one. A chosen node makes one more checkpoint before it serves.
 Earlier releases take the logged choice for a node that is falling behind, and ignore the rule.

@@ -77,6 +77,7 @@ Copy::Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner)
     : gate_(std::move(gate)),
       owner_(owner),
       memory_bytes_(options.memory_bytes),
+      disk_bytes_(options.self.disk_bytes),
       audit_interval_(options.audit_interval),
       audits_(loop_, [this] { return propose(machine::Kind::kAudit); }),
       answers_(loop_, [this] { return propose(machine::Kind::kStrain, machine::Voucher::kAhead); }),
@@ -254,6 +255,9 @@ void Copy::introduce() {
   if (fit_ == Fit::kTooLarge) {
     // It takes its word back first, or the values would stay beyond the limits, and its next start would not look.
     counted&& state.catalog.behaviour >= 2 ? say_memory(kMemoryBytesOfNoAccount) : owner_.on_too_large();
+  } else if (!counted && !upgrade_proposed_ &&
+             would_overfill(state.catalog, total_of(machine_->cache().sizes()), disk_bytes_)) {
+    owner_.on_too_much();
   } else if (machine::can_upgrade(state) || !counted) {
     lowered_limits_ = lowered_limits_ || machine::is_smaller_than_all(state, memory_bytes_);
     say_memory(memory_bytes_);

@@ -36,6 +36,7 @@ class Copy final : private machine::Machine::Listener {
     virtual void on_parting(Position position) = 0;
     virtual void on_choice(bool own) = 0;  // see kChosen
     virtual void on_too_large() = 0;       // for this node's memory
+    virtual void on_too_much() = 0;        // for its disk
     virtual void on_growth(size_t bytes) = 0;
     virtual void on_large_message(size_t bytes) = 0;
     // Null unless the node is serving, and so may propose.
@@ -115,6 +116,7 @@ class Copy final : private machine::Machine::Listener {
   Owner& owner_;
   const Instant opened_at_ = loop_.now();
   uint64_t memory_bytes_;
+  uint64_t disk_bytes_;
   Duration audit_interval_;
   std::unique_ptr<machine::Machine> machine_;
   std::unique_ptr<Auditor> auditor_;

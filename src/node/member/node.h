@@ -83,6 +83,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   void on_vouched(Position position) override { lease_.on_vouched(position); }
   Duration lease_left() override { return lease_.left(env_.loop.now()); }
   void on_too_large() override { refuse_as_too_small("--memory", options_.memory_bytes); }
+  void on_too_much() override { refuse_as_too_small("--disk", options_.self.disk_bytes); }
   void on_growth(size_t bytes) override { fit_memory(bytes); }
   void on_large_message(size_t bytes) override {
     large_entry_bytes_ = std::max(large_entry_bytes_, bytes);
@@ -156,7 +157,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   uint64_t tail_bytes_max() const;
   void fit_disk();
   void seek_later_state();
-  Status check_memory_for(View checkpoint);
+  Status check_size_for(View checkpoint);
   bool fits_beside_kept_copy(View checkpoint) const;
   void brake(uint64_t room_bytes, uint64_t steps);
   void refuse_as_too_small(View flag, uint64_t bytes);

@@ -653,6 +653,23 @@ TEST_F(TwoNodes, OneThatAwaitsTheChosenCopyStillDoesAfterARestartAtAnyMoment) {
   EXPECT_EQ(get(0, "gold"), "old");
 }
 
+// A choice asks for a checkpoint at once. If that one were saved, a restart would not meet the choice again.
+TEST_F(TwoNodes, OneThatMeetsTheChoiceOfAnotherBeginsNoCheckpoint) {
+  const sim::DiskImage early = disk_after_a_stop(0);
+  choose(1);
+  ASSERT_TRUE(heals());
+  cluster.node(0).lose_disk(false, early);
+  cluster.node(0).start();
+  const machine::Machine& machine = *cluster.node(0).node()->machine();
+  const auto writes_begun = std::make_shared<std::optional<size_t>>();
+  // This digest fails as the copy is closed.
+  cluster.node(0).node()->digest(UINT64_MAX, writes_begun, [&machine, writes_begun](const auto& /*digest*/) {
+    *writes_begun = machine.cache().writes_under_way();
+  });
+  ASSERT_TRUE(world.run_until([&] { return writes_begun->has_value(); }, 5s));
+  EXPECT_EQ(*writes_begun, 0);
+}
+
 TEST_F(TwoNodes, OneThatDoubtsItsCopyDoesNotGoByTheLogPastATie) {
   expect_that_an_operator_settles_the_tie(1, 1);
   ASSERT_TRUE(Identity{.health = Identity::Health::kDoubted}.write(cluster.node(0).machine.disk(), "data").ok());

@@ -131,7 +131,7 @@ Result<store::Options> Node::prepare_to_fill() {
     return failure("it does not fit beside this node's own copy, which too few others could replace");
   }
   if (kept_) seeker_->keep_old_state();
-  RETURN_IF_ERROR(check_memory_for(seeker_->offer()));
+  RETURN_IF_ERROR(check_size_for(seeker_->offer()));
   store::Options options = store_options();
   options.disk_bytes -= tail_bytes_max();
   options.snapshots_are_brief = true;
@@ -170,7 +170,7 @@ void Node::on_sought(Seeker::Result result) {
 void Node::empty_store() {
   stop_seeking();
   long_reads_->give_up_checkpoints();
-  if (std::exchange(emptied_, true)) return refuse_as_too_small("--disk", options_.self.disk_bytes);
+  if (std::exchange(emptied_, true)) return on_too_much();
   replacing_ = Replacing::kClearing;
   work_on_files([&env = env_, options = store_options()] { return store::destroy(env, options); },
                 [this] { replace_copy(); });

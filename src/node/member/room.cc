@@ -29,9 +29,7 @@ void Node::fit_disk() {
     tail_->set_limit(std::min(tail_bytes_max(), disk_bytes - std::min(disk_bytes, taken)));
   }
   if (copy_) copy_->machine().store().leave_room(tail_ || tails_leaving_ > 0 ? tail_bytes_max() : 0);
-  if (copy_ && usage->overfull && copy_->machine().cache().stored_bytes() > disk_bytes / 32 * 17) {
-    return refuse_as_too_small("--disk", disk_bytes);
-  }
+  if (copy_ && usage->overfull && copy_->machine().cache().stored_bytes() > disk_bytes / 32 * 17) return on_too_much();
   if (copy_) copy_->digests().give_way(*usage, disk_bytes);
   if (copy_ && usage->short_of_disk) {
     copy_->donor().hang_up();
@@ -67,10 +65,14 @@ void Node::seek_later_state() {
   soon(&Node::replace_copy);
 }
 
-Status Node::check_memory_for(View checkpoint) {
+Status Node::check_size_for(View checkpoint) {
   Result<machine::Checkpoint> state = machine::Checkpoint::decode(checkpoint);
   if (!state.ok()) return {};
   machine::measure_capacity(*state);
+  if (would_overfill(state->catalog, total_of(state->sizes), options_.self.disk_bytes)) {
+    on_too_much();
+    return failure("it is too much for this node's disk");
+  }
   if (!machine::is_smaller_than_all(*state, options_.memory_bytes)) return {};
   seeker_->limit_chunks(record_bytes_max(options_.memory_bytes));
   return index_fits(total_of(state->sizes), options_.memory_bytes) ? Status()

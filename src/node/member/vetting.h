@@ -8,6 +8,8 @@ namespace lockstep::node {
 uint64_t record_bytes_max(uint64_t memory_bytes);
 cache::SpaceSize total_of(const cache::SpaceSizes& sizes);
 bool index_fits(cache::SpaceSize total, uint64_t memory_bytes);
+// Whether a node with that disk, once it counted, would leave the cluster with more data than any full one has.
+bool would_overfill(const keyspace::Catalog& catalog, cache::SpaceSize total, uint64_t disk_bytes);
 
 // Of the machine's data as it is now. It reads all of that, unless no record can be too large.
 class Vetting {

@@ -261,6 +261,23 @@ TEST_F(CatchUp, ADonorReadsNoMoreWhileOneReceiverHasNotTakenALargeValue) {
   EXPECT_EQ(chunks, 4) << "but not for ever";
 }
 
+// After the first record it is not yet overfull, and the second would pass the disk.
+TEST_F(CatchUp, NoBatchTakesTheStorePastItsDisk) {
+  Rng rng(1);
+  original = image_of(0, "new");
+  for (int index = 0; index < 4; ++index)
+    put(*original, 2, std::to_string(index), testing::random_bytes(rng, 5 * kMiB));
+  start_on_disk(8 * kMiB);
+  uint64_t peak_bytes = 0;
+  const auto has_ended = [&] {
+    peak_bytes = std::max(peak_bytes, world.machine("receiver").disk().used_bytes());
+    return result.has_value();
+  };
+  ASSERT_TRUE(world.run_until(has_ended, 60s));
+  EXPECT_TRUE(absl::IsResourceExhausted(*result));
+  EXPECT_LE(peak_bytes, 8 * kMiB);
+}
+
 TEST_F(CatchUp, DataThatTheDiskCannotHoldIsRefusedBeforeItIsFull) {
   Rng rng(1);
   original = image_of(0, "new");

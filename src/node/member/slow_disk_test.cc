@@ -1,0 +1,71 @@
+// A node whose disk is slower than the cluster's writes, on simulated time.
+#include <gtest/gtest.h>
+
+#include "common/base/logging.h"
+#include "sim/cluster/connection.h"
+#include "sim/cluster/new_node.h"
+#include "sim/cluster/seeds.h"
+#include "testing/store_driver.h"
+
+namespace lockstep::node {
+namespace {
+
+// One client keeps rewriting most of the capacity through a node with a fast disk.
+class SlowDisk {
+ public:
+  SlowDisk() {
+    cluster_.node(0).retire();
+    for (int node = 0; node < 3; ++node) sim::add_node(cluster_, 64 * kMiB, 32 * kMiB);
+    EXPECT_TRUE(world_.run_until([&] { return cluster_.healthy(); }, 15s));
+    for (int key = 0; key < kKeys; ++key) write();
+    cluster_.node(kSlow).machine.disk().timing() = {{35ms, 35ms}, {35ms, 35ms}, {20ms, 20ms}};
+  }
+  ~SlowDisk() { EXPECT_EQ(verdict_.text(), ""); }
+
+  void ask_for_digest() { asker_.emplace(cluster_, verdict_, kSlow).send({"LOCKSTEP", "DIGEST"}); }
+
+  // How many writes go by until the slow node says LOADING, if it does.
+  std::optional<int> writes_until_loading() {
+    for (int writes = 0; writes < 5 * kKeys; ++writes) {
+      if (cluster_.node(kSlow).node()->refusal() == machine::Refusal::kLoading) return writes;
+      write();
+      world_.run_for(5ms);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static constexpr int kKeys = 400;
+  static constexpr size_t kSlow = 3;
+
+  void write() {
+    if (!writer_ || !writer_->sound()) writer_.emplace(cluster_, verdict_, 1);
+    writer_->send({"SET", std::to_string(written_++ % kKeys), testing::random_bytes(world_.rng(), 30'000)});
+    EXPECT_TRUE(world_.run_until([&] { return writer_->idle(); }, 5s));
+  }
+
+  sim::World world_{sim::first_seed(
+      [](sim::Cluster& drawn) { return drawn.nodes().size() == 1 && drawn.disk_timing().sync.most == 1ms; })};
+  sim::Verdict verdict_{world_};
+  sim::Cluster cluster_{world_};
+  std::optional<sim::Connection> writer_;
+  std::optional<sim::Connection> asker_;
+  int written_ = 0;
+};
+
+TEST(SlowDisk, KnownFaultANodeThatCannotKeepUpWithTheWritesSaysLoading) {
+  set_least_severity(Severity::kFatal);
+  if (SlowDisk().writes_until_loading()) GTEST_SKIP() << "known fault: a node that is merely slow holds nobody back";
+}
+
+TEST(SlowDisk, KnownFaultItDoesSoSoonerDuringADigest) {
+  set_least_severity(Severity::kFatal);
+  const int without = SlowDisk().writes_until_loading().value_or(INT_MAX);
+  SlowDisk digesting;
+  digesting.ask_for_digest();
+  if (digesting.writes_until_loading().value_or(INT_MAX) < without)
+    GTEST_SKIP() << "known fault: merges wait for the digest's snapshot until that gives way";
+}
+
+}  // namespace
+}  // namespace lockstep::node
