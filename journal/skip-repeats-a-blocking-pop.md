@@ -11,6 +11,6 @@ worker's waits that time out have none, and would each have taken a job. In an o
 
 Test: `Story.ATryOfAPopThatHadToWaitTakesNothingInAReplay`.
 
-The cost is some 20 bytes of log for each such try. A consumer that only such a try of `XREADGROUP` had made is missing after a replay.
+The cost is some 20 bytes of log for each such try. A consumer that only such a try of `XREADGROUP` had made is missing after a node's replay. A restore [makes it](skip-takes-from-a-key-that-was-empty.md#siblings), unless the try was under `ONCE`.
 
 A pop that did not wait, such as `LPOP` or the last try under `ONCE`, is applied once to other data like any write, and may now take an element. The manual says so. To prevent that, every write that found nothing to do would need a notice before its reply.

@@ -110,6 +110,38 @@ def test_a_pop_passes_over_the_keys_that_it_had_found_empty(make_cluster, tmp_pa
     assert restored.pipeline(sizes) == [3, 0, 5000, 2]
 
 
+def test_a_scripts_vain_pop_stays_so_whatever_its_other_arguments(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client.pipeline([("SET", "lease", 100), ("RPUSH", "jobs", *"abc"), ("HSET", "gifts", "ann", 1, "bob", 2)])
+    client.pipeline([("XADD", "news", 1, "job", 1), ("XGROUP", "CREATE", "news", "workers", 0)])
+    client("UNLINK", "lease", "jobs", "gifts", "news")
+    for pop in [
+        "'LMOVE', 'jobs', 'working:' .. n, 'LEFT', 'RIGHT'",
+        "'LPOP', 'jobs', n",
+        "'HGETDEL', 'gifts', 'FIELDS', 2, 'ann', 'eve'",
+        "'XREADGROUP', 'GROUP', 'workers', n, 'STREAMS', 'news', '>'",
+    ]:
+        client("EVAL", f"local n = redis.call('INCR', 'lease') redis.pcall({pop})", 0)
+    assert client("HGETDEL", "gifts", "FIELDS", 1, "bob") == [None]
+    restored = restore_without("unlink", incident, make_cluster)
+    assert restored.pipeline([("GET", "lease"), ("LLEN", "jobs"), ("HLEN", "gifts")]) == [b"104", 3, 2]
+    assert restored("XPENDING", "news", "workers")[0] == 0
+
+
+def test_a_read_that_waited_in_vain_makes_its_consumer(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client.pipeline([("XADD", "news", 1, "job", 1), ("XGROUP", "CREATE", "news", "workers", 0)])
+    client("XTRIM", "news", "MAXLEN", 0)
+    assert client("XREADGROUP", "GROUP", "workers", "ann", "BLOCK", 50, "STREAMS", "news", ">") is None
+    restored = restore_without("xtrim", incident, make_cluster)
+    assert (len(restored("XINFO", "CONSUMERS", "news", "workers")), restored("XPENDING", "news", "workers")[0]) == (
+        1,
+        0,
+    )
+
+
 def test_a_script_that_sees_more_than_its_empty_pop_keeps_its_other_writes(make_cluster, tmp_path):
     incident = incident_on(None, make_cluster, tmp_path)
     client = incident.cluster.client()

@@ -1,4 +1,4 @@
-"""Known faults of --skip and of what it costs, and of exports."""
+"""Known faults of --skip and of what it costs, and of imports and exports."""
 
 import signal
 import time
@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, Process, RedisServer, lockstep, wait_until
+from test_import_again import import_around_a_late_piece
 
 
 @pytest.mark.xfail(reason="its reply waits for a notice, and only 1 MB may wait for over 400 ms", strict=False)
@@ -42,3 +43,8 @@ def test_redis_loads_an_export_with_a_library_that_uses_server_hides_redis_and_h
     with Process(RedisServer(tmp_path / "redis").command, tmp_path / "redis.log") as redis:
         wait_until(lambda: "DB loaded" in redis.output() or not redis.running)
         assert "DB loaded" in redis.output()
+
+
+@pytest.mark.xfail(reason="an import of another source may still be running, so it is left alone", strict=False)
+def test_a_late_piece_has_no_effect_though_the_source_has_another_name(redis_server, cluster):
+    assert import_around_a_late_piece(redis_server, cluster, "copy.rdb") == 50_000

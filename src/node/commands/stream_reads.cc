@@ -168,6 +168,7 @@ void xreadgroup(Call& call) {
     Group group(stream, group_name);
     const std::optional<Progress> progress = group.progress();
     if (!progress) {
+      may_take(call, key, false, group_name);  // since a script may catch the error
       refuse(fmt::format("NOGROUP No such key '{}' or consumer group '{}' in XREADGROUP with GROUP option", key,
                          group_name));
     }

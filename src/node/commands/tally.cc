@@ -3,23 +3,37 @@
 namespace lockstep::commands {
 namespace {
 
-// These ask Tally::lets_take, and the other pops are judged by their replies.
+// These ask Tally::lets_take themselves, and the other pops are judged by their replies.
 constexpr auto kPopsOfManyKeys =
     std::to_array<View>({"blmpop", "blpop", "brpop", "bzmpop", "bzpopmax", "bzpopmin", "lmpop", "xreadgroup", "zmpop"});
-constexpr auto kPopsOfOneKey = std::to_array<View>({"blmove", "brpoplpush", "getdel", "getex", "lmove", "lpop", "rpop",
-                                                    "rpoplpush", "spop", "xautoclaim", "xclaim", "zpopmax", "zpopmin"});
+constexpr auto kPopsOfOneKey =
+    std::to_array<View>({"blmove", "brpoplpush", "getdel", "getex", "hgetdel", "lmove", "lpop", "rpop", "rpoplpush",
+                         "spop", "xautoclaim", "xclaim", "zpopmax", "zpopmin"});
 // If these write nothing, their reply says that they did nothing.
 constexpr auto kConditionals =
-    std::to_array<View>({"copy", "delifeq", "hgetdel", "hsetex", "hsetnx", "linsert", "lpushx", "move", "msetex",
-                         "msetnx", "renamenx", "rpushx", "set", "setnx", "smove", "xadd"});
+    std::to_array<View>({"copy", "delifeq", "hsetex", "hsetnx", "linsert", "lpushx", "move", "msetex", "msetnx",
+                         "renamenx", "rpushx", "set", "setnx", "smove", "xadd"});
 constexpr auto kEmptyReplies = std::to_array<View>({"$-1\r\n", "*-1\r\n", "_\r\n", "*0\r\n", "~0\r\n"});
 
 bool has(std::span<const View> words, View word) { return std::ranges::find(words, word) != words.end(); }
 
 bool runs_script(const Command& command) { return command.name.starts_with("eval") || command.name == "fcall"; }
 
+size_t fields_of_hgetdel(const Call& call) { return call.args.size() - 4; }
+
+bool has_found(const Command& command, const Call& call, View told) {
+  if (command.name == "xautoclaim") return !told.ends_with("\r\n*0\r\n*0\r\n");
+  if (command.name == "hgetdel") return std::cmp_greater(std::ranges::count(told, '\n'), 1 + fields_of_hgetdel(call));
+  return !has(kEmptyReplies, told);
+}
+
 void reply_empty(const Command& command, const Call& call) {
   resp::Reply& reply = call.reply;
+  if (command.name == "hgetdel") {
+    reply.array(fields_of_hgetdel(call));
+    for (size_t field = 0; field < fields_of_hgetdel(call); ++field) reply.null();
+    return;
+  }
   if (command.name == "spop" && call.args.size() > 2) return reply.set(0);
   if (command.name.starts_with("zpop") || command.name == "xclaim") return reply.array(0);
   if (command.name != "xautoclaim") return reply.null();
@@ -33,7 +47,9 @@ void reply_empty(const Command& command, const Call& call) {
 
 bool is_pop(const Command& command) { return has(kPopsOfOneKey, command.name) || has(kPopsOfManyKeys, command.name); }
 
-bool Tally::keeps_find(uint64_t pop, bool has_any) {
+// Its other arguments may differ in a replay, if a script makes them from the data.
+bool Tally::lets_take(const Call& call, View key, View group, bool has_any) {
+  const uint64_t pop = hash64(key, hash64(group, call.scope.database));
   if (!has_any) {
     vain_.push_back(pop);
     return false;
@@ -46,10 +62,6 @@ bool Tally::keeps_find(uint64_t pop, bool has_any) {
   to_empty_.erase(found);
   has_emptied_ = true;
   return false;
-}
-
-bool Tally::lets_take(const Call& call, View key, View group, bool has_any) {
-  return keeps_find(hash64(key, hash64(group, call.scope.database)), has_any);
 }
 
 std::vector<uint64_t> Tally::vain_pops() const {
@@ -68,12 +80,9 @@ void Tally::note(const Command& command, const Call& call, cache::Txn::Savepoint
     return;
   }
   const auto [resp2, resp3] = call.reply.since(start);
-  const View told = resp2.empty() ? resp3 : resp2;
-  const bool found = command.name == "xautoclaim" ? !told.ends_with("\r\n*0\r\n*0\r\n") : !has(kEmptyReplies, told);
+  const bool found = has_found(command, call, resp2.empty() ? resp3 : resp2);
   if (has(kPopsOfManyKeys, command.name)) return void(has_effect_ |= found);
-  uint64_t sum = call.scope.database;
-  for (const View arg : call.args) sum = hash64(arg, sum);
-  if (keeps_find(sum, found)) return void(has_effect_ = true);
+  if (lets_take(call, call.args[1], {}, found)) return void(has_effect_ = true);
   if (!found) return;
   txn.rollback(before);
   call.reply.rewind(start);

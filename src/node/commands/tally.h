@@ -30,10 +30,8 @@ class Tally {
   std::vector<uint64_t> vain_pops() const;  // but not those that found something at another time
 
  private:
-  bool keeps_find(uint64_t pop, bool has_any);
-
   std::multiset<uint64_t> to_empty_;
-  std::vector<uint64_t> vain_;  // hashes of their arguments, or of each key that they asked about
+  std::vector<uint64_t> vain_;  // hashes of their keys
   std::set<uint64_t> fruitful_;
   bool has_effect_ = false;
   bool has_failed_ = false;

@@ -423,6 +423,7 @@ bool Runner::run_weighed(const Request& request, uint32_t number, commands::Scop
   if (!step.command->has(commands::kWrite)) return ran;
   if (!ran || !tally.has_effect()) {
     note_dud(request, number, ran ? Dud::Kind::kIdle : Dud::Kind::kFailed, reply, start);
+    if (lists_duds_ && commands::is_pop(*step.command)) duds_.back().pops = tally.vain_pops();
   } else if (std::vector<uint64_t> pops = tally.vain_pops(); lists_duds_ && !pops.empty()) {
     duds_.push_back({.step = number, .kind = Dud::Kind::kEmptyPops, .pops = std::move(pops)});
   }

@@ -145,7 +145,8 @@ void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& att
   if (operation_id < first_skipped_) return;
   if (is_known(operation_id)) {
     if (outcome.bounced) return fates_.add({attempt.version, Fate::kBounced});
-    if (outcome.turned_down || outcome.blocked || outcome.repeated)
+    // A try that had to wait is an idle write, which may make a consumer. But it must use up no number of ONCE.
+    if (outcome.turned_down || (outcome.blocked && (outcome.once || outcome.duds.empty())) || outcome.repeated)
       return fates_.add({attempt.version, Fate::kTurnedDown});
     if (!outcome.duds.empty()) fates_.add({attempt.version, Fate::kRan, {outcome.duds.begin(), outcome.duds.end()}});
     return;

@@ -61,6 +61,9 @@ class Loader final : public rdb::FileSink {
     }
   }
 
+  void take_over(View name) {
+    for (size_t lane = 0; lane < kLanes; ++lane) lanes_[lane].uploader.take_over(fmt::format("{} {}", name, lane));
+  }
   void finish() {
     for (Lane& lane : lanes_) lane.uploader.finish();
   }
@@ -190,8 +193,16 @@ void expect_room(const Limits& limits, cache::SpaceSize size, const ImportOption
        rough_size(size.stored_bytes()), rough_size(limits.capacity.stored_bytes));
 }
 
-std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader* uploader, const Source* live,
-                             const ImportOptions& options) {
+// The start of an RDB file has the time at which it was made.
+Bytes mark_of(io::File& file) {
+  Bytes start(kMiB, '\0');
+  start.resize(must(file.read(0, start)));
+  return fmt::format("{} {}", file.size(), hash64(start));
+}
+
+// `mark` tells the source from others of that name, which may be imported at the same time.
+std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mark, Uploader* uploader,
+                             const Source* live, const ImportOptions& options) {
   Pass check(errand, file, name);
   const Limits limits = uploader != nullptr ? uploader->limits() : Limits();
   Inspector inspector(limits.element_bytes_max(), [&] { check.show("checking", inspector.keys()); });
@@ -207,9 +218,12 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, Uploader
   const Share share = live != nullptr ? live->slots() : std::nullopt;
   if (options.flush && live == nullptr) expect_no_other_shards(*uploader, inspector.shard_file(), name);
   expect_room(limits, size, options, share.has_value());
-  if (options.flush) flush(*uploader, share);
   Pass load(errand, file, name);
   Loader loader(errand, options, load, inspector, options.replace || share);
+  const Bytes source = fmt::format("{} {}", name, mark);
+  uploader->take_over(source);
+  loader.take_over(source);
+  if (options.flush) flush(*uploader, share);
   try {
     load.run(loader);
     loader.finish();
@@ -241,7 +255,7 @@ void run_import(Errand& errand, const ImportOptions& options) {
   Source source(errand, options.source, options.source_login);
   if (uploader && !options.flush && !options.replace) expect_no_keys(*uploader, live ? &source : nullptr);
   if (!live) {
-    copy(errand, **file, options.source, uploader ? &*uploader : nullptr, nullptr, options);
+    copy(errand, **file, options.source, mark_of(**file), uploader ? &*uploader : nullptr, nullptr, options);
     return;
   }
 
@@ -250,7 +264,7 @@ void run_import(Errand& errand, const ImportOptions& options) {
   if (source.slots()) source.ask_slots();
   if (!options.follow) link.hang_up();
   std::optional<Handover> handover = copy(errand, link.snapshot(), "the snapshot of " + options.source,
-                                          uploader ? &*uploader : nullptr, &source, options);
+                                          link.stream_id(), uploader ? &*uploader : nullptr, &source, options);
   link.drop_snapshot();
   if (options.follow) mirror(errand, link, source, *uploader, options, *std::move(handover));
 }

@@ -19,6 +19,7 @@ constexpr int64_t kKeysPerScan = 1000;
 constexpr Duration kPatience = 60s;
 constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
 constexpr Duration kRetryAfter = 200ms;
+constexpr uint64_t kNumbersPerMs = 1024 * machine::kOnceWindow;
 
 bool is_passing(View reply) {
   constexpr std::array<View, 5> kPrefixes = {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN", "-INDOUBT"};
@@ -57,6 +58,20 @@ Client& Uploader::client() {
   if (!client_)
     client_.emplace(errand_, destination_.nodes[node_ % destination_.nodes.size()], destination_.login, kSilenceMax);
   return *client_;
+}
+
+// They share an id, and ONCE refuses any number that is far below the highest.
+void Uploader::take_over(View name) {
+  Bytes own_id = std::exchange(id_, fmt::format("import-{:016x}", hash64(name)));
+  last_number_ = static_cast<uint64_t>(errand_.env().loop.wall_ms()) * kNumbersPerMs;
+  Command removal{};  // of no key, but as a removal it gets through to a full cluster
+  resp::encode_request({"DEL", own_id}, removal.encoded);
+  const Commands commands(&removal, 1);
+  const Bytes reply = outcome(commands, send(commands, last_number_));
+  has_taken_over_ = !reply.starts_with('-');
+  if (has_taken_over_) return;
+  id_ = std::move(own_id);
+  log_warning("a write that an interrupted import left in doubt may still arrive: {}", parse(reply).text);
 }
 
 uint64_t Uploader::count_keys() {
@@ -219,6 +234,7 @@ void Uploader::retry_or_fail(const Status& cause, Instant since) {
 // EXEC's reply; or, if that only says that a command was not queued, the reason why not.
 Bytes Uploader::outcome(Commands commands, Attempt attempt) {
   bool in_doubt = false;
+  bool is_first = !commands.empty();  // to be sent under its number
   for (const Instant since = errand_.now();; attempt = send(commands, attempt.number)) {
     Result<Bytes> reply = Bytes();
     Bytes first_error;
@@ -227,6 +243,8 @@ Bytes Uploader::outcome(Commands commands, Attempt attempt) {
       if (reply.ok() && reply->starts_with('-') && first_error.empty()) first_error = *reply;
     }
     if (reply.ok() && reply->starts_with("-EXECABORT")) reply = first_error;
+    if (std::exchange(is_first, false) && has_taken_over_ && reply.ok() && reply->starts_with("-STALESEQ"))
+      fail("another import of the same source has begun, so this one ends");
     if (reply.ok() && in_doubt && reply->starts_with("-OOM") && !commands.empty() && !withdraw(attempt.number)) {
       in_doubt = false;
       continue;

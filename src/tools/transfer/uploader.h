@@ -23,6 +23,9 @@ class Uploader {
   Uploader(Errand& errand, Destination destination);
   void report_to(Report report) { report_ = std::move(report); }  // until then a failure throws
 
+  // Before any write. Once it returns, nothing that an earlier uploader of that name has sent can still take effect.
+  void take_over(View name);
+
   void add(int database, resp::Args args, size_t elements = 1, bool watched = false);
   void add(int database, std::initializer_list<View> args, size_t elements = 1, bool watched = false) {
     add(database, resp::Args(args), elements, watched);
@@ -76,6 +79,7 @@ class Uploader {
   Destination destination_;
   Report report_;
   Bytes id_;
+  bool has_taken_over_ = false;
   Limits limits_;
   uint64_t last_number_ = 0;
   size_t node_ = 0;
