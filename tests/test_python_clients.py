@@ -282,3 +282,9 @@ def test_the_example_game_neither_loses_nor_duplicates_an_item(cluster, tmp_path
         givers = during_faults(cluster, trade)
         assert len(items) == 9 and all_items() == items
         assert call("leaderboard", "GET") == {player: givers.count(player) for player in players}
+
+
+def test_the_wrapper_answers_a_read_of_no_keys_as_redis_py_does(shared_cluster):
+    db = Lockstep(addresses(shared_cluster))
+    assert db.mget([]) == []
+    assert db.pipeline().mget([]).set("a", 1).mget([]).get("a").execute() == [[], True, [], b"1"]

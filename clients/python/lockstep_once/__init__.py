@@ -29,6 +29,7 @@ _KEEPALIVE = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
 _PASSING = ("CLUSTERDOWN", "TRYAGAIN", "NOTRUN", "INDOUBT")
 _OTHERS_ID = "ONCE id belongs to another user"
 _USED = ("already used for another command", "STALESEQ")
+_EMPTY = "EMPTY_RESPONSE"  # redis-py's option for a command that is not to be sent, with its value
 _CONNECTION_STATE = {
     "auth",
     "consistency",
@@ -338,7 +339,7 @@ class Transaction(redis.client.Pipeline):  # type: ignore[misc]
 
     def execute(self, raise_on_error: bool = True) -> list[Any]:
         watches, queued = self._watches, self._queued
-        commands = [self._with_source(_words(args)) for args, _ in queued]
+        commands = [self._with_source(_words(args)) for args, options in queued if _EMPTY not in options]
         self.reset()
         replies = self._client._write(
             lambda node, once: _send(node, [*watches, ["MULTI"], *commands, [*once, "EXEC"]])
@@ -348,7 +349,11 @@ class Transaction(redis.client.Pipeline):  # type: ignore[misc]
         errors = [reply for reply in replies if isinstance(reply, Exception)]
         if errors and raise_on_error:
             raise errors[0]
-        return [self._client._convert(args[0], reply, options) for (args, options), reply in zip(queued, replies)]
+        rest = iter(replies)
+        return [
+            options[_EMPTY] if _EMPTY in options else self._client._convert(args[0], next(rest), options)
+            for args, options in queued
+        ]
 
     def _with_source(self, words: list[Any]) -> list[Any]:
         """A script that is not loaded would fail alone, and the rest of its transaction would run."""
