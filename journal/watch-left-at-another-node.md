@@ -50,4 +50,4 @@ Letting the newer of two watches in a slot stand for both would lose the first o
 **Plain ioredis beside one in cluster mode** gets the error with no end, 74 times in 1,270 contended transactions (`KnownFaultPlainIoredisIsTakenForOneInClusterModeThatHasLongGone`). A client that was idle when a node died sends that node's keys at random for as long as it lives,
 asks for no map, and need hold no connection meanwhile. So any end to the suspicion, by time, by keys or by connections, brings its lost updates back. Suspecting only from the first death on would leave the second before that is noticed.
 
-**What is left.** Watches older than 60 s (`KnownFaultAWatchAtAnotherNodeIsLostAfterAMinute`) or than 8,192 others, and a node that restarts from a checkpoint later than the note and gets the `EXEC` before the next deal.
+**What was left** has since been taken up: [a node that has just restarted](watch-missed-by-a-restarted-node.md), [watches older than 60 s](watch-forgotten-after-a-minute.md), and [other libraries and shared pools](watch-lost-by-other-libraries.md).

@@ -121,6 +121,18 @@ def test_a_pipeline_of_redis_py_runs_once_though_its_map_is_older_than_a_restart
         assert int(other.client()("STRICT", "GET", routed[other.port]) or 0) <= before + 1
 
 
+def test_a_node_that_has_not_joined_yet_does_not_say_loading_to_redis_py(make_cluster):
+    cluster = make_cluster(logs=1, nodes=1)
+    node = cluster.nodes[0]
+    node.client()("CLUSTER", "SLOTS")
+    assert node.stop() == 0
+    cluster.logs[0].kill()
+    node.start()
+    client = wait_until(node.client)
+    client("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
+    assert str(client.ask("INCR", "gold")).startswith("TRYAGAIN")
+
+
 def test_functions_are_loaded_and_deleted_through_every_node_at_once(cluster):
     source = "#!lua name=shop\nredis.register_function('price', function() return {} end)".format
     library = redis.RedisCluster("127.0.0.1", cluster.nodes[0].port)

@@ -79,6 +79,23 @@ def test_a_long_read_between_writes_is_invalidated(pair):
     assert Push([b"invalidate", [b"price"]]) in replies[replies.index(b"10") :]
 
 
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [("EVAL_RO", "return redis.call('GET', 'price')", 0), ("SET", "price", 20)],
+        [("GET", "price"), ("EVAL", "return redis.call('SET', 'price', 20)", 0)],
+    ],
+)
+def test_a_transaction_with_a_script_that_changes_what_it_has_read_is_invalidated(pair, steps):
+    with pair.client(protocol=3) as client:
+        client("CLIENT", "TRACKING", "ON")
+        replies = client.pipeline([("SET", "price", 10), ("MULTI",), *steps, ("EXEC",)])
+        client.send("PING")
+        while replies[-1] != "PONG":
+            replies.append(client.read())
+    assert Push([b"invalidate", [b"price"]]) in replies[replies.index([b"10", "OK"]) :]
+
+
 @pytest.mark.parametrize("once, upgrading", [(False, None), (True, None), *[(False, version) for version in VERSIONS]])
 def test_no_write_runs_whose_reply_has_no_room(make_cluster, once, upgrading):
     """The replies are 100 MB, and the spool holds 4."""

@@ -19,8 +19,8 @@ constexpr View kReadInDoubt = "INDOUBT this read waited for a write whose fate i
 void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
   if (outcome.withheld) {  // what it has read may change before its reply comes
     request.withheld = true;
-    if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
-    if (request.tracked_keys) clients_.tracker.remember(session_.id, *request.tracked_keys);
+    if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys.get());
+    if (request.tracked_keys) clients_.tracker.remember(session_.id, request.tracked_keys->read);
     return;
   }
   while (request.connection != nullptr && &unanswered_.first() != &request) on_lost(unanswered_.first());  // skipped
@@ -116,16 +116,16 @@ void Connection::complete_first(View reply, const machine::Outcome& outcome) {
     (request.asked ? late_pushes_ : outgoing()).append(request.held_back);
     Bytes().swap(request.held_back);
   }
-  if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys != nullptr);
-  if (request.tracked_keys) clients_.tracker.remember(session_.id, *std::exchange(request.tracked_keys, nullptr));
+  if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys.get());
+  if (request.tracked_keys) clients_.tracker.on_reply(session_.id, *std::exchange(request.tracked_keys, nullptr));
   if (large && crowded) spool_output();
   if (reply.size() > Budget::kLeastBytes) account();
   if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
 }
 
-void Connection::follow_scripts(const machine::Outcome& outcome, bool cached) {
+void Connection::follow_scripts(const machine::Outcome& outcome, const TrackedKeys* cached) {
   if (clients_.diagnostics.monitored()) clients_.diagnostics.show(*this, *outcome.trace);
-  if (cached) clients_.tracker.remember(session_.id, *outcome.trace);
+  if (cached != nullptr) clients_.tracker.remember(session_.id, *outcome.trace, cached->read);
 }
 
 void Connection::keep_answer(Bytes reply, const machine::Outcome& outcome) {

@@ -276,6 +276,7 @@ void Clients::on_barrier(uint64_t number) {
 // As with Redis, a subscriber then knows that it misses messages only while it is not connected.
 void Clients::on_gap() {
   census.on_gap();
+  stray_watches.on_gap();
   for (auto& [id, connection] : connections_) {
     if (connection.session().subscribed) connection.leave();
   }
@@ -287,6 +288,7 @@ void Clients::on_progress() {
   waiters.on_progress();
   census.on_progress();
   rebalancer.on_progress();
+  stray_watches.on_progress();
   if (tracker.any()) {
     const bool serving = !read_refusal();
     tracker.set_serving(serving);
@@ -341,6 +343,8 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             },
             [&](const Survey&) { rebalancer.on_survey(origin); }, [&](const Deal& deal) { on_deal(origin, deal); },
             [&](const Watching& watching) { stray_watches.on_note(origin, watching); },
+            [&](const WatchesWanted& question) { stray_watches.on_question(origin, question); },
+            [&](const KnownWatches& answer) { stray_watches.on_answer(origin, answer); },
             [&](const FunctionChange& change) {
               if (outcome.failed || origin == backend.incarnation() || read_refusal()) return;
               function_changes.on_succeeded_elsewhere(change, loop.now());

@@ -114,7 +114,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool has_job() const { return job_ != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});
-  std::optional<Flow> await_barrier_for_write();  // nothing, once all that was acknowledged before it is applied here
+  // Nothing, once the caller is ready and all that was acknowledged before the request is applied here.
+  std::optional<Flow> await_barrier_for_write(bool is_ready);
   Flow wait(Wait reason);
   Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
   Duration waited();
@@ -256,7 +257,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void end_overdue(Instant now);
   void fail_first(View error);
   void complete_first(View reply, const machine::Outcome& outcome);
-  void follow_scripts(const machine::Outcome& outcome, bool cached);
+  void follow_scripts(const machine::Outcome& outcome, const TrackedKeys* cached);
   void keep_answer(Bytes reply, const machine::Outcome& outcome);
 
   Clients& clients_;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "node/server/diagnostics.h"
+#include "node/server/tracker.h"
 
 namespace lockstep::server {
 
@@ -27,7 +28,7 @@ struct InFlight {
   size_t promised_bytes = 0;   // of room for its reply
   Bytes held_back;             // replies that are ready, and have to follow this one
   Brief brief;
-  std::unique_ptr<std::vector<Bytes>> tracked_keys;
+  std::unique_ptr<TrackedKeys> tracked_keys;
 };
 
 class InFlightTable {

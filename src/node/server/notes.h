@@ -112,7 +112,7 @@ struct FunctionChange {
 };
 
 // As far as it matters for stray_watches.h.
-enum class Library : uint8_t { kOther, kIoredis, kRedisPy, kUnnamed };
+enum class Library : uint8_t { kOther, kIoredis, kRedisPy, kUnnamed, kGlide, kNodeRedis4 };
 
 // That connection watches keys of these slots too, or none any more.
 struct Watching {
@@ -131,8 +131,35 @@ struct MapUser {
   FIELDS(library, is_repeated)
 };
 
-using Note = std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names,
-                          Subscriptions, ListWanted, Survey, Deal, FunctionChange, Watching, MapUser>;
+// The sender may have missed notes of those two kinds. These nodes are to answer with their KnownWatches.
+struct WatchesWanted {
+  std::vector<feed::Incarnation> nodes;
+  FIELDS(nodes)
+};
+
+struct KnownWatches {
+  struct User {
+    Library library = Library::kOther;
+    std::optional<uint64_t> age_ms;  // of its latest request for the map
+    FIELDS(library, age_ms)
+  };
+  struct Watch {
+    Watching note;
+    bool is_relayed = false;
+    uint64_t age_ms = 0;
+    FIELDS(note, is_relayed, age_ms)
+  };
+  feed::Incarnation asker = 0;
+  Position question = 0;
+  bool is_complete = false;  // the sender is not asking too
+  std::vector<User> users;
+  std::vector<Watch> watches;
+  FIELDS(asker, question, is_complete, users, watches)
+};
+
+using Note =
+    std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names, Subscriptions,
+                 ListWanted, Survey, Deal, FunctionChange, Watching, MapUser, WatchesWanted, KnownWatches>;
 static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 
 // Whether the member's program knows the notes from Standing on.

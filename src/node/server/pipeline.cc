@@ -136,10 +136,11 @@ bool Connection::strict_barrier_passed() {
   return barrier_ <= clients_.barrier_passed();
 }
 
-std::optional<Flow> Connection::await_barrier_for_write() {
+std::optional<Flow> Connection::await_barrier_for_write(bool is_ready) {
   if (const auto cause = read_refusal()) return refuse(*cause);
-  if (strict_barrier_passed()) return std::nullopt;
-  return waited() >= kWriteWaitMax ? refuse(Refusal::kTryAgain) : wait(Wait::kBarrier);
+  const bool has_passed = strict_barrier_passed();
+  if (has_passed && is_ready) return std::nullopt;
+  return waited() >= kWriteWaitMax ? refuse(Refusal::kTryAgain) : wait(has_passed ? Wait::kProgress : Wait::kBarrier);
 }
 
 // Waits or refuses, unless the first request may go to the log now.
@@ -234,10 +235,8 @@ Flow Connection::turn_away() {
 void Connection::submit_tracked(machine::Request request, uint64_t ticket) {
   Tracker& tracker = clients_.tracker;
   InFlight& submitted = clients_.in_flight.at(ticket);
-  if (tracker.caches(session_.id)) {
-    submitted.tracked_keys = std::make_unique<std::vector<Bytes>>(tracker.keys_read(session_.id, request));
-    tracker.remember(session_.id, *submitted.tracked_keys);
-  }
+  if (tracker.caches(session_.id))
+    submitted.tracked_keys = std::make_unique<TrackedKeys>(tracker.on_submit(session_.id, request));
   const Bytes author = serialize(Note(Author{session_.id}));
   if (submitted.writes && request.note.empty() && tracker.find(session_.id)->ignores_own_writes) request.note = author;
   clients_.backend.submit(request, ticket);

@@ -147,7 +147,8 @@ void Connection::note_read(const machine::Request& request, const machine::Outco
   if (session_.tracking) tracker.remember(session_.id, tracker.keys_read(session_.id, request));
   if (outcome.trace == nullptr) return;
   const bool cached = session_.tracking && tracker.caches(session_.id);
-  follow_scripts(outcome, cached);
+  const TrackedKeys none;  // nothing in it writes
+  follow_scripts(outcome, cached ? &none : nullptr);
   if (cached && pinned) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
 }
 

@@ -80,11 +80,12 @@ bool SlotMap::is_agreed(std::span<const feed::Member> present) const {
 }
 
 bool SlotMap::lacks_deal() const {
-  return dealt_in_as_ != backend_.incarnation() && backend_.behaviour() >= 3 && reads_strictly();
+  const bool has_hand = dealt_in_as_ != 0 && dealt_in_as_ == backend_.incarnation();  // that is 0 until it has joined
+  return !has_hand && backend_.behaviour() >= 3 && reads_strictly();
 }
 
 bool SlotMap::reads_strictly() const {
-  if (backend_.behaviour() < 3) return summoned_ || !deal_.hands.empty();  // the log does not keep it yet
+  if (backend_.behaviour() < 3) return summonses_ > 0 || !deal_.hands.empty();  // the log does not keep it yet
   return backend_.settings().default_consistency == keyspace::Settings::Consistency::kStrict;
 }
 
@@ -97,7 +98,7 @@ bool SlotMap::note_keys(Session& session, const commands::Command& command, resp
     commands::for_each_key(command, args, [&](size_t index) {
       if (use.routed_by) return;
       use.routed_by = slot_of(args[index]);
-      if (!deal_.hands.empty()) use.note(*use.routed_by, share, deal_number_, session.last_active);
+      if (!deal_.hands.empty()) use.note(*use.routed_by, share, deal_number_, summonses_, session.last_active);
     });
   }
   return !session.chose_consistency && reads_strictly();
@@ -130,7 +131,7 @@ bool SlotMap::resends_for_loading(const Session& session) {
 
 bool SlotMap::may_resend_to_all_nodes(const Session& session) const {
   const SlotUse* use = session.slot_use.get();
-  return use != nullptr && use->routed_by && use->may_follow_map() && may_be_redis_py(session) &&
+  return use != nullptr && use->routed_by && !use->takes_all_slots_here(summonses_) && may_be_redis_py(session) &&
          (deal_.hands.size() > 1 || may_have_missed_map_of(session));
 }
 
@@ -176,7 +177,7 @@ std::optional<Bytes> SlotMap::address_of(feed::Incarnation node, bool strict) co
 
 void SlotMap::on_summons(feed::Incarnation origin) {
   roll_call.on_question(origin);
-  summoned_ = true;
+  ++summonses_;
   if (backend_.state() == feed::NodeState::kServing) summoned_at_ = loop_.now();
 }
 

@@ -83,7 +83,7 @@ class SlotMap {
   Standing own_;
   std::map<feed::Incarnation, Standing> standings_;
   Instant summoned_at_ = Instant::min();
-  bool summoned_ = false;  // since this process started
+  uint64_t summonses_ = 0;  // since this process started
 
   Deal deal_;
   uint64_t deal_number_ = 0;

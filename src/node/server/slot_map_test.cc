@@ -349,15 +349,141 @@ TEST_F(ClusterMode, OrIfRedisPyHasFetchedAMapSince) {
   EXPECT_THAT(client(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
 }
 
-TEST_F(ClusterMode, KnownFaultAWatchAtAnotherNodeIsLostAfterAMinute) {
+TEST_F(ClusterMode, AndOnceForEachThreadThatTakesItsConnectionFromThePool) {
+  for (int thread = 0; thread < 2; ++thread) ASSERT_EQ(client_of("redis-py", 1)("WATCH gold"), "OK");
+  fetch_map("redis-py");
+  Client& pooled = client_of("redis-py");
+  for (int thread = 0; thread < 2; ++thread) EXPECT_THAT(pooled(set_in_multi("gold")), HasSubstr("-EXECABORT"));
+  EXPECT_EQ(pooled(set_in_multi("gold")), kRan);
+}
+
+TEST_F(ClusterMode, KnownFaultAnotherThreadsTransactionUsesUpTheWatchOnAPooledConnection) {
+  ASSERT_EQ(client_of("redis-py", 1)("WATCH gold"), "OK");
+  fetch_map("redis-py");
+  Client& pooled = client_of("redis-py");
+  pooled(set_in_multi("{gold}never-watched"));
+  const Bytes outcome = pooled(set_in_multi("gold"));
+  if (outcome == kRan) GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
+  EXPECT_THAT(outcome, HasSubstr("-EXECABORT"));
+}
+
+TEST_F(ClusterMode, KnownFaultALibraryUnderAnotherNameLosesItsWatch) {
+  ASSERT_EQ(client_of("myapp", 1)("WATCH gold"), "OK");
+  fetch_map("myapp");
+  const Bytes outcome = client_of("myapp")(set_in_multi("gold"));
+  if (outcome == kRan) GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
+  EXPECT_THAT(outcome, HasSubstr("-EXECABORT"));
+}
+
+TEST_F(ClusterMode, OrIfGlideOrNodeRedis4Has) {
+  for (const auto& [library, version, strays] :
+       {std::tuple("GlideJS", "2.6.2", true), {"node-redis", "5.1.0", false}, {"node-redis", "1.6.1", true}}) {
+    const auto connect = [&](size_t node) -> Client& {
+      Client& client = client_of(library, node);
+      client(fmt::format("CLIENT SETINFO LIB-VER {}", version));
+      return client;
+    };
+    ASSERT_EQ(connect(1)("WATCH gold"), "OK");
+    EXPECT_EQ(connect(0)(set_in_multi("gold")), kRan) << "these are two plain clients";
+    connect(2)("CLUSTER SLOTS");
+    EXPECT_THAT(connect(0)(set_in_multi("gold")), StartsWith(strays ? "OK; QUEUED; -EXECABORT" : kRan));
+  }
+}
+
+TEST_F(ClusterMode, AWatchAtAnotherNodeCountsForItsOwnKeyHoursLater) {
+  for (const View library : {"ioredis", "redis-py"}) {
+    const Bytes key = fmt::format("{{u}}{}", library);
+    fetch_map(library);
+    ASSERT_EQ(client_of(library, 1)("WATCH " + key), "OK");
+    ASSERT_EQ(asker_("INCR " + key), "1");
+    front_.world.run_for(2h);
+    Client& client = client_of(library);
+    EXPECT_EQ(client(set_in_multi("{u}other")), kRan);
+    EXPECT_THAT(client(set_in_multi(key)), StartsWith("OK; QUEUED; -EXECABORT"));
+    EXPECT_EQ(client(set_in_multi(key)), kRan);
+  }
+}
+
+TEST_F(ClusterMode, AnAbandonedWatchCountsOnlyIfAMapMayHaveChangedAndForAFewConnections) {
   const Bytes& key = own_keys_[0];
   fetch_map("ioredis");
+  front_.world.run_for(11s);
   ASSERT_EQ(client_of("ioredis", 1)("WATCH " + key), "OK");
-  ASSERT_EQ(asker_("INCR " + key), "1");
   front_.world.run_for(61s);
-  const Bytes outcome = client_of("ioredis")(set_in_multi(key));
+  EXPECT_EQ(client_of("ioredis")(set_in_multi(key)), kRan);
+  front_.node(2).kill();
+  asker_("CLUSTER SLOTS");
+  front_.world.run_for(61s);
+  EXPECT_EQ(client_of("ioredis")(set_in_multi(fmt::format("{{{}}}other", key))), kRan);
+  for (int tries = 0; tries < 4; ++tries) EXPECT_THAT(client_of("ioredis")(set_in_multi(key)), HasSubstr("-EXECABORT"));
+  EXPECT_EQ(client_of("ioredis")(set_in_multi(key)), kRan);
+}
+
+TEST_F(ClusterMode, KnownFaultAfterAMinuteAWatchAtAnotherNodeGuardsOnlyTransactionsThatUseItsKey) {
+  fetch_map("ioredis");
+  ASSERT_EQ(client_of("ioredis", 1)("WATCH {u}gold"), "OK");
+  ASSERT_EQ(asker_("INCR {u}gold"), "1");
+  front_.world.run_for(61s);
+  const Bytes outcome = client_of("ioredis")(set_in_multi("{u}bag"));
   if (outcome == kRan) GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
   EXPECT_THAT(outcome, StartsWith("OK; QUEUED; -EXECABORT"));
+}
+
+// Node 0 has missed all notes so far, as after a restart from a later checkpoint.
+class MissedWatches : public ClusterMode {
+ protected:
+  MissedWatches() {
+    front_.node(0).hears_notes = false;
+    fetch_map("ioredis");
+    elsewhere_("WATCH {u}gold");
+  }
+  void come_back() {
+    front_.node(0).hears_notes = true;
+    front_.node(0).skip_operations();
+  }
+
+  Client& elsewhere_ = client_of("ioredis", 1);
+  Client& client_ = client_of("ioredis");
+};
+
+TEST_F(MissedWatches, ATransactionWaitsUntilAnotherNodeHasToldOfThem) {
+  come_back();
+  const Instant start = front_.host.loop().now();
+  EXPECT_THAT(client_(set_in_multi("{u}gold")), StartsWith("OK; QUEUED; -EXECABORT"));
+  EXPECT_LT(front_.host.loop().now() - start, 50ms);
+  EXPECT_EQ(client_(set_in_multi("{u}gold")), kRan);
+}
+
+TEST_F(MissedWatches, ThoseOfADeadNodeAndOfAClientWithoutANameCountToo) {
+  front_.connect(1)("CLIENT SETNAME ioredis-cluster(refresher); CLUSTER SLOTS; WATCH bag");
+  front_.node(1).kill();
+  come_back();
+  EXPECT_THAT(front_.connect(0)(set_in_multi("bag")), StartsWith("OK; QUEUED; -EXECABORT"));
+  EXPECT_THAT(client_(set_in_multi("{u}gold")), StartsWith("OK; QUEUED; -EXECABORT"));
+}
+
+TEST_F(MissedWatches, TheyKeepTheirKeysAndTheirAge) {
+  front_.world.run_for(61s);
+  come_back();
+  EXPECT_EQ(client_(set_in_multi("{u}bag")), kRan);
+  EXPECT_THAT(client_(set_in_multi("{u}gold")), StartsWith("OK; QUEUED; -EXECABORT"));
+}
+
+TEST_F(MissedWatches, OneThatEndsBetweenQuestionAndAnswerDoesNotCount) {
+  front_.stall_log();
+  come_back();
+  front_.world.run_for(1s);
+  elsewhere_.send("UNWATCH");
+  front_.world.run_for(10ms);
+  front_.stall_log(false);
+  EXPECT_EQ(client_(set_in_multi("{u}gold")), kRan);
+}
+
+TEST_F(MissedWatches, IfNoOtherNodeAnswersTheTransactionRunsInTime) {
+  front_.node(1).kill();
+  front_.node(2).kill();
+  come_back();
+  EXPECT_EQ(client_(set_in_multi("other")), kRan);
 }
 
 // It would go on listening here beside the channel's new node, and hear each message twice.
@@ -613,6 +739,24 @@ TEST_F(ClusterMode, RedisPyIsNotToldThatTheClusterIsDownOrLoadingButLosesItsConn
     EXPECT_THAT(plain("GET " + keys_in(8000, 9000, 1)[0]), StartsWith(cause));
     EXPECT_THAT(plain(pipeline), StartsWith(cause));
   }
+}
+
+// It keeps its connections when it takes a new map.
+TEST_F(ClusterMode, NorIfItsFormerMapHadThisNodeAloneOrItsMapGivesItMostSlots) {
+  const auto client_that_read = [&](size_t end_slot) -> Client& {
+    Client& client = client_of("redis-py");
+    read_for(100ms, client, keys_in(0, end_slot, 200));
+    return client;
+  };
+  Client& idle = client_that_read(kSlots);
+  front_.world.run_for(2s);
+  fetch_map("redis-py");
+  EXPECT_THAT(refuse(idle), StartsWith("-TRYAGAIN"));
+  Client& busy = client_that_read(kSlots);
+  read_for(100ms, busy, own_keys_);
+  EXPECT_THAT(refuse(busy), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(refuse(client_that_read(kSlots * 9 / 10)), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(refuse(client_that_read(kSlots)), StartsWith("-LOADING"));
 }
 
 TEST_F(ClusterMode, ReadsAreStrictHoweverLongAgoTheMapWasGivenAndWhateverTheConnectionHasSent) {

@@ -24,9 +24,11 @@ size_t SlotUse::slots_needed(size_t buckets) {
   return static_cast<size_t>(std::ceil(kBitsOfEvidence / std::log2(double{kBuckets} / static_cast<double>(buckets))));
 }
 
-void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number, Instant now) {
+void SlotUse::note(uint16_t slot, const Share& share, uint64_t deal_number, uint64_t summonses, Instant now) {
   const bool foreign = !share.ever[slot / kBucketSlots];
   sent_foreign_key_ = sent_foreign_key_ || foreign;
+  keys_since_foreign_ = foreign ? 0 : std::min<uint8_t>(keys_since_foreign_ + 1, kKeysOfNewMap);
+  if (foreign) summonses_at_foreign_ = summonses;
   sectors_[slot * sectors_.size() / kSlots] = true;
   if (follows_map_ && !foreign && (deal_number != deal_number_ || was_told())) return;  // an old map explains it
   if (!share.expected[slot / kBucketSlots]) {

@@ -15,7 +15,7 @@ class SlotUse {
     Buckets ever;      // expected in any deal that it has seen
     size_t slots_needed = SIZE_MAX;
   };
-  void note(uint16_t slot, const Share& share, uint64_t deal_number, Instant now);
+  void note(uint16_t slot, const Share& share, uint64_t deal_number, uint64_t summonses, Instant now);
   // At a new deal. If it has just ceased to follow the map, a node's death explains that.
   void excuse_recent_keys(Instant now);
   // How many different slots in a row, all among that many buckets, are too many to be chance.
@@ -25,6 +25,10 @@ class SlotUse {
   bool has_followed_map() const { return has_followed_map_; }  // ioredis leaves it while a node fails it
   // Its map may be from before this node's start, so one key of another node's does not speak against it.
   bool may_follow_map() const { return !sent_foreign_key_ || sectors_.count() <= sectors_.size() * 3 / 4; }
+  // Whether it has no map now, or one of this node alone. Once a client has asked for a new map, its keys say nothing.
+  bool takes_all_slots_here(uint64_t summonses) const {
+    return sectors_.all() && keys_since_foreign_ < kKeysOfNewMap && summonses_at_foreign_ == summonses;
+  }
   bool was_told() const { return told_at_.has_value(); }
 
   // Whether its map may be older than that deal. `astray`: it has just sent a key of another node.
@@ -42,6 +46,8 @@ class SlotUse {
   std::optional<uint16_t> routed_by;  // the slot of the latest command's first key
 
  private:
+  static constexpr uint8_t kKeysOfNewMap = 16;  // its other threads go on by the old one for a moment
+
   std::bitset<256> seen_;  // by their low bits: the slots since the last unexpected one
   uint16_t seen_count_ = 0;
   bool follows_map_ = false;
@@ -50,6 +56,8 @@ class SlotUse {
   std::bitset<16> sectors_;  // equal parts of all slots: those in which it has had a key
   bool sent_unexpected_key_ = false;
   bool sent_foreign_key_ = false;  // that no deal gave this node
+  uint8_t keys_since_foreign_ = kKeysOfNewMap;
+  uint64_t summonses_at_foreign_ = 0;
 
   uint8_t batches_without_write_ = 0;
   bool batch_writes_ = false;

@@ -1,4 +1,4 @@
-// In cluster mode, ioredis and redis-py send WATCH and EXEC each by the map of the moment, and ioredis sends either to
+// In cluster mode, several libraries send WATCH and EXEC each by the map of the moment, and ioredis sends either to
 // any node once the right one has failed it. So EXEC may come to a node that does not hold its watch, and nothing links
 // a client's connections to two nodes. Their watches are therefore announced through the log, and a transaction is
 // discarded if another node holds one that may be its own. That is an error, not nil: it may never have watched.
@@ -7,13 +7,14 @@
 #include <list>
 
 #include "node/server/slot_map.h"
+#include "node/server/watch_inquiry.h"
 
 namespace lockstep::server {
 
 class StrayWatches {
  public:
   StrayWatches(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const SlotMap& map)
-      : loop_(loop), backend_(backend), announcer_(announcer), map_(map) {}
+      : loop_(loop), backend_(backend), announcer_(announcer), map_(map), inquiry_(loop, backend, announcer) {}
 
   // Who uses the map.
 
@@ -37,8 +38,17 @@ class StrayWatches {
   // behind a barrier, finds nothing.
   bool may_lack_watch(const Session& session, std::span<const machine::Step> steps) const;
   // A watch counts once for each connection, so one that was abandoned stops nobody for good. It does not count if
-  // the transaction watches all of its keys here too.
+  // the transaction watches all of its keys here too. After a minute it has most likely been abandoned, and counts
+  // only for its very keys, for a few connections, and if a map may have changed since.
   bool claim(const Session& session, std::span<const machine::Step> steps);
+
+  // What this node has missed.
+
+  bool is_informed() const { return inquiry_.is_over(); }  // until then, `claim` has to wait
+  void on_progress();
+  void on_gap() { inquiry_.begin_again(); }
+  void on_question(feed::Incarnation origin, const WatchesWanted& question);
+  void on_answer(feed::Incarnation origin, const KnownWatches& answer);
 
  private:
   using Watcher = std::pair<feed::Incarnation, uint64_t>;
@@ -53,16 +63,21 @@ class StrayWatches {
   };
   using Place = std::list<Watch>::iterator;
 
+  bool is_old(const Watch& watch) const;
   bool may_have_strayed(const Watch& watch) const;
+  bool counts(const Watch& watch, const std::set<uint64_t>& watched, const std::set<uint64_t>& unwatched) const;
+  void remember(const Watching& note, bool is_relayed, Instant since, bool is_repeated);
   void forget(Place watch);
-  void forget_old();
+  void forget_excess();
 
   io::Loop& loop_;
   machine::Backend& backend_;
   Announcer& announcer_;
   const SlotMap& map_;
+  WatchInquiry inquiry_;
+  Instant dealt_at_ = Instant::min();
   std::map<Library, Instant> map_fetched_at_;  // Instant::min(), if this node has only been told that it was
-  std::list<Watch> watches_;                   // oldest first
+  std::list<Watch> watches_;                   // oldest first, with those of this node
   std::map<std::pair<Watcher, uint16_t>, Place> by_watcher_;
   std::map<std::pair<uint16_t, Watcher>, Place> by_slot_;
 };

@@ -83,11 +83,11 @@ void Tracker::remember(uint64_t id, const std::vector<Bytes>& keys) {
 }
 
 // The script's own changes were announced before its reads are known, so those are made up for here.
-void Tracker::remember(uint64_t id, const commands::ScriptTrace& trace) {
+void Tracker::remember(uint64_t id, const commands::ScriptTrace& trace, std::span<const Bytes> read_by_steps) {
   Client* client = find(id);
   if (client == nullptr) return;
   if (!trace.complete()) return tell(*client, {});
-  std::set<View> read;
+  std::set<View> read(read_by_steps.begin(), read_by_steps.end());
   for (const commands::ScriptTrace::Entry& entry : trace.entries()) {
     const std::vector<View> args(entry.args.begin(), entry.args.end());
     commands::for_each_key(*entry.command, args, [&](size_t index) {
@@ -99,6 +99,40 @@ void Tracker::remember(uint64_t id, const commands::ScriptTrace& trace) {
     });
   }
   remember(id, std::vector<Bytes>(read.begin(), read.end()));
+}
+
+// The table cannot tell of a transaction's own changes: an earlier write may take the key out of it meanwhile.
+TrackedKeys Tracker::on_submit(uint64_t id, const machine::Request& request) {
+  TrackedKeys keys{keys_read(id, request)};
+  std::set<View> read;
+  bool follows_script = false;
+  for (const machine::Step& step : request.steps) {
+    const bool is_script = runs_script(*step.command);
+    follows_script = follows_script || is_script;
+    if (is_script || request.steps.size() == 1) continue;
+    commands::for_each_key(*step.command, step.args, [&](size_t index) {
+      if (!step.command->has(commands::kWrite)) {
+        read.insert(step.args[index]);
+      } else if (follows_script || read.contains(step.args[index])) {
+        keys.rewritten.emplace(step.args[index]);
+      }
+    });
+  }
+  std::vector<Bytes> others = keys.read;
+  std::erase_if(others, [&](const Bytes& key) { return keys.rewritten.contains(key); });
+  remember(id, others);
+  return keys;
+}
+
+void Tracker::on_reply(uint64_t id, const TrackedKeys& keys) {
+  remember(id, keys.read);
+  Client* client = find(id);
+  if (client == nullptr || client->ignores_own_writes) return;
+  for (const View key : keys.rewritten) {
+    if (const auto entry = readers_.find(key); entry != readers_.end() && entry->second.contains(id)) {
+      tell(*client, {&key, 1});
+    }
+  }
 }
 
 void Tracker::set_keys_max(int64_t keys) {
@@ -130,7 +164,8 @@ void Tracker::set_serving(bool serving) {
 }
 
 void Tracker::on_expiry_lag(Duration lag, Instant now) {
-  if (lag < kExpiryLagMax || now < cleared_for_lag_at_ + kExpiryLagMax) return;
+  lag_ = std::min(lag, lag_ + (now - std::exchange(lag_seen_at_, now)));  // a deadline may be past when it is set
+  if (lag_ < kExpiryLagMax || now < cleared_for_lag_at_ + kExpiryLagMax) return;
   cleared_for_lag_at_ = now;
   invalidate_all();
 }

@@ -12,6 +12,12 @@ namespace lockstep::server {
 
 class Connection;
 
+// Of a logged request.
+struct TrackedKeys {
+  std::vector<Bytes> read;
+  std::set<Bytes, std::less<>> rewritten;  // by a step behind one that may have read them
+};
+
 class Tracker {
  public:
   enum class Mode : uint8_t { kAll, kOptIn, kOptOut, kBroadcast };
@@ -38,7 +44,9 @@ class Tracker {
   bool caches(uint64_t id) const;                                              // the reply to its next request
   std::vector<Bytes> keys_read(uint64_t id, const machine::Request& request);  // those that this client would cache
   void remember(uint64_t id, const std::vector<Bytes>& keys);
-  void remember(uint64_t id, const commands::ScriptTrace& trace);
+  void remember(uint64_t id, const commands::ScriptTrace& trace, std::span<const Bytes> read_by_steps = {});
+  TrackedKeys on_submit(uint64_t id, const machine::Request& request);
+  void on_reply(uint64_t id, const TrackedKeys& keys);       // once its scripts' reads are remembered
   void invalidate_for(uint64_t id) { tell(*find(id), {}); }  // all that this client has cached
 
   int64_t keys_max() const { return keys_max_; }  // 0: only bytes bound the table
@@ -81,6 +89,8 @@ class Tracker {
   uint64_t author_ = 0;
   bool serving_ = true;
   Instant cleared_for_lag_at_ = Instant::min();
+  Duration lag_{};  // of expiry. It grows no faster than time passes
+  Instant lag_seen_at_;
 };
 
 }  // namespace lockstep::server

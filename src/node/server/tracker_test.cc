@@ -111,6 +111,25 @@ TEST_F(Tracking, SoDoesOneWhoseSweepsAreFarBehindAndAgainWhileThatLasts) {
   for (int round = 0; round < 2; ++round) EXPECT_EQ(client_.receive(1, 1500ms), R"(>["invalidate", nil])");
 }
 
+TEST_F(Tracking, ADeadlineThatIsLongPastWhenItIsSetEmptiesNoCache) {
+  client_("CLIENT TRACKING ON; GET a");
+  front_.world.run_for(1500ms);
+  for (int round = 0; round < 30; ++round) {
+    for (const Duration lag : {Duration(1h), Duration(0)}) {  // before its sweep, and after
+      front_.node(0).sweeps_behind = lag;
+      writer_("SET other 1");
+      front_.world.run_for(50ms);
+    }
+  }
+  EXPECT_EQ(client_.receive(1, 2s), "");
+}
+
+TEST_F(Tracking, ATransactionThatChangesWhatItHasReadIsFollowedByAnInvalidation) {
+  client_("CLIENT TRACKING ON");
+  client_.send("SET a 1; MULTI; GET a; SET a 2; EXEC");
+  EXPECT_THAT(told(), ::testing::EndsWith(R"(["1", OK]; >["invalidate", ["a"]])"));
+}
+
 TEST_F(Tracking, AFullTableInvalidatesWhatItForgets) {
   client_("CLIENT TRACKING ON");
   constexpr size_t kKeys = 2000;

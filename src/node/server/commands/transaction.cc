@@ -135,7 +135,7 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   if (!call.connection.has_written() && turn_down(call, transaction, steps)) return Flow::kDone;
   if (StrayWatches& strays = call.clients.stray_watches;
       !call.once && !call.connection.has_written() && strays.may_lack_watch(call.session, steps)) {
-    if (const std::optional<Flow> flow = call.connection.await_barrier_for_write()) return *flow;
+    if (const std::optional<Flow> flow = call.connection.await_barrier_for_write(strays.is_informed())) return *flow;
     if (strays.claim(call.session, steps))
       refuse(discarded_for("its slot is watched at another node. If that watch was its own, begin again at WATCH"));
   }

@@ -1,0 +1,20 @@
+# GLIDE, node-redis 4 and threads of redis-py lost their watches
+
+Found by: a tester of the clients (a model), on the real system, in cluster mode.
+
+| library | fault | ran unguarded before | after |
+| --- | --- | --- | --- |
+| GLIDE 2.6 | a rolling restart | 23 of 1,237 | 0 of 1,057 |
+| node-redis 4.7 | a node away for over 10 s, and two added | 17 of 736 | 0 of 741 |
+| redis-py 7.4, one client for 18 threads | six kills | 2 to 4 of 450 | 0 of 977 |
+
+**Cause.** The [guard](watch-left-at-another-node.md) knew only ioredis and redis-py. And one `EXEC` used up all of its slot's watches for its connection, which redis-py's pool then handed to the next thread.
+
+**Fix.** GLIDE is treated as ioredis is, and node-redis 4 as redis-py. An `EXEC` of redis-py uses up one watch of a slot. The first try looked for version 4, but that library sends the version of its core, 1.6.
+
+**Tests.** `ClusterMode.OrIfGlideOrNodeRedis4Has` and `AndOnceForEachThreadThatTakesItsConnectionFromThePool`.
+
+**Cost.** These libraries now pay what the others do once a map is in use, and can get a needless `EXECABORT`. An unwatched transaction of redis-py can get it several times in a row.
+
+**What is left.** A thread that never watched still uses up a watch for its pooled connection. Its retry has to pass, and is the same bytes as the owner's `EXEC` (`KnownFaultAnotherThreadsTransactionUsesUpTheWatchOnAPooledConnection`).
+A library under another name has no guard (`KnownFaultALibraryUnderAnotherNameLosesItsWatch`). Guarding every name would give the errors to go-redis, Jedis and all others that keep a transaction on one connection.
