@@ -32,7 +32,7 @@ runs again on the data as it is. Test: `test_a_script_that_sees_more_than_its_em
 ## What stays
 
 Notices could not be deleted: nodes need them, since they must not run the operation. So a node's `--skip` keeps both faults for the writes that some node answered behind the operation (`KnownFault` in `precedent_test.cc`). It takes a node that survived what killed the others, and was then
-rolled back or died before a checkpoint. A cure would be a notice before the reply of every empty pop, which doubles the log and the latency of polling, and was not made. For the bounce whose only witness died there is none: "the flush bounced, and the call behind it was acknowledged" and "the flush was acknowledged, and the call was refused by a node that died before its notice" leave the same log.
+rolled back or died before a checkpoint. A cure would be a notice before the reply of every empty pop, which doubles the log and the latency of polling, and [was tried](node-skip-and-empty-pops.md). For the bounce whose only witness died there is none: "the flush bounced, and the call behind it was acknowledged" and "the flush was acknowledged, and the call was refused by a node that died before its notice" leave the same log.
 
 A pop that had taken something takes something again, perhaps another element. Giving it the same one is a merge of two histories, and not a replay.
 
