@@ -3,7 +3,7 @@
 // Random commands are blown up in the ways that hide work: huge or very many elements, long names, repeated arguments,
 // and loops in scripts and transactions. A pipeline costs what its operations do, so it needs no case of its own.
 // Every command in the table is also run with each of its options, cold and hot, so none can forget to charge.
-// COST_SEEDS makes the search longer and COST_RATIO stricter. The worst seen on a busy machine is half the default.
+// COST_SEEDS makes the search longer and COST_RATIO stricter. The worst seen is a third of the default.
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
@@ -33,6 +33,8 @@ constexpr double kRequestBytesPerUnit = 32;  // as small allowances count them
 constexpr size_t kMemoryRatio = 4;           // a buffer that doubles is there three times, beside its source
 constexpr size_t kFreeBytes = 256 * kKiB;
 constexpr size_t kFreeColdBytes = 4 * kMiB;  // for the cache, which counts its own
+constexpr size_t kFirstMemoryRatio = 5;      // for a first run, which grows the buffers that are kept
+constexpr size_t kFirstFreeBytes = 2 * kMiB;
 
 // Elements of one shape differ only at their ends, so that comparing them takes longest.
 struct Shape {
@@ -111,10 +113,20 @@ Bytes described(const std::vector<Words>& steps) {
   return text + fmt::format(" ({} words)", steps[0].size());
 }
 
+// How many times slower this core is just now than an undisturbed one, at work that uses none of the node's code.
+double slowness() {
+  constexpr double kMicrosecondsAlone = 2400;  // the least seen on an AMD EPYC
+  const double start = testing::processor_microseconds();
+  std::set<Bytes> names;
+  for (uint64_t number = 0; number < 10'000; ++number) names.insert(fmt::format("{:020}", number * 7919 % 10'007));
+  return std::max(1.0, (testing::processor_microseconds() - start) / kMicrosecondsAlone);
+}
+
 struct Cost {
   double microseconds = 0;
   double charged_microseconds = 0;
   size_t bytes = 0;
+  size_t first_bytes = 0;  // of the first run, where `bytes` is the least of several
   size_t charged_bytes = 0;
   bool was_cold = false;
   bool was_refused = false;
@@ -138,6 +150,7 @@ Cost measure(const DryRun::Ground& ground, const Request& request, uint64_t allo
         ground.runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return hold; }) == Runner::End::kCold;
     cost.microseconds = testing::processor_microseconds() - start;
   });
+  cost.first_bytes = cost.bytes;
 
   const size_t request_bytes = operation_of(request).size();
   cost.was_refused = outcome.failed;
@@ -176,13 +189,13 @@ class Costs : public ::testing::TestWithParam<int> {
     for (;;) {
       Cost cost = measure(ground, parsed.request, allowance, hold);
       const size_t bytes_max = (cost.was_cold ? kFreeColdBytes : kFreeBytes) + kMemoryRatio * cost.charged_bytes;
-      // The run is undone, so it can be made again. An interrupt is not its own doing, nor a buffer that is kept.
+      // The run is undone, so it can be made again. A slow core is not its own doing, nor a buffer that is kept.
       const auto seems_dear = [&] {
         return cost.microseconds > ratio * cost.charged_microseconds || cost.bytes > bytes_max;
       };
       for (int again = 0; again < 4 && !cost.was_cold && seems_dear(); ++again) {
         const Cost other = measure(ground, parsed.request, allowance, hold);
-        cost.microseconds = std::min(cost.microseconds, other.microseconds);
+        cost.microseconds = std::min(cost.microseconds, other.microseconds / slowness());
         cost.bytes = std::min(cost.bytes, other.bytes);
       }
       EXPECT_LE(cost.bytes, bytes_max) << "memory of " << described(steps);
@@ -217,8 +230,12 @@ class Costs : public ::testing::TestWithParam<int> {
 TEST_P(Costs, OfLoopsAreCloseToWhatIsCharged) {
   const std::array shapes{kShapes[GetParam() % kShapes.size()], kShapes[world_.rng().below(kShapes.size())]};
   fill(shapes[0], shapes[1]);
-  for (int left = kOperationsPerSeed; left > 0; --left)
-    expect_charged(random_steps(shapes[world_.rng().below(2)], world_.rng()), kAllowance);
+  for (int left = kOperationsPerSeed; left > 0; --left) {
+    const std::vector<Words> steps = random_steps(shapes[world_.rng().below(2)], world_.rng());
+    const Cost cost = expect_charged(steps, kAllowance);
+    EXPECT_LT(cost.first_bytes, kFirstFreeBytes + kFirstMemoryRatio * cost.charged_bytes)
+        << "first memory of " << described(steps);
+  }
 }
 
 TEST_P(Costs, OfEveryCommandAndOptionAreCloseToWhatIsCharged) {

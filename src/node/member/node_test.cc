@@ -284,6 +284,17 @@ TEST_F(ThreeNodes, APeerGivesToOneThatFellOffTheLogWhileWritesGoOn) {
   EXPECT_GT(cluster.node(1).figure("snapshot_bytes_sent") + cluster.node(2).figure("snapshot_bytes_sent"), 2 * kMiB);
 }
 
+TEST_F(ThreeNodes, BothPeersGiveIfTheCopyIsSharedAsALargeOneIs) {
+  world.chaos().force("a small copy is shared", 1);
+  cluster.node(0).crash(false);
+  write_past_the_logs_start();
+  cluster.node(0).start();
+  for (int write = 0; write < 1000; ++write) ask(1, {"INCR", "counter"});
+  ASSERT_TRUE(heals());
+  EXPECT_EQ(get(0, "counter"), "1000");
+  for (const size_t peer : {1, 2}) EXPECT_GT(cluster.node(peer).figure("snapshot_bytes_sent"), kMiB);
+}
+
 TEST_F(ThreeNodes, OneWithAnOldOrEmptyDiskCatchesUpInTimeThoughAllDisksAreSlow) {
   sim::Member& member = cluster.node(0);
   write_to_every_database();

@@ -12,7 +12,8 @@ int64_t sleeps_of_this_thread() {
   return usage.ru_nvcsw;  // NOLINT(cppcoreguidelines-pro-type-union-access)
 }
 
-// How often a job sleeps while it calls `give_way` for a tenth of a second.
+// How often a job sleeps while it calls `give_way` for a tenth of a second. Time in which a thread was kept from
+// running does not count: a spinning loop then ceases to be busy, and an idle one that starts late is busy for a while.
 int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried) {
   EventLoop loop;
   std::unique_ptr<Alarm> spin;
@@ -23,10 +24,15 @@ int64_t sleeps(Urgency urgency, bool loop_is_busy, bool hurried) {
   std::atomic<bool> started = false;
   worker->run(
       [&] {
-        while (!started || (loop_is_busy && !loop.busy(loop.now()))) continue;
-        const int64_t before = sleeps_of_this_thread();
-        for (const Instant end = loop.now() + 100ms; loop.now() < end;) give_way();
-        count = sleeps_of_this_thread() - before;
+        while (!started) continue;
+        for (Duration spent{}; spent < 100ms;) {
+          const Instant began = loop.now();
+          const int64_t before = sleeps_of_this_thread();
+          give_way();
+          if (loop.busy(began) != loop_is_busy) continue;
+          count += sleeps_of_this_thread() - before;
+          spent += std::min<Duration>(loop.now() - began, 1ms);
+        }
       },
       [&] { loop.stop(0); });
   if (hurried) worker->hurry();
