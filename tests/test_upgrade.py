@@ -12,7 +12,7 @@ from datasets import contents, fill
 from differential import TEMPLATES, Generator, has_one_reply
 from harness import PROGRAM, Cluster, Process, lockstep, wait_until
 from harness.counting import FORMS, Counting
-from harness.releases import VERSIONS, release
+from harness.releases import VERSIONS, form_with_old_node_first, release
 from samples.make import await_newest_behaviour
 
 
@@ -100,18 +100,9 @@ def test_either_release_copies_the_others_data(make_cluster, tmp_path, old, from
     cluster = make_cluster(form=False, log_flags=["--retain", "4mb"])
     for member in cluster.members:
         member.command[0] = donor
-    nodes = list(cluster.nodes)
-    late = nodes[-1]
+    late = cluster.nodes[-1]
     late.command[0] = receiver
-    # An old node joins first and stays a member, or the new ones would switch to a behaviour that it does not know.
-    first = next(node for node in nodes if node.command[0] == old)
-    cluster.nodes[:] = [first]
-    cluster.form()
-    cluster.nodes[:] = nodes
-    for node in nodes:
-        if node is not first:
-            node.start()
-    cluster.wait_until_serving()
+    form_with_old_node_first(cluster, cluster.nodes[0] if from_old else late)
     late.kill()
     late.wipe()
     client = cluster.client()
@@ -130,7 +121,7 @@ def test_scans_past_a_low_work_limit_leave_copies_equal_during_an_upgrade(tmp_pa
     cluster = Cluster(tmp_path)
     cluster.nodes[1].command[0] = release("0.3.0")
     try:
-        cluster.form()
+        form_with_old_node_first(cluster, cluster.nodes[1])
         client = cluster.client()
         client("MSET", *(word for number in range(2600) for word in (f"key{number}", "v")))
         wait_until(lambda: client.info("lockstep")["behaviour_version"] == "2")

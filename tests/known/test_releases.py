@@ -5,7 +5,7 @@ import os
 import pytest
 
 from harness import PROGRAM, lockstep, wait_until
-from harness.releases import release
+from harness.releases import form_with_old_node_first, release
 
 
 @pytest.mark.xfail(reason="a node looks for values that are too large for it only as it starts", strict=False)
@@ -13,7 +13,7 @@ def test_a_large_value_written_late_in_an_upgrade_from_0_2_0_stays_readable(make
     cluster = make_cluster(form=False, logs=1, nodes=3, node_flags=["--memory", "64mb"])
     old = cluster.nodes[2]
     old.command[old.command.index(PROGRAM)] = release("0.2.0")
-    cluster.form()
+    form_with_old_node_first(cluster, old)
     value = os.urandom(6 << 20)
     old.client()("HSET", "save", "blob", value)
     old.stop()
