@@ -12,6 +12,7 @@ import pytest
 
 from datasets import FAR, contents, fill
 from harness import PROGRAM, Error, Process, RedisServer, free_port, lockstep, wait_until
+from harness.busy_machine import outcome
 from importing import addresses, cut_over, field_deadlines, held, start_following
 
 BRIEF_MS = 4000  # a lifetime that outlasts any one write to the cluster
@@ -308,11 +309,13 @@ def test_redis_cli_fetches_a_file_that_redis_loads(target, client, tmp_path):
     assert filecmp.cmp(tmp_path / "dump.rdb", tmp_path / "exported.rdb", shallow=False)
 
 
-def test_a_slow_reader_of_the_file_costs_little_and_may_leave(make_cluster):
+# Not 100,000 of a middle size, which are read from the disk one by one. Short ones share their pages.
+@pytest.mark.parametrize("elements, size", [(1, 250_000), (1250, 32)], ids=["few and large", "many and small"])
+def test_a_slow_reader_of_the_file_costs_little_and_may_leave(make_cluster, elements, size):
     cluster = make_cluster(logs=1, nodes=1, node_flags=["--cache", "16mb"])
     (node,), client = cluster.nodes, cluster.client()
-    for _ in range(400):  # few and large, since they are read from the disk one by one
-        client("RPUSH", "list", os.urandom(250_000))
+    for batch in range(1, 401):
+        assert outcome(client, "RPUSH", "list", *(os.urandom(size) for _ in range(elements))) == batch * elements
     node.stop()  # so that the memory which these took is not counted
     node.start()
     node.wait_for("serving")

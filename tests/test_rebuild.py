@@ -47,7 +47,7 @@ def test_a_lone_survivor_that_would_wait_for_the_others_is_not_rebuilt(make_clus
 def test_the_wait_after_a_rebuild_does_not_come_back(make_cluster):
     cluster = make_cluster(logs=1, nodes=3)
     (log,), last = cluster.logs, cluster.nodes[0]
-    assert last.client()("SET", "gold", 1) == "OK"
+    wait_until(lambda: last.client().ask("SET", "gold", 1) == "OK")
     log.kill()
     log.wipe()
     log.start()

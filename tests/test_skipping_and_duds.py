@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import PROGRAM, lockstep, wait_until
+from harness.busy_machine import outcome
 from test_skipping import incident_on
 from test_skipping_and_room import EARN, start_restored
 
@@ -274,15 +275,20 @@ def test_skipping_what_made_no_difference_gives_the_clusters_data(make_cluster, 
     incident = incident_on(None, make_cluster, tmp_path)
     client, rng = incident.cluster.client(), random.Random(1)
     client("UNLINK", "none")
+
+    def send(*commands):
+        nonlocal client
+        if {getattr(reply, "prefix", "") for reply in client.pipeline(commands)} & {"TRYAGAIN", "INDOUBT"}:
+            client = incident.cluster.client()  # a connection that has been refused takes no more writes
+
     for number in range(1, 3000):
         once = ("ONCE", "worker", number) if rng.random() < 0.3 else ()
         if rng.random() < 0.2:
-            client.pipeline(
-                [("WATCH", "k0"), any_write(rng), ["MULTI"], any_write(rng), any_write(rng), (*once, "EXEC")]
-            )
+            send(("WATCH", "k0"), any_write(rng), ["MULTI"], any_write(rng), any_write(rng), (*once, "EXEC"))
         else:
-            client.ask(*once, *any_write(rng))
+            send((*once, *any_write(rng)))
         if number % 20 == 0:  # keeps what the keys hold, and frees them for other types
-            client.pipeline([("RENAME", f"k{key}", f"kept:{number}:{key}") for key in range(4)])
+            send(*[("RENAME", f"k{key}", f"kept:{number}:{key}") for key in range(4)])
+    assert outcome(client, "SET", "last", 1) == "OK"  # behind any write in doubt
     restored = restore_without("unlink", incident, make_cluster)
     assert restored("LOCKSTEP", "DIGEST")[1] == client("LOCKSTEP", "DIGEST")[1]
