@@ -10,6 +10,7 @@ constexpr Duration kWaitForOffers = 20ms;
 constexpr Duration kWaitForOwnZone = 150ms;
 constexpr Duration kDialPatienceMin = 400ms;
 constexpr Duration kImproveFor = 1s;
+constexpr Duration kLingerFor = 1s;  // a leader has sent away those it has no room for by then
 constexpr int kFailuresBeforeInsisting = 3;
 
 }  // namespace
@@ -21,6 +22,7 @@ Placer::Placer(Identity& self, Lobby& lobby, Callback<Attach()> describe,
       describe_(std::move(describe)),
       placed_(std::move(placed)),
       step_(self.loop.alarm([this] { step(); })),
+      close_lobby_(self.loop.alarm([this] { lobby_.set_open(false); })),
       dial_patience_(kDialPatienceMin) {}
 
 void Placer::seek(Address avoid) {
@@ -39,15 +41,20 @@ void Placer::begin(uint32_t depth_below, Address avoid) {
   avoid_ = std::move(avoid);
   failures_ = 0;
   began_ = retry_at_ = self_.loop.now();
+  close_lobby_->cancel();
   lobby_.set_open(true);
   step_->this_turn();
 }
 
 void Placer::stop() {
+  end_search();
+  lobby_.set_open(false);
+}
+
+void Placer::end_search() {
   active_ = false;
   attempt_.reset();
   step_->cancel();
-  lobby_.set_open(false);
 }
 
 void Placer::step() {
@@ -124,7 +131,14 @@ void Placer::on_route(Uplink& uplink) {
   dial_patience_ = std::clamp(2 * uplink.dial_time(), kDialPatienceMin, kDialPatienceMax);
   insisting_ = failures_ >= kFailuresBeforeInsisting;
   auto attached = std::move(attempt_);
-  stop();
+  // A leader without room takes a node only for a moment, and far followers' offers may need longer to come.
+  const auto offer = lobby_.offers().find(uplink.parent());
+  if (offer != lobby_.offers().end() && offer->second.leader && offer->second.room == 0) {
+    end_search();
+    close_lobby_->after(kLingerFor);
+  } else {
+    stop();
+  }
   placed_(std::move(attached));
 }
 

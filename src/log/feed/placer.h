@@ -27,6 +27,7 @@ class Placer final : private Uplink::Listener {
   void on_uncongested() override {}
 
   void begin(uint32_t depth_below, Address avoid);
+  void end_search();
   void step();
   Address choose();
   void dial(Address parent);
@@ -37,6 +38,7 @@ class Placer final : private Uplink::Listener {
   Callback<Attach()> describe_;
   Callback<void(std::unique_ptr<Uplink>)> placed_;
   std::unique_ptr<io::Alarm> step_;
+  std::unique_ptr<io::Alarm> close_lobby_;
   Duration dial_patience_;
   std::unique_ptr<Uplink> attempt_;
   bool active_ = false;

@@ -189,6 +189,29 @@ TEST_P(Reach, ItDoesSoAsSoonAsItIsElected) {
   EXPECT_FALSE(cluster().poll_until([&] { return one_is_cut_off(); }, 10s));
 }
 
+// The leader feeds nobody, and its offer comes long before theirs.
+TEST_P(Reach, RestartedNodesFindFollowersThatAreNotQuiteFar) {
+  begin();
+  const size_t first = leader();
+  cluster().load(20ms, 100);
+  for (const Duration one_way : {30ms, 50ms, 60ms, 70ms}) {
+    for (const size_t far : {1, 2}) set_distance(replica(first + far).name(), one_way);
+    world().run_for(5s);
+    for (size_t i = 0; i < 3; ++i) cluster().node_machine(i).restart();
+    world().run_for(3s);
+    EXPECT_FALSE(cluster().poll_until([&] { return one_is_cut_off(); }, 5s)) << one_way / 1ms << " ms";
+  }
+}
+
+TEST_P(Reach, ANodeThatReachesOnlyTheLeaderStillServes) {
+  begin();
+  for (const size_t other : {1, 2})
+    world().network().partition({replica(leader() + other).name()}, {cluster().node_machine(0).name()});
+  cluster().node_machine(0).restart();
+  EXPECT_TRUE(cluster().settles_within(2s));
+  EXPECT_FALSE(cluster().poll_until([&] { return one_is_cut_off(); }, 5s));
+}
+
 TEST_P(Reach, AFarOperatorFindsTheLeader) {
   begin();
   set_distance("admin", 220ms);

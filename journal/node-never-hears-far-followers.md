@@ -1,0 +1,17 @@
+# A node never heard of followers that were 100 to 150 ms away
+
+Found by: a tester (a model), on the real system. Release 0.3.0 has it too.
+
+**How it showed.** Without `--zone`, the leader was beside the nodes, and both followers a round trip of 100 to 160 ms away: too near for the leader [to feed nodes](far-followers-cut-off-all-nodes.md).
+A node that had to find a parent, after its own restart or a replica's, stayed `cut_off` for good beside a healthy log.
+
+**Cause.** The tester traced it. A node waits 20 ms for offers, so it had only the leader's, which showed no room. The leader took it, and sent it away at its next tick, within 100 ms and before any barrier was answered.
+The node had closed its calls to the followers as soon as it had a place, so each search began anew and ended before they could answer.
+
+**Fix.** A node that is placed at a leader without room keeps those calls open for a second. A later search then has the followers' offers.
+
+**Not chosen.** Waiting longer for offers. A node that reaches only the leader lives on those moments, and would have had few of them.
+
+**Tests.** `Reach.RestartedNodesFindFollowersThatAreNotQuiteFar` fails in 3 seeds of 3 without the fix. `ANodeThatReachesOnlyTheLeaderStillServes` holds what the other fix would have put at risk.
+
+**Cost.** A few more greetings to the replicas in that second.
