@@ -36,3 +36,7 @@ and with delays added to the nodes' disk calls.
 
 That node's disk took about 35 MB a second. It fell behind with or without a digest, and a node that is merely slow holds nobody back, so `LOADING` was true. A digest hastens that, since merges wait for up to 5 s until it gives way.
 The original runs left no output, so this is their likely cause. Nothing was changed. `bounds/long-read-beside-stalled-readers` fails on such a machine [in its own set-up](closed-in-place-of-an-answer.md).
+
+**Once more, beside 40 busy loops on 3 cores.** The case fails there, and a store's write waits 3 to 6 s for merges. The withdrawn digest's thread had stopped within a few seconds, so it holds nothing for long.
+But its node's directory stayed at 235 to 268 MB of 300 for most of the next minute, and only that node lost its lease. In a run without digests a node reached 270 MB too, and a write was refused.
+So starved merges are the cause, and a digest hastens it. `SlowDisk.KnownFault...` show the like with a slow disk; there the digest's share is small, 818 writes against 897, and at some other speeds it vanishes.

@@ -1,10 +1,11 @@
-// A node whose disk is slower than the cluster's writes, on simulated time.
+// A node whose disk is too slow for what is asked of it, on simulated time.
 #include <gtest/gtest.h>
 
 #include "common/base/logging.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/new_node.h"
 #include "sim/cluster/seeds.h"
+#include "testing/recorder.h"
 #include "testing/store_driver.h"
 
 namespace lockstep::node {
@@ -65,6 +66,39 @@ TEST(SlowDisk, KnownFaultItDoesSoSoonerDuringADigest) {
   digesting.ask_for_digest();
   if (digesting.writes_until_loading().value_or(INT_MAX) < without)
     GTEST_SKIP() << "known fault: merges wait for the digest's snapshot until that gives way";
+}
+
+TEST(SlowDisk, KnownFaultALongReadWaitsBehindManyThatNobodyReads) {
+  set_least_severity(Severity::kFatal);
+  sim::World world(sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 1; }));
+  sim::Verdict verdict(world);
+  sim::Cluster cluster(world);
+  cluster.node(0).retire();
+  sim::Member& member = sim::add_node(cluster, 64 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  const auto is_answered = [&](const sim::Words& words) {
+    sim::Connection connection(cluster, verdict, 1);
+    bool answered = false;
+    connection.send(words, [&](const sim::Answer& answer) { answered = answer.kind == sim::Answer::Kind::kReply; });
+    world.run_until([&] { return connection.idle(); }, 60s);
+    return answered;
+  };
+  for (int batch = 0; batch < 8; ++batch)
+    ASSERT_TRUE(is_answered({"EVAL", "for i = 1, 1000 do redis.call('RPUSH', 'events', ('v'):rep(1000)) end", "0"}));
+  member.machine.disk().timing().read = {20ms, 20ms};
+  const sim::Words long_read{"LRANGE", "events", "0", "-1"};
+  ASSERT_TRUE(is_answered(long_read));
+
+  std::deque<testing::SocketRecorder> idlers;
+  while (idlers.size() < 100) {
+    io::Socket& socket = *idlers.emplace_back(cluster.clients().network.connect(cluster.client_address(1))).socket;
+    socket.pause_reading(true);
+    socket.output().append("LRANGE events 0 -1\r\n");
+  }
+  world.run_for(1s);
+  const Duration began = world.now();
+  if (!is_answered(long_read) || world.now() - began > 20s)
+    GTEST_SKIP() << "known fault: the unread replies are made first; it waited " << (world.now() - began) / 1s << " s";
 }
 
 }  // namespace

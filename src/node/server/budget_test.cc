@@ -244,6 +244,25 @@ TEST_F(Memory, SpooledRepliesOutlastAPassingFaultOfTheDiskAndALastingOneClosesTh
   expect_all_get(crowd(1, "SET big " + large_), "OK");
 }
 
+TEST(SlowSpool, AClientThatWaitsForItIsNotTakenForOneThatDoesNotRead) {
+  constexpr size_t kReads = 2000;
+  testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 4 * kMiB});
+  front.world.network().timing().window_bytes = 64 * kKiB;
+  const Bytes key(1000, 'k');
+  front.data({"SET", key, Bytes(10 * kKiB, 'v')});
+  Client& client = front.connect();
+  client.stop_reading();
+  client.send(repeated("GET " + key, kReads));
+  front.world.run_for(700ms);  // which fills the spool
+  front.host.disk().hang(true);
+  client.stop_reading(false);
+  front.world.run_for(3s);
+  EXPECT_LT(client.replies.size(), kReads);
+  front.host.disk().hang(false);
+  EXPECT_TRUE(front.world.run_until([&] { return client.replies.size() == kReads; }, 5s));
+  EXPECT_FALSE(client.closed);
+}
+
 TEST_F(Memory, APushMayFollowAReplyOfAnySize) {
   for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});
   Client& worker = front_.connect();

@@ -275,6 +275,9 @@ void Connection::flush() {
 // The client reads nothing until it has sent more, and the node takes no more until the client has read.
 bool Connection::jammed() const { return paused_ && deaf() && spool_keeps_up() && socket_->unread() > 0; }
 
+// Which wakes it, or else a sweep does.
+bool Connection::awaits_spool() const { return queue_ && queue_->awaits_disk() && socket_->unsent() == 0; }
+
 bool Connection::spool_keeps_up() const {
   const Spool& spool = clients_.memory.spool();
   return !spool.is_short() && spool.unwritten_bytes() < clients_.memory.budget().total() / 8;
@@ -442,9 +445,8 @@ void Connection::account() {
     clients_.memory.charge(std::exchange(charged_bytes_, held), held);
   }
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
-  const bool awaits_spool = queue_ && queue_->awaits_disk() && socket_->unsent() == 0;  // which wakes it, or a sweep
   if (((output > kUncountedBytes && !leisurely) || wait_ == Wait::kDrain || ending) &&
-      (unsent() > 0 || wait_ == Wait::kDrain) && !awaits_spool) {
+      (unsent() > 0 || wait_ == Wait::kDrain) && !awaits_spool()) {
     socket_->watch_drain();
   }
   if (const bool pause = !may_read(); pause != paused_) {
@@ -489,7 +491,8 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
   follow_sending(now, std::min(period, 2 * kSweepPeriod));
   end_overdue(now);
   const size_t unsent = this->unsent();
-  const bool held_up = unsent == 0 && (paused_ || wait_ != Wait::kInput);  // by the node, so it is not to blame
+  // By the node, so it is not to blame.
+  const bool held_up = (unsent == 0 && (paused_ || wait_ != Wait::kInput)) || awaits_spool();
   if (held_up || inbox_.received() >= moved_received_ + Inbox::kChunkBytes ||
       unsent + Budget::kSmallBytes <= moved_unsent_) {
     moved_at_ = now;

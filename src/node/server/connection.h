@@ -192,6 +192,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void flush();
   bool deaf() const { return deaf_ && socket_->sent() == sent_at_sweep_; }
   bool jammed() const;
+  bool awaits_spool() const;
   bool spool_keeps_up() const;
   bool may_spool() const;
   bool spool(PushQueue& queue);
