@@ -26,3 +26,32 @@ jumped twice by a second. Two clocks cannot outvote each other, so writes were r
 a recovery that needed the third replica. The jumps are as they were. If one of under 10 minutes has come since a replica went away, and there is a leader but no write
 for 3 s, the test now brings that replica back and counts the recovery from then. Holding the jumps back meanwhile would have been simpler, but
 would never show what clients see during such a dispute.
+
+## A second look
+
+Found by: a reviewer (a model), who read the changed tests and ran some with members stopped for a second at a time.
+
+| Test | What it rested on | Now |
+| --- | --- | --- |
+| `test_scans_past_a_low_work_limit...`, and `test_a_large_value_written_late...` among the known faults | An old node joining as soon as the new ones. If it was 0.3 s late, they went on to behaviour 3 and it aborted | `form_with_old_node_first`. With the old node 1 s late, the first test failed before and passes now. The other tests that mix releases already began with an old node |
+| `Costs.*` | The core's speed. Beside other load the worst case was at 8.5 of the 12 allowed, and with processor time counted threefold it failed | A run that seems dear is made again, and divided by how much slower a fixed piece of work is just then. On an undisturbed core the limit is the same. The worst is under 4 |
+| `ThreadPool.AJobGivesWay...` | Neither thread being kept from running. An idle loop that starts 10 ms late also counts as busy | Only time in which the loop is as the case wants it counts. The old form passed 240 runs of 240, so this was found by reading. Four planted faults each fail their case |
+| `test_deleting_a_cold_list...`, `test_a_win_that_bounces_stands` | No write ending in doubt | They write under `ONCE`. Both still fail with 0.3.0 |
+| `test_skipping_what_made_no_difference...`, `test_the_wait_after_a_rebuild...` | No write being refused | One connects again after a refusal, and the other sends its first write again |
+
+`test_what_found_nothing_takes_nothing` keeps its bare writes, since a write under `ONCE` is another of its cases.
+
+**Checks that had become weaker, and are back.**
+
+| Test | Checks again |
+| --- | --- |
+| `Costs.OfLoops...` | The memory of the first run, within 2 MiB and five times the charge, so a buffer that is grown and kept counts. The test of every option never had this bound, and a `SORT` with `STORE` is just over it |
+| `ThreeNodes.BothPeersGive...` | That a whole node uses both donors. The simulator already had a way to share a small copy |
+| `test_a_slow_reader_of_the_file...` | Memory for each element, with 500,000 of 32 bytes. The node peaks at 21 MB, of 64 allowed |
+| The history test beside a wrong clock | That the clocks are the cause of a stall that it excuses: a leader must have logged the dispute during that fault |
+
+Asking `lockstep status` for the cause was tried first. With five times as many jumps, it failed to end 3 stalls of 32 within 15 s: each jump begins a new term, which forgets the dispute for a moment.
+The leader's output named all of 23 stalls, 12 of them with jumps of only a second.
+
+**Still open.** In one of eight of those runs, the writes of one pipelined connection got `INDOUBT` after 3.07 s. The leader had been paused, the log had moved briefly, and then the clocks disagreed.
+The replies came about 1.8 s after the connection's last success, as in a bulk load. The cause was not traced.

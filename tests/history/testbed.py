@@ -63,6 +63,7 @@ class Testbed:
         self._cgroups: list[MemoryCgroup] = []
         self._clocks: Optional[WrongClocks] = None
         self._doubtful_jump_at = 0.0
+        self._disputes_when_healed = 0
         self._closing = threading.Event()
         threading.Thread(target=self._note_disk_use, daemon=True).start()
         threading.Thread(target=self._note_starvation, daemon=True).start()
@@ -172,6 +173,7 @@ class Testbed:
             self.resume(member)
             if not member.running:
                 self.start(member)
+        self._disputes_when_healed = self._disputes()
 
     def check_alive(self) -> None:
         for member in self.members:
@@ -208,7 +210,8 @@ class Testbed:
             nonlocal is_disputed
             if serves():
                 return True
-            is_disputed = now() > patience_end and self._clocks_may_disagree() and self.status()["leader"] is not None
+            if now() > patience_end and self._clocks_may_disagree() and self._disputes() > self._disputes_when_healed:
+                is_disputed = self.status()["leader"] is not None
             return is_disputed
 
         self._time("recovery", nodes, serves_or_is_disputed)
@@ -234,6 +237,10 @@ class Testbed:
         """Whether the wrong ones have jumped since about when a replica that could outvote them went away."""
         away = [log.paused_since if log.running else log.killed_at for log in self.logs[1:]]
         return any(since is not None and since - 1 < self._doubtful_jump_at for since in away)
+
+    def _disputes(self) -> int:
+        """How often a leader has refused writes for them. The status can miss it, since each jump begins a new term."""
+        return sum(log.output().count("the clocks of the replicas that answer disagree") for log in self.logs)
 
     async def _all_serve(self) -> bool:
         write, expected = (("DEL", "no probe"), [0, "1"]) if self.kept_full else (("SET", "probe", "1"), ["OK", "1"])
