@@ -64,7 +64,7 @@ Duration Loop::local_time() const {
   return local_then_ + elapsed + Duration(static_cast<int64_t>(static_cast<double>(elapsed.count()) * drift_));
 }
 
-Instant Loop::now() { return Instant(local_time()); }
+Instant Loop::now() { return Instant(local_time() + processor_.look()); }
 
 UnixMs Loop::wall_ms() { return (local_time() + wall_offset_) / 1ms; }
 

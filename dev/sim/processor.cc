@@ -47,6 +47,12 @@ void Processor::work(Duration time) {
 
 void Processor::work_beside(Duration time) { charge(time); }
 
+Duration Processor::look() {
+  if (costs_.look == 0us) return 0us;
+  work(costs_.look);
+  return loop_free_at_ - timeline_.now();
+}
+
 Duration Processor::carry(size_t bytes) {
   ++packets_;
   const Duration start = thawed(std::max(carrier_free_at_, timeline_.now()));

@@ -12,6 +12,7 @@ class Processor {
  public:
   struct Costs {
     Duration turn{0};
+    Duration look{0};    // at the clock, as long work does between its steps. Only so does time pass within a turn
     Duration send{0};    // on the loop, for each packet that it sends
     Duration packet{0};  // sent or received, with its acknowledgement
     double byte_ns = 0;
@@ -29,6 +30,7 @@ class Processor {
 
   void work(Duration time);         // on the loop
   void work_beside(Duration time);  // on another thread, which only uses up the quota
+  Duration look();                  // how far the loop's work has run ahead of true time
   Duration carry(size_t bytes);     // how long from now until the packet is through
   Duration free_at();               // when the loop may take its next turn, in true time
 

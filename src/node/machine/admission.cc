@@ -19,6 +19,7 @@ constexpr Duration kHandicapPerUnit = 4us;  // how long a dearer request lets ch
 constexpr Duration kLastMoment = Margins::kGrace - 50ms;
 constexpr Duration kHeldUpMax = 300ms;
 constexpr Duration kLinger = 200ms;  // a costly connection keeps its empty queue, so that its next burst is paced
+constexpr size_t kFewRequests = 8;
 constexpr size_t kLoggedFootprintBytesMax = 256 * kKiB;
 constexpr Duration kPeriod = 25ms;
 
@@ -58,15 +59,17 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   const bool surveyed = submission.surveyed = needs_survey(request) || was_crowded_out(submission);
   const bool bounded = scale_bounds_reply(request);
   const bool lacks_room = bounded && request.reply_room < Allowances::reply_bytes_max(0, state_.catalog);
-  if (surveyed || lacks_room || queues_.contains(request.connection) || turns_.is_still()) {
+  if (surveyed || lacks_room || queues_.contains(request.connection) || turns_.is_still() ||
+      is_late_in_a_crowd(request)) {
     Waiting waiting{submission, operation_of(request)};
     if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
+  const Instant now = loop_.now();
   request.terms = {.connection = request.connection,
                    .scale = waiting_operations_ > 0 ? kModestScale : ordinary_scale(),
-                   .until = state_.allowances.mark(pace_.window_units(loop_.now())),
+                   .until = state_.allowances.mark(pace_.window_units(now)),
                    .reply_room = room_in_terms(request.reply_room),
                    .links_seen = links_seen(submission)};
   if (bounded)
@@ -74,7 +77,15 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
         std::min(request.terms->scale, Allowances::scale_for_reply(request.reply_room, state_.catalog));
   if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
   if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = room_in_terms(1);
+  submission.sent_at = now;
   outbox.add(request, submission);
+}
+
+// It has been held back before it came here. Only in a queue does it show whether a whole pipeline is behind it.
+bool Admission::is_late_in_a_crowd(const Request& request) const {
+  if (queues_.empty()) return false;
+  const Instant now = loop_.now();
+  return now + margins_.of_ordinary(now, queues_.size()) >= request.expires;
 }
 
 // Under behaviour 2, what a scan is charged past the work limit depends on the cache, unless its allowance is no
@@ -156,6 +167,8 @@ Admission::Queue& Admission::queue_of(uint32_t connection) {
 void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t granted_units, uint32_t links,
                            const Outcome& outcome) {
   ++counters_.bounces;
+  // In a crowd, first attempts tell how long the next will take. Those from a queue count on their return.
+  if (own.expected_units == 0 && queues_.size() > 1) margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
   own.surveyed = own.surveyed || outcome.strayed;
   if (state_.catalog.behaviour >= 3) {
     CHECK(operation_.decode(operation));
@@ -256,12 +269,13 @@ void Admission::advance() {
     fence_bounces();
     for (auto& [connection, queue] : queues_) find_room(queue);
     if (longest_waiting(true) != nullptr) turns_.call();
-    send_ordinary();
+    const bool waits = listener_.waits_for_slower_nodes(queues_.size() > 1);
+    send_ordinary(waits);
     const Duration linger = kLinger + margins_.of_ordinary(now, queues_.size());
     std::erase_if(queues_, [&](const auto& entry) {
       const Queue& queue = entry.second;
       return queue.waiting.empty() && !queue.fence &&
-             (queue.cost <= Allowances::kSmallUnits || (queue.sent == 0 && now - queue.moved_at > linger));
+             (queue.cost <= Allowances::kSmallUnits || (queue.sent == 0 && !waits && now - queue.moved_at > linger));
     });
   }
   const bool idle = queues_.empty() && state_.allowances.bounces_of(incarnation()).empty();
@@ -310,7 +324,8 @@ bool Admission::holds_writes(Instant now) const { return held_up_since_ && now -
 // A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.
 Duration Admission::margin_of(const Queue& queue, Instant now) const {
   if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) return margins_.of_heavy(now);
-  if (!queue.costly && link_units(queue) <= Allowances::kSmallUnits) return 0us;
+  const bool adds_up = queue.waiting.size() > kFewRequests && queues_.size() > 1;
+  if (!queue.costly && !adds_up && link_units(queue) <= Allowances::kSmallUnits) return 0us;
   return margins_.of_ordinary(now, std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0));
 }
 
@@ -369,18 +384,19 @@ Admission::Queue* Admission::longest_waiting(bool heavy) {
   return longest;
 }
 
-void Admission::send_ordinary() {
+void Admission::send_ordinary(bool waits) {
   if (turns_.is_still() || holds_writes(loop_.now())) return;
   const bool holds_back = turns_.has_right_of_way(loop_.now());
   // If all went up step by step, a crowd of heavy requests would run out of time before any had proved heavy.
-  if (Queue* queue = !probing_ && !holds_back && longest_waiting(true) == nullptr ? longest_waiting(false) : nullptr) {
+  const bool probes = !probing_ && !holds_back && !waits && longest_waiting(true) == nullptr;
+  if (Queue* queue = probes ? longest_waiting(false) : nullptr) {
     probing_ = queue->waiting.front().submission.probe = true;
     send_first(*queue, Terms::kOrdinaryScale);
   }
   using Due = std::pair<Instant, uint32_t>;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> order;
   const auto enqueue = [&](uint32_t connection, const Queue& queue) {
-    if (holds_back && queue.cost > uint64_t{1} << kModestScale) return;
+    if ((holds_back && queue.cost > uint64_t{1} << kModestScale) || (waits && queue.costly)) return;
     if (may_send(queue, false)) order.emplace(queue.moved_at + kHandicapPerUnit * expected_units(queue), connection);
   };
   for (const auto& [connection, queue] : queues_) enqueue(connection, queue);

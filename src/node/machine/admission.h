@@ -24,6 +24,7 @@ class Admission final : private Turns::Owner {
     virtual ~Listener() = default;
     virtual Outbox* outbox() { return nullptr; }  // null unless the node may propose
     virtual feed::Incarnation incarnation() const { return 0; }
+    virtual bool waits_for_slower_nodes(bool /*in_crowd*/) const { return false; }
     virtual void on_refused(uint64_t /*ticket*/) {}  // see Submitter::on_applied
     virtual void on_lost(uint64_t /*ticket*/) {}
     virtual void release_room(uint64_t /*ticket*/) {}
@@ -109,6 +110,7 @@ class Admission final : private Turns::Owner {
   void on_fence(const Fence& fence);
   void wait(Queue& queue, size_t place, Waiting waiting);
   Waiting take_first(Queue& queue);
+  bool is_late_in_a_crowd(const Request& request) const;
   bool needs_survey(const Request& request);
   bool was_crowded_out(const Outbox::Submission& own) const;  // or another of its kind
   void survey_the_crowded_out(Queue& queue);
@@ -123,7 +125,7 @@ class Admission final : private Turns::Owner {
   Duration margin_of(const Queue& queue, Instant now) const;
   void refuse_the_late();
   Queue* longest_waiting(bool heavy);
-  void send_ordinary();
+  void send_ordinary(bool waits);  // for slower nodes
   void send_first(Queue& queue, uint8_t scale);
   static bool may_send(const Queue& queue, bool heavy);
   uint64_t link_units(const Queue& queue) const;  // both of its first request

@@ -34,11 +34,11 @@ class Admitted : public ::testing::Test {
   }
 
   // Each on a connection of its own, unless one is given.
-  uint64_t send(const std::vector<Words>& commands, uint32_t connection = 0) {
+  uint64_t send(const std::vector<Words>& commands, uint32_t connection = 0, Instant expires = Instant::max()) {
     testing::Parsed parsed(commands, commands.size() > 1);
     ++tickets;
     parsed.request.connection = connection != 0 ? connection : tickets;
-    parsed.request.expires = Instant::max();
+    parsed.request.expires = expires;
     rig.submit(parsed.request, tickets);
     return tickets;
   }
@@ -90,6 +90,18 @@ constexpr View kWalk = R"(
   local key, last = redis.call('GET', 'head')
   while key do key, last = redis.call('GET', key), key end
   return last)";
+
+TEST_F(Admitted, InACrowdALonePieceOfWorkIsTriedToTheLastButNotAPipeline) {
+  world.run_for(100ms);
+  for (int client = 0; client < 8; ++client) send({{"EVAL", "for i = 1, 1e7 do end", "0"}});
+  ASSERT_TRUE(world.run_until([&] { return replies.size() == 8; }, 10s));
+  const Instant soon = rig.env.loop.now() + 100ms;
+  for (int write = 0; write < 20; ++write) send({{"INCR", "pipelined"}}, kPipeline, soon);
+  const uint64_t lone = send({{"INCR", "lone"}}, 0, soon);
+  world.run_for(1s);
+  EXPECT_EQ(replies[lone], "1");
+  EXPECT_EQ(rig.read("EXISTS pipelined"), "0");
+}
 
 // Walking a chain in apply would take 4 s.
 TEST_F(Admitted, AScriptWhosePathChangesAfterEachSurveyHoldsUpNobody) {

@@ -21,12 +21,15 @@ class Margins {
 
   Duration of_heavy(Instant now) const { return std::clamp<Duration>(2 * heavy_.at(now) - kGrace, 300ms, kMax); }
   Duration of_ordinary(Instant now, size_t connections) const {  // that are waiting
-    return std::clamp<Duration>(std::min(static_cast<int>(connections), kWindowsAhead) * ordinary_.at(now) - kGrace,
-                                0us, kMax);
+    const int windows = std::min(static_cast<int>(connections), kWindowsAhead);
+    // Short delays say little in a crowd: all nodes may have been holding back, and then they all send at once.
+    const Duration least = std::max(windows - 1, 0) * kWindowTime;
+    return std::clamp<Duration>(windows * ordinary_.at(now) - kGrace, least, kMax);
   }
 
  private:
   static constexpr Duration kMax = 1s;
+  static constexpr Duration kWindowTime = 100ms;
   static constexpr int kWindowsAhead =
       5;  // in a crowd, where one request waited for a window of work, the next may for so many
 

@@ -11,7 +11,8 @@ TEST(Margins, ASlowLogCostsALonePipelineNoTimeAndACrowdSome) {
   margins.on_ordinary(200ms, kNow);
   EXPECT_EQ(margins.of_ordinary(kNow, 1), 0us);
   EXPECT_EQ(margins.of_ordinary(kNow, 100), 700ms);
-  EXPECT_EQ(margins.of_ordinary(kNow + 3s, 100), 0us);
+  EXPECT_EQ(margins.of_ordinary(kNow + 3s, 1), 0us);
+  EXPECT_EQ(margins.of_ordinary(kNow + 3s, 100), 400ms);
 }
 
 }  // namespace

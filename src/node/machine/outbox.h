@@ -26,7 +26,7 @@ class Outbox {
     uint32_t connection = 0;
     uint32_t expected_units = 0;  // if it was sent from a queue
     Instant expires;
-    Instant sent_at;           // if it was sent from a queue
+    Instant sent_at;           // if it has terms
     Instant began_at;          // to be applied, if it was sent from a queue or may need links
     uint64_t needed_room = 0;  // for its reply, as far as that has proved large
   };

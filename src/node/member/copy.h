@@ -91,6 +91,9 @@ class Copy final : private machine::Machine::Listener {
   void on_growth(size_t bytes) override { owner_.on_growth(bytes); }
   machine::Outbox* outbox() override { return owner_.outbox(); }
   feed::Incarnation incarnation() const override { return owner_.incarnation(); }
+  bool waits_for_slower_nodes(bool in_crowd) const override {
+    return in_crowd ? pacer_.holds_a_crowd(loop_.now()) : pacer_.holds(loop_.now());
+  }
   void on_refused(uint64_t ticket) override { owner_.on_own(ticket, {}, {.bounced = true}); }
   void on_lost(uint64_t ticket) override { owner_.lose(ticket); }
   void release_room(uint64_t ticket) override {

@@ -3,7 +3,7 @@
 // A serving node whose lag keeps growing says so through the log, which the nodes ahead of it read at once. Those that
 // are themselves busy applying, or are being loaded in bulk, then take no writes until it has caught up. A node that is
 // merely slow, paused or catching up holds nobody back: the others are not busy, or its lag is not growing, or it is
-// not serving.
+// not serving. Only a crowd of costly writes waits for any node that strains.
 #pragma once
 
 #include "common/base/bytes.h"
@@ -31,6 +31,8 @@ class Pacer {
                                                 static_cast<double>(elapsed.count());
       busy_share_ += (share - busy_share_) * std::min(1.0, std::chrono::duration<double>(elapsed) / kMemory);
     }
+    // The next strain may be among the entries that wait here.
+    if (sample.lag > kPeriod && last_.now < strained_until_) strained_until_ = sample.now + 3 * kPeriod;
     rises_ = sample.lag > last_.lag ? rises_ + 1 : 0;
     straining_ = sample.lag > (straining_ ? kLagEased : kLagStrained) && (straining_ || rises_ >= kRisesMin);
     last_ = sample;
@@ -38,6 +40,8 @@ class Pacer {
   }
 
   void on_strain(Instant now) {
+    if (now >= strained_until_) strained_since_ = now;
+    strained_until_ = now + 3 * kPeriod;
     if (!holds(now)) held_since_ = now;
     if (busy_share_ < kBusyShareMin) return;
     held_until_ = now + 3 * kPeriod;
@@ -46,6 +50,10 @@ class Pacer {
   }
   void on_brake(Instant now) { braked_until_ = now + 4 * kPeriod; }
   bool holds(Instant now) const { return now < std::max(held_until_, braked_until_); }
+  // Costly writes that wait in numbers will make this node busy, though it may have been idle so far.
+  bool holds_a_crowd(Instant now) const {
+    return holds(now) || now < std::min(strained_until_, strained_since_ + kHoldMax);
+  }
 
  private:
   static constexpr Duration kLagStrained = 150ms;
@@ -59,6 +67,8 @@ class Pacer {
   double busy_share_ = 0;
   int rises_ = 0;
   bool straining_ = false;
+  Instant strained_since_;  // another node, without a break
+  Instant strained_until_;
   Instant held_since_;
   Instant held_until_;
   Instant braked_until_;

@@ -51,6 +51,15 @@ TEST_F(Pacing, ANodeThatIsBeingLoadedInBulkWaitsThoughItIsNotBusy) {
   EXPECT_TRUE(pacer.holds(sample.now));
 }
 
+TEST_F(Pacing, ACrowdWaitsOnAnIdleNodeTooButNotForLong) {
+  for (int period = 0; period < 35; ++period) {
+    pass(0ms);
+    pacer.on_strain(sample.now);
+    EXPECT_EQ(pacer.holds_a_crowd(sample.now), period * Pacer::kPeriod < 1s) << period;
+    EXPECT_FALSE(pacer.holds(sample.now));
+  }
+}
+
 TEST_F(Pacing, ANodeThatNeverCatchesUpIsNotWaitedForLong) {
   work_hard();
   for (int period = 0; period < 35; ++period) {

@@ -61,6 +61,24 @@ TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
   EXPECT_EQ(answers[Kind::kUnknown], 0);
 }
 
+// As when its core's other hardware thread is busy. The others are sending again what has bounced, not new writes.
+class OneSlowerNode : public SlowCores, public ::testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(OneSlowerNode, IsWaitedForInACostlyCrowd) {
+  const auto [depth, units] = GetParam();
+  for (size_t node = 0; node < 3; ++node)
+    cluster.node(node).machine.loop().processor().set_costs({.look = 6us, .speed = node == 2 ? 0.3 : 1});
+  for (size_t client = 0; client < (depth == 1 ? 100 : 30); ++client) send(client % 3, depth, units);
+  await_answers();
+  world.run_for(3s);
+  EXPECT_GT(answers[Kind::kReply], 0);
+  EXPECT_EQ(answers[Kind::kUnknown], 0);
+  EXPECT_EQ(cluster.node(2).figure("leases_lost"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Writes, OneSlowerNode,
+                         ::testing::Values(std::tuple(1, 250'000), std::tuple(50, 12'000), std::tuple(1000, 130)));
+
 // Refusing it instead would refuse it for as long as the cores are slow.
 TEST_F(SlowCores, KnownLimitAWriteThatOutlastsItsDeadlineIsInDoubt) {
   slow_down(10);
