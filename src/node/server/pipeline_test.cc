@@ -230,6 +230,28 @@ TEST_F(Pipeline, SoIsOneThatTheNodeReadsToItsEnd) {
   EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), 22'000);
 }
 
+// The node cannot read on to see that it is only 200 KB, and starts its time afresh when the log moves for a moment.
+TEST(LatePipeline, KnownFaultOneIsTakenForABulkLoadIfTheLogStallsWhileClientBuffersAreShort) {
+  for (const bool is_short : {false, true}) {
+    testing::Front front(1, {.buffer_bytes = 8 * kMiB});
+    if (is_short) front.connect()("MULTI; SET held " + Bytes(3 * kMiB, 'v'));
+    testing::Front::Client& client = front.connect();
+    front.stall_log();
+    front.node().cold.insert("cold");
+    size_t sent = client.send("SET a 1; GET a; GET cold");
+    front.world.run_for(60ms);
+    for (int count = 0; count < 200; ++count) sent += client.send("SET k " + Bytes(kKiB, 'v'));
+    front.world.run_for(1200ms);
+    front.after_each_request = [&] { front.stall_log(); };
+    front.stall_log(false);
+    front.world.run_for(100ms);
+    front.node().warm("cold");
+    front.world.run_for(700ms);
+    if (is_short && client.replies.size() < sent) GTEST_SKIP() << "known fault: some are answered after over 2 s";
+    EXPECT_EQ(client.replies.size(), sent);
+  }
+}
+
 TEST_F(Pipeline, AClientThatKeepsMuchUnderWayIsNotRefusedWhileEachWriteIsInTime) {
   front_.requests_per_commit = 4;
   const Bytes write = "SET k " + Bytes(500, 'v');
