@@ -22,3 +22,5 @@ A tester (a model) found three more, on the real system.
 - A restore left out each try that had to wait, and so the consumer that it had made. Such a try is now an idle write. Not so under `ONCE`, where a try that found something in the replay would use up the number of the next.
 
 Tests: `test_a_scripts_vain_pop_stays_so_whatever_its_other_arguments` and `test_a_read_that_waited_in_vain_makes_its_consumer`.
+
+Another tester (a model) found that an `SPOP` which was run and then undone had used up draws, so the script's next one took other members than its client had got. It now asks before it draws (`test_a_vain_spop_shifts_no_later_draw`).

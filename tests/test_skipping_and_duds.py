@@ -130,6 +130,17 @@ def test_a_scripts_vain_pop_stays_so_whatever_its_other_arguments(make_cluster, 
     assert restored("XPENDING", "news", "workers")[0] == 0
 
 
+def test_a_vain_spop_shifts_no_later_draw(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client.pipeline([("SADD", key, *range(100)) for key in ("gold", "codes")])
+    client("UNLINK", "gold")
+    for _ in range(20):
+        client("EVAL", "return redis.call('SPOP', 'gold') or redis.call('SPOP', 'codes')", 0)
+    restored = restore_without("unlink", incident, make_cluster)
+    assert (restored("SCARD", "gold"), set(restored("SMEMBERS", "codes"))) == (100, set(client("SMEMBERS", "codes")))
+
+
 def test_a_read_that_waited_in_vain_makes_its_consumer(make_cluster, tmp_path):
     incident = incident_on(None, make_cluster, tmp_path)
     client = incident.cluster.client()

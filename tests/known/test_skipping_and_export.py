@@ -45,6 +45,16 @@ def test_redis_loads_an_export_with_a_library_that_uses_server_hides_redis_and_h
         assert "DB loaded" in redis.output()
 
 
+@pytest.mark.xfail(reason="only the variable is renamed", strict=False)
+def test_redis_runs_an_exported_function_that_finds_server_in_the_globals(cluster, tmp_path):
+    library = "#!lua name=l\nredis.register_function('f', function() return _G.server.call('PING') end)"
+    cluster.client()("FUNCTION", "LOAD", library)
+    (tmp_path / "redis").mkdir()
+    lockstep("export", *cluster.admin_flags, "--to", tmp_path / "redis/dump.rdb", check=True)
+    with RedisServer(tmp_path / "redis") as redis:
+        assert redis.client().ask("FCALL", "f", 0) == "PONG"
+
+
 @pytest.mark.xfail(reason="an import of another source may still be running, so it is left alone", strict=False)
 def test_a_late_piece_has_no_effect_though_the_source_has_another_name(redis_server, cluster):
     assert import_around_a_late_piece(redis_server, cluster, "copy.rdb") == 50_000

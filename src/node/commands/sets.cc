@@ -62,6 +62,8 @@ void spop(Call& call) {
   const bool counted = call.args.size() == 3;
   const Sample sample{.count = counted ? to_count(call.args[2]) : 1};
   Set set(call.db, call.args[1]);
+  const bool has_any = set && sample.count > 0;
+  if (may_take(call, call.args[1], has_any) != has_any) return counted ? call.reply.set(0) : call.reply.null();
   if (counted) {
     call.reply.set(sample.size(set.size()));
   } else if (!set) {

@@ -3,12 +3,11 @@
 namespace lockstep::commands {
 namespace {
 
-// These ask Tally::lets_take themselves, and the other pops are judged by their replies.
-constexpr auto kPopsOfManyKeys =
-    std::to_array<View>({"blmpop", "blpop", "brpop", "bzmpop", "bzpopmax", "bzpopmin", "lmpop", "xreadgroup", "zmpop"});
-constexpr auto kPopsOfOneKey =
-    std::to_array<View>({"blmove", "brpoplpush", "getdel", "getex", "hgetdel", "lmove", "lpop", "rpop", "rpoplpush",
-                         "spop", "xautoclaim", "xclaim", "zpopmax", "zpopmin"});
+// These ask Tally::lets_take themselves, since they have several keys or must not draw. Others are judged by replies.
+constexpr auto kPopsThatAsk = std::to_array<View>(
+    {"blmpop", "blpop", "brpop", "bzmpop", "bzpopmax", "bzpopmin", "lmpop", "spop", "xreadgroup", "zmpop"});
+constexpr auto kOtherPops = std::to_array<View>({"blmove", "brpoplpush", "getdel", "getex", "hgetdel", "lmove", "lpop",
+                                                 "rpop", "rpoplpush", "xautoclaim", "xclaim", "zpopmax", "zpopmin"});
 // If these write nothing, their reply says that they did nothing.
 constexpr auto kConditionals =
     std::to_array<View>({"copy", "delifeq", "hsetex", "hsetnx", "linsert", "lpushx", "move", "msetex", "msetnx",
@@ -34,7 +33,6 @@ void reply_empty(const Command& command, const Call& call) {
     for (size_t field = 0; field < fields_of_hgetdel(call); ++field) reply.null();
     return;
   }
-  if (command.name == "spop" && call.args.size() > 2) return reply.set(0);
   if (command.name.starts_with("zpop") || command.name == "xclaim") return reply.array(0);
   if (command.name != "xautoclaim") return reply.null();
   reply.array(3);
@@ -45,7 +43,7 @@ void reply_empty(const Command& command, const Call& call) {
 
 }  // namespace
 
-bool is_pop(const Command& command) { return has(kPopsOfOneKey, command.name) || has(kPopsOfManyKeys, command.name); }
+bool is_pop(const Command& command) { return has(kOtherPops, command.name) || has(kPopsThatAsk, command.name); }
 
 // Its other arguments may differ in a replay, if a script makes them from the data.
 bool Tally::lets_take(const Call& call, View key, View group, bool has_any) {
@@ -81,7 +79,7 @@ void Tally::note(const Command& command, const Call& call, cache::Txn::Savepoint
   }
   const auto [resp2, resp3] = call.reply.since(start);
   const bool found = has_found(command, call, resp2.empty() ? resp3 : resp2);
-  if (has(kPopsOfManyKeys, command.name)) return void(has_effect_ |= found);
+  if (has(kPopsThatAsk, command.name)) return void(has_effect_ |= found);
   if (lets_take(call, call.args[1], {}, found)) return void(has_effect_ = true);
   if (!found) return;
   txn.rollback(before);

@@ -18,7 +18,7 @@ class Tally {
   explicit Tally(std::span<const uint64_t> pops_to_empty = {})
       : to_empty_(pops_to_empty.begin(), pops_to_empty.end()) {}
 
-  // Asked by a pop that has several keys to look at, for each in turn. Returns whether it is to take from this one.
+  // Asked for each key that a pop looks at. Returns whether it is to take from this one.
   bool lets_take(const Call& call, View key, View group, bool has_any);
   // After each command that has succeeded, with where it began. The reply of a pop must have been written.
   void note(const Command& command, const Call& call, cache::Txn::Savepoint before, resp::Reply::Mark start);

@@ -43,6 +43,8 @@ size_t token_length(View code) {
     return std::min(end + 1, code.size());
   }
   if (code.starts_with("..")) return code.starts_with("...") ? 3 : 2;
+  if (absl::ascii_isdigit(code[0]))
+    return std::ranges::find_if(code, [](char byte) { return !is_in_name(byte) && byte != '.'; }) - code.begin();
   if (is_in_name(code[0])) return std::ranges::find_if_not(code, is_in_name) - code.begin();
   return std::max<size_t>(long_string_length(code), 1);
 }

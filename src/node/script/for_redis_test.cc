@@ -28,6 +28,7 @@ TEST(SourceForRedis, RenamesServerWhereBothNamesAreSurelyGlobal) {
   const Bytes header = "#!lua name=server\n";
   for (const auto& [code, renamed] : std::initializer_list<std::pair<Bytes, Bytes>>{
            {"server.log()", "redis.log()"},
+           {"x = 1.\nserver.log()", "x = 1.\nredis.log()"},
            {"local r = server", "local r = redis"},
            {"-- a\rx = 'a\\\\' .. server.x", "-- a\rx = 'a\\\\' .. redis.x"},
            {"x = a[ [[]] ] server.f()", "x = a[ [[]] ] redis.f()"},
