@@ -54,4 +54,4 @@ Asking `lockstep status` for the cause was tried first. With five times as many 
 The leader's output named all of 23 stalls, 12 of them with jumps of only a second.
 
 **Still open.** In one of eight of those runs, the writes of one pipelined connection got `INDOUBT` after 3.07 s. The leader had been paused, the log had moved briefly, and then the clocks disagreed.
-The replies came about 1.8 s after the connection's last success, as in a bulk load. The cause was not traced.
+The connection had been [taken for a bulk load](short-pipeline-taken-for-a-bulk-load.md), so the history test can still fail by chance.
