@@ -10,11 +10,14 @@ Found by: a tester of the clients (a model), on the real system, in cluster mode
 
 **Cause.** The [guard](watch-left-at-another-node.md) knew only ioredis and redis-py. And one `EXEC` used up all of its slot's watches for its connection, which redis-py's pool then handed to the next thread.
 
-**Fix.** GLIDE is treated as ioredis is, and node-redis 4 as redis-py. An `EXEC` of redis-py uses up one watch of a slot. The first try looked for version 4, but that library sends the version of its core, 1.6.
+**Fix.** GLIDE is treated as ioredis is, and node-redis 4 as redis-py. For redis-py, watches of the very keys that an `EXEC` uses also count one at a time. The first try looked for version 4, but that library sends the version of its core, 1.6.
+
+**At first all watches of the slot counted one at a time** (found by a model that tested the fix). With 48 threads in one slot, one kill gave 1,975 errors in place of 51, up to 42 in a row.
+Test: `ButWatchesOfOtherKeysInTheSlotCostAPooledConnectionOnlyOneError`.
 
 **Tests.** `ClusterMode.OrIfGlideOrNodeRedis4Has` and `AndOnceForEachThreadThatTakesItsConnectionFromThePool`.
 
 **Cost.** These libraries now pay what the others do once a map is in use, and can get a needless `EXECABORT`. An unwatched transaction of redis-py can get it several times in a row.
 
-**What is left.** A thread that never watched still uses up a watch for its pooled connection. Its retry has to pass, and is the same bytes as the owner's `EXEC` (`KnownFaultAnotherThreadsTransactionUsesUpTheWatchOnAPooledConnection`).
+**What is left.** A thread that uses a key without watching still uses up a watch of it for its pooled connection, and any in the slot does so if the owner does not use its watched key. Its retry has to pass, and is the same bytes as the owner's `EXEC` (`KnownFaultAnotherThreadsTransactionUsesUpTheWatchOnAPooledConnection`).
 A library under another name has no guard (`KnownFaultALibraryUnderAnotherNameLosesItsWatch`). Guarding every name would give the errors to go-redis, Jedis and all others that keep a transaction on one connection.

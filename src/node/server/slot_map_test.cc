@@ -357,11 +357,21 @@ TEST_F(ClusterMode, AndOnceForEachThreadThatTakesItsConnectionFromThePool) {
   EXPECT_EQ(pooled(set_in_multi("gold")), kRan);
 }
 
+TEST_F(ClusterMode, ButWatchesOfOtherKeysInTheSlotCostAPooledConnectionOnlyOneError) {
+  for (const View key : {"{g}a", "{g}b", "{g}c"}) client_of("redis-py", 1)(fmt::format("WATCH {}", key));
+  fetch_map("redis-py");
+  Client& pooled = client_of("redis-py");
+  constexpr View kEdit = "WATCH {g}own; MULTI; SET {g}own 1; SET {g}log 1; EXEC";
+  EXPECT_THAT(pooled(kEdit), HasSubstr("-EXECABORT"));
+  EXPECT_EQ(pooled(kEdit), "OK; OK; QUEUED; QUEUED; [OK, OK]");
+  EXPECT_THAT(pooled(set_in_multi("{g}b")), HasSubstr("-EXECABORT")) << "it still counts for its owner";
+}
+
 TEST_F(ClusterMode, KnownFaultAnotherThreadsTransactionUsesUpTheWatchOnAPooledConnection) {
   ASSERT_EQ(client_of("redis-py", 1)("WATCH gold"), "OK");
   fetch_map("redis-py");
   Client& pooled = client_of("redis-py");
-  pooled(set_in_multi("{gold}never-watched"));
+  pooled(set_in_multi("gold"));  // this thread never watched
   const Bytes outcome = pooled(set_in_multi("gold"));
   if (outcome == kRan) GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
   EXPECT_THAT(outcome, HasSubstr("-EXECABORT"));

@@ -224,16 +224,19 @@ bool StrayWatches::counts(const Watch& watch, const std::set<uint64_t>& watched,
 bool StrayWatches::claim(const Session& session, std::span<const machine::Step> steps) {
   const std::set<uint64_t> watched = watched_keys(session);
   bool any = false;
+  bool has_own = false;
   for (const auto& [slot, unwatched] : unwatched_keys(session, steps)) {
+    const auto is_unwatched = [&keys = unwatched](uint64_t key) { return keys.contains(key); };
     for (auto at = by_slot_.lower_bound({slot, {}}); at != by_slot_.end() && at->first.first == slot; ++at) {
       Watch& watch = *at->second;
       if (watch.library != library_of(session) || !counts(watch, watched, unwatched)) continue;
-      if (!watch.claimed_by.insert(session.id).second) continue;
-      any = true;
-      if (watch.library == Library::kRedisPy) break;  // its pool hands this connection to the next thread
+      any = watch.claimed_by.insert(session.id).second || any;
+      // Its pool hands this connection to the next thread, whose EXEC must still find its own watch.
+      const bool may_be_own = watch.library == Library::kRedisPy && std::ranges::any_of(watch.keys, is_unwatched);
+      if (may_be_own && !has_own) has_own = watch.taken_as_own_by.insert(session.id).second;
     }
   }
-  return any;
+  return any || has_own;
 }
 
 }  // namespace lockstep::server

@@ -60,6 +60,7 @@ class StrayWatches {
     Instant since;
     std::vector<uint64_t> keys;  // as in Watching
     std::set<uint64_t> claimed_by;
+    std::set<uint64_t> taken_as_own_by;
   };
   using Place = std::list<Watch>::iterator;
 
