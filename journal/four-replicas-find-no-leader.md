@@ -21,6 +21,9 @@ What it believes of them still depends on the epoch and on their holding its las
 **Tests.** `Addresses.NorOneThatReachedAReplicaWhichMissedTheCalleesAddition` fails in 5 seeds of 5 without the fix. `ANodeThatMissedAMoveFindsTheReplicaThatItsOldAddressNowLeadsTo`
 fails if the node hangs up without learning. They replace the test that replayed the seed. No test has a "forked" on such a call.
 
+**Search.** With the fix, 2,500 seeds of the simulator passed with its faults weighted toward changes of replicas, misrouted addresses, lost disks and power losses, a third of them from five replicas.
+So did 1,600 seeds of `Upheaval`, and 1,500 each of `Chains` and of the faults with mistaken addresses.
+
 **Wrong guess.** That four replicas, of which two are trusted, fall between an election and a recovery.
 
 **Left.** A node that has reached no replica which names the address cannot tell it from an alias, and keeps the call.

@@ -15,3 +15,14 @@ The node had closed its calls to the followers as soon as it had a place, so eac
 **Tests.** `Reach.RestartedNodesFindFollowersThatAreNotQuiteFar` fails in 3 seeds of 3 without the fix. `ANodeThatReachesOnlyTheLeaderStillServes` holds what the other fix would have put at risk.
 
 **Cost.** A few more greetings to the replicas in that second.
+
+## Open: a node that reaches only the leader
+
+**How it showed.** The same tester, with followers 120 ms away and one node's calls to them closed. After a restart all three nodes stayed `cut_off`, at depths 1, 2 and 2. It was so before the fix above too.
+
+**Cause,** by reading. The leader takes that node and sends it away every 100 ms, which is less than a barrier takes. The node never insists, since each place counts as a success. The others
+are sent on to it by the leader, and so close their calls to the followers.
+
+**Not fixed.** Counting such a place as a failure is not enough: the leader clears `insist` for its only child. Healthy nodes would also come to insist before far followers have answered. There was no time to search such a change.
+
+**Test.** `Reach.KnownFaultItIsCutOffIfTheFollowersAreNotQuiteFar` shows it in 2 seeds of 3.

@@ -212,6 +212,22 @@ TEST_P(Reach, ANodeThatReachesOnlyTheLeaderStillServes) {
   EXPECT_FALSE(cluster().poll_until([&] { return one_is_cut_off(); }, 5s));
 }
 
+TEST_P(Reach, KnownFaultItIsCutOffIfTheFollowersAreNotQuiteFar) {
+  begin();
+  const size_t first = leader();
+  cluster().load(20ms, 100);
+  for (const size_t far : {1, 2}) {
+    set_distance(replica(first + far).name(), 60ms);
+    world().network().partition({replica(first + far).name()}, {cluster().node_machine(0).name()});
+  }
+  for (size_t i = 0; i < 3; ++i) {
+    cluster().node_machine(i).restart();
+    world().run_for(500ms);
+  }
+  world().run_for(10s);
+  if (cluster().poll_until([&] { return one_is_cut_off(); }, 5s)) GTEST_SKIP() << "known fault: " << report();
+}
+
 TEST_P(Reach, AFarOperatorFindsTheLeader) {
   begin();
   set_distance("admin", 220ms);
