@@ -15,6 +15,7 @@ Going by the capacity itself would refuse the smallest members of a full cluster
 
 **Left.**
 - Data that is up to a 16th past the newcomer's capacity makes the cluster full, as it would be a few writes later anyway.
+- After a restore of 32 MB onto disks of 64, 50 and 50 MB that started together, a tester (a model) saw none refused.
 - Before behaviour 3 a disk counts as soon as its node joins.
 - A node that applies the log from its start can report a checkpoint before it is refused (by reading, also if that is for its memory). It then counts for trimming like any node that is down. Beside a single other node the log fills, and `status` says whom it waits for
   (`KnownFaultOneThatWasRefusedAfterACheckpointKeepsALoneNodeFromTrimming`). Keeping its checkpoints secret until it is accepted was not tried: a newcomer must count for trimming before it serves.
