@@ -25,6 +25,10 @@ Found by: a tester of data (a model), on the real system. `SPOP` proved to do th
 | with 1 and 3 | 410 | 0 |
 | with the neighbours too | 550 to 1,200, in 7 runs | 0 |
 
+On a machine with a load of 100, 1 run of 60 still had 202 in doubt. A lone connection's margin is 0 while its windows take under 0.3 s, so its last one, sent at 1.5 s, had nothing to spare for a stall.
+A queue with over four windows left, which would be cut short anyway, now stops 0.2 s sooner (`Admitted.ALongCostlyPipelineSendsNothingAtItsLastMoment`).
+Then none of 90 runs had any, and the last reply came after 1.6 s at the latest. This misses a queue whose write has just bounced for coming late, since its cost is then taken as small again.
+
 **Wrong guesses.** That reading ahead would do by itself: only a trace of the trickle showed the third cause. Then that the pace's small window hid the queue from it; that is so, but most stalls were for joins.
 
 **Tests.** `AdmittedPops.*`, `ColdSortedSet.*`, `SlowDisk.*`, and `test_batches_popped_off_a_cold_sorted_set_are_not_left_in_doubt`, which had been expected to fail.

@@ -141,3 +141,4 @@ def test_batches_popped_off_a_cold_sorted_set_are_not_left_in_doubt(make_cluster
         cluster.wait_until_serving()
     replies = cluster.client().pipeline([("ZPOPMIN", "jobs", 40)] * 1200)
     assert sum(isinstance(reply, Error) and reply.prefix == "INDOUBT" for reply in replies) == 0
+    assert len(replies[0]) == 80

@@ -19,6 +19,9 @@ constexpr Duration kHandicapPerUnit = 4us;  // how long a dearer request lets ch
 constexpr Duration kLastMoment = Margins::kGrace - 50ms;
 constexpr Duration kHeldUpMax = 300ms;
 constexpr Duration kLinger = 200ms;  // a costly connection keeps its empty queue, so that its next burst is paced
+// So much could not run in that time anyway, and its last window then has some slack.
+constexpr uint64_t kLongQueueUnits = 4 * Pace::kWindowUnitsMax;
+constexpr Duration kMarginOfLongQueue = 200ms;
 constexpr size_t kFewRequests = 8;
 constexpr size_t kLoggedFootprintBytesMax = 256 * kKiB;
 constexpr Duration kPeriod = 25ms;
@@ -326,7 +329,9 @@ Duration Admission::margin_of(const Queue& queue, Instant now) const {
   if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) return margins_.of_heavy(now);
   const bool adds_up = queue.waiting.size() > kFewRequests && queues_.size() > 1;
   if (!queue.costly && !adds_up && link_units(queue) <= Allowances::kSmallUnits) return 0us;
-  return margins_.of_ordinary(now, std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0));
+  const bool is_long = queue.waiting.size() * expected_units(queue) > kLongQueueUnits;
+  return std::max(margins_.of_ordinary(now, std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0)),
+                  is_long ? kMarginOfLongQueue : 0us);
 }
 
 // It needs nothing of the log, which may be held up. Answers keep their order, so what a connection has there goes

@@ -103,6 +103,18 @@ TEST_F(Admitted, InACrowdALonePieceOfWorkIsTriedToTheLastButNotAPipeline) {
   EXPECT_EQ(rig.read("EXISTS pipelined"), "0");
 }
 
+TEST_F(Admitted, ALongCostlyPipelineSendsNothingAtItsLastMoment) {
+  round_of_the_log = 50ms;
+  world.run_for(100ms);
+  const Instant expires = rig.env.loop.now() + 1500ms;
+  Instant last;
+  rig.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) { last = rig.env.loop.now(); };
+  for (int write = 0; write < 100; ++write) send({{"EVAL", "for i = 1, 7e6 do end", "0"}}, kPipeline, expires);
+  world.run_for(2s);
+  EXPECT_GT(last, expires - 300ms);
+  EXPECT_LT(last, expires - 100ms);
+}
+
 // Walking a chain in apply would take 4 s.
 TEST_F(Admitted, AScriptWhosePathChangesAfterEachSurveyHoldsUpNobody) {
   fill_and_go_cold(kChains);
