@@ -8,7 +8,7 @@ yet the import said that the cluster had every write. A late piece of a file's l
 **Cause.** Each run had its own `ONCE` ids, and nothing used up the number that the last run had left open.
 
 **Fix.** The ids now come from the source's name and its replication id, or its file's size and first megabyte. The numbers begin at the time, a million to the millisecond. Before its first change an import runs one number of each id, and `ONCE` refuses all
-that are far below. That write is a `DEL` of no key, since a full cluster must still take `--flush`. If it is refused, as for another user's id or a clock that has gone back, the import warns and uses ids of its own. An earlier run that still lives gets `STALESEQ` for a first attempt, and ends.
+that are far below. That write is an empty transaction. At first it was a `DEL` of a missing key, which a tester (a model) showed to be denied to any user with rules for keys. If it is refused, as for another user's id or a clock that has gone back, the import warns and uses ids of its own. An earlier run that still lives gets `STALESEQ` for a first attempt, and ends.
 
 | rejected | |
 | --- | --- |

@@ -83,6 +83,24 @@ def test_a_late_piece_of_a_file_has_no_effect(redis_server, cluster):
     assert import_around_a_late_piece(redis_server, cluster, "dump.rdb") == 50_000
 
 
+def test_nor_has_one_of_a_user_with_rules_for_keys(redis_server, make_cluster, tmp_path):
+    (tmp_path / "users").write_text("default admin root\nuser game on >pw ~game:* +@all\n")
+    (tmp_path / "password").write_text("pw\n")
+    flags = ["--password-file", tmp_path / "users"]
+    cluster = make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "root"})
+    redis_server.client().pipeline([("RPUSH", "game:jobs", *range(50_000)), ["SAVE"]])
+    command = ["import", "--from", redis_server.directory / "dump.rdb", "--replace", "--user", "game"]
+    command += ["--password-file", tmp_path / "password", "--to"]
+    relay = Relay(cluster.nodes[0], b"EXTEND")
+    with Process([PROGRAM, *command, relay.address], tmp_path / "first.log") as first:
+        wait_until(lambda: relay.kept)
+        first.kill()
+    lockstep(*command, addresses(cluster), check=True)
+    relay.kept = b"AUTH game pw\r\n" + relay.kept
+    relay.deliver()
+    assert cluster.client()("LLEN", "game:jobs") == 50_000
+
+
 def test_a_follower_ends_if_another_of_its_source_begins(redis_server, cluster, tmp_path):
     source = redis_server.client()
     (tmp_path / "second").mkdir()

@@ -64,10 +64,7 @@ Client& Uploader::client() {
 void Uploader::take_over(View name) {
   Bytes own_id = std::exchange(id_, fmt::format("import-{:016x}", hash64(name)));
   last_number_ = static_cast<uint64_t>(errand_.env().loop.wall_ms()) * kNumbersPerMs;
-  Command removal{};  // of no key, but as a removal it gets through to a full cluster
-  resp::encode_request({"DEL", own_id}, removal.encoded);
-  const Commands commands(&removal, 1);
-  const Bytes reply = outcome(commands, send(commands, last_number_));
+  const Bytes reply = outcome({}, send({}, last_number_));
   has_taken_over_ = !reply.starts_with('-');
   if (has_taken_over_) return;
   id_ = std::move(own_id);
