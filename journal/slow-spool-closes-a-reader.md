@@ -19,3 +19,4 @@ was queued at the spool's one thread behind the others' megabytes. Memory was sh
 (`SlowDisk.KnownFaultALongReadWaitsBehindManyThatNobodyReads`). A node cannot know that a client will not read until it has something to send.
 
 A tester of the fix (a model) found an older fault beside it, which is not traced. On a node of 64 MB with a slow disk, 100 writers that never read make another client's `GET` of 1 MB get `TRYAGAIN` for up to 40 s: in 4 of 12 runs before the fix, and 4 of 8 with it.
+`SlowSpool.KnownFault...` gets that error from a far slower simulated disk, which may or may not be the same cause.

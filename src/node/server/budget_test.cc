@@ -263,6 +263,23 @@ TEST(SlowSpool, AClientThatWaitsForItIsNotTakenForOneThatDoesNotRead) {
   EXPECT_FALSE(client.closed);
 }
 
+TEST(SlowSpool, KnownFaultALargeReadIsRefusedBesideManyWritersThatNeverRead) {
+  const auto is_refused = [](Duration disk_write) {
+    testing::Front front(1, {.buffer_bytes = kBudgetBytes, .spool_bytes = 256 * kMiB});
+    front.world.network().timing().window_bytes = 64 * kKiB;
+    front.host.disk().timing().write = {disk_write, disk_write};
+    front.data({"SET", "big", Bytes(kMiB / 2, 'v')});
+    for (int count = 0; count < 100; ++count) {
+      Client& writer = front.connect();
+      writer.stop_reading();
+      writer.send("GETEX big EX 1000");
+    }
+    front.world.run_for(1s);
+    return front.connect()("GET big").starts_with("-TRYAGAIN");
+  };
+  if (!is_refused(50us) && is_refused(2s)) GTEST_SKIP() << "known fault: on a slow disk it finds no memory in time";
+}
+
 TEST_F(Memory, APushMayFollowAReplyOfAnySize) {
   for (int job = 0; job < 2; ++job) front_.data({"RPUSH", "jobs", large_});
   Client& worker = front_.connect();
