@@ -23,3 +23,4 @@ Connections without a name keep `LOADING`.
 **Two more ways in** were closed later. A node that had not yet joined took itself for dealt in, and said `LOADING` though its copy showed a map (`test_a_node_that_has_not_joined_yet_does_not_say_loading_to_redis_py`).
 And a node that was killed within seconds of the first request for a map had such an old copy, so each now makes a checkpoint at that request (`ThreeNodes.EachCheckpointsAsSoonAsAMapIsInUse`).
 An empty or restored directory remains. Only a peer could tell that node, outside the log, and `TRYAGAIN` for all would bring back the errors of plain redis-py at every long restart.
+So does an upgrade from 0.3.0, whose copies do not record a map: a tester (a model) had 12 to 79 of 27,000 pushes run twice (`KnownFaultSayLoadingToRedisPyUntilAllHaveBeenUpgraded`).

@@ -21,3 +21,7 @@ Test: `ButWatchesOfOtherKeysInTheSlotCostAPooledConnectionOnlyOneError`.
 
 **What is left.** A thread that uses a key without watching still uses up a watch of it for its pooled connection, and any in the slot does so if the owner does not use its watched key. Its retry has to pass, and is the same bytes as the owner's `EXEC` (`KnownFaultAnotherThreadsTransactionUsesUpTheWatchOnAPooledConnection`).
 A library under another name has no guard (`KnownFaultALibraryUnderAnotherNameLosesItsWatch`). Guarding every name would give the errors to go-redis, Jedis and all others that keep a transaction on one connection.
+
+**GLIDE had no guard for a minute after an upgrade** (found by a model that tested the fix): 38 and 64 losses in two runs. It had fetched its map from 0.3.0, and does not ask again at a restart.
+A node that was asked before the switch now tells the others afterwards. If only old nodes were asked, the gap remains. We took GLIDE to send `CLUSTER INFO` when it connects again, but a recording showed nothing that marks it. Test: `OrIfItsLibraryHasKeptAMapFromBeforeAnUpgrade`.
+During the upgrade itself no library is guarded, since older nodes announce no watches and check none (`KnownFaultAWatchIsLostUntilAllNodesHaveBeenUpgraded`).

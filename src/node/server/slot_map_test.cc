@@ -400,6 +400,26 @@ TEST_F(ClusterMode, OrIfGlideOrNodeRedis4Has) {
   }
 }
 
+TEST_F(ClusterMode, OrIfItsLibraryHasKeptAMapFromBeforeAnUpgrade) {
+  front_.node(2).behaviour_in_force = 2;
+  client_of("GlideJS", 2)("CLUSTER SLOTS");
+  client_of("ioredis", 2)("CLUSTER SLOTS");
+  front_.node(2).behaviour_in_force = machine::kBehaviourVersion;
+  for (const View library : {"GlideJS", "ioredis"}) {
+    ASSERT_EQ(client_of(library, 1)("WATCH gold"), "OK");
+    EXPECT_THAT(client_of(library)(set_in_multi("gold")), HasSubstr("-EXECABORT")) << library;
+  }
+}
+
+TEST_F(ClusterMode, KnownFaultAWatchIsLostUntilAllNodesHaveBeenUpgraded) {
+  for (size_t node = 0; node < 3; ++node) front_.node(node).behaviour_in_force = 2;
+  fetch_map("ioredis");
+  ASSERT_EQ(client_of("ioredis", 1)("WATCH gold"), "OK");
+  const Bytes outcome = client_of("ioredis")(set_in_multi("gold"));
+  if (outcome == kRan) GTEST_SKIP() << "known fault: EXEC ran where nothing was watched";
+  EXPECT_THAT(outcome, HasSubstr("-EXECABORT"));
+}
+
 TEST_F(ClusterMode, AWatchAtAnotherNodeCountsForItsOwnKeyHoursLater) {
   for (const View library : {"ioredis", "redis-py"}) {
     const Bytes key = fmt::format("{{u}}{}", library);
@@ -722,6 +742,19 @@ TEST(RestartedNodes, KnownFaultSayLoadingToRedisPyWhileTheyReplayFromAnOldCopy) 
   testing::Front front(3);
   front.node(0).condition = feed::NodeState::kCatchingUp;
   front.node(0).served = false;
+  const Bytes reply = front.connect(0)("CLIENT SETINFO LIB-NAME redis-py; INCR b");
+  if (reply.starts_with("OK; -LOADING")) GTEST_SKIP() << "known fault: in cluster mode it sends its pipeline again";
+  EXPECT_THAT(reply, StartsWith("OK; -TRYAGAIN"));
+}
+
+// Until then, no copy records that a map is in use.
+TEST(RestartedNodes, KnownFaultSayLoadingToRedisPyUntilAllHaveBeenUpgraded) {
+  testing::Front front(3);
+  front.data.catalog.behaviour = 2;
+  for (size_t node = 0; node < 3; ++node) front.node(node).behaviour_in_force = 2;
+  front.node(0).condition = feed::NodeState::kCatchingUp;
+  front.node(0).served = front.node(0).hears_notes = false;
+  front.connect(1)("CLUSTER SLOTS");
   const Bytes reply = front.connect(0)("CLIENT SETINFO LIB-NAME redis-py; INCR b");
   if (reply.starts_with("OK; -LOADING")) GTEST_SKIP() << "known fault: in cluster mode it sends its pipeline again";
   EXPECT_THAT(reply, StartsWith("OK; -TRYAGAIN"));

@@ -58,8 +58,12 @@ std::vector<uint64_t> joined(std::vector<uint64_t> keys, const std::vector<uint6
 // Before 5.8 ioredis gives no name, but it names the connection on which it asks.
 bool StrayWatches::on_map_wanted(const Session& session) {
   const Library library = library_of(session);
-  if (library == Library::kOther || backend_.behaviour() < 3) return false;
+  if (library == Library::kOther) return false;
   if (library == Library::kUnnamed && !session.name.starts_with("ioredis-cluster(")) return false;
+  if (backend_.behaviour() < 3) {
+    untold_.insert(library);
+    return false;
+  }
   const auto last = map_fetched_at_.find(library);
   if (last != map_fetched_at_.end() && loop_.now() < last->second + kFetchNoteGap) return false;
   announcer_.post(MapUser{library});
@@ -159,7 +163,13 @@ void StrayWatches::forget_excess() {
 }
 
 void StrayWatches::on_progress() {
-  if (!is_informed() && backend_.behaviour() >= 3 && map_.is_in_use()) inquiry_.pursue();
+  if (backend_.behaviour() < 3) return;
+  for (const Library library : std::exchange(untold_, {})) {
+    // The survey records that a map is in use, which the log did not keep before.
+    if (!announcer_.post(MapUser{.library = library, .is_repeated = true}) || !announcer_.post(Survey{}))
+      untold_.insert(library);
+  }
+  if (!is_informed() && map_.is_in_use()) inquiry_.pursue();
 }
 
 void StrayWatches::on_question(feed::Incarnation origin, const WatchesWanted& question) {

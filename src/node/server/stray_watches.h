@@ -78,6 +78,7 @@ class StrayWatches {
   WatchInquiry inquiry_;
   Instant dealt_at_ = Instant::min();
   std::map<Library, Instant> map_fetched_at_;  // Instant::min(), if this node has only been told that it was
+  std::set<Library> untold_;                   // they have asked here before behaviour 3
   std::list<Watch> watches_;                   // oldest first, with those of this node
   std::map<std::pair<Watcher, uint16_t>, Place> by_watcher_;
   std::map<std::pair<uint16_t, Watcher>, Place> by_slot_;
