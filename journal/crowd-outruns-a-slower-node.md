@@ -34,3 +34,6 @@ It fell 1.1 s behind and said so. `Pacer` then held back the others' *new* write
 **Left.** `OneSlowerNode` passes on 24 seeds of 24; before steps 5 and 6 it failed on 3 of 20. Deep pipelines of small scripts that never bounce are not known as a crowd, and on overloaded cores can still end in doubt.
 
 **Cost.** A third fewer of a crowd's light scripts run before the rest is refused. A slow node now slows the others' crowds of costly writes, by up to a second at a time.
+
+A tester of the fix (a model) measured a crowd beside a node at a fifth of its speed. About 100 scripts ran where 250 had, half were refused where a tenth had been, and plain writes waited 0.6 to 0.8 s in the median where they had 0.1.
+The node lost its lease in 1 run of 5, against 5 of 5. That is the likely reason, not traced: a node that does not serve holds nobody back.
