@@ -34,9 +34,9 @@ Found by: a reviewer (a model), who read the changed tests and ran some with mem
 | Test | What it rested on | Now |
 | --- | --- | --- |
 | `test_scans_past_a_low_work_limit...`, and `test_a_large_value_written_late...` among the known faults | An old node joining as soon as the new ones. If it was 0.3 s late, they went on to behaviour 3 and it aborted | `form_with_old_node_first`. With the old node 1 s late, the first test failed before and passes now. The other tests that mix releases already began with an old node |
-| `Costs.*` | The core's speed. Beside other load the worst case was at 8.5 of the 12 allowed, and with processor time counted threefold it failed | A run that seems dear is made again, and divided by how much slower a fixed piece of work is just then. On an undisturbed core the limit is the same. The worst is under 4 |
+| `Costs.*` | The core's speed. Beside other load the worst case was at 8.5 of the 12 allowed, and with processor time counted threefold it failed | A run that seems dear is made again, and divided by how much slower a fixed piece of work is just then. On an undisturbed core the limit is the same. On a disturbed one it is looser, by 2 at most. The worst is under 4 |
 | `ThreadPool.AJobGivesWay...` | Neither thread being kept from running. An idle loop that starts 10 ms late also counts as busy | Only time in which the loop is as the case wants it counts. The old form passed 240 runs of 240, so this was found by reading. Four planted faults each fail their case |
-| `test_deleting_a_cold_list...`, `test_a_win_that_bounces_stands` | No write ending in doubt | They write under `ONCE`. Both still fail with 0.3.0 |
+| `test_deleting_a_cold_list...`, `test_a_win_that_bounces_stands` | No write ending in doubt | Unchanged. Writing under `ONCE` was tried and undone: a second reader showed that it hid refusals and doubts, and neither has been seen to fail |
 | `test_skipping_what_made_no_difference...`, `test_the_wait_after_a_rebuild...` | No write being refused | One connects again after a refusal, and the other sends its first write again |
 
 `test_what_found_nothing_takes_nothing` keeps its bare writes, since a write under `ONCE` is another of its cases.

@@ -3,7 +3,6 @@
 import math
 
 from harness import Client, Cluster
-from harness.busy_machine import outcome
 
 
 def assert_fair(wins: int, draws: int, chance: float) -> None:
@@ -13,7 +12,7 @@ def assert_fair(wins: int, draws: int, chance: float) -> None:
 def test_a_win_that_bounces_stands(cluster: Cluster) -> None:
     script = "if math.random() >= 0.02 then return 0 end for i = 1, 50 do redis.call('INCR', i) end return 1"
     client = cluster.client()
-    wins = sum(outcome(client, "EVAL", script, 0) for _ in range(4000))
+    wins = sum(client("EVAL", script, 0) for _ in range(4000))
     assert_fair(wins, 4000, 0.02)
     assert int(client("GET", 50)) == wins
     cluster.agreed_digest()

@@ -44,12 +44,12 @@ def test_deleting_many_large_cold_values(make_cluster):
 def test_deleting_a_cold_list_of_very_large_elements_fits_the_least_memory(make_cluster):
     cluster = make_cluster(nodes=1, logs=1, node_flags=["--memory", "64mb"])
     (node,), element = cluster.nodes, os.urandom(1_000_000)
-    for length in range(1, 151):
-        assert outcome(node.client(), "RPUSH", "list", element) == length
+    for _ in range(150):
+        insist(cluster, 0, "RPUSH", "list", element)
     node.stop()
     node.start()
     node.wait_for("serving")
-    assert outcome(node.client(), "DEL", "list") == 1
+    assert insist(cluster, 0, "DEL", "list") == 1
     wait_until(lambda: int(node.client().info("lockstep")["stored_bytes"]) < len(element))
     assert node.peak_mb() < 64
 

@@ -113,13 +113,13 @@ Bytes described(const std::vector<Words>& steps) {
   return text + fmt::format(" ({} words)", steps[0].size());
 }
 
-// How many times slower this core is just now than an undisturbed one, at work that uses none of the node's code.
+// How many times slower this core is just now than an undisturbed one, up to 2, at work that is not the node's.
 double slowness() {
   constexpr double kMicrosecondsAlone = 2400;  // the least seen on an AMD EPYC
   const double start = testing::processor_microseconds();
   std::set<Bytes> names;
   for (uint64_t number = 0; number < 10'000; ++number) names.insert(fmt::format("{:020}", number * 7919 % 10'007));
-  return std::max(1.0, (testing::processor_microseconds() - start) / kMicrosecondsAlone);
+  return std::clamp((testing::processor_microseconds() - start) / kMicrosecondsAlone, 1.0, 2.0);
 }
 
 struct Cost {
