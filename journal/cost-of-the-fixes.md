@@ -113,3 +113,18 @@ The same method, with 2865a4c. What changed after it is off the way of these req
 | multiplexed at 75: read p99 | 11, 9.2, 13 | **50, 89, 23** |
 
 The new figures are as before. 0.3.0 was quicker in these runs, so multiplexing clients get two fifths of its rate.
+
+## With crowds waiting for slower nodes
+
+The same method, with d20a719. The host took up to 1.2 s from a run.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| pooled, thousands a second | 123, 127, 116 | 124, 122, 112 |
+| pooled, strict | 115, 113, 98 | 113, 100, 92 |
+| multiplexed | 833, 794, 774 | **336, 320, 323** |
+| one of twelve, pooled at 50: read p99, ms | 2.3, 2.1, 2.3 | 2.0, 1.9, **6.0** |
+| multiplexed at 50: read p99 | 5.5, 5.1, 7.0 | **56, 26, 100** |
+| multiplexed at 75: read p99 | 10, 8.3, 10 | **68, 81, 76** |
+
+No further cost shows.

@@ -21,3 +21,5 @@ that are far below. That write is an empty transaction. At first it was a `DEL` 
 **Tests.** `tests/test_import_again.py`, where a relay holds back one transaction until the second run is over.
 
 **Cost.** Five more writes at the start of an import. Two imports of one source can no longer run at once.
+
+**Left,** found by a tester of the fix (a model). The first user to try a source owns its `ONCE` ids, even if its rules then deny every key. Other users' imports of it warn, and have no fence. There is no test.
