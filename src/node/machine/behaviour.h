@@ -9,7 +9,7 @@
 
 namespace lockstep::machine {
 
-constexpr uint32_t kBehaviourVersion = 3;
+constexpr uint32_t kBehaviourVersion = 4;
 
 bool can_upgrade(const Checkpoint& state);
 // Does nothing if an older node has joined since it was proposed. Ends the process if this program is the older one.

@@ -46,9 +46,7 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       announcer(loop, backend),
       waiters(loop, backend, announcer, options.buffer_bytes),
       census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
-      slot_map(loop, backend, announcer, options),
-      rebalancer(*this),
-      stray_watches(loop, backend, announcer, slot_map),
+      locator(backend),
       pings(loop, backend, [this](Position ping) { announcer.post(Pong{ping}); }),
       named_clients(*this),
       diagnostics(loop),
@@ -69,11 +67,11 @@ Clients::~Clients() = default;
 Status Clients::start() {
   RETURN_IF_ERROR(users.start());
   backend.attach(*this, *this);
-  for (const bool strict : {false, true}) {
-    const Bytes& address = strict ? options.strict_listen : options.listen;
+  for (const Port port : {Port::kPlain, Port::kStrict}) {
+    const Bytes& address = port == Port::kStrict ? options.strict_listen : options.listen;
     if (address.empty()) continue;
-    auto listener = network_.listen(address, io::Traffic::kClients,
-                                    [this, strict](auto socket) { accept(std::move(socket), strict); });
+    auto listener =
+        network_.listen(address, io::Traffic::kClients, [this, port](auto socket) { accept(std::move(socket), port); });
     RETURN_IF_ERROR(listener.status());
     listeners_.push_back(*std::move(listener));
   }
@@ -81,7 +79,7 @@ Status Clients::start() {
   return absl::OkStatus();
 }
 
-void Clients::accept(std::unique_ptr<io::Socket> socket, bool strict) {
+void Clients::accept(std::unique_ptr<io::Socket> socket, Port port) {
   if (connections_.size() + farewells_.size() >= options.connections_max && !farewells_.drop_one() &&
       !drop_anonymous()) {
     ++counters.rejected_connections;
@@ -93,7 +91,8 @@ void Clients::accept(std::unique_ptr<io::Socket> socket, bool strict) {
   Session& session = connection.session();
   session.id = last_id_;
   session.created = session.last_active = coarse_now_;
-  session.strict = session.strict_port = strict;
+  session.port = port;
+  session.strict = is_routed(port);
   log_out(session);
   if (!session.logged_in) follow(connection);
   memory.note_growth();
@@ -126,6 +125,11 @@ void Clients::review_logins() {
       session.rdb_only ? connection.close() : connection.leave();  // no error may go into the middle of a file
     }
   }
+}
+
+bool Clients::defaults_to_strict(const Session& session) const {
+  return !session.chose_consistency &&
+         backend.settings().default_consistency == keyspace::Settings::Consistency::kStrict;
 }
 
 Connection* Clients::find(uint64_t id) {
@@ -276,7 +280,6 @@ void Clients::on_barrier(uint64_t number) {
 // As with Redis, a subscriber then knows that it misses messages only while it is not connected.
 void Clients::on_gap() {
   census.on_gap();
-  stray_watches.on_gap();
   for (auto& [id, connection] : connections_) {
     if (connection.session().subscribed) connection.leave();
   }
@@ -287,8 +290,6 @@ void Clients::on_progress() {
   options.request_limits = request_limits_in(std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes()));
   waiters.on_progress();
   census.on_progress();
-  rebalancer.on_progress();
-  stray_watches.on_progress();
   if (tracker.any()) {
     const bool serving = !read_refusal();
     tracker.set_serving(serving);
@@ -310,23 +311,6 @@ void Clients::on_events(std::span<const keyspace::Event> events) {
   if (waiters.any()) waiters.on_events(events);
 }
 
-void Clients::on_deal(feed::Incarnation origin, const Deal& deal) {
-  const bool is_new = deal.hands != slot_map.deal().hands;
-  slot_map.on_deal(origin, deal);
-  rebalancer.on_deal();
-  if (!is_new) return;
-  stray_watches.on_new_deal();
-  for (auto& [id, connection] : connections_) {
-    const Session& session = connection.session();
-    stray_watches.repeat(session);
-    // It sends a dead node's keys to any other, until it has a new map.
-    if (session.slot_use && SlotMap::moves_watches(session) && stray_watches.is_map_user(Library::kIoredis))
-      session.slot_use->excuse_recent_keys(loop.now());
-    if (slot_map.is_misplaced_subscriber(connection.session(), pubsub.topics_of(id, TopicKind::kShardChannel)))
-      connection.leave();
-  }
-}
-
 void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcome) {
   const std::optional<Note> parsed = deserialize<Note>(note);
   if (!parsed) return;  // from a later release: notes are only advice
@@ -334,27 +318,12 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
       Cases{[&](const Attempt& attempt) { waiters.on_attempt(origin, attempt, outcome); },
             [&](const Departure& departure) { waiters.on_departure(origin, departure); },
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
-            [&](const Summons&) { slot_map.on_summons(origin); },
-            [&](const MapUser& user) { stray_watches.on_map_user(user); },
-            [&](const Presence& presence) { slot_map.roll_call.on_answer(origin, presence.summons); },
-            [&](const Standing& standing) {
-              slot_map.on_standing(origin, standing);
-              if (origin == backend.incarnation()) rebalancer.on_own_standing(standing, outcome.time);
-            },
-            [&](const Survey&) { rebalancer.on_survey(origin); }, [&](const Deal& deal) { on_deal(origin, deal); },
-            [&](const Watching& watching) { stray_watches.on_note(origin, watching); },
-            [&](const WatchesWanted& question) { stray_watches.on_question(origin, question); },
-            [&](const KnownWatches& answer) { stray_watches.on_answer(origin, answer); },
-            [&](const FunctionChange& change) {
-              if (outcome.failed || origin == backend.incarnation() || read_refusal()) return;
-              function_changes.on_succeeded_elsewhere(change, loop.now());
-            },
             [&](const Ping&) { pings.on_question(origin); },
             [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },
             [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },
             [&](const Names& names) { named_clients.on_names(origin, names); },
             [&](const Subscriptions& counts) { census.on_subscriptions(origin, counts, outcome); },
-            [&](const ListWanted& wanted) { census.on_list_wanted(origin, wanted, outcome.time); }},
+            [&](const ListWanted& wanted) { census.on_list_wanted(origin, wanted, outcome.time); }, [](const auto&) {}},
       *parsed);
 }
 

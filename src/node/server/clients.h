@@ -6,20 +6,19 @@
 #include "common/io/env.h"
 #include "node/server/census.h"
 #include "node/server/client_memory.h"
-#include "node/server/commands/functions.h"
 #include "node/server/commands/hot_keys.h"
 #include "node/server/connection.h"
 #include "node/server/delivery.h"
 #include "node/server/farewells.h"
 #include "node/server/hot_reads.h"
 #include "node/server/in_flight.h"
+#include "node/server/locator.h"
 #include "node/server/named_clients.h"
 #include "node/server/options.h"
 #include "node/server/pause.h"
 #include "node/server/pubsub.h"
-#include "node/server/rebalancer.h"
+#include "node/server/roll_call.h"
 #include "node/server/routes.h"
-#include "node/server/stray_watches.h"
 #include "node/server/tracker.h"
 #include "node/server/users.h"
 #include "node/server/waiters.h"
@@ -68,15 +67,12 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Announcer announcer;
   Waiters waiters;
   Census census;
-  SlotMap slot_map;
-  Rebalancer rebalancer;
-  StrayWatches stray_watches;
+  Locator locator;
   RollCall pings;  // for WAIT
   NamedClients named_clients;
   Diagnostics diagnostics;
   Pause pause;
   HotKeys hot_keys;
-  FunctionChanges function_changes;
   HotReads hot_reads{*this};
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
 
@@ -95,6 +91,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void remove(Connection& connection);
   void count_error(View text, Tally* failed);  // null if the command never started
 
+  bool defaults_to_strict(const Session& session) const;  // by the cluster's setting
   std::optional<machine::Refusal> read_refusal();
   std::optional<machine::Refusal> write_refusal();
   uint64_t barrier_passed() const { return barrier_passed_; }
@@ -129,7 +126,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_events(std::span<const keyspace::Event> events) override;
   void on_note(uint64_t origin, View note, const machine::Outcome& outcome) override;
 
-  void accept(std::unique_ptr<io::Socket> socket, bool strict);
+  void accept(std::unique_ptr<io::Socket> socket, Port port);
   bool drop_anonymous();
   void review_logins();
   void run_woken();
@@ -138,7 +135,6 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void start_following(Connection& connection);
   void sweep();
   void continue_draining();
-  void on_deal(feed::Incarnation origin, const Deal& deal);
 
   io::Network& network_;
   std::vector<std::unique_ptr<io::Listener>> listeners_;

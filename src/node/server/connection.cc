@@ -84,7 +84,6 @@ void Connection::advance() {
   if (!invalidations_.empty())  // by another's write, unless the first request is being applied in parts
     release_invalidations(outgoing(), unanswered_.first().withheld || unanswered_.first().tracked_keys != nullptr);
   if (queue_) flush();
-  withdraw_ended_watches();
   wait_ = Wait::kInput;
   serving_ = false;
   run_requests();
@@ -231,18 +230,11 @@ void Connection::finish_request() {
   waiter_.hold.reset();
   job_.reset();
   answer_.reset();
-  withdraw_ended_watches();
   // CLIENT CACHING holds for the next command, or the next transaction.
   if (session_.tracking && !session_.in_multi() && !session_.last_command->name.starts_with("client|")) {
     clients_.tracker.find(session_.id)->exception = false;
   }
   session_.count_down_skip();
-}
-
-// Not before EXEC has its reply: if this node died in between, its library would send it again to another.
-void Connection::withdraw_ended_watches() {
-  if (!session_.announced_slots.empty() && !session_.transaction && unanswered_.empty())
-    clients_.stray_watches.withdraw(session_);
 }
 
 void Connection::count_held_back() {

@@ -108,7 +108,6 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   // It was a write, and has been answered. So the command may have taken effect, and nothing may refuse it any more.
   bool has_written() const { return answer_ && asked_write_; }
   bool bars_writes() const { return refusals_.bars_writes(); }  // the next one closes it
-  void never_bar_writes() { refusals_.never_invite_resend(); }
   Flow turn_away();  // one that bars writes: closes it, or refuses if it is too soon for that
   bool bars_watch();
   bool has_job() const { return job_ != nullptr; }
@@ -252,8 +251,6 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   // answers.cc
   bool watch_forbids_resend() const;
   bool has_abandoned_watch();
-  bool awaits_start();
-  void withdraw_ended_watches();
   bool holds_watched_exec();  // among those in flight
   void end_overdue(Instant now);
   void fail_first(View error);

@@ -1,7 +1,6 @@
 #include "node/server/dispatch.h"
 
 #include "common/base/hash.h"
-#include "common/io/address.h"
 #include "node/commands/arguments.h"
 #include "node/server/clients.h"
 
@@ -69,41 +68,6 @@ bool would_overtake_waiter(Call& call) {
   return any && call.connection.waited() < kHandOverWaitMax;
 }
 
-Flow redirect(Call& call, View address) {
-  const io::Address to = io::Address::parse(address).value_or(io::Address{});
-  return reject(call.connection, fmt::format("MOVED {} {}:{}", *call.session.slot_use->routed_by, to.host, to.port));
-}
-
-// A library that is told MOVED asks for the whole map again. The address is this node's own, so that no slot changes
-// hands but by a map.
-std::optional<Flow> send_for_new_map(Call& call) {
-  SlotUse& use = *call.session.slot_use;
-  const bool plain_read = call.command->has(commands::kRead) && !call.command->has(commands::kWrite) &&
-                          !call.command->has(commands::kBlocking) && !call.once && !call.session.transaction;
-  if (!use.may_answer_moved(!plain_read, !call.more_has_arrived()) || !use.routed_by) return std::nullopt;
-  if (SlotMap::is_spoiled_by_telling(call.session)) {
-    if (call.connection.bars_writes()) return call.connection.turn_away();  // it is told on the next
-    call.connection.never_bar_writes();
-  }
-  use.on_told(call.clients.slot_map.deal_number(), call.clients.coarse_now());
-  return redirect(call, call.clients.slot_map.own_address(call.session.strict_port));
-}
-
-// A library sends a pipeline again for one MOVED, so this is only for a WATCH with nothing behind it yet, and then for
-// what follows it on that slot.
-std::optional<Flow> send_watch_to_owner(Call& call) {
-  SlotUse* use = call.session.slot_use.get();
-  if (use == nullptr) return std::nullopt;
-  const SlotMap& map = call.clients.slot_map;
-  const bool follows = use->follows_redirect(call.clients.coarse_now());
-  if (!follows && (call.command->name != "watch" || call.session.transaction || call.more_has_arrived()))
-    return std::nullopt;
-  const std::optional<Bytes> owner = map.address_to_watch_at(call.session);
-  if (!owner || call.connection.read_refusal()) return std::nullopt;
-  if (!follows && !use->may_redirect(map.deal_number(), call.clients.coarse_now())) return std::nullopt;
-  return redirect(call, *owner);
-}
-
 // INFO answers in every state, unless it is itself asked to be strict.
 bool is_strict_look(const Call& call, const Handler& handler) {
   return handler.has(kShowsCluster) && (call.strict || (call.session.strict && call.command->name != "info"));
@@ -124,12 +88,8 @@ Flow route(Call& call) {
   }
   const bool awaits_barrier = is_strict_look(call, handler) && !call.connection.has_job();
   call.monitored = call.clients.diagnostics.monitored();
-  call.strict = call.clients.slot_map.note_keys(call.session, *call.command, call.args) || call.strict;
+  call.strict = call.strict || call.clients.defaults_to_strict(call.session);
   if (call.connection.first_try()) {
-    if (const std::optional<Flow> flow = send_watch_to_owner(call)) return *flow;
-    if (call.clients.slot_map.has_old_map(call.session, call.clients.coarse_now())) {
-      if (const std::optional<Flow> flow = send_for_new_map(call)) return *flow;
-    }
     if (call.clients.pause.active() && call.clients.pause.holds(call) && call.connection.can_be_held())
       return call.connection.wait(Wait::kPause);
     ++route.tally.calls;

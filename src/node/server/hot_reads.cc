@@ -25,7 +25,7 @@ size_t HotReads::answer(Session& session, View input, Bytes& replies, size_t thr
   const Instant now = clients_.loop.now();  // after the requests arrived, as the lease requires
   size_t taken = 0;
   for (const Parsed& parsed : std::span(own.parsed).first(count)) {
-    if (!has_leave_to_read(clients_, session, *parsed.command, parsed.arguments.views) ||
+    if ((session.rules != nullptr && session.rules->forbidden(*parsed.command, parsed.arguments.views)) ||
         !run(session, parsed, now, replies, thread)) {
       break;
     }

@@ -22,7 +22,6 @@ using Read = machine::Backend::Read;
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
 constexpr Duration kAbandonedAfter = 5s;
-constexpr Duration kStartWaitMax = kWriteWaitMax - 200ms;
 constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
@@ -116,12 +115,6 @@ std::optional<Refusal> Connection::read_refusal() {
   return cause;
 }
 
-// Which refusal is safe for redis-py depends on whether a map is in use, and most starts are over in a moment.
-bool Connection::awaits_start() {
-  return !clients_.backend.has_served() && SlotMap::resends_for_loading(session_) && !clients_.draining() &&
-         !refusals_.covering(inbox_.offset()) && waited() < kStartWaitMax;
-}
-
 bool Connection::can_be_held() {
   if (hung_up() || clients_.draining()) refusals_.cover(Refusal::kTryAgain, inbox_.received());
   return !refusals_.covering(inbox_.offset());
@@ -148,7 +141,7 @@ std::optional<Flow> Connection::hold_back(const Intent& intent) {
   if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   if (!unanswered_.empty() && holds_back_an_error(unanswered_.last())) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
-  if (cause && *cause != Refusal::kTryAgain) return awaits_start() ? wait(Wait::kProgress) : refuse(*cause);
+  if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
   if (now() - sent_at() >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
   if (cause || (intent.writes && clients_.backend.gives_way(write_bytes()))) return wait(Wait::kRoom);
@@ -226,7 +219,6 @@ Flow Connection::turn_away() {
   // Its library would connect again in silence, and go on to EXEC where nothing is watched.
   if (session_.is_watching() && !has_abandoned_watch()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
   if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
-  clients_.slot_map.on_turned_away(session_);
   close();
   return Flow::kLater;
 }
@@ -254,11 +246,6 @@ bool Connection::is_late() {
 }
 
 Flow Connection::refuse(Refusal cause, View text) {
-  // TRYAGAIN alone would keep such a client at this node. A lost connection makes it ask for the map.
-  if (cause != Refusal::kTryAgain && clients_.slot_map.may_resend_to_all_nodes(session_) && refusals_.bars_writes() &&
-      !refusals_.covering(inbox_.offset()) && refusals_.may_close(clients_.sweeps())) {
-    return turn_away();
-  }
   wrote_ = owes_write();
   Bytes refusal = refusal_reply(cause, text);
   clients_.count_error(View(refusal).substr(1), nullptr);
@@ -271,22 +258,14 @@ Flow Connection::refuse(Refusal cause, View text) {
   return Flow::kDone;
 }
 
-// In cluster mode a library would send EXEC again to another node, where nothing is watched. And the libraries of
-// Node.js share one connection, and send no UNWATCH after an error, so a bar on its writes would stop their program.
-// The keys of redis-py cannot rule cluster mode out: it keeps a map however old, which may have only this node.
+// On a routed port a library would send EXEC again to another node, where nothing is watched.
 bool Connection::watch_forbids_resend() const {
-  const SlotMap& map = clients_.slot_map;
-  return session_.is_watching() &&
-         (session_.transaction->forbids_resend || SlotMap::moves_watches(session_) ||
-          session_.library.starts_with("node-redis") || map.may_be_in_cluster_mode(session_) ||
-          (map.is_in_use() && SlotMap::resends_for_loading(session_)));
+  return session_.is_watching() && (session_.transaction->forbids_resend || is_routed(session_.port));
 }
 
 Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
   using Resend = Refusals::Resend;
-  const Resend resend = watched || watch_forbids_resend()                     ? Resend::kNothing
-                        : clients_.slot_map.may_resend_to_all_nodes(session_) ? Resend::kOnlyRefused
-                                                                              : Resend::kAnything;
+  const Resend resend = watched || watch_forbids_resend() ? Resend::kNothing : Resend::kAnything;
   ++clients_.counters.refused;
   if (text.empty() && cause == Refusal::kTryAgain) text = clients_.backend.hindrance();
   return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), clients_.loop.now()));

@@ -5,8 +5,9 @@
 namespace lockstep::server {
 
 bool has_plain_reads(const Clients& clients, const Session& session) {
-  const bool plain = session.logged_in && !session.strict && !session.in_multi() && !session.subscribed &&
-                     !session.tracking && session.reply_mode == ReplyMode::kOn;
+  const bool plain = session.logged_in && !session.strict && !clients.defaults_to_strict(session) &&
+                     !session.in_multi() && !session.subscribed && !session.tracking &&
+                     session.reply_mode == ReplyMode::kOn;
   const bool watched = clients.diagnostics.monitored() || clients.diagnostics.notes_fast_commands();
   const bool held = clients.pause.active() || clients.waiters.handing_over(clients.coarse_now());
   return plain && !watched && !held && !clients.draining() && !clients.memory.budget().crowded();
@@ -17,12 +18,6 @@ bool is_plain_read(const Clients& clients, const commands::Command* command) {
          !command->has(commands::kWrite) && !command->has(commands::kHidden) &&
          !clients.routes.of(*command).handler.exists() &&
          (!command->has(commands::kSince2) || clients.backend.behaviour() >= 2);
-}
-
-bool has_leave_to_read(const Clients& clients, Session& session, const commands::Command& command, resp::Args args) {
-  if (session.rules != nullptr && session.rules->forbidden(command, args)) return false;
-  const bool strict = clients.slot_map.note_keys(session, command, args);
-  return !strict && !clients.slot_map.has_old_map(session, clients.coarse_now());
 }
 
 }  // namespace lockstep::server

@@ -23,7 +23,7 @@ constexpr View kNoRoomForCheckpoint =
 }  // namespace
 
 Flow Connection::read(const machine::Request& request, const Intent& intent) {
-  if (const auto cause = read_refusal()) return awaits_start() ? wait(Wait::kProgress) : refuse(*cause);
+  if (const auto cause = read_refusal()) return refuse(*cause);
   if (first_try_ && send_times_.covers(inbox_.offset() + 1) && is_late()) return refuse(Refusal::kTryAgain);
   if (intent.strict && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");

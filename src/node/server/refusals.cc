@@ -65,9 +65,9 @@ Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offse
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
   if (burst_writes_ > 0) return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
-  if (resend == Resend::kNothing || !may_invite_resend_) return fmt::format("NOTRUN {}", reason);
+  if (resend == Resend::kNothing) return fmt::format("NOTRUN {}", reason);
   invited_resend_ = true;
-  return fmt::format("{} {}", wording_of(resend == Resend::kAnything ? cause : Refusal::kTryAgain).prefix, reason);
+  return fmt::format("{} {}", wording.prefix, reason);
 }
 
 }  // namespace lockstep::server

@@ -20,8 +20,7 @@ class Refusals {
   // What a library may be led to send again.
   enum class Resend : uint8_t {
     kAnything,
-    kOnlyRefused,  // nothing that it sent to other nodes, so the prefix is TRYAGAIN whatever the cause
-    kNothing,      // so it is NOTRUN
+    kNothing,  // so it is NOTRUN
   };
   // The error's text. All that was received up to now is refused with it.
   Bytes refuse(machine::Refusal cause, View reason, Resend resend, uint64_t offset, uint64_t received, Instant now);
@@ -30,7 +29,6 @@ class Refusals {
   }
 
   bool in_pipeline() const { return more_expected_; }
-  void never_invite_resend() { may_invite_resend_ = false; }  // so every refusal is NOTRUN
   bool bars_writes() const { return invited_resend_; }
   // Then closing is how a client is moved to a connection that can write. But libraries resend on that as well, so it
   // has to wait while a write that ran may belong to the pipeline that is still arriving.
@@ -39,7 +37,6 @@ class Refusals {
 
  private:
   machine::Refusal cause_ = machine::Refusal::kTryAgain;
-  bool may_invite_resend_ = true;
   bool invited_resend_ = false;
   bool more_expected_ = false;  // the last input filled the buffer, so the socket probably holds more
   uint8_t overlaps_ = 0;        // lately, in this burst

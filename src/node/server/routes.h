@@ -91,7 +91,6 @@ std::vector<Handler> cluster_handlers();
 std::vector<Handler> command_handlers();
 std::vector<Handler> config_handlers();
 std::vector<Handler> diagnostic_handlers();
-std::vector<Handler> function_handlers();
 std::vector<Handler> hot_key_handlers();
 std::vector<Handler> info_handlers();
 std::vector<Handler> latency_handlers();

@@ -1,10 +1,9 @@
 // What a client has chosen for its connection.
 #pragma once
 
-#include <set>
-
+#include "common/io/loop.h"
 #include "node/commands/rules.h"
-#include "node/server/slot_use.h"
+#include "node/server/port.h"
 #include "node/server/tally.h"
 #include "node/server/transaction.h"
 
@@ -23,12 +22,10 @@ struct Session {
   bool subscribed = false;
   bool monitoring = false;
   bool tracking = false;
-  bool strict_port = false;
+  Port port = Port::kPlain;
   bool rdb_only = false;  // so it is no replica, and may SYNC
   int database = 0;
   std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
-  std::unique_ptr<SlotUse> slot_use;         // once anyone has asked for the cluster map
-  std::set<uint16_t> announced_slots;        // of its watches: see StrayWatches
   const commands::Command* last_command = nullptr;
   Tally* tally = nullptr;  // of that command
   Instant last_active;

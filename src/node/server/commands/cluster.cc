@@ -5,6 +5,7 @@
 #include "node/server/clients.h"
 #include "node/server/commands/info.h"
 #include "node/server/commands/roll_job.h"
+#include "node/server/slots.h"
 
 namespace lockstep::server {
 namespace {
@@ -14,11 +15,9 @@ Flow wait_for_nodes(Call& call) {
   const auto plan = [&] {
     const auto enough = static_cast<size_t>(std::max<int64_t>(commands::to_integer(call.args[1]), 0));
     const Duration limit = commands::to_timeout_from_ms(call.args[2], clients.loop.wall_ms());
-    std::vector<feed::Member> members = clients.backend.members();
-    const bool ping = std::ranges::all_of(members, knows_all_notes);
-    return RollJob::Plan{.roll_call = ping ? &clients.pings : &clients.slot_map.roll_call,
-                         .question = ping ? Note(Ping{}) : Note(Summons{}),
-                         .asked = std::move(members),
+    return RollJob::Plan{.roll_call = &clients.pings,
+                         .question = Ping{},
+                         .asked = clients.backend.members(),
                          .limit = limit,
                          .enough = enough,
                          .blocking = true};
@@ -51,56 +50,14 @@ struct Shard {
 
 Bytes id_of(const feed::Member& member) { return hex_id(hash64(member.peer_address)); }
 
-// On a strict port they name strict ports, and the nodes that have none are left out.
-std::vector<Shard> shards_of(Call& call, const Deal& deal, std::span<const feed::Member> present) {
-  const bool strict = call.session.strict_port;
-  std::map<feed::Incarnation, std::vector<SlotRange>> ranges;
-  for (const BucketRange& range : ranges_of(deal, strict)) {
-    ranges[deal.hands[range.hand].node].push_back(
-        {static_cast<int64_t>(range.first * kBucketSlots), static_cast<int64_t>(range.end * kBucketSlots) - 1});
-  }
-  std::vector<Shard> shards;
-  for (const feed::Member& member : present) {
-    const auto own = ranges.find(member.incarnation);
-    if (own == ranges.end()) continue;
-    const View address =
-        strict ? call.clients.slot_map.standing_of(member.incarnation).strict_address : member.client_address;
-    shards.push_back({id_of(member), io::Address::parse(address).value_or(io::Address{}),
-                      member.incarnation == call.clients.backend.incarnation(), std::move(own->second)});
-  }
-  std::ranges::sort(shards, {}, [](const Shard& shard) { return shard.ranges.front().first; });
-  return shards;
-}
-
 template <void (*Describe)(Call&, const std::vector<Shard>&)>
-Flow with_shards(Call& call) {
-  constexpr int kRoundsMax = 6;
-  SlotMap& map = call.clients.slot_map;
-  RollJob& job = RollJob::of(call, [&] {
-    const bool follows_note = call.clients.stray_watches.on_map_wanted(call.session);
-    return RollJob::Plan{.roll_call = &map.roll_call,
-                         .question = Summons{},
-                         .asked = map.members_to_await(),
-                         .reuse = follows_note ? std::nullopt : map.recent_round()};
-  });
-  for (;;) {
-    Flow flow{};
-    auto present = job.gather(call, flow);
-    if (!present) return flow;
-    if (map.is_agreed(*present)) {
-      Describe(call, shards_of(call, map.deal(), *present));
-      return flow;
-    }
-    std::set<feed::Incarnation> nodes;
-    for (const feed::Member& member : *present) nodes.insert(member.incarnation);
-    const Deal deal = map.propose([&](feed::Incarnation node) { return nodes.contains(node); });
-    if (!std::ranges::all_of(call.clients.backend.members(), knows_all_notes)) {
-      Describe(call, shards_of(call, deal, *present));
-      return flow;
-    }
-    if (job.rounds() == kRoundsMax) return call.connection.refuse(machine::Refusal::kTryAgain, "nodes come and go");
-    job.ask_again({.roll_call = &map.roll_call, .question = deal, .asked = *std::move(present)});
+void with_shards(Call& call) {
+  for (const feed::Member& member : call.clients.backend.members()) {
+    if (member.incarnation != call.clients.backend.incarnation()) continue;
+    const io::Address address = io::Address::parse(member.client_address).value_or(io::Address{});
+    return Describe(call, {{id_of(member), address, true, {{0, kSlots - 1}}}});
   }
+  refuse("ERR this node has not joined the cluster yet");
 }
 
 void describe_slots(Call& call, const std::vector<Shard>& shards) {

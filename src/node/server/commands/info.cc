@@ -186,8 +186,6 @@ std::vector<machine::Figure> figures_of(Clients& clients) {
           {"clients", "total_blocking_keys_on_nokey", clients.waiters.awaited_keys(true)},
           {"clients", "pubsub_clients", clients.pubsub.clients()},
           {"clients", "tracking_clients", clients.tracker.clients()},
-          {"lockstep", "slot_weight", clients.slot_map.standing_of(clients.backend.incarnation()).weight},
-          {"lockstep", "slot_busy_percent", clients.slot_map.standing_of(clients.backend.incarnation()).busy_percent},
           {"clients", "requests_in_flight", clients.in_flight.size()},
           {"memory", "maxmemory", clients.options.memory_bytes},
           {"memory", "mem_clients_normal", clients.memory.budget().used()},

@@ -103,7 +103,7 @@ void reset(Call& call) {
   session.transaction.reset();
   session.protocol = resp::Protocol::kResp2;
   session.reply_mode = ReplyMode::kOn;
-  session.strict = session.strict_port;
+  session.strict = is_routed(session.port);
   session.chose_consistency = false;
   session.database = 0;
   session.name.clear();

@@ -79,10 +79,6 @@ class SubscribeJob final : public Job {
     }
     if (!answer->failed()) {
       connection_.stream().append(confirmations_);
-      if (Which == Kind::kShardChannel &&
-          call.clients.slot_map.is_misplaced_subscriber(call.session, {call.args.begin() + 1, call.args.end()})) {
-        connection_.close();  // its map is old
-      }
       return Flow::kDone;
     }
     if (connection_.bars_writes()) connection_.leave();  // by a refusal that its client does not hear

@@ -74,14 +74,7 @@ template <bool TellsPoint>
 Flow watch(Call& call) {
   check_watch(call);
   if (!TellsPoint && call.connection.bars_watch()) return call.connection.turn_away();
-  machine::Request request = call.request();
-  Intent intent = call.intent();
-  StrayWatches& strays = call.clients.stray_watches;
-  const Bytes note =
-      !TellsPoint && strays.concern(call.session) ? strays.note_for(call.session, call.args.subspan(1)) : "";
-  request.note = note;
-  intent.logged = !note.empty();
-  const std::optional<Answer> now = call.connection.ask(request, intent);
+  const std::optional<Answer> now = call.connection.ask(call.request(), call.intent());
   if (!now) return Flow::kLater;
   if (now->failed()) return call.forward(*now);
   add_watches(call, call.args.subspan(TellsPoint ? 2 : 1), now->version, now->time);
@@ -133,12 +126,6 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   std::vector<View> args;
   const std::vector<Step> steps = transaction.steps(args);
   if (!call.connection.has_written() && turn_down(call, transaction, steps)) return Flow::kDone;
-  if (StrayWatches& strays = call.clients.stray_watches;
-      !call.once && !call.connection.has_written() && strays.may_lack_watch(call.session, steps)) {
-    if (const std::optional<Flow> flow = call.connection.await_barrier_for_write(strays.is_informed())) return *flow;
-    if (strays.claim(call.session, steps))
-      refuse(discarded_for("its slot is watched at another node. If that watch was its own, begin again at WATCH"));
-  }
   const std::vector<keyspace::Watch> watches = transaction.watches();
   machine::Request request = call.request(steps);
   request.transaction = true;
