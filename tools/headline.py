@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """Runs the rows of docs/performance.md once, and prints a short line for each. Examples:
 
-  tools/headline.py --dir data/headline --cores 0-21
-  tools/headline.py --dir data/headline --cores 0-21 --system valkey --server-args '--io-threads 8' eight
-  tools/headline.py --dir data/headline --cores 0-21 twelve --rows m100 --seconds 60
-  tools/headline.py --dir data/headline --cores 0-21 eight --profile 30
+  tools/headline.py --dir data/headline --cores 0-31
+  tools/headline.py --dir data/headline --cores 0-31 --system valkey --server-args '--io-threads 8' eight
+  tools/headline.py --dir data/headline --cores 0-31 cluster --rows c200,c250 --seconds 60
+  tools/headline.py --dir data/headline --cores 0-31 twelve --rows p50 --profile 30
 
-A line has the operations a second, read/write latency in ms, the node's cores (its main thread's in brackets), its
-processor time an operation, and the load generator's cores. One node of twelve adds whether it kept the limits, disk
-reads an operation, peak memory, and how busy the main thread of the node that stands for the other eleven was.
+A line has the operations a second, read/write latency in ms on the worst node, the first node's cores (its main
+thread's in brackets), its processor time for each of its operations, and the load generator's cores. A row at a set
+rate adds whether the limits were kept, the first node's disk reads and logged reads for each of its operations, and its
+peak memory.
 """
 
 import argparse
@@ -18,79 +19,19 @@ import statistics
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
 from rig import profile
 from rig.measure import FOUND_WRONG, PROFILE_S, Event, Outcome, measure, prepare
 from rig.options import add_machine_flags, run_main, setup_from
+from rig.rows import GROUPS, Group, Row, named
 from rig.systems import Deployment, RigError, Setup, send
 
-HOT = "--only get_session --cold-share 0 --active 10000 --turnover 0"
-TRADES = "--write-share 0.4 --traders 32 --weights trade_multi=100,trade_watch=100,trade_script=100"
-LONE = "--only custom --write 'SET k{any:100} {bytes:100}' --read 'GET k{any:100}' --write-share 0.5 --rate 200"
 REBUILD = "ZUNIONSTORE copy 1 board"
 REBUILD_PERIOD_S = 0.5
-GENERATOR_CORES = 8
-
-
-@dataclass
-class Row:
-    name: str
-    flags: str
-    for_valkey: bool = True
-    rebuilds: bool = False  # a client sends REBUILD meanwhile
-
-
-@dataclass
-class Group:
-    shape: dict[str, Any]  # fields of Setup
-    load: str
-    warm: str  # a run that fills the cache, before the first row
-    rows: list[Row]
-
-
-def at_rate(name: str) -> Row:
-    """`p50` is 50,000 a second from pooled clients, and `m50` the same from multiplexing ones."""
-    return Row(name, f"--one-of 12 --rate {name[1:]}000{' --multiplexed' if name[0] == 'm' else ''}", for_valkey=False)
-
-
-WARM_ALL = "--multiplexed --cold-share 1 --seconds 2"
-GROUPS = {
-    "twelve": Group(
-        {"nodes": 2, "one_of": 12, "others_cores": 4},
-        "--players 300000",
-        "--one-of 12 --rate 40000 --seconds 8",
-        [at_rate(name) for name in ("p30", "p50", "m50", "m75", "m100", "p80")],
-    ),
-    "two": Group(
-        {"nodes": 1, "memory_mb": 4096},
-        "--players 100000",
-        WARM_ALL,
-        [
-            Row("lone", LONE, for_valkey=False),
-            Row("pooled2", ""),
-            Row("strict", "--strict", for_valkey=False),
-            Row("mux2", "--multiplexed"),
-            Row("get16", f"{HOT} --pipeline 16"),
-            Row("trades", TRADES),
-            Row("board", f"{HOT} --rate 20000", for_valkey=False, rebuilds=True),
-        ],
-    ),
-    "eight": Group(
-        {"nodes": 1, "memory_mb": 4096, "node_cores": 8},
-        "--players 100000",
-        WARM_ALL,
-        [Row("pooled8", ""), Row("mux8", "--multiplexed")],
-    ),
-    "logins": Group({"nodes": 1}, "--players 100000", "--seconds 1", [Row("logins", "--logins 3000 --login-period 1")]),
-    "saves": Group(
-        {"nodes": 1},
-        "--players 3000 --save-min 20kb --save-max 280kb",
-        "",
-        [Row("saves", "--only get_save,set_save --write-share 0.5 --cold-share 1")],
-    ),
-}
+GENERATOR_CORES = 10
 
 
 def parse() -> argparse.Namespace:
@@ -98,11 +39,12 @@ def parse() -> argparse.Namespace:
     add_machine_flags(parser)
     add = parser.add_argument
     add("groups", nargs="*", metavar="GROUP", help=f"of {', '.join(GROUPS)}; all by default")
-    add("--rows", type=lambda text: text.split(","), help="only these; twelve takes any rate, such as p65,m120")
+    add("--rows", type=lambda text: text.split(","), help="only these; twelve and cluster take any rate")
+    add("--tmpfs", type=Path, default=Path("/dev/shm/lockstep-headline"), help="in place of --dir, for cluster")
     add("--system", choices=("lockstep", "valkey"), default=Setup.system)
     add("--seconds", type=int, default=5, help="of each row")
     add("--warm-up", type=int, default=1, help="seconds before each row")
-    add("--profile", type=int, default=0, metavar="N", help="add the N costliest places of each thread, by perf")
+    add("--profile", type=int, default=0, metavar="N", help="add time by stage, and each thread's N costliest places")
     options = parser.parse_args()
     if unknown := set(options.groups) - set(GROUPS):
         parser.error(f"no such group: {', '.join(unknown)}")
@@ -112,25 +54,26 @@ def parse() -> argparse.Namespace:
 
 
 def chosen_rows(group: Group, options: argparse.Namespace) -> list[Row]:
-    rows = [row for row in group.rows if not options.rows or row.name in options.rows]
-    if options.rows and "one_of" in group.shape:
-        rows = [at_rate(name) for name in options.rows if re.fullmatch(r"[pm]\d+", name)]
+    rows = group.rows
+    if options.rows:
+        rows = named(group.row_named, options.rows) or [row for row in rows if row.name in options.rows]
     return [row for row in rows if row.for_valkey or options.system == "lockstep"]
 
 
 def group_setup(group: Group, options: argparse.Namespace) -> Setup:
     """Groups with the same data and number of nodes share a directory."""
     setup = replace(setup_from(options), **group.shape)
-    members = setup.node_cores
+    setup.server_args = group.shape.get("server_args", []) + options.server_args
+    members = setup.node_cores * (1 if setup.one_of > 1 else setup.nodes)
     if setup.system == "lockstep":
         members += setup.replicas * setup.replica_cores + (setup.others_cores if setup.one_of > 1 else 0)
-    directory = setup.directory / "-".join(re.findall(r"\d+", group.load))
+    directory = (options.tmpfs if group.on_tmpfs else setup.directory) / "-".join(re.findall(r"\d+", group.load))
     return replace(setup, directory=directory, cores=setup.cores[: members + GENERATOR_CORES])
 
 
-def disk_reads(deployment: Deployment) -> int:
-    count = re.search(r"^disk_reads:(\d+)", send(deployment.ports[0], "INFO lockstep"), re.MULTILINE)
-    return int(count[1]) if count else 0
+def read_counts(deployment: Deployment) -> dict[str, int]:
+    info = send(deployment.ports[0], "INFO lockstep")
+    return {name: int(count) for name, count in re.findall(r"^(disk|logged)_reads:(\d+)", info, re.MULTILINE)}
 
 
 def rebuild_until(stop: threading.Event, port: int) -> list[float]:
@@ -146,26 +89,21 @@ def rebuild_until(stop: threading.Event, port: int) -> list[float]:
     return took
 
 
-def figures(outcome: Outcome) -> str:
-    result, used = outcome.report["result"], outcome.usage[0]
-    node, rate = next(iter(result["nodes"].values())), result["achieved_rate"]
+def timed_nodes(outcome: Outcome, setup: Setup) -> list[dict[str, Any]]:
+    nodes = list(outcome.report["result"]["nodes"].values())
+    return nodes[:1] if setup.one_of > 1 else nodes
 
-    def latency(rank: str) -> str:
-        times = (node[side][f"{rank}_ms"] for side in ("reads", "writes"))
-        return f"{rank} " + "/".join(f"{ms:.3g}" if ms < 100 else f"{ms:.0f}" for ms in times)
 
-    return (
-        f"{rate / 1e3:.1f}k {latency('p50')} {latency('p99')} {used.cores:.2f}c({used.threads['main']:.2f}) "
-        f"{used.cores / max(rate, 1) * 1e6:.1f}us gen {outcome.usage[-1].cores:.1f}"
-    )
+def latency(nodes: list[dict[str, Any]], rank: str) -> str:
+    times = (max(node[side][f"{rank}_ms"] for node in nodes) for side in ("reads", "writes"))
+    return f"{rank} " + "/".join(f"{ms:.3g}" if ms < 100 else f"{ms:.0f}" for ms in times)
 
 
 def run_row(deployment: Deployment, row: Row, options: argparse.Namespace) -> bool:
     """Whether every reply was right."""
-    of_twelve = deployment.setup.one_of > 1
     flags = f"--seconds {options.seconds} --warm-up {options.warm_up} --verify-sample 1 --no-digests {row.flags}"
-    flags += "" if of_twelve else " --verify nothing"
-    reads_before = disk_reads(deployment)
+    flags += "" if deployment.setup.nodes > 1 else " --verify nothing"
+    counts_before = read_counts(deployment)
     stop = threading.Event()
     with ThreadPoolExecutor() as pool:
         rebuilds = pool.submit(rebuild_until, stop, deployment.ports[0]) if row.rebuilds else None
@@ -175,13 +113,19 @@ def run_row(deployment: Deployment, row: Row, options: argparse.Namespace) -> bo
         finally:
             stop.set()
     result, used = outcome.report["result"], outcome.usage[0]
-    words = [row.name, figures(outcome)]
-    if of_twelve:
-        operations = result["offered_rate"] * (options.seconds + options.warm_up)
-        node = next(iter(result["nodes"].values()))
-        words.append("MISS" if node["misses"] else "ok")
-        words.append(f"reads {(disk_reads(deployment) - reads_before) / operations:.2f} {used.peak_rss_mb:.0f}MB")
-        words.append(f"others {outcome.usage[1].threads['main']:.2f}")
+    nodes = timed_nodes(outcome, deployment.setup)
+    node_rate = max(row.applied_rate or result["achieved_rate"] / len(nodes), 1)
+    cost_us = used.cores / node_rate * 1e6
+    words = [
+        f"{row.name} {result['achieved_rate'] / 1e3:.1f}k {latency(nodes, 'p50')} {latency(nodes, 'p99')}",
+        f"{used.cores:.2f}c({used.threads['main']:.2f}) {cost_us:.1f}us gen {outcome.usage[-1].cores:.1f}",
+    ]
+    if result["offered_rate"]:
+        words.append("MISS" if any(node["misses"] for node in nodes) else "ok")
+        operations = node_rate * (options.seconds + options.warm_up)
+        for name, count in read_counts(deployment).items():
+            words.append(f"{name} {(count - counts_before[name]) / operations:.2f}")
+        words.append(f"{used.peak_rss_mb:.0f}MB")
     if rebuilds:
         words.append(f"rebuild {statistics.median(rebuilds.result()) * 1e3:.0f}ms")
     if result["failed"]:
@@ -190,8 +134,8 @@ def run_row(deployment: Deployment, row: Row, options: argparse.Namespace) -> bo
         words.append(f"WRONG {outcome.report['wrong']['examples'][0][:60]}")
     print(*words, flush=True)
     if options.profile:
-        samples = deployment.directory / "perf.data"
-        print(*profile.summary(samples, deployment.nodes[0].pid, used.cores, options.profile), sep="\n", flush=True)
+        samples = profile.read_samples(deployment.directory / "perf.data", deployment.nodes[0].pid)
+        print(*profile.by_thread(samples, used.cores, options.profile), profile.by_stage(samples, cost_us), sep="\n")
     return outcome.right
 
 

@@ -1,9 +1,10 @@
-"""Sums up a `perf record -g` file by thread: kernel time by the kind of call, and the rest by function."""
+"""Sums up a `perf record -g` file, by thread and by stage. Kernel time goes by the kind of call."""
 
 import re
 import subprocess
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
 # The first that matches a call chain names it. One io_uring_enter does many of these, so its own name says little.
 KERNEL_WORK = {
@@ -16,6 +17,25 @@ KERNEL_WORK = {
 SYSTEM_CALL = re.compile(r"sys_(?!call)(\w+)")
 KERNEL_ADDRESS = re.compile(r"ffff[0-9a-f]{12}")
 LEAST_THREAD_SHARE = 0.02
+
+# By a function's namespace, so inlined code counts for its caller. The rest is mostly copying and allocating.
+NAMESPACE = re.compile(r"lockstep::(\w+)::")
+STAGES = {
+    "requests": ("resp", "server"),
+    "commands": ("commands", "keyspace", "types", "tree", "streams", "script"),
+    "apply": ("machine", "node"),
+    "cache": ("cache",),
+    "loop+log": ("io", "feed", "wire"),
+    "disk-reads": ("store",),
+}
+KERNEL_STAGES = {"K:disk": "disk-reads", "K:send": "sockets", "K:recv": "sockets", "K:sched": "scheduler"}
+SERVING_THREADS = ("loop", "clients")  # the others write checkpoints and merge
+
+
+class Sample(NamedTuple):
+    thread: str
+    place: str
+    stage: str
 
 
 def _kernel_work(chain: str) -> str:
@@ -35,24 +55,42 @@ def _short_name(symbol: str) -> str:
     return ":".join(part.strip("_") for part in parts[-2:] if part != "lockstep")
 
 
-def _samples(path: Path, pid: int) -> dict[str, Counter[str]]:
+def _stage(thread: str, place: str, symbol: str) -> str:
+    if not thread.startswith(SERVING_THREADS):
+        return "background"
+    if place.startswith("K:"):
+        return KERNEL_STAGES.get(place, "other-kernel")
+    namespace = NAMESPACE.search(symbol)
+    return next((stage for stage, names in STAGES.items() if namespace and namespace[1] in names), "libraries")
+
+
+def read_samples(path: Path, pid: int) -> list[Sample]:
     command = ["perf", "script", "-i", str(path), "-F", "comm,tid,ip,sym"]
     text = subprocess.run(command, capture_output=True, errors="replace", check=True).stdout
-    threads: dict[str, Counter[str]] = defaultdict(Counter)
+    samples = []
     for sample in filter(str.strip, text.split("\n\n")):
         head, *lines = sample.strip().splitlines()
         name, tid = head.rsplit(None, 1)
         frames = [line.strip().partition(" ") for line in lines] or [("", "", "[unknown]")]
         kernel = " ".join(symbol for address, _, symbol in frames if KERNEL_ADDRESS.fullmatch(address))
         place = f"K:{_kernel_work(kernel)}" if kernel else _short_name(frames[0][2])
-        threads["loop" if int(tid) == pid else f"{name} {tid}"][place] += 1
-    return threads
+        thread = "loop" if int(tid) == pid else f"{name} {tid}"
+        samples.append(Sample(thread, place, _stage(thread, place, frames[0][2])))
+    return samples
 
 
-def summary(path: Path, pid: int, cores: float, entries: int) -> list[str]:
+def by_stage(samples: list[Sample], cost_us: float) -> str:
+    """Each stage's part of what an operation costs."""
+    stages = Counter(sample.stage for sample in samples).most_common()
+    return "  us: " + " ".join(f"{stage}={cost_us * count / len(samples):.1f}" for stage, count in stages)
+
+
+def by_thread(samples: list[Sample], cores: float, entries: int) -> list[str]:
     """A line for each name of thread: their parts of the process's `cores`, then percentages of their time."""
-    threads = _samples(path, pid)
-    total = sum(places.total() for places in threads.values())
+    threads: dict[str, Counter[str]] = defaultdict(Counter)
+    for sample in samples:
+        threads[sample.thread][sample.place] += 1
+    total = len(samples)
     kinds: dict[str, list[Counter[str]]] = defaultdict(list)
     for name, places in sorted(threads.items(), key=lambda each: -each[1].total()):
         kinds[name.rstrip("0123456789 -")].append(places)

@@ -39,6 +39,7 @@ class Setup:
     memory_mb: int = 256
     capped: bool = True
     retain: str = "512mb"
+    sync_delay_us: int = 0  # added to each sync of a replica
     server_args: list[str] = field(default_factory=list)
     fresh: bool = False
     one_of: int = 1  # above 1, the first node stands for one of so many, and a second one for all the others
@@ -73,6 +74,15 @@ def await_reply(address: str, command: str, wanted: str, check_alive: Callable[[
 def replica_command(binary: Path, directory: Path, listen: str, replicas: list[str], retain: str) -> list[str]:
     log = ",".join(replicas)
     return [str(binary), "log", "--dir", str(directory), "--listen", listen, "--log", log, "--retain", retain]
+
+
+def slow_syncs(directory: Path, delay_us: int) -> list[str]:
+    """To put before a replica's command. It keeps its file in `directory`."""
+    library = directory.resolve() / "slow_sync.so"
+    directory.mkdir(parents=True, exist_ok=True)
+    source = Path(__file__).with_name("slow_sync.cc")
+    subprocess.run(["g++", "-shared", "-fPIC", f"-DSYNC_DELAY_US={delay_us}", source, "-o", library], check=True)
+    return ["env", f"LD_PRELOAD={library}"]
 
 
 def node_command(binary: Path, directory: Path, listen: str, peer: str, replicas: list[str], mb: int) -> list[str]:
@@ -154,9 +164,10 @@ class Deployment:
         else:
             shapes = [(setup.node_cores, setup.memory_mb)] * setup.nodes
         nodes = [(self._take_cores(cores), memory_mb) for cores, memory_mb in shapes]
+        preload = slow_syncs(self.directory, setup.sync_delay_us) if setup.sync_delay_us else []
         for i, address in enumerate(replicas):
             command = replica_command(setup.binary, self.directory / f"log{i}", address, replicas, setup.retain)
-            self.replicas.append(self._start(f"log{i}", command, self._take_cores(setup.replica_cores), 256))
+            self.replicas.append(self._start(f"log{i}", preload + command, self._take_cores(setup.replica_cores), 256))
         form_once(setup.binary, self.directory, replicas, [])
         for i, (cores, memory_mb) in enumerate(nodes):
             self.ports.append(setup.port + i)

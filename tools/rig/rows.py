@@ -1,0 +1,126 @@
+"""The rows of docs/performance.md, in groups that share a deployment and its data."""
+
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+HOT = "--only get_session --cold-share 0 --active 10000 --turnover 0"
+TRADES = "--write-share 0.4 --traders 32 --weights trade_multi=100,trade_watch=100,trade_script=100"
+LONE = "--only custom --write 'SET k{any:100} {bytes:100}' --read 'GET k{any:100}' --write-share 0.5 --rate 200"
+SETS = "--only custom --write 'SET k{any:100000} {bytes:100}' --pipeline 16"
+RANKS = "--rate 40000 --write-share 0.5 --only add_score,rank,deep_page --connections 512"
+MANY_MULTIPLEXED = "--multiplexed --connections 32"
+WARM_ALL = "--multiplexed --cold-share 1 --seconds 2"
+SLOW_SYNC_US = 2000
+WRITES_IN = 12  # one operation of the game in so many is a write
+
+
+@dataclass
+class Row:
+    name: str
+    flags: str
+    for_valkey: bool = True
+    rebuilds: bool = False  # a client rebuilds the leaderboard meanwhile
+    applied_rate: int = 0  # if set, the node's time is given for each of so many writes a second
+
+
+@dataclass
+class Group:
+    shape: dict[str, Any]  # fields of Setup
+    load: str
+    warm: str  # a run that fills the cache, before the first row
+    rows: list[Row]
+    row_named: Callable[[str], Row | None] = lambda name: None  # for rows at any rate
+    on_tmpfs: bool = False  # since its nodes together would saturate one disk
+
+
+def one_of_twelve(name: str) -> Row | None:
+    """`p50` is 50,000 a second from pooled clients, and `m50` the same from multiplexing ones.
+
+    `a50` is apply alone: 50,000 writes a second through other nodes, while this one's clients are nearly idle.
+    """
+    if not (match := re.fullmatch(r"([pma])(\d+)", name)):
+        return None
+    kind, rate = match[1], int(match[2]) * 1000
+    if kind == "a":
+        nodes = 1000
+        return Row(name, f"--one-of {nodes} --rate {rate * WRITES_IN // nodes}", for_valkey=False, applied_rate=rate)
+    return Row(name, f"--one-of 12 --rate {rate}{' --multiplexed' if kind == 'm' else ''}", for_valkey=False)
+
+
+def whole_cluster(name: str) -> Row | None:
+    """`c600` is 600,000 a second from multiplexing clients, over all nodes."""
+    match = re.fullmatch(r"c(\d+)", name)
+    return Row(name, f"--multiplexed --connections 8 --rate {match[1]}000", for_valkey=False) if match else None
+
+
+def named(row_named: Callable[[str], Row | None], names: list[str]) -> list[Row]:
+    return [row for row in map(row_named, names) if row]
+
+
+GROUPS = {
+    "twelve": Group(
+        {"nodes": 2, "one_of": 12, "others_cores": 4, "sync_delay_us": SLOW_SYNC_US},
+        "--players 1000000",
+        "--one-of 12 --rate 40000 --seconds 60",
+        named(one_of_twelve, ["p50", "m50", "a50", "m100", "p80", "a150"]),
+        one_of_twelve,
+    ),
+    "cluster": Group(
+        {
+            "nodes": 12,
+            "node_cores": 1,
+            "sync_delay_us": SLOW_SYNC_US,
+            "server_args": ["--read-delay-ms", "1"],
+            "capped": False,  # a cgroup would count the files on tmpfs
+        },
+        "--players 1000000",
+        "--rate 240000 --seconds 60",
+        named(whole_cluster, ["c75", "c150", "c300", "c600"]),
+        whole_cluster,
+        on_tmpfs=True,
+    ),
+    "two": Group(
+        {"nodes": 1, "memory_mb": 4096},
+        "--players 100000",
+        WARM_ALL,
+        [
+            Row("lone", LONE, for_valkey=False),
+            Row("pooled2", ""),
+            Row("strict", "--strict", for_valkey=False),
+            Row("mux2", MANY_MULTIPLEXED),
+            Row("get16", f"{HOT} --pipeline 16"),
+            Row("trades", TRADES),
+            Row("board", f"{HOT} --rate 20000", for_valkey=False, rebuilds=True),
+        ],
+    ),
+    "eight": Group(
+        {"nodes": 1, "memory_mb": 4096, "node_cores": 8},
+        "--players 100000",
+        WARM_ALL,
+        [Row("pooled8", ""), Row("mux8", MANY_MULTIPLEXED), Row("sets8", SETS)],
+    ),
+    "sixteen": Group(
+        {"nodes": 1, "memory_mb": 4096, "node_cores": 16},
+        "--players 100000",
+        WARM_ALL,
+        [Row("pooled16", "--connections 512"), Row("mux16", MANY_MULTIPLEXED)],
+    ),
+    "cold": Group(
+        {"nodes": 1, "node_cores": 8},
+        "--players 1000000",
+        "--cold-share 0.8 --seconds 5",
+        [Row("cold8", "--cold-share 0.8 --connections 512")],
+    ),
+    "saves": Group(
+        {"nodes": 1},
+        "--players 3000 --save-min 20kb --save-max 280kb",
+        "",
+        [
+            Row("heavy", "--write-share 0.4"),
+            Row("saves", "--only get_save,set_save --write-share 0.5 --cold-share 1"),
+        ],
+    ),
+    "ranks": Group({"nodes": 1}, "--players 1000 --board 40000000", f"{RANKS} --seconds 10", [Row("ranks", RANKS)]),
+}
