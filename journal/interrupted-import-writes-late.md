@@ -23,3 +23,5 @@ that are far below. That write is an empty transaction. At first it was a `DEL` 
 **Cost.** Five more writes at the start of an import. Two imports of one source can no longer run at once.
 
 **Left,** found by a tester of the fix (a model). The first user to try a source owns its `ONCE` ids, even if its rules then deny every key. Other users' imports of it warn, and have no fence. There is no test.
+
+Both gaps are closed by [names for imports](imports-have-names.md).

@@ -280,6 +280,15 @@ def test_a_shard_flushes_only_its_own_keys(shards, shared_cluster, client, follo
     assert set(client("STRICT", "KEYS", "*")) == keys_of(shards[0])
 
 
+def test_shards_are_followed_side_by_side(shards, client, following):
+    with following(shards[0]) as first, following(shards[1]) as second:
+        for shard, importer in zip(shards, (first, second)):
+            shard.client()("DEL", min(keys_of(shard)))
+            cut_over(importer)
+        assert "slots 0-8191" in first.output() and "slots 8192-16383" in second.output()
+    assert set(client("STRICT", "KEYS", "*")) == keys_of(*shards)
+
+
 @pytest.mark.parametrize("mark", [None, "Redis", "Valkey"])
 def test_a_shards_file_does_not_flush_other_shards(shards, shared_cluster, client, tmp_path, mark):
     def imported(file, flag):

@@ -3,13 +3,18 @@
 import select
 import socket
 import threading
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 
 from datasets import contents
-from harness import PROGRAM, Process, lockstep, wait_until
+from harness import PROGRAM, Cluster, Process, RedisServer, lockstep, wait_until
+from harness.clocks import WrongClocks
+from harness.releases import release
 from importing import addresses, cut_over, held, start_following
+
+JOBS = range(50_000)
 
 
 class Relay:
@@ -65,50 +70,101 @@ def test_a_late_write_of_a_follower_has_no_effect(redis_server, cluster, tmp_pat
     assert held(cluster) == contents(source)
 
 
-def import_around_a_late_piece(redis_server, cluster, again):
-    """Returns the length of a list of 50,000, whose file has that name in the second run."""
-    source, relay = redis_server.client(), Relay(cluster.nodes[0], b"EXTEND")
-    source("RPUSH", "jobs", *range(50_000))
-    source("SAVE")
-    file = redis_server.directory / "dump.rdb"
-    with Process([PROGRAM, "import", "--from", file, "--to", relay.address], file.with_suffix(".log")) as first:
+def saved_list(redis_server: RedisServer) -> Path:
+    redis_server.client().pipeline([("CONFIG", "SET", "repl-diskless-sync-delay", 0), ("RPUSH", "game:jobs", *JOBS)])
+    redis_server.client()("SAVE")
+    return redis_server.directory / "dump.rdb"
+
+
+def interrupt(cluster: Cluster, tmp_path: Path, *command: object) -> Relay:
+    """Runs an import until a piece of its list is on its way, and kills it."""
+    relay = Relay(cluster.nodes[0], b"EXTEND")
+    with Process([*command, "--to", relay.address], tmp_path / "first.log") as first:
         wait_until(lambda: relay.kept)
         first.kill()
-    lockstep("import", "--from", file.rename(file.with_name(again)), "--to", addresses(cluster), "--flush", check=True)
+    return relay
+
+
+@pytest.mark.parametrize("again", ["same file", "other file", "server", "same name"])
+def test_a_late_piece_has_no_effect(redis_server, cluster, tmp_path, again):
+    file, flags = saved_list(redis_server), ["--name", "jobs"] if again == "same name" else []
+    relay = interrupt(cluster, tmp_path, PROGRAM, "import", "--from", file, *flags)
+    source = {"same file": file, "server": redis_server.address}.get(again) or file.rename(tmp_path / "copy.rdb")
+    lockstep("import", "--from", source, "--to", addresses(cluster), "--flush", *flags, check=True)
     relay.deliver()
-    return cluster.client(strict=True)("LLEN", "jobs")
+    assert cluster.client(strict=True)("LLEN", "game:jobs") == len(JOBS)
 
 
-def test_a_late_piece_of_a_file_has_no_effect(redis_server, cluster):
-    assert import_around_a_late_piece(redis_server, cluster, "dump.rdb") == 50_000
+@pytest.mark.parametrize("first", ["release 0.4.0", "fast clock"])
+def test_nor_has_one_of_an_older_release_or_a_later_time(redis_server, cluster, tmp_path, first):
+    if first == "fast clock":
+        clocks = WrongClocks(tmp_path)
+        program = [*clocks.wrapper(tmp_path / "first"), PROGRAM]
+        clocks.set_error(tmp_path / "first", 3600)
+    else:
+        program = [release("0.4.0")]
+    command = ["import", "--from", saved_list(redis_server)]
+    relay = interrupt(cluster, tmp_path, *program, *command)
+    lockstep(*command, "--to", addresses(cluster), "--flush", check=True)
+    relay.deliver()
+    assert cluster.client(strict=True)("LLEN", "game:jobs") == len(JOBS)
 
 
-def test_nor_has_one_of_a_user_with_rules_for_keys(redis_server, make_cluster, tmp_path):
-    (tmp_path / "users").write_text("default admin root\nuser game on >pw ~game:* +@all\n")
+@pytest.mark.parametrize("second", ["game", "default", "other"])
+def test_an_import_goes_on_only_if_its_user_may_end_the_last_one(redis_server, make_cluster, tmp_path, second):
+    users = "default admin pw\n" + "".join(f"user {user} on >pw ~game:* +@all\n" for user in ("game", "other"))
+    (tmp_path / "users").write_text(users)
     (tmp_path / "password").write_text("pw\n")
     flags = ["--password-file", tmp_path / "users"]
-    cluster = make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "root"})
-    redis_server.client().pipeline([("RPUSH", "game:jobs", *range(50_000)), ["SAVE"]])
-    command = ["import", "--from", redis_server.directory / "dump.rdb", "--replace", "--user", "game"]
-    command += ["--password-file", tmp_path / "password", "--to"]
-    relay = Relay(cluster.nodes[0], b"EXTEND")
-    with Process([PROGRAM, *command, relay.address], tmp_path / "first.log") as first:
-        wait_until(lambda: relay.kept)
-        first.kill()
-    lockstep(*command, addresses(cluster), check=True)
+    cluster = make_cluster(logs=1, nodes=1, node_flags=flags, client_options={"password": "pw"})
+    command = ["import", "--from", saved_list(redis_server), "--replace", "--password-file", tmp_path / "password"]
+    relay = interrupt(cluster, tmp_path, PROGRAM, *command, "--user", "game")
+    command += ["--user", second, "--to", addresses(cluster)]
+    again = lockstep(*command)
     relay.kept = b"AUTH game pw\r\n" + relay.kept
     relay.deliver()
-    assert cluster.client()("LLEN", "game:jobs") == 50_000
+    if second == "other":
+        assert again.returncode == 1 and "nothing was imported" in again.stderr and "another user" in again.stderr
+        lockstep(*command, "--name", "second try", check=True)
+    assert cluster.client()("LLEN", "game:jobs") == len(JOBS)
 
 
-def test_a_follower_ends_if_another_of_its_source_begins(redis_server, cluster, tmp_path):
-    source = redis_server.client()
+def test_a_source_may_allow_only_what_a_replica_needs(redis_server, shared_cluster, client, tmp_path):
+    saved_list(redis_server)
+    redis_server.client()("ACL", "SETUSER", "replica", "on", ">pw", "+psync", "+replconf", "+ping")
+    (tmp_path / "password").write_text("pw\n")
+    login = ["--from-user", "replica", "--from-password-file", tmp_path / "password"]
+    lockstep("import", "--from", redis_server.address, *login, "--to", addresses(shared_cluster), check=True)
+    assert client("STRICT", "LLEN", "game:jobs") == len(JOBS)
+
+
+@pytest.mark.parametrize("node_restarts", [False, True])
+def test_a_follower_ends_if_another_of_its_name_begins(redis_server, make_cluster, tmp_path, node_restarts):
+    source, cluster = redis_server.client(), make_cluster(logs=1, nodes=1)
     (tmp_path / "second").mkdir()
     with start_following(redis_server, cluster, tmp_path) as first:
         wait_until(lambda: "following" in first.output())
+        if node_restarts:
+            cluster.nodes[0].kill()
+            cluster.nodes[0].start()
+            cluster.wait_until_serving()
         with start_following(redis_server, cluster, tmp_path / "second", "--flush") as second:
             wait_until(lambda: "following" in second.output())
+            source("FUNCTION", "LOAD", "#!lua name=l\nredis.register_function('f', function() end)")
             source("INCRBY", "coins", 10)
-            assert first.wait() == 1 and "another import of the same source" in first.output()
+            assert first.wait() == 1 and "another import of the same name" in first.output()
             cut_over(second)
     assert held(cluster) == contents(source)
+
+
+def test_followers_of_different_names_run_side_by_side(redis_server, shared_cluster, client, tmp_path):
+    with RedisServer(tmp_path / "other") as other, ExitStack() as stack:
+        followers = {}
+        for name, server in {"a": redis_server, "b": other}.items():
+            follower = start_following(server, shared_cluster, server.directory, "--replace", "--name", name)
+            followers[name] = server, stack.enter_context(follower)
+            wait_until(lambda: "following" in follower.output())
+        for name, (server, follower) in followers.items():
+            server.client()("INCR", name)
+            cut_over(follower)
+    assert client("STRICT", "MGET", "a", "b") == [b"1", b"1"]

@@ -1,4 +1,4 @@
-"""Known faults of --skip and of what it costs, and of imports and exports."""
+"""Known faults of --skip and of what it costs, and of exports."""
 
 import signal
 import time
@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, Process, RedisServer, lockstep, wait_until
-from test_import_again import import_around_a_late_piece
 
 
 @pytest.mark.xfail(reason="its reply waits for a notice, and only 1 MB may wait for over 400 ms", strict=False)
@@ -53,8 +52,3 @@ def test_redis_runs_an_exported_function_that_finds_server_in_the_globals(cluste
     lockstep("export", *cluster.admin_flags, "--to", tmp_path / "redis/dump.rdb", check=True)
     with RedisServer(tmp_path / "redis") as redis:
         assert redis.client().ask("FCALL", "f", 0) == "PONG"
-
-
-@pytest.mark.xfail(reason="an import of another source may still be running, so it is left alone", strict=False)
-def test_a_late_piece_has_no_effect_though_the_source_has_another_name(redis_server, cluster):
-    assert import_around_a_late_piece(redis_server, cluster, "copy.rdb") == 50_000

@@ -63,6 +63,10 @@ class Import final : public Verb {
     // Gains the rest of a source that holds something unsupported, which has no figure. Off, as data is left behind.
     // Turn it on once nothing that --check names is needed (journal/migration.md).
     flags.toggle("--skip-unsupported", options_.skip_unsupported, "Leave out what a cluster cannot take.");
+    flags
+        .text("--name", options_.name,
+              "An import ends every earlier one of its name. By default that is the source's slots.")
+        .shown_as("NAME");
     to_.declare(flags, "", "the cluster");
     from_.declare(flags, "from-", "the source");
     flags.path("--from-tls-cert-file", from_.certificate_file, "The certificate to show the source (PEM).");

@@ -61,8 +61,10 @@ class Loader final : public rdb::FileSink {
     }
   }
 
-  void take_over(View name) {
-    for (size_t lane = 0; lane < kLanes; ++lane) lanes_[lane].uploader.take_over(fmt::format("{} {}", name, lane));
+  Status take_over(View name) {
+    for (size_t lane = 0; lane < kLanes; ++lane)
+      RETURN_IF_ERROR(lanes_[lane].uploader.take_over(fmt::format("{} {}", name, lane)));
+    return {};
   }
   void finish() {
     for (Lane& lane : lanes_) lane.uploader.finish();
@@ -200,9 +202,32 @@ Bytes mark_of(io::File& file) {
   return fmt::format("{} {}", file.size(), hash64(start));
 }
 
-// `mark` tells the source from others of that name, which may be imported at the same time.
-std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mark, Uploader* uploader,
-                             const Source* live, const ImportOptions& options) {
+// Such as "slots 0-5460,6000-6000". A whole server has them all, and a file is taken for one.
+Bytes name_of(const Share& share) {
+  const Source::Slots slots = share.value_or(~Source::Slots());
+  std::vector<Bytes> ranges;
+  for (size_t first = 0, end = 0; first < slots.size(); first = end + 1) {
+    for (end = first; end < slots.size() && slots[end];) ++end;
+    if (end > first) ranges.push_back(fmt::format("{}-{}", first, end - 1));
+  }
+  return "slots " + absl::StrJoin(ranges, ",");
+}
+
+// Ends the earlier imports of that name, with the writes that they have left on their way.
+void take_over(View name, Uploader& uploader, Loader& loader) {
+  Status status = uploader.take_over(name);
+  if (status.ok()) status = loader.take_over(name);
+  if (status.ok()) return;
+  fail(
+      "nothing was imported, since writes of an earlier import of the same name might still arrive: {}. If another "
+      "user "
+      "ran that, run this as that user or as one without rules. If it is known to have finished, give a new --name",
+      message_of(status));
+}
+
+// `mark` tells the source from others at that path or address. Release 0.4.0 named an import by both.
+std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mark, Uploader* uploader, Source* live,
+                             const ImportOptions& options) {
   Pass check(errand, file, name);
   const Limits limits = uploader != nullptr ? uploader->limits() : Limits();
   Inspector inspector(limits.element_bytes_max(), [&] { check.show("checking", inspector.keys()); });
@@ -220,9 +245,11 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
   expect_room(limits, size, options, share.has_value());
   Pass load(errand, file, name);
   Loader loader(errand, options, load, inspector, options.replace || share);
-  const Bytes source = fmt::format("{} {}", name, mark);
-  uploader->take_over(source);
-  loader.take_over(source);
+  const Bytes import_name = options.name.empty() ? name_of(share) : options.name;
+  log_info("this import's name is {}", quoted(View(import_name)));
+  if (options.name.empty()) take_over(fmt::format("{} {}", name, mark), *uploader, loader);
+  take_over(fmt::format("{} named", import_name), *uploader, loader);
+  if (!options.flush && !options.replace) expect_no_keys(*uploader, live);  // a late write may have come meanwhile
   if (options.flush) flush(*uploader, share);
   try {
     load.run(loader);
@@ -259,7 +286,7 @@ void run_import(Errand& errand, const ImportOptions& options) {
     return;
   }
 
-  if (options.flush || options.follow) source.ask_slots();
+  if (options.flush || options.follow || (uploader && source.allows_questions())) source.ask_slots();
   ReplicaLink link(errand, options.source, options.source_login, options.scratch_directory);
   if (source.slots()) source.ask_slots();
   if (!options.follow) link.hang_up();

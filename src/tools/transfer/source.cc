@@ -42,6 +42,12 @@ void Source::fail_for_moving_slots() {
   fail("the source is moving slots, which could lose keys here; when it has finished, import every shard again");
 }
 
+bool Source::allows_questions() const {
+  Client client(errand_, address_, login_);
+  client.send({"INFO", "cluster"});
+  return !must(client.receive()).starts_with('-');
+}
+
 const std::optional<Source::Slots>& Source::ask_slots() {
   Client& client = in_database(selected_);
   if (!is_shard_) return slots_;

@@ -14,6 +14,8 @@ class Source {
   Source(Errand& errand, Bytes address, Login login)
       : errand_(errand), address_(std::move(address)), login_(std::move(login)) {}
 
+  bool allows_questions() const;  // a user that was made for replicas may only ask for the snapshot
+
   // Those that it serves, if it is a shard of a Redis Cluster. Throws unless they are as at the first call, and at
   // rest.
   using Slots = std::bitset<server::kSlots>;

@@ -26,6 +26,11 @@ bool is_passing(View reply) {
   return std::ranges::any_of(kPrefixes, [&](View prefix) { return reply.starts_with(prefix); });
 }
 
+// Whether ONCE has refused a number for having been used or passed.
+bool is_used(View reply) {
+  return reply.starts_with("-STALESEQ") || reply.substr(1).starts_with(machine::OnceLedger::kReusedError);
+}
+
 }  // namespace
 
 std::vector<View> arguments_of(View encoded) {
@@ -60,15 +65,18 @@ Client& Uploader::client() {
   return *client_;
 }
 
-// They share an id, and ONCE refuses any number that is far below the highest.
-void Uploader::take_over(View name) {
-  Bytes own_id = std::exchange(id_, fmt::format("import-{:016x}", hash64(name)));
+// Uploaders of one name share an id, and ONCE refuses any number that is far below the highest. The clock gives a first
+// guess at a number that is high enough.
+Status Uploader::take_over(View name) {
+  id_ = fmt::format("import-{:016x}", hash64(name));
   last_number_ = static_cast<uint64_t>(errand_.env().loop.wall_ms()) * kNumbersPerMs;
-  const Bytes reply = outcome({}, send({}, last_number_));
-  has_taken_over_ = !reply.starts_with('-');
-  if (has_taken_over_) return;
-  id_ = std::move(own_id);
-  log_warning("a write that an interrupted import left in doubt may still arrive: {}", parse(reply).text);
+  Bytes reply = run_nothing(last_number_);
+  for (uint64_t step = kNumbersPerMs; is_used(reply) && last_number_ + step < INT64_MAX / 2; step *= 2)
+    reply = run_nothing(last_number_ += step);
+  // That number may be only just above the last uploader's, or the same as that of one which starts at this moment.
+  if (!reply.starts_with('-'))
+    reply = run_nothing(last_number_ += kNumbersPerMs * (1 + errand_.env().loop.entropy() % 1000));
+  return reply.starts_with('-') ? failure("{}", parse(reply).text) : Status();
 }
 
 uint64_t Uploader::count_keys() {
@@ -231,7 +239,6 @@ void Uploader::retry_or_fail(const Status& cause, Instant since) {
 // EXEC's reply; or, if that only says that a command was not queued, the reason why not.
 Bytes Uploader::outcome(Commands commands, Attempt attempt) {
   bool in_doubt = false;
-  bool is_first = !commands.empty();  // to be sent under its number
   for (const Instant since = errand_.now();; attempt = send(commands, attempt.number)) {
     Result<Bytes> reply = Bytes();
     Bytes first_error;
@@ -240,8 +247,6 @@ Bytes Uploader::outcome(Commands commands, Attempt attempt) {
       if (reply.ok() && reply->starts_with('-') && first_error.empty()) first_error = *reply;
     }
     if (reply.ok() && reply->starts_with("-EXECABORT")) reply = first_error;
-    if (std::exchange(is_first, false) && has_taken_over_ && reply.ok() && reply->starts_with("-STALESEQ"))
-      fail("another import of the same source has begun, so this one ends");
     if (reply.ok() && in_doubt && reply->starts_with("-OOM") && !commands.empty() && !withdraw(attempt.number)) {
       in_doubt = false;
       continue;
@@ -254,17 +259,18 @@ Bytes Uploader::outcome(Commands commands, Attempt attempt) {
 
 // OOM leaves a number free for an earlier attempt that is still on its way. This uses it up, unless it has been.
 bool Uploader::withdraw(uint64_t number) {
-  const Bytes bytes = outcome({}, send({}, number));
-  const resp::Value reply = parse(bytes);
-  if (reply.type != resp::Type::kError) return true;
-  if (reply.text == machine::OnceLedger::kReusedError || reply.text.starts_with("STALESEQ")) return false;
-  fail("the cluster refused: {}", reply.text);
+  const Bytes reply = run_nothing(number);
+  if (reply.starts_with('-') && !is_used(reply)) fail("the cluster refused: {}", parse(reply).text);
+  return !is_used(reply);
 }
 
 void Uploader::settle(Commands commands, Attempt attempt) {
   const Bytes bytes = outcome(commands, attempt);
   const resp::Value reply = parse(bytes);
   if (reply.text.starts_with("NOPERM")) fail("the cluster refused: {}", reply.text);
+  if (is_used(bytes) && is_used(run_nothing(++last_number_))) {
+    fail("another import of the same name has begun, so this one ends. To run side by side, each needs its own --name");
+  }
   const size_t middle = reply.type == resp::Type::kError ? weakest_bond(commands) : 0;
   // With STALESEQ it ran, but its replies were too large to be kept.
   if (reply.type == resp::Type::kError && (middle == 0 || reply.text.starts_with("STALESEQ"))) {

@@ -23,8 +23,8 @@ class Uploader {
   Uploader(Errand& errand, Destination destination);
   void report_to(Report report) { report_ = std::move(report); }  // until then a failure throws
 
-  // Before any write. Once it returns, nothing that an earlier uploader of that name has sent can still take effect.
-  void take_over(View name);
+  // Before any write. If it succeeds, nothing that an earlier uploader of that name has sent can still take effect.
+  Status take_over(View name);
 
   void add(int database, resp::Args args, size_t elements = 1, bool watched = false);
   void add(int database, std::initializer_list<View> args, size_t elements = 1, bool watched = false) {
@@ -70,6 +70,7 @@ class Uploader {
   Attempt send(Commands commands, uint64_t number);
   void settle(Commands commands, Attempt attempt);
   Bytes outcome(Commands commands, Attempt attempt);
+  Bytes run_nothing(uint64_t number) { return outcome({}, send({}, number)); }
   bool withdraw(uint64_t number);
   void report(const Command& command, const resp::Value& reply);
   void retry_or_fail(const Status& cause, Instant since);
@@ -79,7 +80,6 @@ class Uploader {
   Destination destination_;
   Report report_;
   Bytes id_;
-  bool has_taken_over_ = false;
   Limits limits_;
   uint64_t last_number_ = 0;
   size_t node_ = 0;
