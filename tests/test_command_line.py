@@ -127,6 +127,7 @@ def test_up_serves_stops_and_resumes(tmp_path, ending):
     with Up(tmp_path) as up:
         assert Client(up.port)("SET", "k", "v") == "OK"
         assert Client(up.port + 2)("STRICT", "GET", "k") == b"v"
+        assert Client(up.port + 12)("PING") == Client(up.port + 17)("PING") == "PONG"
         assert "in use" in refusal(*up.command[1:])
         members = up.members()
         assert len(members) == 6

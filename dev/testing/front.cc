@@ -36,9 +36,8 @@ class Front::Node::Hold final : public machine::ReadHold {
 };
 
 Front::Node::Node(Front& front, size_t index, server::Options options) : front_(front), index_(index) {
-  options.listen = address_of(index, false);
+  options.listen = options.advertised = {.plain = address_of(index, false), .strict = address_of(index, true)};
   options.spool_path = fmt::format("/etc/spool{}", index);
-  options.strict_listen = options.strict_address = address_of(index, true);
   server_ = std::make_unique<server::Server>(front.servers_, *this, std::move(options));
   CHECK(server_->start().ok());
 }

@@ -43,11 +43,24 @@ class Member(Process):
 
 class Node(Member):
     def __init__(self, cluster: "Cluster", name: str, flags: Flags):
-        self.strict_port = free_port()
+        self.strict_port, self.sentinel_port, self.cluster_port = free_port(), free_port(), free_port()
+        self.routing_flags = [
+            *("--sentinel-listen", f"127.0.0.1:{self.sentinel_port}"),
+            *("--cluster-listen", f"127.0.0.1:{self.cluster_port}"),
+        ]
         self.peer_address = f"127.0.0.1:{free_port()}"
         self.client_options = cluster.client_options
         own = ["--peer-listen", self.peer_address, "--strict-listen", f"127.0.0.1:{self.strict_port}"]
         super().__init__(cluster, "node", name, free_port(), [*own, *flags])
+
+    def start(self) -> None:
+        """Adds `routing_flags`, unless it runs the program of an earlier release, which does not know them."""
+        command = self.command
+        self.command = [*command, *self.routing_flags] if PROGRAM in command else command
+        try:
+            super().start()
+        finally:
+            self.command = command
 
     def client(self, strict: bool = False, **options: Any) -> Client:
         return Client(self.strict_port if strict else self.port, **{**self.client_options, **options})

@@ -51,8 +51,9 @@ class Client:
         timeout: float = 30,
         password: Optional[str] = None,
         tls: Optional[ssl.SSLContext] = None,
+        source: Optional[str] = None,
     ):
-        self.socket = socket.create_connection(("127.0.0.1", port), timeout)
+        self.socket = socket.create_connection(("127.0.0.1", port), timeout, (source, 0) if source else None)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls:
             self.socket = tls.wrap_socket(self.socket, server_hostname="127.0.0.1")

@@ -32,7 +32,7 @@ struct Member::NodeProcess {
       : owner(member),
         endpoint(wire::make_endpoint(env.loop, env.network)),
         node(env, *endpoint, options, [&member](const Status& cause) { member.give_up(cause); }),
-        server(env, node, {.listen = options.self.client_address}) {}
+        server(env, node, {.listen = {.plain = options.self.client_address}}) {}
   ~NodeProcess() {
     owner.last_checkpoint_ = checkpoint();
     node.detach();

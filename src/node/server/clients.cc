@@ -67,8 +67,8 @@ Clients::~Clients() = default;
 Status Clients::start() {
   RETURN_IF_ERROR(users.start());
   backend.attach(*this, *this);
-  for (const Port port : {Port::kPlain, Port::kStrict}) {
-    const Bytes& address = port == Port::kStrict ? options.strict_listen : options.listen;
+  for (const Port port : kPorts) {
+    const Bytes& address = options.listen[port];
     if (address.empty()) continue;
     auto listener =
         network_.listen(address, io::Traffic::kClients, [this, port](auto socket) { accept(std::move(socket), port); });

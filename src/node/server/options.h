@@ -4,13 +4,13 @@
 
 #include "common/io/cpu.h"
 #include "node/server/limits.h"
+#include "node/server/port.h"
 
 namespace lockstep::server {
 
 struct Options {
-  Bytes listen;
-  Bytes strict_listen;   // may be empty
-  Bytes strict_address;  // by which clients reach that
+  PortAddresses listen;
+  PortAddresses advertised;  // by which clients reach those ports
   // One user a line (see users.h), read again while the node runs. If empty, everyone is an administrator.
   Bytes password_file;
   size_t memory_bytes = 256 * kMiB;  // the whole process's, as INFO and CONFIG GET report it

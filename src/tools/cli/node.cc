@@ -26,12 +26,16 @@ class Node final : public Verb {
   void declare(Flags& flags) override {
     options_.self.disk_bytes = 10 * kGiB;
     flags.path("--dir", options_.directory, "Where this node keeps its copy of the data.").required();
-    flags.address("--listen", serving_.listen, "For clients.").required();
+    flags.address("--listen", serving_.listen.plain, "For clients.").required();
     flags.address("--peer-listen", peer_listen_, "For other members. It is also this node's identity.").required();
     // Gains strict reads by a change of address alone. Off, as it takes a port, and each read a barrier: pooled clients
     // get 82 to 94% of the plain rate (journal/cost-of-the-fixes.md). Turn it on for clients that must see every other
     // node's writes, or on machines that may be frozen (journal/frozen-node-gives-stale-reads.md).
-    flags.address("--strict-listen", serving_.strict_listen, "For clients whose every read is strict.");
+    flags.address("--strict-listen", serving_.listen.strict, "For clients whose every read is strict.");
+    // These two let a client find a node, and another after a fault. Off, as each takes a port, and their clients read
+    // strictly. Turn one on for libraries in that mode (journal/one-node-to-a-client.md).
+    flags.address("--sentinel-listen", serving_.listen.sentinel, "For clients that ask a Sentinel for a strict port.");
+    flags.address("--cluster-listen", serving_.listen.cluster, "For clients in cluster mode.");
     flags.size("--memory", options_.memory_bytes, "Bounds the whole process.", keyspace::kMemoryBytesMin);
     // Gains cold reads on little data. Off, as it leaves memory unused; the loss was not measured. Turn it on only for
     // trials (journal/backlog-is-read-one-record-at-a-time.md).
@@ -90,15 +94,15 @@ class Node final : public Verb {
  private:
   Status complete_options() {
     const Result<Bytes> peer = process_.member_address(peer_listen_);
-    const Result<Bytes> client = process_.client_address(serving_.listen);
     RETURN_IF_ERROR(peer.status());
-    RETURN_IF_ERROR(client.status());
-    const Result<Bytes> strict =
-        serving_.strict_listen.empty() ? Bytes() : process_.client_address(serving_.strict_listen);
-    RETURN_IF_ERROR(strict.status());
-    serving_.strict_address = *strict;
+    for (const server::Port port : server::kPorts) {
+      if (serving_.listen[port].empty()) continue;
+      const Result<Bytes> advertised = process_.client_address(serving_.listen[port]);
+      RETURN_IF_ERROR(advertised.status());
+      serving_.advertised[port] = *advertised;
+    }
     options_.self.peer_address = *peer;
-    options_.self.client_address = *client;
+    options_.self.client_address = serving_.advertised.plain;
     options_.replicas = process_.replicas();
     options_.read_delay = std::chrono::milliseconds(read_delay_ms_);
     options_.memory_in_use = io::resident_bytes;

@@ -30,10 +30,12 @@ struct Plan {
   uint64_t retain_bytes = 2 * kGiB;
 
   // The ports after the nodes' own, in runs. Replicas keep theirs for good, so those depend on nothing but `layout`.
-  enum class Port : uint8_t { kClient, kStrict, kPeer };
-  Bytes node_address(Port kind, int node) const { return at((static_cast<int>(kind) * nodes) + node); }
+  enum class Port : uint8_t { kClient, kStrict, kPeer, kSentinel, kCluster };
+  Bytes node_address(Port kind, int node) const {
+    return at((static_cast<int>(kind) * nodes) + (kind > Port::kPeer ? logs : 0) + node);
+  }
   Bytes replica_address(int replica) const { return at((3 * nodes) + replica); }
-  int port_count() const { return (3 * nodes) + logs; }
+  int port_count() const { return (5 * nodes) + logs; }
   Bytes layout() const { return fmt::format("--logs {} --nodes {} --port {}", logs, nodes, port); }
 
   Bytes replica_list() const {
@@ -115,8 +117,9 @@ class LocalCluster {
       using enum Plan::Port;
       start_member(nodes_, "node", node,
                    {"--listen", plan_.node_address(kClient, node), "--strict-listen", plan_.node_address(kStrict, node),
-                    "--peer-listen", plan_.node_address(kPeer, node), "--memory", format_size(plan_.memory_bytes),
-                    "--disk", format_size(plan_.disk_bytes)});
+                    "--sentinel-listen", plan_.node_address(kSentinel, node), "--cluster-listen",
+                    plan_.node_address(kCluster, node), "--peer-listen", plan_.node_address(kPeer, node), "--memory",
+                    format_size(plan_.memory_bytes), "--disk", format_size(plan_.disk_bytes)});
       probes_.push_back(std::make_unique<Probe>(env_, plan_.node_address(kClient, node), [this] { note_serving(); }));
     }
   }
@@ -164,8 +167,18 @@ class LocalCluster {
     ready_ = true;
     fmt::print("ready: {} log replicas and {} data nodes in {}\n", plan_.logs, plan_.nodes, plan_.directory);
     for (int node = 0; node < plan_.nodes; ++node) fmt::print("  redis-cli -p {}\n", plan_.port + node);
-    fmt::print("  {} status --log {}\nCtrl-C stops them all.\n", program_invocation_name, plan_.replica_list());
+    fmt::print("  {} status --log {}\n", program_invocation_name, plan_.replica_list());
+    print_ports("Strict reads", Plan::Port::kStrict);
+    print_ports("Sentinels of the master name lockstep", Plan::Port::kSentinel);
+    print_ports("Cluster mode", Plan::Port::kCluster);
+    fmt::print("Ctrl-C stops them all.\n");
     std::ignore = std::fflush(stdout);
+  }
+
+  void print_ports(View use, Plan::Port kind) const {
+    fmt::print("{}: {}", use, plan_.node_address(kind, 0));
+    if (plan_.nodes > 1) fmt::print(" to {}", plan_.node_address(kind, plan_.nodes - 1));
+    fmt::print("\n");
   }
 
   void stop(const Status& cause) {

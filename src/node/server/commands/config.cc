@@ -50,7 +50,7 @@ constexpr std::pair<View, View> kInertSettings[] = {
     {"lua-time-limit", "5000"},           {"busy-reply-threshold", "5000"}};
 
 Values facts(const Options& options) {
-  const io::Address address = io::Address::parse(options.listen).value_or(io::Address{});
+  const io::Address address = io::Address::parse(options.listen.plain).value_or(io::Address{});
   return {{"bind", address.host},
           {"port", fmt::to_string(address.port)},
           {"databases", fmt::to_string(keyspace::kDatabases)},

@@ -59,7 +59,7 @@ class Report {
       line("redis_mode", "standalone");
       line("arch_bits", 8 * sizeof(void*));
       line("run_id", hex_id(clients_.run_id));
-      line("tcp_port", io::Address::parse(clients_.options.listen).value_or(io::Address{}).port);
+      line("tcp_port", io::Address::parse(clients_.options.listen.plain).value_or(io::Address{}).port);
       line("server_time_usec", clients_.loop.wall_ms() * 1000);
     } else if (section == "memory") {
       line("maxmemory_policy", "noeviction");
