@@ -3,6 +3,11 @@
 #include "node/data/keyspace/error.h"
 
 namespace lockstep::keyspace {
+namespace {
+
+constexpr char kNewestFormat = 3;  // the last behaviour version that added to the catalog
+
+}  // namespace
 
 Catalog::Catalog() : databases(kDatabases), upheavals(kDatabases), scripts(++last_space), functions(++last_space) {
   for (Contents& contents : databases) contents = {.keys = ++last_space, .pages = ++last_space};
@@ -15,7 +20,7 @@ Space Catalog::new_space(cache::Txn& txn) {
 }
 
 Bytes Catalog::encode() const {
-  Bytes bytes = static_cast<char>(behaviour) + serialize(*this);
+  Bytes bytes = static_cast<char>(std::min<uint32_t>(behaviour, kNewestFormat)) + serialize(*this);
   if (behaviour >= 2) bytes += serialize(since2);
   if (behaviour >= 3) bytes += serialize(settings.default_consistency) + serialize(since3);
   if (behaviour < 3 && !since3.skips.made.empty()) bytes += serialize(since3.skips);
@@ -24,7 +29,7 @@ Bytes Catalog::encode() const {
 
 Result<Catalog> Catalog::decode(View bytes) {
   const char format = bytes.empty() ? '\0' : bytes[0];
-  if (format < 1 || format > 3) return failure("the keyspace has a format that this release does not know");
+  if (format < 1 || format > kNewestFormat) return failure("the keyspace has a format that this release does not know");
   Catalog catalog;
   catalog.databases.clear();
   catalog.upheavals.clear();
