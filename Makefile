@@ -91,8 +91,9 @@ else
 	REDIS_SERVER=$(VALKEY) $(pytest) tests/test_differential.py tests/test_migration.py tests/test_following.py -k deadlines_on_fields
 endif
 
-# The programs from which a cluster can be upgraded, as far as this checkout has their history.
-RELEASES := 0.2.0=bd7a81f 0.3.0=a25b17b
+# Earlier programs, as far as this checkout has their history. The last runs beside this one in a rolling upgrade, and
+# the other leaves stopped directories.
+RELEASES := 0.3.0=a25b17b 0.4.0=5ffb1b1
 releases: packages
 	$(call each,$(RELEASES)) -n 1 scripts/build-release $(JOBS)
 

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 from contextlib import ExitStack, contextmanager
 from datetime import datetime, timezone
@@ -15,7 +16,7 @@ from datasets import contents, fill
 from harness import PROGRAM, Process, RedisServer, lockstep, wait_until
 from harness.counting import Counting
 from harness.faults import kill_leader_and_each_node
-from harness.releases import release
+from harness.releases import OUTDATED, form_with_outdated_nodes, release
 
 
 @pytest.fixture
@@ -356,18 +357,20 @@ def fill_board(client):
 def backed_up_board(request, make_cluster, tmp_path):
     """A cluster with a sorted set that is too large to read within a small allowance, and its backup."""
     cluster = make_cluster(form=False, logs=1, nodes=2)
-    is_old = getattr(request, "param", "new") != "new"
-    for node in cluster.nodes if is_old else []:
-        node.command[0] = release(request.param)
-    cluster.form()
+    if getattr(request, "param", "new") == OUTDATED:
+        form_with_outdated_nodes(cluster)
+        # Only an older program can copy such a node. The test's later backups copy only the log.
+        first = [release(OUTDATED), "backup", *cluster.admin_flags, "--dir", tmp_path / "backup"]
+    else:
+        cluster.form()
+        first = [PROGRAM, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup"]
     client = cluster.client()
-    wait_until(lambda: int(client.info("lockstep")["behaviour_version"]) >= (2 if is_old else 3))
     fill_board(client)
-    assert back_up(cluster, tmp_path / "backup").returncode == 0
+    subprocess.run(first, check=True, timeout=120)
     return cluster, tmp_path / "backup"
 
 
-in_old_logs_too = pytest.mark.parametrize("backed_up_board", ["new", "0.3.0"], indirect=True)
+in_old_logs_too = pytest.mark.parametrize("backed_up_board", ["new", OUTDATED], indirect=True)
 
 
 @in_old_logs_too
@@ -432,7 +435,7 @@ def test_skipping_keeps_the_write_before_those_that_were_refused_as_late(backed_
     assert restore(backup, *skips_of(backup, "append")).client()("MGET", "gold", "oops") == [gold, None]
 
 
-@pytest.mark.parametrize("backed_up_board", ["0.3.0"], indirect=True)
+@pytest.mark.parametrize("backed_up_board", [OUTDATED], indirect=True)
 def test_skipping_tells_of_a_write_in_doubt_if_no_old_node_is_known_to_have_run_it(backed_up_board, restore, tmp_path):
     cluster, backup = backed_up_board
     cluster.client(0)("RENAME", "board", "archive")

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from harness import PROGRAM, Error, wait_until
-from harness.releases import release
+from harness.releases import OUTDATED, form_with_outdated_nodes, release, set_program
 
 MEMBERS = 600_000  # enough to be buffered in 64 MB
 SCATTER = 0x9E3779B97F4A7C15F39CC0605CEDC835
@@ -14,10 +14,7 @@ SCATTER = 0x9E3779B97F4A7C15F39CC0605CEDC835
 
 def old_cluster(make_cluster, nodes=1):
     cluster = make_cluster(form=False, logs=1, nodes=nodes, node_flags=["--memory", "64mb"])
-    for node in cluster.nodes:
-        node.command[0] = release("0.3.0")
-    cluster.form()
-    wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] == "2")
+    form_with_outdated_nodes(cluster)
     return cluster
 
 
@@ -35,24 +32,24 @@ def zadd(scores):
     return ("ZADD", "board", *(word for name, score in scores.items() for word in (score, name)))
 
 
-def restart(cluster, program, *flags, index=0):
-    node = cluster.nodes[index]
-    node.kill()
-    node.command[0] = program
-    node.command += flags
-    node.start()
+def restart(cluster, program, *flags):
+    for node in cluster.nodes:
+        node.kill()
+    set_program(program, *cluster.nodes)
+    for node in cluster.nodes:
+        node.command += flags
+        node.start()
     cluster.wait_until_serving(180)
     return cluster.client(strict=True)
 
 
 def go_cold(cluster, *flags):
     cluster.client(timeout=300)("LOCKSTEP", "DIGEST")  # makes a checkpoint
-    return restart(cluster, release("0.3.0"), *flags)
+    return restart(cluster, release(OUTDATED), *flags)
 
 
 def test_a_damaged_set_is_repaired_on_all_nodes(make_cluster):
     cluster = old_cluster(make_cluster, nodes=2)
-    restart(cluster, PROGRAM, index=1)
     client, draw = cluster.client(), random.Random(2)
     for _ in range(2):
         write(cluster, "DEL", "board")
@@ -66,9 +63,10 @@ def test_a_damaged_set_is_repaired_on_all_nodes(make_cluster):
     scores[hidden[0]] = -1
     write(cluster, "ZADD", "board", -1, hidden[0])
     assert client("ZCARD", "board") > len(scores)
-    agreed = int(client.info("lockstep")["audits_agreed"])
-    wait_until(lambda: int(client.info("lockstep")["audits_agreed"]) > agreed + 1, "both programs to have done alike")
+    client("LOCKSTEP", "DIGEST")  # makes a checkpoint
 
+    cluster.nodes[1].kill()
+    cluster.nodes[1].wipe()  # so it has to repeat the damage from the log
     restart(cluster, PROGRAM)
     for node in cluster.nodes:
         wait_until(lambda: "all sorted sets are checked" in node.output(), "the repair")
@@ -76,6 +74,7 @@ def test_a_damaged_set_is_repaired_on_all_nodes(make_cluster):
         with node.client() as client:
             assert sorted(client("ZRANGE", "board", 0, -1)) == sorted(scores)
             assert list(map(float, client("ZMSCORE", "board", *scores))) == list(scores.values())
+            wait_until(lambda: client.info("lockstep")["audits_agreed"] != "0", "both programs to have done alike")
             assert client.info("lockstep")["repairs"] == "0"
     cluster.agreed_digest()
 

@@ -4,24 +4,21 @@ import os
 from contextlib import suppress
 
 from harness import PROGRAM, wait_until
-from harness.releases import release
+from harness.releases import form_with_outdated_nodes, set_program
 
 SMALL = {"node_flags": ["--memory", "64mb"], "cgroup_bytes": 64 << 20}
 
 
 def old_cluster(make_cluster, **options):
     cluster = make_cluster(form=False, logs=1, nodes=1, **options)
-    node = cluster.nodes[0]
-    node.command[node.command.index(PROGRAM)] = release("0.3.0")
-    cluster.form()
-    wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] == "2")
+    form_with_outdated_nodes(cluster)
     return cluster
 
 
 def upgrade(cluster):
     node = cluster.nodes[0]
     node.kill()
-    node.command[node.command.index(release("0.3.0"))] = PROGRAM
+    set_program(PROGRAM, node)
     node.start()
     cluster.wait_until_serving()
     return cluster.client()

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from harness import PROGRAM, wait_until
-from harness.releases import release
+from harness.releases import form_with_outdated_nodes, set_program
 
 PAIRS = [word for number in range(1000) for word in (b"k%d" % number, b"%d" % number)]
 
@@ -14,16 +14,14 @@ PAIRS = [word for number in range(1000) for word in (b"k%d" % number, b"%d" % nu
 @pytest.fixture
 def cluster(make_cluster):
     made = make_cluster(form=False, logs=1, nodes=1)
-    made.nodes[0].command[0] = release("0.3.0")
-    made.form()
-    wait_until(lambda: made.client().info("lockstep")["behaviour_version"] == "2")
+    form_with_outdated_nodes(made)
     made.client()("MSET", *PAIRS)
     return made
 
 
 def rescue(cluster):
     (node,) = cluster.nodes
-    node.command[0] = PROGRAM
+    set_program(PROGRAM, node)
     node.start()
     cluster.wait_until_serving()
     client = cluster.client(strict=True)

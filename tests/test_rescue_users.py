@@ -2,20 +2,16 @@
 
 import pytest
 
-from harness import wait_until
 from harness.process import PROGRAM
-from harness.releases import release
+from harness.releases import form_with_outdated_nodes, set_program
 
 
 def test_info_in_a_script_under_rules(make_cluster, tmp_path):
     (tmp_path / "users").write_text("default admin root\nuser game on >pw ~* +@all\n")
     flags = ["--password-file", tmp_path / "users"]
     cluster = make_cluster(form=False, logs=1, nodes=2, node_flags=flags, client_options={"password": "root"})
-    for member in cluster.members:
-        member.command[0] = release("0.3.0")
-    cluster.form()
+    form_with_outdated_nodes(cluster)
     game = cluster.client()
-    wait_until(lambda: game.info("lockstep")["behaviour_version"] == "2")
     game("AUTH", "game", "pw")
     game("SET", "gold", 7)
     with pytest.raises(ConnectionError):
@@ -23,7 +19,7 @@ def test_info_in_a_script_under_rules(make_cluster, tmp_path):
     assert all(node.wait() != 0 for node in cluster.nodes)
 
     for node in cluster.nodes:
-        node.command[0] = PROGRAM
+        set_program(PROGRAM, node)
         node.start()
     cluster.wait_until_serving()
     assert [node.client()("STRICT", "GET", "gold") for node in cluster.nodes] == [b"8"] * 2

@@ -1,24 +1,30 @@
-"""A cluster of an earlier release becomes one of this build, member by member and under load."""
+"""A cluster of the previous release is upgraded member by member and under load. An older one must stop first."""
 
 import itertools
 import os
 import secrets
 import subprocess
-import time
 
 import pytest
 
 from datasets import contents, fill
 from differential import TEMPLATES, Generator, has_one_reply
-from harness import PROGRAM, Cluster, Process, lockstep, wait_until
+from harness import PROGRAM, Process, lockstep, wait_until
 from harness.counting import FORMS, Counting
-from harness.releases import VERSIONS, form_with_old_node_first, release
+from harness.releases import (
+    OUTDATED,
+    PREVIOUS,
+    form_with_old_node_first,
+    form_with_outdated_nodes,
+    release,
+    set_program,
+)
 from samples.make import await_newest_behaviour
 
 
-@pytest.fixture(params=VERSIONS)
-def old(request):
-    return release(request.param)
+@pytest.fixture
+def old():
+    return release(PREVIOUS)
 
 
 def figures(node):
@@ -28,7 +34,7 @@ def figures(node):
 
 def restart_as(program, member, cluster):
     assert member.stop() == 0
-    member.command[0] = program
+    set_program(program, member)
     member.start()
     wait_until(lambda: {log["state"] for log in cluster.status()["logs"]} == {"leader", "follower"})
     cluster.wait_until_serving()
@@ -57,8 +63,7 @@ def write_until_all_agree(cluster, generator):
 def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, old, first):
     (tmp_path / "secret").write_text(secrets.token_hex(32))
     cluster = make_cluster(form=False, nodes=4, flags=["--secret-file", tmp_path / "secret"])
-    for member in cluster.members:
-        member.command[0] = old
+    set_program(old, *cluster.members)
     cluster.form()
     with cluster.client() as client:
         fill(client)
@@ -71,9 +76,12 @@ def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, old, first):
         with Counting(lambda thread: cluster.client(thread % 4), threads=16, forms=FORMS) as counting:
             for member in cluster.members if first == "logs" else reversed(cluster.members):
                 restart_as(PROGRAM, member, cluster)
-                if member is cluster.nodes[1]:  # going back, which is open until the last node is upgraded
+                # Going back is open until the last node is upgraded, and afterwards to a replica.
+                if member in (cluster.nodes[1], cluster.logs[1]):
                     restart_as(old, member, cluster)
                     write_until_all_agree(cluster, generator)
+                    if member is cluster.nodes[1]:
+                        assert {figures(node)["behaviour_version"] for node in cluster.nodes} == {"3"}
                     restart_as(PROGRAM, member, cluster)
                 write_until_all_agree(cluster, generator)
                 counting.wait_for_progress()
@@ -98,10 +106,9 @@ def test_a_rolling_upgrade_loses_nothing(make_cluster, tmp_path, old, first):
 def test_either_release_copies_the_others_data(make_cluster, tmp_path, old, from_old):
     donor, receiver = (old, PROGRAM) if from_old else (PROGRAM, old)
     cluster = make_cluster(form=False, log_flags=["--retain", "4mb"])
-    for member in cluster.members:
-        member.command[0] = donor
+    set_program(donor, *cluster.members)
     late = cluster.nodes[-1]
-    late.command[0] = receiver
+    set_program(receiver, late)
     form_with_old_node_first(cluster, cluster.nodes[0] if from_old else late)
     late.kill()
     late.wipe()
@@ -117,26 +124,79 @@ def test_either_release_copies_the_others_data(make_cluster, tmp_path, old, from
     subprocess.run([receiver, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup"], check=True, timeout=120)
 
 
-def test_scans_past_a_low_work_limit_leave_copies_equal_during_an_upgrade(tmp_path):
-    cluster = Cluster(tmp_path)
-    cluster.nodes[1].command[0] = release("0.3.0")
-    try:
-        form_with_old_node_first(cluster, cluster.nodes[1])
-        client = cluster.client()
-        client("MSET", *(word for number in range(2600) for word in (f"key{number}", "v")))
-        wait_until(lambda: client.info("lockstep")["behaviour_version"] == "2")
-        assert "no node of 0.3.0" in str(client.ask("CONFIG", "SET", "work-limit-units", 5000))
-        cluster.client(1)("CONFIG", "SET", "work-limit-units", 5000)
-        cluster.nodes[2].stop()
-        cluster.nodes[2].start()
-        cluster.wait_until_serving()
-        audits = client.info("lockstep")["audits_agreed"]
-        wait_until(lambda: client.info("lockstep")["audits_agreed"] != audits, "an audit, so that none comes soon")
-        end = time.monotonic() + 6
-        while time.monotonic() < end:
-            client.ask("EVAL", "return redis.call('KEYS', 'nothing')", 0)
-        for writer in range(3):
-            cluster.client(writer).ask("EVAL", "for i = 1, 200 do redis.call('INCR', KEYS[1]) end", 1, writer)
-            assert len({repr(node.client(strict=True).ask("GET", writer)) for node in cluster.nodes}) == 1
-    finally:
-        cluster.close()
+def test_a_node_of_the_previous_release_stops_once_the_behaviour_has_switched(make_cluster, old):
+    cluster = make_cluster(logs=1, nodes=2)
+    cluster.client()("SET", "gold", 7)
+    node = cluster.nodes[1]
+    assert node.stop() == 0
+    set_program(old, node)
+    node.start()
+    assert node.wait() != 0
+    set_program(PROGRAM, node)
+    node.start()
+    cluster.wait_until_serving()
+    assert node.client()("GET", "gold") == b"7"
+
+
+ADVICE = "upgrade every member to 0.4.0 first"
+
+
+def switch(program, *members):
+    for member in members:
+        member.kill()
+    set_program(program, *members)
+    for member in members:
+        member.start()
+
+
+def test_an_outdated_cluster_is_not_joined_and_not_harmed_but_can_be_upgraded_when_stopped(make_cluster):
+    outdated = release(OUTDATED)
+    cluster = make_cluster(form=False)
+    switch(outdated, *cluster.members)
+    subprocess.run([outdated, "init", *cluster.admin_flags], check=True, timeout=60)
+    for node in cluster.nodes:
+        node.wait_for("serving")
+    status = lockstep("status", *cluster.admin_flags)
+    assert status.returncode != 0 and ADVICE in status.stdout + status.stderr
+
+    replica, node = cluster.logs[0], cluster.nodes[2]
+    with Counting(lambda thread: cluster.client(thread % 2)) as counting:
+        switch(PROGRAM, node)
+        assert node.wait() != 0 and ADVICE in node.output()
+        switch(PROGRAM, replica)
+        wait_until(lambda: ADVICE in replica.output())
+        counting.wait_for_progress()
+        switch(outdated, node, replica)
+        node.wait_for("serving")
+        counting.wait_for_progress()
+    counting.check(node.client())
+    digest = cluster.agreed_digest()
+
+    switch(PROGRAM, *cluster.members)
+    cluster.wait_until_serving()
+    await_newest_behaviour(cluster.client())
+    assert cluster.agreed_digest() == digest
+
+
+def test_an_outdated_node_is_refused_with_advice(make_cluster):
+    cluster = make_cluster(nodes=1)
+    node = cluster.add_node()
+    switch(release(OUTDATED), node)
+    assert node.wait() != 0 and ADVICE in node.output()
+    assert len(cluster.status()["nodes"]) == 1
+
+
+def test_a_node_serves_only_once_no_outdated_one_is_a_member(make_cluster):
+    cluster = make_cluster(form=False)
+    form_with_outdated_nodes(cluster)
+    first, *others = cluster.nodes
+    with Counting(lambda thread: others[thread % 2].client()) as counting:
+        switch(PROGRAM, first)
+        wait_until(lambda: ADVICE in first.output())
+        counting.wait_for_progress()
+        assert first.client().ask("GET", "count:0").prefix == "LOADING"
+    assert not counting.errors
+    switch(PROGRAM, *others)
+    cluster.wait_until_serving()
+    counting.check(first.client(), exactly=True)
+    cluster.agreed_digest()

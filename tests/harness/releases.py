@@ -4,10 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from .cluster import Cluster, Node
-from .process import ROOT
+from .cluster import Cluster, Member, Node
+from .process import ROOT, wait_until
 
 VERSIONS = ["0.2.0", "0.3.0"]
+PREVIOUS = "0.4.0"  # the only one that may run beside this build
+OUTDATED = "0.3.0"
 
 
 def release(version: str) -> Path:
@@ -15,6 +17,20 @@ def release(version: str) -> Path:
     if not program.exists():
         pytest.skip(f"needs {version}: run `make releases` in a clone with its history")
     return program
+
+
+def set_program(program: Path, *members: Member) -> None:
+    """For their next start."""
+    for member in members:
+        member.command[member.command.index("--dir") - 2] = program
+
+
+def form_with_outdated_nodes(cluster: Cluster) -> None:
+    """The replicas run the previous release, so they can stay up when all nodes are stopped and upgraded."""
+    set_program(release(PREVIOUS), *cluster.logs)
+    set_program(release(OUTDATED), *cluster.nodes)
+    cluster.form()
+    wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] == "2")
 
 
 def form_with_old_node_first(cluster: Cluster, old: Node) -> None:

@@ -1,5 +1,5 @@
-// The end of a message that older releases do not know. It takes no bytes while it is empty, so it must be the last
-// field of the whole message, and must be left empty for a peer whose dialect lacks it (common/wire/link.h).
+// The end of a message, which the sender may leave out. It takes no bytes while it is empty, so it must be the last
+// field of the whole message.
 #pragma once
 
 #include "common/base/serial.h"

@@ -9,6 +9,7 @@ namespace lockstep::wire {
 namespace {
 
 constexpr View kMagic = "LOCKSTEP";
+constexpr View kUpgradeAdvice = "upgrade every member to 0.4.0 first, or stop them all to upgrade";
 constexpr size_t kControlBytesMax = 512;
 constexpr size_t kNameBytesMax = 300;  // more than any host's name and a port
 constexpr int kKindShift = 28;
@@ -173,8 +174,12 @@ void FramedLink::handle_greeting(View payload) {
   }
   const auto service = fields.fixed<Service>();
   peer_cluster_ = fields.fixed<ClusterId>();
-  if (!heard_greeting_ && !fields.empty()) {
-    peer_dialect_ = fields.fixed<uint8_t>();
+  if (fields.ok() && fields.empty()) {
+    refuse(denial("it is too new to work beside a release before 0.4.0: {}", kUpgradeAdvice));
+    return close(denial("{} runs a release before 0.4.0: {}", peer_address(), kUpgradeAdvice));
+  }
+  if (!heard_greeting_) {
+    fields.raw(sizeof kDialect);  // every peer that names one understands all that this program sends
     callee_name_heard_ = fields.string();
   }
   if (!fields.ok()) return reject_header({});

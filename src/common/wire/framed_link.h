@@ -8,6 +8,8 @@
 namespace lockstep::wire {
 
 constexpr uint16_t kWireVersion = 1;
+// Which additions to messages a program understands. Releases up to 0.3.0 name none, and are refused.
+constexpr uint8_t kDialect = 1;
 
 class FramedLink final : public Link, io::Socket::Handler {
  public:
@@ -28,7 +30,6 @@ class FramedLink final : public Link, io::Socket::Handler {
   void pause_reading(bool paused) override;
   Bytes peer_address() const override { return socket_->peer_address(); }
   ClusterId peer_cluster() const override { return peer_cluster_; }
-  uint8_t peer_dialect() const override { return peer_dialect_; }
   View callee_name() const override { return callee_name_heard_; }
 
  private:
@@ -58,7 +59,6 @@ class FramedLink final : public Link, io::Socket::Handler {
   Service service_{};
   ClusterId announced_ = 0;
   ClusterId peer_cluster_ = 0;
-  uint8_t peer_dialect_ = 0;
   Bytes callee_name_heard_;
   Bytes held_;  // a frame's beginning, or whole frames that arrived during a pause
   std::optional<Status> socket_closed_;

@@ -9,8 +9,6 @@
 namespace lockstep::wire {
 
 constexpr size_t kMessageBytesMax = 24 * kMiB;
-// Which additions to messages a program understands. Releases up to 0.3.0 have dialect 0.
-constexpr uint8_t kDialect = 1;
 
 // What a connection is for. One listening port serves several.
 enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom };
@@ -40,7 +38,6 @@ class Link {
 
   // These are known from the peer's first message on.
   virtual ClusterId peer_cluster() const = 0;  // 0 if the peer has none yet
-  virtual uint8_t peer_dialect() const { return 0; }
   // What the peer calls the end that was dialled: its own name, or the address that it dialled. Empty if it has not
   // said.
   virtual View callee_name() const { return {}; }

@@ -82,17 +82,14 @@ TEST(Link, AnotherClusterIsRefusedByName) {
   EXPECT_THAT(Bytes(message_of(link.closings[0])), HasSubstr("cluster 000000000000bbbb"));
 }
 
-TEST(Link, EachSideTellsItsDialectAndWhatItCallsTheCallee) {
+TEST(Link, EachSideTellsWhatItCallsTheCallee) {
   Pair pair;
   pair.server->set_name("other:1");
   LinkRecorder link(pair.client->connect("b:1", Service::kRaft));
-  EXPECT_EQ(link.link->peer_dialect(), 0);
   pair.client->set_cluster(7);
   link.link->send({"greets again"});
   pair.world.run_for(1s);
-  EXPECT_EQ(link.link->peer_dialect(), kDialect);
   EXPECT_EQ(link.link->callee_name(), "other:1");
-  EXPECT_EQ(pair.accepted->link->peer_dialect(), kDialect);
   EXPECT_EQ(pair.accepted->link->callee_name(), "b:1");
 }
 

@@ -1,7 +1,6 @@
 #include "log/feed/branches.h"
 
 #include <algorithm>
-#include "log/feed/up_times.h"
 
 namespace lockstep::feed {
 namespace {
@@ -25,9 +24,7 @@ void Branches::Child::on_message(View head, Slice bulk) {
   auto message = deserialize<ToParent>(head);
   if (!message || std::holds_alternative<Attach>(*message) == place.has_value()) return parent.drop(*this);
   if (auto* attach = std::get_if<Attach>(&*message)) return parent.place(*this, std::move(*attach));
-  Up& up = std::get<Up>(*message);
-  unpack_times(up);
-  parent.on_up(*this, up, std::move(bulk));
+  parent.on_up(*this, std::get<Up>(*message), std::move(bulk));
 }
 
 void Branches::Child::on_piece() {
@@ -146,7 +143,7 @@ void Branches::on_up(Child& child, const Up& up, Slice runs) {
     child.asks.push_back({up.ask, ticket, child.heard});
   }
   if (runs.bytes.empty()) return;
-  for_proposals_->submit(std::move(runs), up.sent);
+  for_proposals_->submit(std::move(runs));
   if (long_sender_ != nullptr || for_proposals_->congested()) update_pauses();
 }
 

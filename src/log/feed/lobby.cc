@@ -50,7 +50,8 @@ void Lobby::greet() {
       line.call = std::make_unique<ServiceCall>(self_.loop, self_.endpoint, replica,
                                                 static_cast<ServiceCall::Listener&>(*this));
     }
-    const bool understood = !self_.joined() || line.call->dialect() > 0;
+    // A replica that has not answered may yet be refused as too old, and would take a member's origin for the time.
+    const bool understood = !self_.joined() || line.call->has_answered();
     line.call->send(Hello{self_.caller, self_.vitals, understood ? self_.origin : 0});
   }
   greet_->after(interval_ + Duration(self_.rng.below(interval_.count() / 4)));
@@ -155,11 +156,10 @@ void Lobby::on_forked(const Address& replica) {
                 replica);
 }
 
-// An older replica would take the word of a node that is joining for that of its predecessor.
 void Lobby::testify(ServiceCall& call, const Summon& summon) {
   const bool again = summon.epoch == self_.caller.epoch && summon.epoch == testified_.epoch &&
                      summon.candidate == testified_.candidate;
-  const bool may_testify = self_.joined() || (call.dialect() > 0 && call.cluster() == cluster_);
+  const bool may_testify = self_.joined() || call.cluster() == cluster_;
   if (!may_testify || (summon.epoch <= self_.caller.epoch && !again)) return;
   testified_ = summon;
   self_.caller.epoch = summon.epoch;

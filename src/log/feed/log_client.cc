@@ -88,7 +88,6 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
   }
   bool clocks_disagree() const override { return clocks_disagree_; }
   uint64_t propose(Bytes payload) override { return outbox_.propose(std::move(payload)); }
-  void allow_packing() override { outbox_.allow_packing(); }
   void settle(uint64_t sequence) override {
     outbox_.settle(sequence);
     inbox_.on_settled(sequence);
@@ -200,9 +199,7 @@ class Client final : public LogClient, private Lobby::Listener, private Uplink::
 
   Address shortcut_target() const {
     if (uplink_->to_follower()) return outlook_.shortcut;
-    // An ancestor of an older release leaves the leader's address there, and the leader has no time for all.
-    const bool to_top = uplink_->depth() > 2 && std::ranges::count(self_.replicas, outlook_.shortcut) == 0;
-    return to_top ? outlook_.shortcut : Address();
+    return uplink_->depth() > 2 ? outlook_.shortcut : Address();
   }
 
   Uplink* quickest() { return shortcut_.get() != nullptr ? shortcut_.get() : uplink_.get(); }

@@ -70,7 +70,6 @@ class LogClient {
   // Never refuses. Numbers the payload and sends it, again after each failover, until `settle` covers it.
   virtual uint64_t propose(Bytes payload) = 0;
   virtual void settle(uint64_t sequence) = 0;  // the roster has accepted this node's proposals up to here
-  virtual void allow_packing() {}              // every node can read packed runs (runs.h)
 
   // The number of a barrier that is sent after this call. Many calls share one.
   virtual uint64_t request_barrier() = 0;

@@ -47,7 +47,7 @@ void Outbox::add_run(uint64_t first_sequence, size_t count, View length, Bytes p
   put_run_header(out, origin_, first_sequence, count);
   out.raw(length);
   const size_t plain_bytes = payloads.size();
-  if (auto packed = packer_ ? packer_->pack(header, payloads, count) : std::nullopt) {
+  if (auto packed = packer_.pack(header, payloads, count)) {
     header.clear();
     payloads = *std::move(packed);
   }

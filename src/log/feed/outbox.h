@@ -17,9 +17,6 @@ class Outbox {
 
   void set_members(uint32_t members) { members_ = members; }
   void on_entries();  // have arrived
-  void allow_packing() {
-    if (!packer_) packer_.emplace(loop_);
-  }
 
   uint64_t propose(Bytes payload);
   void settle(uint64_t sequence);
@@ -50,7 +47,7 @@ class Outbox {
   uint64_t settled_ = 0;
   Bytes open_;  // payloads that are in no run yet
   size_t open_count_ = 0;
-  std::optional<Packer> packer_;
+  Packer packer_{loop_};
   uint32_t members_ = 1;
   std::deque<Run> runs_;
   size_t bytes_ = 0;

@@ -44,7 +44,6 @@ struct Up {
   uint32_t weight = 1;
   std::vector<Vitals> vitals;
   std::vector<Register> registrations;
-  UnixMs sent = 0;  // the senders' latest wall clock, for a leader of 0.3.0; it travels as up_times.h says
   FIELDS(ask, urgent, sluggish, suspect, weight, vitals, registrations)
 };
 using ToParent = std::variant<Attach, Up>;
@@ -124,7 +123,7 @@ struct Caller {
 struct Hello {
   Caller caller;
   Vitals vitals;
-  raft::AddressTag origin = 0;  // releases up to 0.3.0 have a time here, which they heed from a node that has joined
+  raft::AddressTag origin = 0;  // the address at which its directory last served, or 0
   FIELDS(caller, vitals, origin)
 };
 struct Testimony {

@@ -19,8 +19,7 @@ class Packer {
  public:
   explicit Packer(io::Loop& loop) : loop_(loop), paid_at_(loop.now()), paid_idle_(loop.idle_time()) {}
 
-  // The same run of `count` proposals, compressed, if that pays. To a replica it is a run like any other, but a node
-  // that does not know behaviour version 2 would skip it.
+  // The same run of `count` proposals, compressed, if that pays. To a replica it is a run like any other.
   std::optional<Bytes> pack(View header, View payloads, size_t count);
 
  private:

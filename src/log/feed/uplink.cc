@@ -1,6 +1,5 @@
 #include "log/feed/uplink.h"
 
-#include "log/feed/up_times.h"
 #include "log/raft/leader.h"
 
 namespace lockstep::feed {
@@ -50,8 +49,7 @@ void Uplink::gather(Slice runs) {
   runs_.push_back(std::move(runs));
 }
 
-void Uplink::submit(Slice runs, UnixMs sent) {
-  runs_time_ = std::max(runs_time_, sent);
+void Uplink::submit(Slice runs) {
   gather(std::move(runs));
   if (run_bytes_ >= kRunBytesEnough) return flush();
   if (runs_due_->pending()) return;
@@ -60,7 +58,6 @@ void Uplink::submit(Slice runs, UnixMs sent) {
 }
 
 void Uplink::submit_run(std::vector<Slice> parts) {
-  runs_time_ = std::max(runs_time_, loop_.wall_ms());
   for (Slice& part : parts) gather(std::move(part));
   if (run_bytes_ >= kRunBytesEnough) return flush();
   if (!runs_due_->pending()) flush_->this_turn();  // or else they leave with those that are relayed
@@ -106,12 +103,11 @@ void Uplink::flush() {
   if (up.ask == 0 && up.registrations.empty() && runs_.empty()) return;
   // An ask travels alone when proposals are queued, so that it need not wait behind them.
   if (!runs_.empty() && up.ask != 0 && channel_.backlog() + run_bytes_ > kRunBytesEnough) {
-    channel_.send(ToParent(with_times_packed(std::exchange(up, bare))));
+    channel_.send(ToParent(std::exchange(up, bare)));
   }
   if (std::exchange(run_bytes_, 0) > 0) runs_sent_at_ = now;
   runs_due_->cancel();
-  up.sent = std::exchange(runs_time_, 0);
-  channel_.send(ToParent(with_times_packed(std::move(up))), std::exchange(runs_, {}));
+  channel_.send(ToParent(std::move(up)), std::exchange(runs_, {}));
   if (channel_.backlog() > kBacklogBytesMax && !std::exchange(congested_, true)) channel_.watch_drain();
 }
 

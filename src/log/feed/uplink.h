@@ -10,8 +10,8 @@ namespace lockstep::feed {
 class Upward {
  public:
   virtual ~Upward() = default;
-  virtual void submit(Slice runs, UnixMs sent) = 0;  // as in an Up
-  virtual uint64_t ask(bool urgent) = 0;             // an Answer with this number or a higher one will do
+  virtual void submit(Slice runs) = 0;    // as in an Up
+  virtual uint64_t ask(bool urgent) = 0;  // an Answer with this number or a higher one will do
   virtual void report(const Vitals& vitals) = 0;
   virtual void enroll(const Register& registration) = 0;
   virtual void set_weight(uint32_t /*weight*/) {}
@@ -53,8 +53,8 @@ class Uplink final : public Upward, private Channel::Handler {
   bool stranded() const { return stranded_; }
   bool receiving_long_message() const { return channel_.incoming_bytes() > 0; }
 
-  void submit(Slice runs, UnixMs sent) override;  // others' proposals, which wait a little for company
-  void submit_run(std::vector<Slice> parts);      // this node's, which have waited already
+  void submit(Slice runs) override;           // others' proposals, which wait a little for company
+  void submit_run(std::vector<Slice> parts);  // this node's, which have waited already
   uint64_t ask(bool urgent) override;
   void report(const Vitals& vitals) override { vitals_[vitals.incarnation] = vitals; }
   void enroll(const Register& registration) override;
@@ -93,7 +93,6 @@ class Uplink final : public Upward, private Channel::Handler {
 
   std::vector<Slice> runs_;
   size_t run_bytes_ = 0;
-  UnixMs runs_time_ = 0;
   Instant runs_sent_at_;
   std::map<Incarnation, Vitals> vitals_;  // one a node; they ride on the next ask
   std::vector<Register> registrations_;

@@ -68,7 +68,7 @@ struct Ack {
 // From the leader: "stand now", for the receiver has its whole log. To the leader: "you limp, and I do not".
 struct Handover {};
 
-// What releases up to 0.3.0 neither send nor get.
+// The end of every message. Release 0.4.0 leaves it out until the receiver has greeted it.
 struct Extra {
   Stamp admitted;                 // the entry by which the sender is trusted, if it is
   Roll roll;                      // the leader's, with a base or with any control entry

@@ -71,10 +71,8 @@ void NodeService::on_hello(Guest& guest, feed::Hello hello) {
   guest.in_lobby = true;
   guest.checkpointed = hello.vitals.report.checkpointed;
   host_.wake();
-  const bool older = guest.channel.link().peer_dialect() == 0;
-  core_.copies_in_touch()[guest.caller.start()] = {guest.caller.claim(), older ? 0 : hello.origin};
-  if (guest.caller.incarnation != 0 || !older)  // older ones testify only once joined
-    core_.witnesses_in_touch()[guest.caller.start()] = {guest.caller.epoch, hello.vitals.seen};
+  core_.copies_in_touch()[guest.caller.start()] = {guest.caller.claim(), hello.origin};
+  core_.witnesses_in_touch()[guest.caller.start()] = {guest.caller.epoch, hello.vitals.seen};
   if (guest.caller.incarnation != 0) {
     census_.hear(hello.vitals, guest.heard);
     core_.clock().raise_floor(guest.caller.time);

@@ -54,10 +54,6 @@ void Peers::send(raft::Envelope envelope) {
   if (silent_) return core_.on_requests_lost(envelope.to);
   Line* line = envelope.message.asker == 0 ? dial(envelope.to) : find(envelope.to, false);
   if (line == nullptr) return;
-  Added<raft::Extra>& extra = envelope.message.extra;
-  // An entry must not arrive without the roll that goes with it, and it is not yet known whether the peer can read one.
-  if (!line->heard && extra && !extra->roll.empty()) return core_.on_requests_lost(envelope.to);
-  if (line->channel.link().peer_dialect() == 0) extra.reset();
   for (const raft::LogRecord& record : envelope.records) bytes_sent_ += record.size();
   line->channel.send(Packet(std::move(envelope.message)), raft::slices_of(envelope.records));
 }

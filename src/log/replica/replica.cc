@@ -179,13 +179,7 @@ class LogReplica final : public Replica {
         Cases{
             [&](const Inquire& inquire) {
               if (driver_ && driver_->disk_hangs()) return outcome(absl::UnavailableError("its disk hangs"));
-              Standing own = standing(inquire.with_nodes);
-              if (caller.channel.link().peer_dialect() == 0) {
-                own.heard.reset();
-                own.clocks_disagree.reset();
-                own.dropped.reset();
-              }
-              return AdminReply(std::move(own));
+              return AdminReply(standing(inquire.with_nodes));
             },
             [&](const Form& order) { return outcome(form(order, true)); },
             [&](const Restart& order) { return outcome(restart(order)); },

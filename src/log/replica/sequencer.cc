@@ -24,7 +24,7 @@ Sequencer::Sequencer(raft::Core& core, const Storage& storage, Census& census, c
       term_(core.state().term()),
       member_manager_(core, storage, census, options) {}
 
-void Sequencer::submit(raft::Slice runs, UnixMs /*sent*/) {
+void Sequencer::submit(raft::Slice runs) {
   dropped_ |= closed();
   const std::optional<size_t> count = feed::count_proposals(runs.bytes);
   if (dropped_ || !count) return;

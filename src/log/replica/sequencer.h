@@ -13,7 +13,7 @@ class Sequencer final : public feed::Upward {
   // `wake` asks for `work` to be called in this turn.
   Sequencer(raft::Core& core, const Storage& storage, Census& census, const Options& options, Task wake);
 
-  void submit(raft::Slice runs, UnixMs sent) override;
+  void submit(raft::Slice runs) override;
   uint64_t ask(bool urgent) override;
   void report(const feed::Vitals& vitals) override;
   void enroll(const feed::Register& registration) override;

@@ -11,6 +11,9 @@ namespace lockstep::machine {
 
 constexpr uint32_t kBehaviourVersion = 4;
 
+// No client is served under an earlier version than that of release 0.4.0. Earlier ones only replay old logs.
+constexpr uint32_t kOldestServedBehaviour = 3;
+
 bool can_upgrade(const Checkpoint& state);
 // Does nothing if an older node has joined since it was proposed. Ends the process if this program is the older one.
 void upgrade(Checkpoint& state, const cache::SpaceSizes& sizes = {});

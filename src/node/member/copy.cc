@@ -1,5 +1,7 @@
 #include "node/member/copy.h"
 
+#include <fmt/ranges.h>
+
 #include "log/raft/membership.h"
 #include "node/machine/behaviour.h"
 #include "node/machine/capacity.h"
@@ -64,11 +66,7 @@ std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<sto
       std::max(options.memory_bytes / 2, kTransferBytesPerSecondMin));
   self->sweeper_ = std::make_unique<Sweeper>(
       self->machine_->ground(), [&owner] { return owner.log_time(); },
-      [self] {
-        const machine::Checkpoint& state = self->machine_->state();
-        return self->propose(machine::Kind::kSweep,
-                             state.catalog.behaviour >= 2 ? serialize(state.last_sweep) : Bytes());
-      });
+      [self] { return self->propose(machine::Kind::kSweep, serialize(self->machine_->state().last_sweep)); });
   self->audits_.due_in(self->audit_interval_, self->members());
   return copy;
 }
@@ -261,9 +259,24 @@ void Copy::introduce() {
   } else if (machine::can_upgrade(state) || !counted) {
     lowered_limits_ = lowered_limits_ || machine::is_smaller_than_all(state, memory_bytes_);
     say_memory(memory_bytes_);
+  } else if (state.catalog.behaviour < machine::kOldestServedBehaviour) {
+    warn_of_outdated_members();
   } else if (!std::exchange(introduced_, true)) {
     owner_.on_rest();
   }
+}
+
+// The log does not show whether they still run, or have been stopped for the upgrade and are about to start again.
+void Copy::warn_of_outdated_members() {
+  std::vector<View> addresses;
+  for (const auto& [incarnation, seat] : machine_->state().roster.seats()) {
+    if (seat.member.behaviour_version < machine::kOldestServedBehaviour) addresses.push_back(seat.member.peer_address);
+  }
+  outdated_members_.warn(
+      loop_.now(),
+      "not serving yet, since these nodes last ran a release before 0.4.0: {}. If they are stopped, start them with "
+      "this release, or use `lockstep remove-node`. If they run, upgrade every member to 0.4.0 first",
+      fmt::join(addresses, ", "));
 }
 
 }  // namespace lockstep::node

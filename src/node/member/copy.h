@@ -1,6 +1,7 @@
 // A node's copy of the data in service: the machine, and all that has to end with it when the copy is replaced.
 #pragma once
 
+#include "common/base/throttled_warning.h"
 #include "node/member/auditor.h"
 #include "node/member/chore.h"
 #include "node/member/comeback.h"
@@ -109,6 +110,7 @@ class Copy final : private machine::Machine::Listener {
   void introduce();
   bool awaits_vetting();
   bool awaits_older_members() const;
+  void warn_of_outdated_members();
   void preload_if_slow();
   bool propose(machine::Kind kind, View detail = {});
   size_t members() const { return machine_->state().roster.seats().size(); }
@@ -146,6 +148,7 @@ class Copy final : private machine::Machine::Listener {
   bool introduced_ = false;
   bool upgrade_unchecked_ = false;  // since the last upgrade, or this node last asked for an audit
   bool upgrade_proposed_ = false;
+  ThrottledWarning outdated_members_;
 };
 
 }  // namespace lockstep::node

@@ -346,7 +346,6 @@ void Node::tick() {
   go_past_skip();
   if (!gives_up_replay()) watch_replay();
   if (usable()) copy_->machine().write_if_due();
-  if (log_ && usable() && copy_->machine().state().catalog.behaviour >= 2) log_->allow_packing();
   announce();
   ask_for_way();
   ticker_->after(kTick);

@@ -47,7 +47,7 @@ bool Sweeper::tells_of_cold_sweep() {
   const keyspace::Version sweep = ground_.state.version + 1;
   if (std::exchange(cold_sweep_, sweep) != sweep) cold_since_ = now;
   const bool is_stuck = now > cold_since_ + kTakenFor;
-  if (ground_.state.catalog.behaviour < 3 || is_stuck || now < told_at_ + kTellingGap) return false;
+  if (is_stuck || now < told_at_ + kTellingGap) return false;
   told_at_ = now;
   return true;
 }

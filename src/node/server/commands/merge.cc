@@ -56,9 +56,7 @@ void follow_selects(Session& session, Steps steps) {
 class MergeJob final : public Job {
  public:
   MergeJob(const Call& call, bool subscriptions)
-      : connection_(call.connection),
-        counts_receivers_(call.clients.backend.behaviour() < 2),
-        changes_subscriptions_(subscriptions) {}
+      : connection_(call.connection), changes_subscriptions_(subscriptions) {}
 
   // Subscriptions change before the next operation is applied, so that no message falls in between.
   void on_answer(const Answer& answer) override {
@@ -76,7 +74,6 @@ class MergeJob final : public Job {
     size_t start = answer.reply.find('\n') + 1;
     auto end = answer.step_ends.begin();
     auto early_reply = early_replies_.begin();
-    uint64_t match_steps = 0;
     for (const Step& step : steps) {
       if (changes_subscriptions(step)) {
         merged.append(*early_reply++);
@@ -86,15 +83,8 @@ class MergeJob final : public Job {
         run_local(step, merged, merged.size() - std::min(merged.size(), start));
         continue;
       }
-      const View reply = View(answer.reply).substr(start, *end - start);
+      merged.append(View(answer.reply).substr(start, *end - start));
       start = *end++;
-      if (counts_receivers_ && publishes(step) && reply.starts_with(':')) {
-        Census::Count count;
-        count.run(connection_.clients().census, step, match_steps);
-        resp::Reply(merged, connection_.session().protocol).integer(count.receivers());
-      } else {
-        merged.append(reply);
-      }
     }
     return merged;
   }
@@ -116,7 +106,6 @@ class MergeJob final : public Job {
   }
 
   Connection& connection_;
-  const bool counts_receivers_;  // from behaviour 2 on, the log does
   const bool changes_subscriptions_;
   std::vector<Bytes> early_replies_;
   size_t local_steps_ = 0;
@@ -126,10 +115,8 @@ class MergeJob final : public Job {
 }  // namespace
 
 bool needs_merging(const Call& call, Steps steps) {
-  const bool counts_receivers = call.clients.backend.behaviour() < 2;
-  return call.connection.has_job() || std::ranges::any_of(steps, [&](const Step& step) {
-           return is_local(step) || selects(step) || (counts_receivers && publishes(step));
-         });
+  return call.connection.has_job() ||
+         std::ranges::any_of(steps, [&](const Step& step) { return is_local(step) || selects(step); });
 }
 
 Flow run_and_merge(Call& call, machine::Request request, Intent intent) {
