@@ -10,6 +10,6 @@ Found by: a tester of the [first fix](export-with-server-is-refused.md) (a model
 
 **Tried.** Putting the code in a function of its own. That must take `...`, as a chunk does, and Lua 5.1 then gives it a hidden local `arg`, so it failed alike. It did nothing for upvalues either.
 
-**What stays.** A library that needs the definition and is also at a limit (`tests/known/test_skipping_and_export.py`). Mending that takes a parser of Lua. A tester (a model) also showed that `_G.server` and text for `loadstring` are not changed, which stays, and that a `server` behind a number such as `1.` was taken for a field, which is mended.
+**What stays.** A library that needs the definition and is also at a limit (`tests/known/test_export.py`). Mending that takes a parser of Lua. A tester (a model) also showed that `_G.server` and text for `loadstring` are not changed, which stays, and that a `server` behind a number such as `1.` was taken for a field, which is mended.
 
 **Tests.** `test_redis_runs_an_exported_library_that_uses_server[most_variables]`, and `for_redis_test.cc`. It costs nothing.

@@ -1,5 +1,7 @@
 # Under a node's `--skip`, an empty pop takes an element (open)
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: testers of the fixes to `--skip` (models). It is in the known issues, and `Story.KnownFaultAPopThatHadFoundNothingTakesAnElementInAReplay` shows it.
 
 **Cause.** A node must not run the skipped operation, so it [cannot learn](restore-skip-guesses-fates.md) which later pops had found nothing. It matters only if some node got past the operation, answered such a pop, and lost that state.

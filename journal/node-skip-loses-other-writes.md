@@ -1,5 +1,7 @@
 # A node's `--skip` lost or doubled other writes
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # `--skip` ran writes that an older release had refused
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: the engineer who added notices, and a reviewer (models), on the real system and by reading.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A refusal could leave before its notice
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: the engineer who bounded the memory of withheld replies (a model), by reading; shown on simulated time.
 
 ## How it showed

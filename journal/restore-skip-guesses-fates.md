@@ -1,5 +1,7 @@
 # `restore --skip` gave effect to writes that had had none
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: testers of the earlier fixes to `--skip` (models), on the real system. It stood in the known issues.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # `--skip` lost or doubled transactions that watched other keys
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: a tester of the operator's tools (a model), on the real system.
 
 **How it showed.** Skip a large `DEL` or a `FLUSHDB`, while clients watch missing keys that it never touched. Of 50 acknowledged sign-ups none was left, or 50 increments counted 100.

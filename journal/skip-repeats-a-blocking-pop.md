@@ -1,5 +1,7 @@
 # `--skip` applied one blocking pop twice
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: a tester of the fixes to `--skip` (a model), on the real system.
 
 A queue was deleted by mistake. A worker then waited in `BLMOVE` ten times, and got ten new jobs. With the `DEL` skipped, twenty were moved. With `BLPOP` the other ten would have been gone, unseen.

@@ -1,5 +1,7 @@
 # `restore --skip` dropped a write that now passed the work limit
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: a tester of the fixes to `--skip` (a model), on the real system.
 
 **How it showed.** A transaction read a deleted collection and raised a counter. With the deletion skipped, the read passed the work limit, and the acknowledged write was undone. The status was 0.

@@ -1,5 +1,7 @@
 # Skipping a `FUNCTION FLUSH` ran refused calls, and lost acknowledged ones
 
+Nodes now [skip only what crashes them all](skip-only-what-crashes.md), and log no notices.
+
 Found by: a tester of the operator's tools (a model), on the real system.
 
 ## How it showed

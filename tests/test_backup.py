@@ -447,8 +447,8 @@ def test_skipping_tells_of_a_write_in_doubt_if_no_old_node_is_known_to_have_run_
     assert back_up(cluster, backup).returncode == 0
     skips = skips_of(backup, "rename")
     result = lockstep("restore", "--from", backup, "--dir", tmp_path / "node", *skips)
-    if "taken to have skipped it" in result.stderr:
-        assert result.returncode == 1 and "put off and run later" in result.stderr
+    if "could not be run here" in result.stderr:
+        assert result.returncode == 1 and "writes may be lost or doubled" in result.stderr
     else:  # an audit came before the restart
         assert restore(backup, *skips).client()("GET", "gold") == gold
 

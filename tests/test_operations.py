@@ -1,14 +1,11 @@
 """Watching a cluster, restarting it in use, and putting HAProxy in front."""
 
-import fcntl
 import json
 import os
 import re
 import shutil
 import signal
 import socket
-import termios
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.client import HTTPConnection
@@ -240,71 +237,6 @@ def test_nodes_are_added_and_all_the_first_ones_removed_under_load(make_cluster)
     cluster.agreed_digest()
 
 
-def test_every_node_can_be_told_to_skip_an_operation(make_cluster):
-    cluster = make_cluster(nodes=2)
-    earlier = []
-    for node in cluster.nodes:
-        node.stop()
-        earlier.append(node.copy_disk())
-        node.start()
-        node.wait_for("serving")
-    client = cluster.client()
-    before = client("LOCKSTEP", "POSITION")
-    client("RPUSH", "done", "poison")
-    spots = [
-        f"{position}.{index}" for position in range(before + 1, client("LOCKSTEP", "POSITION") + 1) for index in (0, 1)
-    ]
-    client("RPUSH", "done", "later")
-    for node, copy in zip(cluster.nodes, earlier):  # as if it had crashed before the operation's end
-        node.kill()
-        node.roll_back(copy)
-        node.command += ["--skip", ",".join(spots)]
-    for node in cluster.nodes:
-        node.start()
-    cluster.wait_until_serving()
-    assert [node.client()("LRANGE", "done", 0, -1) for node in cluster.nodes] == [[b"later"]] * 2
-
-
-def skip_what_is_named(cluster, outputs):
-    (spot,) = {re.search(r"give --skip (\S+)", output)[1] for output in outputs}
-    for node in cluster.nodes:
-        node.command += ["--skip", spot]
-        node.start()
-    cluster.wait_until_serving()
-    assert all(node.client()("LRANGE", "done", 0, -1) == [b"earlier"] for node in cluster.nodes)
-
-
-def test_a_crash_names_the_operation_to_skip(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=2)
-    cluster.client()("RPUSH", "done", "earlier")
-    # Their output goes to pipes that nobody reads, so a script that logs much stands still half way.
-    pipes = []
-    for node in cluster.nodes:
-        file, node.output_path = node.output_path, tmp_path / f"pipe{len(pipes)}"
-        os.mkfifo(node.output_path)
-        pipes.append(os.open(node.output_path, os.O_RDONLY | os.O_NONBLOCK))
-        fcntl.fcntl(pipes[-1], fcntl.F_SETPIPE_SZ, 16384)
-        node.restart()
-        node.output_path = file
-    cluster.wait_until_serving()
-
-    def is_full(pipe):  # each of its four pages, but for less than a line
-        return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), "little") > 16384 - 4 * 200
-
-    poison = "redis.call('RPUSH', 'done', 'poison') for i = 1, 400 do redis.log(redis.LOG_WARNING, ('x'):rep(99)) end"
-    cluster.client().send("EVAL", poison, 0)
-    wait_until(lambda: all(map(is_full, pipes)))
-    time.sleep(0.5)
-    outputs = []
-    for node, pipe in zip(cluster.nodes, pipes):
-        node.signal(signal.SIGABRT)
-        os.set_blocking(pipe, True)
-        with open(pipe) as output:
-            outputs.append(output.read())
-        node.wait()
-    skip_what_is_named(cluster, outputs)
-
-
 def test_a_crash_between_the_slices_of_an_operation_names_it(make_cluster):
     """The script sleeps at each link of a cold chain, for 10 s in all, and the node's loop goes on meanwhile."""
     cluster = make_cluster(nodes=1, node_flags=["--read-delay-ms", "200"])
@@ -319,7 +251,12 @@ def test_a_crash_between_the_slices_of_an_operation_names_it(make_cluster):
     wait_until(lambda: node.client().info("lockstep")["apply_suspensions"] == "1")
     node.signal(signal.SIGABRT)
     node.wait()
-    skip_what_is_named(cluster, [node.output()])
+    node.command += ["--skip", re.findall(r"give --skip (\S+)", node.output())[0]]
+    node.start()
+    wait_until(lambda: node.client().info("lockstep")["apply_suspensions"] == "1")
+    os.kill(int(re.findall(r"process (\d+) tries", node.output())[0]), signal.SIGABRT)
+    cluster.wait_until_serving()
+    assert node.client()("LRANGE", "done", 0, -1) == [b"earlier"]
 
 
 def test_no_command_believes_a_stranger_when_its_own_replicas_are_down(make_cluster, tmp_path):

@@ -1,24 +1,40 @@
-"""A node's --skip, for an operation that some node has got past."""
+"""A node's --skip, which is honoured only for an operation that crashes every member."""
 
+import os
 import re
-import time
+import signal
+import subprocess
 
 import pytest
 
 from harness import PROGRAM, lockstep, wait_until
 from harness.counting import Counting
-from harness.releases import VERSIONS, release
+from harness.poison import POISON, with_bug
+from harness.releases import OUTDATED, PREVIOUS, form_with_outdated_nodes, release, set_program
 
 COUNT = "return #redis.call('ZRANGE', KEYS[1], 0, -1)"
+
+
+class Afresh:
+    """Makes each call on a new connection, since one that has been refused takes no more writes."""
+
+    def __init__(self, target):
+        self.target = target
+
+    def __call__(self, *command):
+        return self.target.client()(*command)
+
+    def __getattr__(self, method):
+        return getattr(self.target.client(), method)
 
 
 class Incident:
     """Two nodes, with a sorted set that is too large to read within a small allowance, and their disks as of then."""
 
-    def __init__(self, cluster, backup):
+    def __init__(self, cluster, backup, copier=PROGRAM):
         self.cluster, self.backup = cluster, backup
         cluster.client()("ZADD", "board", *(word for i in range(5000) for word in (i, f"player:{i}")))
-        self.back_up()
+        subprocess.run([copier, "backup", *cluster.admin_flags, "--dir", backup], check=True, timeout=120)
         self.disks = {}
         for node in cluster.nodes:
             node.stop()
@@ -34,13 +50,24 @@ class Incident:
         found = lockstep("restore", "--from", self.backup, "--find", command, check=True).stdout
         return ",".join(re.findall(r"^\d+\.\d+", found, re.M))
 
-    def skip(self, spots, *nodes):
+    def roll_back(self, *nodes):
         for node in nodes:
             node.kill()
             node.roll_back(self.disks[node])
-            node.command += ["--skip", spots]
+
+    def plant_bug(self, *nodes):
         for node in nodes:
+            node.stop()
+            node.command[:0] = with_bug(self.backup.parent)
             node.start()
+            node.wait_for("serving")
+
+    def crash(self, *nodes):
+        """Returns the operation that they name."""
+        self.plant_bug(*nodes)
+        self.cluster.client().send(*POISON)
+        (spot,) = {named_by(node) for node in nodes}
+        return spot
 
     def expect(self, *replies):
         self.cluster.wait_until_serving()
@@ -49,88 +76,134 @@ class Incident:
         self.cluster.agreed_digest()
 
 
+def incident_on(version, make_cluster, tmp_path, **options):
+    cluster = make_cluster(form=False, logs=1, nodes=2, **options)
+    if version == OUTDATED:
+        form_with_outdated_nodes(cluster)
+        return Incident(cluster, tmp_path / "backup", release(OUTDATED))
+    if version:
+        set_program(release(version), *cluster.nodes)
+    cluster.form()
+    return Incident(cluster, tmp_path / "backup")
+
+
 @pytest.fixture
 def incident(make_cluster, tmp_path):
-    return Incident(make_cluster(logs=1, nodes=2), tmp_path / "backup")
+    return incident_on(None, make_cluster, tmp_path)
 
 
-def count_and_earn(client, key):
+def named_by(node):
+    assert node.wait() == -signal.SIGABRT
+    return re.findall(r"give --skip (\S+)", node.output())[-1]
+
+
+def skip(spots, *nodes):
+    for node in nodes:
+        node.kill()
+        node.command += ["--skip", spots]
+    for node in nodes:
+        node.start()
+
+
+def take_flag_off(node):
+    del node.command[node.command.index("--skip") :]
+
+
+def mend_bug(node):
+    del node.command[:3]
+
+
+def set_effect(effect, *nodes):
+    for node in nodes:
+        node.command[2] = f"POISON_EFFECT={effect}"
+
+
+def is_refused(node, cause):
+    return node.wait() == 1 and cause in node.output().splitlines()[-1]
+
+
+def leave_proof(client):
+    """The fence of a write that bounces proves that its node has run all before."""
+    bounces = client.info("lockstep")["bounced_writes"]
+    while client.info("lockstep")["bounced_writes"] == bounces:
+        client.ask("EVAL", "for i = 1, 100000 do redis.call('EXISTS', 'none') end", 0)
+    wait_until(lambda: client("DEL", "none") == 0)
+
+
+def wait_for_audit(node):
+    audits = node.client().info("lockstep")["audits_agreed"]
+    wait_until(lambda: node.client().info("lockstep")["audits_agreed"] != audits, "an audit")
+
+
+def count_and_earn(client):
     """Returns the gold, which is what the cluster has even if it refused some writes as late."""
-    client.pipeline([("EVAL", COUNT, 1, key), *[("INCR", "gold")] * 50])
+    client.pipeline([("EVAL", COUNT, 1, "board"), *[("INCR", "gold")] * 50])
     wait_until(lambda: client("INCR", "gold"))
     return client("STRICT", "GET", "gold")
 
 
-@pytest.mark.parametrize(
-    "mistake, counted",
-    [(("DEL", "board"), "board"), (("RENAME", "board", "archive"), "archive")],
-    ids=["lost", "doubled"],
-)
-def test_each_later_write_is_applied_once(incident, mistake, counted):
+def test_nodes_get_past_an_operation_that_crashes_them_all(incident):
     cluster = incident.cluster
-    cluster.client()(*mistake)
-    count_and_earn(cluster.client(), counted)
-    for node in cluster.nodes:  # so that processes which joined after it have got past too
-        node.restart()
-        node.wait_for("serving")
-    gold = count_and_earn(cluster.client(1), counted)
-    incident.skip(incident.find(mistake[0]), *cluster.nodes)
+    first, second = cluster.nodes
+    with Counting(lambda thread: cluster.nodes[thread % 2].client()) as counting:
+        spot = incident.crash(first, second)
+        skip(spot, first, second)
+        incident.cluster.wait_until_serving()
+        counting.wait_for_progress()
+    counting.check(first.client(strict=True))
+    gold = count_and_earn(first.client())
     incident.expect(5000, gold)
 
-    # Bounces are decided as usual again, also by a node that has no data, and by one that no longer has the flag.
-    wait_until(lambda: cluster.client()("EVAL", COUNT, 1, "board"))
-    assert int(cluster.client().info("lockstep")["bounced_writes"]) > 0
-    gold = count_and_earn(cluster.client(), "board")
-    first, second = cluster.nodes
+    # What the nodes have agreed holds also for one that no longer has the bug, and for one that no longer has the flag.
     first.stop()
     first.wipe()
+    mend_bug(first)
     first.start()
     incident.expect(5000, gold)
     second.stop()
-    del second.command[-2:]
+    take_flag_off(second)
     second.start()
     first.restart()
     incident.expect(5000, gold)
 
 
-def test_a_node_waits_while_another_serves_without_the_flag(incident):
+@pytest.mark.parametrize("effect", ["kill", "spin"])
+def test_an_operation_may_also_get_the_node_killed_or_hang_it(incident, effect):
+    nodes = incident.cluster.nodes
+    spot = incident.crash(*nodes)
+    set_effect(effect, *nodes)
+    skip(spot, *nodes)
+    incident.expect(5000, None)
+
+
+def test_a_trial_that_stands_still_counts_only_if_its_own_process_is_ended(incident):
     first, second = incident.cluster.nodes
-    second.client()("DEL", "board")
-    spots = incident.find("del")
-    incident.skip(spots, first)
+    spot = incident.crash(first, second)
+    set_effect("sleep", first, second)
+    skip(spot, first, second)
+    wait_until(lambda: first.output().count("poisoned") == second.output().count("poisoned") == 2)
+    os.kill(int(re.findall(r"process (\d+) tries", first.output())[0]), signal.SIGABRT)
     wait_until(lambda: f"or are removed: {second.peer_address}" in first.output())
-    with Counting(lambda _: second.client()) as counting:
-        gold = count_and_earn(second.client(), "board")
-        counting.wait_for_progress()
-    assert first.state() == "catching_up"
-    incident.skip(spots, second)
-    incident.expect(5000, gold)
-    counting.check(first.client(strict=True))
+
+    second.kill()  # like a power loss, which proves nothing of the operation
+    mend_bug(second)
+    wait_until(lambda: second.start() or is_refused(second, "does not crash this node"), "its ports to be free")
+    assert is_refused(first, "a node got past")
 
 
-def test_a_node_goes_on_once_a_dead_member_is_removed(incident):
+def test_an_operation_that_crashes_no_node_is_not_skipped(incident):
+    """Had it been, the pop would have taken a player whom no client sees."""
     cluster = incident.cluster
-    first, dead = cluster.nodes
-    first.client()("DEL", "board")
-    gold = count_and_earn(first.client(), "board")
-    dead.kill()
-    incident.skip(incident.find("del"), first)
-    wait_until(lambda: f"or are removed: {dead.peer_address}" in first.output())
-    lockstep("remove-node", dead.peer_address, "--force", *cluster.admin_flags, check=True)
-    first.wait_for("serving")
-    assert first.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
-
-
-def test_a_second_operation_may_be_skipped_later(incident):
-    cluster = incident.cluster
-    cluster.client()("DEL", "board")
-    count_and_earn(cluster.client(), "board")
-    incident.skip(incident.find("del"), *cluster.nodes)
-    cluster.wait_until_serving()
-    cluster.client()("UNLINK", "board")
-    gold = count_and_earn(cluster.client(), "board")
-    incident.skip(incident.find("unlink"), *cluster.nodes)
-    incident.expect(5000, gold)
+    assert cluster.client().pipeline([("DEL", "board"), ("ZPOPMIN", "board"), ("INCR", "gold")]) == [1, [], 1]
+    spots = incident.find("del")
+    incident.roll_back(*cluster.nodes)
+    skip(spots, *cluster.nodes)
+    for node in cluster.nodes:
+        assert is_refused(node, "use `lockstep restore --skip`")
+    for node in cluster.nodes:
+        take_flag_off(node)
+        node.start()
+    incident.expect(0, b"1")
 
 
 def test_a_node_refuses_what_its_data_has_run_or_the_log_lacks(incident):
@@ -138,150 +211,103 @@ def test_a_node_refuses_what_its_data_has_run_or_the_log_lacks(incident):
     node.client().pipeline([("DEL", "board"), ("INCR", "gold")])
     for spots, cause in ((incident.find("del"), "which was not skipped"), ("1000000.0", "no operation 1000000.0")):
         node.stop()
-        node.command += ["--skip", spots]
-        node.start()
-        assert node.wait() == 1 and cause in node.output()
-        del node.command[-2:]
+        skip(spots, node)
+        assert is_refused(node, cause)
+        take_flag_off(node)
         node.start()
         incident.expect(0, b"1")
 
 
-def incident_on(version, make_cluster, tmp_path, **options):
-    cluster = make_cluster(form=False, logs=1, nodes=2, **options)
-    for node in cluster.nodes if version else []:
-        node.command[0] = release(version)
-    cluster.form()
-    return Incident(cluster, tmp_path / "backup")
-
-
-def upgrade(*nodes):
-    for node in nodes:
-        node.command[0] = PROGRAM
-
-
-@pytest.mark.parametrize("version", VERSIONS)
-def test_skipping_what_old_nodes_had_got_past_keeps_later_writes(make_cluster, tmp_path, version):
-    incident = incident_on(version, make_cluster, tmp_path)
-    cluster = incident.cluster
-    cluster.client()("DEL", "board")
-    gold = count_and_earn(cluster.client(), "board")
-    spots = incident.find("del")
-    for node in cluster.nodes:
-        node.kill()
-    upgrade(*cluster.nodes)
-    incident.skip(spots, *cluster.nodes)
-    incident.expect(5000, gold)
-    cluster.nodes[0].stop()
-    cluster.nodes[0].wipe()
-    cluster.nodes[0].start()
-    incident.expect(5000, gold)
-
-
-def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_ran(make_cluster, tmp_path):
-    incident = incident_on("0.3.0", make_cluster, tmp_path)
-    cluster = incident.cluster
-    cluster.client()("RENAME", "board", "archive")
-    gold = count_and_earn(cluster.client(), "archive")
-    upgrade(*cluster.nodes)
-    incident.skip(incident.find("rename"), *cluster.nodes)
-    for node in cluster.nodes:
-        assert node.wait() == 1 and "could lose or double" in node.output()
-    for node in cluster.nodes:
-        del node.command[-2:]
-        node.start()
+def test_a_node_that_crashes_alone_copies_the_one_that_survived(incident):
+    survivor, victim = incident.cluster.nodes
+    skip(incident.crash(victim), victim)
+    gold = count_and_earn(survivor.client())
+    assert is_refused(victim, "a node got past")
+    take_flag_off(victim)
+    victim.wipe()
+    victim.directory.mkdir(exist_ok=True)
+    (victim.directory / "node").touch()
+    victim.start()
     incident.expect(0, gold)
 
 
-@pytest.mark.parametrize("has_flag", [True, False], ids=["skips", "ran"])
-def test_a_node_takes_the_data_of_an_old_one_that_is_past(make_cluster, tmp_path, has_flag):
-    incident = incident_on("0.3.0", make_cluster, tmp_path)
-    new, old = incident.cluster.nodes
-    old.client()("DEL", "board")
-    spots = incident.find("del")
-    if has_flag:
-        incident.skip(spots, new, old)
-        incident.cluster.wait_until_serving()
-    gold = count_and_earn(old.client(), "board")
-    upgrade(new)
-    incident.skip(spots, new)
-    incident.expect(5000 if has_flag else 0, gold)
-
-    # Now the upgraded node's is the only copy that is past, and what it announced before must not count.
-    upgrade(old)
-    incident.skip(spots, old)
-    incident.expect(5000 if has_flag else 0, gold)
+def remove(node, cluster):
+    lockstep("remove-node", node.peer_address, "--force", *cluster.admin_flags, check=True)
 
 
-def test_a_node_goes_back_to_its_own_data_if_the_old_one_that_was_past_gives_none(make_cluster, tmp_path):
-    incident = incident_on("0.3.0", make_cluster, tmp_path)
-    new, old = incident.cluster.nodes
-    old.client()("DEL", "board")
-    gold = count_and_earn(old.client(), "board")
-    spots = incident.find("del")
-    upgrade(new)
-    old.pause()
-    incident.skip(spots, new)
-    wait_until(lambda: f"or are removed: {old.peer_address}" in new.output())
-    time.sleep(0.5)  # in which the log names it as a donor, unless it has been silent for long
-    old.kill()
-    lockstep("remove-node", old.peer_address, "--force", *incident.cluster.admin_flags, check=True)
-    new.wait_for("serving")
-    assert new.client().pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
+def test_removing_a_survivor_does_not_let_the_others_skip_what_it_has_answered(incident):
+    survivor, victim = incident.cluster.nodes
+    spot = incident.crash(victim)
+    leave_proof(Afresh(survivor))
+    survivor.kill()
+    remove(survivor, incident.cluster)
+    wait_until(lambda: len(incident.cluster.status()["nodes"]) == 1)
+    skip(spot, victim)
+    assert is_refused(victim, "a node got past")
 
 
-@pytest.mark.parametrize("version, has_flag", [("0.3.0", True), (None, False)])
-def test_a_former_member_that_ran_it_does_not_serve(make_cluster, tmp_path, version, has_flag):
-    incident = incident_on(version, make_cluster, tmp_path)
-    first, former = incident.cluster.nodes
-    former.client()("DEL", "board")
-    gold = count_and_earn(former.client(), "board")
-    spots = incident.find("del")
-    former.stop()
-    upgrade(first, former)
-    incident.skip(spots, first)
-    lockstep("remove-node", former.peer_address, "--force", *incident.cluster.admin_flags, check=True)
+def test_a_node_goes_on_once_a_dead_member_is_removed(incident):
+    """If that one returns and does not crash, it is stopped before it serves other data than the first."""
+    first, dead = incident.cluster.nodes
+    spot = incident.crash(first, dead)
+    skip(spot, first)
+    wait_until(lambda: f"or are removed: {dead.peer_address}" in first.output())
+    assert first.state() == "catching_up"
+    remove(dead, incident.cluster)
     first.wait_for("serving")
-    wait_until(lambda: first.client()("SET", "later", 1))
-    former.command += ["--skip", spots] * has_flag
-    former.start()
-    assert former.wait() == 1 and f"with --skip {spots} on an empty directory" in former.output()
-    former.wipe()
-    former.command += ["--skip", spots]
-    former.start()
+    gold = count_and_earn(first.client())
+
+    mend_bug(dead)
+    dead.start()
+    assert is_refused(dead, f"with --skip {spot} on an empty directory")
+    dead.wipe()
+    skip(spot, dead)
     incident.expect(5000, gold)
+
+
+def test_a_second_operation_may_be_skipped_later(incident):
+    cluster = incident.cluster
+    skip(incident.crash(*cluster.nodes), *cluster.nodes)
+    cluster.wait_until_serving()
+    gold = count_and_earn(cluster.client())
+    cluster.client().send(*POISON)
+    (spot,) = {named_by(node) for node in cluster.nodes}
+    skip(spot, *cluster.nodes)
+    incident.expect(5000, gold)
+
+
+def test_two_operations_in_a_row_are_tried_one_after_the_other(incident):
+    cluster = incident.cluster
+    incident.plant_bug(*cluster.nodes)
+    with pytest.raises(OSError):
+        cluster.client().pipeline([POISON, POISON])
+    (spot,) = {named_by(node) for node in cluster.nodes}
+    position, index = map(int, spot.split("."))
+    skip(f"{spot},{position}.{index + 1}", *cluster.nodes)
+    incident.expect(5000, None)
+    assert cluster.nodes[0].output().count("crashes or hangs this node") == 2
 
 
 def test_a_restore_does_not_run_what_the_nodes_skipped(incident, tmp_path):
     cluster = incident.cluster
-    cluster.client()("DEL", "board")
-    count_and_earn(cluster.client(), "board")
-    spots = incident.find("del")
-    incident.skip(spots, *cluster.nodes)
+    spot = incident.crash(*cluster.nodes)
+    skip(spot, *cluster.nodes)
     cluster.wait_until_serving()
-    wait_until(lambda: cluster.client()("SET", "later", 1))
+    count_and_earn(cluster.client())
     incident.back_up()
     refused = lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "without")
-    assert refused.returncode == 1 and f"give --skip {spots}" in refused.stderr
-    lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "with", "--skip", spots, check=True)
+    assert refused.returncode == 1 and f"give --skip {spot}" in refused.stderr
+    lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "with", "--skip", spot, check=True)
 
 
-@pytest.mark.parametrize("version", VERSIONS)
-def test_the_flag_may_stay_through_an_upgrade(make_cluster, version):
-    cluster = make_cluster(form=False, logs=1, nodes=2)
-    program = cluster.nodes[0].command[0]
-    for node in cluster.nodes:
-        node.command[0] = release(version)
-    cluster.form()
-    spot = f"{cluster.client()('LOCKSTEP', 'POSITION')}.999"
-    for number, node in enumerate(cluster.nodes * 2, 1):
-        node.stop()
-        if number == 1:
-            node.wipe()
-        node.command[0] = program
-        node.command += ["--skip", spot]
-        node.start()
-        cluster.wait_until_serving()
-        wait_until(lambda: node.client()("SET", number, 1))
-        assert node.client(strict=True)("DBSIZE") == number
-    assert int(cluster.client().info("lockstep")["behaviour_version"]) >= 3
-    cluster.agreed_digest()
+def test_old_and_new_nodes_skip_together(make_cluster, tmp_path):
+    incident = incident_on(PREVIOUS, make_cluster, tmp_path)
+    old, new = incident.cluster.nodes
+    set_program(PROGRAM, new)
+    with Counting(lambda thread: incident.cluster.nodes[thread % 2].client()) as counting:
+        skip(incident.crash(old, new), old, new)
+        incident.cluster.wait_until_serving()
+        counting.wait_for_progress()
+    counting.check(new.client(strict=True))
+    incident.expect(5000, None)
+    wait_for_audit(new)

@@ -1,31 +1,32 @@
 """In a restore with --skip, a write that had come to nothing stays so, though it now meets other data."""
 
-import os
 import random
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from harness import PROGRAM, lockstep, wait_until
 from harness.busy_machine import outcome
-from test_skipping import incident_on
+from harness.poison import POISON, with_bug
+from harness.releases import OUTDATED
+from test_skipping import incident_on, wait_for_audit
 from test_skipping_and_room import EARN, start_restored
 
 POLL = "redis.call('INCR', 'polls') return redis.call('LPOP', 'jobs') or redis.call('ZPOPMIN', 'board')[1]"
 CLAIM = "if redis.call('EXISTS', 'lock') == 1 then return redis.call('INCR', 'gold') end"
 
 
-def restore_without(command, incident, make_cluster):
+def restore_without(command, incident, make_cluster, defeated=0):
     restored = make_cluster(form=False, logs=1, nodes=1)
     directory, spots = restored.nodes[0].directory, incident.find(command)
-    lockstep("restore", "--from", incident.backup, "--dir", directory, "--skip", spots, check=True)
+    result = lockstep("restore", "--from", incident.backup, "--dir", directory, "--skip", spots, check=not defeated)
+    assert not defeated or (result.returncode == 1 and f": {defeated}, starting with" in result.stderr)
     return start_restored(restored)
 
 
-@pytest.mark.parametrize("version", [None, "0.3.0"])
+@pytest.mark.parametrize("version", [None, OUTDATED])
 def test_what_found_nothing_takes_nothing(make_cluster, tmp_path, version):
     incident = incident_on(version, make_cluster, tmp_path)
     client, watcher = incident.cluster.client(), incident.cluster.client()
@@ -106,7 +107,7 @@ def test_a_pop_passes_over_the_keys_that_it_had_found_empty(make_cluster, tmp_pa
         )
         client("RPUSH", "jobs", "l")
     assert taken.result() == [b"jobs", b"l"]
-    restored = restore_without("unlink", incident, make_cluster)
+    restored = restore_without("unlink", incident, make_cluster, defeated=2)  # the push to `text`, and the pop from it
     sizes = [("LLEN", "urgent"), ("LLEN", "jobs"), ("ZCARD", "board"), ("ZCARD", "scores")]
     assert restored.pipeline(sizes) == [3, 0, 5000, 2]
 
@@ -185,6 +186,18 @@ def test_no_write_is_dropped_in_silence_for_work_that_the_skip_has_added(make_cl
     assert result.returncode == 1 and "pass the work limit" in result.stderr
 
 
+@pytest.mark.parametrize(
+    "write", [("HSET", "board", "a", 1), ("SETNX", "board", 1), ("EVAL", "redis.call('INCR', 'board')", 0)]
+)
+def test_a_write_that_the_kept_data_defeats_is_named(make_cluster, tmp_path, write):
+    incident = incident_on(None, make_cluster, tmp_path)
+    client = incident.cluster.client()
+    client.pipeline([("UNLINK", "board"), ("INCR", "gold"), write, ("LPOP", "board")])
+    spots = incident.find("unlink")
+    result = lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "node", "--skip", spots)
+    assert result.returncode == 1 and f": 1, starting with {incident.find(write[0]).split(',')[-1]}." in result.stderr
+
+
 def test_an_aborted_transaction_and_a_repeated_once_stay_without_effect(make_cluster, tmp_path):
     incident = incident_on(None, make_cluster, tmp_path)
     client, watcher = incident.cluster.client(), incident.cluster.client()
@@ -227,26 +240,19 @@ def test_a_write_in_doubt_that_had_bounced_stays_without_effect(make_cluster, tm
     assert restore_without("unlink", incident, make_cluster)("GET", "gold") == b"%d" % gold
 
 
-def test_a_restore_gets_past_an_operation_that_crashes_it(make_cluster, tmp_path):
+def test_a_restore_gets_past_an_operation_that_crashes_it_and_says_what_it_cannot_know(make_cluster, tmp_path):
     incident = incident_on(None, make_cluster, tmp_path)
     cluster, client = incident.cluster, incident.cluster.client()
-    audits = client.info("lockstep")["audits_agreed"]
-    wait_until(lambda: client.info("lockstep")["audits_agreed"] != audits, "an audit, so that none comes soon")
-    poison = "redis.call('DEL', 'board') for i = 1, 400 do redis.log(redis.LOG_WARNING, ('x'):rep(99)) end"
-    client("EVAL", poison, 0)
+    wait_for_audit(cluster.nodes[0])  # so that none comes soon
+    client(*POISON)
     client("INCR", "gold")
     spots = incident.find("eval")
     cluster.close()
 
     restored = make_cluster(form=False, logs=1, nodes=1)
     command = [PROGRAM, "restore", "--from", incident.backup, "--dir", restored.nodes[0].directory, "--skip", spots]
-    # The script stands still half way, since the pipe is full.
-    with subprocess.Popen(command, stderr=subprocess.PIPE, pipesize=4096, bufsize=0) as restore:
-        while b"xxxx" not in (line := restore.stderr.readline()):
-            assert line
-        os.kill(int(Path(f"/proc/{restore.pid}/task/{restore.pid}/children").read_text()), signal.SIGABRT)
-        assert b"begins again" in restore.stderr.read()
-    assert restore.returncode == 0
+    restore = subprocess.run([*with_bug(tmp_path), *command], capture_output=True, text=True)
+    assert restore.returncode == 1 and "begins again" in restore.stderr and "is not known" in restore.stderr
     assert start_restored(restored).pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, b"1"]
 
 

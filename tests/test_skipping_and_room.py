@@ -6,24 +6,12 @@ import os
 
 import pytest
 
-from harness import Error, lockstep, wait_until
-from test_skipping import incident_on, upgrade
+from harness import PROGRAM, Error, lockstep, wait_until
+from harness.releases import OUTDATED, PREVIOUS, set_program
+from test_skipping import Afresh, incident_on, leave_proof, skip
 
 EARN = "return redis.call('INCR', 'gold')"
 SMALL_DISKS = {"node_flags": ["--disk", "64mb"]}
-
-
-class Afresh:
-    """Makes each call on a new connection, since one that has been refused takes no more writes."""
-
-    def __init__(self, target):
-        self.target = target
-
-    def __call__(self, *command):
-        return self.target.client()(*command)
-
-    def __getattr__(self, method):
-        return getattr(self.target.client(), method)
 
 
 def fill(client):
@@ -176,13 +164,12 @@ STORIES = [
 ]
 
 
-def play(story, incident, leave_proof=False):
-    """Returns what to skip, and the gold. The fence of a write that bounces proves that its node has run all before."""
+def play(story, incident, with_proof=False):
+    """Returns what to skip, and the gold."""
     client = Afresh(incident.cluster)
     mistake = story(client)
-    bounces = client.info("lockstep")["bounced_writes"]
-    while leave_proof and client.info("lockstep")["bounced_writes"] == bounces:
-        client.ask("EVAL", "for i = 1, 100000 do redis.call('EXISTS', 'none') end", 0)
+    if with_proof:
+        leave_proof(client)
     gold = wait_until(lambda: client("INCR", "gold"))
     return incident.find(mistake), b"%d" % gold
 
@@ -196,57 +183,42 @@ def start_restored(cluster):
 
 
 @pytest.mark.parametrize("story", STORIES)
-def test_nodes_give_each_later_write_the_fate_that_it_had(make_cluster, tmp_path, story):
-    incident = incident_on(None, make_cluster, tmp_path, **SMALL_DISKS)
+def test_what_nodes_of_0_4_0_have_skipped_replays_and_restores_alike(make_cluster, tmp_path, story):
+    """They skipped any operation, and gave the writes behind it the fates that their notices showed."""
+    incident = incident_on(PREVIOUS, make_cluster, tmp_path, **SMALL_DISKS)
+    cluster = incident.cluster
     spots, gold = play(story, incident)
-    incident.skip(spots, *incident.cluster.nodes)
+    incident.roll_back(*cluster.nodes)
+    skip(spots, *cluster.nodes)
     incident.expect(5000, gold)
-    assert incident.cluster.client(strict=True)("EXISTS", "oops") == 0
-    if story is flush_and_write:  # from here on, room is decided as usual
-        wait_until(lambda: "OOM" in str(incident.cluster.client().ask("SET", "more", 1)))
-        assert incident.cluster.client(strict=True).pipeline([("STRLEN", "large"), ("GET", "more")]) == [
-            3_000_000,
-            None,
-        ]
+    digest = cluster.agreed_digest()
+
+    incident.roll_back(cluster.nodes[0])
+    set_program(PROGRAM, cluster.nodes[0])
+    cluster.nodes[0].start()
+    incident.expect(5000, gold)
+
+    incident.back_up()
+    restored = make_cluster(form=False, logs=1, nodes=1)
+    lockstep("restore", "--from", incident.backup, "--dir", restored.nodes[0].directory, "--skip", spots, check=True)
+    start_restored(restored)
+    assert restored.agreed_digest() == digest
 
 
 @pytest.mark.parametrize(
     "story, version",
     [
         *itertools.product(STORIES, [None]),
-        *itertools.product([*STORIES[:3], flush_scripts_and_call_one_in_a_transaction], ["0.3.0"]),
+        *itertools.product([*STORIES[:3], flush_scripts_and_call_one_in_a_transaction], [OUTDATED]),
     ],
 )
 def test_a_restore_gives_each_later_write_the_fate_that_it_had(make_cluster, tmp_path, story, version):
     incident = incident_on(version, make_cluster, tmp_path, **SMALL_DISKS)
-    spots, gold = play(story, incident, leave_proof=version is not None)
+    spots, gold = play(story, incident, with_proof=version is not None)
     restored = make_cluster(form=False, logs=1, nodes=1)
     directory = restored.nodes[0].directory
     lockstep("restore", "--from", incident.backup, "--dir", directory, "--skip", spots, check=True)
     assert start_restored(restored).pipeline([("ZCARD", "board"), ("GET", "gold")]) == [5000, gold]
-
-
-@pytest.mark.parametrize(
-    "story, members",
-    [
-        (flush_and_write, 0),
-        (flush_scripts_and_send_one_again, 5000),
-        (fill_with_small_requests_and_be_refused, 0),
-        (delete_and_call_a_script_that_is_never_kept, 5000),
-    ],
-)
-def test_nodes_refuse_if_an_old_log_does_not_show_which_writes_were_refused(make_cluster, tmp_path, story, members):
-    incident = incident_on("0.3.0", make_cluster, tmp_path, **SMALL_DISKS)
-    cluster = incident.cluster
-    spots, gold = play(story, incident)
-    upgrade(*cluster.nodes)
-    incident.skip(spots, *cluster.nodes)
-    for node in cluster.nodes:
-        assert node.wait() == 1 and "Nothing was changed" in node.output()
-    for node in cluster.nodes:
-        del node.command[-2:]
-        node.start()
-    incident.expect(members, gold)
 
 
 def skip_an_eval_and_be_refused(incident):
@@ -254,14 +226,15 @@ def skip_an_eval_and_be_refused(incident):
     client = Afresh(incident.cluster)
     wait_until(lambda: client("EVAL", EARN, 0))
     spots = incident.find("eval")
-    incident.skip(spots, *incident.cluster.nodes)
+    incident.roll_back(*incident.cluster.nodes)
+    skip(spots, *incident.cluster.nodes)
     incident.cluster.wait_until_serving()
     wait_until(lambda: "NOSCRIPT" in str(client.ask("EVALSHA", hashlib.sha1(EARN.encode()).hexdigest(), 0)))
     return spots, wait_until(lambda: client("EVAL", EARN, 0))
 
 
 def test_a_restore_agrees_with_old_nodes_that_skipped_an_eval(make_cluster, tmp_path):
-    incident = incident_on("0.3.0", make_cluster, tmp_path)
+    incident = incident_on(OUTDATED, make_cluster, tmp_path)
     spots, gold = skip_an_eval_and_be_refused(incident)
     incident.back_up()
     restored = make_cluster(form=False, logs=1, nodes=1)
@@ -273,7 +246,7 @@ def test_a_restore_agrees_with_old_nodes_that_skipped_an_eval(make_cluster, tmp_
 @pytest.mark.parametrize("story", [flush_scripts_and_send_one_again, fill_and_be_refused])
 def test_a_restore_claims_no_success_if_an_old_log_does_not_show_what_was_refused(make_cluster, tmp_path, story):
     """An audit may happen to prove that the nodes ran the operation. Then the result must be exact."""
-    incident = incident_on("0.3.0", make_cluster, tmp_path, **SMALL_DISKS)
+    incident = incident_on(OUTDATED, make_cluster, tmp_path, **SMALL_DISKS)
     spots, gold = play(story, incident)
     restored = make_cluster(form=False, logs=1, nodes=1)
     result = lockstep("restore", "--from", incident.backup, "--dir", restored.nodes[0].directory, "--skip", spots)
@@ -281,12 +254,3 @@ def test_a_restore_claims_no_success_if_an_old_log_does_not_show_what_was_refuse
         assert start_restored(restored)("GET", "gold") == gold
     else:
         assert result.returncode == 1 and "writes may be lost or doubled" in result.stderr
-
-
-def test_nodes_do_not_replay_calls_behind_an_eval_that_old_nodes_skipped(make_cluster, tmp_path):
-    incident = incident_on("0.3.0", make_cluster, tmp_path)
-    spots, _ = skip_an_eval_and_be_refused(incident)
-    upgrade(*incident.cluster.nodes)
-    incident.skip(spots, *incident.cluster.nodes)
-    for node in incident.cluster.nodes:
-        assert node.wait() == 1 and "Nothing was changed" in node.output()

@@ -141,8 +141,8 @@ Bytes MachineRig::digest() {
 void MachineRig::on_damage(const Status& cause) { DIE(cause.ToString()); }
 
 void MachineRig::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) {
-  answered_version = outcome.version;
-  if (on_reply && !outcome.withheld) on_reply(ticket, reply);
+  if (on_outcome) on_outcome(outcome);
+  if (on_reply) on_reply(ticket, reply);
 }
 
 void MachineRig::on_signal(machine::Kind kind, feed::Incarnation /*origin*/, View /*detail*/) {

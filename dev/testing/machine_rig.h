@@ -88,9 +88,8 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
   machine::Outbox outbox{env.loop, *this, 1};
   Callback<void(Bytes payload)> on_proposal;
   Callback<void(uint64_t ticket, View reply)> on_reply;
-  Callback<void(uint64_t ticket)> on_doubt;
-  Callback<void()> on_entry;               // has been applied
-  keyspace::Version answered_version = 0;  // during `on_reply`, which comes later for a reply that was withheld
+  Callback<void(const machine::Outcome&)> on_outcome;  // just before that
+  Callback<void()> on_entry;                           // has been applied
   uint64_t sweeps = 0;
   UnixMs swept_at = 0;
 
@@ -99,9 +98,6 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
  private:
   void on_damage(const Status& cause) override;
   void on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) override;
-  void on_lost(uint64_t ticket) override {
-    if (on_doubt) on_doubt(ticket);
-  }
   void on_signal(machine::Kind kind, feed::Incarnation origin, View detail) override;
   void on_entry_applied() override;
 

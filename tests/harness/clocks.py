@@ -1,7 +1,8 @@
 """Wrong clocks for real processes."""
 
-import subprocess
 from pathlib import Path
+
+from .process import build_library
 
 
 class WrongClocks:
@@ -9,9 +10,7 @@ class WrongClocks:
 
     def __init__(self, directory: Path):
         self._directory = directory
-        self._library = directory / "wrong_clocks.so"
-        source = Path(__file__).with_name("wrong_clocks.cc")
-        subprocess.run(["g++", "-shared", "-fPIC", source, "-o", self._library], check=True)
+        self._library = build_library("wrong_clocks", directory)
 
     def wrapper(self, member: Path) -> list[str]:
         """To put before the command of the member with that directory."""

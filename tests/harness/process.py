@@ -38,6 +38,14 @@ def lockstep(*arguments: object, check: bool = False, timeout: float = 120) -> "
     return result
 
 
+def build_library(name: str, directory: Path) -> Path:
+    """Compiles the harness's file of that name for LD_PRELOAD, unless `directory` has it already."""
+    library = directory / f"{name}.so"
+    if not library.exists():
+        subprocess.run(["g++", "-shared", "-fPIC", Path(__file__).with_name(f"{name}.cc"), "-o", library], check=True)
+    return library
+
+
 class Process:
     """`command` may be changed between starts. Its output is appended to `output_path`."""
 

@@ -131,7 +131,6 @@ std::optional<uint16_t> Admission::links_seen(const Outbox::Submission& own) con
 }
 
 void Admission::abandon() {
-  withheld_.abandon([this](uint64_t ticket) { listener_.on_lost(ticket); });
   for (auto& [connection, queue] : std::exchange(queues_, {})) {
     while (!queue.waiting.empty()) listener_.on_lost(*take_first(queue).submission.ticket);
   }
@@ -356,7 +355,7 @@ void Admission::refuse_the_late() {
     });
   }
   for (const auto& [connection, waits] : late) {
-    if (waits || withheld_.holds(connection)) continue;
+    if (waits) continue;
     Queue& queue = queues_.at(connection);
     while (!queue.waiting.empty()) listener_.on_refused(*take_first(queue).submission.ticket);
     queue.returned = 0;

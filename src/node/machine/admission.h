@@ -13,7 +13,6 @@
 #include "node/machine/pace.h"
 #include "node/machine/surveyor.h"
 #include "node/machine/turns.h"
-#include "node/machine/withheld.h"
 
 namespace lockstep::machine {
 
@@ -59,10 +58,6 @@ class Admission final : private Turns::Owner {
   // A write that waits outside the log can be refused. In it, behind an operation that does not end, it is in doubt.
   bool holds_writes(Instant now) const;
 
-  Withheld& withheld() { return withheld_; }
-  bool release_withheld(Withheld::Answer answer) {  // see Withheld::release
-    return withheld_.release(loop_.now(), answer, [this](uint64_t ticket) { listener_.on_lost(ticket); });
-  }
   // Then this node waits more than it works, and may yet outrun others.
   bool paces_links(Instant now) const { return now < paces_links_until_; }
 
@@ -142,7 +137,6 @@ class Admission final : private Turns::Owner {
   Depths strays_;                           // kinds that had better be surveyed at once
   LinkNeeds link_needs_;
   std::map<uint32_t, Queue> queues_;
-  Withheld withheld_;
   size_t waiting_bytes_ = 0;
   size_t waiting_operations_ = 0;
   uint64_t units_on_their_way_ = 0;  // expected of what the queues have sent

@@ -63,11 +63,18 @@ Applier::~Applier() {
 
 OperationId Applier::running() { return running_id; }
 
-void Applier::set_running(OperationId operation_id) { running_id = operation_id; }
+void Applier::set_running(OperationId operation_id) {
+  const OperationId before = std::exchange(running_id, operation_id);
+  if (before == on_trial_ || operation_id == on_trial_) watch_trial_(operation_id == on_trial_);
+}
+
+void Applier::put_on_trial(OperationId operation_id, Callback<void(bool running)> watch) {
+  on_trial_ = operation_id;
+  watch_trial_ = std::move(watch);
+}
 
 void Applier::receive(feed::Entry entry, Outbox* outbox) {
   CHECK(entry.position == state_.position + entries_.size() + 1);
-  outbox_ = outbox;
   received_roster_.observe(entry);
   Rng seeds(entry.seed);
   uint32_t index = 0;
@@ -78,8 +85,6 @@ void Applier::receive(feed::Entry entry, Outbox* outbox) {
     size_t number = 0;
     for (Decoder in(proposal.payload); !in.empty(); ++number) {
       const View bytes = in.string();
-      if (const auto notice = own.empty() ? std::nullopt : notice_in(bytes))
-        admission_.withheld().on_notice(notice->version);
       operations_.push_back({.bytes = bytes,
                              .origin = proposal.origin,
                              .own = number < own.size() ? &own[number] : nullptr,
@@ -122,7 +127,8 @@ void Applier::pump() {
   bool more = false;
   for (int steps = 1; !entries_.empty() && !outgrown_; ++steps) {
     if (cache_.congested() && !suspended()) break;
-    if (must_pause()) {
+    replies_pile_up_ = replies_pile_up_ && reply_backlog() == Observer::Backlog::kSpooling;
+    if (replies_pile_up_) {
       pump_->after(kSpoolPollPeriod);
       break;
     }
@@ -214,6 +220,37 @@ bool Applier::was_scouted_in_vain(const Queued& queued) {
 
 // Returns whether it is done, or else waits for the disk.
 bool Applier::step(Queued& queued) {
+  if (!is_ready(queued)) return false;
+  set_running(queued.operation_id);
+  if (!suspended() && !take_up(queued)) {
+    set_running({});
+    return true;
+  }
+  const bool voided = is_void(queued) || fate_ == Precedent::Fate::kTurnedDown;
+  const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
+  const bool done = !runs || run_in_turn(queued);
+  if (!suspended()) set_running({});  // one that never ends may be aborted between two slices
+  if (!done) return false;
+  if (runs && outcome_.sweeps_on) {
+    begin_next_pass(queued);
+    return false;
+  }
+  if (operation_.kind == Kind::kUpgrade) {
+    upgrade(state_, cache_.sizes());
+    note_memory(state_, queued.origin, operation_.detail);
+  }
+  if (runs && operation_.kind == Kind::kSweep && state_.catalog.behaviour >= 2) state_.last_sweep = state_.version + 1;
+  if (operation_.kind == Kind::kAdmission) hear(queued.origin, operation_.detail);
+  if (operation_.request.terms && operation_.request.terms->heavy()) {
+    admission_.on_heavy(queued.origin, std::exchange(heavy_time_, 0us));
+  }
+  if (voided && queued.own != nullptr && queued.own->ticket) admission_.on_voided(*queued.own, queued.bytes);
+  if (!voided && (!runs || settle(queued))) deliver(queued);
+  return true;
+}
+
+// Whether the disk has delivered what the operation has asked for so far.
+bool Applier::is_ready(Queued& queued) {
   if (!queued.is_first && queued.own != nullptr) admission_.on_begun(*queued.own);
   if (!std::exchange(queued.is_first, true) && queued.hold && queued.hold->waiting() && was_scouted_in_vain(queued))
     queued.hold.reset();
@@ -227,60 +264,46 @@ bool Applier::step(Queued& queued) {
     stall_ += (env_.loop.now() - *since - stall_) / 8;
     depths_.set_read_delay(stall_);
   }
-
-  const bool skipped = !skipped_.empty() && skipped_.contains(queued.operation_id);
-  if (skipped && !queued.hold)
-    log_warning("skipping operation {}.{}, as told", queued.operation_id.position, queued.operation_id.index);
-  if (skipped && !suspended() && !leaves_traces(queued)) {
-    if (precedent_ != nullptr && decode(queued)) {
-      bounce_as_before(queued);
-      // Without it, every later write of its connection would be void.
-      if (fence_in(operation_)) hear(queued.origin, operation_.detail);
-    }
-  } else {
-    running_id = queued.operation_id;
-    if (!suspended() && !skipped && !decode(queued))
-      DIE("the log holds an operation that this program does not know: upgrade it");
-    if (!suspended() && !skipped) find_rerun(queued);
-    bounce_as_before(queued);
-    const bool voided = is_void(queued) || fate_of(queued) == Precedent::Fate::kTurnedDown;
-    const bool runs = !voided && (operation_.kind == Kind::kRequest || is_current_sweep());
-    const bool done = !runs || run_in_turn(queued);
-    if (!suspended()) running_id = {};  // one that never ends may be aborted between two slices
-    if (!done) return false;
-    if (runs && outcome_.sweeps_on) {
-      begin_next_pass(queued);
-      return false;
-    }
-    if (operation_.kind == Kind::kUpgrade) {
-      upgrade(state_, cache_.sizes());
-      note_memory(state_, queued.origin, operation_.detail);
-    }
-    if (runs && operation_.kind == Kind::kSweep && state_.catalog.behaviour >= 2)
-      state_.last_sweep = state_.version + 1;
-    if (operation_.kind == Kind::kAdmission) hear(queued.origin, operation_.detail);
-    if (operation_.request.terms && operation_.request.terms->heavy()) {
-      admission_.on_heavy(queued.origin, std::exchange(heavy_time_, 0us));
-    }
-    if (voided && queued.own != nullptr && queued.own->ticket) admission_.on_voided(*queued.own, queued.bytes);
-    if (!voided && (!runs || settle(queued))) deliver(queued);
-  }
   return true;
 }
 
-// Of a skipped request only this stays: the scripts that later calls need, and marks on the libraries that it removed.
-bool Applier::leaves_traces(const Queued& queued) {
-  if (!decode(queued) || !find_rerun(queued)) return false;
-  rerun_.is_skipped = true;
-  rerun_.refused_steps = {};
-  rerun_.duds = {};
+// Decodes the operation for its turn. Returns false if it is skipped, and nothing of it is left to run.
+bool Applier::take_up(const Queued& queued) {
+  const bool skipped = skipped_.contains(queued.operation_id);
+  if (skipped && !queued.hold) log_warning("skipping operation {}, as told", queued.operation_id);
+  if (!decode(queued)) {
+    if (!skipped) DIE("the log holds an operation that this program does not know: upgrade it");
+    return false;
+  }
+  fate_ = Precedent::Fate::kOpen;
+  if (precedent_ != nullptr && operation_.kind == Kind::kRequest) recall_fate(queued);
+  if (!skipped) return true;
+  // Without its fence, every later write of a connection would be void.
+  if (precedent_ != nullptr && fence_in(operation_)) hear(queued.origin, operation_.detail);
+  if (fate_ != Precedent::Fate::kRan) return false;
+  // Only this stays of it: the scripts that later calls need, and marks on the libraries that it removed.
+  rerun_ = {.is_exact = rerun_.is_exact,
+            .scripts = std::move(rerun_.scripts),
+            .keeps_scripts = rerun_.keeps_scripts,
+            .is_skipped = true};
   return operation_.keep_removals_of_libraries() || !rerun_.scripts.empty();
 }
 
-bool Applier::find_rerun(const Queued& queued) {
-  if (fate_of(queued) != Precedent::Fate::kRan) return false;
-  rerun_ = precedent_->rerun_of(queued.operation_id, state_.version + 1, operation_.request);
-  return true;
+void Applier::recall_fate(const Queued& queued) {
+  const Precedent::Attempt attempt = attempt_of(queued);
+  fate_ = precedent_->fate_of(queued.operation_id, attempt);
+  if (fate_ == Precedent::Fate::kRan) {
+    rerun_ = precedent_->rerun_of(queued.operation_id, attempt.version, operation_.request);
+  } else if (fate_ != Precedent::Fate::kOpen) {
+    precedent_->on_left_out(queued.operation_id, attempt, fate_);
+  }
+  if (fate_ == Precedent::Fate::kBounced && !is_void(queued))
+    state_.allowances.bounce(queued.origin, attempt.connection, attempt.version);
+}
+
+// A crash must not be laid to the operation on trial unless that crashed in its own turn.
+bool Applier::may_run_dry(const Queued& queued) const {
+  return queued.operation_id < on_trial_ && !skipped_.contains(queued.operation_id);
 }
 
 // Of two nodes' proposals of the same sweep, the second would meet keys that nobody has read.
@@ -294,13 +317,6 @@ Observer::Backlog Applier::reply_backlog() const {
   return observer != nullptr ? observer->reply_backlog() : Observer::Backlog::kNone;
 }
 
-bool Applier::must_pause() {
-  if (!admission_.withheld().empty() && !admission_.release_withheld(std::bind_front(&Listener::on_own, &listener_)))
-    return true;
-  replies_pile_up_ = replies_pile_up_ && reply_backlog() == Observer::Backlog::kSpooling;
-  return replies_pile_up_;
-}
-
 // Long operations come in runs, as in a bulk load, and beginning each of them twice would double its cost.
 bool Applier::is_like_last_long(const Queued& queued) const {
   return queued.bytes.size() < 2 * last_long_bytes_ && 2 * queued.bytes.size() > last_long_bytes_ &&
@@ -310,19 +326,6 @@ bool Applier::is_like_last_long(const Queued& queued) const {
 Precedent::Attempt Applier::attempt_of(const Queued& queued) const {
   const std::optional<Terms>& terms = operation_.request.terms;
   return {state_.version + 1, queued.origin, terms ? terms->connection : 0};
-}
-
-Precedent::Fate Applier::fate_of(const Queued& queued) const {
-  if (precedent_ == nullptr || operation_.kind != Kind::kRequest) return Precedent::Fate::kOpen;
-  return precedent_->fate_of(queued.operation_id, attempt_of(queued));
-}
-
-void Applier::bounce_as_before(const Queued& queued) {
-  const Precedent::Fate fate = fate_of(queued);
-  if (fate == Precedent::Fate::kBounced || fate == Precedent::Fate::kTurnedDown)
-    precedent_->on_left_out(queued.operation_id, attempt_of(queued), fate);
-  if (fate != Precedent::Fate::kBounced || is_void(queued)) return;
-  state_.allowances.bounce(queued.origin, operation_.request.terms->connection, state_.version + 1);
 }
 
 bool Applier::is_void(const Queued& queued) const {
@@ -421,7 +424,7 @@ void Applier::rehearse() {
     while (index < end && left > 0) {
       const Queued& queued = operations_[index++];
       if (queued.kind != stalled.kind || queued.lookups <= stalled.lookups / 2) continue;
-      if (skipped_.contains(queued.operation_id)) continue;
+      if (!may_run_dry(queued)) continue;
       if (!decode(queued) || operation_.kind != Kind::kRequest || env_.loop.now() > deadline) break;
       --left;
       ++counters_.dry_runs;
@@ -454,7 +457,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
   if (real) how.followers = &followers_;
-  if (real && fate_of(queued) == Precedent::Fate::kRan) how.rerun = &rerun_;
+  if (real && fate_ == Precedent::Fate::kRan) how.rerun = &rerun_;
   // A scout is held to the allowance too, or apply would wait for reads of which the operation can use none.
   if (const auto& terms = operation_.request.terms; terms && how.rerun == nullptr) {
     how.allowance = state_.allowances.grant(operation_.request, queued.bytes.size(), state_.catalog.behaviour);
@@ -537,17 +540,10 @@ void Applier::deliver(Queued& queued) {
   deliver_events(queued.origin);
   if (queued.own == nullptr) return;
   late_replies_ += state_.version < late_until_ ? 1 : 0;
-  answer(*queued.own);
+  if (const auto ticket = std::exchange(queued.own->ticket, std::nullopt)) listener_.on_own(*ticket, reply_, outcome_);
   if (reply_.size() > kKiB && reply_backlog() != Observer::Backlog::kNone) replies_pile_up_ = true;
   reply_.clear();
   if (reply_.capacity() > 64 * kKiB) reply_.shrink_to_fit();
-}
-
-void Applier::answer(Outbox::Submission& own) {
-  const std::optional<uint64_t> ticket = std::exchange(own.ticket, std::nullopt);
-  if (!ticket) return;
-  outcome_.withheld = admission_.withheld().take(own.connection, *ticket, reply_, outcome_, *outbox_);
-  listener_.on_own(*ticket, reply_, outcome_);
 }
 
 cache::Hold& Applier::hold_of(Queued& queued, keyspace::Version version) {
@@ -591,7 +587,7 @@ void Applier::scout(keyspace::Version version) {
   if (queued.futile_runs >= kFutileRunsMax) return;
   // What it read now would be lost again before its turn, and would push out what those ahead of it need.
   if (queued.lookups > kLookupsOfWideOperation && cache_.much_is_held()) return;
-  if (skipped_.contains(queued.operation_id) || !decode(queued)) return;
+  if (!may_run_dry(queued) || !decode(queued)) return;
   if (operation_.kind != Kind::kRequest && !is_current_sweep()) return;
   ++counters_.scouted;
   running_id = queued.operation_id;

@@ -55,6 +55,8 @@ class Applier {
   void resume() { pump_->this_turn(); }  // after the cache has become less congested
   void scout_afresh();  // after much has come into the cache: what was asked for ahead may no longer be needed
   void skip(std::set<OperationId> operation_ids) { skipped_ = std::move(operation_ids); }
+  // Tells `watch` whenever that operation starts or stops running. Neither it nor any behind it is run dry.
+  void put_on_trial(OperationId operation_id, Callback<void(bool running)> watch);
   // A node that is smaller than all the members applies what was logged under their limits. It stops for good at an
   // operation that it has no room for.
   void set_memory(uint64_t bytes) { memory_bytes_ = bytes; }
@@ -81,9 +83,6 @@ class Applier {
 
   // What is being applied, for a report of a crash. Position 0: nothing is.
   static OperationId running();
-  static void set_running(
-      OperationId operation_id);  // for work that an operation has set off, and that skipping it would spare
-  OperationId next_id() const { return operations_.front().operation_id; }
 
  private:
   struct Queued {
@@ -114,15 +113,15 @@ class Applier {
   void fetch_queue() const;
   bool was_scouted_in_vain(const Queued& queued);
   bool step(Queued& queued);
-  bool leaves_traces(const Queued& queued);
-  bool find_rerun(const Queued& queued);  // returns whether it is one
+  bool is_ready(Queued& queued);
+  void set_running(OperationId operation_id);
+  bool take_up(const Queued& queued);
+  void recall_fate(const Queued& queued);
+  bool may_run_dry(const Queued& queued) const;
   bool is_current_sweep() const;
   Observer::Backlog reply_backlog() const;
-  bool must_pause();
   bool is_like_last_long(const Queued& queued) const;
   Precedent::Attempt attempt_of(const Queued& queued) const;
-  Precedent::Fate fate_of(const Queued& queued) const;
-  void bounce_as_before(const Queued& queued);
   bool is_void(const Queued& queued) const;
   bool run_in_turn(Queued& queued);
   bool settle(Queued& queued);
@@ -135,7 +134,6 @@ class Applier {
   void begin_next_pass(Queued& sweep);
   void deliver_events(feed::Incarnation origin);
   void deliver(Queued& queued);
-  void answer(Outbox::Submission& own);
   bool scout_ahead(Instant deadline);
   void look_over(Queued& queued);
   void scout(keyspace::Version version);
@@ -160,8 +158,9 @@ class Applier {
   };
   size_t entry_bytes_ = 0;
   std::set<OperationId> skipped_;
+  OperationId on_trial_{UINT64_MAX};
+  Callback<void(bool running)> watch_trial_;
   Precedent* precedent_ = nullptr;
-  Outbox* outbox_ = nullptr;  // of this node's queued operations
 
   bool begun_ = false;             // the first entry
   bool full_ = false;              // as it began, which is what counts under behaviour 1
@@ -187,10 +186,11 @@ class Applier {
   Bytes reply_;
   Outcome outcome_;
   keyspace::Events events_;
-  Rerun rerun_;
-  const cache::Txn* ran_in_ = nullptr;  // the operation just applied
-  Instant deadline_;                    // of this slice
-  size_t last_long_bytes_ = 0;          // of the last operation that was run in slices; 0 if that proved short
+  Precedent::Fate fate_ = Precedent::Fate::kOpen;  // of the first operation
+  Rerun rerun_;                                    // if that is kRan
+  const cache::Txn* ran_in_ = nullptr;             // the operation just applied
+  Instant deadline_;                               // of this slice
+  size_t last_long_bytes_ = 0;  // of the last operation that was run in slices; 0 if that proved short
   uint16_t last_long_kind_ = 0;
   std::optional<Pin> pin_;
   Runner::End sliced_end_ = Runner::End::kDone;

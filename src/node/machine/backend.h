@@ -28,7 +28,7 @@ class Submitter {
   virtual ~Submitter() = default;
   // In the order submitted, for each `Request::connection`. `reply` is in the request's protocol. May call `submit`,
   // but not `read` or `prefetch`. If it has `bounced`, it never takes effect, nor does anything that its connection has
-  // submitted since. If its reply is `withheld`, that comes in a second call, without a trace; only those are in order.
+  // submitted since.
   virtual void on_applied(uint64_t ticket, View reply, const Outcome& outcome) = 0;
   // Its fate will never be known here: INDOUBT, if it was a write. Timeouts are the server's own business.
   virtual void on_lost(uint64_t ticket) = 0;

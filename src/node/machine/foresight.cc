@@ -7,6 +7,9 @@ namespace lockstep::machine {
 namespace {
 
 constexpr View kConfirmation = "skipped ";
+constexpr View kAdvice =
+    "take --skip off every node, and start those that cannot get past on directories that hold only an empty file "
+    "`node`, so that they copy one that did. To undo a mistake, use `lockstep restore --skip`";
 
 }  // namespace
 
@@ -15,10 +18,9 @@ Status Foresight::check(const Checkpoint& state, const std::set<OperationId>& sk
   for (const OperationId& id : skipped) {
     if (!has_passed(state, id) || known_from == 0 || id.position < known_from) continue;
     return failure(
-        "this node's data is past operation {}.{}, which was not skipped. If no node has served with that --skip, take "
-        "it off every node, and start those that cannot get past on directories that hold only an empty file `node`. "
-        "If one has, start this node on an empty directory",
-        id.position, id.index);
+        "this node's data is past operation {}, which was not skipped. If other nodes have served with that --skip, "
+        "start this one on an empty directory. Otherwise {}",
+        id, kAdvice);
   }
   return {};
 }
@@ -28,13 +30,11 @@ bool Foresight::has_passed(const Checkpoint& state, OperationId skipped) {
   return skipped.position <= state.position && std::ranges::none_of(state.catalog.since3.skips.made, is_it);
 }
 
-Bytes Foresight::announcement_of(OperationId skipped) {
-  return fmt::format("skip {}.{}", skipped.position, skipped.index);
-}
+Bytes Foresight::announcement_of(OperationId skipped) { return fmt::format("skip {}", skipped); }
 
-Bytes Foresight::confirmation_of(OperationId skipped) {
-  return fmt::format("{}{}.{}", kConfirmation, skipped.position, skipped.index);
-}
+Bytes Foresight::confirmation_of(OperationId skipped) { return fmt::format("{}{}", kConfirmation, skipped); }
+
+Bytes Foresight::survival_of(OperationId skipped) { return fmt::format("survived {}", skipped); }
 
 std::vector<OperationId> Foresight::confirmed_in(const feed::Entry& entry) {
   std::vector<OperationId> confirmed;
@@ -69,29 +69,38 @@ void Foresight::read(const feed::Entry& entry, feed::Incarnation own) {
   each_operation(entry, roster_, [&](OperationId operation_id, feed::Incarnation origin, View bytes) {
     ++version_;
     if (operation_id.position < first_held_ || !operation.decode(bytes)) return;
-    const std::optional<Fence> fence = fence_in(operation);
-    if (fence) note(*fence, origin);
+    if (const std::optional<Fence> fence = fence_in(operation)) note(*fence, origin);
     if (const std::optional<Notice> notice = notice_in(bytes)) note(*notice);
+    const bool is_place = operation.kind == Kind::kPlace;
     for (auto& [id, skip] : skips_) {
-      if (operation.kind == Kind::kPlace && operation.detail == confirmation_of(id)) skip.is_confirmed = true;
-      if (skip.horizon == 0 && operation.kind == Kind::kRequest)
-        skip.scarcity.note(operation.request, bytes.size(), id < operation_id && is_vague(roster_, origin));
       if (operation_id < id) continue;
+      if (is_place && operation.detail == confirmation_of(id)) skip.is_confirmed = true;
       if (skip.horizon == 0 || operation_id.position <= skip.horizon) skip.calls.note(operation.request, version_);
       if (skip.horizon != 0) continue;
       if (skip.version == 0) skip.version = version_;
-      if (fence && fence->bounced >= skip.version && is_vague(roster_, origin)) skip.obscured = true;
-      if (operation.kind == Kind::kPlace && operation.detail == announcement_of(id)) skip.announcers.insert(origin);
+      if (shows_past(bytes, id, skip.version) || (is_place && operation.detail == survival_of(id)))
+        skip.was_survived = true;
+      if (is_place && operation.detail == announcement_of(id)) skip.announcers.insert(origin);
     }
   });
   for (auto& [id, skip] : skips_) {
-    if (skip.horizon != 0 || skip.obscured || skip.announcers.empty() || roster_.seats().empty()) continue;
+    if (skip.horizon != 0 || skip.announcers.empty() || roster_.seats().empty()) continue;
     const auto is_awaited = [&](const auto& seat) { return skip.awaits(seat.first); };
     if (std::ranges::none_of(roster_.seats(), is_awaited)) skip.horizon = entry.position;
   }
-  // A horizon that came with the copy may still lie ahead.
+  reading_ = entry.position < own || awaits_horizon();
+}
+
+// A horizon that came with the copy may still lie ahead.
+bool Foresight::awaits_horizon() const {
   const auto is_ahead = [&](const auto& skip) { return skip.second.horizon == 0 || skip.second.horizon > read_to_; };
-  reading_ = entry.position < own || std::ranges::any_of(skips_, is_ahead);
+  return std::ranges::any_of(skips_, is_ahead);
+}
+
+std::set<OperationId> Foresight::skipped() const {
+  std::set<OperationId> skipped;
+  for (const auto& [id, skip] : skips_) skipped.insert(id);
+  return skipped;
 }
 
 std::vector<Bytes> Foresight::awaited() const {
@@ -105,29 +114,23 @@ std::vector<Bytes> Foresight::awaited() const {
 
 Status Foresight::obstacle() const {
   for (const auto& [id, skip] : skips_) {
-    if (!skip.obscured) continue;
+    if (!skip.was_survived || skip.is_confirmed) continue;
     return failure(
-        "a node of release 0.3.0 got past operation {}.{}, and its log does not show which of the later writes ran, so "
-        "skipping it could lose or double some. Nothing was changed. If that node ran it, take --skip off every node; "
-        "`lockstep restore --skip` can still undo it. If it had the same --skip, start one node with 0.3.0 again",
-        id.position, id.index);
+        "the log shows that a node got past operation {}, so skipping it could lose or double the writes behind it. "
+        "Nothing was changed: {}",
+        id, kAdvice);
   }
   return {};
 }
 
-Status Foresight::go_on(const keyspace::Catalog& catalog, const cache::Cache& cache) {
-  for (const auto& [id, skip] : skips_) {
-    if (skip.is_confirmed || !skip.scarcity.is_possible(catalog, cache)) continue;
-    return failure(
-        "the cluster may have lacked room or scripts after operation {}.{}, and the log of an older release does not "
-        "show which writes were refused for that, so skipping it could apply some. Nothing was changed. If a node ran "
-        "it, take "
-        "--skip off every node; `lockstep restore --skip` can still undo it. If none can, start one node with that "
-        "release and the same --skip",
-        id.position, id.index);
-  }
-  first_held_ = UINT64_MAX;
-  return {};
+std::optional<OperationId> Foresight::drop_untried(const std::set<OperationId>& crashed) {
+  const auto is_untried = [&](const auto& skip) { return skip.second.horizon == 0 && !crashed.contains(skip.first); };
+  const auto first = std::ranges::find_if(skips_, is_untried);
+  if (first == skips_.end()) return std::nullopt;
+  const OperationId untried = first->first;
+  std::erase_if(skips_, is_untried);
+  reading_ = awaits_horizon();
+  return untried;
 }
 
 // Whoever sent a request before a horizon has left by then, so all its fences and notices have been read.

@@ -1,17 +1,18 @@
-// Holds a node that skips an operation to the fates that requests had on others, should any have got past it.
+// Reads the log ahead of an operation that the nodes are told to skip, to learn whether they have agreed to.
 //
-// The log does not say whether one did. So each process whose copy is before the operation *announces* that it skips
-// it, and the operation's *horizon* is the first position at which every member has. Up to there a request bounces if a
-// fence names it, has no effect if a notice does, and otherwise runs, however full the cluster is. That takes reading
-// ahead, and no node goes past the operation before the horizon is in the log. Each that finds it logs a
-// *confirmation*, which stops any copy that has run the operation.
+// A process *announces* an operation once that has crashed it, and the operation's *horizon* is the first position at
+// which every member has. No node goes past the operation before the horizon is in the log, so no request between the
+// two has been answered. Each node that finds the horizon logs a *confirmation*, which stops any copy that has run the
+// operation.
+//
+// Nodes of 0.4.0 announce any operation, and so may have answered those requests. That is why all are held to what
+// the log shows of their fates (precedent.h).
 #pragma once
 
 #include <set>
 
 #include "node/machine/checkpoint.h"
 #include "node/machine/precedent.h"
-#include "node/machine/scarcity.h"
 
 namespace lockstep::machine {
 
@@ -23,6 +24,7 @@ class Foresight final : public Precedent {
   // The details of places, which every release ignores.
   static Bytes announcement_of(OperationId skipped);
   static Bytes confirmation_of(OperationId skipped);
+  static Bytes survival_of(OperationId skipped);  // says that it did not crash a node that tried it
   static std::vector<OperationId> confirmed_in(const feed::Entry& entry);
 
   Foresight(const Checkpoint& state, const std::set<OperationId>& skipped);
@@ -31,28 +33,32 @@ class Foresight final : public Precedent {
   void read(const feed::Entry& entry, feed::Incarnation own);
   bool is_needed() const { return !skips_.empty(); }
   bool skips(OperationId operation_id) const { return skips_.contains(operation_id); }
+  std::set<OperationId> skipped() const;
   bool is_reading() const { return reading_; }
   bool admits(Position position) const { return position < first_held_; }
   std::vector<Bytes> awaited() const;  // the peer addresses of the members that have yet to announce
-  Status obstacle() const;             // a failure if there will be no horizon, whoever announces
-  // After reading, with the copy just before the first operation to skip. It admits all from then on, unless that
-  // fails.
-  Status go_on(const keyspace::Catalog& catalog, const cache::Cache& cache);
+
+  // These two are for when it has read up to this process's joining.
+  Status obstacle() const;  // a failure if the log shows that a node got past an operation that none has skipped
+  // Gives up skipping those that have no horizon and have not `crashed` this process. Returns the first of them.
+  std::optional<OperationId> drop_untried(const std::set<OperationId>& crashed);
+
+  void go_on() { first_held_ = UINT64_MAX; }  // after reading: it admits all from then on
   bool has_gone_on() const { return first_held_ == UINT64_MAX; }
 
  private:
   struct Skip {
     Position horizon = 0;           // not found yet
     keyspace::Version version = 0;  // not read yet
-    bool obscured = false;          // by a fence that may name a request which ran
-    bool is_confirmed = false;      // a node has gone past it
-    Scarcity scarcity;
+    bool was_survived = false;      // by some node, as the log shows before the horizon
+    bool is_confirmed = false;      // a node has skipped it
     ScriptCalls calls;
     std::set<feed::Incarnation> announcers;
 
     bool awaits(feed::Incarnation member) const { return horizon == 0 && !announcers.contains(member); }
   };
 
+  bool awaits_horizon() const;
   Fate fate_of(OperationId operation_id, const Attempt& attempt) const override;
   void visit_calls(OperationId operation_id, Visitor<void(const ScriptCalls&)> visit) const override;
   void on_entry_applied(Position position, keyspace::Skips& skips) override;

@@ -77,16 +77,46 @@ TEST_F(ForesightTest, ACopyFromBeforeBehaviour3KeepsItsHorizon) {
   }
 }
 
-TEST_F(ForesightTest, AFenceOfAnOlderProgramLeavesNoHorizonUnlessItNamesAnEarlierRequest) {
-  const Bytes member = serialize(feed::Member{.behaviour_version = 2});
-  const Bytes old_join = serialize(raft::Control(raft::Join{.address = "a", .description = member}));
-  log_[0].control = old_join;
-  for (const keyspace::Version before_skipped : {29, 30}) {
-    state_.version = before_skipped;
+TEST_F(ForesightTest, AnOperationIsRefusedIfANodeGotPastItUnlessOneHasSkippedIt) {
+  state_.version = 29;  // so the first operation, that of entry 4, is number 30
+  const auto signal = [](Kind kind, View detail) {
+    Bytes bytes;
+    encode_signal(kind, detail, bytes);
+    return bytes;
+  };
+  const auto fence = [&](keyspace::Version version) {
+    return signal(Kind::kAdmission, serialize(Word(Fence{7, version})));
+  };
+  const auto is_refused = [&](const Bytes& evidence, const Bytes& ending) {
+    log_[3].proposals[0].payload = evidence;
+    const Bytes announced = announcement_ + ending;
+    log_[5].proposals[0].payload = announced;
     Foresight foresight(state_, {kSkipped});
     for (const feed::Entry& entry : log_) foresight.read(entry, kAfter);
-    EXPECT_EQ(foresight.is_reading(), before_skipped < 30);
-    EXPECT_EQ(foresight.obstacle().ok(), !foresight.is_reading());
+    return !foresight.obstacle().ok();
+  };
+  for (const Bytes& past : {fence(30), fence(30 | Fence::kNoBounce), signal(Kind::kPlace, "refused 30"),
+                            signal(Kind::kFinding, serialize(kSkipped.position) + "s"),
+                            signal(Kind::kPlace, Foresight::survival_of(kSkipped))}) {
+    EXPECT_TRUE(is_refused(past, ""));
+    EXPECT_FALSE(is_refused(past, signal(Kind::kPlace, Foresight::confirmation_of(kSkipped))));
+  }
+  for (const Bytes& before : {fence(29), fence(29 | Fence::kNoBounce), signal(Kind::kPlace, "refused 29"),
+                              signal(Kind::kFinding, serialize(kSkipped.position - 1) + "s")}) {
+    EXPECT_FALSE(is_refused(before, ""));
+  }
+}
+
+TEST_F(ForesightTest, OnlyWhatHasNoHorizonAndHasNotCrashedThisProcessIsTried) {
+  constexpr OperationId kSecond{3, 0};
+  constexpr OperationId kThird{3, 1};
+  for (const bool has_crashed : {false, true}) {
+    Foresight foresight(state_, {kSkipped, kSecond, kThird});
+    for (const feed::Entry& entry : log_) foresight.read(entry, log_.back().position);
+    EXPECT_EQ(foresight.drop_untried(has_crashed ? std::set{kSecond} : std::set<OperationId>()),
+              has_crashed ? kThird : kSecond);
+    EXPECT_EQ(foresight.skipped(), has_crashed ? (std::set{kSkipped, kSecond}) : std::set{kSkipped});
+    EXPECT_EQ(foresight.is_reading(), has_crashed);  // for the other members to crash on it too
   }
 }
 

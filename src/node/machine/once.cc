@@ -155,7 +155,7 @@ std::optional<View> OnceLedger::find() {
   return reply.empty() ? Shelf::large(context_).find(name_, sequence_) : reply;
 }
 
-bool OnceLedger::replay(resp::Reply& reply, Notice& refusal) {
+bool OnceLedger::replay(resp::Reply& reply) {
   if (user_ && user_->has_rules && id_.owner.value_or(user_->name) != user_->name) {
     reply.error("NOPERM this ONCE id belongs to another user");
     return true;
@@ -170,8 +170,6 @@ bool OnceLedger::replay(resp::Reply& reply, Notice& refusal) {
     reply.error(kReusedError);
   } else {
     reply.raw(first.resp2, first.resp3);
-    if (!in.empty()) refusal.version = in.varint();
-    while (!in.empty()) refusal.steps.push_back(static_cast<uint32_t>(in.varint()));
   }
   return true;
 }
@@ -183,7 +181,8 @@ void OnceLedger::admit() const {
 
 void OnceLedger::remember(View resp2, View resp3, const Outcome& outcome) {
   Bytes reply = resp2.size() > kReplyBytesMax ? Bytes() : KeptReply{fingerprint_, resp2, resp3}.encode();
-  if (!reply.empty() && !outcome.refused_steps.empty() && context_.catalog.behaviour >= 3) {
+  // Nothing reads these numbers, but they are part of the state that nodes of 0.4.0 compare.
+  if (!reply.empty() && !outcome.refused_steps.empty() && context_.catalog.behaviour == 3) {
     Encoder(reply).varint(outcome.version);
     for (const uint32_t step : outcome.refused_steps) Encoder(reply).varint(step);
   }

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "node/machine/old_once.h"
-#include "node/machine/precedent.h"
+#include "node/machine/request.h"
 
 namespace lockstep::machine {
 
@@ -20,8 +20,7 @@ class OnceLedger {
   OnceLedger(keyspace::Context& context, const Request& request, const Once& once);
 
   // If the number has been used, or the id is another user's, writes the first reply or an error, and returns true.
-  // `refusal` is set if that reply refuses commands.
-  bool replay(resp::Reply& reply, Notice& refusal);
+  bool replay(resp::Reply& reply);
   // Both throw CommandError if the ids' share has no room. The caller then undoes the operation.
   void admit() const;
   void remember(View resp2, View resp3, const Outcome& outcome);

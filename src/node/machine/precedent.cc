@@ -29,15 +29,10 @@ std::optional<Fence> fence_in(const Operation& operation) {
   return fence != nullptr ? std::optional(*fence) : std::nullopt;
 }
 
-Notice notice_for(const Outcome& outcome) {
-  if (outcome.turned_down || outcome.blocked) return {outcome.version};
-  return {outcome.version, {outcome.refused_steps.begin(), outcome.refused_steps.end()}};
-}
-
-Bytes detail_of(const Notice& notice) {
-  Bytes detail = fmt::format("{}{}", kNotice, notice.version);
-  for (const uint32_t step : notice.steps) detail += fmt::format(" {}", step);
-  return detail;
+std::optional<Notice> notice_for(const Outcome& outcome) {
+  if (outcome.turned_down || outcome.blocked) return Notice{outcome.version};
+  if (outcome.refused_steps.empty()) return std::nullopt;
+  return Notice{outcome.version, {outcome.refused_steps.begin(), outcome.refused_steps.end()}};
 }
 
 std::optional<Notice> notice_in(View operation) {
@@ -54,6 +49,14 @@ std::optional<Notice> notice_in(View operation) {
     }
   }
   return notice;
+}
+
+bool shows_past(View bytes, OperationId place, keyspace::Version version) {
+  if (const std::optional<Notice> notice = notice_in(bytes)) return notice->version >= version;
+  Operation operation;
+  if (kind_of(bytes) == Kind::kRequest || !operation.decode(bytes)) return false;
+  if (const std::optional<Fence> fence = fence_in(operation)) return (fence->bounced & ~Fence::kNoBounce) >= version;
+  return operation.kind == Kind::kFinding && Decoder(operation.detail).varint() >= place.position;  // that of its audit
 }
 
 bool is_vague(const feed::Roster& roster, feed::Incarnation member) {
@@ -96,8 +99,8 @@ Rerun Precedent::rerun_of(OperationId operation_id, keyspace::Version version, c
   return rerun;
 }
 
-// A client hears of a request that had no effect only after its fence or notice. So any other ran or was never
-// answered.
+// Nodes of 0.4.0 tell a client that a request had no effect only after its fence or notice. So any other request ran,
+// or was never answered.
 Precedent::Fate Precedent::noted_fate_of(const Attempt& attempt) const {
   if (fenced_.contains(attempt)) return Fate::kBounced;
   const auto notice = notices_.find(attempt.version);

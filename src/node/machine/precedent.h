@@ -23,16 +23,18 @@ void each_operation(const feed::Entry& entry, feed::Roster& roster,
                     Visitor<void(OperationId, feed::Incarnation origin, View bytes)> visit);
 std::optional<Fence> fence_in(const Operation& operation);
 
-// A place which says that a request was refused for what a skip can change, or had to wait (withheld.h).
+// A place by which a node of 0.4.0 says that a request was refused for what a skip can change, or had to wait.
 struct Notice {
   keyspace::Version version = 0;
   std::vector<uint32_t> steps;  // the commands that were refused, in order. None if the request was, as a whole
 };
-Notice notice_for(const Outcome& outcome);
-Bytes detail_of(const Notice& notice);
+std::optional<Notice> notice_for(const Outcome& outcome);
 std::optional<Notice> notice_in(View operation);
 
-// Whether that member's program, like 0.3.0, logs no notices, and fences that end no bounce without Fence::kNoBounce.
+// Whether the process that logged `bytes` had by then got past the operation at that place and version.
+bool shows_past(View bytes, OperationId place, keyspace::Version version);
+
+// Whether that member's program, like 0.3.0, logs fences that end no bounce without Fence::kNoBounce.
 bool is_vague(const feed::Roster& roster, feed::Incarnation member);
 
 bool calls_by_hash(const Step& step);
@@ -93,3 +95,10 @@ class Precedent {
 };
 
 }  // namespace lockstep::machine
+
+template <>
+struct fmt::formatter<lockstep::machine::OperationId> : formatter<std::string> {
+  auto format(lockstep::machine::OperationId id, format_context& context) const {
+    return formatter<std::string>::format(fmt::format("{}.{}", id.position, id.index), context);
+  }
+};

@@ -1,4 +1,5 @@
-// Replays that skip operations, against a model: each other write counts once if its reply said so, and else never.
+// Replays that skip operations in a log with notices, against a model: each other write counts once if its reply said
+// so, and else never.
 #include "node/machine/precedent.h"
 
 #include <gmock/gmock.h>
@@ -16,6 +17,18 @@ constexpr int kScripts = 12;
 constexpr int kRequests = 400;
 constexpr View kCounter = "counter:";
 
+Bytes detail_of(const Notice& notice) {
+  Bytes detail = fmt::format("refused {}", notice.version);
+  for (const uint32_t step : notice.steps) detail += fmt::format(" {}", step);
+  return detail;
+}
+
+// As a node of 0.4.0 does.
+void log_notice(const Outcome& outcome, testing::MachineRig& rig) {
+  if (const std::optional<Notice> notice = notice_for(outcome); notice && !outcome.bounced)
+    rig.outbox.add_signal(Kind::kPlace, detail_of(*notice));
+}
+
 // Every command that is checked raises a counter of its own.
 class FirstRun {
  public:
@@ -23,6 +36,7 @@ class FirstRun {
     rig_.outbox.add_signal(Kind::kUpgrade, serialize(kGiB));
     rig_.on_proposal = [this](Bytes payload) { log.propose(std::move(payload)); };
     rig_.on_reply = [this](uint64_t ticket, View reply) { on_reply(ticket, reply); };
+    rig_.on_outcome = [this](const Outcome& outcome) { log_notice(outcome, rig_); };
     commit();
     for (int number = 0; number < kRequests; ++number) {
       send(number);
@@ -30,6 +44,7 @@ class FirstRun {
     }
     for (int rounds = 0; !unanswered_.empty() && rounds < 1000; ++rounds) commit();
     EXPECT_TRUE(unanswered_.empty());
+    commit();  // the last notices
   }
 
   Rng rng;
@@ -185,16 +200,19 @@ class Story : public ::testing::Test {
   Story() {
     first.outbox.add_signal(Kind::kUpgrade, {});
     first.on_proposal = [this](Bytes payload) { log.propose(std::move(payload)); };
+    first.on_outcome = [this](const Outcome& outcome) {
+      if (gives_notice) log_notice(outcome, first);
+    };
   }
 
-  void send(const Words& words, std::optional<Once> once = {}, uint32_t connection = 1) {
+  void send(const Words& words, uint32_t connection = 1) {
     testing::Parsed parsed({words});
-    send(parsed, once, connection);
+    send(parsed, connection);
   }
 
-  void send(testing::Parsed& parsed, std::optional<Once> once, uint32_t connection) {
-    parsed.request.once = once;
+  void send(testing::Parsed& parsed, uint32_t connection) {
     parsed.request.connection = connection;
+    gives_notice = connection != 0;
     parsed.request.expires = Instant::max();
     first.submit(parsed.request, 1);
     for (int round = 0; round < 3; ++round) {
@@ -207,7 +225,7 @@ class Story : public ::testing::Test {
     testing::Parsed parsed({{"INCR", "gold"}}, true);
     const keyspace::Watch watch{0, key, since, first.machine->state().time};
     parsed.request.watches = {&watch, 1};
-    send(parsed, {}, 1);
+    send(parsed, 1);
   }
 
   void make_mistake(const Words& words) {
@@ -228,6 +246,7 @@ class Story : public ::testing::Test {
   testing::WrittenLog log;
   testing::MachineRig first{world, {}};
   OperationId mistake;
+  bool gives_notice = true;
 };
 
 TEST_F(Story, ATryOfAPopThatHadToWaitTakesNothingInAReplay) {
@@ -283,7 +302,7 @@ TEST_F(Story, ALibraryGivesWayOnlyIfTheSkippedOperationHadRemovedIt) {
   make_mistake({"FUNCTION", "DELETE", "shop"});
   send(load("shop", {"look", "pay"}));
   for (const Words& refused : {load("shop", {"look"}), load("bank", {"look2"}), load("window", {"look2"})})
-    send(refused, {}, 0);  // gets no notice, as if its node had died
+    send(refused, 0);  // gets no notice, as if its node had died
   send({"FCALL", "pay", "0"});
   send({"FCALL", "lend", "0"});
   EXPECT_EQ(read_without_mistake("GET paid"), "\"2\"");
@@ -307,7 +326,7 @@ TEST_F(Story, SoDoThoseThatASkippedRestoreHadFlushed) {
 TEST_F(Story, ASkippedRestoreDoesNotLookAtItsPayload) {
   send(load("shop", {"look"}));
   make_mistake({"FUNCTION", "RESTORE", "no payload", "FLUSH"});
-  send(load("shop", {"look", "pay"}), {}, 0);  // gets no notice, as if its node had died
+  send(load("shop", {"look", "pay"}), 0);  // gets no notice, as if its node had died
   EXPECT_THAT(read_without_mistake("FUNCTION LIST"), ::testing::HasSubstr("pay"));
 }
 
@@ -326,46 +345,16 @@ TEST_F(Story, AFlushWhoseBounceTheLogDoesNotShowLosesNoCall) {
   EXPECT_EQ(read_without_mistake("GET paid"), "\"1\"");
 }
 
-TEST_F(Story, KnownFaultAWriteInDoubtThatHadBouncedTakesEffectInAReplay) {
-  send(load("shop", {"pay"}));
-  make_mistake({"DEL", "board"});
-  testing::Parsed flush({{"FUNCTION", "FLUSH"}});
-  flush.request.terms = {.connection = 9, .scale = 0};
-  Bytes payload;
-  encode_request(flush.request, payload);
-  log.propose(std::move(payload));
-  log.write({{"FCALL", "pay", "0"}});
-  first.play(log);
-  ASSERT_EQ(first.read("GET paid"), "\"1\"");
-  if (read_without_mistake("GET paid") != "\"1\"") GTEST_SKIP() << "known fault: its fence was lost with its node";
-}
-
-TEST_F(Story, KnownFaultAPopThatHadFoundNothingTakesAnElementInAReplay) {
-  send({"RPUSH", "jobs", "a", "b"});
-  make_mistake({"DEL", "jobs"});
-  send({"LPOP", "jobs"});
-  if (read_without_mistake("LLEN jobs") != "2") GTEST_SKIP() << "known fault: the log does not show that it found none";
-}
-
-TEST_F(Story, KnownFaultAWriteThatPassesTheWorkLimitOnlyInAReplayIsLost) {
+TEST_F(Story, ARefusalOrAWatchOfAMissingKeyTakesOneRoundOfTheLog) {
+  first.on_outcome = nullptr;
   send({"SET", "gold", "0"});
-  send({"SET", "rounds", "1000000000"});
-  make_mistake({"DEL", "rounds"});
-  send({"EVAL", "for i = 1, redis.call('GET', 'rounds') or 0 do end redis.call('INCR', 'gold')", "0"});
-  ASSERT_EQ(first.read("GET gold"), "\"1\"");
-  if (read_without_mistake("GET gold") != "\"1\"") GTEST_SKIP() << "known fault: it is undone on the other data";
-}
-
-TEST_F(Story, ARefusalThatOnlyARetryWasToldOfStaysOneInAReplay) {
-  send(load("shop", {"pay"}));
-  make_mistake({"FUNCTION", "FLUSH"});
-  const Words pay = {"FCALL", "pay", "0"};
-  send(pay, Once{"client", 1}, 0);  // gets no notice, as if its node had died
-  send(pay, Once{"client", 1});
-  send(load("shop", {"pay"}));
-  send(pay, Once{"client", 2});
-  EXPECT_EQ(first.read("GET paid"), "\"1\"");
-  EXPECT_EQ(read_without_mistake("GET paid"), "\"1\"");
+  std::vector<Bytes> replies;
+  first.on_reply = [&](uint64_t /*ticket*/, View reply) { replies.emplace_back(reply); };
+  const size_t entries = log.entries.size();
+  send({"FCALL", "pay", "0"});
+  earn_unless_changed("lock", first.machine->state().version);
+  EXPECT_THAT(replies, ::testing::ElementsAre("-ERR Function not found\r\n", "*1\r\n:1\r\n"));
+  EXPECT_EQ(log.entries.size(), entries + 2);
 }
 
 TEST(Notices, AreReadAsWrittenAndOtherTextIsIgnored) {

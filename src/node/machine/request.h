@@ -76,12 +76,11 @@ struct Outcome {
   static constexpr uint32_t kWatchFailed = UINT32_MAX;
 
   std::span<const uint32_t> step_ends;      // where each step's reply ends, if a transaction ran; else empty
-  std::span<const uint32_t> refused_steps;  // for lack of room, or of their script or function: see Withheld
+  std::span<const uint32_t> refused_steps;  // for lack of room, or of their script or function: see Notice
   int database = 0;                         // selected at its end
   std::optional<commands::Blocked> blocked;
   bool refused_as_full = false;          // no effect: the reply is OOM
   bool turned_down = false;              // no effect at all, for lack of room: likewise
-  bool withheld = false;                 // see Submitter::on_applied
   uint64_t changed_bytes = 0;            // see cache::Txn::changed_bytes
   bool bounced = false;                  // no effect, and no reply: see Allowances
   bool strayed = false;                  // it bounced for meeting too many records
@@ -95,13 +94,10 @@ struct Outcome {
   uint64_t reply_weight = 0;      // see resp::Reply; also of one that outgrew its room
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
   UnixMs time = 0;
-  keyspace::Version first_refused = 0;  // the earlier attempt whose `refused_steps` ONCE has remembered, if any
-  std::optional<Once> once;             // the request's
-  bool repeated = false;                // ONCE answered it, and nothing ran
-  std::span<const Dud> duds;            // if they were asked for
+  std::optional<Once> once;   // the request's
+  bool repeated = false;      // ONCE answered it, and nothing ran
+  std::span<const Dud> duds;  // if they were asked for
   const commands::ScriptTrace* trace = nullptr;
-
-  bool needs_notice() const { return turned_down || !refused_steps.empty(); }
 };
 
 // Told what was applied, from whichever node, between operations.

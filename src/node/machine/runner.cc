@@ -278,10 +278,8 @@ void Runner::run_once(const Request& request, const Once& once, keyspace::Contex
     txn_.lift_limit();
     OnceLedger ledger(context, request, once);
     reply.limit_weight(UINT64_MAX);
-    if (Notice refusal; ledger.replay(reply, refusal)) {
+    if (ledger.replay(reply)) {
       outcome.reply_weight = UINT64_MAX - reply.room();
-      outcome.refused_steps = refused_steps_ = std::move(refusal.steps);
-      outcome.first_refused = refusal.version;
       outcome.repeated = true;
       return;
     }

@@ -252,8 +252,10 @@ class ChainedScripts : public ::testing::TestWithParam<int> {
       if (!commit->pending()) commit->after(world.between(100us, 3ms));
     };
     uint64_t answered = 0;
+    keyspace::Version version = 0;
+    sender->on_outcome = [&](const Outcome& outcome) { version = outcome.version; };
     sender->on_reply = [&](uint64_t /*ticket*/, View reply) {
-      replies[sender->answered_version] = reply;
+      replies[version] = reply;
       ++answered;
     };
     sender->outbox.add(testing::Parsed({{"EVAL", Bytes(kFill), "0"}}).request, ++sent);

@@ -31,7 +31,8 @@ void Node::settle_choice() {
 }
 
 void Node::on_parting(Position position) {
-  if (position <= trusts_log_through_ || position > incarnation_ || disputed() || !options_.skipped.empty()) return;
+  if (position <= trusts_log_through_ || position > incarnation_ || disputed() || !options_.skips.wanted.empty())
+    return;
   copy_->machine().end_checkpoints();
   if (std::exchange(awaits_chosen_copy_, true)) return;
   log_warning(

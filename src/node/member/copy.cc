@@ -47,7 +47,6 @@ std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<sto
   self->machine_->ground().cache.set_work_bytes(keyspace::work_bytes_in(options.memory_bytes));
   self->machine_->applier().set_memory(options.memory_bytes);
   self->machine_->watch_allocations(options.allocated_much);
-  self->machine_->applier().skip(options.skipped);
   self->auditor_ = std::make_unique<Auditor>(
       *self->machine_, env.loop.worker("audit", io::Urgency::kBackground),
       [&owner](View finding) {

@@ -214,7 +214,6 @@ void Node::rejoin() {
   replacing_ = Replacing::kNo;
   paused_ = false;
   incarnation_ = 0;
-  announced_skips_.clear();
   if (outbox_) outbox_->abandon([this](uint64_t ticket) { lose(ticket); });
   outbox_.reset();
   if (log_) options_.replicas = log_->replicas();
@@ -276,7 +275,7 @@ void Node::on_own(uint64_t ticket, View reply, const machine::Outcome& outcome) 
     if (!outcome.bounced) answered_ = std::max(answered_, outcome.version);
     return submitter_->on_applied(ticket, reply, outcome);
   }
-  if (!outcome.withheld) submitter_->on_lost(ticket);
+  submitter_->on_lost(ticket);
 }
 
 void Node::lose(uint64_t ticket) {
@@ -342,7 +341,6 @@ void Node::tick() {
   fit_disk();
   if (tail_) pace_entries();
   if (copy_) copy_->digests().drop_unwanted();
-  seek_peer_past_skip();
   go_past_skip();
   if (!gives_up_replay()) watch_replay();
   if (usable()) copy_->machine().write_if_due();

@@ -119,8 +119,10 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   Status prepare_to_skip(machine::Machine& machine);
   Status announce_skips();
   bool reads_ahead(const feed::Entry& entry);
-  void seek_peer_past_skip();
+  void refuse_to_skip(const Status& cause);
+  void weigh_skips();
   void go_past_skip();
+  void end_trial();
 
   // In replacement.cc.
   void replace_copy();
@@ -185,9 +187,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::optional<machine::Outbox> outbox_;
   std::optional<machine::Foresight> foresight_;  // for `copy_`
   std::vector<Bytes> awaited_;                   // by that, as last logged
-  std::set<machine::OperationId> announced_skips_;
-  enum class PeerPastSkip : uint8_t { kNotSought, kSought, kFound };
-  PeerPastSkip peer_past_skip_ = PeerPastSkip::kNotSought;
+  std::optional<machine::OperationId> on_trial_;
   const std::shared_ptr<store::Loans> loans_;
   const std::shared_ptr<machine::PinnedReads> long_reads_ = std::make_shared<machine::PinnedReads>(env_);
   Caretaker caretaker_{env_};

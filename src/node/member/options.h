@@ -8,6 +8,15 @@
 
 namespace lockstep::node {
 
+// See skipping.cc.
+struct SkipOptions {
+  std::set<machine::OperationId> wanted;
+  std::set<machine::OperationId> crashed;  // those of them that have crashed this node in a trial
+  // For whoever watches the process. The first is told whenever the operation on trial starts or stops running.
+  std::function<void(machine::OperationId, bool running)> on_trial = [](machine::OperationId, bool) {};
+  std::function<void()> on_nothing_to_try = [] {};
+};
+
 struct Options {
   Bytes directory;
   uint64_t directory_id = 0;  // no copy of the directory has the same
@@ -17,7 +26,7 @@ struct Options {
   uint64_t cache_bytes_max = 0;  // 0: whatever the memory leaves
   Duration read_delay{0};
   Duration audit_interval = 10s;  // every member makes a checkpoint then, too
-  std::set<machine::OperationId> skipped;
+  SkipOptions skips;
 
   // All the memory that the process is charged for. Without it, `memory_bytes` bounds just the cache and the store.
   std::function<size_t(size_t wanted_bytes)> memory_in_use;

@@ -161,8 +161,7 @@ void Node::on_sought(Seeker::Result result) {
   if (result == Seeker::Result::kStoreDamaged) return distrust(Identity::Health::kUnreadable);
   if (result == Seeker::Result::kNoRoom) return soon(kept_ ? &Node::resume_replay : &Node::empty_store);
   if (result == Seeker::Result::kTooLarge || outgrown_) return on_too_large();
-  if (std::exchange(peer_past_skip_, PeerPastSkip::kNotSought) == PeerPastSkip::kFound || copy_optional_)
-    return soon(&Node::resume_replay);
+  if (copy_optional_) return soon(&Node::resume_replay);
   log_is_trimmed_ || awaits_chosen_copy_ ? consider_own_copy() : soon(&Node::try_log);
 }
 

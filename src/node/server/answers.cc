@@ -17,12 +17,6 @@ constexpr View kReadInDoubt = "INDOUBT this read waited for a write whose fate i
 }  // namespace
 
 void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
-  if (outcome.withheld) {  // what it has read may change before its reply comes
-    request.withheld = true;
-    if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys.get());
-    if (request.tracked_keys) clients_.tracker.remember(session_.id, request.tracked_keys->read);
-    return;
-  }
   while (request.connection != nullptr && &unanswered_.first() != &request) on_lost(unanswered_.first());  // skipped
   if (request.connection == nullptr) return;
   if (outcome.bounced) {
@@ -110,8 +104,7 @@ void Connection::complete_first(View reply, const machine::Outcome& outcome) {
   } else if (!request.muted) {
     outgoing().append(reply);
   }
-  release_invalidations(request.asked ? late_pushes_ : outgoing(),
-                        !unanswered_.empty() && unanswered_.first().withheld);
+  release_invalidations(request.asked ? late_pushes_ : outgoing(), false);
   if (!request.held_back.empty()) {
     (request.asked ? late_pushes_ : outgoing()).append(request.held_back);
     Bytes().swap(request.held_back);

@@ -252,7 +252,7 @@ void Clients::run_yielded() {
 void Clients::on_applied(uint64_t ticket, View reply, const machine::Outcome& outcome) {
   tracker.set_author(0);
   if (InFlight* request = in_flight.find(ticket)) request->connection->on_applied(*request, reply, outcome);
-  if (!outcome.withheld) in_flight.release(ticket);
+  in_flight.release(ticket);
 }
 
 void Clients::on_lost(uint64_t ticket) {

@@ -82,7 +82,7 @@ void Connection::advance() {
     if (paused_ && clients_.pause.active()) refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());
   }
   if (!invalidations_.empty())  // by another's write, unless the first request is being applied in parts
-    release_invalidations(outgoing(), unanswered_.first().withheld || unanswered_.first().tracked_keys != nullptr);
+    release_invalidations(outgoing(), unanswered_.first().tracked_keys != nullptr);
   if (queue_) flush();
   wait_ = Wait::kInput;
   serving_ = false;

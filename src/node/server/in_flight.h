@@ -22,7 +22,6 @@ struct InFlight {
   bool asked = false;
   bool muted = false;
   bool watched = false;        // an EXEC after a plain WATCH
-  bool withheld = false;       // it has run, and its reply is still to come
   bool tells_time = false;     // it only finds the log's time, for the read that is first in the inbox
   uint32_t counted_bytes = 0;  // of `held_back`
   size_t promised_bytes = 0;   // of room for its reply

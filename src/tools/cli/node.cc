@@ -50,13 +50,16 @@ class Node final : public Verb {
     flags.integer("--read-delay-ms", read_delay_ms_, "Adds this wait to every cold read, to try a slow disk.", 0,
                   10000);
     // Gains a way past an operation that crashes every node, which has no figure. Off, as it drops that operation, and
-    // no node serves until all have the flag. Turn it on only for the operation that such a crash names
-    // (journal/node-skip-loses-other-writes.md).
-    declare_skip(flags, options_.skipped, "Operations that crash every node. Give every node the same list.");
+    // no node serves until all have crashed on it. Turn it on only for the operation that such a crash names
+    // (journal/skip-only-what-crashes.md).
+    declare_skip(flags, options_.skips.wanted, "Operations that crash every node. Give every node the same list.");
     process_.declare(flags, Process::Role::kNode);
   }
 
   Result<int> run() override {
+    const Result<std::optional<int>> ending = try_skips(options_.skips);
+    RETURN_IF_ERROR(ending.status());
+    if (*ending) return **ending;
     RETURN_IF_ERROR(process_.open());
     RETURN_IF_ERROR(complete_options());
     RETURN_IF_ERROR(check_use(process_.env().disk, options_.directory, Use::kNode));

@@ -95,7 +95,7 @@ class Restore final : public Verb, private transfer::Guard {
     return 0;
   }
 
-  void set_at_risk(bool at_risk) override { trial_->set_at_risk(at_risk); }
+  void set_at_risk(std::optional<machine::OperationId> cause) override { trial_->set_at_risk(cause); }
   void set_timed(bool timed) override { Trial::set_timed(timed); }
 
   transfer::RestoreOptions options_;

@@ -6,8 +6,22 @@
 #include <unistd.h>
 
 #include "common/base/logging.h"
+#include "tools/cli/trial.h"
 
 namespace lockstep::cli {
+namespace {
+
+constexpr int kNothingToTry = 100;  // the exit status of such a child
+
+void report_to_parent(node::SkipOptions& skips, const std::shared_ptr<Trial>& trial) {
+  skips.on_trial = [trial, begun = false](machine::OperationId operation_id, bool running) mutable {
+    if (!std::exchange(begun, true)) Trial::set_timed(true);
+    trial->set_at_risk(running ? std::optional(operation_id) : std::nullopt);
+  };
+  skips.on_nothing_to_try = [] { _exit(kNothingToTry); };  // a node may be killed at any time
+}
+
+}  // namespace
 
 Result<machine::OperationId> parse_operation_id(View text) {
   const std::pair<absl::string_view, absl::string_view> halves = absl::StrSplit(to_absl(text), absl::MaxSplits('.', 1));
@@ -43,6 +57,25 @@ void explain_crashes() {
     std::ignore = ::write(STDERR_FILENO, text.data(), end.size);
   };
   absl::InstallFailureSignalHandler(options);
+}
+
+Result<std::optional<int>> try_skips(node::SkipOptions& skips) {
+  while (skips.crashed != skips.wanted) {
+    const auto trial = std::make_shared<Trial>();
+    const Result<Trial::Side> side = trial->split();
+    RETURN_IF_ERROR(side.status());
+    if (*side == Trial::Side::kChild) {
+      log_info("process {} tries what is to be skipped", getpid());
+      report_to_parent(skips, trial);
+      break;
+    }
+    const std::optional<int> status = trial->status();
+    if (status == kNothingToTry && !trial->was_stopped()) break;
+    if (status) return status == kNothingToTry ? 0 : status;
+    log_warning("operation {} crashes or hangs this node, which starts again to skip it", trial->culprit());
+    skips.crashed.insert(trial->culprit());
+  }
+  return std::nullopt;
 }
 
 }  // namespace lockstep::cli

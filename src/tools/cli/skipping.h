@@ -1,7 +1,7 @@
 // The way past an operation that crashes whatever applies it: the crash names it, and --skip leaves it out.
 #pragma once
 
-#include "node/machine/applier.h"
+#include "node/member/options.h"
 #include "tools/cli/flags.h"
 
 namespace lockstep::cli {
@@ -10,5 +10,10 @@ Result<machine::OperationId> parse_operation_id(View text);  // POSITION.INDEX
 
 void declare_skip(Flags& flags, std::set<machine::OperationId>& operation_ids, View help);
 void explain_crashes();
+
+// Before the process has threads. Runs the node in one child process after another, until none has an operation left
+// to try, and notes those that crashed it. Returns a status if the program is to end with that. Otherwise the caller,
+// who may now be such a child, runs the node with `skips`.
+Result<std::optional<int>> try_skips(node::SkipOptions& skips);
 
 }  // namespace lockstep::cli

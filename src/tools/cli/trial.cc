@@ -18,13 +18,13 @@ constexpr time_t kCpuSecondsMax = 60;
 
 }  // namespace
 
-Trial::Trial()
-    : at_risk_(
-          static_cast<bool*>(mmap(nullptr, sizeof(bool), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0))) {
-  CHECK(at_risk_ != MAP_FAILED);
+Trial::Trial() {
+  void* shared = mmap(nullptr, sizeof *risk_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  CHECK(shared != MAP_FAILED);
+  risk_ = new (shared) std::optional<machine::OperationId>();
 }
 
-Trial::~Trial() { munmap(at_risk_, sizeof(bool)); }
+Trial::~Trial() { munmap(risk_, sizeof *risk_); }
 
 Result<Trial::Side> Trial::split() {
   sigset_t awaited;
@@ -57,7 +57,7 @@ void Trial::set_timed(bool timed) {
 
 std::optional<int> Trial::status() const {
   if (WIFEXITED(ending_)) return WEXITSTATUS(ending_);
-  return *at_risk_ && !was_stopped_ ? std::nullopt : std::optional(kSignalStatusBase + WTERMSIG(ending_));
+  return risk_->has_value() && !was_stopped_ ? std::nullopt : std::optional(kSignalStatusBase + WTERMSIG(ending_));
 }
 
 }  // namespace lockstep::cli

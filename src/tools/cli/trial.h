@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/base/status.h"
+#include "node/machine/precedent.h"
 
 namespace lockstep::cli {
 
@@ -19,14 +20,16 @@ class Trial {
   Result<Side> split();
 
   // For the child.
-  void set_at_risk(bool at_risk) { *at_risk_ = at_risk; }
+  void set_at_risk(std::optional<machine::OperationId> cause) { *risk_ = cause; }
   static void set_timed(bool timed);  // meanwhile it ends if it uses far more CPU time than any operation takes
 
   // For the parent: the child's exit status, or nothing if it died while at risk.
   std::optional<int> status() const;
+  bool was_stopped() const { return was_stopped_; }                // by SIGINT or SIGTERM
+  machine::OperationId culprit() const { return risk_->value(); }  // for which it was at risk
 
  private:
-  bool* at_risk_;  // in memory that both see
+  std::optional<machine::OperationId>* risk_;  // in memory that both see
   int ending_ = 0;
   bool was_stopped_ = false;
 };

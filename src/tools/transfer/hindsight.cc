@@ -1,10 +1,13 @@
 #include "tools/transfer/hindsight.h"
 
+#include <fmt/ranges.h>
+
 #include "common/base/logging.h"
-#include "node/member/auditor.h"
 
 namespace lockstep::transfer {
 namespace {
+
+constexpr size_t kNamedMax = 100;
 
 // Returns what is wrong with the log, if it ends early. The replay tells that, unless it is meant to stop before.
 Status read_log(Errand& errand, const Archive& archive, Visitor<bool(const feed::Entry&)> visit) {
@@ -20,14 +23,6 @@ Status read_log(Errand& errand, const Archive& archive, Visitor<bool(const feed:
   return {};
 }
 
-// Whether the process that logged `operation` had by then applied the one at that place and version.
-bool shows_past(const machine::Operation& operation, machine::OperationId place, keyspace::Version version) {
-  if (const auto fence = machine::fence_in(operation)) return (fence->bounced & ~machine::Fence::kNoBounce) >= version;
-  if (operation.kind != machine::Kind::kFinding) return false;
-  const auto finding = deserialize<node::Auditor::Finding>(operation.detail);
-  return finding && finding->position >= place.position;
-}
-
 }  // namespace
 
 struct Hindsight::Evidence {
@@ -38,7 +33,7 @@ struct Hindsight::Evidence {
 };
 
 Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<machine::OperationId>& skipped, bool dares)
-    : first_skipped_(*skipped.begin()) {
+    : first_skipped_(*skipped.begin()), skipped_(skipped) {
   const Evidence evidence = examine(errand, archive, skipped);
   Rehearsal rehearsal{.skipped = evidence.confirmed};
   for (const machine::OperationId& id : evidence.unproven) {
@@ -49,11 +44,6 @@ Hindsight::Hindsight(Errand& errand, const Archive& archive, const std::set<mach
     }
     rehearsal.skipped.insert(id);
     first_unsure_ = std::min(first_unsure_, id);
-    if (id.position > evidence.last_vague_entry) continue;
-    log_warning(
-        "the log does not show that a node ran {}.{}, so the nodes are taken to have skipped it too. If they ran it "
-        "and still serve, back up again in 10 s, and the log will show it",
-        id.position, id.index);
   }
   if (first_unsure_ == first_skipped_ && evidence.last_vague_entry == 0) return;
   rehearsal.to = std::max(first_unsure_.position, evidence.last_vague_entry);
@@ -77,15 +67,11 @@ Hindsight::Evidence Hindsight::examine(Errand& errand, const Archive& archive,
     if (skipped.contains(operation_id)) versions[operation_id] = state.version;
     if (operation_id.position < first_skipped_.position || !operation.decode(bytes)) return;
     const bool is_vague = machine::is_vague(state.roster, origin);
-    for (const machine::OperationId& id : evidence.unproven) {
-      if (id.position > operation_id.position || operation.kind != machine::Kind::kRequest) break;
-      scarcities_[id].note(operation.request, bytes.size(), is_vague && id < operation_id);
-    }
     if (versions.empty()) return;
     calls_.note(operation.request, state.version);
     for (const auto& [id, version] : versions) {
       // A process that is older than the operation was not told to skip it.
-      if (origin <= id.position && shows_past(operation, id, version)) evidence.unproven.erase(id);
+      if (origin <= id.position && machine::shows_past(bytes, id, version)) evidence.unproven.erase(id);
     }
     if (const auto notice = machine::notice_in(bytes)) note(*notice);
     if (is_vague && operation.kind == machine::Kind::kRequest && operation_id > first_skipped_) {
@@ -137,11 +123,7 @@ machine::Rerun Hindsight::rerun_of(machine::OperationId operation_id, keyspace::
 }
 
 void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) {
-  if (!rehearsal_) {
-    const bool is_undone = !outcome.duds.empty() && outcome.duds[0].step == machine::Dud::kWhole;
-    if (is_undone && ++undone_ == 1) first_undone_ = operation_id;
-    return;
-  }
+  if (!rehearsal_) return check_effect(operation_id, outcome);
   if (operation_id < first_skipped_) return;
   if (is_known(operation_id)) {
     if (outcome.bounced) return fates_.add({attempt.version, Fate::kBounced});
@@ -152,19 +134,22 @@ void Hindsight::on_outcome(machine::OperationId operation_id, const Attempt& att
     return;
   }
   if (outcome.bounced) return;
-  if (vague_origins_.contains(attempt.origin) && (outcome.needs_notice() || outcome.blocked)) {
-    note(machine::notice_for(outcome));
-    doubt(operation_id, "which here had to wait, or lacked room, its script or its function");
-  }
-  if (vague_.contains(attempt)) {
-    forget_fence(attempt);
-    doubt(operation_id, "which the cluster may have put off and run later");
-  }
+  const std::optional<machine::Notice> notice = machine::notice_for(outcome);
+  if (notice && vague_origins_.contains(attempt.origin)) note(*notice);
+  if (vague_.contains(attempt)) forget_fence(attempt);
 }
 
-void Hindsight::weigh(const keyspace::Catalog& catalog, const cache::Cache& cache) {
-  if (scarcities_[first_unsure_].is_possible(catalog, cache))
-    doubt(first_unsure_, "behind which the cluster may have refused writes for lack of room or of their script");
+void Hindsight::check_effect(machine::OperationId operation_id, const machine::Outcome& outcome) {
+  if (skipped_.contains(operation_id)) return;
+  if (operation_id > first_unsure_) ++guessed_;
+  if (!is_known(operation_id)) return;
+  const Fates::Record* record = fates_.find(outcome.version);
+  const auto is_void = [](const machine::Dud& dud) { return dud.kind != machine::Dud::Kind::kEmptyPops; };
+  const auto is_undone = [&](const machine::Dud& dud) {
+    const auto is_same = [&](const machine::Dud& first) { return first.step == dud.step && is_void(first); };
+    return is_void(dud) && (record == nullptr || std::ranges::none_of(record->duds, is_same));
+  };
+  if (std::ranges::any_of(outcome.duds, is_undone) && ++undone_ <= kNamedMax) first_undone_.push_back(operation_id);
 }
 
 void Hindsight::end_rehearsal() {
@@ -173,22 +158,22 @@ void Hindsight::end_rehearsal() {
   check();
 }
 
-void Hindsight::doubt(machine::OperationId operation_id, View reason) {
-  if (++doubts_ == 1) first_doubt_ = fmt::format("{}.{}, {}", operation_id.position, operation_id.index, reason);
-}
-
 Status Hindsight::verdict() const {
+  std::vector<Bytes> findings;
   if (undone_ > 0) {
-    return failure(
-        "writes are missing that had run, since they pass the work limit on the data that the skip has kept: {}, from "
-        "{}.{}. Send them again, or use --before instead",
-        undone_, first_undone_.position, first_undone_.index);
+    findings.push_back(fmt::format(
+        "writes that had an effect have none on the data that the skip has left, since they now fail, find their "
+        "condition unmet or pass the work limit: {}, starting with {}. Send them again, or use --before instead",
+        undone_, fmt::join(first_undone_, ",")));
   }
-  if (doubts_ == 0) return {};
-  return failure(
-      "if the nodes were given the same --skip, the result is exact. If they ran what was skipped, writes may be lost "
-      "or doubled, so use --before instead. Operations in doubt: {}, from {}",
-      doubts_, first_doubt_);
+  if (guessed_ > 0) {
+    findings.push_back(fmt::format(
+        "operation {} could not be run here, so what became of the {} requests behind it is not known. If no node got "
+        "past it, or all were given the same --skip, the result is exact. Otherwise writes may be lost or doubled, so "
+        "use --before instead",
+        first_unsure_, guessed_));
+  }
+  return findings.empty() ? Status() : failure("the directory is finished, but {}", fmt::join(findings, ". Also, "));
 }
 
 }  // namespace lockstep::transfer

@@ -25,8 +25,6 @@ class Hindsight final : public machine::Precedent {
   };
   const std::optional<Rehearsal>& rehearsal() const { return rehearsal_; }  // while it is due, a replay is taken for it
   void begin_rehearsal(io::Disk& disk, View directory) { fates_.open(disk, directory); }
-  bool must_weigh(Position next) const { return rehearsal_ && next == first_unsure_.position; }
-  void weigh(const keyspace::Catalog& catalog, const cache::Cache& cache);  // the copy just before that entry
   void end_rehearsal();
 
   void check() const { must(fates_.status()); }
@@ -50,21 +48,20 @@ class Hindsight final : public machine::Precedent {
   void on_outcome(machine::OperationId operation_id, const Attempt& attempt, const machine::Outcome& outcome) override;
   bool is_known(machine::OperationId id) const { return first_skipped_ <= id && id < first_unsure_; }
   const Precedent& nodes() const { return *nodes_; }
-  void doubt(machine::OperationId operation_id, View reason);
+  void check_effect(machine::OperationId operation_id, const machine::Outcome& outcome);
 
   machine::OperationId first_skipped_;
   machine::OperationId first_unsure_{UINT64_MAX};  // that the rehearsal skips, though the nodes may have run it
   std::optional<machine::Foresight> nodes_;        // what they went by, where they skipped
   mutable Fates fates_;
   machine::ScriptCalls calls_;
-  std::map<machine::OperationId, machine::Scarcity> scarcities_;
   std::set<Attempt> vague_;  // named by fences
   std::set<feed::Incarnation> vague_origins_;
   std::optional<Rehearsal> rehearsal_;
-  uint64_t undone_ = 0;  // requests that had run, and pass the work limit on the other data
-  machine::OperationId first_undone_;
-  uint64_t doubts_ = 0;
-  Bytes first_doubt_;
+  std::set<machine::OperationId> skipped_;
+  uint64_t undone_ = 0;  // requests with a write that had an effect, and has none on the other data
+  std::vector<machine::OperationId> first_undone_;
+  uint64_t guessed_ = 0;  // requests behind `first_unsure_`
 };
 
 }  // namespace lockstep::transfer

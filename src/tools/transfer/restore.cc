@@ -89,14 +89,10 @@ class Replay final : private machine::Machine::Listener {
           "and give --skip {0}.{1} here too",
           id.position, id.index);
     }
-    if (hindsight_ != nullptr && hindsight_->must_weigh(entry.position)) {
-      catch_up();
-      hindsight_->weigh(machine_->state().catalog, machine_->cache());
-    }
     const bool is_dared = guard_ != nullptr && hindsight_->rehearsal()->dared.contains(entry.position);
     if (is_dared) {
       catch_up();
-      guard_->set_at_risk(true);
+      guard_->set_at_risk(machine::OperationId{entry.position});
       guard_->set_timed(true);
     }
     std::set<machine::OperationId> left_out = options.skipped;
@@ -221,7 +217,7 @@ Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard) 
     as_it_was.skipped = hindsight->rehearsal()->skipped;
     as_it_was.position = std::min(hindsight->rehearsal()->to, options.position.value_or(UINT64_MAX));
     Replay(errand, archive, store, &*hindsight, guard).run(as_it_was);
-    if (guard != nullptr) guard->set_at_risk(false);
+    if (guard != nullptr) guard->set_at_risk(std::nullopt);
     hindsight->end_rehearsal();
     must(store::destroy(errand.env(), store));
   }

@@ -23,12 +23,13 @@ struct RestoreOptions {
 class Guard {
  public:
   virtual ~Guard() = default;
-  virtual void set_at_risk(bool at_risk) = 0;  // meanwhile the directory holds only `store`
-  virtual void set_timed(bool timed) = 0;      // for the entry of such an operation
+  virtual void set_at_risk(
+      std::optional<machine::OperationId> cause) = 0;  // meanwhile the directory holds only `store`
+  virtual void set_timed(bool timed) = 0;              // for the entry of such an operation
 };
 
 // With no guard it runs no such operation.
-// Returns a failure if the directory is finished, but what was skipped may have changed the fate of other writes.
+// Returns a failure if the directory is finished, but what was skipped has cost other writes their effect, or may have.
 Status run_restore(Errand& errand, const RestoreOptions& options, Guard* guard);
 
 // What a restored directory says of the log that has to be formed above it.

@@ -1,36 +1,8 @@
-"""Known faults of --skip and of what it costs, and of exports."""
-
-import signal
-import time
-from concurrent.futures import ThreadPoolExecutor
+"""Known faults of exports."""
 
 import pytest
 
-from harness import Error, Process, RedisServer, lockstep, wait_until
-
-
-@pytest.mark.xfail(reason="its reply waits for a notice, and only 1 MB may wait for over 400 ms", strict=False)
-def test_a_large_transaction_that_watches_a_missing_key_outlasts_a_short_stall(make_cluster):
-    cluster = make_cluster(logs=1, nodes=1)
-    cluster.client()("SET", "blob", "x" * 2_000_000)
-    end = time.monotonic() + 5
-
-    def meets_doubt():
-        client = cluster.client()
-        while time.monotonic() < end:
-            reply = client.pipeline([("WATCH", "lock"), ["MULTI"], ("GET", "blob"), ("INCR", "gold"), ["EXEC"]])[-1]
-            if isinstance(reply, Error) and reply.prefix == "INDOUBT":
-                return True
-        return False
-
-    with ThreadPoolExecutor(4) as pool:
-        doubts = [pool.submit(meets_doubt) for _ in range(4)]
-        while time.monotonic() < end:
-            time.sleep(0.25)
-            cluster.logs[0].signal(signal.SIGSTOP)
-            time.sleep(0.6)
-            cluster.logs[0].signal(signal.SIGCONT)
-    assert not any(doubt.result() for doubt in doubts)
+from harness import Process, RedisServer, lockstep, wait_until
 
 
 @pytest.mark.xfail(reason="the definition of `server` is one local too many", strict=False)
