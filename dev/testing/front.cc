@@ -11,7 +11,9 @@ namespace {
 constexpr View kPasswordFile = "/etc/passwords";
 constexpr Duration kCommitTime = 1ms;
 
-Bytes address_of(size_t node, bool strict) { return fmt::format("servers:{}", (strict ? 7000 : 6000) + node); }
+Bytes address_of(size_t node, server::Port port) {
+  return fmt::format("servers:{}", 6000 + (1000 * static_cast<size_t>(port)) + node);
+}
 
 }  // namespace
 
@@ -35,8 +37,11 @@ class Front::Node::Hold final : public machine::ReadHold {
   std::list<Hold*>::iterator place_;
 };
 
-Front::Node::Node(Front& front, size_t index, server::Options options) : front_(front), index_(index) {
-  options.listen = options.advertised = {.plain = address_of(index, false), .strict = address_of(index, true)};
+Front::Node::Node(Front& front, size_t index, server::Options options, std::optional<server::Port> lacking)
+    : front_(front), index_(index) {
+  for (const server::Port port : server::kPorts) {
+    if (port != lacking) options.listen[port] = options.advertised[port] = address_of(index, port);
+  }
   options.spool_path = fmt::format("/etc/spool{}", index);
   server_ = std::make_unique<server::Server>(front.servers_, *this, std::move(options));
   CHECK(server_->start().ok());
@@ -111,10 +116,11 @@ void Front::Node::digest(std::optional<Position> at, std::weak_ptr<void> /*asker
 std::vector<feed::Member> Front::Node::members() const {
   std::vector<feed::Member> members;
   for (const Node& node : front_.nodes_) {
-    const Bytes address = address_of(node.index_, false);
+    const Bytes address = address_of(node.index_, server::Port::kPlain);
     members.push_back({.peer_address = address,
                        .client_address = address,
-                       .behaviour_version = machine::kBehaviourVersion,
+                       .zone = node.zone,
+                       .behaviour_version = node.known_behaviour,
                        .incarnation = node.incarnation()});
   }
   return members;
@@ -125,7 +131,8 @@ uint64_t Front::Node::figure(View name) const {
   return all.at(std::ranges::find(all, name, &machine::Figure::name) - all.begin()).value;
 }
 
-Front::Client::Client(Front& front, View address) : front_(front), socket_(front.outside_.network.connect(address)) {
+Front::Client::Client(Front& front, io::Env& outside, View address)
+    : front_(front), socket_(outside.network.connect(address)) {
   socket_->start(*this);
 }
 
@@ -154,24 +161,32 @@ void Front::Client::on_data(View bytes) {
 }
 
 Front::Front(size_t nodes, server::Options options, View passwords)
-    : servers_(host.env()),
-      outside_(world.add_machine("outside").env()),
-      alarm_(servers_.loop.alarm([this] { apply_all(); })) {
+    : servers_(host.env()), options_(std::move(options)), alarm_(servers_.loop.alarm([this] { apply_all(); })) {
   world.network().timing().split_chance = 0;  // so that a pipeline arrives as one
   CHECK(servers_.disk.make_directory("/etc").ok());
   if (!passwords.empty()) {
     write_passwords(passwords);
-    options.password_file = kPasswordFile;
+    options_.password_file = kPasswordFile;
   }
-  while (nodes_.size() < nodes) nodes_.emplace_back(*this, nodes_.size(), options);
-  // Tests count from after the note that each node sends as it joins.
-  world.run_until([&] { return position_ > nodes; }, 1s);
+  while (nodes_.size() < nodes) add_node();
+  // Tests count from after the two notes that each node sends as it joins.
+  world.run_until([&] { return position_ > 2 * nodes; }, 1s);
   position_ = 1;
   for (Node& node : nodes_) node.submitted = 0;
 }
 
 Front::Client& Front::connect(size_t node, bool strict) {
-  return clients_.emplace_back(*this, address_of(node, strict));
+  return connect(node, strict ? server::Port::kStrict : server::Port::kPlain);
+}
+
+Front::Client& Front::connect(size_t node, server::Port port, const Bytes& host) {
+  io::Env*& outside = outside_[host];
+  if (outside == nullptr) outside = &world.add_machine(host).env();
+  return clients_.emplace_back(*this, *outside, address_of(node, port));
+}
+
+Front::Node& Front::add_node(std::optional<server::Port> lacking) {
+  return nodes_.emplace_back(*this, nodes_.size(), options_, lacking);
 }
 
 void Front::write_passwords(View text) {

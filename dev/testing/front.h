@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <set>
 
 #include "node/machine/behaviour.h"
@@ -21,7 +22,7 @@ class Front {
  public:
   class Node final : public machine::Backend {
    public:
-    Node(Front& front, size_t index, server::Options options);
+    Node(Front& front, size_t index, server::Options options, std::optional<server::Port> lacking);
 
     void attach(machine::Submitter& submitter, machine::Observer& observer) override;
     feed::NodeState state() override { return condition; }
@@ -52,6 +53,8 @@ class Front {
     void answer(size_t index, View reply, const machine::Outcome& outcome = {});
 
     feed::NodeState condition = feed::NodeState::kServing;
+    Bytes zone;
+    uint32_t known_behaviour = machine::kBehaviourVersion;
     bool served = true;
     bool has_copy = true;
     Duration sweeps_behind{};
@@ -83,7 +86,7 @@ class Front {
 
   class Client final : private io::Socket::Handler {
    public:
-    Client(Front& front, View address);
+    Client(Front& front, io::Env& outside, View address);
 
     // Words split at spaces, and commands at "; ". Waits up to 10 seconds for one reply to each.
     Bytes operator()(View commands) { return receive(send(commands)); }
@@ -112,6 +115,9 @@ class Front {
 
   Node& node(size_t index = 0) { return nodes_[index]; }
   Client& connect(size_t node = 0, bool strict = false);
+  // Node i has the ports 6000, 7000, 8000 and 9000 + i, in the order of Port. `host` is the client's machine.
+  Client& connect(size_t node, server::Port port, const Bytes& host = "outside");
+  Node& add_node(std::optional<server::Port> lacking = {});
   void write_passwords(View text);
   void stall_log(bool stalled = true);  // barriers too
 
@@ -134,7 +140,8 @@ class Front {
   void apply_all();
 
   io::Env& servers_;
-  io::Env& outside_;
+  server::Options options_;
+  std::map<Bytes, io::Env*> outside_;  // by host
   std::unique_ptr<io::Alarm> alarm_;
   std::deque<Submitted> log_;
   Position position_ = 1;

@@ -115,6 +115,11 @@ Bytes unknown(Args args) {
     return fmt::format("ERR unknown subcommand '{}'. Try {} HELP.", clipped(args[1]),
                        absl::AsciiStrToUpper(to_absl(name)));
   }
+  return unknown_name(args);
+}
+
+Bytes unknown_name(Args args) {
+  const View name = args.empty() ? View() : args[0];
   Bytes shown;
   for (size_t i = 1; i < args.size() && shown.size() < 128; ++i) {
     shown += fmt::format("'{}' ", clipped(args[i], 128 - shown.size()));

@@ -101,6 +101,7 @@ std::span<const Family> families();
 // `unknown` gives Redis's error text.
 const Command* lookup(Args args);
 Bytes unknown(Args args);
+Bytes unknown_name(Args args);  // the same, as if no command had that name
 
 const Command* find_command(View name);  // by its name in the table, in any case; null for a mere container
 std::span<const Command* const> subcommands(View container);

@@ -46,7 +46,9 @@ Clients::Clients(io::Env& environment, machine::Backend& node, Options chosen)
       announcer(loop, backend),
       waiters(loop, backend, announcer, options.buffer_bytes),
       census(loop, backend, announcer, pubsub, options.buffer_bytes / 3 * 2),
-      locator(backend),
+      liveness(loop, backend, announcer, options.advertised),
+      locator(backend, liveness),
+      sentinel_events(*this),
       pings(loop, backend, [this](Position ping) { announcer.post(Pong{ping}); }),
       named_clients(*this),
       diagnostics(loop),
@@ -119,7 +121,7 @@ void Clients::review_logins() {
     if (!session.logged_in) continue;
     const Users::User* user = users.find(session.user);
     if (user != nullptr) user->give_rights_to(session);
-    if (user == nullptr || !may_keep_receiving(session, pubsub)) {
+    if (user == nullptr || !may_keep_receiving(session, pubsub_for(session))) {
       end_pushes(connection);
       log_out(session);
       session.rdb_only ? connection.close() : connection.leave();  // no error may go into the middle of a file
@@ -153,7 +155,7 @@ void Clients::count_error(View text, Tally* failed) {
 }
 
 void Clients::end_pushes(Connection& connection) {
-  pubsub.forget(connection);
+  pubsub_for(connection.session()).forget(connection);
   tracker.stop(connection);
   diagnostics.set_monitoring(connection, false);
 }
@@ -275,11 +277,13 @@ void Clients::on_barrier(uint64_t number) {
     Connection& connection = *next++;
     if (connection.barrier() <= number) wake(connection);
   }
+  if (locator.on_barrier(number)) on_progress();
 }
 
 // As with Redis, a subscriber then knows that it misses messages only while it is not connected.
 void Clients::on_gap() {
   census.on_gap();
+  liveness.on_gap();
   for (auto& [id, connection] : connections_) {
     if (connection.session().subscribed) connection.leave();
   }
@@ -290,6 +294,8 @@ void Clients::on_progress() {
   options.request_limits = request_limits_in(std::min<uint64_t>(options.memory_bytes, backend.least_memory_bytes()));
   waiters.on_progress();
   census.on_progress();
+  liveness.on_progress();
+  sentinel_events.on_progress();
   if (tracker.any()) {
     const bool serving = !read_refusal();
     tracker.set_serving(serving);
@@ -318,12 +324,15 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
       Cases{[&](const Attempt& attempt) { waiters.on_attempt(origin, attempt, outcome); },
             [&](const Departure& departure) { waiters.on_departure(origin, departure); },
             [&](const Author& author) { tracker.set_author(origin == backend.incarnation() ? author.client : 0); },
-            [&](const Ping&) { pings.on_question(origin); },
+            [&](const Probe& probe) { liveness.on_probe(origin, probe); },
+            [&](const Up& up) { liveness.on_up(origin, up); },
+            [&](const Down& down) { liveness.on_down(origin, down); }, [&](const Ping&) { pings.on_question(origin); },
             [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },
             [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },
             [&](const Names& names) { named_clients.on_names(origin, names); },
             [&](const Subscriptions& counts) { census.on_subscriptions(origin, counts, outcome); },
-            [&](const ListWanted& wanted) { census.on_list_wanted(origin, wanted, outcome.time); }, [](const auto&) {}},
+            [&](const ListWanted& wanted) { census.on_list_wanted(origin, wanted, outcome.time); },
+            []<int Kind>(const Retired<Kind>&) {}},
       *parsed);
 }
 
@@ -362,12 +371,13 @@ void Clients::sweep() {
   memory.sweep();
   sweeping_often_ = ++sweeps_ < sweeping_until_ || !followed_.empty() || draining();
   sweep_alarm_->after(sweeping_often_ ? kSweepPeriod : kIdleSweepPeriod);
-  if (!drained_ || !connections_.empty()) return;
+  if (!drained_ || !connections_.empty() || liveness.is_leaving()) return;
   farewells_.drop_all();
   if (farewells_.size() == 0 || coarse_now_ - *draining_since_ >= kDeliveryMax) std::exchange(drained_, nullptr)();
 }
 
 void Clients::drain(Task done) {
+  liveness.leave();
   listeners_.clear();
   draining_since_ = loop.now();
   drained_ = std::move(done);

@@ -19,6 +19,7 @@
 #include "node/server/pubsub.h"
 #include "node/server/roll_call.h"
 #include "node/server/routes.h"
+#include "node/server/sentinel_events.h"
 #include "node/server/tracker.h"
 #include "node/server/users.h"
 #include "node/server/waiters.h"
@@ -67,7 +68,9 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Announcer announcer;
   Waiters waiters;
   Census census;
+  Liveness liveness;
   Locator locator;
+  SentinelEvents sentinel_events;
   RollCall pings;  // for WAIT
   NamedClients named_clients;
   Diagnostics diagnostics;
@@ -88,6 +91,9 @@ class Clients final : private machine::Submitter, private machine::Observer {
   uint64_t output_bytes() const;
   void log_out(Session& session) const;     // or in as the default user, if that needs no password
   void end_pushes(Connection& connection);  // its subscriptions, tracking and MONITOR
+  PubSub& pubsub_for(const Session& session) {
+    return session.port == Port::kSentinel ? sentinel_events.subscriptions : pubsub;
+  }
   void remove(Connection& connection);
   void count_error(View text, Tally* failed);  // null if the command never started
 

@@ -34,9 +34,29 @@ Flow reject_unknown(Call& call) {
   return reject(call, commands::unknown(call.args));
 }
 
+bool is_for_sentinel(View container) {
+  constexpr auto kNames =
+      std::to_array<View>({"acl", "auth", "client", "command", "hello", "info", "ping", "psubscribe", "punsubscribe",
+                           "quit", "role", "sentinel", "subscribe", "unsubscribe"});
+  return std::ranges::count(kNames, container) > 0;
+}
+
+// What the server that this kind of port stands for would say, if it lacks the command.
+std::optional<Bytes> objection_of_port(const Call& call) {
+  const Port port = call.session.port;
+  if (port != Port::kSentinel && !call.command->has(commands::kLocal)) return std::nullopt;
+  const View container = call.command->name.substr(0, call.command->name.find('|'));
+  if (port == Port::kSentinel ? !is_for_sentinel(container) : container == "sentinel")
+    return commands::unknown_name(call.args);
+  if (port != Port::kCluster && (container == "cluster" || container == "asking"))
+    return "ERR This instance has cluster support disabled";
+  return std::nullopt;
+}
+
 std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   const Session& session = call.session;
   if (!session.logged_in && !handler.has(kAnonymous)) return "NOAUTH Authentication required.";
+  if (std::optional<Bytes> error = objection_of_port(call)) return error;
   if (session.subscribed && session.protocol == resp::Protocol::kResp2 && !handler.has(kSubscribed)) {
     return fmt::format(
         "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this "
@@ -131,7 +151,7 @@ Flow once(Call& call) {
     return reject(call, fmt::format("ERR a ONCE client id is at most {} bytes", kOnceClientBytesMax));
   }
   call.once = machine::Once{call.args[1], static_cast<uint64_t>(sequence)};
-  if (call.clients.users.required() && call.clients.backend.behaviour() >= 3) {
+  if (call.clients.users.required()) {
     call.once->user = {hash64(call.session.user), call.session.rules != nullptr};
   }
   call.args = call.args.subspan(3);
@@ -161,13 +181,6 @@ Flow dispatch(Connection& connection, resp::Args args) {
 }
 
 std::optional<Bytes> denial(const Call& call, const machine::Step& step) {
-  // A node that does not serve may not know the version in force, and refuses the request anyway.
-  if (call.clients.backend.behaviour() < 2 && !call.clients.read_refusal()) {
-    if (step.command->has(commands::kSince2))
-      return fmt::format("ERR '{}' can be used once every node has been upgraded", step.command->name);
-    if (call.session.rules != nullptr && reaches_beyond_arguments(*step.command))
-      return "NOPERM a user with ACL rules can run scripts and SORT once every node has been upgraded";
-  }
   return call.session.denial(*step.command, step.args);
 }
 

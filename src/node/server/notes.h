@@ -8,6 +8,7 @@
 #include "common/io/loop.h"
 #include "node/data/keyspace/subscribers.h"
 #include "node/machine/backend.h"
+#include "node/server/port.h"
 
 namespace lockstep::server {
 
@@ -25,45 +26,10 @@ struct Departure {
   FIELDS(waiters)
 };
 
-struct Summons {};  // a client wants the cluster map: every serving node answers with its Standing
-
-// The answer to a Summons that 0.2.0 knows. It is sent only while such a node is a member.
-struct Presence {
-  Position summons = 0;  // the latest one that the node has applied
-  FIELDS(summons)
-};
-
 // Goes with the writes of a client that does not want to be told of its own changes. Only its own node heeds it.
 struct Author {
   uint64_t client = 0;
   FIELDS(client)
-};
-
-// The answer to a Summons, a Survey or a Deal.
-struct Standing {
-  Position question = 0;
-  Bytes strict_address;  // empty if it has none
-  uint64_t deal = 0;     // a hash of the hands of the latest that it knows
-  uint8_t weight = 0;    // the share of the slots that it asks for
-  uint8_t busy_percent = 0;
-  bool has_cluster_clients = false;
-  FIELDS(question, strict_address, deal, weight, busy_percent, has_cluster_clients)
-};
-
-struct Survey {};  // as a Summons, but no map is given
-
-// From which the cluster map follows: see deal.h.
-struct Deal {
-  struct Hand {
-    feed::Incarnation node = 0;
-    uint8_t weight = 0;  // 0 while it is away
-    bool has_strict_port = false;
-    FIELDS(node, weight, has_strict_port)
-    bool operator==(const Hand&) const = default;
-  };
-  uint64_t replaces = 0;    // as Standing::deal
-  std::vector<Hand> hands;  // of all members, by peer address
-  FIELDS(replaces, hands)
 };
 
 struct Ping {};  // for WAIT: every serving node answers with a Pong
@@ -105,65 +71,33 @@ struct ListWanted {
   FIELDS(nodes)
 };
 
-// Goes with FUNCTION LOAD, DELETE and RESTORE.
-struct FunctionChange {
-  uint64_t request = 0;  // a hash of it
-  FIELDS(request)
-};
-
-// As far as it matters for stray_watches.h.
-enum class Library : uint8_t { kOther, kIoredis, kRedisPy, kUnnamed, kGlide, kNodeRedis4 };
-
-// That connection watches keys of these slots too, or none any more.
-struct Watching {
-  feed::Incarnation node = 0;
-  uint64_t client = 0;
-  Library library = Library::kOther;
-  std::vector<uint16_t> slots;
-  std::vector<uint64_t> keys;  // hashes of those keys. If empty, they may be any
-  FIELDS(node, client, library, slots, keys)
-};
-
-// A client of that library has asked for the cluster map.
-struct MapUser {
-  Library library = Library::kOther;
-  bool is_repeated = false;  // so that was at some earlier time
-  FIELDS(library, is_repeated)
-};
-
-// The sender may have missed notes of those two kinds. These nodes are to answer with their KnownWatches.
-struct WatchesWanted {
+// These nodes, or all if none is named, are to answer with an Up. See liveness.h.
+struct Probe {
   std::vector<feed::Incarnation> nodes;
   FIELDS(nodes)
 };
 
-struct KnownWatches {
-  struct User {
-    Library library = Library::kOther;
-    std::optional<uint64_t> age_ms;  // of its latest request for the map
-    FIELDS(library, age_ms)
-  };
-  struct Watch {
-    Watching note;
-    bool is_relayed = false;
-    uint64_t age_ms = 0;
-    FIELDS(note, is_relayed, age_ms)
-  };
-  feed::Incarnation asker = 0;
-  Position question = 0;
-  bool is_complete = false;  // the sender is not asking too
-  std::vector<User> users;
-  std::vector<Watch> watches;
-  FIELDS(asker, question, is_complete, users, watches)
+// The sender serves.
+struct Up {
+  Position probe = 0;  // the latest one of it that it has applied
+  PortAddresses ports;
+  FIELDS(probe, ports)
 };
 
-using Note =
-    std::variant<Attempt, Departure, Summons, Presence, Author, Standing, Ping, Pong, NamesWanted, Names, Subscriptions,
-                 ListWanted, Survey, Deal, FunctionChange, Watching, MapUser, WatchesWanted, KnownWatches>;
-static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
+// These nodes are stopping, or do not answer.
+struct Down {
+  std::vector<feed::Incarnation> nodes;
+  FIELDS(nodes)
+};
 
-// Whether the member's program knows the notes from Standing on.
-inline bool knows_all_notes(const feed::Member& member) { return member.behaviour_version >= 2; }
+// Keeps the place of a kind that only earlier releases send.
+template <int Kind>
+struct Retired {};
+
+using Note = std::variant<Attempt, Departure, Retired<2>, Retired<3>, Author, Retired<5>, Ping, Pong, NamesWanted,
+                          Names, Subscriptions, ListWanted, Retired<12>, Retired<13>, Retired<14>, Retired<15>,
+                          Retired<16>, Retired<17>, Retired<18>, Probe, Up, Down>;
+static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 
 // Sends the notes that go with no client's request.
 class Announcer {

@@ -23,6 +23,7 @@ struct PortAddresses {
   Bytes cluster;
   FIELDS(plain, strict, sentinel, cluster)
 
+  bool can_be_named() const { return !strict.empty() || !sentinel.empty() || !cluster.empty(); }
   const Bytes& operator[](Port port) const { return this->*field_of(port); }
   Bytes& operator[](Port port) { return this->*field_of(port); }
 

@@ -70,7 +70,7 @@ Routes::Routes() {
   for (const auto list :
        {client_handlers, cluster_handlers, command_handlers, config_handlers, diagnostic_handlers, hot_key_handlers,
         info_handlers, latency_handlers, login_handlers, pause_handlers, position_handlers, prefix_handlers,
-        pubsub_handlers, sync_handlers, tracking_handlers, transaction_handlers}) {
+        pubsub_handlers, sentinel_handlers, sync_handlers, tracking_handlers, transaction_handlers, wait_handlers}) {
     for (const Handler& handler : list()) routes_.at(commands::find_command(handler.name)).handler = handler;
   }
   for (const auto& [command, route] : routes_) CHECK(!command->has(commands::kLocal) || route.handler.exists());

@@ -15,7 +15,7 @@ struct Call {
   resp::Args args;
   const commands::Command* command = nullptr;
   std::optional<machine::Once> once;
-  bool strict = false;  // by the STRICT prefix, or while slots change hands
+  bool strict = false;  // by the STRICT prefix, or the cluster's default
   bool monitored = false;
   Bytes* inside = nullptr;  // in a transaction: where the reply goes
   uint64_t reply_weight_max = UINT64_MAX;
@@ -99,9 +99,11 @@ std::vector<Handler> pause_handlers();
 std::vector<Handler> position_handlers();
 std::vector<Handler> prefix_handlers();
 std::vector<Handler> pubsub_handlers();
+std::vector<Handler> sentinel_handlers();
 std::vector<Handler> sync_handlers();
 std::vector<Handler> tracking_handlers();
 std::vector<Handler> transaction_handlers();
+std::vector<Handler> wait_handlers();
 Flow run_blocking(Call& call);
 void run_unsupported(Call& call);
 

@@ -177,9 +177,11 @@ TEST(Rules, AOnceIdIsClosedToOtherUsersWithRules) {
 
 TEST(Rules, AOnceIdFromBeforeTheUpgradeGoesOn) {
   Guarded node("~* +@all");
-  node.data.catalog.behaviour = node.node().behaviour_in_force = 2;
-  EXPECT_EQ(node.admin("ONCE id 1 INCR n"), "1");
-  node.data.catalog.behaviour = node.node().behaviour_in_force = 3;
+  const std::vector<View> args{"INCR", "n"};
+  const machine::Step step{commands::lookup(args), args};
+  node.data.catalog.behaviour = 2;
+  EXPECT_EQ(node.data.run({.steps = {&step, 1}, .once = machine::Once{"id", 1}}), ":1\r\n");  // it names no user
+  node.data.catalog.behaviour = 3;
   EXPECT_EQ(node.app("ONCE id 1 INCR n; ONCE id 2 INCR n"), "1; 2");
 }
 

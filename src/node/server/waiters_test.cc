@@ -300,16 +300,11 @@ TEST_F(ThreeNodes, OneThatDoesNotServeShowsOnlyItsOwnSettings) {
   }
 }
 
-TEST_F(ThreeNodes, SlotsAndWaitCountOnlyNodesThatAnswer) {
-  EXPECT_THAT(other_("CLUSTER SLOTS"), HasSubstr(R"([10912, 16383, ["servers", 6002)"));
+TEST_F(ThreeNodes, WaitCountsOnlyNodesThatAnswer) {
   EXPECT_EQ(other_("SET a 1; WAIT 2 0"), "OK; 2");
   EXPECT_EQ(other_("MULTI; SET a 1; WAIT 2 0; EXEC"), "OK; QUEUED; QUEUED; [OK, 0]");
   front_.node(0).kill();
   EXPECT_EQ(other_("SET a 2; WAIT 1 0; WAIT 2 1500"), "OK; 1; 1");
-  const Bytes slots = other_("CLUSTER SLOTS");
-  EXPECT_THAT(slots, StartsWith(R"([[0, 2735, ["servers", 6001)"));
-  EXPECT_THAT(slots, HasSubstr(R"([10912, 16383, ["servers", 6002)"));
-  EXPECT_EQ(other_("CLUSTER KEYSLOT foo; CLUSTER KEYSLOT x{foo}y; CLUSTER KEYSLOT 123456789"), "12182; 12182; 12739");
 }
 
 }  // namespace

@@ -117,7 +117,6 @@ Flow list_with_other_nodes(Call& call) {
   }
   const auto plan = [&] {
     std::vector<feed::Member> members = clients.backend.members();
-    std::erase_if(members, std::not_fn(knows_all_notes));
     return RollJob::Plan{&clients.named_clients.roll_call, NamesWanted{}, std::move(members)};
   };
   Flow flow{};

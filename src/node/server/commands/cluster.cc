@@ -1,157 +1,139 @@
-// What clients learn of the other nodes: the cluster map in its three forms, and WAIT.
-#include "common/base/hash.h"
-#include "common/io/address.h"
-#include "node/commands/arguments.h"
-#include "node/server/clients.h"
+// CLUSTER. The map has one shard, whose master is the node for the client's address. Any node takes any key, and none
+// answers MOVED, so a client changes nodes only when it asks for the map again.
 #include "node/server/commands/info.h"
-#include "node/server/commands/roll_job.h"
+#include "node/server/commands/locate_job.h"
 #include "node/server/slots.h"
 
 namespace lockstep::server {
 namespace {
 
-Flow wait_for_nodes(Call& call) {
-  Clients& clients = call.clients;
-  const auto plan = [&] {
-    const auto enough = static_cast<size_t>(std::max<int64_t>(commands::to_integer(call.args[1]), 0));
-    const Duration limit = commands::to_timeout_from_ms(call.args[2], clients.loop.wall_ms());
-    return RollJob::Plan{.roll_call = &clients.pings,
-                         .question = Ping{},
-                         .asked = clients.backend.members(),
-                         .limit = limit,
-                         .enough = enough,
-                         .blocking = true};
-  };
-  Flow flow{};
-  if (const auto present = RollJob::of(call, plan).gather(call, flow)) {
-    call.reply().integer(std::max<int64_t>(std::ssize(*present) - 1, 0));
-  }
-  return flow;
+using Location = Locator::Location;
+using Shard = Locator::Locations;  // its master, and then its replicas
+
+// Libraries forget the addresses that they were given for those in the map. So a few other nodes are listed as
+// replicas, for them to ask when the master has died.
+constexpr size_t kReplicasMax = 2;
+constexpr int64_t kLastSlot = kSlots - 1;
+
+Locator::Query query_for(View host) { return {.host = host, .port = Port::kCluster, .count = 1 + kReplicasMax}; }
+
+// The map of another zone has another master, so a node there is listed only if the client would else have none to ask.
+Shard within_zone(Shard shard) {
+  if (shard.size() < 2 || shard[1].zone != shard[0].zone) return shard;
+  std::erase_if(shard, [zone = shard[0].zone](const Location& node) { return node.zone != zone; });
+  return shard;
 }
 
-// A transaction cannot wait, and its writes have only just been applied here.
-void wait_in_transaction(Call& call) {
-  commands::to_integer(call.args[1]);
-  commands::to_timeout_from_ms(call.args[2], call.clients.loop.wall_ms());
-  call.reply().integer(0);
+template <void (*Describe)(Call&, const Shard&)>
+Flow with_shard(Call& call) {
+  if (const auto cause = call.connection.read_refusal()) return call.connection.refuse(*cause);
+  LocateJob& job = LocateJob::of(call);
+  std::optional<Shard> found = job.inquiry.locate(query_for(job.host));
+  if (!found) return LocateJob::wait(call);
+  if (found->empty()) return call.connection.refuse(machine::Refusal::kClusterDown, "no node serves on a cluster port");
+  const Shard shard = within_zone(*std::move(found));
+  for (const Location& node : shard) call.clients.liveness.check(node.node);
+  Describe(call, shard);
+  return Flow::kDone;
 }
 
-struct SlotRange {
-  int64_t first = 0;
-  int64_t last = 0;
-};
-
-struct Shard {
-  Bytes id;
-  io::Address address;
-  bool own = false;
-  std::vector<SlotRange> ranges;
-};
-
-Bytes id_of(const feed::Member& member) { return hex_id(hash64(member.peer_address)); }
-
-template <void (*Describe)(Call&, const std::vector<Shard>&)>
-void with_shards(Call& call) {
-  for (const feed::Member& member : call.clients.backend.members()) {
-    if (member.incarnation != call.clients.backend.incarnation()) continue;
-    const io::Address address = io::Address::parse(member.client_address).value_or(io::Address{});
-    return Describe(call, {{id_of(member), address, true, {{0, kSlots - 1}}}});
-  }
-  refuse("ERR this node has not joined the cluster yet");
-}
-
-void describe_slots(Call& call, const std::vector<Shard>& shards) {
-  std::map<int64_t, std::pair<int64_t, const Shard*>> by_first_slot;
-  for (const Shard& shard : shards) {
-    for (const SlotRange& range : shard.ranges) by_first_slot[range.first] = {range.last, &shard};
-  }
+void describe_slots(Call& call, const Shard& shard) {
   resp::Reply reply = call.reply();
-  reply.array(by_first_slot.size());
-  for (const auto& [first, rest] : by_first_slot) {
-    const auto& [last, shard] = rest;
-    reply.array(3);
-    reply.integer(first);
-    reply.integer(last);
+  reply.array(1);
+  reply.array(2 + shard.size());
+  reply.integer(0);
+  reply.integer(kLastSlot);
+  for (const Location& node : shard) {
     reply.array(4);
-    reply.bulk(shard->address.host);
-    reply.integer(shard->address.port);
-    reply.bulk(shard->id);
+    reply.bulk(node.address.host);
+    reply.integer(node.address.port);
+    reply.bulk(node.id);
     reply.map(0);
   }
 }
 
-void describe_shards(Call& call, const std::vector<Shard>& shards) {
+void describe_shards(Call& call, const Shard& shard) {
   resp::Reply reply = call.reply();
-  reply.array(shards.size());
-  for (const Shard& shard : shards) {
-    Fields fields(reply, 2);
-    fields.named("slots").array(2 * shard.ranges.size());
-    for (const SlotRange& range : shard.ranges) {
-      reply.integer(range.first);
-      reply.integer(range.last);
-    }
-    fields.named("nodes").array(1);
+  reply.array(1);
+  Fields fields(reply, 2);
+  fields.named("slots").array(2);
+  reply.integer(0);
+  reply.integer(kLastSlot);
+  fields.named("nodes").array(shard.size());
+  for (const Location& node : shard) {
     Fields(reply, 7)
-        .text("id", shard.id)
-        .integer("port", shard.address.port)
-        .text("ip", shard.address.host)
-        .text("endpoint", shard.address.host)
-        .text("role", "master")
+        .text("id", node.id)
+        .integer("port", node.address.port)
+        .text("ip", node.address.host)
+        .text("endpoint", node.address.host)
+        .text("role", &node == shard.data() ? "master" : "replica")
         .integer("replication-offset", call.clients.backend.shown())
         .text("health", "online");
   }
 }
 
-void describe_nodes(Call& call, const std::vector<Shard>& shards) {
+Bytes line_of(const Call& call, const Location& node, const Location& master) {
+  const Bytes start = fmt::format("{} {}:{}@0 {}", node.id, node.address.host, node.address.port,
+                                  node.node == call.clients.backend.incarnation() ? "myself," : "");
+  return node.node == master.node ? fmt::format("{}master - 0 0 1 connected 0-{}", start, kLastSlot)
+                                  : fmt::format("{}slave {} 0 0 1 connected", start, master.id);
+}
+
+// Some libraries need the line of the node that they have asked.
+void describe_nodes(Call& call, const Shard& shard) {
+  Clients& clients = call.clients;
   Bytes text;
-  for (const Shard& shard : shards) {
-    text += fmt::format("{} {}:{}@0 {}master - 0 0 {} connected", shard.id, shard.address.host, shard.address.port,
-                        shard.own ? "myself," : "", &shard - shards.data() + 1);
-    for (const SlotRange& range : shard.ranges) text += fmt::format(" {}-{}", range.first, range.last);
-    text += '\n';
+  for (const Location& node : shard) text += line_of(call, node, shard.front()) + '\n';
+  if (std::ranges::count(shard, clients.backend.incarnation(), &Location::node) == 0) {
+    const Location own{.node = clients.backend.incarnation(),
+                       .id = own_node_id(clients),
+                       .address = io::Address::parse(clients.options.advertised.cluster).value_or(io::Address{})};
+    text += line_of(call, own, shard.front()) + '\n';
   }
   call.reply().verbatim(text);
 }
 
+void describe_replicas(Call& call, const Shard& shard) {
+  const View id = call.args[2];
+  if (id != shard.front().id) {
+    const bool is_listed = id == own_node_id(call.clients) || std::ranges::count(shard, id, &Location::id) > 0;
+    refuse(is_listed ? "ERR The specified node is not a master" : fmt::format("ERR Unknown node {:.128}", id));
+  }
+  resp::Reply reply = call.reply();
+  reply.array(shard.size() - 1);
+  for (const Location& node : std::span(shard).subspan(1)) reply.bulk(line_of(call, node, shard.front()));
+}
+
 void cluster_info(Call& call) {
-  const bool serving = !call.clients.read_refusal();
+  const Bytes host = host_of(call.connection.socket());
+  const size_t nodes = within_zone(call.clients.locator.locate(query_for(host))).size();
   call.reply().verbatim(
       fmt::format("cluster_state:{0}\r\ncluster_slots_assigned:{1}\r\ncluster_slots_ok:{1}\r\ncluster_slots_pfail:0\r\n"
-                  "cluster_slots_fail:0\r\ncluster_known_nodes:{2}\r\ncluster_size:{2}\r\ncluster_current_epoch:{2}"
-                  "\r\ncluster_my_epoch:1\r\n",
-                  serving ? "ok" : "fail", kSlots, call.clients.backend.member_count()));
+                  "cluster_slots_fail:0\r\ncluster_known_nodes:{2}\r\ncluster_size:1\r\ncluster_current_epoch:1\r\n"
+                  "cluster_my_epoch:1\r\n",
+                  call.clients.read_refusal() ? "fail" : "ok", kSlots, std::max<size_t>(nodes, 1)));
 }
 
-void own_id(Call& call) {
-  for (const feed::Member& member : call.clients.backend.members()) {
-    if (member.incarnation == call.clients.backend.incarnation()) return call.reply().bulk(id_of(member));
-  }
-  refuse("ERR this node has not joined the cluster yet");
-}
-
+void own_id(Call& call) { call.reply().bulk(own_node_id(call.clients)); }
+void own_shard_id(Call& call) { call.reply().bulk(hex_id(call.clients.backend.cluster())); }
 void key_slot(Call& call) { call.reply().integer(slot_of(call.args[2])); }
-
-void no_replicas(Call& call) { call.reply().array(0); }
 void agree(Call& call) { call.reply().ok(); }
 
 }  // namespace
 
 std::vector<Handler> cluster_handlers() {
-  Handler wait("wait", wait_in_transaction);
-  wait.stepwise = wait_for_nodes;
-  return {{"cluster|slots", with_shards<describe_slots>},
-          {"cluster|shards", with_shards<describe_shards>},
-          {"cluster|nodes", with_shards<describe_nodes>},
+  return {{"cluster|slots", with_shard<describe_slots>},
+          {"cluster|shards", with_shard<describe_shards>},
+          {"cluster|nodes", with_shard<describe_nodes>},
+          {"cluster|replicas", with_shard<describe_replicas>},
+          {"cluster|slaves", with_shard<describe_replicas>},
           {"cluster|info", cluster_info},
           {"cluster|myid", own_id},
+          {"cluster|myshardid", own_shard_id},
           {"cluster|keyslot", key_slot, kEager},
-          {"cluster|replicas", no_replicas},
-          {"cluster|slaves", no_replicas},
-          {"cluster|myshardid", own_id},
           {"readonly", agree, kEager},
           {"readwrite", agree, kEager},
-          {"asking", agree, kEager},
-          wait};
+          {"asking", agree, kEager}};
 }
 
 }  // namespace lockstep::server

@@ -4,7 +4,6 @@
 #include "common/base/glob.h"
 #include "common/io/address.h"
 #include "node/commands/arguments.h"
-#include "node/machine/allowances.h"
 #include "node/machine/behaviour.h"
 #include "node/server/clients.h"
 #include "node/storage/cache/txn.h"
@@ -49,8 +48,9 @@ constexpr std::pair<View, View> kInertSettings[] = {
     {"lazyfree-lazy-expire", "no"},       {"lazyfree-lazy-eviction", "no"},     {"hz", "10"},
     {"lua-time-limit", "5000"},           {"busy-reply-threshold", "5000"}};
 
-Values facts(const Options& options) {
-  const io::Address address = io::Address::parse(options.listen.plain).value_or(io::Address{});
+Values facts(const Call& call) {
+  const Options& options = call.clients.options;
+  const io::Address address = io::Address::parse(options.listen[call.session.port]).value_or(io::Address{});
   return {{"bind", address.host},
           {"port", fmt::to_string(address.port)},
           {"databases", fmt::to_string(keyspace::kDatabases)},
@@ -69,6 +69,7 @@ Values facts(const Options& options) {
           {"min-replicas-to-write", "0"},
           {"replica-read-only", "yes"},
           {"slave-read-only", "yes"},
+          {"cluster-enabled", call.session.port == Port::kCluster ? "yes" : "no"},
           {"cluster-require-full-coverage", "no"}};
 }
 
@@ -95,7 +96,7 @@ Values asked_for(const Call& call, const Values& all) {
 
 void get(Call& call) {
   Clients& clients = call.clients;
-  Values all = facts(clients.options);
+  Values all = facts(call);
   all.insert(clients.inert_settings.begin(), clients.inert_settings.end());
   for (const auto& [name, value] : kInertSettings) all.emplace(name, value);
   for (const NodeSetting& setting : kNodeSettings) all.emplace(setting.name, fmt::to_string(setting.get(clients)));
@@ -131,17 +132,12 @@ struct Change {
   std::vector<std::pair<const NodeSetting*, int64_t>> node;
   Values inert;
 
-  void add(const Clients& clients, View given_name, View value) {
+  void add(const Call& call, View given_name, View value) {
     const Bytes name = lower_name(given_name);
-    const auto shared = keyspace::all_settings(clients.backend.behaviour());
+    const auto shared = keyspace::all_settings(call.clients.backend.behaviour());
     if (const auto setting = std::ranges::find(shared, View(name), &keyspace::Setting::name); setting != shared.end()) {
       keyspace::Settings trial;
       if (const View wrong = setting->set(trial, value); !wrong.empty()) refuse_value(name, wrong);
-      // A scan that is on its way would pass the new limit, and be charged otherwise on each node.
-      if (clients.backend.behaviour() == 2 &&
-          trial.work.units < std::min(clients.backend.settings().work.units, machine::Allowances::kOrdinaryUnits)) {
-        refuse_value(name, "it can be lowered below 131072 only once no node of 0.3.0 is left");
-      }
       logged.insert(logged.end(), {Bytes(setting->name), Bytes(value)});
     } else if (const auto* own = std::ranges::find(kNodeSettings, View(name), &NodeSetting::name);
                own != std::end(kNodeSettings)) {
@@ -154,7 +150,7 @@ struct Change {
       if (value.size() > 32) refuse_value(name, "argument is too long");
       inert[name] = value;
     } else {
-      const Values fixed = facts(clients.options);
+      const Values fixed = facts(call);
       const auto fact = fixed.find(name);
       if (fact == fixed.end())
         refuse(fmt::format("ERR Unknown option or number of arguments for CONFIG SET - '{}'", name));
@@ -171,7 +167,7 @@ Change parse_change(const Call& call) {
     if (!names.insert(name).second) refuse_value(name, "duplicate parameter");
   }
   Change change;
-  for (size_t i = 2; i < call.args.size(); i += 2) change.add(call.clients, call.args[i], call.args[i + 1]);
+  for (size_t i = 2; i < call.args.size(); i += 2) change.add(call, call.args[i], call.args[i + 1]);
   return change;
 }
 

@@ -5,6 +5,7 @@
 #include "common/io/address.h"
 #include "node/commands/arguments.h"
 #include "node/server/clients.h"
+#include "node/server/commands/sentinel.h"
 
 namespace lockstep::server {
 namespace {
@@ -12,15 +13,18 @@ namespace {
 constexpr View kSections[] = {"server",  "clients",      "memory",     "persistence",  "stats",    "replication", "cpu",
                               "cluster", "commandstats", "errorstats", "latencystats", "lockstep", "keyspace"};
 
+constexpr View kSentinelSections[] = {"server", "clients", "stats", "cpu", "lockstep", "sentinel"};
+
 Bytes human(uint64_t bytes) { return fmt::format("{:.2f}M", static_cast<double>(bytes) / kMiB); }
 
 class Report {
  public:
-  explicit Report(Clients& clients) : clients_(clients), figures_(figures_of(clients)) {
-    std::ranges::copy(clients.backend.figures(), std::back_inserter(figures_));
+  explicit Report(const Call& call) : call_(call), clients_(call.clients), figures_(figures_of(clients_)) {
+    std::ranges::copy(clients_.backend.figures(), std::back_inserter(figures_));
   }
 
   std::vector<View> sections() const {
+    if (call_.session.port == Port::kSentinel) return {std::begin(kSentinelSections), std::end(kSentinelSections)};
     std::vector<View> names(std::begin(kSections), std::end(kSections));
     for (const machine::Figure& figure : figures_) {
       if (std::ranges::count(names, figure.section) == 0) names.insert(names.end() - 1, figure.section);
@@ -52,14 +56,15 @@ class Report {
 
   void add_words(View section) {
     machine::Backend& backend = clients_.backend;
+    const Port port = call_.session.port;
     if (section == "server") {
       line("redis_version", kRedisVersion);
       line("server_name", "lockstep");
       line("lockstep_version", LOCKSTEP_VERSION);
-      line("redis_mode", "standalone");
+      line("redis_mode", mode_of(port));
       line("arch_bits", 8 * sizeof(void*));
       line("run_id", hex_id(clients_.run_id));
-      line("tcp_port", io::Address::parse(clients_.options.listen.plain).value_or(io::Address{}).port);
+      line("tcp_port", io::Address::parse(clients_.options.listen[port]).value_or(io::Address{}).port);
       line("server_time_usec", clients_.loop.wall_ms() * 1000);
     } else if (section == "memory") {
       line("maxmemory_policy", "noeviction");
@@ -73,7 +78,9 @@ class Report {
       line("master_replid", hex_id(backend.cluster()));
       line("master_repl_offset", backend.shown());
     } else if (section == "cluster") {
-      line("cluster_enabled", 1);
+      line("cluster_enabled", port == Port::kCluster ? 1 : 0);
+    } else if (section == "sentinel") {
+      text_ += sentinel_info(call_);
     } else if (section == "lockstep") {
       line("state", name_of(backend.state()));
       line("applied_position", backend.shown());
@@ -131,6 +138,7 @@ class Report {
     }
   }
 
+  const Call& call_;
   Clients& clients_;
   std::vector<machine::Figure> figures_;
   Bytes text_;
@@ -142,7 +150,7 @@ void info(Call& call) {
   };
   const bool all = asked("all") || asked("everything");
   const bool usual = call.args.size() == 1 || asked("default");
-  Report report(call.clients);
+  Report report(call);
   for (const View section : report.sections()) {
     if (all || asked(section) || (usual && section != "commandstats" && section != "latencystats")) report.add(section);
   }
@@ -151,6 +159,12 @@ void info(Call& call) {
 
 void role(Call& call) {
   resp::Reply reply = call.reply();
+  if (call.session.port == Port::kSentinel) {
+    reply.array(2);
+    reply.bulk("sentinel");
+    reply.array(1);
+    return reply.bulk(MasterName::kPlain);
+  }
   reply.array(3);
   reply.bulk("master");
   reply.integer(static_cast<int64_t>(call.clients.backend.shown()));
@@ -219,6 +233,16 @@ Bytes hex_id(uint64_t seed) {
   Bytes digits;
   while (digits.size() < 40) digits += fmt::format("{:08x}", static_cast<uint32_t>(rng()));
   return digits;
+}
+
+Bytes own_node_id(Clients& clients) {
+  const feed::Member* own = clients.locator.own_member();
+  if (own == nullptr) refuse("ERR this node has not joined the cluster yet");
+  return Locator::id_of(*own);
+}
+
+View mode_of(Port port) {
+  return port == Port::kSentinel ? "sentinel" : port == Port::kCluster ? "cluster" : "standalone";
 }
 
 std::vector<Handler> info_handlers() {

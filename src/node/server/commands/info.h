@@ -3,6 +3,7 @@
 
 #include "node/machine/backend.h"
 #include "node/script/node_commands.h"
+#include "node/server/port.h"
 
 namespace lockstep::server {
 
@@ -11,7 +12,9 @@ class Clients;
 using script::kRedisVersion;
 
 std::vector<machine::Figure> figures_of(Clients& clients);
-Bytes hex_id(uint64_t seed);  // 40 digits, the form of Redis's run and node ids
+Bytes hex_id(uint64_t seed);          // 40 digits, the form of Redis's run and node ids
+Bytes own_node_id(Clients& clients);  // refuses the command until this node has joined
+View mode_of(Port port);              // as INFO and HELLO name it
 View checked_name(View name, View what = "Client names");
 
 // Writes a map whose keys are fixed words.

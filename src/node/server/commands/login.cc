@@ -54,15 +54,15 @@ void hello(Call& call) {
   }
   if (name) call.session.name = *name;
   call.session.protocol = static_cast<resp::Protocol>(version);
-  Fields(call.reply(), 7)
-      .text("server", "redis")
+  const bool has_role = call.session.port != Port::kSentinel;
+  Fields fields(call.reply(), has_role ? 7 : 6);
+  fields.text("server", "redis")
       .text("version", kRedisVersion)
       .integer("proto", version)
       .integer("id", call.session.id)
-      .text("mode", "standalone")
-      .text("role", "master")
-      .named("modules")
-      .array(0);
+      .text("mode", mode_of(call.session.port));
+  if (has_role) fields.text("role", "master");
+  fields.named("modules").array(0);
 }
 
 // As in Redis, a node that cannot serve does not say PONG, so a load balancer needs no other check.

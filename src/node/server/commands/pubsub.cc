@@ -8,7 +8,9 @@ namespace {
 using Kind = TopicKind;
 
 void confirm(Call& call, Kind kind, std::optional<View> topic) {
-  const auto count = [&](Kind of) { return std::ssize(call.clients.pubsub.topics_of(call.session.id, of)); };
+  const auto count = [&](Kind of) {
+    return std::ssize(call.clients.pubsub_for(call.session).topics_of(call.session.id, of));
+  };
   resp::Reply reply(call.inside != nullptr ? *call.inside : call.connection.stream(), call.session.protocol);
   reply.push(3);
   reply.bulk(call.command->name);
@@ -19,11 +21,14 @@ void confirm(Call& call, Kind kind, std::optional<View> topic) {
 template <Kind Which>
 void subscribe(Call& call) {
   const resp::Args topics = call.args.subspan(1);
-  call.clients.census.check_room(topics);
+  Clients& clients = call.clients;
+  const bool to_sentinel = call.session.port == Port::kSentinel;
+  to_sentinel ? clients.sentinel_events.check_room(topics) : clients.census.check_room(topics);
   for (const View topic : topics) {
-    call.clients.pubsub.subscribe(call.connection, Which, topic, call.clients.delivery.next_message());
+    clients.pubsub_for(call.session).subscribe(call.connection, Which, topic, clients.delivery.next_message());
     confirm(call, Which, topic);
   }
+  if (to_sentinel) clients.sentinel_events.on_subscribed(call.connection);
 }
 
 template <void (*Run)(Call&)>
@@ -106,6 +111,7 @@ class SubscribeJob final : public Job {
 
 template <Kind Which>
 Flow announce_and_subscribe(Call& call) {
+  if (call.session.port == Port::kSentinel) return run_timed<subscribe<Which>>(call);
   if (!call.connection.has_job()) {
     call.clients.census.check_room(call.args.subspan(1));
     if (call.connection.read_refusal()) return subscribe_unplaced<Which>(call);
@@ -144,12 +150,13 @@ Handler query(View name) {
 
 template <Kind Which>
 void unsubscribe(Call& call) {
+  PubSub& pubsub = call.clients.pubsub_for(call.session);
   const auto leave = [&](View topic) {
-    call.clients.pubsub.unsubscribe(call.connection, Which, topic);
+    pubsub.unsubscribe(call.connection, Which, topic);
     confirm(call, Which, topic);
   };
   if (call.args.size() > 1) return void(std::ranges::for_each(call.args.subspan(1), leave));
-  const std::set<View>& all = call.clients.pubsub.topics_of(call.session.id, Which);
+  const std::set<View>& all = pubsub.topics_of(call.session.id, Which);
   if (all.empty()) return confirm(call, Which, std::nullopt);
   std::ranges::for_each(std::vector<Bytes>(all.begin(), all.end()), leave);
 }
@@ -168,7 +175,7 @@ Flow publish(Call& call) {
   const Census& census = call.clients.census;
   const machine::Step step{call.command, call.args};
   // The log's count is kept with the reply, and comes along with a copy of a peer's data.
-  if ((call.once || !census.is_complete()) && call.clients.backend.behaviour() >= 3) {
+  if (call.once || !census.is_complete()) {
     machine::Request request = call.request({&step, 1});
     request.counts_receivers = true;
     call.clients.census.announce_changes();

@@ -1,0 +1,82 @@
+// Which nodes serve, and at which addresses. Nodes find that out by probing each other through the log, so all come to
+// the same view. Until somebody asks, it costs one note when a node starts to serve and one when it stops.
+#pragma once
+
+#include <map>
+
+#include "node/server/notes.h"
+
+namespace lockstep::server {
+
+class Liveness {
+ public:
+  enum class State : uint8_t { kUnknown, kUp, kDown };
+
+  // A node is down once it has let so many probes pass, each applied this long after the one before. Probes are
+  // counted, and not time, so that a stall of the log, however long, costs a node only one of them.
+  static constexpr int kUnansweredMax = 6;
+  static constexpr Duration kProbePeriod = 250ms;
+  static constexpr Duration kDownAfter = (kUnansweredMax - 1) * kProbePeriod;
+
+  Liveness(io::Loop& loop, machine::Backend& backend, Announcer& announcer, const PortAddresses& own_ports);
+
+  State state_of(const feed::Member& member) const;
+  bool is_up(feed::Incarnation node) const { return peers_.contains(node) && peers_.at(node).is_up; }
+  const PortAddresses& ports_of(feed::Incarnation node) const { return peers_.at(node).ports; }  // if it is up
+  uint64_t changes() const { return changes_; }  // counts the changes of any node's state
+
+  // Probes the node until it has answered a probe that lies past that position, or has been declared down.
+  void ask(feed::Incarnation node, Position past);
+  bool has_answered(feed::Incarnation node, Position past) const;
+  bool is_asking(feed::Incarnation node) const { return asked_.contains(node); }
+  void check(feed::Incarnation node);  // asks a node that is up, unless it has been heard a moment ago
+
+  void leave();             // declares this node down, for good
+  bool is_leaving() const;  // the others have yet to learn that, and may still
+
+  void on_probe(feed::Incarnation origin, const Probe& probe);
+  void on_up(feed::Incarnation origin, const Up& up);
+  void on_down(feed::Incarnation origin, const Down& down);
+  void on_gap();
+  void on_progress();
+
+ private:
+  struct Peer {
+    bool is_up = false;
+    PortAddresses ports;
+    Position answered = 0;  // the latest probe that it has
+    Instant heard_at;
+  };
+  struct Question {
+    Position past = 0;
+    int probes = 0;  // that have gone unanswered, counting only those that were well apart
+    Instant probed_at;
+
+    bool is_due(Instant now) const;
+  };
+
+  void owe_answer();
+  void send_notes();
+  bool send_answer();
+  bool send_question(Instant now);
+
+  io::Loop& loop_;
+  machine::Backend& backend_;
+  Announcer& announcer_;
+  const PortAddresses& own_ports_;
+  std::unique_ptr<io::Alarm> alarm_;
+  std::map<feed::Incarnation, Peer> peers_;
+  std::map<feed::Incarnation, Question> asked_;
+  uint64_t changes_ = 0;
+  Position gap_ended_at_ = 0;
+  Instant next_note_at_;
+
+  feed::Incarnation joined_as_ = 0;
+  Position latest_probe_ = 0;  // of this node
+  bool owes_answer_ = false;
+  bool awaits_own_note_ = false;  // a Probe or a Down is on its way through the log
+  bool has_left_ = false;
+  Instant leaving_until_;
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,277 @@
+// Which node the Sentinel port and the cluster port name, and what that costs the log.
+#include <gmock/gmock.h>
+
+#include "common/base/numbers.h"
+#include "testing/front.h"
+
+namespace lockstep::server {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using testing::Front;
+using ::testing::Ge;
+using ::testing::HasSubstr;
+using ::testing::Le;
+using ::testing::Not;
+using ::testing::StartsWith;
+using Client = Front::Client;
+
+constexpr size_t kNone = SIZE_MAX;
+
+Bytes host(size_t number) { return fmt::format("host{}", number); }
+
+// The nodes whose ports of that kind a reply has, in order.
+std::vector<size_t> nodes_in(View reply, Port port) {
+  std::vector<size_t> nodes;
+  for (size_t at = 0; (at = reply.find("\"servers\", ", at)) != View::npos; ++at) {
+    const auto number = static_cast<size_t>(*parse_integer(reply.substr(reply.find_first_of("0123456789", at), 4)));
+    EXPECT_EQ(number / 1000, 6 + static_cast<size_t>(port)) << reply;
+    nodes.push_back(number % 1000);
+  }
+  return nodes;
+}
+
+Bytes ask(Front& front, size_t node, Port port, const Bytes& from, View command) {
+  Client& client = front.connect(node, port, from);
+  Bytes reply = client(command);
+  client.close();
+  return reply;
+}
+
+size_t named(Front& front, size_t sentinel, const Bytes& from, View name = "lockstep") {
+  const Bytes command = fmt::format("SENTINEL GET-MASTER-ADDR-BY-NAME {}", name);
+  const std::vector<size_t> nodes = nodes_in(ask(front, sentinel, Port::kSentinel, from, command), Port::kStrict);
+  return nodes.empty() ? kNone : nodes.front();
+}
+
+std::vector<size_t> mapped(Front& front, size_t node, const Bytes& from) {
+  return nodes_in(ask(front, node, Port::kCluster, from, "CLUSTER SLOTS"), Port::kCluster);
+}
+
+Bytes resident_of(Front& front, size_t node) {
+  size_t number = 0;
+  while (named(front, node, host(number)) != node) ++number;
+  return host(number);
+}
+
+uint64_t notes_sent(Front& front, size_t nodes) {
+  uint64_t sum = 0;
+  for (size_t node = 0; node < nodes; ++node) sum += front.node(node).submitted;
+  return sum;
+}
+
+Client& subscriber(Front& front, size_t node, const Bytes& from, View command = "SUBSCRIBE +switch-master") {
+  Client& client = front.connect(node, Port::kSentinel, from);
+  EXPECT_THAT(client(command), HasSubstr("subscribe"));
+  return client;
+}
+
+TEST(Locator, AllNodesNameTheSameNodeAndADeathMovesOnlyItsClients) {
+  Front front(5);
+  std::vector<size_t> homes;
+  std::vector<int> shares(5);
+  for (size_t number = 0; number < 200; ++number) {
+    homes.push_back(named(front, 0, host(number)));
+    ++shares.at(homes.back());
+    EXPECT_EQ(named(front, number % 5, host(number)), homes.back());
+    EXPECT_EQ(mapped(front, (number + 1) % 5, host(number)).at(0), homes.back());
+  }
+  EXPECT_THAT(shares, Each(AllOf(Ge(25), Le(55))));
+
+  front.node(4).kill();
+  std::set<size_t> heirs;
+  for (size_t number = 0; number < homes.size(); ++number) {
+    const size_t now = named(front, number % 4, host(number));
+    EXPECT_EQ(mapped(front, (number + 1) % 4, host(number)).at(0), now);
+    EXPECT_EQ(now == homes[number], homes[number] != 4);
+    if (homes[number] == 4) heirs.insert(now);
+  }
+  EXPECT_THAT(heirs, ElementsAre(0, 1, 2, 3));
+}
+
+TEST(Locator, ARequestJustAfterADeathWaitsForAnotherNode) {
+  Front front(3);
+  const Bytes from = resident_of(front, 2);
+  EXPECT_EQ(named(front, 0, from), 2);
+  front.node(2).kill();
+  const auto died = front.world.now();
+  const size_t heir = named(front, 0, from);
+  EXPECT_LT(heir, 2);
+  EXPECT_EQ(named(front, 1, from), heir);
+  EXPECT_LT(front.world.now() - died, 1500ms);
+}
+
+TEST(Locator, ANodeThatStopsIsReplacedAtOnceAndWaitsToSaySo) {
+  Front front(3);
+  const Bytes from = resident_of(front, 2);
+  Client& listener = subscriber(front, 0, from);
+  bool stopped = false;
+  front.stall_log();
+  front.node(2).drain([&] { stopped = true; });
+  front.world.run_for(200ms);
+  EXPECT_FALSE(stopped);
+  front.stall_log(false);
+  EXPECT_THAT(listener.receive(1, 50ms), HasSubstr("lockstep servers 7002 servers 700"));
+  front.world.run_for(100ms);
+  EXPECT_TRUE(stopped);
+  EXPECT_LT(named(front, 1, from), 2);
+}
+
+TEST(Locator, AStallOfTheLogMovesNobody) {
+  Front front(3);
+  const Bytes from = resident_of(front, 2);
+  Client& listener = subscriber(front, 0, from, "PSUBSCRIBE *");
+  for (const Duration stall : {700ms, 1500ms, 4000ms, 20'000ms}) {
+    front.stall_log();
+    front.world.run_for(stall);
+    front.node(2).condition = feed::NodeState::kCutOff;  // it is the last to find the new leader
+    front.stall_log(false);
+    front.world.run_for(900ms);
+    front.node(2).condition = feed::NodeState::kServing;
+    EXPECT_EQ(listener.receive(1, 2s), "");
+  }
+  EXPECT_FALSE(listener.closed);
+}
+
+TEST(Locator, SubscribersHearWhenTheirNodeGoesAndWhenItReturns) {
+  Front front(3);
+  const Bytes from = resident_of(front, 2);
+  Client& listener = subscriber(front, 0, from, "PSUBSCRIBE *");
+  Client& bystander = subscriber(front, 0, resident_of(front, 1));
+  EXPECT_EQ(front.connect(0)("PUBLISH +switch-master forged; PUBSUB NUMPAT"), "0; 0");
+
+  front.node(2).condition = feed::NodeState::kCatchingUp;
+  const Bytes heard = listener.receive(3, 2s);
+  const size_t heir = named(front, 1, from);
+  EXPECT_EQ(heard, fmt::format(R"(["pmessage", "*", "+sdown", "master lockstep servers 7002"]; )"
+                               R"(["pmessage", "*", "+switch-master", "lockstep servers 7002 servers 700{0}"]; )"
+                               R"(["pmessage", "*", "+slave", )"
+                               R"("slave servers:7002 servers 7002 @ lockstep servers 700{0}"])",
+                               heir));
+  front.node(2).condition = feed::NodeState::kServing;
+  EXPECT_THAT(listener.receive(3, 2s),
+              StartsWith(fmt::format(R"(["pmessage", "*", "+switch-master", "lockstep servers 700{} servers 7002"]; )"
+                                     R"(["pmessage", "*", "+slave")",
+                                     heir)));
+  EXPECT_EQ(bystander.receive(1, 1s), "");
+}
+
+TEST(Locator, ANodeThatDoesNotServeNamesNoneAndSendsItsSubscribersAway) {
+  Front front(2);
+  Client& listener = subscriber(front, 0, host(0));
+  front.node(0).condition = feed::NodeState::kCutOff;
+  EXPECT_THAT(ask(front, 0, Port::kSentinel, host(0),
+                  "SENTINEL MASTERS; SENTINEL GET-MASTER-ADDR-BY-NAME lockstep; SENTINEL MASTER lockstep"),
+              StartsWith("[]; nil; -ERR"));
+  EXPECT_THAT(ask(front, 0, Port::kCluster, host(0), "CLUSTER INFO; CLUSTER SLOTS"),
+              AllOf(HasSubstr("cluster_state:fail"), HasSubstr("-CLUSTERDOWN")));
+  listener.receive(1, 1s);
+  EXPECT_TRUE(listener.closed);
+}
+
+TEST(Locator, ANodeThatHasMissedNotesAgreesWithTheOthersAgain) {
+  Front front(3);
+  const Bytes from = resident_of(front, 2);
+  front.node(2).condition = feed::NodeState::kCatchingUp;
+  front.node(2).hears_notes = false;  // nor that it is declared down
+  EXPECT_LT(named(front, 0, from), 2);
+  front.node(1).hears_notes = false;  // nor that the other is back
+  front.node(2).condition = feed::NodeState::kServing;
+  for (const size_t node : {2, 1}) {
+    front.node(node).hears_notes = true;
+    front.node(node).skip_operations();
+    front.world.run_for(2s);
+  }
+  for (const size_t node : {0, 1, 2}) EXPECT_EQ(named(front, node, from), 2);
+}
+
+TEST(Locator, NodesWithoutThePortOrOfTheLastReleaseOrCatchingUpAreNotNamed) {
+  Front front(1);
+  front.add_node(Port::kStrict);
+  front.add_node(Port::kCluster);
+  Front::Node& old = front.add_node();
+  old.known_behaviour = 3;
+  old.kill();  // so it sends none of the notes
+  front.add_node().condition = feed::NodeState::kCatchingUp;
+  front.world.run_for(2s);
+  front.node(1).skip_operations();
+  std::set<size_t> by_sentinels;
+  std::set<size_t> by_maps;
+  for (size_t number = 0; number < 40; ++number) {
+    by_sentinels.insert(named(front, 1, host(number)));
+    const auto began = front.world.now();
+    for (const size_t node : mapped(front, 0, host(number))) by_maps.insert(node);
+    EXPECT_LT(front.world.now() - began, 200ms);  // a node that has seen the others join does not wait for them
+  }
+  EXPECT_THAT(by_sentinels, ElementsAre(0, 2));
+  EXPECT_THAT(by_maps, ElementsAre(0, 1));
+}
+
+TEST(Locator, AZoneNamesAndListsItsOwnNodesIfItHasAny) {
+  Front front(5);
+  for (const size_t node : {0, 1}) front.node(node).zone = "east";
+  for (const size_t node : {2, 3}) front.node(node).zone = "west";
+  front.add_node(Port::kStrict).zone = "north";
+  front.world.run_for(2s);
+  for (size_t number = 0; number < 20; ++number) {
+    EXPECT_THAT(mapped(front, number % 2, host(number)), ::testing::UnorderedElementsAre(0, 1));
+    EXPECT_THAT(named(front, 2, host(number)), AllOf(Ge(2), Le(3), named(front, 3, host(number))));
+    EXPECT_THAT(mapped(front, 4, host(number)), ElementsAre(4, Not(4), Not(4)));  // someone to ask when it dies
+    EXPECT_LT(named(front, 5, host(number)), 5);
+  }
+  EXPECT_THAT(ask(front, 0, Port::kSentinel, host(0), "SENTINEL SENTINELS lockstep"),
+              AllOf(HasSubstr(R"("port", "8001")"), Not(HasSubstr("], ["))));
+}
+
+TEST(Locator, ANumberedNamePrefersOneNodeAndOnlyItsUsersHearOfIt) {
+  Front front(3);
+  const Bytes from = resident_of(front, 0);
+  Client& bystander = subscriber(front, 0, from);
+  for (size_t number = 0; number < 7; ++number)
+    EXPECT_EQ(named(front, 1, host(number), fmt::format("lockstep-{}", number)), number % 3);
+  EXPECT_THAT(ask(front, 0, Port::kSentinel, from, "SENTINEL MASTERS"),
+              HasSubstr(R"("lockstep-14", "ip", "servers", "port", "7002")"));
+  for (const View name : {"lockstep-", "lockstep-01", "lockstep--1", "lockstep-1000", "other-1", "1", "Lockstep"})
+    EXPECT_EQ(named(front, 0, from, name), kNone);
+
+  EXPECT_EQ(named(front, 1, from, "lockstep-2"), 2);
+  Client& listener = subscriber(front, 1, from);
+  front.node(2).kill();
+  const Bytes heard = listener.receive(1, 2s);
+  EXPECT_THAT(heard,
+              HasSubstr(fmt::format("lockstep-2 servers 7002 servers 700{}", named(front, 0, from, "lockstep-2"))));
+  EXPECT_EQ(bystander.receive(1, 1s), "");
+}
+
+TEST(Locator, TheLogIsQuietUnlessSomebodyAsksOrListens) {
+  Front front(3);
+  front.world.run_for(10s);
+  EXPECT_EQ(notes_sent(front, 3), 0);
+  Client& listener = subscriber(front, 0, resident_of(front, 1));
+  listener.close();
+  front.world.run_for(1s);
+  const uint64_t sent = notes_sent(front, 3);
+  front.world.run_for(30s);
+  EXPECT_EQ(notes_sent(front, 3), sent);
+}
+
+TEST(Locator, ACrowdOfRequestsCostsTheLogNoMoreThanAFewDo) {
+  for (const size_t nodes : {3, 100}) {
+    Front front(nodes);
+    std::vector<Client*> clients;
+    for (size_t number = 0; number < 2000; ++number)
+      clients.push_back(&front.connect(number % nodes, Port::kSentinel, host(number / 7)));
+    const auto began = front.world.now();
+    for (int round = 0; round < 5; ++round) {
+      for (Client* client : clients) client->send("SENTINEL GET-MASTER-ADDR-BY-NAME lockstep");
+      for (Client* client : clients) ASSERT_THAT(client->receive(), StartsWith(R"(["servers", "70)"));
+    }
+    EXPECT_LT(front.world.now() - began, 500ms);
+    EXPECT_LT(notes_sent(front, nodes), 5 * 4 * nodes);
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::server

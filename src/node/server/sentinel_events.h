@@ -1,0 +1,48 @@
+// Tells the subscribers of the Sentinel port when another node is named to their address. Nothing of this goes through
+// the log, and they hear nothing that clients publish.
+#pragma once
+
+#include "node/server/master_name.h"
+#include "node/server/pubsub.h"
+
+namespace lockstep::server {
+
+class Clients;
+
+class SentinelEvents {
+ public:
+  explicit SentinelEvents(Clients& clients);
+
+  PubSub subscriptions{[](TopicKind, View) {}};
+
+  void check_room(resp::Args topics) const;  // refuses the command if there is none
+  void on_subscribed(const Connection& connection);
+  // A subscriber does not say which master name it follows. So it hears of those that its address has asked for here.
+  void on_named(View host, const MasterName& name, const Locator::Location& location);
+  void on_progress();
+
+ private:
+  struct Naming {
+    std::optional<Locator::Location> location;  // that the address is taken to use
+    std::optional<Locator::Inquiry> inquiry;    // into whether that is still named
+    Instant asked_at;
+  };
+  struct Audience {
+    std::set<uint64_t> subscribers;
+    std::map<MasterName, Naming> namings;
+  };
+
+  void tick();
+  void inquire(Naming& naming);
+  void settle(View host, const Audience& audience, const MasterName& name, Naming& naming);
+  void publish(const Audience& audience, View channel, View message);
+
+  Clients& clients_;
+  std::unique_ptr<io::Alarm> alarm_;
+  std::map<Bytes, Audience, std::less<>> audiences_;  // by address
+  uint64_t changes_seen_ = 0;
+  bool is_inquiring_ = false;
+  Instant served_at_;
+};
+
+}  // namespace lockstep::server
