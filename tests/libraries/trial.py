@@ -6,7 +6,7 @@ import time
 from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Iterator, Sequence
+from typing import Callable, Iterator, Sequence
 
 from harness import Client, Process, wait_until
 
@@ -186,7 +186,7 @@ class Trial:
             with Client(port) as client:
                 client("CLIENT", "KILL", "TYPE", "normal")
             return
-        steps = {
+        steps: dict[str, list[Callable[[], object]]] = {
             "kill": [victim.kill],
             "return": [victim.start],
             "crash": [victim.kill, victim.start],
