@@ -183,7 +183,7 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
     own.expires = Instant::min();
   } else if (outcome.outgrew_room) {
     own.needed_room = outcome.reply_weight;
-  } else if (!outcome.strayed) {
+  } else if (!outcome.strayed && outcome.contested_by.empty()) {
     if (granted_units < uint64_t{1} << own.scale && own.times_late < UINT8_MAX) ++own.times_late;
     const bool heavy = granted_units >= uint64_t{1} << ordinary_scale();
     own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));

@@ -162,9 +162,11 @@ void Applier::begin_entry() {
   const feed::Entry& entry = entries_.front().entry;
   begun_ = true;
   state_.time = entry.time;
+  if (state_.catalog.behaviour >= 4) state_.watches.on_time(entry.time);
   if (state_.roster.observe(entry)) {
     measure_capacity(state_);
     state_.allowances.keep_members(state_.roster);
+    state_.watches.keep_members(state_.roster);
   }
   full_ = full();
   changed_in_entry_ = 0;
@@ -385,16 +387,28 @@ bool Applier::settle(Queued& queued) {
     const uint64_t granted =
         outcome_.bounced && needs_checkpoint() ? 0 : state_.allowances.grant(*terms, queued.bytes.size());
     changed_in_entry_ += outcome_.changed_bytes;
-    units = outcome_.bounced && !outcome_.strayed && !outcome_.outgrew_room ? granted : std::min(units, granted);
+    const bool ran_out =
+        outcome_.bounced && !outcome_.strayed && !outcome_.outgrew_room && outcome_.contested_by.empty();
+    units = ran_out ? granted : std::min(units, granted);
     disk_units = std::min(disk_units, granted);
     state_.allowances.spend(*terms, queued.bytes.size(), units + disk_units);
     links = state_.links.add(*terms, outcome_.unnamed);
     if (outcome_.bounced) state_.allowances.bounce(queued.origin, terms->connection, state_.version + 1);
   }
+  if (state_.catalog.behaviour >= 4) follow_watches(queued);
   if (owed)
     outcome_.bounced ? admission_.on_bounced(*queued.own, queued.bytes, units, links, outcome_)
                      : admission_.on_ran(*queued.own, units + disk_units, links);
   return !outcome_.bounced;
+}
+
+void Applier::follow_watches(const Queued& queued) {
+  const Request& request = operation_.request;
+  if (!outcome_.bounced) state_.watches.on_note(queued.origin, request.note, state_.version + 1, queued.time);
+  if (!request.guard) return;
+  state_.watches.on_transaction(*request.guard, outcome_);
+  Observer* observer = queued.own != nullptr && !outcome_.contested_by.empty() ? listener_.observer() : nullptr;
+  if (observer != nullptr) observer->on_contest(*request.guard, outcome_.contested_by);
 }
 
 void Applier::hear(feed::Incarnation origin, View detail) {
@@ -457,6 +471,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
   if (real) how.followers = &followers_;
+  if (real) how.watches = {&state_.watches, queued.origin};
   if (real && fate_ == Precedent::Fate::kRan) how.rerun = &rerun_;
   // A scout is held to the allowance too, or apply would wait for reads of which the operation can use none.
   if (const auto& terms = operation_.request.terms; terms && how.rerun == nullptr) {

@@ -125,6 +125,7 @@ class Applier {
   bool is_void(const Queued& queued) const;
   bool run_in_turn(Queued& queued);
   bool settle(Queued& queued);
+  void follow_watches(const Queued& queued);
   void hear(feed::Incarnation origin, View detail);
   Runner::End execute(Runner& runner, Queued& queued, keyspace::Version version, Runner::Purpose purpose);
   std::optional<Runner::End> execute_a_slice(Queued& queued, bool suspends);

@@ -7,6 +7,7 @@
 namespace lockstep::machine {
 
 class Dump;
+class WatchTable;
 
 enum class Refusal : uint8_t { kLoading, kClusterDown, kTryAgain };  // no effect, now or ever
 
@@ -140,6 +141,7 @@ class Backend {
   virtual std::vector<feed::Member> members() const = 0;
   virtual size_t member_count() const { return members().size(); }
   virtual const keyspace::Settings& settings() const = 0;
+  virtual const WatchTable* watch_table() const { return nullptr; }  // null while it has no copy
   virtual Duration expiry_lag() const { return {}; }  // how long keys may have been waiting for their sweep
   virtual DatabaseSize database_size(int database) const = 0;
   virtual std::vector<Figure> figures() const = 0;

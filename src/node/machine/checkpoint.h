@@ -5,6 +5,7 @@
 #include "node/data/keyspace/catalog.h"
 #include "node/machine/allowances.h"
 #include "node/machine/links.h"
+#include "node/machine/watch_table.h"
 #include "node/storage/cache/cache.h"
 
 namespace lockstep::machine {
@@ -22,6 +23,7 @@ struct Checkpoint {
   Allowances allowances;
   keyspace::Version last_sweep = 0;
   Links links;
+  WatchTable watches;
 
   Bytes encode() const;
   static Result<Checkpoint> decode(View bytes);  // no bytes: the state before the first entry

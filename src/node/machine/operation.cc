@@ -20,6 +20,7 @@ constexpr uint8_t kUserHasRules = 0x02;
 constexpr uint8_t kHasWaited = 0x04;
 constexpr uint8_t kCountsReceivers = 0x08;
 constexpr uint8_t kHasLinksSeen = 0x10;
+constexpr uint8_t kHasGuard = 0x20;
 constexpr uint64_t kPlanGoesOn = uint64_t{1} << 34;  // in its count of records
 constexpr size_t kArgsKept = 4096;
 constexpr size_t kLargeBytes = 4 * kKiB;
@@ -58,6 +59,17 @@ void encode_terms(const Terms& terms, Encoder& out) {
   if (terms.plan) encode_plan(*terms.plan, out);
 }
 
+Guard decode_guard(Decoder& in) {
+  const auto commands = in.fixed<uint64_t>();
+  const auto whose = in.fixed<uint64_t>();
+  const uint64_t number = in.varint();
+  return number == 0 ? Guard{commands, whose} : Guard{commands, std::nullopt, whose, number};
+}
+
+void encode_guard(const Guard& guard, Encoder& out) {
+  out.fixed(guard.commands).fixed(guard.watch.value_or(guard.address)).varint(guard.number);
+}
+
 }  // namespace
 
 void encode_request(const Request& request, Bytes& out) {
@@ -77,7 +89,8 @@ void encode_request(const Request& request, Bytes& out) {
   const std::optional<Once::User> user = request.once ? request.once->user : std::nullopt;
   const uint8_t more = (user ? kHasUser : 0) | (user && user->has_rules ? kUserHasRules : 0) |
                        (request.has_waited ? kHasWaited : 0) | (request.counts_receivers ? kCountsReceivers : 0) |
-                       (request.terms && request.terms->links_seen ? kHasLinksSeen : 0);
+                       (request.terms && request.terms->links_seen ? kHasLinksSeen : 0) |
+                       (request.guard ? kHasGuard : 0);
   body.fixed<uint8_t>(request.database | static_cast<uint8_t>(request.privilege) << 4 |
                       (request.rules.empty() ? 0 : kHasRules) | (more != 0 ? kHasMore : 0));
   if (more != 0) body.fixed(more);
@@ -88,6 +101,7 @@ void encode_request(const Request& request, Bytes& out) {
   for (const keyspace::Watch& watch : request.watches) {
     body.varint(watch.database).string(watch.key).varint(watch.version).varint(watch.time);
   }
+  if (request.guard) encode_guard(*request.guard, body);
   if (!request.note.empty()) body.string(request.note);
   if (!request.rules.empty()) body.string(request.rules);
   for (const Step& step : request.steps) {
@@ -150,6 +164,7 @@ bool Operation::decode(View bytes) {
     if (database >= keyspace::kDatabases) in.fail();
     watches_.push_back({static_cast<int>(database), in.string(), in.varint(), static_cast<UnixMs>(in.varint())});
   }
+  if ((more & kHasGuard) != 0) request.guard = decode_guard(in);
   if ((flags & kHasNote) != 0) request.note = in.string();
   if ((who & kHasRules) != 0) request.rules = in.string();
   while (!in.empty()) {

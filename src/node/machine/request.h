@@ -26,11 +26,20 @@ struct Once {
   std::optional<User> user;
 };
 
+// What ties a transaction to the watches of watch_table.h. Only from behaviour 4.
+struct Guard {
+  uint64_t commands = 0;          // a hash of them, by which a resend is known
+  std::optional<uint64_t> watch;  // its own, in the table. If it has none:
+  uint64_t address = 0;           // a hash of its client's
+  uint64_t number = 0;            // counts up with the transactions that arrive at its node
+};
+
 // Holds only views: the callee copies what it keeps.
 struct Request {
   std::span<const Step> steps;
   bool transaction = false;  // replies with an array, or a null array if a watched key has changed
   std::span<const keyspace::Watch> watches;
+  std::optional<Guard> guard;
   std::optional<Once> once;
   int database = 0;
   commands::Privilege privilege = commands::Privilege::kAdmin;
@@ -79,17 +88,19 @@ struct Outcome {
   std::span<const uint32_t> refused_steps;  // for lack of room, or of their script or function: see Notice
   int database = 0;                         // selected at its end
   std::optional<commands::Blocked> blocked;
-  bool refused_as_full = false;          // no effect: the reply is OOM
-  bool turned_down = false;              // no effect at all, for lack of room: likewise
-  uint64_t changed_bytes = 0;            // see cache::Txn::changed_bytes
-  bool bounced = false;                  // no effect, and no reply: see Allowances
-  bool strayed = false;                  // it bounced for meeting too many records
-  bool crowded_out = false;              // or for needing a link while the log held too many: see Links
-  std::span<const cache::Mark> unnamed;  // what it met that may be links
-  std::optional<uint64_t> drawn_with;    // its seed, if it has drawn
-  bool sweeps_on = false;                // it was a pass of a sweep, and another follows
-  bool failed = false;                   // one of its commands replied with an error
-  bool outgrew_room = false;             // it bounced for its reply
+  bool refused_as_full = false;            // no effect: the reply is OOM
+  bool turned_down = false;                // no effect at all, for lack of room: likewise
+  uint64_t changed_bytes = 0;              // see cache::Txn::changed_bytes
+  bool bounced = false;                    // no effect, and no reply: see Allowances
+  bool strayed = false;                    // it bounced for meeting too many records
+  bool crowded_out = false;                // or for needing a link while the log held too many: see Links
+  std::span<const cache::Mark> unnamed;    // what it met that may be links
+  std::optional<uint64_t> drawn_with;      // its seed, if it has drawn
+  bool sweeps_on = false;                  // it was a pass of a sweep, and another follows
+  bool failed = false;                     // one of its commands replied with an error
+  bool outgrew_room = false;               // it bounced for its reply
+  bool discarded = false;                  // by a watch
+  std::span<const uint64_t> contested_by;  // the nodes whose watches made it bounce: see WatchTable
   bool too_long_to_log = false;   // it is a read, and bounced at the work limit, which it is free of when it runs alone
   uint64_t reply_weight = 0;      // see resp::Reply; also of one that outgrew its room
   keyspace::Version version = 0;  // with `time`, the point that it saw: what WATCH remembers
@@ -107,6 +118,7 @@ class Observer {
   virtual bool wants_events() const = 0;
   virtual void on_events(std::span<const keyspace::Event> events) = 0;
   virtual void on_note(uint64_t origin, View note, const Outcome& outcome) = 0;  // before that request's events
+  virtual void on_contest(const Guard& /*guard*/, std::span<const uint64_t> /*holders*/) {}  // of this node's own
 
   // Of replies that their clients have not taken. Those to writes cannot be made again, so apply must not outrun them.
   enum class Backlog : uint8_t {

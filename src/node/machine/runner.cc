@@ -138,6 +138,7 @@ void Runner::store_scripts(std::span<const View> sources) {
 
 keyspace::Context Runner::context_for(const Run& how) {
   rerun_ = how.rerun;
+  watches_ = how.watches;
   lists_duds_ = how.lists_duds;
   duds_.clear();
   return {.txn = txn_,
@@ -437,6 +438,15 @@ bool Runner::watches_hold(const Request& request, keyspace::Context& context) co
   return std::ranges::none_of(request.watches, has_changed) || txn_.cold();
 }
 
+// A replay goes by what became of the request at first.
+WatchTable::Verdict Runner::judge(const Request& request, keyspace::Context& context) {
+  if (watches_.table == nullptr || rerun_ != nullptr || !request.guard || request.guard->watch)
+    return WatchTable::Verdict::kRuns;
+  const auto has_changed = [&](const keyspace::Watch& watch) { return changed_since(context, watch); };
+  const WatchTable::Verdict verdict = watches_.table->judge(request, watches_.origin, has_changed, holders_);
+  return txn_.cold() ? WatchTable::Verdict::kRuns : verdict;
+}
+
 void Runner::run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome) {
   const absl::Cleanup ends = [&] {
     scripts_.end_operation();
@@ -475,10 +485,17 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
     refused_steps_.push_back(verdict);
     outcome.refused_steps = refused_steps_;
   };
-  if (!watches_hold(request, context)) {
+  const WatchTable::Verdict verdict = judge(request, context);
+  if (verdict == WatchTable::Verdict::kContested) {
+    outcome.bounced = true;
+    outcome.contested_by = holders_;
+    return;
+  }
+  if (verdict != WatchTable::Verdict::kRuns || !watches_hold(request, context)) {
+    outcome.discarded = true;
     note_verdict(Outcome::kWatchFailed);
     const resp::Reply::Mark start = reply.mark();
-    reply.null_array();
+    verdict == WatchTable::Verdict::kRuns ? reply.null_array() : reply.error(WatchTable::error_for(verdict));
     return note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
   }
   const auto written = [&] { return reply.mark().resp2 + reply.mark().resp3; };

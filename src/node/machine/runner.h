@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/machine/operation.h"
+#include "node/machine/watch_table.h"
 #include "node/script/engine.h"
 
 namespace lockstep::machine {
@@ -26,6 +27,10 @@ class Runner {
   };
   // Takes the reply so far out of its buffer, or returns false to give up.
   using Spill = Callback<bool()>;
+  struct Watches {
+    const WatchTable* table = nullptr;  // null: a guard is not heeded
+    feed::Incarnation origin = 0;       // of the request
+  };
   struct Run {
     Purpose purpose = Purpose::kRead;
     UnixMs now = 0;
@@ -38,6 +43,7 @@ class Runner {
     cache::Hold* hold = nullptr;   // of an earlier cold run
     keyspace::Events* events = nullptr;
     Callback<size_t(View key)>* followers = nullptr;  // see keyspace::Context
+    Watches watches;
     uint32_t sweep_pass = 0;
     bool traced = false;
     bool lists_duds = false;  // for which the reply of each commands::is_pop must be written
@@ -100,6 +106,7 @@ class Runner {
   void note_dud(const Request& request, uint32_t step, Dud::Kind kind, const resp::Reply& reply,
                 resp::Reply::Mark start);
   bool watches_hold(const Request& request, keyspace::Context& context) const;
+  WatchTable::Verdict judge(const Request& request, keyspace::Context& context);
   void run_steps(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
 
   cache::Cache& cache_;
@@ -122,6 +129,8 @@ class Runner {
   std::vector<uint32_t> step_ends_;
   std::vector<uint32_t> refused_steps_;
   const Rerun* rerun_ = nullptr;
+  Watches watches_;
+  std::vector<feed::Incarnation> holders_;  // of the watches that contest the running request
   bool lists_duds_ = false;
   std::vector<Dud> duds_;
   std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced

@@ -145,6 +145,8 @@ const keyspace::Settings& Node::settings() const {
   return copy_ ? copy_->machine().state().catalog.settings : kDefaults;
 }
 
+const machine::WatchTable* Node::watch_table() const { return copy_ ? &copy_->machine().state().watches : nullptr; }
+
 Duration Node::expiry_lag() const {
   if (!copy_) return {};
   const auto& state = copy_->machine().state();

@@ -51,6 +51,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   std::vector<feed::Member> members() const override;
   size_t member_count() const override { return copy_ ? copy_->machine().state().roster.seats().size() : 0; }
   const keyspace::Settings& settings() const override;
+  const machine::WatchTable* watch_table() const override;
   Duration expiry_lag() const override;
   machine::DatabaseSize database_size(int database) const override;
   std::vector<machine::Figure> figures() const override;

@@ -78,6 +78,7 @@ void Connection::on_lost(InFlight& request) {
       refusals_.cover(cause, inbox_.received());  // it cannot be placed before or after this write any more
       doubted_ = true;
       ++clients_.counters.in_doubt;
+      clients_.watch_keeper.on_doubt(*this);
       fail_first(error_reply(kWriteInDoubt));
     } else {
       fail_first(unanswered_.next_write(first) != nullptr ? error_reply(kReadInDoubt) : refusal_reply(cause, {}));

@@ -161,6 +161,7 @@ void Clients::end_pushes(Connection& connection) {
 }
 
 void Clients::remove(Connection& connection) {
+  watch_keeper.on_close(connection);
   memory.end_upload(connection);
   end_pushes(connection);
   closed_output_bytes_ += connection.socket().sent();
@@ -296,6 +297,7 @@ void Clients::on_progress() {
   census.on_progress();
   liveness.on_progress();
   sentinel_events.on_progress();
+  watch_keeper.on_progress();
   if (tracker.any()) {
     const bool serving = !read_refusal();
     tracker.set_serving(serving);

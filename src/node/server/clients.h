@@ -23,6 +23,7 @@
 #include "node/server/tracker.h"
 #include "node/server/users.h"
 #include "node/server/waiters.h"
+#include "node/server/watch_keeper.h"
 
 namespace lockstep::server {
 
@@ -77,6 +78,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Pause pause;
   HotKeys hot_keys;
   HotReads hot_reads{*this};
+  WatchKeeper watch_keeper{*this};
   std::map<Bytes, Bytes, std::less<>> inert_settings;  // what CONFIG SET was given for settings without effect
 
   // Scratch space, which only the connection that is running uses.
@@ -131,6 +133,9 @@ class Clients final : private machine::Submitter, private machine::Observer {
   Backlog reply_backlog() const override;
   void on_events(std::span<const keyspace::Event> events) override;
   void on_note(uint64_t origin, View note, const machine::Outcome& outcome) override;
+  void on_contest(const machine::Guard& guard, std::span<const uint64_t> holders) override {
+    watch_keeper.on_contest(guard, holders);
+  }
 
   void accept(std::unique_ptr<io::Socket> socket, Port port);
   bool drop_anonymous();

@@ -23,7 +23,9 @@ struct Session {
   bool monitoring = false;
   bool tracking = false;
   Port port = Port::kPlain;
-  bool rdb_only = false;  // so it is no replica, and may SYNC
+  bool rdb_only = false;        // so it is no replica, and may SYNC
+  bool has_transacted = false;  // these two are for WatchKeeper
+  std::optional<uint64_t> address_hash;
   int database = 0;
   std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
   const commands::Command* last_command = nullptr;

@@ -1,5 +1,6 @@
 #include "node/server/transaction.h"
 
+#include "common/base/hash.h"
 #include "node/resp/request_parser.h"
 
 namespace lockstep::server {
@@ -58,6 +59,10 @@ std::vector<machine::Step> Transaction::steps(std::vector<View>& args) const {
     rest = rest.subspan(queued.arguments);
   }
   return steps;
+}
+
+uint64_t Transaction::hash_of_commands(int database) const {
+  return hash64(text_, lengths_.size() * keyspace::kDatabases + database);
 }
 
 std::vector<keyspace::Watch> Transaction::watches() const {

@@ -11,6 +11,10 @@ class Transaction {
  public:
   static constexpr size_t kWatchBytes = 96;  // besides its key
 
+  ~Transaction() {
+    if (on_end) on_end();
+  }
+
   bool open = false;            // MULTI was sent
   bool rejected = false;        // a command could not be queued, so EXEC aborts
   bool unguarded = false;       // the last WATCH was refused, so EXEC is too
@@ -24,6 +28,10 @@ class Transaction {
   // Outside MULTI, on a connection that takes no more writes.
   std::optional<Barred> first_barred;   // since the last WATCH that was granted
   std::optional<Instant> barred_since;  // whatever was watched later
+  // These are for WatchKeeper.
+  std::optional<uint64_t> logged_watch;
+  std::optional<keyspace::Version> newest_awaited_watch;
+  Task on_end;
 
   void queue(const commands::Command& command, resp::Args args);
   void watch(const keyspace::Watch& watch);  // a key that is watched already keeps its earlier point
@@ -37,7 +45,7 @@ class Transaction {
   bool writes() const {
     return std::ranges::any_of(queued_, [](const Queued& one) { return one.command->has(commands::kWrite); });
   }
-  bool is_watched(int database, View key) const { return watches_.contains({database, Bytes(key)}); }
+  uint64_t hash_of_commands(int database) const;
   size_t watched() const { return watches_.size(); }
   size_t size() const { return queued_.size(); }
   size_t local_steps() const { return local_steps_; }

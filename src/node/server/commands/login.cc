@@ -92,6 +92,7 @@ void select(Call& call) {
 }
 
 void quit(Call& call) {
+  call.session.transaction.reset();  // so its watch is not left behind
   call.reply().ok();
   call.connection.close();
 }

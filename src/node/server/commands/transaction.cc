@@ -74,7 +74,15 @@ template <bool TellsPoint>
 Flow watch(Call& call) {
   check_watch(call);
   if (!TellsPoint && call.connection.bars_watch()) return call.connection.turn_away();
-  const std::optional<Answer> now = call.connection.ask(call.request(), call.intent());
+  WatchKeeper& keeper = call.clients.watch_keeper;
+  if (!TellsPoint && !keeper.has_room(call.connection))
+    return call.connection.refuse(machine::Refusal::kTryAgain, "too many connections are watching keys");
+  const Bytes note = TellsPoint ? "" : keeper.note_for(call.connection, call.args.subspan(1));
+  machine::Request request = call.request();
+  request.note = note;
+  Intent intent = call.intent();
+  intent.logged = !note.empty();
+  const std::optional<Answer> now = call.connection.ask(request, intent);
   if (!now) return Flow::kLater;
   if (now->failed()) return call.forward(*now);
   add_watches(call, call.args.subspan(TellsPoint ? 2 : 1), now->version, now->time);
@@ -132,6 +140,12 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   request.watches = watches;
   Intent intent = call.intent(transaction.writes());
   intent.strict = intent.strict || transaction.strict || !watches.empty();  // a key may have changed on another node
+  request.guard = call.clients.watch_keeper.guard_for(call.connection);
+  if (request.guard && watches.empty() && !call.connection.has_written()) {
+    const WatchKeeper::Finding finding = call.clients.watch_keeper.look_over(call.connection, request);
+    if (finding == WatchKeeper::Finding::kTooEarly) return call.connection.wait(Wait::kProgress);
+    intent.logged = finding == WatchKeeper::Finding::kWatchesMet;
+  }
   return needs_merging(call, steps) ? run_and_merge(call, request, intent) : call.connection.execute(request, intent);
 }
 

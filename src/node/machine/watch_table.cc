@@ -1,0 +1,268 @@
+#include "node/machine/watch_table.h"
+
+#include "common/base/hash.h"
+#include "common/base/numbers.h"
+
+namespace lockstep::machine {
+namespace {
+
+using Scope = WatchTable::Watch::Scope;
+
+constexpr UnixMs kReviewMs = 100;
+constexpr UnixMs kForgetMs = 1000;
+constexpr UnixMs kUnheardMs = 5000;  // then a holder is called anyway, so that a dead one's minute begins
+constexpr UnixMs kInquiryMs = 5000;  // longer than any transaction waits
+
+uint64_t key_hash(uint64_t address, uint64_t database, View key) { return hash64(key, address + database); }
+uint64_t commands_hash(uint64_t address, uint64_t commands) { return hash64(bytes_of(commands), ~address); }
+
+void each_hash(const WatchTable::Watch& watch, Visitor<void(uint64_t)> visit) {
+  for (const WatchTable::Key& key : watch.keys) visit(key_hash(watch.address, key.database, key.name));
+  if (watch.scope == Scope::kKeys) return;
+  visit(watch.scope == Scope::kAnyKey ? watch.address : commands_hash(watch.address, watch.commands));
+}
+
+size_t key_bytes_of(const WatchTable::Watch& watch) {
+  size_t bytes = 0;
+  for (const WatchTable::Key& key : watch.keys) bytes += WatchTable::key_bytes(key.name);
+  return bytes;
+}
+
+}  // namespace
+
+// Nil would pass unnoticed in a program that never watched.
+View WatchTable::error_for(Verdict verdict) {
+  if (verdict == Verdict::kMayHaveRun) {
+    return "INDOUBT the same transaction has just run for this address, and its reply may have been lost, so it was "
+           "not "
+           "run again";
+  }
+  return "EXECABORT Transaction discarded because of: a key has changed under a watch that this address left behind on "
+         "another connection. Begin again at WATCH";
+}
+
+std::set<uint64_t> WatchTable::watches_met_by(const Request& request) const {
+  std::set<uint64_t> met;
+  if (index_.empty()) return met;
+  const auto look_up = [&](uint64_t hash) {
+    for (auto at = index_.lower_bound({hash, 0}); at != index_.end() && at->first == hash; ++at) met.insert(at->second);
+  };
+  const uint64_t address = request.guard->address;
+  look_up(address);
+  look_up(commands_hash(address, request.guard->commands));
+  int64_t database = request.database;
+  for (const Step& step : request.steps) {
+    const int64_t selected = step.command->name == "select" ? parse_integer(step.args[1]).value_or(-1) : -1;
+    if (selected >= 0 && selected < keyspace::kDatabases) database = selected;
+    commands::for_each_key(*step.command, step.args,
+                           [&](size_t index) { look_up(key_hash(address, database, step.args[index])); });
+  }
+  return met;
+}
+
+std::optional<UnixMs> WatchTable::left_at(const Watch& watch) const {
+  const auto holder = holders_.find(watch.holder);
+  return watch.left_at || holder == holders_.end() ? watch.left_at : holder->second.silent_since;
+}
+
+// A node logs what it has left behind ahead of its own later transactions, and ahead of its answers.
+bool WatchTable::is_cleared(const Watch& watch, feed::Incarnation origin, const Guard& guard) const {
+  if (watch.left_at) return false;
+  if (watch.holder == origin) return true;
+  const auto inquiry = inquiries_.find({watch.holder, origin, guard.address});
+  return inquiry != inquiries_.end() && inquiry->second.answered >= guard.number;
+}
+
+WatchTable::Verdict WatchTable::judge(const Request& request, feed::Incarnation origin,
+                                      Visitor<bool(const keyspace::Watch&)> has_changed,
+                                      std::vector<feed::Incarnation>& holders) const {
+  const auto is_spoiled = [&](const Key& key) {
+    return has_changed({static_cast<int>(key.database), key.name, key.version, key.time});
+  };
+  holders.clear();
+  bool is_discarded = is_blind_to(request.guard->address);
+  for (const uint64_t id : watches_met_by(request)) {
+    const Watch& watch = watches_.at(id);
+    if (is_cleared(watch, origin, *request.guard)) continue;
+    const bool is_left = left_at(watch).has_value();
+    if (is_left && watch.scope == Scope::kRan) return Verdict::kMayHaveRun;
+    if (is_discarded || (!is_left && std::ranges::count(holders, watch.holder) > 0)) continue;
+    if (watch.scope == Scope::kKeys && std::ranges::none_of(watch.keys, is_spoiled)) continue;
+    is_discarded = is_left;
+    holders.push_back(watch.holder);
+  }
+  return is_discarded ? Verdict::kDiscarded : holders.empty() ? Verdict::kRuns : Verdict::kContested;
+}
+
+uint64_t WatchTable::last_call(feed::Incarnation holder) const {
+  const auto found = holders_.find(holder);
+  return found == holders_.end() ? 0 : found->second.last_call;
+}
+
+std::vector<WatchQuestion> WatchTable::questions_for(feed::Incarnation holder) const {
+  std::vector<WatchQuestion> questions;
+  for (auto at = inquiries_.lower_bound({holder}); at != inquiries_.end() && at->first.holder == holder; ++at) {
+    const auto& [subject, inquiry] = *at;
+    if (inquiry.asked > inquiry.answered) questions.push_back({subject.asker, subject.address, inquiry.asked});
+  }
+  return questions;
+}
+
+bool WatchTable::has_asked(feed::Incarnation asker, const WatchQuestion& question) const {
+  const auto inquiry = inquiries_.find({question.node, asker, question.address});
+  return inquiry != inquiries_.end() && inquiry->second.asked >= question.number;
+}
+
+void WatchTable::on_time(UnixMs now) {
+  const UnixMs before = std::exchange(now_, now);
+  if (now / kReviewMs == before / kReviewMs) return;
+  for (auto& [node, holder] : holders_) {
+    if (!holder.called_at && now - holder.heard_at >= kUnheardMs) call(holder);
+    if (!holder.silent_since && holder.called_at && now - *holder.called_at >= kAnswerMs) holder.silent_since = now;
+  }
+  if (now / kForgetMs != before / kForgetMs) forget_the_old();
+  if (watches_.size() > kWatchesMax / 4 * 3 || key_bytes_ > kKeyBytesMax / 4 * 3) make_room();
+}
+
+void WatchTable::keep_members(const feed::Roster& roster) {
+  for (auto& [node, holder] : holders_) {
+    if (!holder.silent_since && !roster.seats().contains(node)) holder.silent_since = now_;
+  }
+}
+
+void WatchTable::on_note(feed::Incarnation origin, View note, keyspace::Version version, UnixMs now) {
+  if (!note.starts_with(kWatchNoteKind)) return;
+  std::optional<WatchNote> parsed = deserialize<WatchNote>(note.substr(1));
+  if (!parsed) return;
+  now_ = now;  // behaviour 4 may have begun in this very entry
+  // Even a late note may end the silence, since only a fresh answer clears a watch.
+  Holder& holder = holders_[origin];
+  holder = {.heard_at = now_, .last_call = holder.last_call};
+  std::visit(Cases{[&](WatchedKeys& watching) { take(origin, std::move(watching), version); },
+                   [&](const WatchNews& news) { take(origin, news); }},
+             *parsed);
+}
+
+void WatchTable::take(feed::Incarnation origin, WatchedKeys note, keyspace::Version version) {
+  if (note.database >= keyspace::kDatabases) return;
+  const Place place = watches_.try_emplace(note.watch, Watch{.address = note.address, .since = version}).first;
+  Watch& watch = place->second;
+  watch.holder = origin;  // it may have joined anew since the first key
+  if (watch.scope != Scope::kKeys) return;
+  size_t bytes = key_bytes_of(watch);
+  for (Bytes& name : note.keys) {
+    if (!index_.emplace(key_hash(watch.address, note.database, name), note.watch).second) continue;
+    bytes += key_bytes(name);
+    key_bytes_ += key_bytes(name);
+    watch.keys.push_back({note.database, std::move(name), version, now_});
+  }
+  if (note.keys.empty() || bytes > kKeyBytesOfWatchMax || key_bytes_ > kKeyBytesMax) set_scope(place, Scope::kAnyKey);
+}
+
+void WatchTable::take(feed::Incarnation origin, const WatchNews& news) {
+  for (const uint64_t id : news.ended) {
+    if (const auto place = watches_.find(id); place != watches_.end()) erase(place);
+  }
+  for (const uint64_t id : news.left_behind) {
+    if (const auto place = watches_.find(id); place != watches_.end()) place->second.left_at = now_;
+  }
+  for (const WatchQuestion& question : news.questions) {
+    const auto holder = holders_.find(question.node);
+    if (holder == holders_.end()) continue;
+    call(holder->second);
+    Inquiry& inquiry = inquiries_[{question.node, origin, question.address}];
+    inquiry = {std::max(inquiry.asked, question.number), inquiry.answered, now_};
+  }
+  for (const WatchQuestion& answer : news.answers) {
+    const auto inquiry = inquiries_.find({origin, answer.node, answer.address});
+    if (inquiry != inquiries_.end()) inquiry->second.answered = std::max(inquiry->second.answered, answer.number);
+  }
+}
+
+void WatchTable::on_transaction(const Guard& guard, const Outcome& outcome) {
+  for (const feed::Incarnation node : outcome.contested_by) {
+    // It may have sent another note since the question, and died before its answer.
+    if (Holder& holder = holders_[node]; !holder.called_at) call(holder);
+  }
+  const auto own = guard.watch && !outcome.bounced ? watches_.find(*guard.watch) : watches_.end();
+  if (own != watches_.end()) set_scope(own, outcome.discarded ? Scope::kFailed : Scope::kRan, guard.commands);
+}
+
+void WatchTable::call(Holder& holder) {
+  holder.last_call = ++calls_;
+  if (!holder.called_at) holder.called_at = now_;
+}
+
+void WatchTable::set_scope(Place place, Scope scope, uint64_t commands) {
+  unlist(place);
+  Watch& watch = place->second;
+  watch.scope = scope;
+  watch.commands = commands;
+  watch.keys = std::vector<Key>();
+  list(place);
+}
+
+void WatchTable::list(Place place) {
+  each_hash(place->second, [&](uint64_t hash) { index_.emplace(hash, place->first); });
+  key_bytes_ += key_bytes_of(place->second);
+}
+
+void WatchTable::unlist(Place place) {
+  each_hash(place->second, [&](uint64_t hash) { index_.erase({hash, place->first}); });
+  key_bytes_ -= key_bytes_of(place->second);
+}
+
+WatchTable::Place WatchTable::erase(Place place) {
+  unlist(place);
+  return watches_.erase(place);
+}
+
+void WatchTable::forget_the_old() {
+  std::set<feed::Incarnation> holding;
+  for (auto place = watches_.begin(); place != watches_.end();) {
+    const std::optional<UnixMs> left = left_at(place->second);
+    if (!place->second.left_at) holding.insert(place->second.holder);
+    place = left && now_ - *left > kGuardMs ? erase(place) : std::next(place);
+  }
+  std::erase_if(holders_, [&](const auto& entry) { return !holding.contains(entry.first); });
+  std::erase_if(inquiries_, [&](const auto& entry) { return now_ - entry.second.asked_at > kInquiryMs; });
+  std::erase_if(blind_until_, [&](const auto& entry) { return entry.second < now_; });
+}
+
+// Watches that are left behind give way to live ones, beginning with the address that has left the most.
+void WatchTable::make_room() {
+  std::map<uint64_t, std::vector<Place>> by_address;
+  for (auto place = watches_.begin(); place != watches_.end(); ++place) {
+    if (left_at(place->second)) by_address[place->second.address].push_back(place);
+  }
+  std::multimap<size_t, uint64_t, std::greater<>> by_share;
+  for (const auto& [address, places] : by_address) {
+    size_t bytes = places.size() * (kKeyBytesMax / kWatchesMax);
+    for (const Place place : places) bytes += key_bytes_of(place->second);
+    by_share.emplace(bytes, address);
+  }
+  for (const auto& [bytes, address] : by_share) {
+    const bool has_room = watches_.size() <= kWatchesMax / 2 && key_bytes_ <= kKeyBytesMax / 2;
+    const bool is_full = watches_.size() >= kWatchesMax || key_bytes_ + kKeyBytesOfWatchMax > kKeyBytesMax;
+    if (has_room || (bytes < kKeyBytesOfWatchMax && !is_full)) return;
+    UnixMs& until = blind_until_[address % kBlindSlots];
+    for (const Place place : by_address[address]) {
+      until = std::max(until, *left_at(place->second) + kGuardMs);
+      erase(place);
+    }
+  }
+}
+
+void WatchTable::encode(Encoder& out) const { Serial<WatchTable>::put(out, *this); }
+
+void WatchTable::decode(Decoder& in) {
+  Serial<WatchTable>::get(in, *this);
+  for (auto place = watches_.begin(); place != watches_.end(); ++place) {
+    list(place);
+    for (const Key& key : place->second.keys) {
+      if (key.database >= keyspace::kDatabases) in.fail();
+    }
+  }
+}
+
+}  // namespace lockstep::machine

@@ -1,0 +1,158 @@
+// The watches of all nodes' strict and cluster ports, as replicated state from behaviour 4.
+//
+// After a fault or a new map, some libraries send EXEC on another connection than the one that took its WATCH, and only
+// the client's address links the two. So a watch that is *left behind* goes on guarding, for a minute, the transactions
+// from its address that have no watch of their own.
+//
+// Only a watch's *holder*, the node that took it, can tell whether its connection is still whole. A transaction whose
+// verdict depends on that is *contested*: it bounces (allowances.h) until the holder has answered a question that was
+// put after the transaction arrived, or has stayed silent. server/watch_keeper.h is each node's side of this.
+#pragma once
+
+#include <set>
+
+#include "log/feed/roster.h"
+#include "node/machine/request.h"
+
+namespace lockstep::machine {
+
+// Begins a watch, or adds keys to it.
+struct WatchedKeys {
+  uint64_t watch = 0;
+  uint64_t address = 0;  // as in Guard
+  uint32_t database = 0;
+  std::vector<Bytes> keys;  // none, if they are too many to list
+  FIELDS(watch, address, database, keys)
+};
+
+struct WatchQuestion {
+  feed::Incarnation node = 0;  // that is asked, or in an answer, that has asked
+  uint64_t address = 0;
+  uint64_t number = 0;  // it is for the asker's transactions from that address, up to this Guard::number
+  FIELDS(node, address, number)
+};
+
+struct WatchNews {
+  std::vector<uint64_t> ended;
+  std::vector<uint64_t> left_behind;
+  std::vector<WatchQuestion> questions;
+  std::vector<WatchQuestion> answers;
+  FIELDS(ended, left_behind, questions, answers)
+};
+
+// What nodes tell the table. docs/formats/notes.md has the bytes.
+using WatchNote = std::variant<WatchedKeys, WatchNews>;
+constexpr char kWatchNoteKind = 64;  // the byte in front of it
+inline Bytes bytes_of_note(const WatchNote& note) { return kWatchNoteKind + serialize(note); }
+
+class WatchTable {
+ public:
+  static constexpr UnixMs kGuardMs = 60'000;
+  static constexpr UnixMs kAnswerMs = 700;  // so that a contested write still has time for its verdict
+  static constexpr size_t kWatchesMax = 32'768;
+  static constexpr size_t kKeyBytesMax = 2 * kMiB;
+  static constexpr size_t kKeyBytesOfWatchMax = 64 * kKiB;
+  static constexpr size_t key_bytes(View key) { return key.size() + 64; }
+
+  struct Key {
+    uint32_t database = 0;
+    Bytes name;
+    keyspace::Version version = 0;  // these two as in keyspace::Watch
+    UnixMs time = 0;
+    FIELDS(database, name, version, time)
+  };
+  struct Watch {
+    enum class Scope : uint8_t {
+      kKeys,
+      kAnyKey,  // its keys had no room, so it counts as a watch of every key, and as changed
+      // Its own EXEC has been applied, and the reply may not have arrived. It guards only against the same commands.
+      kRan,
+      kFailed,
+    };
+    feed::Incarnation holder = 0;
+    uint64_t address = 0;
+    keyspace::Version since = 0;
+    Scope scope = Scope::kKeys;
+    std::vector<Key> keys;
+    uint64_t commands = 0;  // as in Guard
+    std::optional<UnixMs> left_at;
+    FIELDS(holder, address, since, scope, keys, commands, left_at)
+  };
+  enum class Verdict : uint8_t { kRuns, kContested, kDiscarded, kMayHaveRun };
+  static View error_for(Verdict verdict);  // one of the last two
+
+  // Of a transaction from `origin` that has a guard and no watches. If it is contested, `holders` are those to ask.
+  Verdict judge(const Request& request, feed::Incarnation origin, Visitor<bool(const keyspace::Watch&)> has_changed,
+                std::vector<feed::Incarnation>& holders) const;
+  std::set<uint64_t> watches_met_by(const Request& request) const;  // whether or not their keys have changed
+  bool is_blind_to(uint64_t address) const { return blind_until_.contains(address % kBlindSlots); }
+
+  const std::map<uint64_t, Watch>& watches() const { return watches_; }
+  bool is_full() const { return watches_.size() >= kWatchesMax; }  // no node may begin another
+  uint64_t last_call(feed::Incarnation holder) const;              // it has to send news whenever this changes
+  std::vector<WatchQuestion> questions_for(feed::Incarnation holder) const;
+  bool has_asked(feed::Incarnation asker, const WatchQuestion& question) const;
+
+  // From the applier.
+  void on_time(UnixMs now);
+  void keep_members(const feed::Roster& roster);
+  void on_note(feed::Incarnation origin, View note, keyspace::Version version,
+               UnixMs now);  // ignores those of other kinds
+  void on_transaction(const Guard& guard, const Outcome& outcome);
+
+  void encode(Encoder& out) const;
+  void decode(Decoder& in);
+
+ private:
+  static constexpr uint64_t kBlindSlots = 4096;
+
+  struct Holder {
+    UnixMs heard_at = 0;
+    uint64_t last_call = 0;
+    std::optional<UnixMs> called_at;     // and it has not been heard since
+    std::optional<UnixMs> silent_since;  // so its watches are left behind
+    FIELDS(heard_at, last_call, called_at, silent_since)
+  };
+  struct Inquiry {
+    struct Subject {
+      feed::Incarnation holder = 0;
+      feed::Incarnation asker = 0;
+      uint64_t address = 0;
+      FIELDS(holder, asker, address)
+      auto operator<=>(const Subject&) const = default;
+    };
+    uint64_t asked = 0;  // both are as WatchQuestion::number
+    uint64_t answered = 0;
+    UnixMs asked_at = 0;
+    FIELDS(asked, answered, asked_at)
+  };
+  using Place = std::map<uint64_t, Watch>::iterator;
+
+  std::optional<UnixMs> left_at(const Watch& watch) const;
+  bool is_cleared(const Watch& watch, feed::Incarnation origin, const Guard& guard) const;
+  void take(feed::Incarnation origin, WatchedKeys note, keyspace::Version version);
+  void take(feed::Incarnation origin, const WatchNews& news);
+  void call(Holder& holder);
+  void set_scope(Place place, Watch::Scope scope, uint64_t commands = 0);
+  void list(Place place);
+  void unlist(Place place);
+  Place erase(Place place);
+  void forget_the_old();
+  void make_room();
+
+  UnixMs now_ = 0;
+  uint64_t calls_ = 0;
+  std::map<uint64_t, Watch> watches_;
+  std::map<feed::Incarnation, Holder> holders_;
+  std::map<Inquiry::Subject, Inquiry> inquiries_;
+  // For addresses whose watches were left behind and had no room: all their transactions without one are discarded.
+  std::map<uint64_t, UnixMs> blind_until_;
+  FIELDS(now_, calls_, watches_, holders_, inquiries_, blind_until_)
+  friend struct Serial<WatchTable>;
+
+  // These follow from `watches_`.
+  std::set<std::pair<uint64_t, uint64_t>> index_;  // a hash of what a watch guards, and that watch
+  size_t key_bytes_ = 0;
+};
+
+}  // namespace lockstep::machine

@@ -1,0 +1,182 @@
+#include "node/machine/watch_table.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/machine_rig.h"
+
+namespace lockstep::machine {
+namespace {
+
+using Verdict = WatchTable::Verdict;
+
+constexpr feed::Incarnation kHolder = 1;
+constexpr feed::Incarnation kOther = 2;
+constexpr uint64_t kAddress = 77;
+
+class Watches : public ::testing::Test {
+ protected:
+  void SetUp() override { pass(0); }
+
+  void tell(feed::Incarnation origin, const WatchNote& note) {
+    table.on_note(origin, bytes_of_note(note), ++version, now);
+  }
+  uint64_t watch(std::vector<Bytes> keys, uint64_t address = kAddress) {
+    tell(kHolder, WatchedKeys{++last_watch, address, 0, std::move(keys)});
+    return last_watch;
+  }
+  void leave(uint64_t id) { tell(kHolder, WatchNews{.left_behind = {id}}); }
+  void change(const Bytes& key) { changed_at[key] = ++version; }
+  void ask(uint64_t number) { tell(kOther, WatchNews{.questions = {{kHolder, kAddress, number}}}); }
+  void answer() { tell(kHolder, WatchNews{.answers = table.questions_for(kHolder)}); }
+
+  // Through a checkpoint, which must lose nothing.
+  void pass(UnixMs ms, bool holder_answers = false) {
+    for (const UnixMs end = now + ms; now < end; now = std::min(end, now + 100)) {
+      table.on_time(now);
+      if (holder_answers) answer();
+    }
+    table.on_time(now);
+    Bytes bytes;
+    Encoder out(bytes);
+    table.encode(out);
+    Decoder in(bytes);
+    (table = {}).decode(in);
+    EXPECT_TRUE(in.finished());
+  }
+
+  Verdict judge(const std::vector<Bytes>& commands, Guard guard = {.address = kAddress, .number = 10},
+                feed::Incarnation origin = kOther) {
+    std::vector<testing::Words> words;
+    for (const Bytes& command : commands) words.push_back(testing::split(command));
+    testing::Parsed parsed(words, true);
+    parsed.request.guard = guard;
+    const auto has_changed = [&](const keyspace::Watch& one) { return changed_at[Bytes(one.key)] > one.version; };
+    return table.judge(parsed.request, origin, has_changed, holders);
+  }
+  Verdict buy() { return judge({"SET gold 7"}); }
+
+  WatchTable table;
+  UnixMs now = 1'700'000'000'000;
+  keyspace::Version version = 0;
+  uint64_t last_watch = 0;
+  std::map<Bytes, keyspace::Version> changed_at;
+  std::vector<feed::Incarnation> holders;
+};
+
+TEST_F(Watches, OneLeftBehindGuardsOnlyItsAddressAndItsKeysAndOnlyAfterAChange) {
+  leave(watch({"gold", "price"}));
+  EXPECT_EQ(buy(), Verdict::kRuns);
+  change("price");
+  EXPECT_EQ(buy(), Verdict::kDiscarded);
+  EXPECT_EQ(judge({"SET gold 7"}, {.address = kAddress, .number = 1}, kHolder), Verdict::kDiscarded);
+  EXPECT_EQ(judge({"SET gold 7"}, {.address = kAddress + 1, .number = 1}), Verdict::kRuns);
+  EXPECT_EQ(judge({"SET hat 1"}), Verdict::kRuns);
+  EXPECT_EQ(judge({"SELECT 3", "SET gold 7"}), Verdict::kRuns);
+  EXPECT_EQ(judge({"SELECT 3", "SET hat 1", "SELECT 0", "GET gold"}), Verdict::kDiscarded);
+}
+
+TEST_F(Watches, ANewerOneDoesNotStandForAnOlderAndAKeyKeepsItsFirstPoint) {
+  const uint64_t older = watch({"gold"});
+  change("gold");
+  tell(kHolder, WatchedKeys{older, kAddress, 0, {"gold", "price"}});
+  leave(older);
+  leave(watch({"gold"}));
+  EXPECT_EQ(judge({"GET price"}), Verdict::kDiscarded);
+  EXPECT_EQ(buy(), Verdict::kDiscarded);
+}
+
+TEST_F(Watches, TheMinuteBeginsWhenItIsLeftBehind) {
+  const uint64_t id = watch({"gold"});
+  change("gold");
+  pass(300'000, true);
+  leave(id);
+  pass(WatchTable::kGuardMs);
+  EXPECT_EQ(buy(), Verdict::kDiscarded);
+  pass(1100);
+  EXPECT_EQ(buy(), Verdict::kRuns);
+  EXPECT_TRUE(table.watches().empty());
+}
+
+TEST_F(Watches, ALiveOneContestsUntilItsHolderHasAnsweredForThatTransaction) {
+  watch({"gold"});
+  change("gold");
+  EXPECT_EQ(judge({"SET gold 7"}, {.address = kAddress, .number = 1}, kHolder), Verdict::kRuns);
+  ask(9);
+  answer();
+  EXPECT_EQ(buy(), Verdict::kContested);
+  EXPECT_EQ(holders, std::vector{kHolder});
+  ask(10);
+  EXPECT_EQ(buy(), Verdict::kContested);
+  answer();
+  EXPECT_EQ(buy(), Verdict::kRuns);
+}
+
+TEST_F(Watches, ASilentHolderLeavesThemBehindUntilItIsHeardAgain) {
+  watch({"gold"});
+  change("gold");
+  ask(10);
+  pass(WatchTable::kAnswerMs - 100);
+  EXPECT_EQ(buy(), Verdict::kContested);
+  pass(200);
+  EXPECT_EQ(buy(), Verdict::kDiscarded);
+  tell(kHolder, WatchNews{});
+  EXPECT_EQ(buy(), Verdict::kContested);
+  answer();
+  EXPECT_EQ(buy(), Verdict::kRuns);
+}
+
+TEST_F(Watches, ThoseOfADeadNodeEndThoughNobodyAsks) {
+  watch({"gold"});
+  change("gold");
+  pass(WatchTable::kGuardMs);
+  EXPECT_EQ(buy(), Verdict::kDiscarded);
+  pass(8000);
+  EXPECT_TRUE(table.watches().empty());
+}
+
+TEST_F(Watches, ThoseOfAFormerMemberAreLeftBehindAtOnce) {
+  watch({"gold"});
+  change("gold");
+  table.keep_members({});
+  EXPECT_EQ(buy(), Verdict::kDiscarded);
+}
+
+TEST_F(Watches, AfterItsOwnExecItGuardsOnlyAgainstAResend) {
+  for (const bool has_failed : {false, true}) {
+    const uint64_t id = watch({"gold"});
+    table.on_transaction({.commands = id, .watch = id}, {.discarded = has_failed});
+    change("gold");
+    leave(id);
+    pass(100);
+    EXPECT_EQ(buy(), Verdict::kRuns);
+    EXPECT_EQ(judge({"SET gold 7"}, {.commands = id, .address = kAddress, .number = 1}),
+              has_failed ? Verdict::kDiscarded : Verdict::kMayHaveRun);
+  }
+}
+
+TEST_F(Watches, KeysThatHaveNoRoomCountAsAnyKeyAndAsChanged) {
+  const uint64_t unlisted = watch({});
+  EXPECT_EQ(judge({"SET hat 1"}), Verdict::kContested);
+  tell(kHolder, WatchNews{.ended = {unlisted}});
+  for (size_t bytes = 0; bytes <= WatchTable::kKeyBytesMax; bytes += 4 * kKiB) watch({Bytes(4 * kKiB, 'k')}, 5);
+  leave(watch({Bytes(5 * kKiB, 'k')}));
+  EXPECT_TRUE(table.watches().at(last_watch).keys.empty());
+  EXPECT_EQ(judge({"SET hat 1"}), Verdict::kDiscarded);
+}
+
+TEST_F(Watches, AFloodOfThemCostsItsOwnAddressAndFillsNothing) {
+  leave(watch({"gold"}));
+  for (size_t count = 0; count < 2 * WatchTable::kWatchesMax; ++count) {
+    leave(watch({std::to_string(count)}, 5));
+    if (count % 1000 == 0) table.on_time(now += 100);
+    ASSERT_FALSE(table.is_full());
+  }
+  pass(100);
+  EXPECT_EQ(buy(), Verdict::kRuns);
+  EXPECT_EQ(judge({"SET 0 1"}, {.address = 5, .number = 1}), Verdict::kDiscarded);
+  pass(WatchTable::kGuardMs + 1100);
+  EXPECT_EQ(judge({"SET 0 1"}, {.address = 5, .number = 1}), Verdict::kRuns);
+}
+
+}  // namespace
+}  // namespace lockstep::machine
