@@ -35,3 +35,10 @@ def test_dead_and_paused_waiters_swallow_nothing(cluster):
     wait_until(lambda: cluster.client(1)("WAIT", 1, 0))
     assert client("STRICT", "LRANGE", "q", 0, -1) == [b"second"]
     on_dead_node.close()
+
+
+def test_a_stopping_node_closes_its_waiters_and_they_take_nothing(cluster):
+    waiter = block(cluster, 0)
+    cluster.nodes[0].stop()
+    assert waiter.socket.recv(100) == b""
+    assert cluster.client(1).pipeline([("RPUSH", "q", "job"), ("BLPOP", "q", 1)]) == [1, [b"q", b"job"]]

@@ -1,6 +1,8 @@
 """Pipelines that mix reads and writes, and writes whose replies outgrow the room for them."""
 
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -36,6 +38,43 @@ def answered(replies):
     count = next((index for index, reply in enumerate(replies) if isinstance(reply, Error)), len(replies))
     assert {getattr(reply, "prefix", "ran") for reply in replies[count:]} <= {"NOTRUN"}
     return replies[:count]
+
+
+def stream(client, commands):
+    """Reads while it sends, as `redis-cli --pipe` does. Returns the replies, and the longest wait for the next."""
+    sender = threading.Thread(target=client.socket.sendall, args=(b"".join(encode(*each) for each in commands),))
+    sender.start()
+    replies, longest, last = [], 0, time.monotonic()
+    for _ in commands:
+        replies.append(client.read())
+        longest, last = max(longest, time.monotonic() - last), time.monotonic()
+    sender.join()
+    return replies, longest
+
+
+def test_a_long_pipeline_of_costly_writes_runs_whole_and_never_stands_for_two_seconds(make_cluster):
+    write = ("EVAL", "for i = 1, 2e6 do end return redis.call('INCR', 'n')", 0, b"x" * 8000)
+    replies, longest_wait = stream(make_cluster(nodes=1, logs=1).client(), [write] * 1500)
+    assert replies == list(range(1, 1501)) and longest_wait < 2
+
+
+def test_a_long_pipeline_of_large_pops_runs_whole(make_cluster):
+    client = make_cluster(nodes=1).client()
+    for first in range(0, 600_000, 2000):
+        client("ZADD", "jobs", *(word for job in range(first, first + 2000) for word in (job, job)))
+    replies = client.pipeline([("ZPOPMIN", "jobs", 100)] * 6000)
+    assert not [reply for reply in replies if isinstance(reply, Error)]
+    assert [int(job) for reply in replies for job in reply[::2]] == list(range(600_000))
+
+
+def test_large_writes_are_served_beside_loaders_that_crowd_the_way_to_the_log(make_cluster):
+    cluster = make_cluster(nodes=1, logs=1)
+    write = ("EVAL", "for i = 1, 1e6 do end return 1", 0, b"x" * 8000)
+    with ThreadPoolExecutor(3) as pool, cluster.client() as client:
+        loads = [pool.submit(stream, cluster.client(), [write] * 1000) for _ in range(3)]
+        while not all(load.done() for load in loads):
+            assert client("SET", "save", b"v" * 100_000) == "OK"
+    assert all(load.result()[0] == [1] * 1000 for load in loads)
 
 
 def test_reads_and_writes_by_turns_do_not_take_a_round_of_the_log_each(pair):

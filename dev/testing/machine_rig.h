@@ -50,8 +50,10 @@ class AdmittingListener : public machine::Machine::Listener {
  public:
   machine::Outbox* outbox() override { return admits_to; }
   feed::Incarnation incarnation() const override { return admits_to != nullptr ? 1 : 0; }
+  Instant renewed_expiry(uint64_t /*ticket*/) override { return renewed_until; }
 
   machine::Outbox* admits_to = nullptr;
+  Instant renewed_until = Instant::min();  // for all requests
 };
 
 class MachineRig final : private AdmittingListener, private feed::LogClient {
@@ -60,6 +62,8 @@ class MachineRig final : private AdmittingListener, private feed::LogClient {
     size_t memory_bytes = kGiB;
     Duration read_delay = 5ms;
   };
+
+  using AdmittingListener::renewed_until;
 
   MachineRig(sim::World& world, Options options);
   ~MachineRig() override;

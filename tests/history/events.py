@@ -12,6 +12,7 @@ from typing import Any, Iterable, Optional, Union
 
 RESENDABLE = ("LOADING", "CLUSTERDOWN", "TRYAGAIN")
 REFUSALS = (*RESENDABLE, "NOTRUN")
+SETBACKS = (*REFUSALS, "OOM", "INDOUBT", "STALESEQ")  # every other reply is headway
 # Outcomes other than an error's text. A call is CLOSED by the other side, and ABANDONED by the recorder on purpose.
 OK, CONFLICT, CLOSED, TIMEOUT, ABANDONED = "ok", "conflict", "closed", "timeout", "abandoned"
 
@@ -46,7 +47,9 @@ class Call:
     kind: str
     keys: list[str]
     token: str = ""
-    form: str = "plain"  # or multi, script, watch, await, cached, field, or as in ledgers.py
+    form: str = (
+        "plain"  # or multi, script, watching (WATCH), watch (its EXEC), await, cached, field, or as in ledgers.py
+    )
     # For watch: the last token read under WATCH. For await: a token that the node is said to have applied.
     basis: str = ""
     once_id: str = ""
@@ -62,6 +65,7 @@ class Call:
     outcome: str = ""
     values: list[Any] = field(default_factory=list)
     barred: bool = False  # set by History: it was sent behind a reply that invites a resend
+    dismissed: bool = False  # set by History: it is a blocking pop, and a node that lived on has closed it
 
     @property
     def code(self) -> str:
@@ -77,7 +81,8 @@ class Call:
 
     @property
     def without_effect(self) -> bool:
-        return self.code in (*REFUSALS, "OOM") or (self.writes and self.barred and self.outcome != OK)
+        is_barred_write = self.writes and self.barred and self.outcome != OK
+        return self.code in (*REFUSALS, "OOM") or is_barred_write or self.dismissed
 
 
 @dataclass(slots=True)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from itertools import accumulate
 from typing import Callable, Hashable, Iterable, Iterator, Optional, TypeVar
 
-from .events import OK, RESENDABLE, Call, Digest, Event, Final, Span
+from .events import CLOSED, OK, RESENDABLE, Call, Digest, Event, Final, Span
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -56,10 +56,13 @@ class History:
         """`faults_known`: every pause of a node is among the events, so no other silence is excused."""
         every = list(events)
         self.faults_known = faults_known
-        self.calls = list(_with_bars(event for event in every if isinstance(event, Call)))
+        self.spans = grouped((event for event in every if isinstance(event, Span)), lambda span: span.kind)
+        self.calls = [
+            replace(call, dismissed=True) if call.kind == "take" and self.closed_by_living_node(call) else call
+            for call in _with_bars(event for event in every if isinstance(event, Call))
+        ]
         self.digests = [event for event in every if isinstance(event, Digest)]
         self.finals = [event for event in every if isinstance(event, Final)]
-        self.spans = grouped((event for event in every if isinstance(event, Span)), lambda span: span.kind)
         self.ledgers: dict[str, list[str]] = next((final.ledgers for final in self.finals if final.ledgers), {})
         self.attempts = grouped((call for call in self.calls if call.token), lambda call: call.token)
         self.connections = grouped(self.calls, lambda call: call.connection)
@@ -67,6 +70,12 @@ class History:
         self._versions = {
             (key, token): version for key, tokens in self.ledgers.items() for version, token in enumerate(tokens, 1)
         }
+
+    def closed_by_living_node(self, call: Call) -> bool:
+        return call.outcome == CLOSED and any(
+            alive.covers(call.node) and alive.start < call.opened and call.received < alive.end
+            for alive in self.spans.get("alive", [])
+        )
 
     def version(self, key: str, token: str) -> Optional[int]:
         """The ledger's length once the token was appended, or None if it never was."""

@@ -1,9 +1,11 @@
 """The promises about time, and that every call gets a proper answer."""
 
+from bisect import bisect_right
+from itertools import pairwise
 from typing import Iterator
 
 from .data_checks import STALENESS_S
-from .events import ABANDONED, CLOSED, CONFLICT, OK, REFUSALS, TIMEOUT, Call, Span
+from .events import ABANDONED, CLOSED, CONFLICT, OK, REFUSALS, SETBACKS, TIMEOUT, Call, Span
 from .model import History, Violation, grouped
 
 WRITE_DEADLINE_S, OTHER_DEADLINE_S = 2, 5
@@ -17,24 +19,31 @@ def _in_order(history: History, *kinds: str) -> list[Span]:
     return sorted((span for kind in kinds for span in history.spans.get(kind, [])), key=lambda span: span.start)
 
 
-def _running_seconds(call: Call, stops: list[Span]) -> float:
-    """How much of the call's wait neither its node nor the recorder is known to have been stopped."""
-    seconds, reached = 0.0, call.sent
+def _running_seconds(node: str, start: float, end: float, stops: list[Span]) -> float:
+    """How much of that time neither the node nor the recorder is known to have been stopped."""
+    seconds, reached = 0.0, start
     for stop in stops:
-        if stop.covers(call.node) and stop.start < call.received and stop.end > reached:
+        if stop.covers(node) and stop.start < end and stop.end > reached:
             seconds += max(0, stop.start - reached)
             reached = stop.end
-    return seconds + max(0, call.received - reached)
+    return seconds + max(0, end - reached)
 
 
 def replies_come_in_time(history: History) -> Iterator[Violation]:
+    """A call's time starts afresh with each headway on its connection, unless it had run out by then."""
     stops = _in_order(history, "stalled", "paused" if history.faults_known else "silent")
-    for call in history.calls:
-        if call.kind in ("take", "wait") or call.form == "keys" or (call.unread and call.outcome != TIMEOUT):
-            continue
-        limit = WRITE_DEADLINE_S if call.writes else OTHER_DEADLINE_S
-        if call.received - call.sent >= limit and (seconds := _running_seconds(call, stops)) >= limit:
-            yield Violation("deadlines", f"no reply for {seconds:.3f} s", (call,))
+    for calls in history.connections.values():
+        headway: list[float] = []
+        for call in calls:
+            is_timed = call.kind not in ("take", "wait") and call.form != "keys"
+            limit = WRITE_DEADLINE_S if call.writes else OTHER_DEADLINE_S
+            if is_timed and (not call.unread or call.outcome == TIMEOUT) and call.received - call.sent >= limit:
+                times = [call.sent, *headway[bisect_right(headway, call.sent) :], call.received]
+                seconds = max(_running_seconds(call.node, *wait, stops) for wait in pairwise(times))
+                if seconds >= limit:
+                    yield Violation("deadlines", f"no reply and no headway for {seconds:.3f} s", (call,))
+            if call.code not in (*SETBACKS, CLOSED, TIMEOUT, ABANDONED):
+                headway.append(call.received)
 
 
 def _may_share_doubt(history: History, read: Call, behind: list[Call]) -> bool:
@@ -52,6 +61,10 @@ def _may_be_full(history: History, call: Call) -> bool:
     return any(span.start < call.received and call.sent < span.end for span in spans) or not history.faults_known
 
 
+def _is_under_watch(earlier: list[Call]) -> bool:
+    return any(call.form == "watching" and call.outcome == OK for call in earlier[-2:])
+
+
 def replies_are_proper(history: History) -> Iterator[Violation]:
     for calls in history.connections.values():
         for index, call in enumerate(calls):
@@ -61,7 +74,7 @@ def replies_are_proper(history: History) -> Iterator[Violation]:
                 adds = call.writes and call.kind != "renew" and (call.kind != "take" or "list" not in call.keys[0])
                 proper = adds and "out of disk" in call.outcome and _may_be_full(history, call)
             elif call.code == "NOTRUN":
-                proper = any(earlier.writes for earlier in calls[:index])
+                proper = any(earlier.writes for earlier in calls[:index]) or _is_under_watch(calls[:index])
             elif call.code == "STALESEQ":
                 proper = bool(call.once_id)
             elif call.code == "ERR":

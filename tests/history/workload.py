@@ -236,7 +236,7 @@ class Workload:
         await asyncio.gather(chase(), *looks, *renewals)
 
     async def _watch_and_append(self, connection: Connection, keys: list[str]) -> None:
-        watch, read = Call("other", []), Call("read", keys[:1])
+        watch, read = Call("other", [], form="watching"), Call("read", keys[:1])
         await connection.run(self._record, [Request(watch, [("WATCH", keys[0])]), request_for(read)])
         if watch.outcome != OK or read.outcome != OK:
             connection.close()

@@ -3,13 +3,22 @@
 #include "common/base/logging.h"
 
 namespace lockstep::sim {
+namespace {
+
+bool is_out_of_service(const Member& member) {
+  return member.node() == nullptr ||
+         member.node()->refusal().value_or(machine::Refusal::kTryAgain) != machine::Refusal::kTryAgain;
+}
+
+}  // namespace
 
 Connection::Connection(Cluster& cluster, Verdict& verdict, size_t node)
     : cluster_(cluster),
       verdict_(verdict),
       node_(node),
       opened_(cluster.world().now()),
-      socket_(cluster.clients().network.connect(cluster.client_address(node))) {
+      socket_(cluster.clients().network.connect(cluster.client_address(node))),
+      leases_lost_(cluster.node(node).figure("leases_lost")) {
   socket_->start(*this);
 }
 
@@ -21,7 +30,9 @@ void Connection::send(const Words& words, Then then) {
   const bool write = once || words[0] == "EXEC" || has(commands::kWrite);
   const bool untimed = has(commands::kBlocking) || words == Words{"LOCKSTEP", "DIGEST"};  // no time is promised
   const Duration deadline = untimed ? Duration::max() : Duration(write ? 2s : 5s);
-  waiting_.push_back({words[0], cluster_.world().now(), deadline, write, std::move(then)});
+  const Duration now = cluster_.world().now();
+  waiting_.push_back({words[0], now, now, deadline, has(commands::kBlocking), std::move(then)});
+  was_out_of_service_ = was_out_of_service_ || (has(commands::kBlocking) && is_out_of_service(cluster_.node(node_)));
   if (closed()) return close();
   resp::encode_request(args, socket_->output());
 }
@@ -33,11 +44,17 @@ void Connection::end(Answer::Kind fate) {
   }
 }
 
+bool Connection::has_left_service() const {
+  const Member& member = cluster_.node(node_);
+  return was_out_of_service_ || is_out_of_service(member) || member.figure("leases_lost") > leases_lost_;
+}
+
 void Connection::on_closed(const Status& /*cause*/) {
   const bool disturbed = cluster_.node(node_).disturbed_since(opened_);
-  verdict_.require(disturbed || told_to_resend_ || (may_be_closed && may_be_closed()), "node {} closed a connection",
-                   node_);
-  if (told_to_resend_) return end(Answer::Kind::kRefused);  // none of its writes may run any more
+  const bool ends_wait = !disturbed && !idle() && waiting_.front().blocks && has_left_service();
+  verdict_.require(disturbed || told_to_resend_ || ends_wait || (may_be_closed && may_be_closed()),
+                   "node {} closed a connection", node_);
+  if (told_to_resend_ || ends_wait) return end(Answer::Kind::kRefused);  // none of its writes may run any more
   close();
 }
 
@@ -51,8 +68,8 @@ void Connection::on_reply(View reply) {
   if (idle()) return;
   Waiting waiting = std::move(waiting_.front());
   waiting_.pop_front();
-  const Duration took = cluster_.world().now() - waiting.sent;
-  verdict_.require(took < waiting.deadline || cluster_.node(node_).disturbed_since(waiting.sent),
+  const Duration took = cluster_.world().now() - waiting.start;
+  verdict_.require(took < waiting.deadline || cluster_.node(node_).disturbed_since(waiting.start),
                    "node {} took {} ms to answer {} with {}", node_, took / 1ms, waiting.name, quoted(reply));
 
   Answer answer{.kind = Answer::Kind::kReply, .sent = waiting.sent, .bytes = std::make_shared<Bytes>(reply)};
@@ -62,6 +79,13 @@ void Connection::on_reply(View reply) {
   told_to_resend_ = told_to_resend_ || (answer.kind == Answer::Kind::kRefused && !reply.starts_with("-NOTRUN"));
   if (reply.starts_with("-INDOUBT")) answer.kind = Answer::Kind::kUnknown;
   was_refused_ = was_refused_ || answer.kind != Answer::Kind::kReply;
+  const bool is_headway = answer.kind == Answer::Kind::kReply && !reply.starts_with("-OOM") &&
+                          !reply.starts_with("-STALESEQ") && waiting.name != "MULTI" && reply != "+QUEUED\r\n";
+  for (Waiting& behind : waiting_) {
+    const Duration now = cluster_.world().now();
+    const bool is_excused = waiting.deadline == Duration::max() || cluster_.node(node_).disturbed_since(behind.start);
+    if (is_headway && (now - behind.start < behind.deadline || is_excused)) behind.start = now;
+  }
   View kept = *answer.bytes;
   resp::parse_value(kept, answer.value);
   if (waiting.then) waiting.then(answer);

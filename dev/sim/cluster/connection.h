@@ -33,7 +33,7 @@ class Connection final : private io::Socket::Handler {
   size_t node() const { return node_; }
   bool closed() const { return socket_ == nullptr; }
   bool idle() const { return waiting_.empty(); }
-  Duration waited() const { return idle() ? 0us : cluster_.world().now() - waiting_.front().sent; }
+  Duration waited() const { return idle() ? 0us : cluster_.world().now() - waiting_.front().start; }
   bool was_refused() const { return was_refused_; }
   Duration opened() const { return opened_; }
   // Nothing was refused, and its node is the process that it was opened to, if that runs at all.
@@ -47,15 +47,17 @@ class Connection final : private io::Socket::Handler {
   struct Waiting {
     Bytes name;
     Duration sent;
+    Duration start;  // of its time: when it was sent, or the last headway since
     Duration deadline;
-    bool write;
+    bool blocks;
     Then then;
   };
 
   void on_data(View bytes) override;
   void on_closed(const Status& cause) override;
   void on_reply(View reply);
-  void end(Answer::Kind fate);  // of what is unanswered
+  bool has_left_service() const;  // at some time since it was opened
+  void end(Answer::Kind fate);    // of what is unanswered
 
   Cluster& cluster_;
   Verdict& verdict_;
@@ -64,6 +66,8 @@ class Connection final : private io::Socket::Handler {
   std::unique_ptr<io::Socket> socket_;
   resp::ReplyParser parser_;
   std::deque<Waiting> waiting_;
+  uint64_t leases_lost_;  // by its node, when it was opened
+  bool was_out_of_service_ = false;
   bool was_refused_ = false;
   bool told_to_resend_ = false;
 };

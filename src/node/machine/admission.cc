@@ -19,10 +19,6 @@ constexpr Duration kHandicapPerUnit = 4us;  // how long a dearer request lets ch
 constexpr Duration kLastMoment = Margins::kGrace - 50ms;
 constexpr Duration kHeldUpMax = 300ms;
 constexpr Duration kLinger = 200ms;  // a costly connection keeps its empty queue, so that its next burst is paced
-// So much could not run in that time anyway, and its last window then has some slack.
-constexpr uint64_t kLongQueueUnits = 4 * Pace::kWindowUnitsMax;
-constexpr Duration kMarginOfLongQueue = 200ms;
-constexpr size_t kFewRequests = 8;
 constexpr size_t kLoggedFootprintBytesMax = 256 * kKiB;
 constexpr Duration kPeriod = 25ms;
 
@@ -62,8 +58,7 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   const bool surveyed = submission.surveyed = needs_survey(request) || was_crowded_out(submission);
   const bool bounded = scale_bounds_reply(request);
   const bool lacks_room = bounded && request.reply_room < Allowances::reply_bytes_max(0, state_.catalog);
-  if (surveyed || lacks_room || queues_.contains(request.connection) || turns_.is_still() ||
-      is_late_in_a_crowd(request)) {
+  if (surveyed || lacks_room || queues_.contains(request.connection) || turns_.is_still()) {
     Waiting waiting{submission, operation_of(request)};
     if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
     Queue& queue = queue_of(request.connection);
@@ -82,13 +77,6 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = room_in_terms(1);
   submission.sent_at = now;
   outbox.add(request, submission);
-}
-
-// It has been held back before it came here. Only in a queue does it show whether a whole pipeline is behind it.
-bool Admission::is_late_in_a_crowd(const Request& request) const {
-  if (queues_.empty()) return false;
-  const Instant now = loop_.now();
-  return now + margins_.of_ordinary(now, queues_.size()) >= request.expires;
 }
 
 // Under behaviour 2, what a scan is charged past the work limit depends on the cache, unless its allowance is no
@@ -180,7 +168,7 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
     own.restless = (left_plan && !own.roams) || chaos_.sometimes("a write seems restless");
   }
   if (outcome.too_long_to_log) {
-    own.expires = Instant::min();
+    own.hopeless = true;
   } else if (outcome.outgrew_room) {
     own.needed_room = outcome.reply_weight;
   } else if (!outcome.strayed && outcome.contested_by.empty()) {
@@ -326,22 +314,25 @@ bool Admission::holds_writes(Instant now) const { return held_up_since_ && now -
 // A small one has lost nothing by trying, and may be a bystander that has only waited for others to hold still.
 Duration Admission::margin_of(const Queue& queue, Instant now) const {
   if (queue.waiting.front().submission.scale > Terms::kOrdinaryScale) return margins_.of_heavy(now);
-  const bool adds_up = queue.waiting.size() > kFewRequests && queues_.size() > 1;
-  if (!queue.costly && !adds_up && link_units(queue) <= Allowances::kSmallUnits) return 0us;
-  const bool is_long = queue.waiting.size() * expected_units(queue) > kLongQueueUnits;
-  return std::max(margins_.of_ordinary(now, std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0)),
-                  is_long ? kMarginOfLongQueue : 0us);
+  if (!queue.costly && link_units(queue) <= Allowances::kSmallUnits) return 0us;
+  return margins_.of_ordinary(now, std::max(queues_.size(), pace_.is_slow(now) ? kUnseenConnections : 0));
+}
+
+// Of its first request. Those behind it have at least as long.
+Instant Admission::expiry_of(const Queue& queue) const {
+  const Outbox::Submission& first = queue.waiting.front().submission;
+  return first.hopeless ? Instant::min() : std::max(first.expires, listener_.renewed_expiry(*first.ticket));
 }
 
 // It needs nothing of the log, which may be held up. Answers keep their order, so what a connection has there goes
-// first. After a bounce all that is void, and else it is waited for until it is about to be in doubt.
+// first. After a bounce all that is void. Otherwise it is waited for until it is about to be in doubt, and its reply
+// gives the queue more time.
 void Admission::refuse_the_late() {
   const Instant now = loop_.now();
   std::map<uint32_t, bool> late;  // and whether it has to wait
   for (auto& [connection, queue] : queues_) {
-    queue.late = !queue.waiting.empty() &&
-                 (queue.late || now + margin_of(queue, now) >= queue.waiting.front().submission.expires);
-    if (queue.late) late.emplace(connection, false);
+    queue.late = !queue.waiting.empty() && now + margin_of(queue, now) >= expiry_of(queue);
+    if (queue.late && !withheld_.holds(connection)) late.emplace(connection, false);
   }
   if (late.empty()) return;
   if (outbox_ != nullptr) {
@@ -349,7 +340,7 @@ void Admission::refuse_the_late() {
       const auto found = late.find(own.connection);
       if (found == late.end()) return;
       Queue& queue = queues_.at(own.connection);
-      if (!queue.bounced) return void(found->second = now - kLastMoment < queue.waiting.front().submission.expires);
+      if (!queue.bounced) return void(found->second = now - kLastMoment < expiry_of(queue));
       on_return(own, std::nullopt);
       wait(queue, queue.returned++, {std::exchange(own, {})});
     });
@@ -430,13 +421,13 @@ bool Admission::next_is_restless() {
 
 void Admission::survey_restless() {
   chosen_.reset();
-  Waiting* first = nullptr;
+  Queue* soonest = nullptr;
   for (auto& [connection, queue] : queues_) {
     if (!may_send(queue, true) || !queue.waiting.front().submission.restless) continue;
-    if (first == nullptr || queue.waiting.front().submission.expires < first->submission.expires)
-      first = &queue.waiting.front();
+    if (soonest == nullptr || expiry_of(queue) < expiry_of(*soonest)) soonest = &queue;
   }
-  if (first == nullptr) return;
+  if (soonest == nullptr) return;
+  Waiting* first = &soonest->waiting.front();
   first->submission.restless = false;
   first->still_at = state_.version;
   CHECK(operation_.decode(first->operation));

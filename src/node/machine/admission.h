@@ -4,7 +4,7 @@
 // sent again with a larger allowance, with the names of its records if it met too many (surveyor.h), or in a turn of
 // its own (turns.h) once it has proved heavy or has left its plan; or when there is room for its reply or its links.
 // Queues are served cheapest first, by what their requests were measured to cost, with a bounded amount of work on its
-// way at a time.
+// way at a time. A queue is refused only when its connection has had no reply for too long.
 #pragma once
 
 #include "node/machine/link_needs.h"
@@ -28,6 +28,7 @@ class Admission final : private Turns::Owner {
     virtual void on_lost(uint64_t /*ticket*/) {}
     virtual void release_room(uint64_t /*ticket*/) {}
     virtual std::optional<uint64_t> promise_room(uint64_t /*ticket*/, uint64_t /*needed*/) { return 0; }
+    virtual Instant renewed_expiry(uint64_t /*ticket*/) { return Instant::min(); }
   };
   struct Counters {
     uint64_t bounces = 0;
@@ -83,7 +84,7 @@ class Admission final : private Turns::Owner {
     std::optional<keyspace::Version> fence;  // that it waits for
     bool bounced = false;                    // and the request that did is at its front
     bool costly = false;                     // its last request needed more than a small allowance
-    bool late = false;                       // so it is refused, once those before it have been answered
+    bool late = false;                       // so nothing is sent, and only a reply ahead can spare it a refusal
     size_t sent = 0;                         // from here, and not yet back
     uint64_t cost = 0;                       // of its last request that ran, or the least that it can be
     Instant moved_at;                        // a request that bounces keeps its place among the queues
@@ -105,7 +106,6 @@ class Admission final : private Turns::Owner {
   void on_fence(const Fence& fence);
   void wait(Queue& queue, size_t place, Waiting waiting);
   Waiting take_first(Queue& queue);
-  bool is_late_in_a_crowd(const Request& request) const;
   bool needs_survey(const Request& request);
   bool was_crowded_out(const Outbox::Submission& own) const;  // or another of its kind
   void survey_the_crowded_out(Queue& queue);
@@ -118,6 +118,7 @@ class Admission final : private Turns::Owner {
   bool scale_bounds_reply(const Request& request) const;
   void fence_bounces();
   Duration margin_of(const Queue& queue, Instant now) const;
+  Instant expiry_of(const Queue& queue) const;
   void refuse_the_late();
   Queue* longest_waiting(bool heavy);
   void send_ordinary(bool waits);  // for slower nodes

@@ -91,28 +91,20 @@ constexpr View kWalk = R"(
   while key do key, last = redis.call('GET', key), key end
   return last)";
 
-TEST_F(Admitted, InACrowdALonePieceOfWorkIsTriedToTheLastButNotAPipeline) {
-  world.run_for(100ms);
-  for (int client = 0; client < 8; ++client) send({{"EVAL", "for i = 1, 1e7 do end", "0"}});
-  ASSERT_TRUE(world.run_until([&] { return replies.size() == 8; }, 10s));
-  const Instant soon = rig.env.loop.now() + 100ms;
-  for (int write = 0; write < 20; ++write) send({{"INCR", "pipelined"}}, kPipeline, soon);
-  const uint64_t lone = send({{"INCR", "lone"}}, 0, soon);
-  world.run_for(1s);
-  EXPECT_EQ(replies[lone], "1");
-  EXPECT_EQ(rig.read("EXISTS pipelined"), "0");
-}
-
-TEST_F(Admitted, ALongCostlyPipelineSendsNothingAtItsLastMoment) {
-  round_of_the_log = 50ms;
+TEST_F(Admitted, ACostlyPipelineGoesOnForAsLongAsItsTimeIsRenewed) {
+  round_of_the_log = 200ms;
   world.run_for(100ms);
   const Instant expires = rig.env.loop.now() + 1500ms;
-  Instant last;
-  rig.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) { last = rig.env.loop.now(); };
-  for (int write = 0; write < 100; ++write) send({{"EVAL", "for i = 1, 7e6 do end", "0"}}, kPipeline, expires);
-  world.run_for(2s);
-  EXPECT_GT(last, expires - 300ms);
-  EXPECT_LT(last, expires - 100ms);
+  int ran = 0;
+  rig.on_reply = [&](uint64_t /*ticket*/, View /*reply*/) {
+    if (++ran <= 30) rig.renewed_until = rig.env.loop.now() + 1500ms;
+  };
+  for (int write = 0; write < 200; ++write) send({{"EVAL", "for i = 1, 7e6 do end", "0"}}, kPipeline, expires);
+  ASSERT_TRUE(world.run_until(
+      [&] { return rig.machine->admission().waiting_operations() + rig.outbox.operations() == 0; }, 60s));
+  EXPECT_GT(ran, 30);
+  EXPECT_LT(ran, 200);
+  EXPECT_LT(rig.env.loop.now(), rig.renewed_until + Margins::kGrace);
 }
 
 // Walking a chain in apply would take 4 s.

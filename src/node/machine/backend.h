@@ -37,6 +37,8 @@ class Submitter {
   // what it has proved to need, unless that cannot be had yet. 0: nobody waits for its reply.
   virtual void release_room(uint64_t ticket) = 0;
   virtual std::optional<uint64_t> promise_room(uint64_t ticket, uint64_t needed) = 0;
+  // Replies on its connection put off `Request::expires`. This is how far, by now.
+  virtual Instant renewed_expiry(uint64_t ticket) = 0;
   // Call the waiters of `request_barrier` up to this number.
   virtual void on_barrier(uint64_t number) = 0;
   virtual void on_gap() = 0;       // the node has skipped operations, so their events will never come

@@ -21,6 +21,7 @@ class Outbox {
     bool surveyed = false;         // it is run dry each time before it is sent
     bool restless = false;         // it has left its plan, so its next survey waits for a turn in which all hold still
     bool roams = false;            // it has left its plan where nothing is cold, so its next one allows any record
+    bool hopeless = false;         // it is a read that cannot run in the log, so it is refused at once
     std::optional<uint16_t> kind;  // if it may need links
     std::optional<uint64_t> seed;  // once it has drawn: or only cheap draws would stand, and costly ones be made again
     uint32_t connection = 0;

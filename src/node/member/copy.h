@@ -103,6 +103,9 @@ class Copy final : private machine::Machine::Listener {
   std::optional<uint64_t> promise_room(uint64_t ticket, uint64_t needed) override {
     return owner_.submitter() != nullptr ? owner_.submitter()->promise_room(ticket, needed) : 0;
   }
+  Instant renewed_expiry(uint64_t ticket) override {
+    return owner_.submitter() != nullptr ? owner_.submitter()->renewed_expiry(ticket) : Instant::min();
+  }
 
   void pace();
   void seek_vouchers();

@@ -33,8 +33,8 @@ class SlowCores : public ::testing::Test {
                       [this](const sim::Answer& answer) { ++answers[answer.kind]; });
     }
   }
-  void await_answers() {
-    ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(connections, &sim::Connection::idle); }, 10s));
+  void await_answers() {  // each connection holds its node to the deadlines
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(connections, &sim::Connection::idle); }, 2min));
   }
 
   static constexpr int kLoopsPerUnit = 128;
@@ -45,20 +45,18 @@ class SlowCores : public ::testing::Test {
   std::map<Kind, int> answers;
 };
 
-TEST_F(SlowCores, PipelinesOfCostlyWritesRunOrAreRefused) {
+TEST_F(SlowCores, PipelinesOfCostlyWritesRunWhole) {
   slow_down(10);
-  for (size_t node = 0; node < 3; ++node) send(node, 100, 20'000);
+  for (size_t node = 0; node < 3; ++node) send(node, 30, 20'000);
   await_answers();
-  EXPECT_GT(answers[Kind::kReply], 10);
-  EXPECT_EQ(answers[Kind::kUnknown], 0);
+  EXPECT_EQ(answers[Kind::kReply], 90);
 }
 
 TEST_F(SlowCores, AlsoIfEachNodeHasOnlyOneInTheLog) {
   slow_down(5);
-  for (size_t node = 0; node < 3; ++node) send(node, 50, 60'000);
+  for (size_t node = 0; node < 3; ++node) send(node, 15, 60'000);
   await_answers();
-  EXPECT_GT(answers[Kind::kReply], 5);
-  EXPECT_EQ(answers[Kind::kUnknown], 0);
+  EXPECT_EQ(answers[Kind::kReply], 45);
 }
 
 // As when its core's other hardware thread is busy. The others are sending again what has bounced, not new writes.

@@ -59,9 +59,10 @@ bool Connection::holds_watched_exec() {
 
 // A read is given up only when the write behind it has to be answered.
 void Connection::end_overdue(Instant now) {
-  while (!unanswered_.empty() && unanswered_.first().deadline <= now) {
+  const auto is_overdue = [&](const InFlight& request) { return start_of(request) + request.patience <= now; };
+  while (!unanswered_.empty() && is_overdue(unanswered_.first())) {
     const InFlight* write = unanswered_.next_write(unanswered_.first());
-    if (write != nullptr && write->deadline > now) return;
+    if (write != nullptr && !is_overdue(*write)) return;
     on_lost(unanswered_.first());
   }
 }
@@ -95,6 +96,7 @@ void Connection::fail_first(View error) {
 void Connection::complete_first(View reply, const machine::Outcome& outcome) {
   InFlight& request = unanswered_.first();
   unanswered_.remove_first();
+  if (!request.asked && !request.tells_time && is_headway(reply)) note_headway(clients_.loop.now());
   const bool crowded = clients_.memory.budget().crowded(reply.size());
   const size_t bytes = unsent() + reply.size() + request.held_back.size();
   const bool large = !request.asked && bytes > (crowded ? Budget::kSmallBytes : unsent_bytes_max());
@@ -123,6 +125,7 @@ void Connection::follow_scripts(const machine::Outcome& outcome, const TrackedKe
 }
 
 void Connection::keep_answer(Bytes reply, const machine::Outcome& outcome) {
+  set_back_ = !is_headway(reply);
   answer_ = std::make_unique<Answer>(Answer{.reply = std::move(reply),
                                             .step_ends = {outcome.step_ends.begin(), outcome.step_ends.end()},
                                             .blocked = outcome.blocked,

@@ -272,6 +272,11 @@ std::optional<uint64_t> Clients::promise_room(uint64_t ticket, uint64_t needed) 
   return request != nullptr ? request->connection->promise_room(*request, needed) : 0;
 }
 
+Instant Clients::renewed_expiry(uint64_t ticket) {
+  const InFlight* request = in_flight.find(ticket);
+  return request != nullptr ? request->connection->renewed_expiry(*request) : Instant::min();
+}
+
 void Clients::on_barrier(uint64_t number) {
   barrier_passed_ = std::max(barrier_passed_, number);
   for (auto next = awaiting_barrier_.begin(); next != awaiting_barrier_.end();) {

@@ -104,6 +104,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   std::optional<machine::Refusal> write_refusal();
   uint64_t barrier_passed() const { return barrier_passed_; }
   bool draining() const { return draining_since_.has_value(); }
+  bool refuses_all() const { return refusing_all_; }  // since it has been draining for a while
   Instant coarse_now() const { return coarse_now_; }  // as of the last sweep: at most a second old
   uint64_t sweeps() const { return sweeps_; }
   uint64_t note_write();  // returns that count, and keeps the sweeps frequent for kPipelineSweeps more
@@ -126,6 +127,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_lost(uint64_t ticket) override;
   void release_room(uint64_t ticket) override;
   std::optional<uint64_t> promise_room(uint64_t ticket, uint64_t needed) override;
+  Instant renewed_expiry(uint64_t ticket) override;
   void on_barrier(uint64_t number) override;
   void on_gap() override;
   void on_progress() override;

@@ -16,10 +16,9 @@ constexpr Duration kWriteTurnWaitMax = kWriteWaitMax / 3 * 2;
 
 constexpr size_t kBacklogBytes = 32 * kKiB;  // read ahead of a request that waits
 constexpr size_t kPieceBytes = 256 * kKiB;   // of its queue, for a socket that has just taken all that it had
-// If a socket stays empty for a round trip, its client has nothing more on the way.
-constexpr Duration kRoundTrip = 1ms;
-// A huge read takes as long as it needs. Behind one that is over sooner than this, a write keeps its deadline.
-constexpr Duration kSpanOfHugeRead = 250ms;
+// Behind a read that has stood for so long, the node reads on this far, to see whether a write is waiting too.
+constexpr Duration kLookAheadAfter = 250ms;
+constexpr size_t kLookAheadBytes = 4 * kMiB;
 constexpr size_t kArgumentsKept = 4096;
 
 }  // namespace
@@ -31,7 +30,10 @@ Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
   socket_->start(*this);
 }
 
-Connection::~Connection() { clients_.memory.charge(charged_bytes_, 0); }
+Connection::~Connection() {
+  set_shut_out(false);
+  clients_.memory.charge(charged_bytes_, 0);
+}
 
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
@@ -42,10 +44,7 @@ void Connection::on_data(View bytes) {
   const bool filled = bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite();
   refusals_.on_input(inbox_.received(), bytes.size(), unanswered_.empty() && inbox_.rest().empty(),
                      !inbox_.rest().empty(), filled, [this] { return now(); });
-  if (send_times_.behind()) {
-    if (dry_since_ && now() - *dry_since_ >= kRoundTrip) send_times_.catch_up(inbox_.received());
-    dry_since_ = filled ? std::nullopt : std::optional(now());
-  }
+  clock_.on_input(inbox_.received(), wait_ == Wait::kInput, filled, now());
   inbox_.add(bytes, parser_.awaited_bytes());
   if (wait_ != Wait::kTurn && wait_ != Wait::kNextTurn) return advance();
   keep_input();
@@ -76,6 +75,7 @@ size_t Connection::appetite() const {
 void Connection::advance() {
   WaitHook::unlink();
   now_.reset();
+  set_shut_out(false);
   if (wait_ == Wait::kPause) {
     restart_clock();
     // One that cannot read on would not learn that its client has gone, and would keep its memory for the whole pause.
@@ -96,18 +96,18 @@ void Connection::advance() {
   if (finished()) clients_.remove(*this);
 }
 
-void Connection::keep_input() {
-  inbox_.keep(parser_.awaited_bytes());
-  send_times_.forget_through(inbox_.offset());
-  if (!inbox_.rest().empty() && !send_times_.covers(inbox_.received())) send_times_.stamp(inbox_.received(), now());
-}
+void Connection::keep_input() { inbox_.keep(parser_.awaited_bytes()); }
 
 Instant Connection::now() { return now_ ? *now_ : now_.emplace(clients_.loop.now()); }
 
-// Of the first request's last byte, or of the last that has come of it.
-Instant Connection::sent_at() {
-  if (!send_times_.covers(inbox_.received())) send_times_.stamp(inbox_.received(), now());
-  return send_times_.of(request_bytes_ > 0 ? inbox_.offset() + request_bytes_ : inbox_.received());
+// Of the first request, which is sent with its last byte.
+Instant Connection::clock_start() {
+  return clock_.start_of_byte(request_bytes_ > 0 ? inbox_.offset() + request_bytes_ - 1 : inbox_.offset());
+}
+
+// A node that is stopping has to come to an end, so there the time runs on.
+void Connection::note_headway(Instant now) {
+  if (!clients_.refuses_all()) clock_.on_headway(now);
 }
 
 void Connection::run_requests() {
@@ -117,7 +117,7 @@ void Connection::run_requests() {
   for (unsigned count = 1; !inbox_.rest().empty(); ++count) {
     if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !answer_ && !leaving_)) break;
     if (!may_produce() || !next_request() || inbox_.rest().empty()) break;
-    if (count == kSliceRequests || clients_.loop.now() - started > kSlice) {
+    if (count == kSliceRequests || now() - started > kSlice) {
       wait(Wait::kTurn);
       break;
     }
@@ -131,7 +131,7 @@ void Connection::run_requests() {
 // The wait behind costly connections has no bound, so one whose deadline is near has to pass them.
 bool Connection::is_pressed() {
   if (inbox_.rest().empty() || !session_.logged_in) return false;
-  const Duration age = now() - sent_at();
+  const Duration age = now() - clock_start();
   if (age < kWriteTurnWaitMax) return false;
   return preview_.write_may_follow() || (age >= kReplyMax && !preview_.begins_with_slow_local());
 }
@@ -187,7 +187,7 @@ bool Connection::next_request() {
     inbox_.take(std::exchange(request_bytes_, 0));
     return true;
   }
-  if (waiter_.hold && waiter_.hold->is_huge() && now() - pinned_at_ > kSpanOfHugeRead) restart_clock();
+  if (waiter_.hold && waiter_.hold->is_huge()) restart_clock();  // it takes as long as it needs
   was_let_in_ = was_let_in_ || session_.logged_in;
   const bool hands_over = answer_ && unsent() + answer_->reply.size() > kUnsentBytes;
   if (hands_over) start_queue();
@@ -214,6 +214,9 @@ void Connection::reject_unparsed(Found found) {
 }
 
 void Connection::finish_request() {
+  now_.reset();
+  // Behind a request in flight its reply has yet to be given, and in a transaction it has only been queued.
+  if (!std::exchange(set_back_, false) && unanswered_.empty() && !session_.in_multi()) note_headway(now());
   inbox_.take(std::exchange(request_bytes_, 0));
   ++session_.commands;
   ++clients_.counters.commands;
@@ -443,11 +446,9 @@ void Connection::account() {
   }
   if (const bool pause = !may_read(); pause != paused_) {
     socket_->pause_reading(paused_ = pause);
-    dry_since_.reset();
-    if (pause && !send_times_.behind()) send_times_.fall_behind(inbox_.received(), clients_.loop.now());
+    if (!pause) clock_.on_reading_resumed(socket_->unread() > 0, clients_.loop.now());
   }
-  if (held > kUncountedBytes || !unanswered_.empty() || wait_ != Wait::kInput || send_times_.behind() ||
-      !session_.logged_in) {
+  if (held > kUncountedBytes || !unanswered_.empty() || wait_ != Wait::kInput || paused_ || !session_.logged_in) {
     clients_.follow(*this);
   } else {
     SweepHook::unlink();
@@ -466,7 +467,8 @@ bool Connection::may_read() {
     UploadHook::unlink();
     // A blocked connection reads on, or it would not learn that its client has gone.
     if (uploading || backlog < kBacklogBytes || blocked() || unsent() > Budget::kSmallBytes) return true;
-    return send_times_.wants_more() && backlog < SendTimes::kSenderBytes && clients_.memory.budget().calm();
+    return unanswered_.empty() && backlog < kLookAheadBytes && clients_.memory.budget().calm() &&
+           waited() >= kLookAheadAfter;
   }
   return uploading && clients_.memory.may_upload(*this);
 }
@@ -474,8 +476,7 @@ bool Connection::may_read() {
 void Connection::follow_sending(Instant now, Duration period) {
   deaf_ = std::exchange(sent_at_sweep_, socket_->sent()) == socket_->sent() && socket_->unsent() > 0;
   // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
-  if (deaf_ || wait_ == Wait::kDrain) send_times_.excuse(period, now);
-  send_times_.sample({inbox_.offset(), inbox_.received(), send_times_.behind() ? socket_->unread() : 0, !paused_}, now);
+  if (deaf_ || wait_ == Wait::kDrain) clock_.excuse(period, now);
 }
 
 void Connection::sweep(Instant now, Duration period, bool serving) {
@@ -508,10 +509,11 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
       owes_write();
   if (!cornered) held_when_cornered_ = SIZE_MAX;
   if (std::exchange(cornered_, cornered) != cornered) return wake();
-  if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - sent_at() >= kWriteWaitMax) abandon_upload();
+  if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - clock_start() >= kWriteWaitMax)
+    abandon_upload();
   if ((wait_ == Wait::kTurn || wait_ == Wait::kNextTurn) && is_pressed()) return clients_.hurry(*this);
   const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;
-  if ((timed && now - sent_at() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
+  if ((timed && now - clock_start() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
   was_jammed_ = (was_jammed_ && deaf()) || jammed();
   if (paused_ && (blocked() || was_jammed_)) return wake();
   if (paused_ || charged_bytes_ > kUncountedBytes) account();
@@ -527,6 +529,7 @@ void Connection::abandon_upload() {
     reply().status("QUEUED");
   } else {
     refuse(machine::Refusal::kTryAgain, kNoMemory);
+    set_back_ = false;  // the request ends here
   }
   wake();
 }

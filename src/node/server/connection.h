@@ -12,8 +12,8 @@
 #include "node/server/preview.h"
 #include "node/server/push_queue.h"
 #include "node/server/refusals.h"
+#include "node/server/reply_clock.h"
 #include "node/server/reply_room.h"
-#include "node/server/send_times.h"
 #include "node/server/session.h"
 #include "node/server/unanswered.h"
 
@@ -109,7 +109,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool has_written() const { return answer_ && asked_write_; }
   bool bars_writes() const { return refusals_.bars_writes(); }  // the next one closes it
   Flow turn_away();  // one that bars writes: closes it, or refuses if it is too soon for that
-  bool bars_watch();
+  bool bars_watch() { return bars_writes() && !read_refusal(); }  // its transaction could not run here
+  bool follows_write() const { return refusals_.follows_write(); }
   bool has_job() const { return job_ != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});
@@ -118,7 +119,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Flow wait(Wait reason);
   Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
   Duration waited();
-  void restart_clock() { send_times_.restart(now()); }  // after a wait that the client asked for
+  void restart_clock() { clock_.restart(now()); }  // after a wait that the client asked for
   bool awaits_reader() const { return wait_ == Wait::kDrain; }
   bool hung_up() const { return hung_up_ || phase_ != Phase::kOpen; }
   bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
@@ -160,6 +161,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void advance();  // may destroy it
   void on_applied(InFlight& request, View reply, const machine::Outcome& outcome);
   void on_lost(InFlight& request);
+  Instant renewed_expiry(const InFlight& request) const { return start_of(request) + kWriteWaitMax; }
   void release_room(InFlight& request) { unanswered_.promise(request, 0); }
   std::optional<uint64_t> promise_room(InFlight& request, size_t needed);
   void sweep(Instant now, Duration period, bool serving);
@@ -200,7 +202,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool owes_write();
   void evict();
   Instant now();
-  Instant sent_at();
+  Instant clock_start();
+  void note_headway(Instant now);
   void follow_sending(Instant now, Duration period);
   bool takes_push(size_t bytes, bool charged);
   // A pinned read's reply may be older than a push that invalidates it, and may go out in parts.
@@ -237,6 +240,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
 
   // pipeline.cc
   bool is_late();
+  bool must_make_way();
+  void set_shut_out(bool shut_out);
   bool holds_up_writes();
   Flow log_read(const machine::Request& request, const Intent& intent);
   Flow learn_time(const machine::Request& request);
@@ -249,9 +254,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   static Bytes error_reply(View text);
 
   // answers.cc
-  bool watch_forbids_resend() const;
-  bool has_abandoned_watch();
   bool holds_watched_exec();  // among those in flight
+  Instant start_of(const InFlight& request) const { return clock_.renewed(request.arrival); }
   void end_overdue(Instant now);
   void fail_first(View error);
   void complete_first(View reply, const machine::Outcome& outcome);
@@ -261,7 +265,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Clients& clients_;
   std::unique_ptr<io::Socket> socket_;
   Inbox inbox_;
-  SendTimes send_times_;
+  ReplyClock clock_;
   resp::RequestParser parser_;
   Phase phase_ = Phase::kOpen;
   Wait wait_ = Wait::kInput;
@@ -272,6 +276,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool asking_ = false;   // the request is for `ask`
   bool asked_write_ = false;
   bool doubted_ = false;
+  bool set_back_ = false;      // the first request has met an error that is no headway
+  bool shut_out_ = false;      // see InFlightTable
   bool runs_alone_ = false;    // the first request is a read that has proved too long for the log
   bool wrote_ = false;         // or tried to, in a pipeline that may not be over, or not have left
   bool parts_failed_ = false;  // of that read
@@ -306,9 +312,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   ReplyRoom reply_room_;
   size_t pushed_bytes_ = 0;  // since nothing was unsent
   Preview preview_{clients_, inbox_, request_bytes_};
-  Instant pinned_at_;                 // the first request, if it is a pinned read
-  std::optional<Instant> now_;        // the clock is read once in an advance, if at all
-  std::optional<Instant> dry_since_;  // nothing has come since the socket was emptied, while it was behind
+  std::optional<Instant> now_;  // the clock is read once in an advance, if at all
   uint64_t sent_at_sweep_ = 0;
   Instant moved_at_;
   uint64_t moved_received_ = 0;

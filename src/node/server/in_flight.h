@@ -15,8 +15,8 @@ struct InFlight {
   uint64_t ticket = 0;
   uint64_t next_ticket = 0;  // of the same connection
   Tally* tally = nullptr;
-  Instant arrival;
-  Instant deadline;
+  Instant arrival;    // or the headway before it, if it was waiting by then
+  Duration patience;  // from then, or from later headway
   std::optional<uint32_t> receivers;
   bool writes = false;
   bool asked = false;
@@ -44,6 +44,7 @@ class InFlightTable {
   size_t size() const { return size_; }
 
   Instant last_applied = Instant::min();
+  size_t shut_out = 0;        // connections that have nothing in flight, and wait for the others to make way
   size_t promised_bytes = 0;  // to all of them, beyond what each connection's socket takes at once
 
  private:

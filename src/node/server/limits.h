@@ -27,7 +27,7 @@ constexpr size_t kInFlightMax = 16384;
 constexpr size_t kInFlightWhileCrowded = 16;
 constexpr size_t kRequestBytesWhileCrowded = 4 * kKiB;
 
-// These run from when a request was sent (send_times.h), and are noticed up to one sweep late.
+// These run from when a request was sent, or from later headway (reply_clock.h), and are noticed up to one sweep late.
 constexpr Duration kSweepPeriod = 50ms;
 constexpr Duration kWriteWaitMax = 1500ms;   // a write that is not in the log by then is refused
 constexpr Duration kWriteReplyMax = 1800ms;  // and one that is, but has not been applied, is in doubt

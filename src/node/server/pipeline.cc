@@ -7,7 +7,6 @@
 //
 // What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
 // behind a read while the log is silent, since that read would have to be refused.
-#include "common/base/hash.h"
 #include "node/commands/arguments.h"
 #include "node/machine/returns_data.h"
 #include "node/server/clients.h"
@@ -21,7 +20,6 @@ using Read = machine::Backend::Read;
 
 // If no request of this node has come back from the log for this long, the log may have stopped.
 constexpr Duration kLogSilence = 50ms;
-constexpr Duration kAbandonedAfter = 5s;
 constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
 
 constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
@@ -64,7 +62,7 @@ bool Connection::holds_up_writes() {
   if (clients_.backend.behaviour() < 3) return false;  // older nodes would not bounce a read that passes the work limit
   if (now() >= clients_.in_flight.last_applied + kLogSilence || read_refusal()) return false;
   const size_t writes = preview_.writes_behind();
-  return writes == Preview::kWritesCounted || (writes > 0 && now() - sent_at() >= kHoldUpMax);
+  return writes == Preview::kWritesCounted || (writes > 0 && now() - clock_start() >= kHoldUpMax);
 }
 
 // The trial spares the other nodes most reads that are cold or long. Nothing else rests on it.
@@ -143,14 +141,27 @@ std::optional<Flow> Connection::hold_back(const Intent& intent) {
   const std::optional<Refusal> cause = clients_.write_refusal();
   if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
   if (intent.writes && refusals_.bars_writes()) return turn_away();
-  if (now() - sent_at() >= kWriteWaitMax) return refuse(Refusal::kTryAgain);
+  // What is in flight is no younger. So it is answered in time, and that may yet be headway.
+  if (now() - clock_start() >= kWriteWaitMax)
+    return unanswered_.empty() ? refuse(Refusal::kTryAgain) : wait(Wait::kReplies);
   if (cause || (intent.writes && clients_.backend.gives_way(write_bytes()))) return wait(Wait::kRoom);
-  if ((unanswered_.size() >= kInFlightWhileCrowded || request_bytes_ > kRequestBytesWhileCrowded) &&
-      clients_.backend.crowded()) {
-    return wait(!unanswered_.empty() ? Wait::kReplies : Wait::kProgress);
+  if (must_make_way()) {
+    set_shut_out(unanswered_.empty());
+    return wait(unanswered_.empty() ? Wait::kProgress : Wait::kReplies);
   }
   if (!room_for_reply(0)) return wait(Wait::kReplies);
   return std::nullopt;
+}
+
+// A long pipeline would take all the room that its own replies free, so it lets those go first who have nothing there.
+bool Connection::must_make_way() {
+  if (unanswered_.size() < kInFlightWhileCrowded && request_bytes_ <= kRequestBytesWhileCrowded) return false;
+  return (!unanswered_.empty() && clients_.in_flight.shut_out > 0) || clients_.backend.crowded();
+}
+
+void Connection::set_shut_out(bool shut_out) {
+  if (std::exchange(shut_out_, shut_out) == shut_out) return;
+  shut_out ? ++clients_.in_flight.shut_out : --clients_.in_flight.shut_out;
 }
 
 std::optional<size_t> Connection::room_for_reply(size_t needed) {
@@ -172,22 +183,20 @@ std::optional<uint64_t> Connection::promise_room(InFlight& request, size_t neede
 }
 
 Flow Connection::submit(const machine::Request& request, const Intent& intent) {
-  const Instant arrival = sent_at();
+  const Instant arrival = clock_start();
   const uint64_t ticket = unanswered_.add({.connection = this,
                                            .tally = session_.tally,
                                            .arrival = arrival,
-                                           .deadline = arrival + intent.patience,
+                                           .patience = intent.patience,
                                            .receivers = intent.receivers,
                                            .writes = intent.writes,
                                            .asked = asking_ && !intent.tells_time,
                                            .muted = session_.reply_mode != ReplyMode::kOn,
-                                           .watched = request.transaction && watch_forbids_resend(),
+                                           .watched = request.transaction && session_.is_watching(),
                                            .tells_time = intent.tells_time,
                                            .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
   if (intent.writes) refusals_.on_write_logged(clients_.note_write());
   wrote_ = wrote_ || intent.writes;
-  // Such a watch may have been forgotten, and a bar on writes would then never end.
-  if (intent.writes && session_.is_watching() && !session_.in_multi()) session_.transaction->forbids_resend = true;
   machine::Request own = request;
   own.reply_room = promise_room(unanswered_.last(), 0).value_or(Budget::kLeastBytes);
   own.connection = 1 + session_.id % kConnectionNumbers;
@@ -196,28 +205,9 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   return Flow::kDone;
 }
 
-// A program that is still in its transaction may repeat a refused write, but does not go on to others for long.
-bool Connection::has_abandoned_watch() {
-  Transaction& transaction = *session_.transaction;
-  if (transaction.open || clients_.write_refusal()) return false;
-  const uint64_t write = hash64(inbox_.rest().substr(0, request_bytes_));
-  if (!transaction.first_barred) transaction.first_barred = {write, now()};
-  if (!transaction.barred_since) transaction.barred_since = now();
-  const bool goes_on = write != transaction.first_barred->write || transaction.unguarded;  // or begins again at WATCH
-  return goes_on && now() - transaction.first_barred->at >= kAbandonedAfter;
-}
-
-// Its transaction could not run here. A further WATCH may belong to one that is under way, and puts off the close. So
-// after a while none is granted, or a program that keeps beginning again would never write.
-bool Connection::bars_watch() {
-  if (!refusals_.bars_writes() || read_refusal()) return false;
-  const std::optional<Instant> since = session_.transaction->barred_since;
-  return !session_.is_watching() || (since && sent_at() - *since >= kAbandonedAfter);
-}
-
 Flow Connection::turn_away() {
   // Its library would connect again in silence, and go on to EXEC where nothing is watched.
-  if (session_.is_watching() && !has_abandoned_watch()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
+  if (session_.is_watching()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
   if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
   close();
   return Flow::kLater;
@@ -234,7 +224,7 @@ void Connection::submit_tracked(machine::Request request, uint64_t ticket) {
   clients_.backend.submit(request, ticket);
 }
 
-Duration Connection::waited() { return clients_.loop.now() - sent_at(); }
+Duration Connection::waited() { return clients_.loop.now() - clock_start(); }
 
 Flow Connection::wait_in_time(Wait reason, View refusal_text) {
   return !first_try_ && is_late() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
@@ -242,11 +232,13 @@ Flow Connection::wait_in_time(Wait reason, View refusal_text) {
 
 bool Connection::is_late() {
   const Duration age = waited();
-  return age >= kReplyMax || (age >= kWriteWaitMax && preview_.write_may_follow());
+  if (age < kWriteWaitMax) return false;
+  return age >= kReplyMax || preview_.write_may_follow() || (paused_ && socket_->unread() > 0);
 }
 
 Flow Connection::refuse(Refusal cause, View text) {
   wrote_ = owes_write();
+  set_back_ = true;
   Bytes refusal = refusal_reply(cause, text);
   clients_.count_error(View(refusal).substr(1), nullptr);
   if (asking_) {
@@ -258,14 +250,11 @@ Flow Connection::refuse(Refusal cause, View text) {
   return Flow::kDone;
 }
 
-// On a routed port a library would send EXEC again to another node, where nothing is watched.
-bool Connection::watch_forbids_resend() const {
-  return session_.is_watching() && (session_.transaction->forbids_resend || is_routed(session_.port));
-}
-
+// Under a watch no resend is invited. A library might send EXEC again on another connection, where nothing is watched.
+// And this one would be barred from writing, yet could not be closed, although many programs forget UNWATCH.
 Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
   using Resend = Refusals::Resend;
-  const Resend resend = watched || watch_forbids_resend() ? Resend::kNothing : Resend::kAnything;
+  const Resend resend = watched || session_.is_watching() ? Resend::kNothing : Resend::kAnything;
   ++clients_.counters.refused;
   if (text.empty() && cause == Refusal::kTryAgain) text = clients_.backend.hindrance();
   return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), clients_.loop.now()));

@@ -186,70 +186,122 @@ TEST_F(Pipeline, AReadWaitsForAsLongAsTheWriteBehindItMay) {
   EXPECT_EQ(codes(2), R"("1" 2)");
 }
 
-TEST_F(Pipeline, OnlyAHugeReadGivesTheWritesBehindItMoreTime) {
-  node_.reads_are_long = true;
+TEST_F(Pipeline, AReplyGivesTheWritesBehindItTheirTimeAfresh) {
   node_.overloaded = true;
-  for (const auto& [length, patience] : {std::pair(200ms, 1500ms), {1000ms, 2500ms}}) {
-    auto& client = front_.connect();
-    node_.cold = {"a"};
-    client.send("GET a; INCR n");
-    front_.world.run_for(length);
-    node_.warm("a");
-    EXPECT_EQ(client.receive(2, patience - length - 10ms), "nil");
-    EXPECT_THAT(client.receive(1, 100ms), StartsWith("-TRYAGAIN"));
+  node_.cold = {"a"};
+  client_.send("GET a; INCR n");
+  front_.world.run_for(1s);
+  node_.warm("a");
+  EXPECT_EQ(codes(2, 1490ms), "nil");
+  EXPECT_EQ(codes(1, 100ms), "TRYAGAIN");
+}
+
+TEST_F(Pipeline, OnlyAHugeReadMayKeepAWriteWaitingForLonger) {
+  node_.reads_are_long = true;
+  node_.cold = {"a"};
+  EXPECT_EQ(codes("GET a; INCR n", 10s), "");
+  node_.warm("a");
+  EXPECT_EQ(codes(2), "nil 1");
+}
+
+TEST_F(Pipeline, AnyErrorIsHeadwayButThoseThatSayWhyACommandHasNotRun) {
+  for (const auto& [reply, is_headway] :
+       {std::pair("-WRONGTYPE no list\r\n", true), {"-OOM out of disk\r\n", false}, {"-STALESEQ too old\r\n", false}}) {
+    front_.stall_log();
+    client_.send("INCR n; INCR n");
+    front_.world.run_for(1s);
+    node_.answer(0, reply);
+    front_.world.run_for(990ms);
+    EXPECT_EQ(client_.replies.size(), is_headway ? 1 : 2) << reply;
+    EXPECT_THAT(codes(2, 1s), ::testing::EndsWith("INDOUBT"));
+    front_.stall_log(false);
+    front_.world.run_for(10ms);
   }
 }
 
-TEST_F(Pipeline, AWriteDeepInAPipelineIsAnsweredInTimeAndTheRefusedOnesDoNotRun) {
-  front_.world.network().timing().window_bytes = 4 * kMiB;
-  front_.requests_per_commit = 10;
-  for (int count = 0; count < 50'000; ++count) client_.send("INCR n");
-  ASSERT_TRUE(front_.world.run_until([&] { return client_.replies.size() == 50'000; }, 1990ms));
-  const auto ran = std::ranges::count_if(client_.replies, [](View reply) { return reply.starts_with(':'); });
-  EXPECT_GT(ran, 15'000);
-  EXPECT_THAT(client_.replies[ran], StartsWith("-NOTRUN"));
+TEST_F(Pipeline, QueueingIsNoHeadway) {
+  front_.stall_log();
+  client_.send("INCR n; MULTI; WATCH k; INCR n; EXEC");  // WATCH waits for the write, and is then turned down
   front_.world.run_for(1s);
-  EXPECT_EQ(front_.data("GET n"), fmt::format(R"("{}")", ran));
+  node_.answer(0, "-OOM out of disk\r\n");
+  EXPECT_THAT(codes(5, 990ms), MatchesRegex("OOM OK ERR QUEUED (INDOUBT|EXECABORT)"));
 }
 
-TEST_F(Pipeline, ABulkLoadIsSlowedAndNotRefused) {
+TEST_F(Pipeline, OneThatMakesHeadwayIsSlowedAndNotRefusedWhateverItsLength) {
   front_.world.network().timing().window_bytes = 2 * kMiB;
-  front_.requests_per_commit = 4;
-  const Bytes write = "SET k " + Bytes(200, 'v');
-  for (int count = 0; count < 40'000; ++count) client_.send(write);
-  ASSERT_TRUE(front_.world.run_until([&] { return client_.replies.size() == 40'000; }, 20s));
-  EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), 40'000);
+  front_.requests_per_commit = 1;
+  for (const auto& [count, bytes] : {std::pair(2040, 1), {5000, 1}, {5000, 200}, {20'000, 500}}) {
+    auto& client = front_.connect();
+    for (int sent = 0; sent < count; ++sent) client.send("SET k " + Bytes(bytes, 'v'));
+    ASSERT_TRUE(front_.world.run_until([&] { return std::ssize(client.replies) == count; }, 30s));
+    EXPECT_EQ(std::ranges::count(client.replies, "+OK\r\n"), count) << bytes;
+  }
 }
 
-TEST_F(Pipeline, SoIsOneThatTheNodeReadsToItsEnd) {
-  front_.world.network().timing().window_bytes = 2 * kMiB;
-  front_.requests_per_commit = 8;
-  const Bytes write = "SET k " + Bytes(200, 'v');
-  for (int count = 0; count < 22'000; ++count) client_.send(write);
-  ASSERT_TRUE(front_.world.run_until([&] { return client_.replies.size() == 22'000; }, 20s));
-  EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), 22'000);
+TEST_F(Pipeline, SoIsOneOfColdReads) {
+  for (int count = 0; count < 20; ++count) node_.cold.insert(fmt::format("k{:02}", count));
+  for (const Bytes& key : node_.cold) client_.send("GET " + key);
+  client_.send("INCR n");
+  while (!node_.cold.empty()) {
+    front_.world.run_for(1s);
+    node_.warm(Bytes(*node_.cold.begin()));
+  }
+  EXPECT_THAT(codes(21), MatchesRegex("(nil ){20}1"));
 }
 
-// The node cannot read on to see that it is only 200 KB, and starts its time afresh when the log moves for a moment.
-TEST(LatePipeline, KnownFaultOneIsTakenForABulkLoadIfTheLogStallsWhileClientBuffersAreShort) {
+// Most of it is still in the sockets, and with short buffers the node cannot read on.
+TEST(StalledPipeline, AllOfItIsAnsweredInTimeAfterItsLastHeadwayAndTheRefusedWritesDoNotRun) {
   for (const bool is_short : {false, true}) {
     testing::Front front(1, {.buffer_bytes = 8 * kMiB});
+    front.world.network().timing().window_bytes = 4 * kMiB;
     if (is_short) front.connect()("MULTI; SET held " + Bytes(3 * kMiB, 'v'));
+    front.requests_per_commit = 1;
     testing::Front::Client& client = front.connect();
+    for (int count = 0; count < 50'000; ++count) client.send("INCR n");
+    front.world.run_for(3s);
     front.stall_log();
-    front.node().cold.insert("cold");
-    size_t sent = client.send("SET a 1; GET a; GET cold");
-    front.world.run_for(60ms);
-    for (int count = 0; count < 200; ++count) sent += client.send("SET k " + Bytes(kKiB, 'v'));
-    front.world.run_for(1200ms);
-    front.after_each_request = [&] { front.stall_log(); };
+    front.world.run_for(1990ms);
+    ASSERT_EQ(client.replies.size(), 50'000);
+    const auto count = [&](View start) {
+      return std::ranges::count_if(client.replies, [&](View reply) { return reply.starts_with(start); });
+    };
+    EXPECT_GT(count(":"), 2500);
+    EXPECT_EQ(count(":") + count("-INDOUBT") + count("-NOTRUN"), 50'000);
+    front.requests_per_commit = SIZE_MAX;
     front.stall_log(false);
     front.world.run_for(100ms);
-    front.node().warm("cold");
-    front.world.run_for(700ms);
-    if (is_short && client.replies.size() < sent) GTEST_SKIP() << "known fault: some are answered after over 2 s";
-    EXPECT_EQ(client.replies.size(), sent);
+    const Bytes next = std::to_string(count(":") + count("-INDOUBT") + 1);
+    client.replies.clear();
+    EXPECT_EQ(client("INCR n"), next);
   }
+}
+
+TEST(StalledPipeline, AWriteThatIsFarBehindASlowReadIsRefusedInTime) {
+  for (const bool is_short : {false, true}) {
+    testing::Front front(1, {.buffer_bytes = 8 * kMiB});
+    front.world.network().timing().window_bytes = 4 * kMiB;
+    if (is_short) front.connect()("MULTI; SET held " + Bytes(3 * kMiB, 'v'));
+    front.node().cold = {"a"};
+    testing::Front::Client& client = front.connect();
+    for (int count = 0; count < 20'000; ++count) client.send("GET a");
+    client.send("INCR n");
+    front.world.run_for(1990ms);
+    EXPECT_EQ(client.replies.size(), 20'001) << is_short;
+    EXPECT_EQ(front.node().submitted, 0);
+  }
+}
+
+TEST_F(Pipeline, AStoppingNodeAnswersAllOfOneThatWouldGoOnForLong) {
+  front_.stall_log();
+  for (int count = 0; count < 100; ++count) client_.send("INCR n");
+  front_.world.run_for(10ms);
+  node_.drain([] {});
+  for (int step = 0; step < 20 && !client_.closed; ++step) {
+    node_.answer(0, ":1\r\n");
+    front_.world.run_for(500ms);
+  }
+  EXPECT_TRUE(client_.closed);
+  EXPECT_EQ(client_.replies.size(), 100);
 }
 
 TEST_F(Pipeline, AClientThatKeepsMuchUnderWayIsNotRefusedWhileEachWriteIsInTime) {
@@ -271,16 +323,14 @@ TEST_F(Pipeline, AWriteBehindASlowReadIsRefusedInTime) {
   EXPECT_EQ(codes("GET b"), "nil");
 }
 
-TEST_F(Pipeline, SoIsOneBehindManyQuickReads) {
+TEST_F(Pipeline, OneBehindManyQuickReadsRuns) {
   node_.read_time = 1ms;
-  const Instant sent = front_.host.loop().now();
-  for (int count = 0; count < 3000; ++count) client_.send("GET a");
+  for (int count = 0; count < 6000; ++count) client_.send("GET a");
   client_.send("SET b 1");
-  EXPECT_THAT(codes(3001), ::testing::EndsWith("TRYAGAIN"));
-  EXPECT_LT(front_.host.loop().now() - sent, 2s);
+  EXPECT_THAT(codes(6001), ::testing::EndsWith("nil OK"));
 }
 
-TEST_F(Pipeline, SoIsOneThatIsWrappedOrTooLongToBeSeenWhole) {
+TEST_F(Pipeline, AWriteBehindASlowReadIsSeenThoughItIsWrappedOrTooLongToBeSeenWhole) {
   node_.cold = {"a"};
   for (const Bytes& write : {Bytes("ONCE me 1 INCR n"), Bytes("STRICT INCR n"), "SET b " + Bytes(kMiB, 'v')}) {
     EXPECT_EQ(codes("GET a; " + write, 1990ms), "TRYAGAIN TRYAGAIN") << write.substr(0, 20);
@@ -321,8 +371,8 @@ TEST_F(Pipeline, AWriteIsAnsweredInTimeThoughItsConnectionComesBehindManyCostlyO
 }
 
 TEST_F(Pipeline, ALongReportThatIsLateIsRefusedAndOtherCommandsForTheNodeStillRun) {
-  node_.read_time = 5s;
-  EXPECT_EQ(codes("GET a; CLIENT SETNAME me; CLIENT LIST; COMMAND DOCS"), "nil OK TRYAGAIN TRYAGAIN");
+  node_.cold = {"a"};
+  EXPECT_EQ(codes("GET a; CLIENT LIST; COMMAND DOCS; CLIENT SETNAME me"), "TRYAGAIN TRYAGAIN TRYAGAIN OK");
 }
 
 TEST_F(Pipeline, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
@@ -487,14 +537,14 @@ TEST_F(Pipeline, ATransactionWhoseWatchWasRefusedDoesNotRunUnguarded) {
   node_.condition = NodeState::kCatchingUp;
   EXPECT_EQ(codes("WATCH k"), "LOADING");
   node_.condition = NodeState::kServing;
-  EXPECT_EQ(codes("MULTI; INCR k; EXEC"), "OK QUEUED TRYAGAIN");
+  EXPECT_EQ(codes("MULTI; INCR k; EXEC"), "OK QUEUED NOTRUN");
 }
 
 TEST_F(Pipeline, WhatIsBehindATransactionWhoseWatchWasRefusedIsRefusedToo) {
   node_.condition = NodeState::kCatchingUp;
   EXPECT_EQ(codes("WATCH k"), "LOADING");
   node_.condition = NodeState::kServing;
-  EXPECT_EQ(codes("MULTI; INCR k; EXEC; GET n; INCR n"), "OK QUEUED TRYAGAIN TRYAGAIN TRYAGAIN");
+  EXPECT_EQ(codes("MULTI; INCR k; EXEC; GET n; INCR n"), "OK QUEUED NOTRUN TRYAGAIN TRYAGAIN");
 }
 
 // Libraries go on with MULTI and EXEC on a new connection, where nothing is watched.
@@ -507,80 +557,9 @@ TEST_F(Pipeline, AConnectionThatTakesNoMoreWritesIsClosedBeforeItWatches) {
   EXPECT_TRUE(client_.closed);
 }
 
-TEST_F(Pipeline, ARefusalUnderWatchHasItsUsualPrefixAndTheConnectionStaysUntilTheTransactionEnds) {
+// It may have been forgotten, and a bar on writes would then never end.
+TEST_F(Pipeline, NoRefusalTakesAwayAWatchOrStopsItsConnectionsWrites) {
   EXPECT_EQ(codes("WATCH k"), "OK");
-  node_.condition = NodeState::kCutOff;
-  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
-  node_.condition = NodeState::kServing;
-  front_.connect()("INCR k");
-  front_.world.run_for(60s);
-  EXPECT_EQ(codes("INCR n"), "TRYAGAIN");
-  EXPECT_EQ(codes("WATCH other"), "OK");
-  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED TRYAGAIN");
-  EXPECT_EQ(codes("GET k"), R"("1")");
-  EXPECT_EQ(codes("WATCH k"), "");
-  EXPECT_TRUE(client_.closed);
-}
-
-TEST_F(Pipeline, AWatchThatIsAbandonedAtARefusalDoesNotStopWritesForGood) {
-  auto& shared = front_.connect();
-  EXPECT_EQ(shared("CLIENT SETINFO LIB-NAME ioredis; WATCH k"), "OK; OK");
-  EXPECT_EQ(codes("WATCH k"), "OK");
-  node_.condition = NodeState::kCutOff;
-  EXPECT_THAT(shared("GET k"), StartsWith("-NOTRUN"));
-  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
-  node_.condition = NodeState::kServing;
-  EXPECT_EQ(shared("SET a 1"), "OK");
-  EXPECT_EQ(codes("SET a 1"), "TRYAGAIN");
-  EXPECT_EQ(codes("SET a 2"), "TRYAGAIN");
-  front_.world.run_for(6s);
-  EXPECT_EQ(codes("SET a 1"), "TRYAGAIN") << "it may be repeating that within its transaction";
-  EXPECT_EQ(codes("SET a 2"), "");
-  EXPECT_TRUE(client_.closed);
-}
-
-TEST_F(Pipeline, AProgramThatKeepsBeginningAgainIsClosedAtAWatchAndNeverBehindOne) {
-  for (const bool writes_again : {true, false}) {
-    auto& client = front_.connect();
-    EXPECT_EQ(client("WATCH k"), "OK");
-    node_.condition = NodeState::kCutOff;
-    EXPECT_THAT(client("GET k"), StartsWith("-CLUSTERDOWN"));
-    node_.condition = NodeState::kServing;
-    for (int second = 0; second < 12 && !client.closed; ++second) {
-      if (client("WATCH k") == "OK" && (writes_again || second == 0))
-        ASSERT_THAT(client(fmt::format("SET seen {}", second)), StartsWith("-TRYAGAIN")) << second;
-      front_.world.run_for(1s);
-    }
-    EXPECT_TRUE(client.closed);
-  }
-}
-
-TEST_F(Pipeline, AWatchIsNotTakenForAbandonedByWhatWasRefusedBeforeIt) {
-  EXPECT_EQ(codes("WATCH k"), "OK");
-  node_.condition = NodeState::kCutOff;
-  EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
-  node_.condition = NodeState::kServing;
-  EXPECT_EQ(codes("SET a 1"), "TRYAGAIN");
-  front_.world.run_for(4900ms);
-  EXPECT_EQ(codes("WATCH k"), "OK");
-  front_.world.run_for(200ms);
-  EXPECT_EQ(codes("SET a 2"), "TRYAGAIN");
-  EXPECT_EQ(codes("WATCH other"), "TRYAGAIN");
-  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED TRYAGAIN");
-}
-
-TEST_F(Pipeline, AWatchedTransactionIsRefusedWithTheUsualPrefixAndDoesNotRunIfSentAgain) {
-  EXPECT_EQ(codes("WATCH k"), "OK");
-  node_.condition = NodeState::kCutOff;
-  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED CLUSTERDOWN");
-  node_.condition = NodeState::kServing;
-  EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED");
-  EXPECT_EQ(front_.connect()("GET k"), "nil");
-}
-
-// It may have been forgotten, and would then bar the connection for good.
-TEST_F(Pipeline, NoRefusalTakesAwayAWatchThatHasOutlivedAWrite) {
-  EXPECT_EQ(codes("WATCH k; SET n 0"), "OK OK");
   node_.condition = NodeState::kCutOff;
   EXPECT_EQ(codes("GET k"), "NOTRUN");
   node_.condition = NodeState::kServing;
@@ -591,8 +570,7 @@ TEST_F(Pipeline, NoRefusalTakesAwayAWatchThatHasOutlivedAWrite) {
   EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
 }
 
-TEST_F(Pipeline, NoRefusalInvitesAResendOfAWatchedTransactionWhileAMapIsInUse) {
-  front_.connect()("CLUSTER SLOTS");
+TEST_F(Pipeline, NoRefusalInvitesAResendOfAWatchedTransaction) {
   EXPECT_EQ(codes("WATCH k"), "OK");
   node_.condition = NodeState::kCutOff;
   EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED NOTRUN");
@@ -676,7 +654,7 @@ TEST_F(Pipeline, DrainingAnswersWhatWasTakenOn) {
   node_.drain([&] { done = true; });
   front_.world.run_for(200ms);
   EXPECT_TRUE(idle.closed);
-  EXPECT_THAT(blocked.receive(), StartsWith("-TRYAGAIN"));
+  EXPECT_TRUE(blocked.closed && blocked.replies.empty());
   EXPECT_FALSE(done);
   front_.stall_log(false);
   EXPECT_EQ(client_.receive(2), "1");

@@ -24,7 +24,7 @@ constexpr View kNoRoomForCheckpoint =
 
 Flow Connection::read(const machine::Request& request, const Intent& intent) {
   if (const auto cause = read_refusal()) return refuse(*cause);
-  if (first_try_ && send_times_.covers(inbox_.offset() + 1) && is_late()) return refuse(Refusal::kTryAgain);
+  if (first_try_ && now() - clock_start() >= kWriteWaitMax && is_late()) return refuse(Refusal::kTryAgain);
   if (intent.strict && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
   if (draft_ && !find_room_for_draft()) {
@@ -59,10 +59,7 @@ std::optional<Flow> Connection::run_read(const machine::Request& request) {
   machine::Request own = request;
   own.timely = is_timely();
   const Read result = clients_.backend.read(own, writer, waiter_, outcome);
-  if (!was_pinned && waiter_.is_pinned()) {
-    pinned_at_ = clients_.loop.now();
-    note_read(request, {}, false);  // so that changes from now on invalidate its reply
-  }
+  if (!was_pinned && waiter_.is_pinned()) note_read(request, {}, false);  // so later changes invalidate its reply
   if (result == Read::kCrowded) return refuse(Refusal::kTryAgain, kNoRoomForCheckpoint);
   mid_reply_ = result == Read::kPart && waiter_.footing == Footing::kRehearsed;
   if (mid_reply_) return wait(Wait::kDisk);
@@ -72,7 +69,7 @@ std::optional<Flow> Connection::run_read(const machine::Request& request) {
 
   if (!draft_ && bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start))
     return wait_in_time(Wait::kMemory, kNoMemory);
-  if (!first_try_ && !asking_) stopwatch.count_wait_since(sent_at());
+  if (!first_try_ && !asking_) stopwatch.count_wait_since(clock_start());
   if (!outcome.blocked) stopwatch.stop(*this, request);
   if (!draft_ && bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
   if (asking_) {

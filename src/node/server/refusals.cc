@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+
 #include "node/server/limits.h"
 
 namespace lockstep::server {
@@ -31,6 +34,11 @@ Wording wording_of(Refusal cause) {
 }
 
 }  // namespace
+
+bool is_refusal(View reply) {
+  return std::ranges::any_of(std::array<View, 4>{"-LOADING ", "-CLUSTERDOWN ", "-TRYAGAIN ", "-NOTRUN "},
+                             [&](View code) { return reply.starts_with(code); });
+}
 
 void Refusals::on_input(uint64_t from, size_t bytes, bool idle, bool overlaps, bool filled_buffer,
                         Visitor<Instant()> now) {
@@ -64,7 +72,7 @@ Bytes Refusals::refuse(Refusal cause, View reason, Resend resend, uint64_t offse
   cause_ = cause;
   const Wording wording = wording_of(cause);
   if (reason.empty()) reason = wording.reason;
-  if (burst_writes_ > 0) return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
+  if (follows_write()) return fmt::format("NOTRUN {}; other writes of this pipeline may have run", reason);
   if (resend == Resend::kNothing) return fmt::format("NOTRUN {}", reason);
   invited_resend_ = true;
   return fmt::format("{} {}", wording.prefix, reason);

@@ -8,6 +8,8 @@
 
 namespace lockstep::server {
 
+bool is_refusal(View reply);  // so its command has had no effect, and never will
+
 class Refusals {
  public:
   // Offsets count the connection's input from its start. `idle`: all before `from` has been answered.
@@ -28,6 +30,7 @@ class Refusals {
     return offset < refused_until_ ? std::optional(cause_) : std::nullopt;
   }
 
+  bool follows_write() const { return burst_writes_ > 0; }  // of the same pipeline, which may have run
   bool in_pipeline() const { return more_expected_; }
   bool bars_writes() const { return invited_resend_; }
   // Then closing is how a client is moved to a connection that can write. But libraries resend on that as well, so it

@@ -210,11 +210,36 @@ TEST_F(ThreeNodes, EveryStreamReaderAndOneOfEachGroupGetsAnEntry) {
   EXPECT_THAT(second->receive(1, kAtOnce), StartsWith("-"));
 }
 
-TEST_F(ThreeNodes, AWaiterLearnsThatItsNodeIsCutOff) {
-  Client& client = block(0, "BLPOP q 0");
+TEST_F(ThreeNodes, WaitersAndNewcomersAreClosedWhenTheirNodeIsCutOffAndNothingBehindThemRuns) {
+  Client& waiter = block(0, "BLPOP q 0; INCR n");
   front_.world.run_for(100ms);
   front_.node(0).condition = feed::NodeState::kCutOff;
-  EXPECT_THAT(client.receive(1, 200ms), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(waiter.receive(1, 200ms), "");
+  EXPECT_TRUE(waiter.closed);
+  for (const View wait : {"BLPOP q 0", "ONCE me 1 BZPOPMIN z 1", "XREAD BLOCK 0 STREAMS s $"}) {
+    Client& newcomer = front_.connect(0);
+    EXPECT_EQ(newcomer(fmt::format("SELECT 0; {}; INCR n", wait)), "OK");
+    EXPECT_TRUE(newcomer.closed) << wait;
+  }
+  front_.node(0).condition = feed::NodeState::kServing;
+  EXPECT_EQ(other_("RPUSH q a"), "1");
+  front_.world.run_for(1s);
+  EXPECT_EQ(other_("LLEN q; EXISTS n"), "1; 0");
+}
+
+TEST_F(ThreeNodes, AWaitBehindAWriteInFlightIsRefusedAndOneThatIsInTheLogIsInDoubt) {
+  front_.stall_log();
+  Client& behind = block(0, "INCR n; BLPOP q 0");
+  Client& logged = block(0, "BLPOP q 0");
+  front_.node(0).condition = feed::NodeState::kCutOff;
+  front_.node(0).answer(0, ":1\r\n");
+  EXPECT_THAT(behind.receive(2), StartsWith("1; -NOTRUN"));
+  EXPECT_THAT(logged.receive(), StartsWith("-INDOUBT"));
+}
+
+TEST_F(ThreeNodes, AWaitIsRefusedAndNotClosedByANodeThatIsOnlyOverloaded) {
+  front_.node(0).overloaded = true;
+  EXPECT_THAT(front_.connect(0)("BLPOP q 0"), StartsWith("-TRYAGAIN"));
 }
 
 TEST_F(ThreeNodes, AWaiterDoesNotSleepThroughItsNodesShortestAbsence) {
@@ -222,7 +247,8 @@ TEST_F(ThreeNodes, AWaiterDoesNotSleepThroughItsNodesShortestAbsence) {
   front_.node(0).condition = feed::NodeState::kCatchingUp;
   other_("SET a 1");
   front_.node(0).condition = feed::NodeState::kServing;
-  EXPECT_THAT(waiter.receive(), StartsWith("-LOADING"));
+  EXPECT_EQ(waiter.receive(), "");
+  EXPECT_TRUE(waiter.closed);
 }
 
 TEST_F(ThreeNodes, APopThatTimedOutUnderOnceTakesNothingWhenACopyComesLate) {

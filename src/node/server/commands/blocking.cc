@@ -20,6 +20,12 @@ View group_of(const Call& call) {
   return call.command->name == "xreadgroup" && call.args.end() - word > 1 ? word[1] : View();
 }
 
+// Overload is no such case: the node goes on, and says TRYAGAIN.
+bool is_out_of_service(Clients& clients) {
+  return clients.draining() || clients.read_refusal() ||
+         clients.write_refusal().value_or(machine::Refusal::kTryAgain) != machine::Refusal::kTryAgain;
+}
+
 // Under ONCE, a try that finds nothing leaves the number unused. So a last try, which always uses it, comes before the
 // reply to a timeout: or else a copy that is still in doubt could take an element when nobody waits for it any more.
 // The last try is the command as a transaction, where it does not block. A resend may thus find either form remembered.
@@ -47,11 +53,11 @@ class BlockingJob final : public Job {
         if (blocks() && (connection_.hung_up() || (pops && connection_.is_hanging_up()))) {
           return end_with_connection();
         }
+        if (call.clients.draining() || (blocks() && call.clients.read_refusal())) return end_with_service();
         if (blocks()) {
           connection_.restart_clock();
           if (const auto error = call.session.denial(*call.command, call.args)) refuse(*error);
           if (const auto cause = connection_.read_refusal()) return connection_.refuse(*cause);
-          if (call.clients.draining()) return connection_.refuse(machine::Refusal::kTryAgain, "this node is stopping");
           if (timed_out_ && !call.once) return finish(timeout_reply_);
           last_try_ = timed_out_;
           if (!last_try_ && !waiter_.has_turn()) return connection_.wait(Wait::kSignal);
@@ -61,6 +67,7 @@ class BlockingJob final : public Job {
       std::optional<Answer> answer = attempt(call);
       trying_ = !answer;
       if (!answer) return Flow::kLater;
+      if (is_refusal(answer->reply) && is_out_of_service(call.clients) && may_close()) return close();
       const bool reused =
           answer->failed() && View(answer->reply).substr(1).starts_with(machine::OnceLedger::kReusedError);
       if (reused && !std::exchange(tried_both_, true)) {
@@ -124,12 +131,23 @@ class BlockingJob final : public Job {
     return Flow::kDone;
   }
 
+  // Job workers connect again after a close, as they have to with Redis, but die of an error. No attempt of theirs is
+  // in the log now, so none can take an element later.
+  Flow end_with_service() {
+    return may_close() ? close() : connection_.refuse(machine::Refusal::kTryAgain, "this node is stopping");
+  }
+
+  // After a close, a library would send the writes ahead of it again.
+  bool may_close() const { return blocks() || !connection_.follows_write(); }
+
+  Flow close() {
+    connection_.close();
+    return Flow::kDone;
+  }
+
   // A library ends a wait by finishing sending, and would pass any reply on to its application.
   Flow end_with_connection() {
-    if (!connection_.is_leaving() && !connection_.write_may_follow()) {
-      connection_.close();
-      return Flow::kDone;
-    }
+    if (!connection_.is_leaving() && !connection_.write_may_follow()) return close();
     connection_.leave();
     return finish("-NOTRUN the connection is closing\r\n");
   }
