@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Error, encode
-from harness.releases import VERSIONS, release
 from harness.resp import Push
 
 MIB = 1024 * 1024
@@ -20,17 +19,6 @@ def pair(make_cluster):
     cluster = make_cluster(logs=1, nodes=2)
     yield cluster
     cluster.agreed_digest()
-
-
-def half_upgraded(make_cluster, version="0.3.0", **options):
-    """Its first node is of this build, and its second is old. That one starts first, or it might come too late."""
-    cluster = make_cluster(form=False, logs=1, nodes=1, **options)
-    cluster.nodes[0].command[0] = release(version)
-    cluster.form()
-    cluster.add_node().start()
-    cluster.nodes.reverse()
-    cluster.wait_until_serving()
-    return cluster
 
 
 def answered(replies):
@@ -135,15 +123,10 @@ def test_a_transaction_with_a_script_that_changes_what_it_has_read_is_invalidate
     assert Push([b"invalidate", [b"price"]]) in replies[replies.index([b"10", "OK"]) :]
 
 
-@pytest.mark.parametrize("once, upgrading", [(False, None), (True, None), *[(False, version) for version in VERSIONS]])
-def test_no_write_runs_whose_reply_has_no_room(make_cluster, once, upgrading):
+@pytest.mark.parametrize("once", [False, True])
+def test_no_write_runs_whose_reply_has_no_room(make_cluster, once):
     """The replies are 100 MB, and the spool holds 4."""
-    flags = ["--disk", "64mb"]
-    cluster = (
-        half_upgraded(make_cluster, upgrading, node_flags=flags)
-        if upgrading
-        else make_cluster(logs=1, nodes=2, node_flags=flags)
-    )
+    cluster = make_cluster(logs=1, nodes=2, node_flags=["--disk", "64mb"])
     value = b"v" * (MIB + 1)
     script = ("EVAL", "redis.call('INCR', KEYS[1]) return redis.call('GET', KEYS[2])", 2, "runs", "value")
     with cluster.client() as client:
@@ -153,27 +136,14 @@ def test_no_write_runs_whose_reply_has_no_room(make_cluster, once, upgrading):
         assert int(cluster.client(1)("STRICT", "GET", "runs")) < 50
         replies = answered([client.read() for _ in range(100)])
     assert replies and all(reply == value for reply in replies)
-    assert len(replies) < 100 or upgrading == "0.2.0"  # where they wait for their client to read, and then run
+    assert len(replies) < 100
     with cluster.client(1) as client:
         assert int(client("STRICT", "GET", "runs")) == len(replies)
     cluster.agreed_digest()
 
 
-def test_a_read_between_writes_has_no_work_limit_during_an_upgrade(make_cluster):
-    client = half_upgraded(make_cluster).client()
-    for _ in range(30):
-        client("RPUSH", "big", *[b"v" * 10_000] * 100)
-    client("SET", "w", 0)
-    replies = client.pipeline([("RENAME", "big", "list"), ("LRANGE", "list", 0, -1), *MORE_WRITES])
-    if isinstance(replies[1], Error):
-        assert replies[1].prefix in ("TRYAGAIN", "NOTRUN"), str(replies[1])
-    else:
-        assert len(replies[1]) == 3000
-
-
-@pytest.mark.parametrize("version", VERSIONS)
-def test_large_pops_go_on_during_an_upgrade_on_the_smallest_disk(make_cluster, version):
-    client = half_upgraded(make_cluster, version, node_flags=["--disk", "64mb"]).client()
+def test_large_pops_go_on_with_the_smallest_disk(make_cluster):
+    client = make_cluster(logs=1, nodes=1, node_flags=["--disk", "64mb"]).client()
     jobs = [bytes([number]) * size for number, size in enumerate([10, 300_000, 3_000_000, 10] * 2)]
     for job in jobs:
         client("RPUSH", "jobs", job)

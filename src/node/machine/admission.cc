@@ -4,7 +4,6 @@
 
 #include "common/base/check.h"
 #include "node/machine/named_keys.h"
-#include "node/machine/returns_data.h"
 
 namespace lockstep::machine {
 namespace {
@@ -51,14 +50,11 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
 
 void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   outbox_ = &outbox;
-  if (state_.catalog.behaviour < 2 || request.connection == 0) return outbox.add(request, ticket);
+  if (request.connection == 0) return outbox.add(request, ticket);
   Outbox::Submission submission = Outbox::submission_of(request, ticket);
-  if (state_.catalog.behaviour >= 3 && hides_keys(request) && may_meet_cold_records())
-    submission.kind = Depths::kind_of(request);
+  if (hides_keys(request) && may_meet_cold_records()) submission.kind = Depths::kind_of(request);
   const bool surveyed = submission.surveyed = needs_survey(request) || was_crowded_out(submission);
-  const bool bounded = scale_bounds_reply(request);
-  const bool lacks_room = bounded && request.reply_room < Allowances::reply_bytes_max(0, state_.catalog);
-  if (surveyed || lacks_room || queues_.contains(request.connection) || turns_.is_still()) {
+  if (surveyed || queues_.contains(request.connection) || turns_.is_still()) {
     Waiting waiting{submission, operation_of(request)};
     if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
     Queue& queue = queue_of(request.connection);
@@ -66,29 +62,14 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   }
   const Instant now = loop_.now();
   request.terms = {.connection = request.connection,
-                   .scale = waiting_operations_ > 0 ? kModestScale : ordinary_scale(),
+                   .scale = waiting_operations_ > 0 ? kModestScale : Terms::kOrdinaryScale,
                    .until = state_.allowances.mark(pace_.window_units(now)),
-                   .reply_room = room_in_terms(request.reply_room),
+                   .reply_room = request.reply_room,
                    .links_seen = links_seen(submission)};
-  if (bounded)
-    request.terms->scale =
-        std::min(request.terms->scale, Allowances::scale_for_reply(request.reply_room, state_.catalog));
   if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
-  if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = room_in_terms(1);
+  if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = 1;
   submission.sent_at = now;
   outbox.add(request, submission);
-}
-
-// Under behaviour 2, what a scan is charged past the work limit depends on the cache, unless its allowance is no
-// higher.
-uint8_t Admission::ordinary_scale() const {
-  if (state_.catalog.behaviour >= 3) return Terms::kOrdinaryScale;
-  return std::min<uint8_t>(std::bit_width(state_.catalog.settings.work.units) - 1, Terms::kOrdinaryScale);
-}
-
-// Before behaviour 3 the terms name no room for the reply. But an allowance bounds that too, though loosely.
-bool Admission::scale_bounds_reply(const Request& request) const {
-  return state_.catalog.behaviour < 3 && may_return_data(request);
 }
 
 bool Admission::needs_survey(const Request& request) {
@@ -160,20 +141,18 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
   // In a crowd, first attempts tell how long the next will take. Those from a queue count on their return.
   if (own.expected_units == 0 && queues_.size() > 1) margins_.on_ordinary(loop_.now() - own.sent_at, loop_.now());
   own.surveyed = own.surveyed || outcome.strayed;
-  if (state_.catalog.behaviour >= 3) {
-    CHECK(operation_.decode(operation));
-    const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->is_surveyed();
-    if (outcome.drawn_with) own.seed = outcome.drawn_with;
-    own.roams = left_plan && !own.roams && !may_meet_cold_records();
-    own.restless = (left_plan && !own.roams) || chaos_.sometimes("a write seems restless");
-  }
+  CHECK(operation_.decode(operation));
+  const bool left_plan = outcome.strayed && !outcome.crowded_out && operation_.request.terms->is_surveyed();
+  if (outcome.drawn_with) own.seed = outcome.drawn_with;
+  own.roams = left_plan && !own.roams && !may_meet_cold_records();
+  own.restless = (left_plan && !own.roams) || chaos_.sometimes("a write seems restless");
   if (outcome.too_long_to_log) {
     own.hopeless = true;
   } else if (outcome.outgrew_room) {
     own.needed_room = outcome.reply_weight;
   } else if (!outcome.strayed && outcome.contested_by.empty()) {
     if (granted_units < uint64_t{1} << own.scale && own.times_late < UINT8_MAX) ++own.times_late;
-    const bool heavy = granted_units >= uint64_t{1} << ordinary_scale();
+    const bool heavy = granted_units >= Allowances::kOrdinaryUnits;
     own.scale = heavy ? Terms::kUnlimitedScale : std::max(own.scale, scale_above(granted_units));
   }
   if (own.restless || chaos_.sometimes("a write seems heavy")) own.scale = Terms::kUnlimitedScale;
@@ -276,7 +255,7 @@ void Admission::plan_first(Queue& queue) {
   if (queue.waiting.empty()) return;
   Waiting& first = queue.waiting.front();
   if (first.survey && first.survey->too_long) {  // it will bounce, and then be surveyed as the first of its connection
-    if (state_.catalog.behaviour >= 3 && first.survey->drawn_with) first.submission.seed = first.survey->drawn_with;
+    if (first.survey->drawn_with) first.submission.seed = first.survey->drawn_with;
     first.survey.reset();
     first.submission.surveyed = false;
   }
@@ -289,7 +268,7 @@ void Admission::plan_first(Queue& queue) {
   first.submission.scale = std::max(first.submission.scale, heavy ? Terms::kUnlimitedScale : scale_above(units + 1));
   CHECK(operation_.decode(first.operation));
   if (found.records > Allowances::unforeseen_records(operation_.request, state_.catalog.behaviour) ||
-      (state_.catalog.behaviour >= 3 && found.marks > cache::Tether::kOthersMax))
+      found.marks > cache::Tether::kOthersMax)
     strays_.went_deep(Depths::kind_of(operation_.request));
 }
 
@@ -297,10 +276,7 @@ void Admission::find_room(Queue& queue) {
   if (queue.waiting.empty() || queue.fence || queue.bounced) return;
   Waiting& first = queue.waiting.front();
   if (first.reply_room || (first.survey && !first.planned)) return;
-  uint64_t needed = first.submission.needed_room;
-  if (state_.catalog.behaviour < 3 && operation_.decode(first.operation) && scale_bounds_reply(operation_.request))
-    needed = Allowances::reply_bytes_max(first.submission.scale, state_.catalog);
-  first.reply_room = listener_.promise_room(*first.submission.ticket, needed);
+  first.reply_room = listener_.promise_room(*first.submission.ticket, first.submission.needed_room);
 }
 
 void Admission::fence_bounces() {
@@ -332,7 +308,7 @@ void Admission::refuse_the_late() {
   std::map<uint32_t, bool> late;  // and whether it has to wait
   for (auto& [connection, queue] : queues_) {
     queue.late = !queue.waiting.empty() && now + margin_of(queue, now) >= expiry_of(queue);
-    if (queue.late && !withheld_.holds(connection)) late.emplace(connection, false);
+    if (queue.late) late.emplace(connection, false);
   }
   if (late.empty()) return;
   if (outbox_ != nullptr) {
@@ -473,22 +449,19 @@ void Admission::send_first(Queue& queue, uint8_t scale) {
   ++queue.sent;
   units_on_their_way_ += submission.expected_units = expected;
   CHECK(operation_.decode(operation));
-  if (*reply_room > 0 && scale_bounds_reply(operation_.request))
-    scale = std::min(scale, std::max(submission.scale, Allowances::scale_for_reply(*reply_room, state_.catalog)));
-  if (scale <= Terms::kOrdinaryScale) scale = std::min(scale, ordinary_scale());
   const uint64_t windows_max = scale <= kModestScale + kScaleStep ? kWindowsMaxIfModest : kWindowsMax;
   const uint64_t windows = submission.probe ? windows_max : std::min<uint64_t>(1 + submission.times_late, windows_max);
   operation_.request.terms = {submission.connection, scale,
-                              state_.allowances.mark(windows * pace_.window_units(loop_.now())),
-                              room_in_terms(*reply_room), links_seen(submission)};
+                              state_.allowances.mark(windows * pace_.window_units(loop_.now())), *reply_room,
+                              links_seen(submission)};
   if (survey) {
     const DryRun::Findings& found = *survey->findings;
     const bool fetched = operation_.request.terms->heavy();
     operation_.request.terms->plan = {found.records, found.seed, fetched ? View() : found.footprint};
     const View filter = submission.roams ? cache::kFilterOfAll : found.filter;
-    if (state_.catalog.behaviour >= 3) operation_.request.terms->plan->survey = {filter, found.version};
-    if (found.version >= still_at) operation_.request.terms->plan->time = found.time;    // else older than the request
-    if (state_.catalog.behaviour >= 3 && found.has_drawn) submission.seed = found.seed;  // it may yet be void
+    operation_.request.terms->plan->survey = {filter, found.version};
+    if (found.version >= still_at) operation_.request.terms->plan->time = found.time;  // else older than the request
+    if (found.has_drawn) submission.seed = found.seed;                                 // it may yet be void
     surveyor_.use_up(survey);
   } else if (submission.seed) {
     operation_.request.terms->plan = {.seed = *submission.seed};

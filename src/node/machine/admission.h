@@ -113,9 +113,6 @@ class Admission final : private Turns::Owner {
   void advance();
   void plan_first(Queue& queue);
   void find_room(Queue& queue);
-  uint64_t room_in_terms(uint64_t promised) const { return state_.catalog.behaviour >= 3 ? promised : 0; }
-  uint8_t ordinary_scale() const;  // the most that this node asks for without a turn
-  bool scale_bounds_reply(const Request& request) const;
   void fence_bounces();
   Duration margin_of(const Queue& queue, Instant now) const;
   Instant expiry_of(const Queue& queue) const;

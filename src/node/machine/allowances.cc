@@ -38,19 +38,6 @@ cache::WorkLimit Allowances::grant(const Request& request, size_t request_bytes,
           unforeseen_records(request, behaviour) + planned + planned / 8, behaviour >= 3 ? units : UINT64_MAX};
 }
 
-uint64_t Allowances::reply_bytes_max(uint8_t scale, const keyspace::Catalog& catalog) {
-  const uint64_t most = std::min(catalog.settings.work.bytes, keyspace::work_bytes_in(catalog.capacity.memory_bytes));
-  if (scale >= Terms::kOrdinaryScale) return most / 2;
-  return std::min(most, std::max(kSmallUnits, uint64_t{1} << scale) * kBytesPerUnit) / 2;
-}
-
-uint8_t Allowances::scale_for_reply(uint64_t room_bytes, const keyspace::Catalog& catalog) {
-  uint8_t scale = Terms::kOrdinaryScale;
-  if (reply_bytes_max(scale, catalog) <= room_bytes) return Terms::kUnlimitedScale;
-  while (scale > 1 && reply_bytes_max(scale, catalog) > room_bytes) --scale;
-  return scale;
-}
-
 void Allowances::spend(const Terms& terms, size_t request_bytes, uint64_t units) {
   if (!terms.heavy()) spent_ += units - std::min(units, small_units(request_bytes));
 }

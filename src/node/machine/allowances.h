@@ -10,7 +10,6 @@
 
 #include "common/base/serial.h"
 #include "log/feed/roster.h"
-#include "node/data/keyspace/catalog.h"
 #include "node/data/keyspace/header.h"
 #include "node/machine/request.h"
 
@@ -31,9 +30,6 @@ class Allowances {
   cache::WorkLimit grant(const Request& request, size_t request_bytes,
                          uint32_t behaviour) const;                                // for one that has terms
   static uint64_t unforeseen_records(const Request& request, uint32_t behaviour);  // see cache::Txn::records_met
-  // The longest reply that a short request can get without bouncing, and the largest scale at which that fits.
-  static uint64_t reply_bytes_max(uint8_t scale, const keyspace::Catalog& catalog);
-  static uint8_t scale_for_reply(uint64_t room_bytes, const keyspace::Catalog& catalog);
   void spend(const Terms& terms, size_t request_bytes, uint64_t units);
 
   void bounce(feed::Incarnation origin, uint32_t connection, keyspace::Version version);

@@ -8,7 +8,6 @@
 // What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
 // behind a read while the log is silent, since that read would have to be refused.
 #include "node/commands/arguments.h"
-#include "node/machine/returns_data.h"
 #include "node/server/clients.h"
 #include "node/server/connection.h"
 
@@ -44,13 +43,7 @@ Flow Connection::execute(const machine::Request& request, const Intent& intent) 
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) {
     if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
-    if (clients_.backend.behaviour() >= 2 || !machine::may_return_data(request)) return submit(request, intent);
-    // Behaviour 1 has no terms, so only the work limit bounds a reply.
-    const size_t longest = clients_.backend.settings().work.bytes / 2;
-    if (!room_for_reply(longest)) return wait(unanswered_.empty() ? Wait::kProgress : Wait::kReplies);
-    submit(request, intent);
-    unanswered_.promise(unanswered_.last(), longest);
-    return Flow::kDone;
+    return submit(request, intent);
   }
   if (unanswered_.empty()) return read(request, intent);
   if (!runs_alone_ && holds_up_writes()) return log_read(request, intent);
@@ -59,7 +52,6 @@ Flow Connection::execute(const machine::Request& request, const Intent& intent) 
 }
 
 bool Connection::holds_up_writes() {
-  if (clients_.backend.behaviour() < 3) return false;  // older nodes would not bounce a read that passes the work limit
   if (now() >= clients_.in_flight.last_applied + kLogSilence || read_refusal()) return false;
   const size_t writes = preview_.writes_behind();
   return writes == Preview::kWritesCounted || (writes > 0 && now() - clock_start() >= kHoldUpMax);

@@ -387,14 +387,6 @@ TEST_F(Pipeline, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
   EXPECT_EQ(codes("MGET a b"), "TRYAGAIN");
 }
 
-TEST_F(Pipeline, NoReadIsLoggedWhileOlderNodesAreMembers) {
-  node_.behaviour_in_force = 2;
-  client_("SET a 1");
-  node_.submitted = 0;
-  EXPECT_EQ(client_("INCR n; GET n; INCR n; INCR n; INCR n; INCR n"), R"(1; "1"; 2; 3; 4; 5)");
-  EXPECT_EQ(node_.submitted, 5);
-}
-
 TEST_F(Pipeline, LongRepliesInARowAllArrive) {
   using Read = machine::Backend::Read;
   node_.reads_are_long = true;

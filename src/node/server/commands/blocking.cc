@@ -94,7 +94,7 @@ class BlockingJob final : public Job {
     const Bytes note = intent.writes && !last_try_ ? waiter_.note() : Bytes();
     request.transaction = last_try_;
     request.note = note;
-    request.has_waited = blocks() && call.clients.backend.behaviour() >= 3;
+    request.has_waited = blocks();
     if (blocks()) intent.patience = kReplyMax;  // giving up on a pop that then lands would lose its element
     return connection_.ask(request, intent);
   }
