@@ -5,6 +5,10 @@
 
 namespace lockstep::io {
 
+// A node that cannot read its copy replaces it, so a read fails only if its error lasts.
+constexpr Duration kReadRetryPause = 10ms;
+bool is_worth_retrying(int error, int retries);  // after that many
+
 // Reads until `into` is full or the file ends. Returns the length, or an error number negated.
 ssize_t read_fully(int descriptor, uint64_t offset, std::span<char> into);
 

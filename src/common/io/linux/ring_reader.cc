@@ -25,7 +25,8 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
         crew_(crew),
         ring_(ring),
         deliver_(loop.alarm([this] { deliver(); })),
-        batch_due_(loop.alarm([this] { loop_.send_later(*this); })) {
+        batch_due_(loop.alarm([this] { loop_.send_later(*this); })),
+        retry_(loop.alarm([this] { retry(); })) {
     for (Read& slot : slots_) free_.push_back(&slot);
     watch_.emplace(loop, ring_.ring_fd, [this](uint32_t) { deliver(); }).set(EPOLLIN);
   }
@@ -47,7 +48,9 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
   }
 
   void abandon(Source& source) override {
-    std::erase_if(waiting_, [&](const Read& read) { return read.source == &source; });
+    const auto is_abandoned = [&](const Read& read) { return read.source == &source; };
+    std::erase_if(waiting_, is_abandoned);
+    std::erase_if(failed_, is_abandoned);
     for (Read& read : slots_) {
       if (read.source != &source) continue;
       while (!read.result) {
@@ -66,6 +69,7 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
     uint64_t offset = 0;
     std::span<char> into;
     Done done;
+    int retries = 0;
     std::optional<int> result;
     const char* pinned = nullptr;
   };
@@ -141,8 +145,13 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
       free_.push_back(finished_.front());
       finished_.pop_front();
       if (read.source == nullptr) continue;
-      --read.source->reads;
       const int result = read.result.value_or(0);
+      if (result < 0 && is_worth_retrying(-result, read.retries)) {
+        failed_.push_back({read.source, read.offset, read.into, std::move(read.done), read.retries + 1});
+        if (!retry_->pending()) retry_->after(kReadRetryPause);
+        continue;
+      }
+      --read.source->reads;
       if (read.pinned != nullptr && result > 0) std::memcpy(read.into.data(), read.pinned, result);
       read.done(result < 0 ? Result<size_t>(system_error("read", read.source->path, -result)) : result);
       loop_.let_threads_read();
@@ -151,17 +160,24 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
     if (!waiting_.empty() || left_behind) loop_.send_later(*this);
   }
 
+  void retry() {
+    for (Read& read : std::exchange(failed_, {})) waiting_.push_back(std::move(read));
+    loop_.send_later(*this);
+  }
+
   EventLoop& loop_;
   Crew& crew_;
   io_uring ring_;
   std::optional<EventLoop::Watch> watch_;
   std::unique_ptr<Alarm> deliver_;
   std::unique_ptr<Alarm> batch_due_;
+  std::unique_ptr<Alarm> retry_;
   Instant next_batch_;
   Instant crowded_until_;
   std::vector<Page> pages_;  // one for each slot
   bool tried_pinning_ = false;
   std::deque<Read> waiting_;
+  std::vector<Read> failed_;  // until they are tried again
   std::array<Read, kDepth> slots_;
   std::vector<Read*> free_;
   std::deque<Read*> finished_;

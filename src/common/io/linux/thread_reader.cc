@@ -1,5 +1,6 @@
 // Asynchronous reads where io_uring is forbidden: blocking reads on a pool of threads.
 #include <list>
+#include <thread>
 
 #include "common/io/linux/async_reader.h"
 #include "common/io/linux/thread_pool.h"
@@ -59,14 +60,26 @@ class ThreadReader final : public AsyncReader {
 
 }  // namespace
 
+bool is_worth_retrying(int error, int retries) {
+  constexpr int kRetriesInShortage = 5s / kReadRetryPause;  // of the kernel's memory, which says nothing of the disk
+  constexpr int kRetriesOfDisk = 2;                         // each of which may take a failing disk seconds
+  if (error == ENOMEM || error == EAGAIN || error == EINTR) return retries < kRetriesInShortage;
+  return error == EIO && retries < kRetriesOfDisk;
+}
+
 ssize_t read_fully(int descriptor, uint64_t offset, std::span<char> into) {
   constexpr size_t kCallBytesMax = kGiB;  // below this, a file gives a short read only at its end
   size_t filled = 0;
+  int retries = 0;
   while (filled < into.size()) {
     const size_t wanted = std::min(into.size() - filled, kCallBytesMax);
     const ssize_t length =
         TEMP_FAILURE_RETRY(pread(descriptor, into.data() + filled, wanted, static_cast<off_t>(offset + filled)));
-    if (length < 0) return -errno;
+    if (length < 0) {
+      if (!is_worth_retrying(errno, retries++)) return -errno;
+      std::this_thread::sleep_for(kReadRetryPause);
+      continue;
+    }
     filled += length;
     if (static_cast<size_t>(length) < wanted) break;
   }
