@@ -13,3 +13,5 @@ Found by: a tester of the [first fix](export-with-server-is-refused.md) (a model
 **What stays.** A library that needs the definition and is also at a limit (`tests/known/test_export.py`). Mending that takes a parser of Lua. A tester (a model) also showed that `_G.server` and text for `loadstring` are not changed, which stays, and that a `server` behind a number such as `1.` was taken for a field, which is mended.
 
 **Tests.** `test_redis_runs_an_exported_library_that_uses_server[most_variables]`, and `for_redis_test.cc`. It costs nothing.
+
+Replaced by [a renaming that knows Lua's scopes](export-renames-by-scope.md).

@@ -12,3 +12,5 @@ with no `call`. So each function looks up its namesake when it is called. Renami
 **Tests.** `test_redis_runs_an_exported_library_that_uses_server` in `tests/test_migration.py`, which was the expected failure, and `for_redis_test.cc`.
 
 **Cost.** Such a library comes out 550 bytes longer, once. `FUNCTION DUMP` still gives the source as it was written.
+
+Replaced by [a renaming that knows Lua's scopes](export-renames-by-scope.md).

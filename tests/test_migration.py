@@ -392,21 +392,35 @@ def test_a_long_bitmap_comes_in_and_goes_out(redis_server, target, client, tmp_p
 NAMES = [f"v{number}" for number in range(198)]
 
 
+def most_variables(names):
+    """With the function and `api` they make 200 locals, and the function has 60 upvalues."""
+    return f"local {','.join(names)} local function f() return server.log({','.join(names[:60])}) end"
+
+
 @pytest.mark.parametrize(
-    "more",
-    ["", "local redis", f"local {','.join(NAMES)} local function f() return server.log({','.join(NAMES[:60])}) end"],
-    ids=["plain", "hides_redis", "most_variables"],
+    "more, price",
+    [
+        pytest.param("", "server.call('GET', 'gold')", id="plain"),
+        pytest.param("local redis = 'gold'", "server.call('GET', redis)", id="hides redis"),
+        pytest.param(most_variables(NAMES), "server.call('GET', 'gold')", id="most variables"),
+        pytest.param(most_variables(["redis", *NAMES[1:]]), "server.call('GET', 'gold')", id="both"),
+        pytest.param("local loadstring", "_G.server.call('GET', 'gold')", id="field of the globals"),
+        pytest.param("", "rawget(_G._G, 'ser' .. 'ver').call('GET', 'gold')", id="computed name"),
+        pytest.param("", "loadstring([[return server.call('GET', ...) -- end]])('gold')", id="loadstring"),
+        pytest.param("", """load(("return loadstring('return_server')"):gmatch('.'))() or '7'""", id="bad text"),
+        pytest.param("", "load(([[return _G.server.call('GET', 'gold')]]):gmatch('.'))()", id="load"),
+    ],
 )
-def test_redis_runs_an_exported_library_that_uses_server(target, client, tmp_path, more):
+def test_redis_runs_an_exported_library_that_uses_server(target, client, tmp_path, more, price):
     library = (
-        f"#!lua name=shop\n{more}"
+        f"#!lua name=shop\n{more} server.register_function('price', function() return {price} end)"
         + """
         local api = server
-        server.register_function('price', function() return server.call('GET', 'gold') end)
         api.register_function{function_name = 'tax', callback = function() return server.LOG_WARNING end}"""
     )
     client("FUNCTION", "LOAD", library)
     client("SET", "gold", 7)
+    assert client("FCALL", "price", 0) == b"7"
     (tmp_path / "redis").mkdir()
     lockstep("export", *target.admin_flags, "--to", tmp_path / "redis/dump.rdb", check=True)
     server = RedisServer(tmp_path / "redis")  # which would itself wait a minute for an answer

@@ -1,95 +1,62 @@
 #include "node/script/for_redis.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <utility>
-#include <vector>
+
+#include "node/script/variables.h"
 
 namespace lockstep::script {
 namespace {
 
-// Each call looks up `redis` anew, since that is another table once the library has loaded.
-constexpr View kDefinition =
-    "local server = {LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3, REPL_NONE = 0, REPL_AOF = 1, "
-    "REPL_SLAVE = 2, REPL_REPLICA = 2, REPL_ALL = 3, REDIS_VERSION = redis.REDIS_VERSION, "
-    "REDIS_VERSION_NUM = redis.REDIS_VERSION_NUM} "
-    "do local names = {'register_function', 'log', 'call', 'pcall', 'setresp', 'acl_check_cmd', 'sha1hex', "
-    "'error_reply', 'status_reply', 'set_repl', 'replicate_commands', 'breakpoint', 'debug'} for i = 1, #names do "
-    "local name = names[i] server[name] = function(...) return redis[name](...) end end end; ";
+// An expression that gives a copy of the globals, with `server`. Redis lets a function change neither its globals nor
+// its environment, so text that is loaded gets these names as locals, unless it has no room for them.
+constexpr View kGlobals =
+    "loadstring[[local g = {} for k, v in pairs(_G) do g[k] = v end g.server, g._G = redis, g "
+    "function g.loadstring(text, name) local f, problem = loadstring(text, name) if not f then return f, problem end "
+    "local bind = loadstring('local server, _G, load, loadstring = ... return function(...) ' .. text .. '\\nend', "
+    "name or text) return bind and bind(redis, g, g.load, g.loadstring) or f end "
+    "function g.load(read, name) local parts = {} "
+    "local f, problem = load(function() local part = read() parts[#parts + 1] = part return part end, name) "
+    "if not f then return f, problem end return g.loadstring(table.concat(parts), name or '=(load)') end "
+    "return setmetatable(g, getmetatable(_G))]]()";
 
-bool is_in_name(char byte) { return absl::ascii_isalnum(byte) || byte == '_'; }
+bool finds_globals(View name) { return name == "_G" || name == "load" || name == "loadstring"; }
 
-size_t length_through(View code, View end, size_t from) {
-  const size_t found = code.find(end, from);
-  return found == View::npos ? code.size() : found + end.size();
-}
-
-// Of the long string that begins there, or 0.
-size_t long_string_length(View code) {
-  const size_t second = code.find_first_not_of('=', 1);
-  if (!code.starts_with('[') || second == View::npos || code[second] != '[') return 0;
-  return length_through(code, "]" + Bytes(second - 1, '=') + "]", second);
-}
-
-size_t token_length(View code) {
-  if (code.starts_with("--")) {
-    const size_t length = long_string_length(code.substr(2));
-    return length > 0 ? 2 + length : std::min(code.find_first_of("\r\n"), code.size());
-  }
-  if (code[0] == '"' || code[0] == '\'') {
-    size_t end = 1;
-    while (end < code.size() && code[end] != code[0]) end += code[end] == '\\' ? 2 : 1;
-    return std::min(end + 1, code.size());
-  }
-  if (code.starts_with("..")) return code.starts_with("...") ? 3 : 2;
-  if (absl::ascii_isdigit(code[0]))
-    return std::ranges::find_if(code, [](char byte) { return !is_in_name(byte) && byte != '.'; }) - code.begin();
-  if (is_in_name(code[0])) return std::ranges::find_if_not(code, is_in_name) - code.begin();
-  return std::max<size_t>(long_string_length(code), 1);
-}
-
-struct Uses {
-  std::vector<size_t> of_server;  // offsets
-  bool are_global = true;         // surely, and those of `redis` too
-};
-
-// A name that follows `=`, or stands before `.`, is not being declared, and is no key in a table.
-Uses uses_in(View code) {
-  Uses uses;
-  View previous;
-  bool needs_dot = false;
-  for (size_t offset = 0; offset < code.size();) {
-    const View token = code.substr(offset, token_length(code.substr(offset)));
-    const size_t start = std::exchange(offset, offset + token.size());
-    if (absl::ascii_isspace(token[0]) || token.starts_with("--")) continue;
-    if (needs_dot && token != ".") uses.are_global = false;
-    const bool is_variable = (token == "server" || token == "redis") && previous != "." && previous != ":";
-    if (is_variable && token == "server") uses.of_server.push_back(start);
-    needs_dot = is_variable && previous != "=";
-    previous = token;
-  }
-  if (needs_dot) uses.are_global = false;
-  return uses;
+// What takes the place of a global. Empty if it stays.
+Bytes stand_in_for(const Variable& global, View code_from_there) {
+  if (global.name == "server") return "redis";
+  if (!finds_globals(global.name) || global.names_function || code_from_there.starts_with(kGlobals)) return {};
+  if (!global.field.empty() && global.field != "server" && !finds_globals(global.field)) return {};
+  return Bytes(kGlobals).append(".").append(global.name);
 }
 
 }  // namespace
 
 Bytes source_for_redis(View source) {
-  const size_t start = length_through(source, "\n", 0);
-  const View code = source.substr(start);
-  const Uses uses = uses_in(code);
-  Bytes result(source);
-  if (uses.of_server.empty() || code.starts_with(kDefinition)) return result;
-  // Lua bounds a function's locals and upvalues, and the definition takes one of each.
-  if (!uses.are_global) return result.insert(start, kDefinition);
-  result.resize(start);
+  const View code = source.substr(std::min(source.find('\n'), source.size()));
+  const std::vector<Variable> variables = variables_in(code);
+  absl::flat_hash_set<View> names;
+  for (const Variable& variable : variables) names.insert(variable.name);
+  // The stand-ins use these two globals, so locals that would hide them get a suffix that no other variable has.
+  int number = 1;
+  const auto renamed = [&](View local) { return Bytes(local) + "_" + std::to_string(number); };
+  while (names.contains(renamed("redis")) || names.contains(renamed("loadstring"))) ++number;
+
+  Bytes result;
   size_t copied = 0;
-  for (const size_t offset : uses.of_server) {
-    result.append(code.substr(copied, offset - copied)).append("redis");
-    copied = offset + View("server").size();
+  bool has_stand_ins = false;
+  for (const Variable& variable : variables) {
+    const auto offset = static_cast<size_t>(variable.name.data() - source.data());
+    const bool hides = variable.is_local && (variable.name == "redis" || variable.name == "loadstring");
+    const Bytes text =
+        variable.is_local ? (hides ? renamed(variable.name) : Bytes()) : stand_in_for(variable, source.substr(offset));
+    if (text.empty()) continue;
+    has_stand_ins = has_stand_ins || !hides;
+    result.append(source.substr(copied, offset - copied)).append(text);
+    copied = offset + variable.name.size();
   }
-  return result.append(code.substr(copied));
+  return has_stand_ins ? result.append(source.substr(copied)) : Bytes(source);
 }
 
 }  // namespace lockstep::script

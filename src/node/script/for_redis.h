@@ -5,8 +5,9 @@
 
 namespace lockstep::script {
 
-// A library's source as it is, unless its code has a variable of that name. That is then renamed to `redis`, if both
-// names are surely the globals. Otherwise a definition comes before the code, on the same line.
+// A library's source, with `redis` for each use of the global `server`. Where it could look that name up as it runs,
+// through `_G`, `load` or `loadstring`, it gets stand-ins for those which know it. Its lines keep their numbers, and it
+// needs no more locals or upvalues than before.
 Bytes source_for_redis(View source);
 
 }  // namespace lockstep::script
