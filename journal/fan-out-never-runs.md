@@ -15,3 +15,5 @@ Found by: a tester of data (a model), on the real system. 0.3.0 ran it; the [tet
 **Cost.** As with [links](scripts-that-follow-each-other.md), a node that has just restarted is not protected from such a script of a node that has everything in memory.
 
 **What was left** is in [script-that-goes-by-a-time-to-live.md](script-that-goes-by-a-time-to-live.md).
+
+From behaviour 4, [a script has one time](scripts-are-backdated-whole.md), which ends this.

@@ -1,4 +1,4 @@
-# A script that chooses many cold keys by a time to live is always refused (open)
+# A script that chooses many cold keys by a time to live is always refused
 
 Found by: a tester of data (a model), on the real system. 0.3.0 ran it; the [tether](script-leaves-its-surveyed-path.md) brought the fault.
 
@@ -18,3 +18,5 @@ A key of 15 s lived for 21.9 s. That idiom is common and the error silent, while
 Not tried: telling the survey's time, and sending the script again without it if it then sets a relative lifetime.
 
 **Tests.** `Admitted.KnownFault...ByATimeToLive...` shows the fault. `Admitted.ASurveyedScriptThatSetsTheTimeLeftKeepsTheDeadline` fails with the fix that was undone.
+
+From behaviour 4, [a script has one time](scripts-are-backdated-whole.md), which ends this.

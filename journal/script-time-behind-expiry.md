@@ -1,4 +1,4 @@
-# A script's TIME can be earlier than the time by which its keys expire (open)
+# A script's TIME can be earlier than the time by which its keys expire
 
 Found by: a tester of the core (a model), on the real system.
 
@@ -16,3 +16,5 @@ A key that such a script sets to expire just after `TIME` is gone at once.
 | Telling it the survey's time only after it has left a still survey without that | It narrows the fault to those scripts, but each then needs two still turns within its 1.2 s, and holds up all writes twice |
 
 **Test.** `Admitted.KnownFaultAScriptThatIsToldTheTimeOfItsSurveyExpiresKeysByALaterOne`. The manual and the known issues say what holds.
+
+From behaviour 4, [a script has one time](scripts-are-backdated-whole.md), which ends this.

@@ -2,10 +2,11 @@
 
 import random
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Error
+from harness import Error, wait_until
 
 # Shows any values, with their types and in the order of a traversal.
 SHOW = """
@@ -159,3 +160,33 @@ def test_nodes_with_different_pasts_agree(cluster):
         cluster.wait_until_serving()
     assert cluster.agreed_digest()
     assert client("LLEN", "seen") == 15
+
+
+TAKE_JOBS = """
+local time = redis.call('TIME')
+local now = time[1] * 1000 + math.floor(time[2] / 1000)
+redis.call('SET', KEYS[1], 1, 'PX', 60000)
+local left = redis.call('PTTL', KEYS[1])
+if ARGV[1] == 'by time' then math.randomseed(time[2]) end
+for _, job in ipairs(redis.call('LPOP', 'jobs', 200)) do
+  redis.call('GET', ARGV[1] == 'by time' and math.random(20000) or job)
+end
+return redis.call('PEXPIRETIME', KEYS[1]) - left - now"""
+
+
+@pytest.mark.parametrize("choice", ["from a queue", "by time"])
+def test_time_agrees_with_expiry_in_scripts_over_cold_keys(make_cluster, choice):
+    cluster = make_cluster(logs=1, nodes=1, node_flags=["--read-delay-ms", "1"])
+    fill = "for job = 1, 20000 do redis.call('SET', job, 1) redis.call('RPUSH', 'jobs', job) end"
+    cluster.client()("EVAL", fill, 0)
+    cluster.nodes[0].stop()
+    cluster.nodes[0].start()
+    cluster.wait_until_serving()
+    cluster.client().pipeline([("SET", f"session:{key}", 1, "PX", 10 * key) for key in range(1, 2000)])
+
+    def work(worker: int) -> list[int]:
+        client = cluster.client()
+        return [wait_until(lambda: [client("EVAL", TAKE_JOBS, 1, f"lease:{worker}", choice)])[0] for _ in range(4)]
+
+    with ThreadPoolExecutor(3) as pool:
+        assert list(pool.map(work, range(3))) == [[0] * 4] * 3

@@ -58,6 +58,7 @@ class Admission final : private Turns::Owner {
   }
   // A write that waits outside the log can be refused. In it, behind an operation that does not end, it is in doubt.
   bool holds_writes(Instant now) const;
+  bool holds_still() const { return turns_.is_still(); }  // see Turns
 
   // Then this node waits more than it works, and may yet outrun others.
   bool paces_links(Instant now) const { return now < paces_links_until_; }

@@ -257,29 +257,88 @@ TEST_F(Admitted, WhereNothingIsColdAScriptMayTakeAnyWay) {
   EXPECT_EQ(replies[sum], "300");
 }
 
-TEST_F(Admitted, KnownFaultAScriptThatChoosesManyColdKeysByATimeToLiveNeverRuns) {
+TEST_F(Admitted, AScriptThatChoosesManyColdKeysByATimeToLiveGetsThrough) {
   fill_and_go_cold(kKeysAndADeadline);
   const uint64_t sum = send({{"EVAL", Bytes(kSumByTimeLeft), "0"}});
-  if (!world.run_until([&] { return replies.contains(sum); }, 1500ms))
-    GTEST_SKIP() << "known fault: no survey can foresee its keys";
+  ASSERT_TRUE(world.run_until([&] { return replies.contains(sum); }, 1500ms));
   EXPECT_EQ(replies[sum], "300");
 }
 
-TEST_F(Admitted, KnownFaultAScriptThatIsToldTheTimeOfItsSurveyExpiresKeysByALaterOne) {
-  fill_and_go_cold("redis.call('SET', 'key', 1)");
-  testing::Parsed script({{"EVAL",
-                           "local time = redis.call('TIME') "
-                           "redis.call('PEXPIREAT', 'key', time[1] * 1000 + math.floor(time[2] / 1000) + 50) "
-                           "return redis.call('EXISTS', 'key')",
-                           "0"}});
-  script.request.terms = {.connection = 1, .scale = Terms::kOrdinaryScale, .until = 1};
-  script.request.terms->plan = {.survey = {cache::kFilterOfAll, rig.machine->state().version},
-                                .time = rig.machine->state().time};
-  log.now += 100;
-  rig.outbox.add(script.request, 1);
-  ASSERT_TRUE(world.run_until([&] { return replies.contains(1); }, 1s));
-  if (replies[1] == "0") GTEST_SKIP() << "known fault: the key is gone 50 ms before its deadline, as TIME tells it";
-  EXPECT_EQ(replies[1], "1");
+// A script whose entry comes 100 ms after the survey for which all held still. Its plan names `kNamed` keys.
+class Backdating : public Admitted {
+ protected:
+  static constexpr int kNamed = 50;  // so few that it may also meet as many others
+
+  Backdating() { fill_and_go_cold("redis.call('SET', 'old', 1, 'PX', 9000)"); }
+
+  void write(View command) {
+    const uint64_t ticket = send({testing::split(Bytes(command))});
+    ASSERT_TRUE(world.run_until([&] { return replies.contains(ticket); }, 1s));
+  }
+
+  // `code` is given the milliseconds from the survey to its TIME as `age`, and TIME itself as `now`.
+  Bytes run(View code, bool goes_by_time, View meanwhile = "") {
+    const Checkpoint& state = rig.machine->state();
+    std::vector<cache::Mark> marks;
+    for (int key = 1; key <= kNamed; ++key)
+      marks.push_back(cache::mark_of(store::Key::of(state.catalog.databases[0].keys, fmt::format("0:{}", key))));
+    for (const View key : {"old", "new", "brief"})
+      marks.push_back(cache::mark_of(store::Key::of(state.catalog.databases[0].keys, key)));
+    const Bytes filter = cache::filter_of(marks, 1);
+    testing::Parsed script({{"EVAL",
+                             fmt::format("local time = redis.call('TIME') "
+                                         "local now = time[1] * 1000 + math.floor(time[2] / 1000) local age = now - {} "
+                                         "for i = 1, {} do redis.call('GET', {} .. ':' .. i) end {}",
+                                         state.time, kNamed, goes_by_time ? "age" : "0", code),
+                             "0"}});
+    script.request.terms = {.connection = kPipeline, .scale = Terms::kOrdinaryScale, .until = 1};
+    script.request.terms->plan = {.records = 1000, .survey = {filter, state.version}, .time = state.time};
+    log.now += 100;
+    if (!meanwhile.empty()) write(meanwhile);
+    rig.outbox.add(script.request, ++tickets);
+    EXPECT_TRUE(world.run_until([&] { return replies.contains(tickets); }, 1s));
+    return replies[tickets];
+  }
+};
+
+constexpr View kAgreesWithTime = R"(
+  local old = redis.call('PEXPIRETIME', 'old')
+  redis.call('SET', 'old', 2, 'PX', redis.call('PTTL', 'old'))
+  redis.call('SET', 'new', 1, 'PX', 5000)
+  local id = redis.call('XADD', 'brief', '*', 'f', 'v')
+  return {math.min(age, 100), redis.call('PEXPIRETIME', 'new') - now, redis.call('PEXPIRETIME', 'old') - old,
+          id:match('%d+') - now})";
+
+TEST_F(Backdating, AScriptThatKeepsToItsPlanRunsAtItsEntrysTime) {
+  EXPECT_EQ(run("return math.min(age, 100)", false), "100");
+}
+
+TEST_F(Backdating, OneThatGoesByTheTimeRunsWhollyAtItsSurveys) {
+  EXPECT_EQ(run(kAgreesWithTime, true), "[0, 5000, 0, 0]");
+}
+
+TEST_F(Backdating, ButNotBehindALaterWrite) {
+  EXPECT_EQ(run(kAgreesWithTime, true, "SET other 1"), "[100, 5000, 0, 0]");
+}
+
+TEST_F(Backdating, UnderBehaviour3OnlyTimeAndStreamIdsGoByTheSurvey) {
+  rig.machine->ground().state.catalog.behaviour = 3;
+  EXPECT_EQ(run(kAgreesWithTime, false), "[0, 5101, 0, 0]");
+}
+
+TEST_F(Backdating, AKeyLivesUntilItsDeadlineAsTimeTellsIt) {
+  EXPECT_EQ(run("redis.call('PEXPIREAT', 'old', now + 50) return redis.call('EXISTS', 'old')", true), "1");
+}
+
+TEST_F(Backdating, AKeyThatHasExpiredSinceTheSurveyDoesNotComeBack) {
+  write("SET brief 1 PX 50");
+  EXPECT_EQ(run("return {math.min(age, 100), redis.call('PERSIST', 'brief')}", true), "[100, 0]");
+}
+
+TEST_F(Backdating, NorDoesAField) {
+  write("HSET brief lasting 1 field 1");
+  write("HPEXPIRE brief 50 FIELDS 1 field");
+  EXPECT_EQ(run("redis.call('RENAME', 'brief', 'new') return math.min(age, 100)", true), "100");
 }
 
 TEST_F(Admitted, ASurveyedScriptThatSetsTheTimeLeftKeepsTheDeadline) {

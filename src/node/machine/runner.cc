@@ -49,12 +49,28 @@ cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   return {std::min(limit.units, kLoggedLimit.units), std::min(limit.bytes, kLoggedLimit.bytes)};
 }
 
-// Or a script that chooses its keys by the time, or by a new stream id, could never follow its plan.
+// Only behaviour 3 gave the time of a survey to TIME and to new stream ids alone.
 void keep_time_of_survey(const Terms& terms, keyspace::Context& context) {
-  if (!terms.plan || context.now - terms.plan->time > kSurveyAgeMsMax) return;
+  if (context.catalog.behaviour != 3 || !terms.plan || context.now - terms.plan->time > kSurveyAgeMsMax) return;
   context.surveyed_at = terms.plan->time;
   keyspace::ToldTime& told = context.catalog.since3.told_time;
   keyspace::assign(context.txn, told, {context.version, std::max(terms.plan->time * 1000, told.microseconds + 1)});
+}
+
+// No later operation may be backdated to before this one, nor be told an earlier TIME.
+void bar_earlier_times(keyspace::Context& context) {
+  keyspace::ToldTime& told = context.catalog.since3.told_time;
+  const int64_t last_barred = context.now * 1000 - 1;
+  if (told.microseconds < last_barred) keyspace::assign(context.txn, told.microseconds, last_barred);
+}
+
+// The time of the request's survey, if all held still for that, and nothing has run at a later time.
+std::optional<UnixMs> backdate_of(const Request* request, const Runner::Run& how, const keyspace::Catalog& catalog) {
+  if (request == nullptr || !request->terms || !request->terms->plan || catalog.behaviour < 4) return std::nullopt;
+  const UnixMs time = request->terms->plan->time;
+  const bool is_barred = (catalog.since3.told_time.microseconds + 1) / 1000 > time;
+  if (is_barred || time >= how.now || how.now - time > kSurveyAgeMsMax) return std::nullopt;
+  return time;
 }
 
 bool is_dry(Runner::Purpose purpose) {
@@ -156,8 +172,27 @@ keyspace::Context Runner::context_for(const Run& how) {
           .followers = how.followers};
 }
 
+// A script that chooses its keys by the time cannot follow its plan at the entry's time. It is then *backdated*: it
+// runs wholly at the time of its survey, unless it meets a deadline between the two, which a read may have shown as
+// passed.
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
+  const std::optional<UnixMs> backdate = backdate_of(request, how, catalog_);
+  if (!backdate) return try_run(request, how, reply, outcome, make_hold);
+  Run on_plan = how;
+  on_plan.allows_links = false;
+  on_plan.allowance.records = std::min(how.allowance.records, UINT64_MAX - 1);  // so a rerun is tethered too
+  End end = try_run(request, on_plan, reply, outcome, make_hold);
+  if (end != End::kDone || !outcome.strayed) return end;
+  Run backdated = how;
+  backdated.now = backdated.clock = *backdate;
+  backdated.clock_doubt_ms = how.now - *backdate;
+  end = try_run(request, backdated, reply, outcome, make_hold);
+  return end == End::kNeedsTime ? try_run(request, how, reply, outcome, make_hold) : end;
+}
+
+Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
+                            Visitor<cache::Hold&()> make_hold) {
   keyspace::Context context = context_for(how);
   cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(context);
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
@@ -220,7 +255,10 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
     outcome.turned_down = outcome.refused_as_full || context.lacked;
   }
 
-  const bool too_early = (context.needs_time || context.needs_sweep) && how.purpose == Purpose::kRead;
+  if (how.purpose == Purpose::kApply && catalog_.behaviour >= 4 && (request == nullptr || !request->steps.empty()))
+    bar_earlier_times(context);
+
+  const bool too_early = (context.needs_time || context.needs_sweep) && (!context.writable || context.is_backdated());
   // A client thread keeps no draw, since it could keep only those that are hot and small.
   const bool gave_up =
       txn_.gave_up() || ((txn_.cold() || outcome.drawn_with) && txn_.kind() == cache::Txn::Kind::kShared);

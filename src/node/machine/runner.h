@@ -91,6 +91,8 @@ class Runner {
   cache::Txn& txn() { return txn_; }
 
  private:
+  End try_run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
+              Visitor<cache::Hold&()> make_hold);
   keyspace::Context context_for(const Run& how);
   void open_keys(const Request& request);
   void store_scripts(std::span<const View> sources);

@@ -24,7 +24,7 @@ struct Terms {
     uint64_t seed = 0;             // it draws with this, as it did then. 32 bits until behaviour 3
     View footprint;                // a heavy request's has been fetched in its turn instead
     cache::Tether::Survey survey;  // from behaviour 3, if it hides keys
-    UnixMs time = 0;               // of its survey, if all held still for that. It is told this by TIME, as it was then
+    UnixMs time = 0;               // of its survey, if all held still for that. It may be backdated to this
   };
   std::optional<Plan> plan;
 

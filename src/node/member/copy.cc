@@ -65,7 +65,11 @@ std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<sto
       std::max(options.memory_bytes / 2, kTransferBytesPerSecondMin));
   self->sweeper_ = std::make_unique<Sweeper>(
       self->machine_->ground(), [&owner] { return owner.log_time(); },
-      [self] { return self->propose(machine::Kind::kSweep, serialize(self->machine_->state().last_sweep)); });
+      [self] {
+        if (self->machine_->admission().holds_still())
+          return false;  // a sweep would keep a script from being backdated
+        return self->propose(machine::Kind::kSweep, serialize(self->machine_->state().last_sweep));
+      });
   self->audits_.due_in(self->audit_interval_, self->members());
   return copy;
 }

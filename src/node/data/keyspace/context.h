@@ -36,7 +36,7 @@ struct Context {
   UnixMs clock = 0;
   int64_t clock_doubt_ms = 0;  // how far the true log time may be ahead of `clock`
   Version version = 0;         // of this operation; in a local read, of the last one applied
-  // Of a script that must take the way of its survey: new stream ids go by that time, which lies within its request.
+  // Only under behaviour 3, of a script that must take the way of its survey: new stream ids go by that time.
   std::optional<UnixMs> surveyed_at;
   Rng rng{0};
   bool writable = false;  // a local read changes nothing, not even an expired key
@@ -54,7 +54,7 @@ struct Context {
   // What its removals have added, such as lists of pages to free and erasures that wait. None if it has made none.
   std::optional<cache::SpaceSize> room_for_removals;
   // Set by a local read that met a deadline between `now` and the latest that it may be. It is then run again through
-  // the log.
+  // the log. A backdated script sets it likewise, and is run again at its entry's time.
   bool needs_time = false;
   // Set by a local DBSIZE or RANDOMKEY that has too many overdue keys to pass over. It is run again after a later
   // sweep.
@@ -67,6 +67,7 @@ struct Context {
   KeyCounts counts;
 
   UnixMs latest_time() const { return std::max(now, clock + clock_doubt_ms); }  // that log time may have reached
+  bool is_backdated() const { return writable && clock_doubt_ms > 0; }          // see machine::Runner::run
   bool exceeds(Space space, Share share) const {
     return must_lack || (!has_room && catalog.exceeds(txn, space, share));
   }

@@ -76,6 +76,8 @@ Object Database::find(View key) {
 
 void Database::note_doubt(const Header& header) {
   if (header.expired(context_->latest_time()) && !header.expired(context_->now)) context_->needs_time = true;
+  // Only the commands that read a hash look at its fields' deadlines for this.
+  if (context_->is_backdated() && may_be_emptied(header)) context_->needs_time = true;
 }
 
 // The expiry index lists a hash no later than its first field's deadline.
@@ -111,6 +113,7 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   Object object = open(key);
   Header header = object.header();
   excuse_if_new(*context_, contents().keys, key, header);
+  note_doubt(header);
   if (header.expired(context_->now)) note_expiry(key);
   if ((context_->catalog.settings.notified_events & kNewKey) != 0 && !object) notify(kNewKey, "new", key);
   if (header.paged) free_pages(*this, header.type, object.body());
