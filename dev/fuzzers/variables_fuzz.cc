@@ -24,9 +24,10 @@ std::ptrdiff_t uses_of_globals(const Prototype& function) {
 std::optional<std::ptrdiff_t> compile(View code) {
   if (code.starts_with(LUA_SIGNATURE[0])) return std::nullopt;
   const Meter meter({.limit = {UINT32_MAX, UINT32_MAX}});
-  const std::unique_ptr<lua_State, void (*)(lua_State*)> lua(luaL_newstate(), lua_close);
-  if (luaL_loadbuffer(lua.get(), code.data(), code.size(), "") != 0) return std::nullopt;
-  return uses_of_globals(*static_cast<const Closure*>(lua_topointer(lua.get(), -1))->prototype);
+  Heap heap;
+  lua_State* lua = lua_newstate(Heap::reallocate, &heap);
+  if (luaL_loadbuffer(lua, code.data(), code.size(), "") != 0) return std::nullopt;
+  return uses_of_globals(*static_cast<const Closure*>(lua_topointer(lua, -1))->prototype);
 }
 
 }  // namespace
