@@ -38,7 +38,7 @@ def connect() -> Any:
     if WAY == "cluster":
         module = importlib.import_module(f"{package}.cluster")
         return module.RedisCluster(startup_nodes=[module.ClusterNode(*address) for address in ADDRESSES], **options)
-    return importlib.import_module(package).Redis(*ADDRESSES[0], **options)
+    return importlib.import_module(package).Redis(host=ADDRESSES[0][0], port=ADDRESSES[0][1], **options)
 
 
 async def swap(client: Any, attempt: str) -> str:
