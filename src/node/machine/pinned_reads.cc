@@ -28,7 +28,7 @@ constexpr uint64_t kPatienceBytesPerSecond = 32 * kMiB;
 constexpr Duration kStandstillMax = 2s;
 
 // Most reads want only the keys that they name, and then writes to other keys need keep nothing for them.
-void rest_on_keys(cache::Version& version, const Request& request, const keyspace::Catalog& catalog) {
+void rest_on_keys(cache::RetainedSnapshot& snapshot, const Request& request, const keyspace::Catalog& catalog) {
   const auto names_its_keys = [](const Step& step) {
     return step.command->keys.first != 0 && !step.command->has(commands::kHidden);
   };
@@ -37,7 +37,7 @@ void rest_on_keys(cache::Version& version, const Request& request, const keyspac
   for_each_named_key(request, catalog, [&](store::Space /*space*/, View key) {
     if (hashes.size() <= kRestingKeysMax) hashes.push_back(hash64(key));
   });
-  if (hashes.size() <= kRestingKeysMax) version.rest(hashes);
+  if (hashes.size() <= kRestingKeysMax) snapshot.rest(hashes);
 }
 
 }  // namespace
@@ -86,7 +86,7 @@ class PinnedReads::Read final : public ReadHold {
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
 
   void step(Instant deadline) {
-    if (pin_->records.lost()) return finish(Runner::End::kGaveUp);
+    if (pin_->records.revoked()) return finish(Runner::End::kGaveUp);
     if (hold_->waiting() || progress_ == Progress::kPart) return;
     if (!frozen_ && !lane_ && reads_->env_.chaos.sometimes("a long read is overtaken")) return abandon();
     if (!reads_->take_turn(*this)) return;
@@ -128,7 +128,7 @@ class PinnedReads::Read final : public ReadHold {
   void finish(Runner::End end) {
     // A large reply keeps its turn until it is taken, or such replies would pile up.
     const bool holds_much = end == Runner::End::kDone && reply_.size() >= kLightBytes;
-    const bool failed = has_sent_ && pin_ && !pin_->records.lost();
+    const bool failed = has_sent_ && pin_ && !pin_->records.revoked();
     holds_much || (end == Runner::End::kDone && is_in_mid_reply()) ? stop_running() : leave();
     if (reads_ != nullptr && !holds_much) reads_->end_turn(*this);
     progress_ = end == Runner::End::kDone         ? Progress::kDone

@@ -132,7 +132,8 @@ bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold
   may_give_up_ = false;
   open_keys(request);
   for (View rest = footprint; !rest.empty();) {
-    rest = cache::Footprint::read(rest, [](const auto&) {}, [&](const auto& range) { txn_.want_scan(range); });
+    rest =
+        cache::Footprint::read(rest, [](const auto&) {}, [&](const auto& range) { txn_.fetcher().want_scan(range); });
   }
   const bool cold = txn_.cold();
   cold ? txn_.abort_and_wait(make_hold()) : txn_.abort();
@@ -198,8 +199,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
            how.allowance.records, how.allowance.disk_units};
   txn_.begin(limit, how.hold);
-  txn_.set_passes_cost(catalog_.behaviour >= 2);
-  txn_.set_huge_records_cost(catalog_.behaviour >= 3);
+  txn_.set_prices({.passes = catalog_.behaviour >= 2, .huge_records = catalog_.behaviour >= 3});
   txn_.give_up_past(how.patience);
   first_look_.reset();
   may_give_up_ = how.patience.units != UINT64_MAX || how.purpose == Purpose::kScout;

@@ -51,7 +51,7 @@ class Runner {
     cache::WorkLimit allowance{UINT64_MAX, UINT64_MAX};  // if that runs out before the work limit does, it bounces
     uint64_t reply_room = 0;                             // see Terms
     bool allows_links = true;
-    cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::Txn::give_up_past
+    cache::WorkLimit patience{UINT64_MAX, UINT64_MAX};  // see cache::WorkMeter::give_up_past
     cache::Footprint* footprint = nullptr;              // is told what it meets
     bool lists_named_keys = false;                      // there
   };

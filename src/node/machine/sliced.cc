@@ -15,8 +15,8 @@ keyspace::Catalog copy_of(keyspace::Catalog& catalog, bool with_removals) {
 
 }  // namespace
 
-Pin::Pin(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_lost)
-    : records(cache, std::move(on_lost)),
+Pin::Pin(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_revoked)
+    : records(cache, std::move(on_revoked)),
       catalog(copy_of(state.catalog, with_removals)),
       time(state.time),
       version(state.version) {}
@@ -36,7 +36,7 @@ void Lane::enter(Pin& pin) {
   catalog_ = pin.catalog;
   if (!pin.removal_slots.empty()) catalog_.removals = keyspace::Removals::of(pin.removal_slots);
   runner_.txn().read_from(&pin.records);
-  runner_.txn().suspend_with([this] { return wait(); }, true);
+  runner_.txn().fetcher().suspend_with([this] { return wait(); }, cache::Fetcher::Suspends::kWhileReadingAhead);
 }
 
 void Lane::start(bool suspends, Task body) {
@@ -46,7 +46,7 @@ void Lane::start(bool suspends, Task body) {
 }
 
 void Lane::suspend_at_misses() {
-  runner_.txn().suspend_with([this] { return wait(); });
+  runner_.txn().fetcher().suspend_with([this] { return wait(); });
 }
 
 Lane::Stop Lane::advance(Instant deadline) {

@@ -14,10 +14,10 @@ constexpr cache::WorkLimit kUnslicedWork{.units = 8192, .bytes = 4 * kMiB};
 // All that an operation can see, as it was between two others.
 struct Pin {
   // The catalog's removals are large. A write needs them all, and a read only those that bear on its watches.
-  Pin(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_lost);
+  Pin(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_revoked);
   void keep_removals(const keyspace::Removals& removals, std::span<const keyspace::Watch> watches);
 
-  cache::Version records;
+  cache::RetainedSnapshot records;
   keyspace::Catalog catalog;
   std::vector<keyspace::Removals::Slot> removal_slots;
   UnixMs time;

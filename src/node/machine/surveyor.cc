@@ -110,7 +110,7 @@ Surveyor::Survey* Surveyor::bulky() const {
 void Surveyor::run_a_slice(Survey& survey, Instant deadline) {
   Survey::Aside& aside = *survey.aside_;
   DryRun& run = *survey.run_;
-  if (aside.pin && aside.pin->records.lost()) aside.lane.give_up();  // it begins again, and is warm up to here
+  if (aside.pin && aside.pin->records.revoked()) aside.lane.give_up();  // it begins again, and is warm up to here
   if (!aside.lane.running()) {
     aside.lane.enter(aside.pin.emplace(ground_.cache, ground_.state, true, [this] { alarm_->this_turn(); }));
     aside.lane.start(run.hold().is_stubborn() || run.hold().waits() >= kRerunsMax, [&aside, &run] {

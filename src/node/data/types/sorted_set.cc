@@ -250,8 +250,8 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
   // Paid first, so that a run which is to be stopped and tried again stops before its work.
   txn().charge(places.size() * (is_buffered(object_) ? kUnitsPerBufferedMember : kUnitsPerMember));
   keyspace::IndexHome home(db_, object_);
-  txn().set_reads_ahead(is_buffered(object_));
-  const absl::Cleanup ends_reading_ahead = [&] { txn().set_reads_ahead(false); };
+  txn().fetcher().set_reads_ahead(is_buffered(object_));
+  const absl::Cleanup ends_reading_ahead = [&] { txn().fetcher().set_reads_ahead(false); };
   const tree::Tree index(home, shape_for(object_, true));
   Gathered indexed(txn());
   Gathered ordered(txn());
@@ -323,7 +323,7 @@ void SortedSet::erase(Range range) {
     sift_index(range);
   } else if (indexed()) {
     const uint64_t met = txn().records_met();
-    const uint64_t loads = txn().loads_begun();
+    const uint64_t loads = txn().fetcher().loads_begun();
     keyspace::IndexHome home(db_, object_);
     NameTree index(home, shape_for(object_, true));
     Gathered erased(txn());
@@ -337,7 +337,7 @@ void SortedSet::erase(Range range) {
       }
     });
     erased.apply_to(index.tree(), tree::Writing::kWhileWarm);
-    if (txn().loads_begun() != loads) look_past(range, index.tree());
+    if (txn().fetcher().loads_begun() != loads) look_past(range, index.tree());
     txn().charge_scattered(met);
   }
   Order(db_, object_).to_edit().erase(range);
@@ -349,7 +349,7 @@ void SortedSet::look_past(Range erased, const tree::Tree& index) const {
   if (db_.context().followers == nullptr || is_buffered(object_)) return;
   const uint64_t followers =
       (*db_.context().followers)(key()) * (erased.count > kMembersOfPacedErasure ? kUnseenPerFollower : 1);
-  const uint64_t count = std::min({followers * erased.count, txn().looks_ahead_max(), kMembersAheadMax});
+  const uint64_t count = std::min({followers * erased.count, txn().fetcher().looks_ahead_max(), kMembersAheadMax});
   const uint64_t end = erased.first + erased.count;
   const bool is_at_start = end + erased.first <= size();
   const auto next = [&](uint64_t members) {

@@ -45,7 +45,7 @@ SpaceState* Cache::find_space(Space id) const {
   return found == spaces_.end() ? nullptr : found->second.get();
 }
 
-SpaceState& Cache::space(Space id) {
+SpaceState& Cache::find_or_make_space(Space id) {
   if (SpaceState* found = find_space(id)) return *found;
   SpaceState& made = *(spaces_[id] = std::make_unique<SpaceState>());
   table_bytes_ += made.table.memory_bytes();
@@ -57,6 +57,7 @@ void Cache::drop(Space id) {
   table_bytes_ -= space(id).table.memory_bytes();
   total_.subtract(space(id).size);
   spaces_.erase(id);
+  recent_spaces_ = {};
   if (spaces_.capacity() > kSpacesKept + (8 * spaces_.size())) spaces_.rehash(0);
   dropped_.push_back(id);
 }
@@ -131,7 +132,7 @@ Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) 
 
 bool Cache::forget(Load& load) {
   Item* item = load.item;
-  if (item->slot != 0 || find(item->key()) != item) return false;
+  if (is_open(*item) || find(item->key()) != item) return false;
   end_load(load);
   loads_.erase(item->key());
   HashIndex& table = space(item->space).table;
@@ -160,7 +161,7 @@ void Cache::replace(SpaceState& space, Item* old, Item* item) {
   Item::destroy(old);
 }
 
-void Cache::keep_for_versions(Item* old, bool known_absent) {
+void Cache::keep_for_snapshots(Item* old, bool known_absent) {
   if (!history_.is_seen(*old)) return;
   if (old->loading == 0) {
     old->shared = 1;
@@ -187,18 +188,18 @@ size_t Cache::install(const store::Key& key, std::optional<View> value) {
 
 void Cache::adopt(const store::Key& key, View value) {
   SpaceState* state = find_space(key.space);
-  if (state == nullptr || state->cached_records == state->size.records || find(key) != nullptr) return;
+  if (state == nullptr || state->is_all_cached() || find(key) != nullptr) return;
   admit(*state, key, true);
   install(key, value);
 }
 
 void Cache::erase(const store::Key& key) {
   if (Item* old = find(key)) {
-    keep_for_versions(old, false);
+    keep_for_snapshots(old, false);
   } else if (history_.in_use()) {
     Item* unknown = heap_.make(key, 0);
     unknown->loading = 1;
-    keep_for_versions(unknown, false);
+    keep_for_snapshots(unknown, false);
     Item::destroy(unknown);
   }
   find(key) == nullptr ? void(admit(space(key.space), key, true)) : void(install(key, std::nullopt));
@@ -219,7 +220,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
     late_read_ = [this, space = key.space, name = Bytes(key.name),
                   old = value ? std::optional(Bytes(*value)) : std::nullopt] {
       const store::Key again = store::Key::of(space, name);
-      if (const Item* item = peek(again); item != nullptr && item->slot == 0) install(again, old);
+      if (const Item* item = peek(again); item != nullptr && !is_open(*item)) install(again, old);
     };
   }
   for (const Load::Waiter& waiter : load.waiters) waiter.hold->arrived(load, bytes);

@@ -17,19 +17,13 @@
 #include "node/storage/cache/ghosts.h"
 #include "node/storage/cache/hash_index.h"
 #include "node/storage/cache/heap.h"
+#include "node/storage/cache/history.h"
 #include "node/storage/cache/hold.h"
 #include "node/storage/cache/queue.h"
 #include "node/storage/cache/streaks.h"
 #include "node/storage/cache/trickle.h"
-#include "node/storage/cache/version.h"
 
 namespace lockstep::cache {
-
-struct SpaceState {
-  SpaceSize size;
-  HashIndex table;
-  uint64_t cached_records = 0;  // present ones in the table: if that is all of them, a scan needs no disk
-};
 
 // The store must end first, since it may be reading the cache's items.
 class Cache final : private store::Store::Reader {
@@ -64,7 +58,7 @@ class Cache final : private store::Store::Reader {
     if (allocated_much_ != nullptr && allocated_much_()) on_growth_(0);
   }
 
-  // Takes a record as the store has it now, unless it knows of that one already. Not inside the main transaction.
+  // Takes a record as the store has it now, unless it knows of that one already. Not inside a live transaction.
   void adopt(const store::Key& key, View value);
 
   // A spill writes the changed records that are due to leave, and a checkpoint all of them, as they are at the call.
@@ -79,8 +73,8 @@ class Cache final : private store::Store::Reader {
   bool write_is_late() const { return is_crowded(5) || batch_bytes_ > budget_bytes_ / 3 || awaits_write(); }
   void write(std::optional<Bytes> checkpoint, Task done);
 
-  // Whether holds keep so much that what is read ahead now might be gone before its turn.
   bool has_space(Space id) const { return find_space(id) != nullptr; }  // else it is empty, or has been dropped
+  // Whether holds keep so much that what is read ahead now might be gone before its turn.
   bool much_is_held() const { return held_bytes_ > held_bytes_max() / 2 || load_bytes_ > load_bytes_max() / 2; }
 
   // The record as this cache knows it, without counting as a use. Null if it is cold.
@@ -100,20 +94,36 @@ class Cache final : private store::Store::Reader {
   void evict_all();  // that can go; for tests of cold paths
 
  private:
+  // The parts of a transaction.
+  friend class Snapshot;
+  friend class LiveSnapshot;
+  friend class RetainedSnapshot;
+  friend class SharedSnapshot;
+  friend class Fetcher;
   friend class Hold;
-  friend class Record;
-  friend class Txn;
-  friend class Version;
+  friend class Write;
+  friend class DeferredWrite;
+  friend class DirectWrite;
+
   static constexpr size_t kSlackShare = 48;  // of the budget: an excess that is worked off a little at a time
   static constexpr size_t kLooseShare = 128;
   static constexpr size_t kWorkBytesMax = 48 * kMiB;  // the default limit
 
   enum QueueId : uint8_t { kProbation, kMain, kLeaving, kSpare };
+  struct RecentSpace {
+    Space id = 0;
+    SpaceState* state = nullptr;
+  };
   struct KeyHash {
     size_t operator()(const store::Key& key) const { return key.hash; }
   };
 
-  SpaceState& space(Space id);
+  SpaceState& space(Space id) {  // makes it if need be
+    RecentSpace& recent = recent_spaces_[id % recent_spaces_.size()];
+    if (recent.state == nullptr || recent.id != id) recent = {id, &find_or_make_space(id)};
+    return *recent.state;
+  }
+  SpaceState& find_or_make_space(Space id);
   SpaceState* find_space(Space id) const;
   void drop(Space id);
   Item* find(const store::Key& key) const;
@@ -121,6 +131,11 @@ class Cache final : private store::Store::Reader {
   // For a record that is not in memory: a known absence, or a placeholder for a load. That joins the trickle,
   // so it is read even if the caller does not issue it.
   Item* admit(SpaceState& space, const store::Key& key, bool known_absent);
+  Item* find_or_admit(SpaceState& space, const store::Key& key, Lookup lookup) {
+    Item* item = space.table.find(key.hash, key.name, lookup.bytes);
+    return item != nullptr ? item : admit(space, key, lookup.expect == Lookup::Expect::kAbsent);
+  }
+  bool is_open(const Item& item) const { return live_read_set_ != nullptr && live_read_set_->has_original(item); }
   bool may_be_stored(const store::Key& key);
   void note_found(bool found);
   bool forget(Load& load);
@@ -128,7 +143,7 @@ class Cache final : private store::Store::Reader {
   void erase(const store::Key& key);  // whether it is in memory or not. The caller counts it
   void enqueue(Item* item);
   void replace(SpaceState& space, Item* old, Item* item);
-  void keep_for_versions(Item* old, bool known_absent);  // before a write replaces it
+  void keep_for_snapshots(Item* old, bool known_absent);  // before a write replaces it
   ChangeBatch* frozen_in(const Item* item) const {
     for (const auto& batch : batches_) {
       if (batch->changes.holds(item)) return batch.get();
@@ -188,12 +203,14 @@ class Cache final : private store::Store::Reader {
   size_t grown_bytes_ = 0;
 
   absl::flat_hash_map<Space, std::unique_ptr<SpaceState>> spaces_;
+  std::array<RecentSpace, 16> recent_spaces_;  // each record that is opened or written looks up its space
   SpaceSize total_;
   size_t table_bytes_ = 0;
   std::array<Queue, 4> queues_{Queue(kProbation), Queue(kMain), Queue(kLeaving), Queue(kSpare)};
   Ghosts ghosts_;
   Rng rounding_{0};
 
+  const ReadSet* live_read_set_ = nullptr;  // of the live transaction, which pins nothing since it never waits
   History history_;
   Changes changed_;
   std::vector<std::unique_ptr<ChangeBatch>> batches_;  // the store is writing the first

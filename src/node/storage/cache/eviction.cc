@@ -101,7 +101,7 @@ void Cache::compact() {
   if (heap_.loose_bytes() < immovable_bytes_ + (immovable_bytes_ / 4)) return;
   immovable_bytes_ = 0;
   const auto can_move = [&](const Item& item) {
-    return item.slot == 0 && item.loading == 0 && !frozen(&item) && !pins_.contains(item.hash) &&
+    return !is_open(item) && item.loading == 0 && !frozen(&item) && !pins_.contains(item.hash) &&
            find(item.key()) == &item;
   };
   const auto move = [&](Item* item) { replace(space(item->space), item, heap_.copy(*item)); };
@@ -144,7 +144,7 @@ void Cache::step(Queue& from) {
   Item* item = from.pop();
   const bool on_probation = item->queue == kProbation;
   const bool used = earns_a_pass(*item);
-  if (item->slot != 0 || pins_.contains(item->hash) || (used && find_space(item->space) != nullptr)) {
+  if (is_open(*item) || pins_.contains(item->hash) || (used && find_space(item->space) != nullptr)) {
     queues_[kMain].push(item);
     return;
   }

@@ -13,7 +13,7 @@ class Glance : public ::testing::Test {
   Glance() {
     for (int index = 0; index < 100; ++index) rig_.put(std::to_string(index), Bytes(1000, 'v'));
     rig_.go_cold();
-    txn_.read_from(&version_.emplace(rig_.cache, nullptr));
+    txn_.read_from(&snapshot_.emplace(rig_.cache, nullptr));
     hold_.make_urgent();
   }
 
@@ -30,7 +30,7 @@ class Glance : public ::testing::Test {
   }
 
   testing::CacheRig rig_{1, kMiB};
-  std::optional<Version> version_;
+  std::optional<RetainedSnapshot> snapshot_;
   Hold hold_{rig_.cache, [] {}};
   Txn txn_{rig_.cache, Txn::Kind::kAside};
   uint64_t fingerprint_ = 0;
@@ -59,13 +59,14 @@ TEST_F(Glance, AtAMissThatHasArrivedAndLeftAgainStartsAReadThatEnds) {
 }
 
 TEST_F(Glance, ThatWaitsKeepsWhatTheRunBeforeFound) {
-  txn_.suspend_with([this] { return wait() && (rig_.cache.evict_all(), true); }, true);
+  txn_.fetcher().suspend_with([this] { return wait() && (rig_.cache.evict_all(), true); },
+                              Fetcher::Suspends::kWhileReadingAhead);
   for (const int run : {0, 1}) {
     begin();
-    txn_.set_reads_ahead(true);
+    txn_.fetcher().set_reads_ahead(true);
     txn_.read_ahead(kSpace, "0");
     EXPECT_EQ(txn_.glance(kSpace, "0").size(), 1000);
-    txn_.set_reads_ahead(false);
+    txn_.fetcher().set_reads_ahead(false);
     for (int index = 1; index < 100; ++index) txn_.find(kSpace, std::to_string(index));
     EXPECT_EQ(txn_.cold(), run == 0);
     txn_.cold() ? txn_.abort_and_wait(hold_) : txn_.abort();

@@ -1,6 +1,7 @@
 #include "node/storage/cache/hold.h"
 
-#include "node/storage/cache/txn.h"
+#include "node/storage/cache/cache.h"
+#include "node/storage/cache/footprint.h"
 
 namespace lockstep::cache {
 namespace {
@@ -21,8 +22,7 @@ View Hold::fetch(View footprint) {
   const auto on_record = [&](const store::Key& key) {
     SpaceState* space = cache_.find_space(key.space);
     if (space == nullptr) return;
-    Item* item = space->table.find(key.hash, key.name);
-    if (item == nullptr) item = cache_.admit(*space, key, false);
+    const Item* item = cache_.find_or_admit(*space, key, {});
     if (item->loading == 0) return keep(item->hash, item->allocation());
     Load& load = cache_.loads_.find(key)->second;
     if (std::ranges::count(load.waiters, this, &Load::Waiter::hold) > 0) return;
@@ -31,7 +31,7 @@ View Hold::fetch(View footprint) {
   };
   const auto on_range = [&](const Footprint::Range& range) {
     const SpaceState* space = cache_.find_space(range.space);
-    if (space == nullptr || space->cached_records == space->size.records || windows_are_crowded()) return;
+    if (space == nullptr || space->is_all_cached() || windows_are_crowded()) return;
     await_listing(range.space, range.from, range.records_to_list());
   };
   for (int left = kFetchedAtOnce; left > 0 && !footprint.empty(); --left) {

@@ -46,7 +46,7 @@ class Hold {
 
  private:
   friend class Cache;
-  friend class Txn;
+  friend class Fetcher;
 
   static constexpr uint64_t kUnitsPerDiskRead = 200;
   static constexpr int kWaitsMax = 64;

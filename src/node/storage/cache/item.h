@@ -39,7 +39,6 @@ struct Item {
   uint32_t shared : 1;  // it has a second owner, so the first `destroy` only clears this
   uint32_t in_slab : 1;
   uint32_t credit : 3;    // passes through the main queue that it has earned
-  uint32_t slot : 24;     // 1 + its place in the main transaction, or 0
   uint32_t queue_place;   // where its queue holds it
   uint32_t change_place;  // where a list of changes holds it, if one does
 

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kErasedPerLeaf = 2;  // at a guess
 
 View look_below(const Home& home, Inner inner, uint32_t child) {
-  return inner.count(child) > 1 ? home.txn().look_ahead(home.space(), inner.name(child)) : View();
+  return inner.count(child) > 1 ? home.txn().fetcher().look_ahead(home.space(), inner.name(child)) : View();
 }
 
 void look_through(const Home& home, View page, uint64_t first, uint64_t end, Visitor<void(View item)> visit) {

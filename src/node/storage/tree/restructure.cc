@@ -150,7 +150,7 @@ std::vector<Child> Pages::write(std::vector<Piece>& pieces, std::optional<PageId
     old = find(*old_id);
     unchanged = std::ranges::find(pieces, old.value(), &Piece::page);
     // It was copied and compared all the same.
-    if (unchanged != pieces.end() && home_.txn().huge_records_cost()) home_.txn().charge_pass(2 * old.value().size());
+    if (unchanged != pieces.end() && home_.txn().prices().huge_records) home_.txn().charge_pass(2 * old.value().size());
     heir = unchanged != pieces.end() ? unchanged : pieces.begin();
   }
   std::vector<Child> children;

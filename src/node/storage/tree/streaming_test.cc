@@ -35,12 +35,12 @@ TEST(StreamedWalk, ReadsLeavesOfOneItemSideBySide) {
   });
   rig.go_cold();
 
-  cache::Version version(rig.cache, nullptr);
+  cache::RetainedSnapshot snapshot(rig.cache, nullptr);
   cache::Hold hold(rig.cache, [] {});
   cache::Txn txn(rig.cache, cache::Txn::Kind::kAside);
   const Duration start = rig.world.now();
-  txn.read_from(&version);
-  txn.suspend_with([&] { return rig.world.run_until([&] { return !hold.waiting(); }, 1s); });
+  txn.read_from(&snapshot);
+  txn.fetcher().suspend_with([&] { return rig.world.run_until([&] { return !hold.waiting(); }, 1s); });
   txn.begin({}, &hold);
   txn.stream();
   size_t seen = 0;

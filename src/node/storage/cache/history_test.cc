@@ -10,18 +10,18 @@ using testing::CacheRig;
 using Model = CacheRig::Model;
 constexpr Space kSpace = CacheRig::kSpace;
 
-// Lists and reads everything at one version, a little at each step, and expects `model`.
+// Lists and reads everything at one snapshot, a little at each step, and expects `model`.
 class Reader {
  public:
   Reader(CacheRig& rig, Model model, bool suspends)
-      : version_(rig.cache, nullptr),
+      : snapshot_(rig.cache, nullptr),
         txn_(rig.cache, Txn::Kind::kAside),
         hold_(rig.cache, [] {}),
         model_(std::move(model)),
         fiber_([this] { run(); }) {
-    txn_.read_from(&version_);
+    txn_.read_from(&snapshot_);
     txn_.pause_with([this] { return fiber_.yield(), true; });
-    if (suspends) txn_.suspend_with([this] { return fiber_.yield(), true; });
+    if (suspends) txn_.fetcher().suspend_with([this] { return fiber_.yield(), true; });
   }
   bool step() { return !hold_.waiting() && fiber_.resume(); }
 
@@ -48,14 +48,14 @@ class Reader {
     }
   }
 
-  Version version_;
+  RetainedSnapshot snapshot_;
   Txn txn_;
   Hold hold_;
   Model model_;
   machine::Fiber fiber_;
 };
 
-TEST(Version, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvicted) {
+TEST(RetainedSnapshot, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvicted) {
   int finished = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     CacheRig rig(seed, 30 * kKiB + seed * 8 * kKiB);
@@ -67,9 +67,9 @@ TEST(Version, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvicted) {
       Model changed;
       const auto scramble = [&](Txn& txn) { CacheRig::scramble(txn, changed = model, Rng(steps)); };
       if (rng.chance(0.3)) {
-        Version version(rig.cache, nullptr);
+        RetainedSnapshot snapshot(rig.cache, nullptr);
         Txn aside(rig.cache, Txn::Kind::kAside);
-        aside.read_from(&version);
+        aside.read_from(&snapshot);
         rig.transact(aside, [&] { scramble(aside); });
       } else {
         rig.transact([&] { scramble(rig.txn); });
@@ -89,17 +89,17 @@ TEST(Version, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvicted) {
   EXPECT_GT(finished, 100);
 }
 
-TEST(Version, RestsUntilAWriterOpensOneOfItsRecords) {
+TEST(RetainedSnapshot, RestsUntilAWriterOpensOneOfItsRecords) {
   for (const bool writes_aside : {false, true}) {
     CacheRig rig(1, 64 * kMiB);
     for (const View name : {"key", "its page", "other"}) rig.put(name, Bytes(kMiB, 'a'));
-    Version version(rig.cache, nullptr);
-    version.rest(std::array{hash64("key"), hash64("absent"), hash64("key")});
+    RetainedSnapshot snapshot(rig.cache, nullptr);
+    snapshot.rest(std::array{hash64("key"), hash64("absent"), hash64("key")});
     const size_t bytes = rig.cache.memory_bytes();
     rig.put("other", Bytes(kMiB, 'b'));
     EXPECT_LT(rig.cache.memory_bytes(), bytes + kMiB);
 
-    Version writers(rig.cache, nullptr);
+    RetainedSnapshot writers(rig.cache, nullptr);
     if (!writes_aside) writers.rest({});
     Txn writer(rig.cache, writes_aside ? Txn::Kind::kAside : Txn::Kind::kMain);
     if (writes_aside) writer.read_from(&writers);
@@ -109,7 +109,7 @@ TEST(Version, RestsUntilAWriterOpensOneOfItsRecords) {
     });
     rig.put("absent", "b");
     Txn reader(rig.cache, Txn::Kind::kAside);
-    reader.read_from(&version);
+    reader.read_from(&snapshot);
     rig.transact(reader, [&] {
       EXPECT_EQ(reader.find(kSpace, "its page").value()[0], 'a');
       EXPECT_FALSE(reader.find(kSpace, "absent").exists());
@@ -118,42 +118,42 @@ TEST(Version, RestsUntilAWriterOpensOneOfItsRecords) {
   }
 }
 
-TEST(Version, TheOldestIsLostOnceTheHistoryIsTooLarge) {
+TEST(RetainedSnapshot, TheOldestIsRevokedOnceTheHistoryIsTooLarge) {
   CacheRig rig(1, kMiB);
   for (int key = 0; key < 20; ++key) rig.put(std::to_string(key), Bytes(kMiB, 'a'));
   int told = 0;
-  const Version oldest(rig.cache, [&] { ++told; });
-  const Version newer(rig.cache, nullptr);
+  const RetainedSnapshot oldest(rig.cache, [&] { ++told; });
+  const RetainedSnapshot newer(rig.cache, nullptr);
   for (int time = 0; time < 20; ++time) rig.put("0", Bytes(kMiB, 'b'));
-  EXPECT_FALSE(oldest.lost());  // only the first of those is seen
+  EXPECT_FALSE(oldest.revoked());  // only the first of those is seen
   for (int key = 0; key < 20; ++key) rig.put(std::to_string(key), "b");
   EXPECT_EQ(told, 1);
-  EXPECT_FALSE(newer.lost());
+  EXPECT_FALSE(newer.revoked());
 }
 
-TEST(Version, IsLostByAReaderThatWantsWhatWasDroppedUnread) {
+TEST(RetainedSnapshot, IsRevokedByAReaderThatWantsWhatWasDroppedUnread) {
   for (const bool whole_space : {false, true}) {
     CacheRig rig(1, kMiB);
     rig.put("k", "v");
     rig.go_cold();
-    Version version(rig.cache, nullptr);
+    RetainedSnapshot snapshot(rig.cache, nullptr);
     rig.transact([&] { whole_space ? rig.txn.drop(kSpace) : rig.txn.erase_unread(kSpace, "k", 1); });
     Txn aside(rig.cache, Txn::Kind::kAside);
-    aside.read_from(&version);
+    aside.read_from(&snapshot);
     aside.begin({});
     EXPECT_THROW(aside.find(kSpace, "k"), OverWorkLimit);
-    EXPECT_TRUE(aside.gave_up() && version.lost());
+    EXPECT_TRUE(aside.gave_up() && snapshot.revoked());
     aside.abort();
   }
 }
 
-TEST(Version, DoesNotBringBackASpaceThatWasFilledAndDroppedAfterIt) {
+TEST(RetainedSnapshot, DoesNotBringBackASpaceThatWasFilledAndDroppedAfterIt) {
   CacheRig rig(1, kMiB);
-  Version version(rig.cache, nullptr);
+  RetainedSnapshot snapshot(rig.cache, nullptr);
   rig.put("flushed", "v");
   rig.transact([&] { rig.txn.drop(kSpace); });
   Txn aside(rig.cache, Txn::Kind::kAside);
-  aside.read_from(&version);
+  aside.read_from(&snapshot);
   rig.transact(aside, [&] { EXPECT_FALSE(aside.find(kSpace, "other").exists()); });
   rig.go_cold();
   EXPECT_EQ(rig.store.record_count(), 0);

@@ -1,0 +1,55 @@
+#include "node/storage/cache/deferred_write.h"
+
+#include "common/base/check.h"
+
+namespace lockstep::cache {
+
+void DeferredWrite::begin(Snapshot& snapshot) {
+  snapshot_ = &snapshot;
+  own_total_ = snapshot.total();
+}
+
+// The copies are about to be thrown away, so nothing in them need be undone.
+void DeferredWrite::undo_all() {
+  forget_undos();
+  rollback({});
+}
+
+SpaceSize DeferredWrite::size(Space space) const {
+  const auto own = own_spaces_.find(space);
+  return own != own_spaces_.end() ? own->second->size : snapshot_->size(space);
+}
+
+SpaceState& DeferredWrite::counted_space(Space space) {
+  std::unique_ptr<SpaceState>& own = own_spaces_[space];
+  if (!own) own = std::make_unique<SpaceState>(SpaceState{.size = snapshot_->size(space)});
+  return *own;
+}
+
+void DeferredWrite::settle_changes(bool committed) {
+  const bool publishes = committed && has_effect();
+  visit_changes([&](Change& change) {
+    if (change.slot->item != change.slot->original && (!publishes || change.writes == 0)) drop_copy(*change.slot);
+  });
+  if (publishes) publish();
+  own_spaces_.clear();
+}
+
+void DeferredWrite::publish() {
+  snapshot_->supersede();
+  for (const Slot& slot : opened().slots()) cache().history_.wake_for(slot.hash);
+  visit_changes([&](Change& change) {
+    const Slot& slot = *change.slot;
+    if (slot.item == slot.original) return;
+    SpaceState& state = cache().space(slot.item->space);
+    Item* cached = cache().find_or_admit(state, slot.item->key(), {.expect = Lookup::Expect::kAbsent});
+    CHECK(cached == slot.original || slot.original->loading != 0);  // nobody else has committed since the snapshot
+    state.cached_records = state.cached_records + slot.item->present - cached->present;
+    install(change, state, cached);
+    mark_dirty(slot.item);
+  });
+  for (const auto& [id, space] : own_spaces_) cache().space(id).size = space->size;
+  cache().total_ = own_total_;
+}
+
+}  // namespace lockstep::cache

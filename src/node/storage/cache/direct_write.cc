@@ -1,0 +1,26 @@
+#include "node/storage/cache/direct_write.h"
+
+namespace lockstep::cache {
+
+SpaceSize DirectWrite::size(Space space) const {
+  const SpaceState* state = cache().find_space(space);
+  return state != nullptr ? state->size : SpaceSize{};
+}
+
+// A load owns its placeholder, the store's threads read what is frozen, and older snapshots read the rest.
+bool DirectWrite::may_edit(const Item& original) const {
+  return original.loading == 0 && !cache().frozen(&original) && !cache().history_.is_seen(original);
+}
+
+// An abort has undone the changes already. If the original was edited before the value moved, only the copy is right.
+void DirectWrite::settle_changes(bool /*committed*/) {
+  visit_changes([&](Change& change) {
+    Slot& slot = *change.slot;
+    if (slot.item != slot.original) {
+      change.writes > 0 || change.edited_original ? install(change, *change.space, slot.original) : drop_copy(slot);
+    }
+    if (change.writes > 0) mark_dirty(slot.item);
+  });
+}
+
+}  // namespace lockstep::cache

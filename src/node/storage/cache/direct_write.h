@@ -1,0 +1,21 @@
+// Changes records in the cache at once, in place where nobody else needs the old bytes. So nothing else may use the
+// cache until its transaction ends, which reads a LiveSnapshot.
+#pragma once
+
+#include "node/storage/cache/write.h"
+
+namespace lockstep::cache {
+
+class DirectWrite final : public Write {
+ public:
+  DirectWrite(Cache& cache, ReadSet& opened, WorkMeter& meter) : Write(cache, opened, meter, cache.total_) {}
+
+  SpaceSize size(Space space) const override;
+
+ private:
+  SpaceState& counted_space(Space space) override { return cache().space(space); }
+  bool may_edit(const Item& original) const override;
+  void settle_changes(bool committed) override;
+};
+
+}  // namespace lockstep::cache

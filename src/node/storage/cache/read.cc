@@ -1,0 +1,107 @@
+#include "node/storage/cache/read.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/base/check.h"
+
+namespace lockstep::cache {
+
+void Read::start(const WorkLimit& limit, Hold* hold) {
+  CHECK(opened_.size() == 0);
+  reset(limit);
+  fetcher_.begin(hold);
+  footprint_ = nullptr;
+  tether_ = nullptr;
+  lookups_ = 0;
+  streams_ = false;
+  snapshot_->begin(opened_);
+}
+
+void Read::note_uses() {
+  for (const Slot& slot : opened_.slots()) slot.original->note_use();
+}
+
+void Read::finish() {
+  fetcher_.end();
+  snapshot_->end(opened_, lookups_);
+  opened_.clear();
+}
+
+Slot& Read::open(Space space, View name, Lookup lookup) {
+  charge(1);
+  charge_pass(name.size());
+  // Nothing with so long a name is ever written, and copying it would be work that nobody pays for.
+  if (name.size() > kValueBytesMax) throw OverWorkLimit{};
+  const store::Key key = store::Key::of(space, name);
+  ++lookups_;
+  if (Slot* slot = opened_.find(key)) {
+    ++slot->handles;
+    return *slot;
+  }
+  const auto [item, pinned_bytes, known_absent] = snapshot_->open(key, lookup, fetcher_);
+  if (item == nullptr) {
+    count_bytes(Slot::kChargedBytes + name.size());
+    return opened_.nothing();
+  }
+  Slot& slot = opened_.add(item);
+  slot.pinned_bytes = pinned_bytes;
+  if ((item->present | item->loading) != 0 && !known_absent) meet(item);
+  count_bytes(Slot::kChargedBytes + name.size() + item->value_bytes);
+  return slot;
+}
+
+// For a record that exists or is cold, which is one that some node may have to read from its disk.
+inline void Read::meet(Item* item) {
+  if (footprint_ != nullptr) footprint_->add(item->key());
+  if (item->loading != 0) fetcher_.note_miss(item, opened_.size());
+  count_records(1);
+  if (tether() != nullptr && !tether_->allows(mark_of(item->key()))) exceed_records();
+}
+
+std::optional<View> Read::peek(const store::Key& key) {
+  if (footprint_ != nullptr) return std::nullopt;  // a footprint must list it
+  const Slot* slot = opened_.find(key);
+  const Item* item = slot != nullptr ? slot->item : snapshot_->peek(key);
+  return item != nullptr && item->loading == 0 ? std::optional(item->value()) : std::nullopt;
+}
+
+// Only a run whose charges do not count may open the record: a dry one, or one that is cold by it.
+View Read::glance(Space space, View name) {
+  const store::Key key = store::Key::of(space, name);
+  const auto opened_value = [&] { return open_needed(space, name, {}).item->value(); };
+  do {
+    if (const std::optional<View> value = peek(key)) return *value;
+    if (footprint_ != nullptr || !snapshot_->may_load() || !snapshot_->is_cached(space)) return opened_value();
+  } while (fetcher_.wait_to_glance(key));
+  // The charge may pause, and the record arrive meanwhile. This run has still paid what a hot one does not.
+  const absl::Cleanup is_cold = [this] { fetcher_.make_cold(); };
+  return opened_value();
+}
+
+bool Read::read_ahead(Space space, View name, bool may_be_huge) {
+  return snapshot_->may_load() && fetcher_.read_ahead(store::Key::of(space, name),
+                                                      may_be_huge ? Lookup::Expect::kMaybeHuge : Lookup::Expect::kUsual,
+                                                      streams_ ? Fetcher::Urge::kAlways : Fetcher::Urge::kIfRoom);
+}
+
+void Read::stream() {
+  streams_ = true;
+  set_limit({UINT64_MAX, limit().bytes});
+}
+
+void Read::let_go(Slot& slot) {
+  if (!gives_back() || --slot.handles > 0 || slot.original->loading != 0) return;
+  refund_bytes(std::min(bytes(), Slot::kChargedBytes + slot.item->name_bytes + slot.item->value_bytes));
+  snapshot_->release(slot);
+  opened_.remove(slot);
+}
+
+void Read::let_go_of_all() {
+  if (!gives_back()) return;
+  for (Slot& slot : opened_.slots()) snapshot_->release(slot);
+  opened_.clear();
+  refund_bytes(bytes());
+  fetcher_.release_listings();
+}
+
+}  // namespace lockstep::cache

@@ -1,0 +1,110 @@
+#include "node/storage/cache/snapshot.h"
+
+#include "node/storage/cache/fetcher.h"
+
+namespace lockstep::cache {
+namespace {
+
+const SpaceState& or_empty(const SpaceState* state) {
+  static const SpaceState kEmpty;
+  return state != nullptr ? *state : kEmpty;
+}
+
+}  // namespace
+
+void Snapshot::end(ReadSet& /*opened*/, uint64_t lookups) {
+  cache_.counters_.lookups += lookups;
+  cache_.check_growth();
+  cache_.shrink();
+}
+
+const Item* Snapshot::peek(const store::Key& key) {
+  if (const Item* item = older(key)) return item;
+  Item* cached = cache_.find(key);
+  if (cached != nullptr) cached->note_use();
+  return cached;
+}
+
+// The cache is laid over a window of the store, one part of the table at a time.
+std::optional<Snapshot::Reach> Snapshot::list(const Wanted& wanted, const ReadSet& opened, Fetcher& fetcher,
+                                              std::vector<Listed>& records) {
+  static const Window kNothingMore;
+  const Space space = wanted.space;
+  const uint64_t from = wanted.from;
+  const SpaceState* state = &or_empty(cached_space(space, fetcher));
+  const bool whole = state->is_all_cached() && !fetcher.cold();
+  if (!whole && !may_load()) fetcher.give_up();
+  const Window* window = whole ? &kNothingMore : cache_.windows_.showing(space, from);
+  while (window == nullptr) {
+    if (!fetcher.wait_for_listing(space, from, wanted.records_from_disk)) return std::nullopt;
+    state = &or_empty(cached_space(space, fetcher));
+    window = cache_.windows_.showing(space, from);
+  }
+  const uint64_t last = std::min({state->table.part_end(from), window->last, wanted.last});
+
+  const auto seen = [&](const store::Key& key, const Item* cached) {
+    const Slot* slot = opened.find(key);
+    const Item* item = slot != nullptr ? slot->item : older(key);
+    return item != nullptr ? item : cached;
+  };
+  const auto add = [&](const Item* item) {
+    if (item != nullptr && item->present != 0) records.push_back({item->hash, item->name(), Window::head_of(*item)});
+  };
+  records.clear();
+  state->table.visit(from, last, [&](const Item& cached) { add(seen(cached.key(), &cached)); });
+  visit_older(space, from, last, [&](const Item& old) { add(seen(old.key(), nullptr)); });
+  for (auto at = window->heads.lower_bound({from, {}}); at != window->heads.end() && at->first.first <= last; ++at) {
+    const auto& [hash, name] = at->first;
+    const Item* item = seen({space, hash, name}, state->table.find(hash, name));
+    const std::optional<Bytes>& head = at->second;
+    if (head && (item == nullptr || item->loading != 0)) records.push_back({hash, name, *head});
+  }
+  const auto order = [](const Listed& record) { return std::pair(record.hash, record.name); };
+  std::ranges::sort(records, {}, order);
+  records.resize(records.size() - std::ranges::unique(records, {}, order).size());  // the older ones repeat some
+  return Reach{last, window->last};
+}
+
+SpaceSize Snapshot::size(Space space) const { return or_empty(cache_.find_space(space)).size; }
+
+SpaceSize Snapshot::total() const { return cache_.total(); }
+
+bool Snapshot::is_cached(Space space) const { return cache_.has_space(space); }
+
+const HashIndex& Snapshot::table_of(Space space) const { return or_empty(cache_.find_space(space)).table; }
+
+bool Snapshot::make_room(size_t bytes) {
+  cache_.expect_growth(bytes);
+  cache_.check_growth();
+  return true;
+}
+
+SpaceState* Snapshot::cached_space(Space space, Fetcher& /*fetcher*/) { return cache_.find_space(space); }
+
+void LiveSnapshot::begin(const ReadSet& opened) { cache().live_read_set_ = &opened; }
+
+void LiveSnapshot::end(ReadSet& opened, uint64_t lookups) {
+  cache().live_read_set_ = nullptr;
+  Snapshot::end(opened, lookups);
+}
+
+Snapshot::Found LiveSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
+  SpaceState& state = cache().space(key.space);
+  Item* item = nullptr;
+  do {
+    item = cache().find_or_admit(state, key, lookup);
+  } while (item->loading != 0 && fetcher.wait_for(key, lookup.expect));
+  cache().history_.wake_for(key.hash);
+  return {.item = item, .known_absent = lookup.expect == Lookup::Expect::kAbsent};
+}
+
+Snapshot::Found SharedSnapshot::open(const store::Key& key, Lookup lookup, Fetcher& fetcher) {
+  const SpaceState* state = cache().find_space(key.space);
+  if (state == nullptr) return {};
+  Item* item = state->table.find(key.hash, key.name, lookup.bytes);
+  if (item != nullptr && item->loading == 0) return {.item = item};
+  if (state->size.records > 0) fetcher.make_cold();
+  return {};
+}
+
+}  // namespace lockstep::cache

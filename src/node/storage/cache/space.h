@@ -1,0 +1,31 @@
+// What the cache knows of one space of records.
+#pragma once
+
+#include <map>
+
+#include "node/storage/cache/hash_index.h"
+
+namespace lockstep::cache {
+
+struct SpaceSize {
+  uint64_t records = 0;
+  uint64_t bytes = 0;  // of names and values
+
+  // What they are taken to cost every node, whatever its own store happens to make of them.
+  uint64_t stored_bytes() const { return bytes + 16 * records; }
+  uint64_t index_bytes() const { return bytes / kKiB + 2 * records; }
+
+  void add(SpaceSize other) { *this = {records + other.records, bytes + other.bytes}; }
+  void subtract(SpaceSize other) { *this = {records - other.records, bytes - other.bytes}; }
+};
+using SpaceSizes = std::map<Space, SpaceSize>;
+
+struct SpaceState {
+  bool is_all_cached() const { return cached_records == size.records; }  // so a scan needs no disk
+
+  SpaceSize size;
+  HashIndex table;
+  uint64_t cached_records = 0;  // present ones in the table
+};
+
+}  // namespace lockstep::cache

@@ -1,0 +1,235 @@
+#include "node/storage/cache/write.h"
+
+#include "common/base/logging.h"
+#include "common/base/random.h"
+
+namespace lockstep::cache {
+namespace {
+
+constexpr size_t kBytesPerWrite = 24;
+constexpr size_t kPaidBytesBeforeSavingWhole = 192;
+constexpr size_t kSavedWholeBytesMax = 128 * kKiB;
+constexpr size_t kCopiedBytesMax = 4 * kKiB;
+constexpr size_t kUnannouncedBytesMax = 256 * kKiB;  // of a copy; the cache is told before a larger one is made
+constexpr size_t kBytesMovedPerUnit = 8 * kKiB;
+constexpr size_t kUndosBetweenPauses = 1024;
+constexpr size_t kChangesKept = 1024;
+constexpr size_t kUndoBytesKept = 256 * kKiB;
+
+bool overlaps(View bytes, const Item& item) {
+  const auto start = reinterpret_cast<uintptr_t>(&item);
+  return reinterpret_cast<uintptr_t>(bytes.data()) - start < item.allocation() && !bytes.empty();
+}
+
+}  // namespace
+
+inline Write::Change& Write::change_of(Slot& slot) {
+  if (slot.change != 0) return changes_[slot.change - 1];
+  cache_.changed_.staying.fetch_place_of(slot.item);  // for `mark_dirty`
+  changes_.push_back({&slot, &counted_space(slot.item->space), slot.item->allocation()});
+  slot.change = static_cast<uint32_t>(changes_.size());
+  return changes_.back();
+}
+
+void Write::write(Slot& slot, const Edit& edit) {
+  const Item& item = *slot.item;
+  if (overlaps(edit.head, item) || overlaps(edit.tail, item)) {
+    write(slot, {edit.offset, edit.removed, Bytes(edit.head).append(edit.tail), {}, edit.present});
+    return;
+  }
+  const size_t inserted = edit.inserted();
+  const size_t shifted = inserted != edit.removed ? item.value_bytes - edit.offset - edit.removed : 0;
+  meter_.charge((inserted + shifted) / kBytesMovedPerUnit);
+  meter_.charge_pass(inserted);
+  meter_.count_disk_bytes(inserted);
+
+  Change& change = change_of(slot);
+  const size_t size = item.value_bytes + inserted - edit.removed;
+  // To keep a large value for an undo, it is cheaper to leave it where it is.
+  const bool moves =
+      (slot.item == slot.original && edit.removed == item.value_bytes && edit.removed > kCopiedBytesMax) ||
+      must_move(change, size);
+  if (moves && size > kUnannouncedBytesMax) cache_.expect_growth(size);
+  prepare_undo(change, edit, moves);
+  if (fingerprint_ != nullptr) {
+    const uint64_t contents = hash64(edit.head) + (edit.tail.empty() ? 0 : hash64(edit.tail) * 3);
+    *fingerprint_ = Rng(*fingerprint_ + item.hash + contents + (edit.offset << 32 | edit.removed))();
+  }
+  apply(change, edit, moves);
+}
+
+// A command with many elements edits the same pages over and over. Saving such a page once keeps the undo log, and what
+// is charged for it, in proportion to the records touched.
+void Write::prepare_undo(Change& change, const Edit& edit, bool moves) {
+  Slot& slot = *change.slot;
+  const Item& item = *slot.item;
+  const size_t inserted = edit.inserted();
+  if (change.stretch != stretch_) {
+    change.stretch = stretch_;
+    change.saved_whole = false;
+    change.paid_bytes = 0;
+  }
+  const auto save = [&](size_t from, size_t size, size_t replaced_by) {
+    const bool leaves_original = moves && slot.item == slot.original;
+    undo_.push_back({&slot, static_cast<uint32_t>(from), static_cast<uint32_t>(size),
+                     static_cast<uint32_t>(replaced_by), item.present != 0, leaves_original});
+    if (!leaves_original) undo_bytes_.append(item.value().substr(from, size));
+    ++change.writes;
+  };
+  if (!change.saved_whole) {
+    if (change.paid_bytes < kPaidBytesBeforeSavingWhole + item.value_bytes / 4 ||
+        item.value_bytes > kSavedWholeBytesMax) {
+      meter_.charge_bytes(kBytesPerWrite + inserted);
+      change.paid_bytes += kBytesPerWrite + inserted;
+      save(edit.offset, edit.removed, inserted);
+      return;
+    }
+    meter_.charge_bytes(kBytesPerWrite + item.value_bytes);
+    save(0, item.value_bytes, Undo::kAll);
+    change.saved_whole = true;
+    change.paid_bytes = item.value_bytes;
+  }
+  const size_t size = std::max(change.paid_bytes, item.value_bytes + inserted - edit.removed);
+  meter_.charge_bytes(size - change.paid_bytes);
+  change.paid_bytes = size;
+}
+
+bool Write::must_move(const Change& change, size_t size) const {
+  const Slot& slot = *change.slot;
+  const size_t allocation = slot.item->allocation_for(size);
+  // A copy of the transaction's own never shrinks, so that a value which hovers at a class's edge is not copied again.
+  if (slot.item != slot.original) return allocation > change.allocation;
+  return allocation != change.allocation || !may_edit(*slot.item);
+}
+
+void Write::apply(Change& change, const Edit& edit, bool moves) {
+  Slot& slot = *change.slot;
+  const size_t old_size = slot.item->value_bytes;
+  const size_t rest = old_size - edit.offset - edit.removed;
+  const size_t size = edit.offset + edit.inserted() + rest;
+  if (moves) move_to(change, rest > 0 ? std::max(size, old_size) : size, rest > 0 ? old_size : edit.offset);
+  if (slot.item == slot.original) change.edited_original = true;
+
+  Item& item = *slot.item;
+  char* at = item.value_data() + edit.offset;
+  if (size != old_size && rest > 0) std::memmove(at + edit.inserted(), at + edit.removed, rest);
+  at += edit.head.copy(at, edit.head.size());
+  edit.tail.copy(at, edit.tail.size());
+  if (size == old_size && edit.present == (item.present != 0)) return;
+  recount(change, size, edit.present);
+  item.present = edit.present;
+  item.value_bytes = static_cast<uint32_t>(size);
+}
+
+// For the change's record, which is about to become so.
+void Write::recount(Change& change, size_t size, bool present) {
+  const Item& item = *change.slot->item;
+  for (SpaceSize* total : {&change.space->size, &total_}) {
+    if (item.present != 0) total->subtract({1, item.name().size() + item.value_bytes});
+    if (present) total->add({1, item.name_bytes + size});
+  }
+  change.space->cached_records = change.space->cached_records + (present ? 1 : 0) - item.present;
+}
+
+void Write::move_to(Change& change, size_t room_bytes, size_t kept_bytes) {
+  Slot& slot = *change.slot;
+  Item* copy = cache_.heap_.make(slot.item->key(), room_bytes);
+  std::memcpy(copy->value_data(), slot.item->value().data(), kept_bytes);
+  copy->present = slot.item->present;
+  copy->value_bytes = slot.item->value_bytes;
+  if (slot.item != slot.original) Item::destroy(slot.item);
+  slot.item = copy;
+  change.allocation = copy->allocation_for(room_bytes);
+}
+
+void Write::erase_unread(Space space, View name, size_t value_bytes) {
+  meter_.charge(1);
+  const store::Key key = store::Key::of(space, name);
+  if (Slot* slot = opened_.find(key)) return erase(*slot);
+  meter_.charge_bytes(Slot::kChargedBytes + name.size());
+  if (fingerprint_ != nullptr) *fingerprint_ = Rng(*fingerprint_ + key.hash + value_bytes)();
+  const SpaceSize size{1, name.size() + value_bytes};
+  counted_space(space).size.subtract(size);
+  total_.subtract(size);
+  unread_.push_back({space, Bytes(name), size});
+}
+
+uint64_t Write::changed_bytes() const {
+  uint64_t bytes = 0;
+  for (const Change& change : changes_) {
+    const Item& item = *change.slot->item;
+    if (change.writes > 0 && item.present != 0) bytes += item.name_bytes + item.value_bytes;
+  }
+  return bytes;
+}
+
+void Write::rollback(Savepoint savepoint) {
+  ++stretch_;
+  words_.restore_to(marked_words_ = savepoint.words);
+  dropped_.resize(savepoint.drops);
+  while (!warnings_.empty() && warnings_.back().first > savepoint.records) warnings_.pop_back();
+  for (; unread_.size() > savepoint.erasures; unread_.pop_back()) {
+    counted_space(unread_.back().space).size.add(unread_.back().size);
+    total_.add(unread_.back().size);
+  }
+  for (; undo_.size() > savepoint.records; undo_.pop_back()) {
+    if (undo_.size() % kUndosBetweenPauses == 0) meter_.pause_and_carry_on();
+    const Undo& undo = undo_.back();
+    Slot& slot = *undo.slot;
+    Change& change = change_of(slot);
+    --change.writes;
+    if (undo.moved) {
+      recount(change, slot.original->value_bytes, slot.original->present != 0);
+      drop_copy(slot);
+      change.allocation = slot.item->allocation();
+      continue;
+    }
+    const size_t start = undo_bytes_.size() - undo.removed;
+    const size_t inserted = undo.inserted == Undo::kAll ? slot.item->value_bytes : undo.inserted;
+    const bool moves = must_move(change, slot.item->value_bytes + undo.removed - inserted);
+    apply(change, {undo.offset, inserted, View(undo_bytes_).substr(start), {}, undo.was_present}, moves);
+    undo_bytes_.resize(start);
+  }
+}
+
+void Write::install(Change& change, SpaceState& space, Item* cached) {
+  const Slot& slot = *change.slot;
+  if (change.allocation != slot.item->allocation()) move_to(change, slot.item->value_bytes, slot.item->value_bytes);
+  cache_.keep_for_snapshots(cached, true);
+  cache_.replace(space, cached, slot.item);
+}
+
+void Write::mark_dirty(Item* item) {
+  if (!cache_.changed_.holds(item)) cache_.changed_.staying.add(item);
+}
+
+void Write::commit() {
+  for (const auto& [undos, line] : warnings_) log_line(Severity::kWarning, line);
+  settle_changes(true);
+  if (!unread_.empty()) {
+    for (const UnreadErasure& each : std::exchange(unread_, {})) cache_.erase(store::Key::of(each.space, each.name));
+  }
+  for (const Space space : dropped_) cache_.drop(space);
+  clear();
+}
+
+void Write::discard() {
+  settle_changes(false);
+  clear();
+}
+
+void Write::clear() {
+  fingerprint_ = nullptr;
+  dropped_.clear();
+  warnings_.clear();
+  words_.clear();
+  marked_words_ = 0;
+  if (changes_.empty()) return;
+  changes_.clear();
+  undo_.clear();
+  undo_bytes_.clear();
+  if (changes_.capacity() > kChangesKept) changes_.shrink_to_fit();
+  if (undo_bytes_.capacity() > kUndoBytesKept) undo_bytes_.shrink_to_fit();
+}
+
+}  // namespace lockstep::cache

@@ -1,0 +1,158 @@
+// The writing half of a transaction: it changes open records, keeps the undo log, and commits.
+//
+// This class has all that decides what a write is charged. Its two kinds differ only in where the changes lie until
+// the commit: DirectWrite and DeferredWrite.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "node/storage/cache/cache.h"
+#include "node/storage/cache/saved_words.h"
+#include "node/storage/cache/work_meter.h"
+
+namespace lockstep::cache {
+
+struct Savepoint {
+  size_t undo = 0;  // grows with every write of any kind
+  size_t records = 0;
+  size_t words = 0;
+  size_t drops = 0;
+  size_t erasures = 0;
+  size_t outer_words = 0;  // of the savepoint before it
+};
+
+class Write {
+ public:
+  Write(const Write&) = delete;
+  Write& operator=(const Write&) = delete;
+  virtual ~Write() = default;
+
+  // `snapshot` is the one that the transaction reads.
+  virtual void begin(Snapshot& /*snapshot*/) {}
+  // A transaction ends with `commit`, or with `undo_all` and then `discard`. In between, its slots are still whole.
+  void commit();
+  virtual void undo_all() { rollback({}); }
+  void discard();
+
+  // Puts `head` and `tail` in place of `removed` bytes at `offset`. The views may point anywhere.
+  void splice(Slot& slot, size_t offset, size_t removed, View head, View tail) {
+    write(slot, {offset, removed, head, tail, true});
+  }
+  void erase(Slot& slot) {
+    if (slot.item->present != 0) write(slot, {0, slot.item->value_bytes, {}, {}, false});
+  }
+  // See Txn for these.
+  void erase_unread(Space space, View name, size_t value_bytes);
+  void drop(Space space) { dropped_.push_back(space); }
+  void save(std::span<std::byte> part) { words_.save(part); }
+  void warn_on_commit(Bytes line) { warnings_.emplace_back(undo_.size(), std::move(line)); }
+  void fingerprint_into(uint64_t& sum) { fingerprint_ = &sum; }
+  uint64_t changed_bytes() const;
+
+  // Both include its own changes.
+  virtual SpaceSize size(Space space) const = 0;
+  SpaceSize total() const { return total_; }
+
+  Savepoint mark() {
+    ++stretch_;
+    return {undo_.size() + words_.size() + dropped_.size() + unread_.size(),
+            undo_.size(),
+            words_.size(),
+            dropped_.size(),
+            unread_.size(),
+            std::exchange(marked_words_, words_.size())};
+  }
+  void rollback(Savepoint savepoint);
+  void release(Savepoint savepoint) { words_.forget_repeats_after(marked_words_ = savepoint.outer_words); }
+
+ protected:
+  // One record that it has written, though perhaps undone since.
+  struct Change {
+    Slot* slot;
+    SpaceState* space;  // which counts it
+    size_t allocation;  // of the slot's item
+    uint32_t writes = 0;
+    bool edited_original = false;
+    // Since the last savepoint or rollback, which `stretch` counts.
+    bool saved_whole = false;  // one undo holds all of its value, so further writes need none
+    uint32_t stretch = 0;
+    size_t paid_bytes = 0;  // for undos; once saved whole, the greatest size that the value has had
+  };
+
+  // It keeps `total` equal to the size of all spaces.
+  Write(Cache& cache, ReadSet& opened, WorkMeter& meter, SpaceSize& total)
+      : cache_(cache), opened_(opened), meter_(meter), total_(total) {}
+
+  Cache& cache() const { return cache_; }
+  const ReadSet& opened() const { return opened_; }
+  bool has_effect() const { return !undo_.empty() || !dropped_.empty() || !unread_.empty(); }
+  void forget_undos() { undo_.clear(); }
+  // In the order in which their records were opened.
+  void visit_changes(auto visit) {
+    if (changes_.empty()) return;
+    for (const Slot& slot : opened_.slots()) {
+      if (slot.change != 0) visit(changes_[slot.change - 1]);
+    }
+  }
+  // Puts the change's copy into the cache, in place of `cached`.
+  void install(Change& change, SpaceState& space, Item* cached);
+  void mark_dirty(Item* item);  // the store has yet to be given it
+  static void drop_copy(Slot& slot) { Item::destroy(std::exchange(slot.item, slot.original)); }
+
+ private:
+  struct Edit {
+    size_t offset;
+    size_t removed;
+    View head;
+    View tail;
+    bool present;  // afterwards
+
+    size_t inserted() const { return head.size() + tail.size(); }
+  };
+  // Puts `removed` bytes from the end of `undo_bytes_` in place of `inserted` bytes.
+  struct Undo {
+    static constexpr uint32_t kAll = UINT32_MAX;
+    Slot* slot = nullptr;
+    uint32_t offset = 0;
+    uint32_t removed = 0;
+    uint32_t inserted = 0;
+    bool was_present = false;
+    bool moved = false;  // instead, the write left the original as it was, and the slot only has to go back to it
+  };
+  struct UnreadErasure {
+    Space space;
+    Bytes name;
+    SpaceSize size;
+  };
+
+  virtual SpaceState& counted_space(Space space) = 0;     // where its changes to the space's size go
+  virtual bool may_edit(const Item& original) const = 0;  // in place
+  virtual void settle_changes(bool committed) = 0;        // installs or frees each copy
+
+  Change& change_of(Slot& slot);
+  void write(Slot& slot, const Edit& edit);
+  void prepare_undo(Change& change, const Edit& edit, bool moves);
+  bool must_move(const Change& change, size_t size) const;
+  void apply(Change& change, const Edit& edit, bool moves);
+  void recount(Change& change, size_t size, bool present);
+  void move_to(Change& change, size_t room_bytes, size_t kept_bytes);
+  void clear();
+
+  Cache& cache_;
+  ReadSet& opened_;
+  WorkMeter& meter_;
+  SpaceSize& total_;
+  uint64_t* fingerprint_ = nullptr;
+  uint32_t stretch_ = 0;
+  std::vector<Change> changes_;
+  std::deque<Undo> undo_;
+  Bytes undo_bytes_;
+  SavedWords words_;
+  size_t marked_words_ = 0;  // at the latest savepoint that has not been released
+  std::vector<Space> dropped_;
+  std::vector<UnreadErasure> unread_;               // counted as erased, and carried out by the commit
+  std::vector<std::pair<size_t, Bytes>> warnings_;  // each with the number of undos before it
+};
+
+}  // namespace lockstep::cache
