@@ -114,7 +114,7 @@ void Branches::place(Child& child, Attach attach) {
   }
   if (usable && (fits || (attach.insist && insisting < kInsistingMax))) {
     children_.remove_if(same);
-    attach.insist &= !fits;
+    attach.insist &= !fits || fanout_ == 0;  // a leader that feeds nobody would send it away again
     child.place = std::move(attach);
     child.channel.send(ToChild(Route{depth_ + 1, upward_->is_root()}));
     stream(child);

@@ -1,6 +1,7 @@
 #include "log/feed/placer.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace lockstep::feed {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kDialPatienceMin = 400ms;
 constexpr Duration kImproveFor = 1s;
 constexpr Duration kLingerFor = 1s;  // a leader has sent away those it has no room for by then
 constexpr int kFailuresBeforeInsisting = 3;
+
+bool is_full_leader(const Offer& offer) { return offer.leader && offer.room == 0; }
 
 }  // namespace
 
@@ -41,6 +44,7 @@ void Placer::begin(uint32_t depth_below, Address avoid) {
   avoid_ = std::move(avoid);
   failures_ = 0;
   began_ = retry_at_ = self_.loop.now();
+  if (!close_lobby_->pending()) at_full_leader_since_.reset();
   close_lobby_->cancel();
   lobby_.set_open(true);
   step_->this_turn();
@@ -81,6 +85,7 @@ Address Placer::choose() {
   const bool any_local = std::ranges::any_of(lobby_.offers(), [&](const auto& offer) { return local(offer.second); });
   const Duration waited = self_.loop.now() - began_;
   if (!lobby_.all_heard() && waited < (any_local ? kWaitForOffers : kWaitForOwnZone)) return {};
+  if (!seeking() && !lobby_.all_heard() && has_only_full_leader()) return {};  // far followers are worth the wait
   Address best;
   std::pair<int, uint64_t> best_score{-1, 0};
   for (const auto& [replica, offer] : lobby_.offers()) {
@@ -101,11 +106,20 @@ Address Placer::choose() {
   return best;
 }
 
+bool Placer::has_only_full_leader() const {
+  return std::ranges::all_of(lobby_.offers() | std::views::values, is_full_leader);
+}
+
+// The leader sends this node away each time, and by now it would have heard from any follower that it can reach.
+bool Placer::has_nowhere_else() const {
+  return at_full_leader_since_ && self_.loop.now() - *at_full_leader_since_ > kLingerFor && has_only_full_leader();
+}
+
 void Placer::dial(Address parent) {
   Attach attach = describe_();
   attach.depth_below = depth_below_;
   attach.avoid = avoid_;
-  attach.insist = failures_ >= kFailuresBeforeInsisting;
+  attach.insist = attempt_insists_ = failures_ >= kFailuresBeforeInsisting || has_nowhere_else();
   attempt_ = std::make_unique<Uplink>(self_.loop, self_.endpoint, std::move(parent), attach,
                                       static_cast<Uplink::Listener&>(*this), dial_patience_);
 }
@@ -129,11 +143,12 @@ void Placer::on_lost(Uplink& uplink, const Address& redirect) {
 
 void Placer::on_route(Uplink& uplink) {
   dial_patience_ = std::clamp(2 * uplink.dial_time(), kDialPatienceMin, kDialPatienceMax);
-  insisting_ = failures_ >= kFailuresBeforeInsisting;
+  insisting_ = attempt_insists_;
   auto attached = std::move(attempt_);
   // A leader without room takes a node only for a moment, and far followers' offers may need longer to come.
   const auto offer = lobby_.offers().find(uplink.parent());
-  if (offer != lobby_.offers().end() && offer->second.leader && offer->second.room == 0) {
+  if (offer != lobby_.offers().end() && is_full_leader(offer->second)) {
+    if (!at_full_leader_since_) at_full_leader_since_ = self_.loop.now();
     end_search();
     close_lobby_->after(kLingerFor);
   } else {

@@ -30,6 +30,8 @@ class Placer final : private Uplink::Listener {
   void end_search();
   void step();
   Address choose();
+  bool has_only_full_leader() const;
+  bool has_nowhere_else() const;
   void dial(Address parent);
   void fail();
 
@@ -43,6 +45,8 @@ class Placer final : private Uplink::Listener {
   std::unique_ptr<Uplink> attempt_;
   bool active_ = false;
   bool insisting_ = false;
+  bool attempt_insists_ = false;
+  std::optional<Instant> at_full_leader_since_;  // if it has had no other place since then
   uint32_t depth_below_ = 0;
   Address avoid_;
   int failures_ = 0;

@@ -210,6 +210,22 @@ TEST(Tree, ASubtreeThatHasLostItsPlaceDisplacesALeaf) {
   EXPECT_TRUE(tree.cluster.settles_within(100ms));
 }
 
+TEST(Tree, ALeaderFeedsANodeOnlyForAsLongAsThatReachesNoFollower) {
+  Tree tree({.nodes = 3});
+  tree.load(200, 20'000);
+  const double usual = tree.leader_fanout_in(1s);
+  sim::Machine& node = tree.cluster.node_machine(0);
+  for (size_t i = 0; i < tree.cluster.replicas(); ++i) {
+    if (i != tree.cluster.leader()) tree.world.network().partition({tree.cluster.replica_machine(i).name()}, {node.name()});
+  }
+  node.restart();
+  tree.world.run_for(2s);
+  EXPECT_GT(tree.leader_fanout_in(1s), usual + 0.5);
+  tree.world.network().heal();
+  tree.world.run_for(15s);
+  EXPECT_LT(tree.leader_fanout_in(1s), usual + 0.5);
+}
+
 TEST(Tree, AThousandNodesCostTheLeaderLikeTwelveAndMendWhenATenthDieWithIt) {
   const auto leader_bytes = [](Tree& tree) {
     tree.load(500, 2000);

@@ -212,7 +212,7 @@ TEST_P(Reach, ANodeThatReachesOnlyTheLeaderStillServes) {
   EXPECT_FALSE(cluster().poll_until([&] { return one_is_cut_off(); }, 5s));
 }
 
-TEST_P(Reach, KnownFaultItIsCutOffIfTheFollowersAreNotQuiteFar) {
+TEST_P(Reach, ItServesTooIfTheFollowersAreNotQuiteFar) {
   begin();
   const size_t first = leader();
   cluster().load(20ms, 100);
@@ -225,7 +225,7 @@ TEST_P(Reach, KnownFaultItIsCutOffIfTheFollowersAreNotQuiteFar) {
     world().run_for(500ms);
   }
   world().run_for(10s);
-  if (cluster().poll_until([&] { return one_is_cut_off(); }, 5s)) GTEST_SKIP() << "known fault: " << report();
+  EXPECT_FALSE(cluster().poll_until([&] { return one_is_cut_off(); }, 5s)) << report();
 }
 
 TEST_P(Reach, AFarOperatorFindsTheLeader) {
