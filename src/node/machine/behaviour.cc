@@ -7,8 +7,6 @@
 namespace lockstep::machine {
 namespace {
 
-constexpr uint64_t kDefaultWorkBytes = 48 * kMiB;  // since version 2. A reply may take half, as the client buffers can
-
 uint32_t known_to_all(const feed::Roster& roster) {
   uint32_t version = roster.seats().empty() ? 0 : UINT32_MAX;
   for (const auto& [incarnation, seat] : roster.seats()) version = std::min(version, seat.member.behaviour_version);
@@ -18,7 +16,7 @@ uint32_t known_to_all(const feed::Roster& roster) {
 void enter_version_2(keyspace::Catalog& catalog, const cache::SpaceSizes& sizes) {
   if (sizes.contains(keyspace::kOnceSpace)) catalog.since2.once.converted_to = 0;
   uint64_t& work_bytes = catalog.settings.work.bytes;
-  if (work_bytes == cache::WorkLimit().bytes) work_bytes = kDefaultWorkBytes;
+  if (work_bytes == cache::WorkLimit().bytes) work_bytes = keyspace::kDefaultWorkBytes;
 }
 
 }  // namespace

@@ -40,11 +40,20 @@ Bytes large_write_error(uint64_t bytes_max) {
       bytes_max);
 }
 
+// A value stays readable under a lower limit than it was stored under, be that a setting or a smaller node's memory.
+// Such a read runs in slices and only on its own node, so it holds up nobody.
+cache::WorkLimit limit_of_lone_read(const cache::WorkLimit& limit, const keyspace::Catalog& catalog) {
+  const uint64_t largest_record = keyspace::record_bytes_max(catalog.capacity.memory_bytes);
+  const uint64_t bytes_min = 2 * std::min(largest_record, keyspace::kDefaultWorkBytes / 2);  // a reply may take half
+  return {std::max(limit.units, cache::WorkLimit().units), std::max(limit.bytes, bytes_min)};
+}
+
 // Every node must have room for an operation.
 cache::WorkLimit work_limit_of(const keyspace::Context& context) {
   const keyspace::Catalog& catalog = context.catalog;
   cache::WorkLimit limit = catalog.settings.work;
   if (catalog.behaviour >= 2) limit.bytes = catalog.work_bytes();
+  if (context.stretch != nullptr) return limit_of_lone_read(limit, catalog);
   if (catalog.behaviour < 3 || !context.writable) return limit;
   return {std::min(limit.units, kLoggedLimit.units), std::min(limit.bytes, kLoggedLimit.bytes)};
 }
@@ -195,6 +204,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
 Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                             Visitor<cache::Hold&()> make_hold) {
   keyspace::Context context = context_for(how);
+  if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
   cache::WorkLimit limit = how.purpose == Purpose::kScout ? kScoutingLimit : work_limit_of(context);
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
            how.allowance.records, how.allowance.disk_units};
@@ -207,7 +217,6 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   uint64_t fingerprint = fingerprint_;
   if (how.purpose == Purpose::kApply) txn_.fingerprint_into(fingerprint);
   context.scouting = how.purpose == Purpose::kScout && is_lone(request, commands::kHidden);
-  if (how.purpose == Purpose::kRead && is_lone(request, commands::kNoScript)) context.stretch = &stretch_;
   const bool may_stream = is_lone(request, commands::kNoScript) && !request->transaction && !request->once;
   streaming_ = {may_stream ? how.spill : nullptr, &reply, &context};
   const resp::Reply::Mark start = reply.mark();

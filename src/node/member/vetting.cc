@@ -5,17 +5,14 @@
 namespace lockstep::node {
 namespace {
 
-constexpr size_t kSlackBytes = 512 * kKiB;           // for names, and for the records before a largest one in a chunk
 constexpr uint64_t kLargestRecordBytes = 12 * kMiB;  // of a request to the largest node
 constexpr size_t kStepBytes = 16 * kMiB;
 
 bool may_hold_too_large(cache::SpaceSize total, uint64_t memory_bytes) {
-  return record_bytes_max(memory_bytes) < std::min(total.bytes, kLargestRecordBytes);
+  return keyspace::record_bytes_max(memory_bytes) < std::min(total.bytes, kLargestRecordBytes);
 }
 
 }  // namespace
-
-uint64_t record_bytes_max(uint64_t memory_bytes) { return (keyspace::work_bytes_in(memory_bytes) / 2) + kSlackBytes; }
 
 cache::SpaceSize total_of(const cache::SpaceSizes& sizes) {
   cache::SpaceSize total;
@@ -49,7 +46,7 @@ bool Vetting::is_needed(const machine::Machine& machine, uint64_t memory_bytes) 
 
 Vetting::Vetting(machine::Machine& machine, std::unique_ptr<io::Worker> worker, uint64_t memory_bytes,
                  Callback<void(const Status&)> done)
-    : record_bytes_max_(record_bytes_max(memory_bytes)), done_(std::move(done)), worker_(std::move(worker)) {
+    : record_bytes_max_(keyspace::record_bytes_max(memory_bytes)), done_(std::move(done)), worker_(std::move(worker)) {
   if (machine.state().catalog.behaviour < 2 || index_fits(total_of(machine.cache().sizes()), memory_bytes)) {
     machine.checkpoint([this](const machine::Machine::SnapshotPtr& snapshot) { read(snapshot, {}); });
   } else {

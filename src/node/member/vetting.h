@@ -5,7 +5,6 @@
 
 namespace lockstep::node {
 
-uint64_t record_bytes_max(uint64_t memory_bytes);
 cache::SpaceSize total_of(const cache::SpaceSizes& sizes);
 bool index_fits(cache::SpaceSize total, uint64_t memory_bytes);
 // Whether a node with that disk, once it counted, would leave the cluster with more data than any full one has.

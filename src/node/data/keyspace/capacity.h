@@ -21,10 +21,18 @@ enum class Share : uint8_t {
 // A smaller node could not hold its fixed buffers beside a largest request on its way through the log.
 constexpr uint64_t kMemoryBytesMin = 64 * kMiB;
 
+constexpr uint64_t kDefaultWorkBytes = 48 * kMiB;  // from behaviour 2. A reply may take half, as the client buffers can
+
 // What one operation may be charged for on a node of this size: it can take two or three times as much. Only
 // a simulated node can be smaller than the least, and its size bounds just its cache.
 constexpr uint64_t work_bytes_in(uint64_t memory_bytes) {
   return memory_bytes < kMemoryBytesMin ? UINT64_MAX : (memory_bytes - 16 * kMiB) / 5;
+}
+
+// A node of this size refuses to hold a larger record, and none can be made in a cluster that has such a node.
+constexpr uint64_t record_bytes_max(uint64_t memory_bytes) {
+  constexpr uint64_t kSlackBytes = 512 * kKiB;  // for names, and for the records before a largest one in a chunk
+  return (work_bytes_in(memory_bytes) / 2) + kSlackBytes;
 }
 
 struct Capacity {
