@@ -65,11 +65,11 @@ Member::Member(World& world, const Bytes& name, log::Options options)
 }
 
 Member::Member(World& world, const Bytes& name, node::Options options)
-    : machine(world.add_machine(name)), is_replica(false), world_(world) {
+    : machine(world.add_machine(name)), is_replica(false), node_options(std::move(options)), world_(world) {
   machine.loop().forbid_waits();
-  machine.boot([this, options = std::move(options)](io::Env& env) {
-    auto process = std::make_unique<NodeProcess>(*this, env, options);
-    CHECK(process->endpoint->listen(options.self.peer_address).ok() && process->server.start().ok());
+  machine.boot([this](io::Env& env) {
+    auto process = std::make_unique<NodeProcess>(*this, env, node_options);
+    CHECK(process->endpoint->listen(node_options.self.peer_address).ok() && process->server.start().ok());
     if (const Status status = process->node.start(); !status.ok()) give_up(status);
     return process;
   });

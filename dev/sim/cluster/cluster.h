@@ -47,6 +47,7 @@ class Member {
   uint64_t disks_lost = 0;
   std::vector<std::pair<Duration, Duration>> standstills;  // from when to when, of all its clocks
   Bytes last_words;
+  node::Options node_options;  // for its next start
 
  private:
   struct ReplicaProcess;

@@ -77,6 +77,7 @@ std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<sto
 Copy::Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner)
     : gate_(std::move(gate)),
       owner_(owner),
+      address_(options.self.peer_address),
       memory_bytes_(options.memory_bytes),
       disk_bytes_(options.self.disk_bytes),
       audit_interval_(options.audit_interval),
@@ -209,7 +210,7 @@ void Copy::preload_if_slow() {
 // What the others accepted under their old limits can come after the first vetting, and even after the new limits.
 // Only a request that carries a large record can make one within this node's limit of work.
 void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
-  const auto is_large = [&](const auto& proposal) { return proposal.payload.size() > record_bytes_max(memory_bytes_); };
+  const auto is_large = [&](const auto& proposal) { return proposal.payload.size() > keyspace::record_bytes_max(memory_bytes_); };
   if (std::ranges::any_of(entry.proposals, is_large)) {
     large_entry_ = entry.position;
     upgrade_unchecked_ = true;
@@ -241,13 +242,18 @@ bool Copy::awaits_vetting() {
 // A rebuild unseats every member, so the first to join again would be all of them, and upgrade past the others.
 bool Copy::awaits_older_members() const {
   const machine::Checkpoint& state = machine_->state();
-  return loop_.now() < members_return_by_ && state.catalog.behaviour > 0 && machine::can_upgrade(state);
+  return loop_.now() < members_return_by_ && machine::can_upgrade(state);
+}
+
+bool Copy::is_newcomer() const {
+  return !introduced_ && (came_as_newcomer_ || machine::is_newcomer(machine_->state(), address_));
 }
 
 void Copy::introduce() {
   machine::Outbox* outbox = owner_.outbox_if_current();
   if (outbox == nullptr || awaits_vetting() || awaits_older_members()) return;
   upgrade_unchecked_ = false;
+  came_as_newcomer_ = is_newcomer();
   const auto say_memory = [&](uint64_t bytes) {
     if (!std::exchange(upgrade_proposed_, true)) outbox->add_signal(machine::Kind::kUpgrade, serialize(bytes));
   };

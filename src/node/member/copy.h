@@ -69,6 +69,7 @@ class Copy final : private machine::Machine::Listener {
   // Whether the newest behaviour that all nodes know has been put in force, and this node's memory counted, since the
   // copy was opened. No client may be served before: its commands would run under the old rules and limits.
   bool is_introduced() const { return introduced_; }
+  bool is_newcomer() const;  // see machine::is_newcomer. A node stays one until it is introduced
   // A write had better wait outside the log than in it, where it would end in doubt.
   bool holds_writes(Instant now) const {
     return pacer_.holds(now) || machine_->cache().nearly_congested() || machine_->admission().holds_writes(now);
@@ -123,6 +124,7 @@ class Copy final : private machine::Machine::Listener {
   io::Chaos& chaos_ = gate_->env().chaos;
   Owner& owner_;
   const Instant opened_at_ = loop_.now();
+  Bytes address_;
   uint64_t memory_bytes_;
   uint64_t disk_bytes_;
   Duration audit_interval_;
@@ -149,6 +151,7 @@ class Copy final : private machine::Machine::Listener {
   Instant members_return_by_;    // after a rebuild
   bool lowered_limits_ = false;  // or has proposed to
   bool introduced_ = false;
+  bool came_as_newcomer_ = false;
   bool upgrade_unchecked_ = false;  // since the last upgrade, or this node last asked for an audit
   bool upgrade_proposed_ = false;
   ThrottledWarning outdated_members_;

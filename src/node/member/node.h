@@ -7,6 +7,7 @@
 #include "node/member/copy.h"
 #include "node/member/identity.h"
 #include "node/member/last_resort.h"
+#include "node/member/resignation.h"
 #include "node/member/seeker.h"
 #include "node/member/slow_replay.h"
 #include "node/storage/catchup/tail.h"
@@ -216,6 +217,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   bool emptied_ = false;   // the store, for lack of room
   bool outgrown_ = false;  // by an operation in the log
   bool refused_ = false;
+  bool offered_as_newcomer_ = false;  // by the last checkpoint that a peer offered
+  std::optional<Resignation> resignation_;
   std::unique_ptr<io::Worker> tail_worker_ = env_.loop.worker("tail", io::Urgency::kPrompt);
   size_t tails_leaving_ = 0;           // whose files are still there
   std::optional<catchup::Tail> tail_;  // while it exists, entries go through it

@@ -69,12 +69,13 @@ Status Node::check_size_for(View checkpoint) {
   Result<machine::Checkpoint> state = machine::Checkpoint::decode(checkpoint);
   if (!state.ok()) return {};
   machine::measure_capacity(*state);
+  offered_as_newcomer_ = machine::is_newcomer(*state, options_.self.peer_address);
   if (would_overfill(state->catalog, total_of(state->sizes), options_.self.disk_bytes)) {
     on_too_much();
     return failure("it is too much for this node's disk");
   }
   if (!machine::is_smaller_than_all(*state, options_.memory_bytes)) return {};
-  seeker_->limit_chunks(record_bytes_max(options_.memory_bytes));
+  seeker_->limit_chunks(keyspace::record_bytes_max(options_.memory_bytes));
   return index_fits(total_of(state->sizes), options_.memory_bytes) ? Status()
                                                                    : absl::OutOfRangeError("its index is too large");
 }
@@ -88,10 +89,17 @@ bool Node::fits_beside_kept_copy(View checkpoint) const {
          index_fits(both, options_.memory_bytes);
 }
 
+// A newcomer gives up its seat, or trimming would wait for it as for a member that is down.
 void Node::refuse_as_too_small(View flag, uint64_t bytes) {
   if (std::exchange(refused_, true)) return;
-  on_fatal_(failure("{} {} is too little for what this cluster holds: give this node as much as the others have", flag,
-                    format_size(bytes)));
+  const Status cause =
+      failure("{} {} is too little for what this cluster holds: give this node as much as the others have", flag,
+              format_size(bytes));
+  if (!(copy_ ? copy_->is_newcomer() : offered_as_newcomer_)) return on_fatal_(cause);
+  leave([this, cause] {
+    resignation_.emplace(env_.loop, endpoint_, options_.replicas, options_.self.peer_address,
+                         [this, cause] { on_fatal_(cause); });
+  });
 }
 
 }  // namespace lockstep::node

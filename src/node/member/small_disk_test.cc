@@ -105,6 +105,7 @@ TEST_F(SmallDiskJoins, ItIsRefusedOnceItHasAppliedTheLogIfItWouldOverfillTheClus
   store(9 * kMiB);
   ASSERT_EQ(cluster.leader()->replica()->standing(false).first, 1);
   expect_refusal_at_each_start(sim::add_node(cluster, 256 * kMiB, 16 * kMiB));
+  EXPECT_TRUE(write_to_the_log(kMoreThanTheLogHolds));
 }
 
 TEST_F(SmallDiskJoins, OrBeforeItCopiesAPeerSoThatTrimmingNeverWaitsForIt) {
@@ -115,7 +116,7 @@ TEST_F(SmallDiskJoins, OrBeforeItCopiesAPeerSoThatTrimmingNeverWaitsForIt) {
   EXPECT_TRUE(write_to_the_log(kMoreThanTheLogHolds));
 }
 
-TEST_F(SmallDiskJoins, KnownFaultOneThatWasRefusedAfterACheckpointKeepsALoneNodeFromTrimming) {
+TEST_F(SmallDiskJoins, OneThatWasRefusedAfterACheckpointDoesNotKeepALoneNodeFromTrimming) {
   store(9 * kMiB);
   sim::Member& small = sim::add_node(cluster, 256 * kMiB, 16 * kMiB);
   for (sim::Member& replica : cluster.replicas())
@@ -123,8 +124,19 @@ TEST_F(SmallDiskJoins, KnownFaultOneThatWasRefusedAfterACheckpointKeepsALoneNode
   ASSERT_TRUE(world.run_until([&] { return small.node()->applied() > 0; }, 5s));
   small.node()->machine()->checkpoint(nullptr);  // as a longer log would bring about
   expect_refusal_at_each_start(small);
-  if (!write_to_the_log(kMoreThanTheLogHolds))
-    GTEST_SKIP() << "known fault: it counts as one of two nodes, and is down";
+  EXPECT_TRUE(write_to_the_log(kMoreThanTheLogHolds));
+  expect_refusal_at_each_start(small);  // by a peer's copy this time
+  EXPECT_TRUE(write_to_the_log(kMoreThanTheLogHolds));
+}
+
+TEST_F(SmallDiskJoins, AMemberThatComesBackTooSmallKeepsItsSeat) {
+  sim::Member& member = sim::add_node(cluster, 256 * kMiB);
+  ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  store(9 * kMiB);
+  member.lose_disk(false);
+  member.node_options.self.disk_bytes = 16 * kMiB;
+  expect_refusal_at_each_start(member);
+  EXPECT_EQ(cluster.leader()->replica()->standing(true).nodes.size(), 2);
 }
 
 TEST_F(SmallDiskJoins, ItServesIfTheDataFitsAndAgainOnceTheClusterIsFull) {
