@@ -16,13 +16,17 @@ The node had closed its calls to the followers as soon as it had a place, so eac
 
 **Cost.** A few more greetings to the replicas in that second.
 
-## Open: a node that reaches only the leader
+## A node that reaches only the leader
 
 **How it showed.** The same tester, with followers 120 ms away and one node's calls to them closed. After a restart all three nodes stayed `cut_off`, at depths 1, 2 and 2. It was so before the fix above too.
 
 **Cause,** by reading. The leader takes that node and sends it away every 100 ms, which is less than a barrier takes. The node never insists, since each place counts as a success. The others
 are sent on to it by the leader, and so close their calls to the followers.
 
-**Not fixed.** Counting such a place as a failure is not enough: the leader clears `insist` for its only child. Healthy nodes would also come to insist before far followers have answered. There was no time to search such a change.
+**First try: the leader keeps its one child, and asks it once a second to move.** It was shorter, since the calls need not linger, and it passed this test. But in a crowd that child became
+the root of a growing subtree, and then moved down with all of it. `Tree.ANoisyNetworkStallsNobody` found a tree of six levels in 5 seeds of 16, against 1 of 16 before.
 
-**Test.** `Reach.KnownFaultItIsCutOffIfTheFollowersAreNotQuiteFar` shows it in 2 seeds of 3.
+**Fix.** A node that the leader has sent away for a whole second, while no follower has made an offer, insists. A leader that feeds nobody now keeps a child that insists. Healthy nodes hear a follower
+within that second, so they do as before: the noisy network is back at 1 seed of 16, the same one. A node that looks for a better place also waits for far followers' offers, so it leaves the leader once it can.
+
+**Tests.** `Reach.ItServesTooIfTheFollowersAreNotQuiteFar`, which failed in 2 seeds of 3, and `Tree.ALeaderFeedsANodeOnlyForAsLongAsThatReachesNoFollower`.

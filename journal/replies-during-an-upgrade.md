@@ -1,5 +1,7 @@
 # During an upgrade, replies passed their bound, and a read between writes failed
 
+This ended when [upgrades came to pass through 0.4.0](upgrades-pass-through-one-release.md).
+
 Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
 
 **How it showed.** While a node of 0.3.0 was a member, 100 scripts that each returned 1 MB all ran, though their client did not read and the spool held 4 MB. And an `LRANGE` between writes got "too much work" if the write ahead

@@ -1,5 +1,7 @@
 # A scan past a low work limit still made copies drift during an upgrade
 
+This ended when [upgrades came to pass through 0.4.0](upgrades-pass-through-one-release.md).
+
 Found by: the engineer (a model) who fixed it [for behaviour 3](scan-past-the-limit-drifts.md). It stood in the known issues.
 
 **How it showed.** With a node of 0.3.0 as a member and `work-limit-units` at 5,000, a few seconds of scripts that call `KEYS` left the nodes with different counts of work spent, and then with different data.

@@ -17,5 +17,16 @@ Going by the capacity itself would refuse the smallest members of a full cluster
 - Data that is up to a 16th past the newcomer's capacity makes the cluster full, as it would be a few writes later anyway.
 - After a restore of 32 MB onto disks of 64, 50 and 50 MB that started together, a tester (a model) saw none refused.
 - Before behaviour 3 a disk counts as soon as its node joins.
-- A node that applies the log from its start can report a checkpoint before it is refused (by reading, also if that is for its memory). It then counts for trimming like any node that is down. Beside a single other node the log fills, and `status` says whom it waits for
-  (`KnownFaultOneThatWasRefusedAfterACheckpointKeepsALoneNodeFromTrimming`). Keeping its checkpoints secret until it is accepted was not tried: a newcomer must count for trimming before it serves.
+
+## A refused node still counted for trimming
+
+A node that applied the log from its start could report a checkpoint before it was refused. It then counted like any node that is down, so beside a single other node the log filled and writes stopped.
+
+| option | why not, or why |
+| --- | --- |
+| Report no checkpoint until accepted | Not enough. Until the first trim every admitted node counts, checkpoint or not, and a service manager that restarts it keeps it from being dropped as absent. |
+| A new state in its report, on which the leader drops it | The leader cannot tell a newcomer from a member that was restarted with a wrong flag, and one of 0.4.0 would ignore it. |
+| **It removes itself before it ends** | It sends what `remove-node --force` sends, so the log needs no change. |
+
+Only a newcomer does so: the cluster's limits count some nodes, and none at its address. A member that comes back too small keeps its seat, since its copy may be needed. If no leader answers
+within 5 s it ends without, and tries again at its next start. `SmallDiskJoins.*` has both cases.

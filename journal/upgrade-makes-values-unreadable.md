@@ -12,4 +12,4 @@ Found by: a tester of operations (a model), on the real system.
 
 **Cost.** Until the switch, a node of under about 130 MB reads all its data at each start.
 
-**Left.** A value that is written after the last upgraded node has looked, and before the switch, is not caught (`tests/known/test_releases.py`). It stays stored.
+A value could still be written through an old node after the last new one had looked. [Mixed running with 0.2.0 has ended](upgrades-pass-through-one-release.md), and [reads have a floor](stored-values-stay-readable.md). The test is now `vetting_test.cc`.

@@ -216,7 +216,8 @@ TEST(Tree, ALeaderFeedsANodeOnlyForAsLongAsThatReachesNoFollower) {
   const double usual = tree.leader_fanout_in(1s);
   sim::Machine& node = tree.cluster.node_machine(0);
   for (size_t i = 0; i < tree.cluster.replicas(); ++i) {
-    if (i != tree.cluster.leader()) tree.world.network().partition({tree.cluster.replica_machine(i).name()}, {node.name()});
+    if (i != tree.cluster.leader())
+      tree.world.network().partition({tree.cluster.replica_machine(i).name()}, {node.name()});
   }
   node.restart();
   tree.world.run_for(2s);

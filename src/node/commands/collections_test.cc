@@ -42,8 +42,8 @@ TEST_P(Collections, NamingVeryManySetsCountsAsMemory) {
   redis.catalog.settings.work.bytes = kMiB;
   redis("SADD s a");
   std::vector<Bytes> command(5000, "s");
-  command[0] = "SINTER";
-  EXPECT_EQ(redis(command), R"(["a"])");
+  command[0] = "SINTERSTORE";
+  EXPECT_EQ(redis(command), "1");
   command.resize(20'000, "s");
   EXPECT_THAT(redis(command), StartsWith("-ERR too much work"));
 }

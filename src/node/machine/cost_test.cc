@@ -266,7 +266,7 @@ TEST(Cost, OfSortCountsTheNullsThatItHolds) {
   redis.catalog.behaviour = kBehaviourVersion;
   redis.catalog.settings.work.bytes = 2 * kMiB;
   redis({"EVAL", "for i = 1, 1000 do redis.call('RPUSH', 'list', i) end", "0"});
-  Words sort{"SORT_RO", "list"};
+  Words sort{"SORT", "list", "STORE", "sorted"};
   for (int get = 0; get < 900; ++get) sort.insert(sort.end(), {"GET", "none"});
   EXPECT_LT(testing::peak_bytes([&] { redis(sort); }), kMemoryRatio * 2 * kMiB);
 }

@@ -210,7 +210,9 @@ void Copy::preload_if_slow() {
 // What the others accepted under their old limits can come after the first vetting, and even after the new limits.
 // Only a request that carries a large record can make one within this node's limit of work.
 void Copy::receive(feed::Entry entry, machine::Outbox& outbox) {
-  const auto is_large = [&](const auto& proposal) { return proposal.payload.size() > keyspace::record_bytes_max(memory_bytes_); };
+  const auto is_large = [&](const auto& proposal) {
+    return proposal.payload.size() > keyspace::record_bytes_max(memory_bytes_);
+  };
   if (std::ranges::any_of(entry.proposals, is_large)) {
     large_entry_ = entry.position;
     upgrade_unchecked_ = true;
