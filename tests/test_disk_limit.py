@@ -153,6 +153,7 @@ def test_a_new_node_whose_disk_is_too_small_is_refused_and_stops_no_writes(make_
     assert "--disk 16mb is too little" in small.output()
     assert max(sizes) <= 16 * MB
     assert cluster.client()("SET", "more", "data") == "OK"
+    assert len(cluster.status()["nodes"]) == 1
 
 
 def test_a_replacement_whose_disk_is_too_small_is_refused_and_stops_no_writes(make_cluster):
