@@ -210,11 +210,11 @@ def test_nodes_restart_and_die_behind_haproxy(watched, haproxy_port):
 
 
 def test_a_pool_behind_haproxy_sees_its_own_writes(watched, haproxy_port):
-    nodes = {node.client()("CLUSTER", "MYID"): node for node in watched.nodes}
+    nodes = {node.client().info("server")["run_id"]: node for node in watched.nodes}
     pool = {}
     while len(pool) < 2:
         client = wait_until(lambda: Client(haproxy_port))
-        pool[nodes[client("CLUSTER", "MYID")]] = client
+        pool[nodes[client.info("server")["run_id"]]] = client
     (_, writer), (readers_node, reader) = pool.items()
     for number in range(20):
         assert read_beside_a_write(writer, reader, readers_node, f"session:{number}") == b"written"

@@ -33,6 +33,8 @@ def secret_file(tmp_path):
         ("node --listen 0.0.0.0:{1} --peer-listen 127.0.0.1:{2} --secret-file secret", "--password-file"),
         ("node --listen 0.0.0.0:{1} --peer-listen 127.0.0.1:{2} --password-file secret", "--secret-file"),
         ("node --listen 127.0.0.1:{1} --strict-listen 0.0.0.0:{3} --peer-listen 127.0.0.1:{2}", "--password-file"),
+        ("node --listen 127.0.0.1:{1} --sentinel-listen 0.0.0.0:{3} --peer-listen 127.0.0.1:{2}", "--password-file"),
+        ("node --listen 127.0.0.1:{1} --cluster-listen 0.0.0.0:{3} --peer-listen 127.0.0.1:{2}", "--password-file"),
         ("node --listen 127.0.0.1:{1} --peer-listen 127.0.0.1:{2} --tls-key-file secret", "--tls-cert-file"),
     ],
 )
@@ -124,6 +126,9 @@ def test_clients_speak_tls_and_the_certificate_rotates(make_cluster, tmp_path):
     early = node.client()
     assert early.pipeline([("SET", "k", value), ("GET", "k"), ("STRLEN", "k")]) == ["OK", value, len(value)]
     assert node.client(strict=True)("GET", "k") == value
+    for port in node.sentinel_port, node.cluster_port:
+        assert Client(port, tls=trust).ask("ROLE").prefix == "NOAUTH"
+        assert Client(port, tls=trust, password="open-sesame")("PING") == "PONG"
     cli = ["redis-cli", "--tls", "--cacert", certificate, "-p", str(node.port), "-a", "open-sesame", "PING"]
     assert subprocess.run(cli, capture_output=True).stdout == b"PONG\n"
     with pytest.raises(Error, match="only TLS"):

@@ -10,7 +10,7 @@ from typing import Iterator
 
 import pytest
 
-from harness import PROGRAM, free_port, lockstep
+from harness import PROGRAM, Client, free_port, lockstep
 
 
 @contextmanager
@@ -54,14 +54,15 @@ def test_members_are_known_by_their_published_ports(make_cluster):
     cluster = make_cluster(form=False, logs=1, nodes=1)
     replica, node = cluster.members
     inner, peer = free_port(), int(node.peer_address.split(":")[1])
-    ports = {port: free_port() for port in (node.port, node.strict_port, peer)}
+    ports = {port: free_port() for port in (node.strict_port, node.cluster_port, peer)}
     replica.command += ["--listen", f"127.0.0.1:{inner}", "--advertise", replica.address]
     node.command += ["--advertise", ",".join(["127.0.0.1", *(f"{port}={outer}" for port, outer in ports.items())])]
     with published({**ports, inner: replica.port}):
         cluster.form()
         assert cluster.status()["nodes"][0]["address"] == f"127.0.0.1:{ports[peer]}"
-        assert node.client()("CLUSTER", "SLOTS")[0][2][1] == ports[node.port]
-        assert node.client(strict=True)("CLUSTER", "SLOTS")[0][2][1] == ports[node.strict_port]
+        assert Client(node.cluster_port)("CLUSTER", "SLOTS")[0][2][1] == ports[node.cluster_port]
+        master = Client(node.sentinel_port)("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "lockstep")
+        assert int(master[1]) == ports[node.strict_port]
 
 
 @pytest.mark.parametrize("value", ["db1:6379", "db1,6379", "db1,6379=0", "db1,1=2,1=3", "db1:1,2=3", "0.0.0.0", ""])

@@ -81,8 +81,8 @@ constexpr Command kCluster[] = {
     local("cluster|slaves", 3, "id", "Is the old name of CLUSTER REPLICAS."),
     local("cluster|myshardid", 2, "", "Gives the id of the one shard."),
     help("cluster|help"),
-    local("readonly", 1, "", "Is accepted, and has no effect.", kFast),
-    local("readwrite", 1, "", "Is accepted, and has no effect.", kFast),
+    local("readonly", 1, "", "On the cluster port, lets this connection read at any node without MOVED.", kFast),
+    local("readwrite", 1, "", "Undoes READONLY.", kFast),
     local("asking", 1, "", "Is accepted, and has no effect.", kFast),
 };
 

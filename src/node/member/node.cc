@@ -302,9 +302,6 @@ void Node::on_rest() {
   if (checkpoint_wanted_ != 0 && applied() >= checkpoint_wanted_) {
     if (machine.checkpointed() < std::exchange(checkpoint_wanted_, 0)) machine.checkpoint_soon();
   }
-  // While it replays after a restart, only its copy tells the server whether a cluster map is in use.
-  const bool strictly = settings().default_consistency == keyspace::Settings::Consistency::kStrict;
-  if (std::exchange(reads_plainly_, !strictly) && strictly) machine.checkpoint_soon();
   const std::optional<uint64_t> barrier = lease_.on_applied(applied());
   announce();
   if (barrier && submitter_ != nullptr) submitter_->on_barrier(*barrier);

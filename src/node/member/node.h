@@ -202,7 +202,6 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   bool damaged_ = false;          // so the copy, if it is still open, is about to be closed
   bool paused_ = false;           // entries
   Position checkpoint_wanted_ = 0;
-  bool reads_plainly_ = false;      // by default, at the last rest
   keyspace::Version observed_ = 0;  // the last operation that an earlier copy applied
   keyspace::Version answered_ = 0;
   Task on_stopped_;

@@ -206,14 +206,6 @@ TEST_F(ThreeNodes, ARestartedOneGivesNoPositionFromBeforeAWriteThatItAcknowledge
   EXPECT_THAT(ask(0, {"LOCKSTEP", "POSITION"}), ::testing::StartsWith("LOADING"));
 }
 
-TEST_F(ThreeNodes, EachCheckpointsAsSoonAsAMapIsInUse) {
-  ask(0, {"SET", "gold", "1"});
-  const Position before = cluster.node(0).node()->applied();
-  ask(0, {"CLUSTER", "NODES"});
-  world.run_for(500ms);
-  for (sim::Member& member : cluster.nodes()) EXPECT_GT(member.checkpoint(), before);
-}
-
 TEST_F(ThreeNodes, OneThatLostItsDiskServesOnlyOnceItHasCheckpointedAsFarAsBefore) {
   sim::Member& member = cluster.node(0);
   for (const sim::DiskImage& disk : {member.machine.disk().copy(), sim::DiskImage()}) {

@@ -95,6 +95,7 @@ void Clients::accept(std::unique_ptr<io::Socket> socket, Port port) {
   session.created = session.last_active = coarse_now_;
   session.port = port;
   session.strict = is_routed(port);
+  if (port == Port::kCluster) session.redirection = std::make_unique<Redirection>();
   log_out(session);
   if (!session.logged_in) follow(connection);
   memory.note_growth();

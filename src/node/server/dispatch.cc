@@ -109,9 +109,11 @@ Flow route(Call& call) {
   const bool awaits_barrier = is_strict_look(call, handler) && !call.connection.has_job();
   call.monitored = call.clients.diagnostics.monitored();
   call.strict = call.strict || call.clients.defaults_to_strict(call.session);
-  if (call.connection.first_try()) {
+  Redirection* redirection = call.session.redirection.get();
+  if (call.connection.first_try() || (redirection != nullptr && redirection->holds(*call.command))) {
     if (call.clients.pause.active() && call.clients.pause.holds(call) && call.connection.can_be_held())
       return call.connection.wait(Wait::kPause);
+    if (const std::optional<Flow> flow = redirection != nullptr ? redirection->route(call) : std::nullopt) return *flow;
     ++route.tally.calls;
     call.clients.hot_keys.note(*call.command, call.args, call.session.database);
     call.session.last_command = call.command;

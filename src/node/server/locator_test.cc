@@ -218,7 +218,7 @@ TEST(Locator, AZoneNamesAndListsItsOwnNodesIfItHasAny) {
   for (size_t number = 0; number < 20; ++number) {
     EXPECT_THAT(mapped(front, number % 2, host(number)), ::testing::UnorderedElementsAre(0, 1));
     EXPECT_THAT(named(front, 2, host(number)), AllOf(Ge(2), Le(3), named(front, 3, host(number))));
-    EXPECT_THAT(mapped(front, 4, host(number)), ElementsAre(4, Not(4), Not(4)));  // someone to ask when it dies
+    EXPECT_THAT(mapped(front, 4, host(number)), ElementsAre(4));
     EXPECT_LT(named(front, 5, host(number)), 5);
   }
   EXPECT_THAT(ask(front, 0, Port::kSentinel, host(0), "SENTINEL SENTINELS lockstep"),
@@ -271,6 +271,53 @@ TEST(Locator, ACrowdOfRequestsCostsTheLogNoMoreThanAFewDo) {
     EXPECT_LT(front.world.now() - began, 500ms);
     EXPECT_LT(notes_sent(front, nodes), 5 * 4 * nodes);
   }
+}
+
+TEST(Redirection, BeginsAtALoneCommandAWatchOrATransactionAndNeverWithinAPipeline) {
+  Front front(3);
+  const Bytes from = resident_of(front, 2);
+  const auto stray = [&]() -> Client& { return front.connect(0, Port::kCluster, from); };
+  const Bytes moved = "-MOVED 12182 servers:9002";
+  EXPECT_EQ(stray()("INCR foo"), moved);
+  EXPECT_EQ(stray()("WATCH foo; GET foo"), moved + "; " + moved);
+  EXPECT_THAT(stray()("MULTI; INCR foo; EXEC"), StartsWith("OK; " + moved + "; -EXECABORT"));
+  EXPECT_EQ(stray()("INCR foo; INCR bar; GET foo"), R"(1; 1; "1")");
+  EXPECT_EQ(stray()("DBSIZE"), "2");
+  EXPECT_THAT(stray()("SSUBSCRIBE foo"), HasSubstr("ssubscribe"));
+  EXPECT_EQ(front.connect(2, Port::kCluster, from)("INCR foo"), "2");
+  EXPECT_EQ(front.connect(0, Port::kStrict, from)("INCR foo"), "3");
+
+  Client& reader = stray();
+  reader("READONLY");
+  EXPECT_EQ(reader("GET foo"), R"("3")");
+  EXPECT_EQ(reader("INCR foo"), moved);
+  EXPECT_EQ(reader("INCR foo; INCR foo"), moved + "; " + moved);  // they may have been sent before it read that
+  front.world.run_for(1s);
+  EXPECT_EQ(reader("INCR foo; INCR foo"), "4; 5");
+}
+
+TEST(Redirection, WaitsForTheHeirOfADeadNodeAndLetsAWatchFinishWhenThatReturns) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  front.node(1).condition = feed::NodeState::kCutOff;
+  Client& client = front.connect(0, Port::kCluster, from);
+  EXPECT_EQ(client("STRICT INCR foo"), "1");
+  EXPECT_THAT(client("INFO commandstats"), HasSubstr("cmdstat_incr:calls=1,"));
+  EXPECT_EQ(client("WATCH foo"), "OK");
+  front.node(1).condition = feed::NodeState::kServing;
+  front.world.run_for(2s);
+  EXPECT_EQ(client("GET foo"), R"("1")");
+  EXPECT_EQ(client("MULTI; INCR foo; EXEC"), "OK; QUEUED; [2]");
+  EXPECT_EQ(client("GET foo"), "-MOVED 12182 servers:9001");
+}
+
+TEST(Redirection, EndsForAClientThatKeepsComingBack) {
+  Front front(2);
+  Client& client = front.connect(0, Port::kCluster, resident_of(front, 1));
+  const auto began = front.world.now();
+  while (client("INCR foo") != "1" && front.world.now() - began < 10s) front.world.run_for(50ms);
+  EXPECT_THAT(front.world.now() - began, AllOf(Ge(3s), Le(4s)));
+  EXPECT_EQ(client("INCR foo"), "2");
 }
 
 }  // namespace

@@ -229,6 +229,15 @@ bool Connection::is_late() {
 }
 
 Flow Connection::refuse(Refusal cause, View text) {
+  // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
+  // they would go on with a transaction whose WATCH was refused.
+  const bool has_watch = session_.is_watching() || (session_.transaction && session_.transaction->unguarded);
+  if (cause != Refusal::kTryAgain && is_routed(session_.port) && refusals_.bars_writes() && !has_watch &&
+      !refusals_.covering(inbox_.offset()) && refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&
+      clients_.backend.state() != feed::NodeState::kServing) {
+    close();
+    return Flow::kLater;
+  }
   wrote_ = owes_write();
   set_back_ = true;
   Bytes refusal = refusal_reply(cause, text);

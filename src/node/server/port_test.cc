@@ -75,6 +75,7 @@ TEST(Ports, TheClusterPortIsOneShardAndTakesAnyKeyOnAnyNode) {
     EXPECT_EQ(client("MSET a 1 b 2; MGET a b; ASKING"), R"(OK; ["1", "2"]; OK)");
   }
   Front::Client& client = front.connect(0, Port::kCluster);
+  client("READONLY");
   EXPECT_TRUE(reads_strictly(front, client));
   EXPECT_EQ(client("CLUSTER KEYSLOT foo; CLUSTER KEYSLOT x{foo}y; CLUSTER KEYSLOT 123456789"), "12182; 12182; 12739");
   const Bytes master = client("CLUSTER NODES").substr(1, 40);

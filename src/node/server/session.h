@@ -4,6 +4,7 @@
 #include "common/io/loop.h"
 #include "node/commands/rules.h"
 #include "node/server/port.h"
+#include "node/server/redirection.h"
 #include "node/server/tally.h"
 #include "node/server/transaction.h"
 
@@ -28,6 +29,7 @@ struct Session {
   std::optional<uint64_t> address_hash;
   int database = 0;
   std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
+  std::unique_ptr<Redirection> redirection;  // on the cluster port
   const commands::Command* last_command = nullptr;
   Tally* tally = nullptr;  // of that command
   Instant last_active;

@@ -37,7 +37,8 @@ void Connection::connect() {
   send(none, env_.loop.now(), [this](Request& request) {
     if (!target_.password.empty()) request.command("AUTH", target_.password);
     if (target_.strict) request.command("CONSISTENCY", "STRICT");
-    request.command("EXISTS", "bench:ready");  // any read fails until the server serves
+    // Any read fails until the server serves.
+    target_.has_data ? request.command("EXISTS", "bench:ready") : request.command("PING");
   });
   sent_ = 0;
 }

@@ -18,6 +18,7 @@ struct Target {
   Bytes password;
   Bytes authority_file;  // if given, the servers speak TLS
   bool strict = false;
+  bool has_data = true;     // unlike a sentinel, or a node that sends its clients to another
   Duration timeout = 10s;   // of silence, after which a connection that is owed a reply is given up
   Duration patience = 60s;  // how long loading, verifying and coordination wait for a server that is away
 };

@@ -7,6 +7,7 @@
 
 #include "common/base/logging.h"
 #include "common/io/system.h"
+#include "tools/bench/discovery.h"
 #include "tools/bench/load.h"
 #include "tools/bench/run.h"
 #include "tools/cli/password.h"
@@ -42,6 +43,8 @@ class BenchVerb : public Verb {
  public:
   void declare(Flags& flags) override {
     flags.addresses("--nodes", target_.endpoints, "The servers' client addresses.");
+    declare_list(flags, "--masters", "NAME,...", ",", masters_,
+                 "If --nodes are Sentinels, the master names to ask for; by default lockstep.");
     flags.path("--password-file", password_file_, "Holds the password to log in with; a node's file will do.");
     // Gains a measure of servers with TLS; what it costs the generator was not measured. Off, as others would refuse
     // it. Turn it on when they speak TLS (journal/operating.md).
@@ -58,6 +61,8 @@ class BenchVerb : public Verb {
   Result<int> run() override {
     target_.patience = bench::from_seconds(patience_s_);
     RETURN_IF_ERROR(assign(target_.password, read_password(password_file_, "default")));
+    if (masters_.empty()) masters_ = {"lockstep"};
+    RETURN_IF_ERROR(assign(target_.endpoints, bench::discover_servers(target_, masters_)));
     return work();
   }
 
@@ -69,6 +74,7 @@ class BenchVerb : public Verb {
   bench::CrewOptions crew_;
 
  private:
+  std::vector<Bytes> masters_;
   Bytes password_file_;
   double patience_s_ = 60;
 };

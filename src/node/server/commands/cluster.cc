@@ -1,5 +1,4 @@
-// CLUSTER. The map has one shard, whose master is the node for the client's address. Any node takes any key, and none
-// answers MOVED, so a client changes nodes only when it asks for the map again.
+// CLUSTER. The map has one shard, whose master is the node for the client's address.
 #include "node/server/commands/info.h"
 #include "node/server/commands/locate_job.h"
 #include "node/server/slots.h"
@@ -17,10 +16,9 @@ constexpr int64_t kLastSlot = kSlots - 1;
 
 Locator::Query query_for(View host) { return {.host = host, .port = Port::kCluster, .count = 1 + kReplicasMax}; }
 
-// The map of another zone has another master, so a node there is listed only if the client would else have none to ask.
+// A node of another zone has a map with another master, so it is not listed.
 Shard within_zone(Shard shard) {
-  if (shard.size() < 2 || shard[1].zone != shard[0].zone) return shard;
-  std::erase_if(shard, [zone = shard[0].zone](const Location& node) { return node.zone != zone; });
+  if (!shard.empty()) std::erase_if(shard, [zone = shard[0].zone](const Location& node) { return node.zone != zone; });
   return shard;
 }
 
@@ -119,6 +117,12 @@ void own_shard_id(Call& call) { call.reply().bulk(hex_id(call.clients.backend.cl
 void key_slot(Call& call) { call.reply().integer(slot_of(call.args[2])); }
 void agree(Call& call) { call.reply().ok(); }
 
+template <bool Anywhere>
+void set_reads(Call& call) {
+  if (call.session.redirection) call.session.redirection->reads_anywhere = Anywhere;
+  call.reply().ok();
+}
+
 }  // namespace
 
 std::vector<Handler> cluster_handlers() {
@@ -131,8 +135,8 @@ std::vector<Handler> cluster_handlers() {
           {"cluster|myid", own_id},
           {"cluster|myshardid", own_shard_id},
           {"cluster|keyslot", key_slot, kEager},
-          {"readonly", agree, kEager},
-          {"readwrite", agree, kEager},
+          {"readonly", set_reads<true>, kEager},
+          {"readwrite", set_reads<false>, kEager},
           {"asking", agree, kEager}};
 }
 

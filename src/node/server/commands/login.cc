@@ -106,6 +106,7 @@ void reset(Call& call) {
   session.reply_mode = ReplyMode::kOn;
   session.strict = is_routed(session.port);
   session.chose_consistency = false;
+  if (session.redirection) session.redirection->reads_anywhere = false;
   session.database = 0;
   session.name.clear();
   call.reply().status("RESET");

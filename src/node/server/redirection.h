@@ -1,0 +1,40 @@
+// Sends a client of the cluster port to the node that the map names, by MOVED. Any node could run its commands, but
+// some libraries that have lost their master send each command to a node at random, and only MOVED ends that.
+//
+// It begins only at WATCH, at MULTI, or at a command that comes alone. Libraries retry those, whereas a pipeline that
+// is redirected may fail or run in part twice.
+#pragma once
+
+#include "node/server/locator.h"
+
+namespace lockstep::server {
+
+struct Call;
+enum class Flow : uint8_t;
+
+class Redirection {
+ public:
+  // What becomes of the connection's first request, unless it is to run here. Call it again while it `holds` that.
+  std::optional<Flow> route(Call& call);
+  bool holds(const commands::Command& command) const { return inquiry_ && held_ == &command; }
+
+  bool reads_anywhere = false;  // by READONLY
+
+ private:
+  bool may_stay(Call& call);
+  void begin(Call& call);
+  bool settle(Call& call);
+
+  std::optional<uint64_t> judged_at_;  // Liveness::changes
+  bool may_stay_ = false;
+  int redirects_ = 0;  // since then
+  Instant first_redirect_at_;
+
+  uint64_t pipeline_end_ = 0;  // what had been received when the last request with a key began
+  std::optional<Locator::Inquiry> inquiry_;
+  const commands::Command* held_ = nullptr;
+  std::optional<io::Address> target_;  // for the rest of this pipeline or transaction
+  Instant redirects_all_until_;
+};
+
+}  // namespace lockstep::server

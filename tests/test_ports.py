@@ -1,0 +1,207 @@
+"""The four kinds of client port, and what their clients learn of the other nodes."""
+
+import json
+import time
+from contextlib import suppress
+from typing import Any, Optional
+
+import pytest
+import redis
+from redis.sentinel import Sentinel
+
+from harness import PROGRAM, Client, Cluster, Node, lockstep, wait_until
+from harness.faults import read_beside_a_write
+from harness.releases import PREVIOUS, release, set_program
+
+ADDRESSES = [f"127.0.1.{number}" for number in range(1, 80)]
+
+
+def named(sentinel: Node, source: str = "127.0.0.1", name: str = "lockstep") -> Optional[int]:
+    with Client(sentinel.sentinel_port, source=source) as client:
+        address = client("SENTINEL", "GET-MASTER-ADDR-BY-NAME", name)
+    return int(address[1]) if address else None
+
+
+def resident_of(node: Node) -> str:
+    return next(source for source in ADDRESSES if named(node, source) == node.strict_port)
+
+
+def ports_in_map(port: int) -> list[int]:
+    with Client(port) as client:
+        return [node[1] for entry in client("CLUSTER", "SLOTS") for node in entry[2:]]
+
+
+def listener(sentinel: Node, source: str) -> Client:
+    client = Client(sentinel.sentinel_port, source=source)
+    client("SUBSCRIBE", "+switch-master")
+    return client
+
+
+def next_switch(client: Client) -> tuple[int, int]:
+    _, _, old, _, new = client.read()[2].split()
+    return int(old), int(new)
+
+
+@pytest.mark.parametrize("fault", ["kill", "stop", "pause"])
+def test_sentinels_name_another_node_after_a_fault_and_the_first_when_it_returns(cluster: Cluster, fault: str) -> None:
+    home, *others = cluster.nodes
+    source = resident_of(home)
+    listeners = [listener(node, source) for node in others]
+    getattr(home, fault)()
+    (heir,) = {named(node, source) for node in others}
+    assert heir in {node.strict_port for node in others}
+    assert [next_switch(client) for client in listeners] == [(home.strict_port, heir)] * 2
+    home.resume() if fault == "pause" else home.start()
+    assert [next_switch(client) for client in listeners] == [(heir, home.strict_port)] * 2
+    assert {named(node, source) for node in cluster.nodes} == {home.strict_port}
+
+
+def test_a_node_that_starts_while_another_is_dead_agrees_with_the_rest(cluster: Cluster) -> None:
+    dead, restarted, steady = cluster.nodes
+    dead.kill()
+    restarted.restart()
+    restarted.wait_for("serving")
+    homes = [named(restarted, source) for source in ADDRESSES]
+    assert homes == [named(steady, source) for source in ADDRESSES]
+    assert set(homes) == {restarted.strict_port, steady.strict_port}
+
+
+def test_a_change_of_the_logs_leader_moves_no_client(cluster: Cluster) -> None:
+    home, other, _ = cluster.nodes
+    client = listener(other, resident_of(home))
+    for _ in range(3):
+        leader = cluster.leader()
+        leader.kill()
+        time.sleep(2)
+        leader.start()
+        cluster.wait_until_serving()
+        time.sleep(2)  # for it to vote again
+    with suppress(ConnectionError):  # a sentinel that lost its lease has sent its subscribers away
+        assert client("PING") == [b"pong", b""]
+
+
+def test_a_node_that_is_cut_off_closes_a_connection_that_it_has_refused(make_cluster: Any) -> None:
+    """Only a lost connection makes some libraries ask for another node."""
+    cluster = make_cluster(logs=1, nodes=1)
+    (node,) = cluster.nodes
+    plain, strict, mapped = (Client(port) for port in (node.port, node.strict_port, node.cluster_port))
+    cluster.logs[0].kill()
+    node.wait_for("cut_off")
+    for client in plain, strict, mapped:
+        assert client.ask("GET", "k").prefix == "CLUSTERDOWN"
+    assert plain.ask("GET", "k").prefix == "CLUSTERDOWN"
+    for client in strict, mapped:
+        with pytest.raises(ConnectionError):
+            client("GET", "k")
+
+
+def test_a_client_sees_its_writes_at_whichever_node_a_map_has_named(cluster: Cluster) -> None:
+    reader = Client(cluster.nodes[1].cluster_port)
+    writer = Client(cluster.nodes[0].cluster_port, source=resident_of(cluster.nodes[0]))
+    reader("READONLY")
+    for number in range(20):
+        assert read_beside_a_write(writer, reader, cluster.nodes[1], f"key:{number}") == b"written"
+
+
+def test_redis_py_in_cluster_mode_does_each_thing_once(cluster: Cluster) -> None:
+    library = redis.RedisCluster("127.0.0.1", cluster.nodes[0].cluster_port)
+    keys = [b"key:%d" % number for number in range(100)]
+    library.mset_nonatomic(dict.fromkeys(keys, 0))
+    assert sorted(library.scan_iter()) == sorted(keys)
+    assert library.publish("news", "x") == 0
+    assert cluster.client()("COMMAND", "INFO", "spublish")[0][3:6] == [1, 1, 1]
+    source = "#!lua name=shop\nredis.register_function('price', function() return 5 end)"
+    library.function_load(source)
+    assert library.fcall("price", 1, "sword") == 5
+    with pytest.raises(redis.ResponseError, match="already exists"):
+        library.function_load(source)
+
+
+def test_redis_py_finds_each_node_by_a_numbered_name(cluster: Cluster) -> None:
+    sentinel = Sentinel([("127.0.0.1", node.sentinel_port) for node in cluster.nodes], min_other_sentinels=2)
+    ports = [sentinel.master_for(f"lockstep-{number}").info()["tcp_port"] for number in range(3)]
+    assert sorted(ports) == sorted(node.strict_port for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("kind", ["port", "strict_port", "sentinel_port", "cluster_port"])
+def test_the_game_runs_through_each_kind_of_port(cluster: Cluster, tmp_path: Any, kind: str) -> None:
+    job = ["--nodes", ",".join(f"127.0.0.1:{getattr(node, kind)}" for node in cluster.nodes), "--players", 500]
+    if kind == "sentinel_port":
+        assert "no server is named" in lockstep("bench", "load", *job, "--masters", "other").stderr
+        lockstep("bench", "load", *job, check=True)
+        job += ["--masters", "lockstep,lockstep-0,lockstep-1,lockstep-2"]
+    lockstep("bench", "load", *job, check=True)
+    brief = ["--seconds", 2, "--warm-up", 0, "--connections", 8, "--threads", 2, "--json", tmp_path / "report"]
+    lockstep("bench", "run", *job, *brief, *([] if kind == "port" else ["--strict"]), check=True)
+    report = json.loads((tmp_path / "report").read_text())
+    assert report["verification"]["passed"] and report["result"]["writes"]["count"] > 0
+    assert len(report["result"]["nodes"]) == (1 if kind == "cluster_port" else 3)
+
+
+def test_cluster_mode_moves_to_its_own_port_in_a_rolling_upgrade(make_cluster: Any) -> None:
+    """Each node's old address becomes its cluster port, so that the programs need not change."""
+    cluster = make_cluster(form=False)
+    set_program(release(PREVIOUS), *cluster.nodes)
+    cluster.form()
+    addresses = [node.port for node in cluster.nodes]
+    for upgraded, node in enumerate(cluster.nodes, 1):
+        assert node.stop() == 0
+        set_program(PROGRAM, node)
+        node.port, node.cluster_port = node.cluster_port, node.port
+        node.command += ["--listen", f"127.0.0.1:{node.port}"]
+        node.routing_flags = ["--cluster-listen", f"127.0.0.1:{node.cluster_port}"]
+        node.start()
+        node.wait_for("serving")
+        for port in addresses:
+            alike = set(addresses[:upgraded] if port in addresses[:upgraded] else addresses[upgraded:])
+            wait_until(lambda: set(ports_in_map(port)) == alike, "a map of the nodes of that release")
+            Client(ports_in_map(port)[0])("INCR", "gold")
+        assert {each.client()("CONFIG", "GET", "default-consistency")[1] for each in cluster.nodes} == {b"strict"}
+        cluster.agreed_digest()
+    admin = cluster.client()
+    assert admin("GET", "gold") == b"9"
+    admin("CONFIG", "SET", "default-consistency", "session")
+    ports_in_map(addresses[0])
+    assert admin("CONFIG", "GET", "default-consistency")[1] == b"session"
+
+
+def test_subscribers_are_counted_as_nodes_join_restart_and_die(make_cluster):
+    cluster = make_cluster(nodes=2)
+    subscribers = [cluster.client(node) for node in (0, 0, 1)]
+    for subscriber in subscribers:
+        subscriber("SUBSCRIBE", "room")
+    subscribers[0]("PSUBSCRIBE", "r*")
+    assert cluster.client(1)("PUBSUB", "NUMSUB", "room") == [b"room", 3]
+
+    late = cluster.add_node()
+    late.start()
+    late.wait_for("serving")
+    asker = late.client()
+    wait_until(lambda: asker("PUBLISH", "room", "hello") == 4)
+
+    cluster.nodes[1].kill()
+    cluster.nodes[1].start()
+    cluster.nodes[1].wait_for("serving")
+    for client in asker, cluster.client(1):
+        wait_until(lambda: client("PUBLISH", "room", "hello") == 3)
+
+    cluster.nodes[0].kill()
+    wait_until(lambda: asker("PUBSUB", "CHANNELS") == [] and asker("PUBSUB", "NUMPAT") == 0)
+
+
+def test_a_restarted_node_counts_subscribers_from_its_first_answer(make_cluster):
+    """The node with the subscriber is paused, so that its list cannot win the race."""
+    cluster = make_cluster(nodes=3)
+    holder, restarted = cluster.nodes[:2]
+    subscriber = holder.client()
+    subscriber("SUBSCRIBE", "room")
+    cluster.agreed_digest()
+    restarted.stop()
+    holder.pause()
+    paused_at = time.monotonic()
+    restarted.start()
+    restarted.wait_for("serving")
+    count = restarted.client()("PUBLISH", "room", "hello")
+    silent_s = time.monotonic() - paused_at
+    holder.resume()
+    assert count == 1 or silent_s > 1  # a node that is silent for long no longer counts
