@@ -8,7 +8,6 @@ namespace lockstep::sim {
 namespace {
 
 constexpr uint16_t kPeerPort = 7000;
-constexpr uint16_t kClientPort = 6379;
 
 template <typename T>
 T one_of(Rng& rng, std::initializer_list<T> choices) {
@@ -18,6 +17,11 @@ T one_of(Rng& rng, std::initializer_list<T> choices) {
 uint64_t value_in(const std::vector<machine::Figure>& figures, View name) {
   const auto found = std::ranges::find(figures, name, &machine::Figure::name);
   return found == figures.end() ? 0 : found->value;
+}
+
+server::PortAddresses ports_of(View machine) {
+  const auto at = [&](int port) { return fmt::format("{}:{}", machine, port); };
+  return {.plain = at(6379), .strict = at(6380), .cluster = at(6381)};
 }
 
 }  // namespace
@@ -32,7 +36,7 @@ struct Member::NodeProcess {
       : owner(member),
         endpoint(wire::make_endpoint(env.loop, env.network)),
         node(env, *endpoint, options, [&member](const Status& cause) { member.give_up(cause); }),
-        server(env, node, {.listen = {.plain = options.self.client_address}}) {}
+        server(env, node, {.listen = ports_of(member.machine.name()), .advertised = ports_of(member.machine.name())}) {}
   ~NodeProcess() {
     owner.last_checkpoint_ = checkpoint();
     node.detach();
@@ -204,7 +208,9 @@ Cluster::Cluster(World& world, bool with_relays)
   });
 }
 
-Bytes Cluster::client_address(size_t node) const { return fmt::format("node{}:{}", node, kClientPort); }
+Bytes Cluster::client_address(size_t node, server::Port port) const {
+  return ports_of(fmt::format("node{}", node))[port];
+}
 
 Bytes Cluster::peer_address(View machine) { return fmt::format("{}:{}", machine, kPeerPort); }
 

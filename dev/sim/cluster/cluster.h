@@ -4,6 +4,7 @@
 #include "log/replica/admin.h"
 #include "log/replica/replica.h"
 #include "node/member/node.h"
+#include "node/server/port.h"
 #include "sim/world.h"
 
 namespace lockstep::sim {
@@ -71,7 +72,7 @@ class Cluster {
   std::deque<Member>& nodes() { return nodes_; }
   const std::vector<Member*>& members() { return members_; }
   Member& node(size_t index) { return nodes_.at(index); }
-  Bytes client_address(size_t node) const;
+  Bytes client_address(size_t node, server::Port port = server::Port::kPlain) const;
   static Bytes peer_address(View machine);
   log::Admin& admin() { return *admin_; }
 

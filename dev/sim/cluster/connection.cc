@@ -12,12 +12,12 @@ bool is_out_of_service(const Member& member) {
 
 }  // namespace
 
-Connection::Connection(Cluster& cluster, Verdict& verdict, size_t node)
+Connection::Connection(Cluster& cluster, Verdict& verdict, size_t node, server::Port port, io::Env* from)
     : cluster_(cluster),
       verdict_(verdict),
       node_(node),
       opened_(cluster.world().now()),
-      socket_(cluster.clients().network.connect(cluster.client_address(node))),
+      socket_((from != nullptr ? *from : cluster.clients()).network.connect(cluster.client_address(node, port))),
       leases_lost_(cluster.node(node).figure("leases_lost")) {
   socket_->start(*this);
 }

@@ -25,7 +25,9 @@ class Connection final : private io::Socket::Handler {
  public:
   using Then = Callback<void(const Answer&)>;
 
-  Connection(Cluster& cluster, Verdict& verdict, size_t node);
+  // It comes from the machine of `Cluster::clients`, unless another is given.
+  Connection(Cluster& cluster, Verdict& verdict, size_t node, server::Port port = server::Port::kPlain,
+             io::Env* from = nullptr);
 
   void send(const Words& words, Then then = nullptr);
   void close() { end(Answer::Kind::kUnknown); }  // what is unanswered becomes unknown

@@ -4,6 +4,7 @@
 #include "sim/cluster/faults.h"
 #include "sim/cluster/invariants.h"
 #include "sim/cluster/queue.h"
+#include "sim/cluster/reconnectors.h"
 #include "sim/cluster/timekeeper.h"
 #include "sim/cluster/workload.h"
 
@@ -24,6 +25,7 @@ class Run {
         invariants_(cluster_, verdict_),
         workload_(cluster_, verdict_),
         queue_(cluster_, verdict_),
+        reconnectors_(cluster_, verdict_),
         audience_(cluster_, verdict_),
         timekeeper_(cluster_, verdict_),
         faults_(cluster_, workload_) {}
@@ -34,6 +36,7 @@ class Run {
     for (int round = 0; round < kRounds && !verdict_.broken(); ++round) {
       workload_.set_running(true);
       queue_.set_running(true);
+      reconnectors_.set_running(true);
       timekeeper_.set_running(true);
       if (round == 0 && world_.rng().chance(0.15)) outlast_a_fault();
       faults_.strike_for(world_.between(1s, 6s));
@@ -41,6 +44,7 @@ class Run {
       recover();
       workload_.set_running(false);
       queue_.set_running(false);
+      reconnectors_.set_running(false);
       timekeeper_.set_running(false);
       wait("the last replies", [&] { return workload_.at_rest(); });
       wait("every job to be delivered", [&] { return queue_.drained(); });
@@ -135,6 +139,7 @@ class Run {
   Invariants invariants_;
   Workload workload_;
   Queue queue_;
+  Reconnectors reconnectors_;
   Audience audience_;
   Timekeeper timekeeper_;
   Faults faults_;

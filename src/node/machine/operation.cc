@@ -63,11 +63,13 @@ Guard decode_guard(Decoder& in) {
   const auto commands = in.fixed<uint64_t>();
   const auto whose = in.fixed<uint64_t>();
   const uint64_t number = in.varint();
-  return number == 0 ? Guard{commands, whose} : Guard{commands, std::nullopt, whose, number};
+  return number == 0 ? Guard{commands, whose}
+                     : Guard{commands, std::nullopt, whose, number, static_cast<uint32_t>(in.varint())};
 }
 
 void encode_guard(const Guard& guard, Encoder& out) {
   out.fixed(guard.commands).fixed(guard.watch.value_or(guard.address)).varint(guard.number);
+  if (!guard.watch) out.varint(guard.map);
 }
 
 }  // namespace

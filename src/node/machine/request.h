@@ -32,6 +32,7 @@ struct Guard {
   std::optional<uint64_t> watch;  // its own, in the table. If it has none:
   uint64_t address = 0;           // a hash of its client's
   uint64_t number = 0;            // counts up with the transactions that arrive at its node
+  uint32_t map = 0;               // on a cluster port, a hash of the zone whose map leads there. Else 0
 };
 
 // Holds only views: the callee copies what it keeps.

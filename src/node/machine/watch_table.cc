@@ -9,6 +9,7 @@ namespace {
 using Scope = WatchTable::Watch::Scope;
 
 constexpr UnixMs kReviewMs = 100;
+constexpr UnixMs kCountedGapMsMax = 250;  // so that a stall of the log makes no holder seem silent
 constexpr UnixMs kForgetMs = 1000;
 constexpr UnixMs kUnheardMs = 5000;  // then a holder is called anyway, so that a dead one's minute begins
 constexpr UnixMs kInquiryMs = 5000;  // longer than any transaction waits
@@ -69,7 +70,7 @@ std::optional<UnixMs> WatchTable::left_at(const Watch& watch) const {
 bool WatchTable::is_cleared(const Watch& watch, feed::Incarnation origin, const Guard& guard) const {
   if (watch.left_at) return false;
   if (watch.holder == origin) return true;
-  const auto inquiry = inquiries_.find({watch.holder, origin, guard.address});
+  const auto inquiry = inquiries_.find({watch.holder, origin, guard.address, guard.map});
   return inquiry != inquiries_.end() && inquiry->second.answered >= guard.number;
 }
 
@@ -103,22 +104,26 @@ std::vector<WatchQuestion> WatchTable::questions_for(feed::Incarnation holder) c
   std::vector<WatchQuestion> questions;
   for (auto at = inquiries_.lower_bound({holder}); at != inquiries_.end() && at->first.holder == holder; ++at) {
     const auto& [subject, inquiry] = *at;
-    if (inquiry.asked > inquiry.answered) questions.push_back({subject.asker, subject.address, inquiry.asked});
+    if (inquiry.asked > inquiry.answered)
+      questions.push_back({subject.asker, subject.address, subject.map, inquiry.asked});
   }
   return questions;
 }
 
 bool WatchTable::has_asked(feed::Incarnation asker, const WatchQuestion& question) const {
-  const auto inquiry = inquiries_.find({question.node, asker, question.address});
+  const auto inquiry = inquiries_.find({question.node, asker, question.address, question.map});
   return inquiry != inquiries_.end() && inquiry->second.asked >= question.number;
 }
 
 void WatchTable::on_time(UnixMs now) {
   const UnixMs before = std::exchange(now_, now);
   if (now / kReviewMs == before / kReviewMs) return;
+  const UnixMs gap = std::min((now / kReviewMs - before / kReviewMs) * kReviewMs, kCountedGapMsMax);
   for (auto& [node, holder] : holders_) {
-    if (!holder.called_at && now - holder.heard_at >= kUnheardMs) call(holder);
-    if (!holder.silent_since && holder.called_at && now - *holder.called_at >= kAnswerMs) holder.silent_since = now;
+    if (holder.silent_since) continue;
+    if (holder.waited_ms) *holder.waited_ms += gap;
+    if (holder.waited_ms >= kAnswerMs) holder.silent_since = now;
+    if (!holder.waited_ms && now - holder.heard_at >= kUnheardMs) call(holder);
   }
   if (now / kForgetMs != before / kForgetMs) forget_the_old();
   if (watches_.size() > kWatchesMax / 4 * 3 || key_bytes_ > kKeyBytesMax / 4 * 3) make_room();
@@ -170,11 +175,11 @@ void WatchTable::take(feed::Incarnation origin, const WatchNews& news) {
     const auto holder = holders_.find(question.node);
     if (holder == holders_.end()) continue;
     call(holder->second);
-    Inquiry& inquiry = inquiries_[{question.node, origin, question.address}];
+    Inquiry& inquiry = inquiries_[{question.node, origin, question.address, question.map}];
     inquiry = {std::max(inquiry.asked, question.number), inquiry.answered, now_};
   }
   for (const WatchQuestion& answer : news.answers) {
-    const auto inquiry = inquiries_.find({origin, answer.node, answer.address});
+    const auto inquiry = inquiries_.find({origin, answer.node, answer.address, answer.map});
     if (inquiry != inquiries_.end()) inquiry->second.answered = std::max(inquiry->second.answered, answer.number);
   }
 }
@@ -182,7 +187,7 @@ void WatchTable::take(feed::Incarnation origin, const WatchNews& news) {
 void WatchTable::on_transaction(const Guard& guard, const Outcome& outcome) {
   for (const feed::Incarnation node : outcome.contested_by) {
     // It may have sent another note since the question, and died before its answer.
-    if (Holder& holder = holders_[node]; !holder.called_at) call(holder);
+    if (Holder& holder = holders_[node]; !holder.waited_ms) call(holder);
   }
   const auto own = guard.watch && !outcome.bounced ? watches_.find(*guard.watch) : watches_.end();
   if (own != watches_.end()) set_scope(own, outcome.discarded ? Scope::kFailed : Scope::kRan, guard.commands);
@@ -190,7 +195,7 @@ void WatchTable::on_transaction(const Guard& guard, const Outcome& outcome) {
 
 void WatchTable::call(Holder& holder) {
   holder.last_call = ++calls_;
-  if (!holder.called_at) holder.called_at = now_;
+  if (!holder.waited_ms) holder.waited_ms = 0;
 }
 
 void WatchTable::set_scope(Place place, Scope scope, uint64_t commands) {

@@ -27,9 +27,11 @@ struct WatchedKeys {
 
 struct WatchQuestion {
   feed::Incarnation node = 0;  // that is asked, or in an answer, that has asked
+  // It is for the asker's transactions that have these two in their Guard, up to this number.
   uint64_t address = 0;
-  uint64_t number = 0;  // it is for the asker's transactions from that address, up to this Guard::number
-  FIELDS(node, address, number)
+  uint32_t map = 0;
+  uint64_t number = 0;
+  FIELDS(node, address, map, number)
 };
 
 struct WatchNews {
@@ -109,16 +111,17 @@ class WatchTable {
   struct Holder {
     UnixMs heard_at = 0;
     uint64_t last_call = 0;
-    std::optional<UnixMs> called_at;     // and it has not been heard since
+    std::optional<UnixMs> waited_ms;     // for an answer, if it has not been heard since a call
     std::optional<UnixMs> silent_since;  // so its watches are left behind
-    FIELDS(heard_at, last_call, called_at, silent_since)
+    FIELDS(heard_at, last_call, waited_ms, silent_since)
   };
   struct Inquiry {
     struct Subject {
       feed::Incarnation holder = 0;
       feed::Incarnation asker = 0;
       uint64_t address = 0;
-      FIELDS(holder, asker, address)
+      uint32_t map = 0;
+      FIELDS(holder, asker, address, map)
       auto operator<=>(const Subject&) const = default;
     };
     uint64_t asked = 0;  // both are as WatchQuestion::number

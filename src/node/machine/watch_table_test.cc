@@ -26,7 +26,7 @@ class Watches : public ::testing::Test {
   }
   void leave(uint64_t id) { tell(kHolder, WatchNews{.left_behind = {id}}); }
   void change(const Bytes& key) { changed_at[key] = ++version; }
-  void ask(uint64_t number) { tell(kOther, WatchNews{.questions = {{kHolder, kAddress, number}}}); }
+  void ask(uint64_t number) { tell(kOther, WatchNews{.questions = {{kHolder, kAddress, 0, number}}}); }
   void answer() { tell(kHolder, WatchNews{.answers = table.questions_for(kHolder)}); }
 
   // Through a checkpoint, which must lose nothing.
@@ -123,6 +123,15 @@ TEST_F(Watches, ASilentHolderLeavesThemBehindUntilItIsHeardAgain) {
   EXPECT_EQ(buy(), Verdict::kContested);
   answer();
   EXPECT_EQ(buy(), Verdict::kRuns);
+}
+
+TEST_F(Watches, AStallOfTheLogMakesNoHolderSilent) {
+  watch({"gold"});
+  change("gold");
+  ask(10);
+  table.on_time(now += 100'000);
+  pass(300);
+  EXPECT_EQ(buy(), Verdict::kContested);
 }
 
 TEST_F(Watches, ThoseOfADeadNodeEndThoughNobodyAsks) {

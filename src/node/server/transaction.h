@@ -15,19 +15,11 @@ class Transaction {
     if (on_end) on_end();
   }
 
-  bool open = false;            // MULTI was sent
-  bool rejected = false;        // a command could not be queued, so EXEC aborts
-  bool unguarded = false;       // the last WATCH was refused, so EXEC is too
-  bool bound = false;           // by a plain WATCH, whose guard no other connection would have
-  bool forbids_resend = false;  // so its refusals are NOTRUN
+  bool open = false;       // MULTI was sent
+  bool rejected = false;   // a command could not be queued, so EXEC aborts
+  bool unguarded = false;  // the last WATCH was refused, so EXEC is too
+  bool bound = false;      // by a plain WATCH, whose guard no other connection would have
   bool strict = false;
-  struct Barred {
-    uint64_t write = 0;  // a hash of it
-    Instant at;
-  };
-  // Outside MULTI, on a connection that takes no more writes.
-  std::optional<Barred> first_barred;   // since the last WATCH that was granted
-  std::optional<Instant> barred_since;  // whatever was watched later
   // These are for WatchKeeper.
   std::optional<uint64_t> logged_watch;
   std::optional<keyspace::Version> newest_awaited_watch;

@@ -23,9 +23,8 @@ uint64_t address_of(Connection& connection) {
 
 uint64_t end_of_output(const Connection& connection) { return connection.socket().sent() + connection.output_bytes(); }
 
-// One that bars writes will be closed at its next.
 bool is_broken(const Connection& connection, bool polls) {
-  return connection.hung_up() || connection.bars_writes() || (polls && connection.is_hanging_up());
+  return connection.hung_up() || (polls && connection.is_hanging_up());
 }
 
 }  // namespace
@@ -39,6 +38,11 @@ WatchKeeper::WatchKeeper(Clients& clients)
 const WatchTable* WatchKeeper::table_for(const Connection& connection) const {
   const bool is_logged = is_routed(connection.session().port) && clients_.backend.behaviour() >= 4;
   return is_logged ? clients_.backend.watch_table() : nullptr;
+}
+
+uint32_t WatchKeeper::own_map() {
+  const feed::Member* self = clients_.locator.own_member();
+  return static_cast<uint32_t>(hash64(self != nullptr ? self->zone : "")) | 1;
 }
 
 bool WatchKeeper::has_room(const Connection& connection) const {
@@ -67,7 +71,10 @@ std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
   const Transaction& transaction = *connection.session().transaction;
   if (table_for(connection) == nullptr || (transaction.watched() > 0 && !transaction.logged_watch)) return std::nullopt;
   const uint64_t commands = transaction.hash_of_commands(connection.session().database);
-  if (transaction.watched() == 0) return {{commands, std::nullopt, address_of(connection), ++last_number_}};
+  if (transaction.watched() == 0) {
+    const uint32_t map = connection.session().port == Port::kCluster ? own_map() : 0;
+    return {{commands, std::nullopt, address_of(connection), ++last_number_, map}};
+  }
   held_.at(*transaction.logged_watch).reply_start = end_of_output(connection);
   return {{commands, transaction.logged_watch}};
 }
@@ -112,11 +119,6 @@ bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
                                std::min(*held.reply_end, end_of_output(connection)) + connection.socket().undelivered();
 }
 
-// Its EXEC may have been refused, or be in doubt.
-bool WatchKeeper::invites_resend(const Held& held) {
-  return held.reply_start && (held.is_in_doubt || held.connection->bars_writes());
-}
-
 // A watch lasts until the reply to its EXEC has arrived, since until then its library may send the transaction again.
 void WatchKeeper::end_delivered() {
   const Instant now = clients_.loop.now();
@@ -125,7 +127,7 @@ void WatchKeeper::end_delivered() {
     if (found == held_.end()) return true;
     Held& held = found->second;
     if (held.connection->hung_up() || !has_delivered_reply(held, now)) return false;
-    invites_resend(held) ? leave_behind(id, held) : news_.ended.push_back(id);
+    if (!held.invites_resend) news_.ended.push_back(id);
     forget(id);
     return true;
   });
@@ -137,9 +139,17 @@ void WatchKeeper::on_doubt(const Connection& connection) {
   for (const uint64_t id : held_by(connection)) {
     Held& held = held_.at(id);
     if (!held.reply_start || held.reply_end) continue;
-    held.is_in_doubt = true;
+    held.invites_resend = true;
     leave_behind(id, held);
   }
+}
+
+void WatchKeeper::on_redirect(const Connection& connection) {
+  const Transaction* transaction = connection.session().transaction.get();
+  if (transaction == nullptr || !transaction->logged_watch) return;
+  Held& held = held_.at(*transaction->logged_watch);
+  held.invites_resend = true;
+  leave_behind(*transaction->logged_watch, held);
 }
 
 void WatchKeeper::on_close(const Connection& connection) {
@@ -151,7 +161,7 @@ void WatchKeeper::on_close(const Connection& connection) {
 
 // A socket that has failed drops its output, so that only its count of bytes shows that the reply never left.
 bool WatchKeeper::on_break(uint64_t id, Held& held) {
-  const bool has_ended = held.over_at && !invites_resend(held) && has_delivered_reply(held, clients_.loop.now()) &&
+  const bool has_ended = held.over_at && !held.invites_resend && has_delivered_reply(held, clients_.loop.now()) &&
                          held.connection->socket().sent() > held.reply_start;
   if (!has_ended) leave_behind(id, held);
   return !has_ended;
@@ -177,9 +187,11 @@ void WatchKeeper::forget(uint64_t id) { by_connection_.erase({held_.extract(id).
 void WatchKeeper::on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders) {
   const WatchTable& table = *clients_.backend.watch_table();
   for (const feed::Incarnation holder : holders) {
-    if (table.has_asked(clients_.backend.incarnation(), {holder, guard.address, guard.number})) continue;
-    std::erase_if(news_.questions, [&](const auto& one) { return one.node == holder && one.address == guard.address; });
-    news_.questions.push_back({holder, guard.address, last_number_});
+    if (table.has_asked(clients_.backend.incarnation(), {holder, guard.address, guard.map, guard.number})) continue;
+    std::erase_if(news_.questions, [&](const WatchQuestion& one) {
+      return one.node == holder && one.address == guard.address && one.map == guard.map;
+    });
+    news_.questions.push_back({holder, guard.address, guard.map, last_number_});
     news_alarm_->this_turn();
   }
 }
@@ -200,7 +212,11 @@ void WatchKeeper::answer(const WatchTable& table) {
   if (polls) polled_at_ = now;
   news_.answers = table.questions_for(self);
   std::map<uint64_t, std::optional<bool>> has_moved;  // by each address in question
-  for (const WatchQuestion& question : news_.answers) has_moved[question.address];
+  for (const WatchQuestion& question : news_.answers) {
+    // A zone's map has one node for an address. Whichever that is by now, the client has used both.
+    std::optional<bool>& moved = has_moved[question.address];
+    if (question.map == own_map()) moved = true;
+  }
   for (auto& [id, held] : held_) {
     if (is_broken(*held.connection, polls)) on_break(id, held);
     const auto moved = has_moved.find(held.address);

@@ -29,7 +29,8 @@ class WatchKeeper {
   // Of a request that has a guard and no watches. It first logs what this node has left behind of those that it meets.
   Finding look_over(Connection& connection, const machine::Request& request);
 
-  void on_doubt(const Connection& connection);  // a write has ended as INDOUBT
+  void on_doubt(const Connection& connection);     // a write has ended as INDOUBT
+  void on_redirect(const Connection& connection);  // it has been told MOVED
   void on_close(const Connection& connection);
   void on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders);
   void on_progress();
@@ -39,7 +40,7 @@ class WatchKeeper {
     Connection* connection = nullptr;
     uint64_t address = 0;
     bool is_left_behind = false;
-    bool is_in_doubt = false;        // its EXEC may be
+    bool invites_resend = false;     // so it outlasts its transaction
     std::optional<Instant> over_at;  // its transaction
     // Offsets in its socket's output, between which lies the reply to its EXEC.
     std::optional<uint64_t> reply_start;
@@ -47,9 +48,9 @@ class WatchKeeper {
   };
 
   const machine::WatchTable* table_for(const Connection& connection) const;  // null unless its watches are logged
+  uint32_t own_map();                                                        // see machine::Guard
   void on_transaction_over(uint64_t id);
   static bool has_delivered_reply(Held& held, Instant now);
-  static bool invites_resend(const Held& held);
   bool on_break(uint64_t id, Held& held);  // returns whether that leaves it behind
   void leave_behind(uint64_t id, Held& held);
   std::vector<uint64_t> held_by(const Connection& connection) const;

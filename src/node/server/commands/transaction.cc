@@ -90,7 +90,6 @@ Flow watch(Call& call) {
     call.reply().bulk(fmt::format("{}-{}", now->version, now->time));
   } else {
     call.session.transaction->bound = true;
-    call.session.transaction->first_barred.reset();
     call.reply().ok();
   }
   return Flow::kDone;
@@ -120,10 +119,7 @@ bool turn_down(Call& call, const Transaction& transaction, std::span<const Step>
     call.connection.refuse(machine::Refusal::kTryAgain, kNoMemory);
   } else if (transaction.unguarded) {
     const auto cause = call.connection.read_refusal();
-    if (!cause) {  // a resend would be unguarded
-      call.session.transaction->bound = true;
-      call.session.transaction->forbids_resend = !call.connection.bars_writes();
-    }
+    if (!cause) call.session.transaction->bound = true;  // a resend would be unguarded
     call.connection.refuse(cause.value_or(machine::Refusal::kTryAgain),
                            cause ? View() : "the WATCH before this transaction was refused");
   }
