@@ -214,6 +214,18 @@ def test_an_aborted_transaction_and_a_repeated_once_stay_without_effect(make_clu
     ]
 
 
+def test_a_transaction_that_a_watch_left_behind_had_discarded_stays_without_effect(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    node = incident.cluster.nodes[0]
+    with node.client(strict=True) as watcher:
+        watcher("WATCH", "board")
+        node.client()("UNLINK", "board")
+    transaction = [["MULTI"], ("ZCARD", "board"), ("INCR", "gold"), ["EXEC"]]
+    wait_until(lambda: "left behind" in str(node.client(strict=True).pipeline(transaction)[-1]))
+    gold = node.client()("GET", "gold")
+    assert restore_without("unlink", incident, make_cluster)("GET", "gold") == gold
+
+
 def test_a_write_in_doubt_that_had_bounced_stays_without_effect(make_cluster, tmp_path):
     """Its node dies before it has seen the bounce, so the log has no fence for it."""
     incident = incident_on(None, make_cluster, tmp_path)

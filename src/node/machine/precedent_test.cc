@@ -289,6 +289,25 @@ TEST_F(Story, AndOneThatHeldHolds) {
   EXPECT_EQ(read_without_mistake("GET gold"), "\"50\"");
 }
 
+TEST_F(Story, AWatchThatWasLeftBehindStillGuardsBehindASkippedOperation) {
+  constexpr uint64_t kWatch = 1;
+  constexpr uint64_t kAddress = 2;
+  send({"SET", "gold", "0"});
+  for (const Bytes& note : {bytes_of_note(WatchedKeys{kWatch, kAddress, 0, {"gold"}}),
+                            bytes_of_note(WatchNews{.left_behind = {kWatch}})}) {
+    testing::Parsed parsed({});
+    parsed.request.note = note;
+    send(parsed, 1);
+  }
+  send({"SET", "gold", "10"});
+  make_mistake({"DEL", "board"});
+  testing::Parsed stale({{"SET", "gold", "1"}}, true);
+  stale.request.guard = Guard{.address = kAddress, .number = 1};
+  send(stale, 0);  // gets no notice
+  EXPECT_EQ(first.read("GET gold"), "\"10\"");
+  EXPECT_EQ(read_without_mistake("GET gold"), "\"10\"");
+}
+
 Words load(View library, std::initializer_list<View> functions) {
   Bytes source = fmt::format("#!lua name={}", library);
   for (const View name : functions)

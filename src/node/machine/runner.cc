@@ -485,9 +485,9 @@ bool Runner::watches_hold(const Request& request, keyspace::Context& context) co
   return std::ranges::none_of(request.watches, has_changed) || txn_.cold();
 }
 
-// A replay goes by what became of the request at first.
+// A replay that knows what became of the request at first goes by that.
 WatchTable::Verdict Runner::judge(const Request& request, keyspace::Context& context) {
-  if (watches_.table == nullptr || rerun_ != nullptr || !request.guard || request.guard->watch)
+  if (watches_.table == nullptr || (rerun_ != nullptr && rerun_->is_exact) || !request.guard || request.guard->watch)
     return WatchTable::Verdict::kRuns;
   const auto has_changed = [&](const keyspace::Watch& watch) { return changed_since(context, watch); };
   const WatchTable::Verdict verdict = watches_.table->judge(request, watches_.origin, has_changed, holders_);
