@@ -268,7 +268,7 @@ void Admission::plan_first(Queue& queue) {
   first.submission.scale = std::max(first.submission.scale, heavy ? Terms::kUnlimitedScale : scale_above(units + 1));
   CHECK(operation_.decode(first.operation));
   if (found.records > Allowances::unforeseen_records(operation_.request, state_.catalog.behaviour) ||
-      found.marks > cache::Tether::kOthersMax)
+      found.marks > cache::FootprintLimit::kOthersMax)
     strays_.went_deep(Depths::kind_of(operation_.request));
 }
 

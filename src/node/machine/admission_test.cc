@@ -361,7 +361,7 @@ TEST_F(Admitted, ASurveyedScriptThatSetsTheTimeLeftKeepsTheDeadline) {
   EXPECT_EQ(replies[2], fmt::format("[{}, 7000, 5000]", deadline));
 }
 
-// Each write is within its tether, and the next can begin only where it has stopped.
+// Each write is within its footprint limit, and the next can begin only where it has stopped.
 TEST_F(Admitted, ScriptsThatFollowOneLinkEachHoldUpNobody) {
   fill_and_go_cold(kChains);
   uint64_t last = 0;

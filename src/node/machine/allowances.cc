@@ -9,7 +9,7 @@ uint64_t small_units(size_t request_bytes) { return Allowances::kSmallUnits + re
 // Bytes are charged for once they have been copied, so a small allowance has to bound them too.
 constexpr uint64_t kBytesPerUnit = 8 * kKiB;
 
-constexpr uint64_t kScriptRecords = 32;  // until behaviour 3, which has a cache::Tether instead
+constexpr uint64_t kScriptRecords = 32;  // until behaviour 3, which has a cache::FootprintLimit instead
 
 }  // namespace
 

@@ -4,7 +4,7 @@
 // it asks for only if little such work was done between its sending and its turn, so the bound follows the speed of the
 // nodes and needs no clock. A request that runs out *bounces*: it is undone, and the later requests of its connection
 // are void, until its node has logged a *fence* behind them. So does one that meets many more records than its node
-// foresaw, since they may be cold, and a script that leaves its cache::Tether. That node then sends them again
+// foresaw, since they may be cold, and a script that leaves its cache::FootprintLimit. That node then sends them again
 // (admission.h).
 #pragma once
 

@@ -27,8 +27,8 @@ constexpr int kOperationsPerClockReading = 8;
 constexpr uint64_t kUnitsOfLongOperation = 4096;  // more than any slice, so the clock need not be read to end it
 constexpr uint64_t kScoutedAheadMax = 4096;
 constexpr int kScoutedWaitsMax =
-    2 * cache::Tether::kOthersMaxIfSurveyed;  // or the chains of queued scripts would add up
-constexpr uint8_t kFutileRunsMax = 8;         // writes that work off one queue all wait for each page at its head
+    2 * cache::FootprintLimit::kOthersMaxIfSurveyed;  // or the chains of queued scripts would add up
+constexpr uint8_t kFutileRunsMax = 8;  // writes that work off one queue all wait for each page at its head
 constexpr size_t kScoutedAgainMax = 256;
 constexpr size_t kLookupsAgainMax = 16 * kScoutedAgainMax;  // at each stall, or large ones cost far more than it does
 constexpr size_t kBytesPerLookup = 32;                      // of an operation that has not been run dry
@@ -511,7 +511,7 @@ std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspend
     ++counters_.sliced;
     counters_.suspensions += suspends ? 1 : 0;
     hold_of(queued, state_.version + 1);
-    lane_.enter(pin_.emplace(cache_, state_, true, nullptr));
+    lane_.enter(snapshot_.emplace(cache_, state_, true, nullptr));
     runner.set_fingerprint(runner_.fingerprint());
     lane_.start(suspends, [&] { sliced_end_ = execute(runner, queued, state_.version + 1, Runner::Purpose::kApply); });
   }
@@ -519,7 +519,7 @@ std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspend
   if (stop == Lane::Stop::kSliceEnded) pump_->next_turn();
   if (stop == Lane::Stop::kShortOfMemory) pump_->after(kMemoryPollPeriod);
   if (stop != Lane::Stop::kOver) return std::nullopt;
-  pin_.reset();
+  snapshot_.reset();
   outgrown_ = sliced_end_ == Runner::End::kGaveUp;
   CHECK(!outgrown_ || is_smaller_than_all(state_, memory_bytes_));
   if (sliced_end_ == Runner::End::kDone) {

@@ -22,7 +22,7 @@ class DryRun {
     uint64_t disk_units = 0;
     uint64_t seed = 0;  // each run draws alike, or it would meet other records each time
     bool has_drawn = false;
-    size_t marks = 0;  // these three are for a cache::Tether
+    size_t marks = 0;  // these three are for a cache::FootprintLimit
     Bytes filter;
     keyspace::Version version = 0;
     UnixMs time = 0;

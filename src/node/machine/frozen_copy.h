@@ -1,5 +1,5 @@
 // The data as of one checkpoint, behind a small cache of its own. No write can overtake a read of it. It keeps the disk
-// space of what has been replaced since, and all of it is cold, so it is for reads that a pin cannot serve.
+// space of what has been replaced since, and all of it is cold, so it is for reads that the cache cannot serve.
 #pragma once
 
 #include "node/machine/checkpoint.h"

@@ -1,5 +1,6 @@
-// Bounds the *links* that can pile up in the log: records that scripts meet within their cache::Tether, but that nobody
-// has named. Each may be cold, and may be found only once the script before has run, so their reads can add up.
+// Bounds the *links* that can pile up in the log: records that scripts meet within their cache::FootprintLimit, but
+// that nobody has named. Each may be cold, and may be found only once the script before has run, so their reads can add
+// up.
 //
 // A request says how many links its node had applied when it sent it. The latest such word shows how many the log still
 // holds for that node. If those are too many, a script that needs another bounces. A survey then names what can be
@@ -13,7 +14,7 @@ namespace lockstep::machine {
 
 class Links {
  public:
-  // From a disk of 5 ms they take 0.7 s, and with the longest tether 1.2 s.
+  // From a disk of 5 ms they take 0.7 s, and with the widest footprint limit 1.2 s.
   static constexpr uint32_t kPendingMax = 144;
 
   uint16_t mark() const { return static_cast<uint16_t>(met_); }

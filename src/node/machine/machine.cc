@@ -16,38 +16,36 @@ constexpr size_t kCacheBytesMin = 32 * kKiB;
 }  // namespace
 
 Result<std::unique_ptr<Machine>> Machine::open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener,
-                                               std::shared_ptr<PinnedReads> long_reads) {
+                                               std::shared_ptr<LongReads> long_reads) {
   Result<Checkpoint> state = Checkpoint::decode(store->snapshot()->checkpoint());
   if (!state.ok()) return state.status();
-  if (!long_reads) long_reads = std::make_shared<PinnedReads>(env);
+  if (!long_reads) long_reads = std::make_shared<LongReads>(env);
   return std::unique_ptr<Machine>(
       new Machine(env, std::move(store), *std::move(state), listener, std::move(long_reads)));
 }
 
 Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint state, Listener& listener,
-                 std::shared_ptr<PinnedReads> long_reads)
+                 std::shared_ptr<LongReads> long_reads)
     : env_(env),
       listener_(listener),
       state_(std::move(state)),
       store_(std::move(store)),
       cache_(env, *store_, state_.sizes, [this](const Status& cause) { listener_.on_damage(cause); }),
       runner_(cache_, state_.catalog),
-      pinned_reads_(std::move(long_reads)),
+      long_reads_(std::move(long_reads)),
       rng_(env.loop.entropy()),
       checkpointed_(state_.position),
       checkpoint_version_(state_.version) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
   runner_.set_fingerprint(state_.fingerprint);
   runner_.give_up_by([this] { return env_.loop.now(); });
-  const auto on_frozen = [this](SnapshotPtr snapshot) {
-    pinned_reads_->on_frozen(std::move(snapshot), allocated_much_);
-  };
-  pinned_reads_->attach({.cache = cache_,
-                         .state = state_,
-                         .counts = runner_.counts(),
-                         .freeze = [this, on_frozen] { checkpoint(on_frozen); },
-                         .on_damage = [this](const Status& cause) { listener_.on_damage(cause); },
-                         .on_growth = [this](size_t bytes) { listener_.on_growth(bytes); }});
+  const auto on_frozen = [this](SnapshotPtr snapshot) { long_reads_->on_frozen(std::move(snapshot), allocated_much_); };
+  long_reads_->attach({.cache = cache_,
+                       .state = state_,
+                       .counts = runner_.counts(),
+                       .freeze = [this, on_frozen] { checkpoint(on_frozen); },
+                       .on_damage = [this](const Status& cause) { listener_.on_damage(cause); },
+                       .on_growth = [this](size_t bytes) { listener_.on_growth(bytes); }});
   admission_.emplace(ground(), listener);
   applier_.emplace(env, cache_, runner_, state_, *admission_, static_cast<Applier::Listener&>(*this));
 }
@@ -63,7 +61,7 @@ Machine::~Machine() {
 }
 
 void Machine::leave_long_reads() {
-  if (pinned_reads_) std::exchange(pinned_reads_, nullptr)->detach();
+  if (long_reads_) std::exchange(long_reads_, nullptr)->detach();
 }
 
 void Machine::set_memory(size_t bytes) {
@@ -92,7 +90,7 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
       is_long ? Runner::End::kGaveUp
               : runner_.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter).hold; });
   reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
-  if (end != Runner::End::kDone && !is_long && PinnedReads::is_much(runner_.txn())) waiter.has_read_much = true;
+  if (end != Runner::End::kDone && !is_long && LongReads::is_much(runner_.txn())) waiter.has_read_much = true;
   if (end == Runner::End::kCold) {
     if (runner_.has_keys(request)) prefetcher_.note_deep_miss(request);
     return Backend::Read::kCold;
@@ -102,7 +100,7 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   if (end != Runner::End::kGaveUp) return end == Runner::End::kDone ? Backend::Read::kDone : Backend::Read::kNeedsLog;
   if (request.trial) return Backend::Read::kLong;
   if (waiter.footing == Backend::Footing::kRehearsed && !could_keep_checkpoint()) return Backend::Read::kCrowded;
-  pinned_reads_->begin(request, how, waiter);
+  long_reads_->begin(request, how, waiter);
   return Backend::Read::kCold;
 }
 
@@ -114,23 +112,23 @@ bool Machine::could_keep_checkpoint() const {
 
 Backend::Read Machine::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
   waiter.has_read_much = waiter.has_read_much || waiter.hold->is_huge();
-  switch (PinnedReads::collect(reply, waiter, outcome)) {
-    case PinnedReads::Progress::kWaiting:
+  switch (LongReads::collect(reply, waiter, outcome)) {
+    case LongReads::Progress::kWaiting:
       return Backend::Read::kCold;
-    case PinnedReads::Progress::kPart:
+    case LongReads::Progress::kPart:
       return Backend::Read::kPart;
-    case PinnedReads::Progress::kDone:
+    case LongReads::Progress::kDone:
       return Backend::Read::kDone;
-    case PinnedReads::Progress::kBroken:
+    case LongReads::Progress::kBroken:
       waiter.hold.reset();
       return Backend::Read::kBroken;
-    case PinnedReads::Progress::kNeedsTime:
+    case LongReads::Progress::kNeedsTime:
       waiter.hold.reset();
       return Backend::Read::kNeedsLog;
-    case PinnedReads::Progress::kNeedsSweep:
+    case LongReads::Progress::kNeedsSweep:
       waiter.hold.reset();
       return await_sweep(waiter);
-    case PinnedReads::Progress::kLost:
+    case LongReads::Progress::kLost:
       waiter.hold.reset();
   }
   return Backend::Read::kOvertaken;

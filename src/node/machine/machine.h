@@ -5,7 +5,7 @@
 
 #include "node/machine/applier.h"
 #include "node/machine/backend.h"
-#include "node/machine/pinned_reads.h"
+#include "node/machine/long_reads.h"
 #include "node/machine/prefetcher.h"
 
 namespace lockstep::machine {
@@ -21,7 +21,7 @@ class Machine final : private Applier::Listener {
 
   // Resumes from the store's checkpoint. With no `long_reads` it has its own.
   static Result<std::unique_ptr<Machine>> open(io::Env& env, std::unique_ptr<store::Store> store, Listener& listener,
-                                               std::shared_ptr<PinnedReads> long_reads = nullptr);
+                                               std::shared_ptr<LongReads> long_reads = nullptr);
   ~Machine() override;
   void leave_long_reads();  // before its end, and after its last read
 
@@ -58,8 +58,8 @@ class Machine final : private Applier::Listener {
   const cache::Cache& cache() const { return cache_; }
   store::Usage usage() const { return store_->usage(); }
   store::Store& store() { return *store_; }
-  uint64_t pinned_reads() const { return pinned_reads_->begun(); }
-  PinnedReads& long_reads() { return *pinned_reads_; }
+  uint64_t long_reads_begun() const { return long_reads_->begun(); }
+  LongReads& long_reads() { return *long_reads_; }
   uint64_t checkpoints() const { return checkpoints_; }
 
  private:
@@ -83,7 +83,7 @@ class Machine final : private Applier::Listener {
   using ColdReads = boost::intrusive::list<ColdRead, boost::intrusive::constant_time_size<false>>;
 
   Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint state, Listener& listener,
-          std::shared_ptr<PinnedReads> long_reads);
+          std::shared_ptr<LongReads> long_reads);
 
   Observer* observer() override { return listener_.observer(); }
   void on_own(uint64_t ticket, View reply, const Outcome& outcome) override {
@@ -108,7 +108,7 @@ class Machine final : private Applier::Listener {
   Runner runner_;
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
   std::optional<Admission> admission_;
-  std::shared_ptr<PinnedReads> pinned_reads_;
+  std::shared_ptr<LongReads> long_reads_;
   std::optional<Applier> applier_;
   Prefetcher prefetcher_{ground()};
   bool (*allocated_much_)() = nullptr;

@@ -116,7 +116,7 @@ bool Runner::has_keys(const Request& request) const {
   return all;
 }
 
-// A plan may name a space that has been dropped since. Opening that would make it again, and a pinned read would then
+// A plan may name a space that has been dropped since. Opening that would make it again, and a long read would then
 // miss that it is gone.
 void Runner::open_keys(const Request& request) {
   try {
@@ -127,11 +127,12 @@ void Runner::open_keys(const Request& request) {
   }
 }
 
-void Runner::tether(const Request& request, bool allows_links) {
-  tether_.reset(request.terms->plan ? request.terms->plan->survey : cache::Tether::Survey(), allows_links);
+void Runner::limit_footprint(const Request& request, bool allows_links) {
+  footprint_limit_.reset(request.terms->plan ? request.terms->plan->survey : cache::FootprintLimit::Survey(),
+                         allows_links);
   for_each_declared_key(request, catalog_,
-                        [&](store::Space space, View key) { tether_.name(store::Key::of(space, key)); });
-  txn_.keep_to(tether_);
+                        [&](store::Space space, View key) { footprint_limit_.name(store::Key::of(space, key)); });
+  txn_.keep_to(footprint_limit_);
 }
 
 bool Runner::load_keys(const Request& request, Visitor<cache::Hold&()> make_hold) {
@@ -191,7 +192,7 @@ Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& rep
   if (!backdate) return try_run(request, how, reply, outcome, make_hold);
   Run on_plan = how;
   on_plan.allows_links = false;
-  on_plan.allowance.records = std::min(how.allowance.records, UINT64_MAX - 1);  // so a rerun is tethered too
+  on_plan.allowance.records = std::min(how.allowance.records, UINT64_MAX - 1);  // so a rerun's footprint is limited too
   End end = try_run(request, on_plan, reply, outcome, make_hold);
   if (end != End::kDone || !outcome.strayed) return end;
   Run backdated = how;
@@ -243,13 +244,13 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
       context.keeps_scripts = how.rerun->keeps_scripts;
       context.is_skipped = how.rerun->is_skipped;
     }
-    const bool tethered = request->terms && catalog_.behaviour >= 3 && hides_keys(*request);
-    if (tethered) {
-      tether(*request, how.allows_links);
+    const bool limits_footprint = request->terms && catalog_.behaviour >= 3 && hides_keys(*request);
+    if (limits_footprint) {
+      limit_footprint(*request, how.allows_links);
       keep_time_of_survey(*request->terms, context);
     }
     run_request(*request, context, reply, outcome);
-    if (tethered && how.allows_links) outcome.unnamed = tether_.others();
+    if (limits_footprint && how.allows_links) outcome.unnamed = footprint_limit_.others();
     outcome.crowded_out = outcome.strayed && !how.allows_links;
     if (txn_.cold() && how.purpose == Purpose::kApply && hides_keys(*request)) {
       txn_.lift_limit();

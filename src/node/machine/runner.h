@@ -63,7 +63,7 @@ class Runner {
     kNeedsSweep,  // undone; a read can be answered only once more overdue keys are gone
   };
 
-  Runner(cache::Cache& cache, keyspace::Catalog& catalog, cache::Txn::Kind kind = cache::Txn::Kind::kMain)
+  Runner(cache::Cache& cache, keyspace::Catalog& catalog, cache::Txn::Kind kind = cache::Txn::Kind::kLive)
       : cache_(cache), txn_(cache, kind), catalog_(catalog) {}
 
   // From now on a run that has a patience, and a scout, also give up when they have taken long, whatever they were
@@ -96,7 +96,7 @@ class Runner {
   keyspace::Context context_for(const Run& how);
   void open_keys(const Request& request);
   void store_scripts(std::span<const View> sources);
-  void tether(const Request& request, bool allows_links);
+  void limit_footprint(const Request& request, bool allows_links);
   void run_request(const Request& request, keyspace::Context& context, resp::Reply& reply, Outcome& outcome);
   void run_once(const Request& request, const Once& once, keyspace::Context& context, resp::Reply& reply,
                 Outcome& outcome);
@@ -114,7 +114,7 @@ class Runner {
   cache::Cache& cache_;
   cache::Txn txn_;
   keyspace::Catalog& catalog_;
-  cache::Tether tether_;
+  cache::FootprintLimit footprint_limit_;
   script::Engine scripts_;
   resp::Reply::Growing reply_grows_ = [this](size_t bytes) { on_reply_growth(bytes); };
   struct Streaming {

@@ -15,27 +15,27 @@ keyspace::Catalog copy_of(keyspace::Catalog& catalog, bool with_removals) {
 
 }  // namespace
 
-Pin::Pin(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_revoked)
+Snapshot::Snapshot(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_revoked)
     : records(cache, std::move(on_revoked)),
       catalog(copy_of(state.catalog, with_removals)),
       time(state.time),
       version(state.version) {}
 
-void Pin::keep_removals(const keyspace::Removals& removals, std::span<const keyspace::Watch> watches) {
+void Snapshot::keep_removals(const keyspace::Removals& removals, std::span<const keyspace::Watch> watches) {
   if (watches.size() > keyspace::Removals::kSlots / 4) return void(catalog.removals = removals);  // no larger
   for (const keyspace::Watch& watch : watches) removals.copy_slots(watch.database, watch.key, removal_slots);
 }
 
 Lane::Lane(io::Env& env, cache::Cache& cache)
-    : env_(env), cache_(cache), runner_(cache, catalog_, cache::Txn::Kind::kAside) {
+    : env_(env), cache_(cache), runner_(cache, catalog_, cache::Txn::Kind::kRetained) {
   runner_.txn().pause_with([this] { return pause(); });
 }
 
-void Lane::enter(Pin& pin) {
+void Lane::enter(Snapshot& snapshot) {
   CHECK(!running());
-  catalog_ = pin.catalog;
-  if (!pin.removal_slots.empty()) catalog_.removals = keyspace::Removals::of(pin.removal_slots);
-  runner_.txn().read_from(&pin.records);
+  catalog_ = snapshot.catalog;
+  if (!snapshot.removal_slots.empty()) catalog_.removals = keyspace::Removals::of(snapshot.removal_slots);
+  runner_.txn().read_from(&snapshot.records);
   runner_.txn().fetcher().suspend_with([this] { return wait(); }, cache::Fetcher::Suspends::kWhileReadingAhead);
 }
 

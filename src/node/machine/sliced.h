@@ -1,4 +1,4 @@
-// Runs operations beside the main transaction, on a pinned state and a slice of time at a stretch.
+// Runs operations beside the live transaction, on a snapshot and a slice of time at a stretch.
 #pragma once
 
 #include "node/machine/checkpoint.h"
@@ -12,9 +12,9 @@ namespace lockstep::machine {
 constexpr cache::WorkLimit kUnslicedWork{.units = 8192, .bytes = 4 * kMiB};
 
 // All that an operation can see, as it was between two others.
-struct Pin {
+struct Snapshot {
   // The catalog's removals are large. A write needs them all, and a read only those that bear on its watches.
-  Pin(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_revoked);
+  Snapshot(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_revoked);
   void keep_removals(const keyspace::Removals& removals, std::span<const keyspace::Watch> watches);
 
   cache::RetainedSnapshot records;
@@ -24,14 +24,14 @@ struct Pin {
   keyspace::Version version;
 };
 
-// What it takes to run one operation aside. It has a Lua engine of its own, so it is worth keeping for the next.
+// What it takes to run one operation in slices. It has a Lua engine of its own, so it is worth keeping for the next.
 class Lane {
  public:
   Lane(io::Env& env, cache::Cache& cache);
   ~Lane() { give_up(); }
 
-  // The runner works on a copy of the pin's catalog. The pin must last until the operation is over.
-  void enter(Pin& pin);
+  // The runner works on a copy of the snapshot's catalog. The snapshot must last until the operation is over.
+  void enter(Snapshot& snapshot);
   Runner& runner() { return runner_; }
   keyspace::Catalog& catalog() { return catalog_; }
 

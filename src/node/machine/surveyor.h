@@ -26,7 +26,7 @@ class Surveyor {
     struct Aside {
       Aside(io::Env& env, cache::Cache& cache) : lane(env, cache) {}
       Operation operation;
-      std::optional<Pin> pin;
+      std::optional<Snapshot> pin;
       Lane lane;
       Runner::End end = Runner::End::kDone;
     };

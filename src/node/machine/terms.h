@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "node/storage/cache/tether.h"
+#include "node/storage/cache/footprint_limit.h"
 
 namespace lockstep::machine {
 
@@ -21,10 +21,10 @@ struct Terms {
   // What its node found by running it dry.
   struct Plan {
     uint64_t records = 0;
-    uint64_t seed = 0;             // it draws with this, as it did then. 32 bits until behaviour 3
-    View footprint;                // a heavy request's has been fetched in its turn instead
-    cache::Tether::Survey survey;  // from behaviour 3, if it hides keys
-    UnixMs time = 0;               // of its survey, if all held still for that. It may be backdated to this
+    uint64_t seed = 0;                     // it draws with this, as it did then. 32 bits until behaviour 3
+    View footprint;                        // a heavy request's has been fetched in its turn instead
+    cache::FootprintLimit::Survey survey;  // from behaviour 3, if it hides keys
+    UnixMs time = 0;                       // of its survey, if all held still for that. It may be backdated to this
   };
   std::optional<Plan> plan;
 

@@ -47,7 +47,7 @@ machine::Outbox* Node::outbox_if_current() {
 }
 
 Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) {
-  if (!copy_) return machine::PinnedReads::collect_rest(reply, waiter, outcome);  // nothing else is asked for then
+  if (!copy_) return machine::LongReads::collect_rest(reply, waiter, outcome);  // nothing else is asked for then
   copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms(now_));
   const Read result = copy_->machine().read(request, lease_.log_time(now_), reply, waiter, outcome);
   if (result == Read::kNeedsLog) copy_->sweep_now_if_due();
@@ -197,7 +197,7 @@ std::vector<machine::Figure> Node::figures() const {
                      {"lockstep", "rehearsals", applier.counters().rehearsals, true},
                      {"lockstep", "apply_stalls", applier.counters().stalls, true},
                      {"lockstep", "sliced_writes", applier.counters().sliced, true},
-                     {"lockstep", "pinned_reads", machine.pinned_reads(), true},
+                     {"lockstep", "pinned_reads", machine.long_reads_begun(), true},
                      {"lockstep", "apply_suspensions", applier.counters().suspensions, true},
                      {"lockstep", "bounced_writes", copy_->machine().admission().counters().bounces, true},
                      {"lockstep", "heavy_writes", copy_->machine().admission().counters().heavy_writes, true},

@@ -36,8 +36,7 @@ Status Copy::check(store::Store& store) {
 }
 
 std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<store::Store> store,
-                                 const Options& options, Owner& owner,
-                                 std::shared_ptr<machine::PinnedReads> long_reads) {
+                                 const Options& options, Owner& owner, std::shared_ptr<machine::LongReads> long_reads) {
   io::Env& env = gate->env();
   std::unique_ptr<Copy> copy(new Copy(std::move(gate), options, owner));
   Copy* self = copy.get();

@@ -55,7 +55,7 @@ class Copy final : private machine::Machine::Listener {
   // `store` is built on `gate`, and has been checked.
   static std::unique_ptr<Copy> open(std::shared_ptr<Gate> gate, std::unique_ptr<store::Store> store,
                                     const Options& options, Owner& owner,
-                                    std::shared_ptr<machine::PinnedReads> long_reads);
+                                    std::shared_ptr<machine::LongReads> long_reads);
   ~Copy() override;
 
   std::shared_ptr<Gate> close();  // to all who wait for it. Shutting its gate does the rest

@@ -109,7 +109,7 @@ const Program& Engine::State::compile(Kind kind, const Digest& digest, View sour
   if (std::exchange(surcharges_, since3) != since3) programs_.clear();
   kept_bytes_ = cache_bytes(catalog);
   // A node has a dozen engines, and only the two that apply the log can afford a program of any size.
-  const bool applies = context.txn.kind() == cache::Txn::Kind::kMain || (context.writable && !context.dry);
+  const bool applies = context.txn.kind() == cache::Txn::Kind::kLive || (context.writable && !context.dry);
   kept_alone_bytes_ = applies ? SIZE_MAX : std::max(kept_bytes_, catalog.work_bytes() / 4);
   const uint64_t name = hash64(digest.view(), static_cast<uint64_t>(kind));
   const bool unlisted = since3 && context.writable && !catalog.since3.programs.lists(name);
@@ -147,9 +147,9 @@ Program Engine::State::build(Kind kind, View source, cache::WorkLimit limit, boo
   cache::Txn& txn = context.txn;
   const bool since3 = context.catalog.behaviour >= 3;
   if (since3) limit.units = std::min(limit.units, bill.affordable());
-  // If the main transaction always gave up on a stored program, its engine would never have it. If it never did, reads
+  // If the live transaction always gave up on a stored program, its engine would never have it. If it never did, reads
   // that push each other's programs out would hold up the node.
-  const bool pauses = paid || txn.kind() == cache::Txn::Kind::kAside || (!context.writable && misses_to_pause_ > 0);
+  const bool pauses = paid || txn.kind() == cache::Txn::Kind::kRetained || (!context.writable && misses_to_pause_ > 0);
   if (misses_to_pause_ > 0) --misses_to_pause_;
   const Meter meter({.limit = limit, .since3 = since3, .txn = &txn, .txn_pauses = pauses});
   try {

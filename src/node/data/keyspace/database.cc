@@ -23,8 +23,9 @@ void free_pages(const Database& db, Type type, View body) {
 }
 
 void excuse_if_new(const Context& context, store::Space space, View key, const Header& header) {
-  if (cache::Tether* tether = context.txn.tether(); tether != nullptr && header.version < context.version)
-    tether->excuse_if_new(space, key, header.version);
+  if (cache::FootprintLimit* limit = context.txn.footprint_limit();
+      limit != nullptr && header.version < context.version)
+    limit->excuse_if_new(space, key, header.version);
 }
 
 }  // namespace

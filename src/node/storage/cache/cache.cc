@@ -27,7 +27,7 @@ Cache::Cache(io::Env& env, store::Store& store, const SpaceSizes& sizes, Callbac
       on_damage_(std::move(on_damage)),
       late_reads_win_(env.chaos.planted("late-prefetch-wins")),
       discarder_(env.loop.alarm([this] { discard_some(); })),
-      trickle_(env.loop, store, [this](Load& load) { return forget(load); }),
+      load_queue_(env.loop, store, [this](Load& load) { return forget(load); }),
       waker_(env.loop.alarm([this] { wake_holds(); })) {
   for (const auto& [id, size] : sizes) total_.add(space(id).size = size);
   set_budget(kMiB);
@@ -125,7 +125,7 @@ Item* Cache::admit(SpaceState& space, const store::Key& key, bool known_absent) 
   Load& load = loads_[item->key()];
   load.item = item;
   load_bytes_ += bytes_of(load);
-  trickle_.add(load);
+  load_queue_.add(load);
   pin(key.hash);  // so that whatever takes its place outlasts the read, and no second read of the record begins
   return item;
 }
@@ -211,7 +211,7 @@ void Cache::on_read(const store::Key& key, std::optional<View> value) {
   const auto node = loads_.extract(key);
   CHECK(!node.empty());
   const Load& load = node.mapped();
-  trickle_.on_read(load, value.value_or(View()).size());
+  load_queue_.on_read(load, value.value_or(View()).size());
   note_found(value.has_value());
   // A record that was written while the read was under way is newer than what the read found.
   const size_t bytes = find(key) == load.item ? install(key, value) : 0;

@@ -19,9 +19,9 @@
 #include "node/storage/cache/heap.h"
 #include "node/storage/cache/history.h"
 #include "node/storage/cache/hold.h"
+#include "node/storage/cache/load_queue.h"
 #include "node/storage/cache/queue.h"
 #include "node/storage/cache/streaks.h"
-#include "node/storage/cache/trickle.h"
 
 namespace lockstep::cache {
 
@@ -43,7 +43,7 @@ class Cache final : private store::Store::Reader {
   void set_budget(size_t bytes);
   void cap_budget(size_t bytes) { budget_bytes_max_ = bytes; }  // from the next `set_budget` on
   // The most that one operation may be charged for. The room that is kept for one, and for its reads, follows it.
-  void set_work_bytes(size_t bytes) { trickle_.set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax)); }
+  void set_work_bytes(size_t bytes) { load_queue_.set_work_bytes(work_bytes_ = std::min(bytes, kWorkBytesMax)); }
   size_t budget_bytes() const { return budget_bytes_; }
   size_t memory_bytes() const { return used_bytes() + heap_.loose_bytes(); }
   // Whether it is well over its budget, and only the end of a write can help that.
@@ -128,7 +128,7 @@ class Cache final : private store::Store::Reader {
   void drop(Space id);
   Item* find(const store::Key& key) const;
 
-  // For a record that is not in memory: a known absence, or a placeholder for a load. That joins the trickle,
+  // For a record that is not in memory: a known absence, or a placeholder for a load. That joins the load queue,
   // so it is read even if the caller does not issue it.
   Item* admit(SpaceState& space, const store::Key& key, bool known_absent);
   Item* find_or_admit(SpaceState& space, const store::Key& key, Lookup lookup) {
@@ -225,7 +225,7 @@ class Cache final : private store::Store::Reader {
   absl::node_hash_map<store::Key, Load, KeyHash> loads_;
   size_t load_bytes_ = 0;
   int lately_found_ = 0;  // rises while the records that are looked for in the store are there
-  Trickle trickle_;
+  LoadQueue load_queue_;
   Streaks streaks_;
   absl::flat_hash_map<uint64_t, uint32_t> pins_;  // by hash, since an item moves when it changes
   size_t held_bytes_ = 0;

@@ -25,9 +25,9 @@ bool Fetcher::wait_for(const store::Key& key, Lookup::Expect expect) {
   // was only glanced at, so only waiting is sure to end.
   if (const int runs = hold_ != nullptr ? hold_->waits() : 0; reads_ahead_ && !load.issued && runs < kRunsOnMax)
     reads_ahead_ = runs == 0 && ++unforeseen_ <= kUnforeseenMax;
-  if (may_be_huge) cache_.trickle_.hold_back(load);
-  const size_t at_once = !may_be_huge ? Trickle::kMissesAtOnce : in_turn_ ? 1 : 0;
-  if (known_absent || missed_.size() < at_once) cache_.trickle_.issue(load);
+  if (may_be_huge) cache_.load_queue_.hold_back(load);
+  const size_t at_once = !may_be_huge ? LoadQueue::kMissesAtOnce : in_turn_ ? 1 : 0;
+  if (known_absent || missed_.size() < at_once) cache_.load_queue_.issue(load);
   if (known_absent || !may_suspend()) return false;
   CHECK(hold_ != nullptr);
   // What the transaction has opened stays in memory without the hold. What earlier runs have found is still ahead of
@@ -98,7 +98,7 @@ bool Fetcher::read_ahead(const store::Key& key, Lookup::Expect expect, Urge urge
   if (state == nullptr || (cache_.much_is_held() && urge == Urge::kIfRoom)) return false;
   if (state->table.find(key.hash, key.name) != nullptr || cache_.admit(*state, key, false)->loading == 0) return false;
   Load& load = cache_.loads_.find(key)->second;
-  expect == Lookup::Expect::kMaybeHuge ? cache_.trickle_.hold_back(load) : cache_.trickle_.issue(load);
+  expect == Lookup::Expect::kMaybeHuge ? cache_.load_queue_.hold_back(load) : cache_.load_queue_.issue(load);
   return true;
 }
 

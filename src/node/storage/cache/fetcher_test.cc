@@ -29,7 +29,7 @@ class FetcherTest : public ::testing::Test {
   testing::CacheRig rig_{1, kMiB};
   std::optional<RetainedSnapshot> snapshot_;
   Hold hold_{rig_.cache, [] {}};
-  Txn txn_{rig_.cache, Txn::Kind::kAside};
+  Txn txn_{rig_.cache, Txn::Kind::kRetained};
   Fetcher& fetcher_ = txn_.fetcher();
   int waits_ = 0;
 };

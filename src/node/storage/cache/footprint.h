@@ -2,7 +2,7 @@
 // every node, so another can fetch them side by side (Hold::fetch). docs/formats/operations.md has the bytes.
 #pragma once
 
-#include "node/storage/cache/tether.h"
+#include "node/storage/cache/footprint_limit.h"
 
 namespace lockstep::cache {
 

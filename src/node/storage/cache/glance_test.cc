@@ -32,7 +32,7 @@ class Glance : public ::testing::Test {
   testing::CacheRig rig_{1, kMiB};
   std::optional<RetainedSnapshot> snapshot_;
   Hold hold_{rig_.cache, [] {}};
-  Txn txn_{rig_.cache, Txn::Kind::kAside};
+  Txn txn_{rig_.cache, Txn::Kind::kRetained};
   uint64_t fingerprint_ = 0;
 };
 

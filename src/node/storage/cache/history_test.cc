@@ -15,7 +15,7 @@ class Reader {
  public:
   Reader(CacheRig& rig, Model model, bool suspends)
       : snapshot_(rig.cache, nullptr),
-        txn_(rig.cache, Txn::Kind::kAside),
+        txn_(rig.cache, Txn::Kind::kRetained),
         hold_(rig.cache, [] {}),
         model_(std::move(model)),
         fiber_([this] { run(); }) {
@@ -68,9 +68,9 @@ TEST(RetainedSnapshot, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvi
       const auto scramble = [&](Txn& txn) { CacheRig::scramble(txn, changed = model, Rng(steps)); };
       if (rng.chance(0.3)) {
         RetainedSnapshot snapshot(rig.cache, nullptr);
-        Txn aside(rig.cache, Txn::Kind::kAside);
-        aside.read_from(&snapshot);
-        rig.transact(aside, [&] { scramble(aside); });
+        Txn retained(rig.cache, Txn::Kind::kRetained);
+        retained.read_from(&snapshot);
+        rig.transact(retained, [&] { scramble(retained); });
       } else {
         rig.transact([&] { scramble(rig.txn); });
       }
@@ -90,7 +90,7 @@ TEST(RetainedSnapshot, ReadersSeeWhatWasThereWhenTheyBeganWhateverIsWrittenOrEvi
 }
 
 TEST(RetainedSnapshot, RestsUntilAWriterOpensOneOfItsRecords) {
-  for (const bool writes_aside : {false, true}) {
+  for (const bool deferred : {false, true}) {
     CacheRig rig(1, 64 * kMiB);
     for (const View name : {"key", "its page", "other"}) rig.put(name, Bytes(kMiB, 'a'));
     RetainedSnapshot snapshot(rig.cache, nullptr);
@@ -100,15 +100,15 @@ TEST(RetainedSnapshot, RestsUntilAWriterOpensOneOfItsRecords) {
     EXPECT_LT(rig.cache.memory_bytes(), bytes + kMiB);
 
     RetainedSnapshot writers(rig.cache, nullptr);
-    if (!writes_aside) writers.rest({});
-    Txn writer(rig.cache, writes_aside ? Txn::Kind::kAside : Txn::Kind::kMain);
-    if (writes_aside) writer.read_from(&writers);
+    if (!deferred) writers.rest({});
+    Txn writer(rig.cache, deferred ? Txn::Kind::kRetained : Txn::Kind::kLive);
+    if (deferred) writer.read_from(&writers);
     rig.transact(writer, [&] {
       writer.find(kSpace, "key");
       writer.find(kSpace, "its page").splice(0, 1, "b");
     });
     rig.put("absent", "b");
-    Txn reader(rig.cache, Txn::Kind::kAside);
+    Txn reader(rig.cache, Txn::Kind::kRetained);
     reader.read_from(&snapshot);
     rig.transact(reader, [&] {
       EXPECT_EQ(reader.find(kSpace, "its page").value()[0], 'a');
@@ -138,12 +138,12 @@ TEST(RetainedSnapshot, IsRevokedByAReaderThatWantsWhatWasDroppedUnread) {
     rig.go_cold();
     RetainedSnapshot snapshot(rig.cache, nullptr);
     rig.transact([&] { whole_space ? rig.txn.drop(kSpace) : rig.txn.erase_unread(kSpace, "k", 1); });
-    Txn aside(rig.cache, Txn::Kind::kAside);
-    aside.read_from(&snapshot);
-    aside.begin({});
-    EXPECT_THROW(aside.find(kSpace, "k"), OverWorkLimit);
-    EXPECT_TRUE(aside.gave_up() && snapshot.revoked());
-    aside.abort();
+    Txn retained(rig.cache, Txn::Kind::kRetained);
+    retained.read_from(&snapshot);
+    retained.begin({});
+    EXPECT_THROW(retained.find(kSpace, "k"), OverWorkLimit);
+    EXPECT_TRUE(retained.gave_up() && snapshot.revoked());
+    retained.abort();
   }
 }
 
@@ -152,27 +152,11 @@ TEST(RetainedSnapshot, DoesNotBringBackASpaceThatWasFilledAndDroppedAfterIt) {
   RetainedSnapshot snapshot(rig.cache, nullptr);
   rig.put("flushed", "v");
   rig.transact([&] { rig.txn.drop(kSpace); });
-  Txn aside(rig.cache, Txn::Kind::kAside);
-  aside.read_from(&snapshot);
-  rig.transact(aside, [&] { EXPECT_FALSE(aside.find(kSpace, "other").exists()); });
+  Txn retained(rig.cache, Txn::Kind::kRetained);
+  retained.read_from(&snapshot);
+  rig.transact(retained, [&] { EXPECT_FALSE(retained.find(kSpace, "other").exists()); });
   rig.go_cold();
   EXPECT_EQ(rig.store.record_count(), 0);
-}
-
-TEST(SharedTxn, ReadsWhatIsInMemoryAndStartsNoDiskRead) {
-  CacheRig rig(1, kMiB);
-  rig.put("cold", "v");
-  rig.go_cold();
-  rig.put("hot", "v");
-  const size_t bytes = rig.cache.memory_bytes();
-  Txn shared(rig.cache, Txn::Kind::kShared);
-  shared.begin({});
-  EXPECT_EQ(shared.find(kSpace, "hot").value(), "v");
-  EXPECT_FALSE(shared.cold());
-  EXPECT_FALSE(shared.find(kSpace, "cold").exists());
-  EXPECT_TRUE(shared.cold());
-  shared.abort();
-  EXPECT_EQ(rig.cache.memory_bytes(), bytes);
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ View Hold::fetch(View footprint) {
     if (item->loading == 0) return keep(item->hash, item->allocation());
     Load& load = cache_.loads_.find(key)->second;
     if (std::ranges::count(load.waiters, this, &Load::Waiter::hold) > 0) return;
-    if (missing_ < int{Trickle::kMissesAtOnce}) cache_.trickle_.issue(load);
+    if (missing_ < int{LoadQueue::kMissesAtOnce}) cache_.load_queue_.issue(load);
     await(load);
   };
   const auto on_range = [&](const Footprint::Range& range) {
@@ -53,7 +53,7 @@ void Hold::let_go(Kept except) {
 }
 
 void Hold::make_urgent() {
-  if (!std::exchange(urgent_, true) && !loads_.empty() && loads_[0] != nullptr) cache_.trickle_.issue(*loads_[0]);
+  if (!std::exchange(urgent_, true) && !loads_.empty() && loads_[0] != nullptr) cache_.load_queue_.issue(*loads_[0]);
 }
 
 void Hold::forsake(Load*& load) {

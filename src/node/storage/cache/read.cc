@@ -11,7 +11,7 @@ void Read::start(const WorkLimit& limit, Hold* hold) {
   reset(limit);
   fetcher_.begin(hold);
   footprint_ = nullptr;
-  tether_ = nullptr;
+  footprint_limit_ = nullptr;
   lookups_ = 0;
   streams_ = false;
   snapshot_->begin(opened_);
@@ -55,7 +55,7 @@ inline void Read::meet(Item* item) {
   if (footprint_ != nullptr) footprint_->add(item->key());
   if (item->loading != 0) fetcher_.note_miss(item, opened_.size());
   count_records(1);
-  if (tether() != nullptr && !tether_->allows(mark_of(item->key()))) exceed_records();
+  if (footprint_limit() != nullptr && !footprint_limit_->allows(mark_of(item->key()))) exceed_records();
 }
 
 std::optional<View> Read::peek(const store::Key& key) {

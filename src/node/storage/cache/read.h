@@ -56,8 +56,8 @@ class Read : public WorkMeter {
   Fetcher& fetcher() { return fetcher_; }
 
   // To its end, and unless its limit is lifted, meeting what that does not allow counts as meeting too many.
-  void keep_to(Tether& tether) { tether_ = &tether; }
-  Tether* tether() const { return limit().records != UINT64_MAX ? tether_ : nullptr; }
+  void keep_to(FootprintLimit& limit) { footprint_limit_ = &limit; }
+  FootprintLimit* footprint_limit() const { return limit().records != UINT64_MAX ? footprint_limit_ : nullptr; }
   void note_into(Footprint& footprint) { footprint_ = &footprint; }  // what it meets from here to its end
 
  protected:
@@ -80,7 +80,7 @@ class Read : public WorkMeter {
 
   Snapshot* snapshot_ = nullptr;
   Footprint* footprint_ = nullptr;
-  Tether* tether_ = nullptr;
+  FootprintLimit* footprint_limit_ = nullptr;
   uint64_t lookups_ = 0;
   uint64_t holes_ = 0;
   bool streams_ = false;

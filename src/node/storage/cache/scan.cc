@@ -58,9 +58,9 @@ void Read::announce_scan(Space space, uint64_t from, size_t count) {
   if (footprint_ != nullptr) {  // with some to spare, since a cursor moves when keys are added before it
     visit_marks(space, records, from, count + count / 4, [&](Mark mark) { footprint_->add(mark); });
   }
-  if (tether() != nullptr) {
+  if (footprint_limit() != nullptr) {
     visit_marks(space, records, from, count, [&](Mark mark) {
-      if (!tether_->allows(mark)) exceed_records();
+      if (!footprint_limit_->allows(mark)) exceed_records();
     });
   }
   const uint64_t bytes_each = kDiskBytesPerUnit + std::min(bytes / records, kListedBytesMax);

@@ -34,6 +34,22 @@ TEST(LiveSnapshot, KeepsOpenRecordsWhereTheyAreUntilItsTransactionEnds) {
   EXPECT_EQ(cached(0), nullptr);
 }
 
+TEST(SharedSnapshot, ReadsWhatIsInMemoryAndStartsNoDiskRead) {
+  CacheRig rig(1, kMiB);
+  rig.put("cold", "v");
+  rig.go_cold();
+  rig.put("hot", "v");
+  const size_t bytes = rig.cache.memory_bytes();
+  Txn shared(rig.cache, Txn::Kind::kShared);
+  shared.begin({});
+  EXPECT_EQ(shared.find(kSpace, "hot").value(), "v");
+  EXPECT_FALSE(shared.cold());
+  EXPECT_FALSE(shared.find(kSpace, "cold").exists());
+  EXPECT_TRUE(shared.cold());
+  shared.abort();
+  EXPECT_EQ(rig.cache.memory_bytes(), bytes);
+}
+
 TEST(SharedSnapshot, ServesSeveralThreadsAtOnce) {
   CacheRig rig(1, kMiB);
   for (int name = 0; name < 300; ++name) rig.put(std::to_string(name), std::to_string(-name));

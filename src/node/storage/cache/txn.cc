@@ -27,11 +27,11 @@ void Record::let_go() { txn_->let_go(*slot_); }
 
 Txn::Txn(Cache& cache, Kind kind) : Read(cache), kind_(kind) {
   switch (kind) {
-    case Kind::kMain:
+    case Kind::kLive:
       own_snapshot_ = std::make_unique<LiveSnapshot>(cache);
       write_ = std::make_unique<DirectWrite>(cache, opened(), *this);
       break;
-    case Kind::kAside:
+    case Kind::kRetained:
       write_ = std::make_unique<DeferredWrite>(cache, opened(), *this);
       break;
     case Kind::kShared:

@@ -41,13 +41,13 @@ class Txn final : public Read {
  public:
   // Each kind is a choice of parts. All charge and behave alike.
   enum class Kind : uint8_t {
-    kMain,    // a LiveSnapshot and a DirectWrite; a cache runs one such transaction at a time
-    kAside,   // the RetainedSnapshot that `read_from` is given, and a DeferredWrite
-    kShared,  // a SharedSnapshot, and no write
+    kLive,      // a LiveSnapshot and a DirectWrite; a cache runs one such transaction at a time
+    kRetained,  // the RetainedSnapshot that `read_from` is given, and a DeferredWrite
+    kShared,    // a SharedSnapshot, and no write
   };
   using Savepoint = cache::Savepoint;
 
-  explicit Txn(Cache& cache, Kind kind = Kind::kMain);
+  explicit Txn(Cache& cache, Kind kind = Kind::kLive);
   Kind kind() const { return kind_; }
 
   // `hold` is the one that an earlier, cold run of the same transaction waited with.

@@ -13,10 +13,10 @@ constexpr Space kSpace = CacheRig::kSpace;
 // A cache with a transaction that has a DirectWrite or a DeferredWrite.
 struct Writer {
   Writer(bool deferred, size_t budget_bytes)
-      : rig(1, budget_bytes), txn(rig.cache, deferred ? Txn::Kind::kAside : Txn::Kind::kMain) {}
+      : rig(1, budget_bytes), txn(rig.cache, deferred ? Txn::Kind::kRetained : Txn::Kind::kLive) {}
 
   void take_snapshot() {
-    if (txn.kind() == Txn::Kind::kAside) txn.read_from(&snapshot.emplace(rig.cache, nullptr));
+    if (txn.kind() == Txn::Kind::kRetained) txn.read_from(&snapshot.emplace(rig.cache, nullptr));
   }
   void begin() {
     take_snapshot();

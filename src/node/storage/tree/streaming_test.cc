@@ -37,7 +37,7 @@ TEST(StreamedWalk, ReadsLeavesOfOneItemSideBySide) {
 
   cache::RetainedSnapshot snapshot(rig.cache, nullptr);
   cache::Hold hold(rig.cache, [] {});
-  cache::Txn txn(rig.cache, cache::Txn::Kind::kAside);
+  cache::Txn txn(rig.cache, cache::Txn::Kind::kRetained);
   const Duration start = rig.world.now();
   txn.read_from(&snapshot);
   txn.fetcher().suspend_with([&] { return rig.world.run_until([&] { return !hold.waiting(); }, 1s); });

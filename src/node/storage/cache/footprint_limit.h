@@ -19,7 +19,7 @@ void visit_marks(Space space, uint64_t records, uint64_t from, uint64_t count, V
 Bytes filter_of(std::span<const Mark> marks, uint64_t salt);
 constexpr View kFilterOfAll = "any salt\xff";
 
-class Tether {
+class FootprintLimit {
  public:
   static constexpr uint64_t kOthersMax = 32;
   // With those that the filter lets through, a batch of 100 jobs. From a disk of 5 ms, they may take half a second.

@@ -12,7 +12,7 @@ namespace lockstep::cache {
 
 class Hold;
 
-// A disk read that is under way, or waits in the trickle.
+// A disk read that is under way, or waits in the load queue.
 struct Load : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   struct Waiter {
     Hold* hold;
@@ -23,15 +23,15 @@ struct Load : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost
   bool issued = false;
   bool may_be_huge = false;
   bool forsaken = false;  // by a waiter. One that never had any is wanted all the same
-  std::optional<Instant> trickled_at;
+  std::optional<Instant> let_out_at;
 };
 
-class Trickle {
+class LoadQueue {
  public:
-  static constexpr size_t kMissesAtOnce = 128;  // of each transaction, which do not trickle
+  static constexpr size_t kMissesAtOnce = 128;  // of each transaction, which do not queue
 
   // `forget` ends a load that was never issued, or returns false if it cannot just now.
-  Trickle(io::Loop& loop, store::Store& store, Callback<bool(Load&)> forget)
+  LoadQueue(io::Loop& loop, store::Store& store, Callback<bool(Load&)> forget)
       : loop_(loop), store_(store), forget_(std::move(forget)), alarm_(loop.alarm([this] { let_out(); })) {}
 
   void add(Load& load);    // a new one

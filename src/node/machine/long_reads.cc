@@ -1,4 +1,4 @@
-#include "node/machine/pinned_reads.h"
+#include "node/machine/long_reads.h"
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
@@ -43,9 +43,9 @@ void rest_on_keys(cache::RetainedSnapshot& snapshot, const Request& request, con
 }  // namespace
 
 // The server owns these, and may keep one for longer than the machine lasts.
-class PinnedReads::Read final : public ReadHold {
+class LongReads::Read final : public ReadHold {
  public:
-  Read(PinnedReads& reads, const Request& request, const Runner::Run& how, Backend::Waiter& waiter)
+  Read(LongReads& reads, const Request& request, const Runner::Run& how, Backend::Waiter& waiter)
       : reads_(&reads),
         bytes_(operation_of(request)),
         how_(how),
@@ -61,15 +61,15 @@ class PinnedReads::Read final : public ReadHold {
   ~Read() override { leave(); }
 
   // With no frozen copy, it is of the node's own state.
-  void pin(std::shared_ptr<FrozenCopy> frozen) {
+  void take_snapshot(std::shared_ptr<FrozenCopy> frozen) {
     frozen_ = std::move(frozen);
     Checkpoint& state = frozen_ ? frozen_->state() : reads_->source_->state;
     how_.now = state.time;
     how_.clock = std::max(how_.clock, state.time);
     how_.version = state.version;
-    pin_.emplace(cache(), state, false, [this] { reads_->schedule(*this); });
-    pin_->keep_removals(state.catalog.removals, operation_.request.watches);
-    rest_on_keys(pin_->records, operation_.request, state.catalog);
+    snapshot_.emplace(cache(), state, false, [this] { reads_->schedule(*this); });
+    snapshot_->keep_removals(state.catalog.removals, operation_.request.watches);
+    rest_on_keys(snapshot_->records, operation_.request, state.catalog);
     make_hold();
     reads_->schedule(*this);
   }
@@ -86,7 +86,7 @@ class PinnedReads::Read final : public ReadHold {
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
 
   void step(Instant deadline) {
-    if (pin_->records.revoked()) return finish(Runner::End::kGaveUp);
+    if (snapshot_->records.revoked()) return finish(Runner::End::kGaveUp);
     if (hold_->waiting() || progress_ == Progress::kPart) return;
     if (!frozen_ && !lane_ && reads_->env_.chaos.sometimes("a long read is overtaken")) return abandon();
     if (!reads_->take_turn(*this)) return;
@@ -128,7 +128,7 @@ class PinnedReads::Read final : public ReadHold {
   void finish(Runner::End end) {
     // A large reply keeps its turn until it is taken, or such replies would pile up.
     const bool holds_much = end == Runner::End::kDone && reply_.size() >= kLightBytes;
-    const bool failed = has_sent_ && pin_ && !pin_->records.revoked();
+    const bool failed = has_sent_ && snapshot_ && !snapshot_->records.revoked();
     holds_much || (end == Runner::End::kDone && is_in_mid_reply()) ? stop_running() : leave();
     if (reads_ != nullptr && !holds_much) reads_->end_turn(*this);
     progress_ = end == Runner::End::kDone         ? Progress::kDone
@@ -161,7 +161,7 @@ class PinnedReads::Read final : public ReadHold {
 
   void start() {
     lane_ = reads_->take_lane(frozen_.get());
-    lane_->enter(*pin_);
+    lane_->enter(*snapshot_);
     if (!std::exchange(set_apart_, true)) {
       // Unless it streams, it keeps its turn while it waits for the disk, so few such holds compete for room.
       make_hold();
@@ -239,7 +239,7 @@ class PinnedReads::Read final : public ReadHold {
   void stop_running() {
     if (lane_) reads_->give_back(std::move(lane_), frozen_.get());
     hold_.reset();
-    pin_.reset();
+    snapshot_.reset();
     place.unlink();
     if (const std::shared_ptr<FrozenCopy> frozen = std::exchange(frozen_, nullptr)) {
       frozen->cache().set_budget(
@@ -256,7 +256,7 @@ class PinnedReads::Read final : public ReadHold {
     reads_ = nullptr;
   }
 
-  PinnedReads* reads_;  // null once it is over
+  LongReads* reads_;  // null once it is over
   Place member_{.read = this};
   Bytes bytes_;
   Operation operation_;
@@ -269,7 +269,7 @@ class PinnedReads::Read final : public ReadHold {
   void* owner_;
 
   std::shared_ptr<FrozenCopy> frozen_;
-  std::optional<Pin> pin_;
+  std::optional<Snapshot> snapshot_;
   std::optional<cache::Hold> hold_;
   std::unique_ptr<Lane> lane_;
   Runner::End end_ = Runner::End::kDone;
@@ -284,7 +284,7 @@ class PinnedReads::Read final : public ReadHold {
   std::optional<commands::ScriptTrace> trace_;
 };
 
-PinnedReads::PinnedReads(io::Env& env)
+LongReads::LongReads(io::Env& env)
     : env_(env),
       runner_(env.loop.alarm([this] { run_some(); })),
       memory_poll_(env.loop.alarm([this] {
@@ -292,17 +292,17 @@ PinnedReads::PinnedReads(io::Env& env)
       })),
       damage_(env.loop.alarm([this] { abandon_if([](const Read& read) { return read.outlasts_source; }); })) {}
 
-void PinnedReads::end() {
+void LongReads::end() {
   abandon_if([](const Read& /*read*/) { return true; });
   workers_ = {};
 }
 
-void PinnedReads::attach(Source source) {
+void LongReads::attach(Source source) {
   CHECK(!source_);
   source_.emplace(std::move(source));
 }
 
-void PinnedReads::detach() {
+void LongReads::detach() {
   abandon_if([](const Read& read) { return !read.is_in_mid_reply(); });
   for (Place& place : all_) place.read->outlasts_source = true;
   moved_at_ = env_.loop.now();
@@ -314,22 +314,22 @@ void PinnedReads::detach() {
   ++sources_gone_;
 }
 
-void PinnedReads::abandon_if(Visitor<bool(const Read&)> is_lost) {
+void LongReads::abandon_if(Visitor<bool(const Read&)> is_lost) {
   for (auto next = all_.begin(); next != all_.end();) {
     if (Read& read = *next++->read; is_lost(read)) read.abandon();
   }
 }
 
-bool PinnedReads::is_much(const cache::Txn& txn) {
+bool LongReads::is_much(const cache::Txn& txn) {
   return txn.streams() || txn.units() >= kMuchForOneCommand.units || txn.bytes() >= kMuchForOneCommand.bytes ||
          txn.records_met() >= kMuchForOneCommand.records;
 }
 
-void PinnedReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {
+void LongReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {
   ++begun_;
   auto read = std::make_unique<Read>(*this, request, how, waiter);
   if (waiter.footing == Backend::Footing::kPin) {
-    read->pin(nullptr);
+    read->take_snapshot(nullptr);
   } else {
     wanting_checkpoint_.push_back(read->place);
     runner_->next_turn();
@@ -337,16 +337,16 @@ void PinnedReads::begin(const Request& request, const Runner::Run& how, Backend:
   waiter.hold = std::move(read);
 }
 
-size_t PinnedReads::frozen_copies() const {
+size_t LongReads::frozen_copies() const {
   return std::ranges::count_if(frozen_, [](const auto& copy) { return !copy.expired(); });
 }
 
-bool PinnedReads::frozen_copies_are_taken() const {
+bool LongReads::frozen_copies_are_taken() const {
   const uint64_t affordable = source_->state.catalog.capacity.memory_bytes / kMemoryBytesPerFrozenCopy;
   return frozen_copies() >= std::clamp<uint64_t>(affordable, 1, kFrozenCopiesMax);
 }
 
-void PinnedReads::freeze_if_wanted() {
+void LongReads::freeze_if_wanted() {
   if (wanting_checkpoint_.empty() || freezing_ || frozen_copies_are_taken()) return;
   freezing_ = true;
   awaiting_checkpoint_.swap(wanting_checkpoint_);
@@ -354,7 +354,7 @@ void PinnedReads::freeze_if_wanted() {
   source_->freeze();
 }
 
-void PinnedReads::on_frozen(std::shared_ptr<const store::Snapshot> snapshot, bool (*allocated_much)()) {
+void LongReads::on_frozen(std::shared_ptr<const store::Snapshot> snapshot, bool (*allocated_much)()) {
   Result<Checkpoint> state = Checkpoint::decode(snapshot->checkpoint());
   CHECK(state.ok());  // this process has just encoded it
   const auto copy = std::make_shared<FrozenCopy>(
@@ -371,15 +371,15 @@ void PinnedReads::on_frozen(std::shared_ptr<const store::Snapshot> snapshot, boo
   freezing_ = false;
   std::erase_if(frozen_, [](const auto& earlier) { return earlier.expired(); });
   frozen_.push_back(copy);
-  while (!awaiting_checkpoint_.empty()) awaiting_checkpoint_.front().read->pin(copy);
+  while (!awaiting_checkpoint_.empty()) awaiting_checkpoint_.front().read->take_snapshot(copy);
   runner_->next_turn();
 }
 
-void PinnedReads::give_up_checkpoints() {
+void LongReads::give_up_checkpoints() {
   abandon_if([](const Read& read) { return read.is_frozen(); });
 }
 
-bool PinnedReads::are_worth_waiting_for() const {
+bool LongReads::are_worth_waiting_for() const {
   const auto holds_old_files = [](const Place& place) {
     return place.read->outlasts_source && place.read->is_frozen();
   };
@@ -387,11 +387,11 @@ bool PinnedReads::are_worth_waiting_for() const {
          env_.loop.now() < std::min(patient_until_, moved_at_ + kStandstillMax);
 }
 
-PinnedReads::Progress PinnedReads::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
+LongReads::Progress LongReads::collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
   return static_cast<Read&>(*waiter.hold).collect(reply, outcome);
 }
 
-Backend::Read PinnedReads::collect_rest(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
+Backend::Read LongReads::collect_rest(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
   const Progress progress = waiter.is_pinned() ? collect(reply, waiter, outcome) : Progress::kLost;
   return progress == Progress::kWaiting ? Backend::Read::kCold
          : progress == Progress::kPart  ? Backend::Read::kPart
@@ -399,13 +399,13 @@ Backend::Read PinnedReads::collect_rest(resp::Reply& reply, Backend::Waiter& wai
                                         : Backend::Read::kBroken;
 }
 
-void PinnedReads::schedule(Read& read) {
+void LongReads::schedule(Read& read) {
   read.place.unlink();
   ready_.push_back(read.place);
   if (!runner_->pending()) runner_->next_turn();
 }
 
-void PinnedReads::run_some() {
+void LongReads::run_some() {
   freeze_if_wanted();
   const Instant start = env_.loop.now();
   const Instant deadline = start + std::clamp(start - rested_at_, kSliceMin, kSliceMax);
@@ -419,11 +419,11 @@ void PinnedReads::run_some() {
   if (!ready_.empty()) runner_->next_turn();
 }
 
-bool PinnedReads::lanes_are_taken() const {
+bool LongReads::lanes_are_taken() const {
   return lanes_in_use_ >= std::max(budget_bytes() / kBudgetBytesPerLane, kLanesMin);
 }
 
-bool PinnedReads::take_turn(Read& read) {
+bool LongReads::take_turn(Read& read) {
   if (read.has_turn) return true;
   const bool has_lane = read.has_lane() || !lanes_are_taken();
   read.has_turn = has_lane && turns_ < std::max<size_t>(budget_bytes() / kBudgetBytesPerTurn, 1);
@@ -432,12 +432,12 @@ bool PinnedReads::take_turn(Read& read) {
   return read.has_turn;
 }
 
-void PinnedReads::end_turn(Read& read) {
+void LongReads::end_turn(Read& read) {
   turns_ -= std::exchange(read.has_turn, false) ? 1 : 0;
   while (!awaiting_turn_.empty()) schedule(*awaiting_turn_.front().read);
 }
 
-std::unique_ptr<Lane> PinnedReads::take_lane(FrozenCopy* frozen) {
+std::unique_ptr<Lane> LongReads::take_lane(FrozenCopy* frozen) {
   ++lanes_in_use_;
   if (frozen != nullptr) return std::make_unique<Lane>(env_, frozen->cache());
   if (idle_lanes_.empty()) return std::make_unique<Lane>(env_, source_->cache);
@@ -446,7 +446,7 @@ std::unique_ptr<Lane> PinnedReads::take_lane(FrozenCopy* frozen) {
   return lane;
 }
 
-void PinnedReads::give_back(std::unique_ptr<Lane> lane, const FrozenCopy* frozen) {
+void LongReads::give_back(std::unique_ptr<Lane> lane, const FrozenCopy* frozen) {
   --lanes_in_use_;
   lane->give_up();
   if (frozen == nullptr && idle_lanes_.size() < kIdleLanesMax) idle_lanes_.push_back(std::move(lane));

@@ -1,4 +1,4 @@
-// Reads that are too long to be answered at once: each pins the state, and runs on it beside apply and the other reads.
+// Reads that are too long to be answered at once: each runs on a snapshot, beside apply and the other reads.
 //
 // One that writes have overtaken, or whose reply leaves at its client's pace, runs on a frozen copy instead. All that
 // wait for a checkpoint together share one.
@@ -19,10 +19,10 @@
 
 namespace lockstep::machine {
 
-class PinnedReads {
+class LongReads {
  public:
-  explicit PinnedReads(io::Env& env);
-  ~PinnedReads() { end(); }
+  explicit LongReads(io::Env& env);
+  ~LongReads() { end(); }
   void end();  // of every read. It waits for the disk
 
   // The copy that new reads are of.
@@ -40,7 +40,7 @@ class PinnedReads {
   // Whether a lone command that has got so far is long for what it reads, and not only for how often it has waited.
   static bool is_much(const cache::Txn& txn);
 
-  // Pins the state as it is, or as it will soon be, and puts a hold into the waiter. `how` has the clocks and the seed.
+  // Takes a snapshot now or soon, and puts a hold into the waiter. `how` has the clocks and the seed.
   void begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter);
 
   enum class Progress : uint8_t {
@@ -49,7 +49,7 @@ class PinnedReads {
     kDone,
     kNeedsTime,  // as a runner's ends
     kNeedsSweep,
-    kLost,    // its version is gone
+    kLost,    // its snapshot has been revoked
     kBroken,  // it has failed after a part
   };
   // The outcome's views last as long as the waiter's hold.

@@ -1,4 +1,4 @@
-#include "node/storage/cache/tether.h"
+#include "node/storage/cache/footprint_limit.h"
 
 #include <algorithm>
 #include <bit>
@@ -51,7 +51,7 @@ Bytes filter_of(std::span<const Mark> marks, uint64_t salt) {
   return filter;
 }
 
-void Tether::reset(Survey survey, bool allows_others) {
+void FootprintLimit::reset(Survey survey, bool allows_others) {
   survey_ = survey;
   if (named_.capacity() > kNamesKept) named_ = std::vector<Mark>();
   named_.clear();
@@ -61,7 +61,7 @@ void Tether::reset(Survey survey, bool allows_others) {
   may_excuse_ = false;
 }
 
-bool Tether::allows(Mark mark) {
+bool FootprintLimit::allows(Mark mark) {
   if (!std::exchange(sorted_, true)) std::ranges::sort(named_);
   if (std::ranges::binary_search(named_, mark) || holds(survey_.filter, mark)) return true;
   others_.push_back(mark);
@@ -69,7 +69,7 @@ bool Tether::allows(Mark mark) {
   return others_.size() <= others_max_;
 }
 
-void Tether::excuse_if_new(Space space, View name, uint64_t written_by) {
+void FootprintLimit::excuse_if_new(Space space, View name, uint64_t written_by) {
   if (written_by > survey_.at && std::exchange(may_excuse_, false) &&
       others_.back() == mark_of(store::Key::of(space, name)))
     others_.pop_back();
