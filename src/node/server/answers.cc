@@ -97,24 +97,12 @@ void Connection::complete_first(View reply, const machine::Outcome& outcome) {
   InFlight& request = unanswered_.first();
   unanswered_.remove_first();
   if (!request.asked && !request.tells_time && is_headway(reply)) note_headway(clients_.loop.now());
-  const bool crowded = clients_.memory.budget().crowded(reply.size());
-  const size_t bytes = unsent() + reply.size() + request.held_back.size();
-  const bool large = !request.asked && bytes > (crowded ? Budget::kSmallBytes : unsent_bytes_max());
-  if (large) start_queue();
   if (reply.starts_with('-')) clients_.count_error(reply.substr(1), request.tally);
-  if (request.asked) {
-    keep_answer(Bytes(reply), outcome);
-  } else if (!request.muted) {
-    outgoing().append(reply);
-  }
-  release_invalidations(request.asked ? late_pushes_ : outgoing(), false);
-  if (!request.held_back.empty()) {
-    (request.asked ? late_pushes_ : outgoing()).append(request.held_back);
-    Bytes().swap(request.held_back);
-  }
+  if (request.asked) keep_answer(Bytes(reply), outcome);
+  const bool should_spool = replies_.complete(request, reply);
   if (outcome.trace != nullptr) follow_scripts(outcome, request.tracked_keys.get());
   if (request.tracked_keys) clients_.tracker.on_reply(session_.id, *std::exchange(request.tracked_keys, nullptr));
-  if (large && crowded) spool_output();
+  if (should_spool) replies_.spool();
   if (reply.size() > Budget::kLeastBytes) account();
   if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
 }

@@ -10,8 +10,9 @@ namespace lockstep::server {
 
 class Budget {
  public:
-  static constexpr size_t kLeastBytes = kKiB;       // every connection may hold this much, whatever the others do
-  static constexpr size_t kSmallBytes = 16 * kKiB;  // a reply that a socket will most likely take at once
+  static constexpr size_t kLeastBytes = kKiB;          // every connection may hold this much, whatever the others do
+  static constexpr size_t kSmallBytes = 16 * kKiB;     // a reply that a socket will most likely take at once
+  static constexpr size_t kUncountedBytes = 2 * kKiB;  // so little is not worth following
 
   explicit Budget(size_t bytes) : total_(bytes) {}
 

@@ -15,11 +15,10 @@ constexpr size_t kReportStepBytes = 2 * kMiB;
 }  // namespace
 
 ClientMemory::ClientMemory(Clients& clients, io::Env& env)
-    : clients_(clients),
-      budget_(clients.options.buffer_bytes),
+    : BufferPool(env, clients.options.buffer_bytes, clients.options.spool_path, clients.options.spool_bytes),
+      clients_(clients),
       share_alarm_(clients.loop.alarm([this] { share(); })),
-      report_alarm_(clients.loop.alarm([this] { report(); })),
-      spool_(env, *this, clients.options.spool_path, clients.options.spool_bytes) {}
+      report_alarm_(clients.loop.alarm([this] { report(); })) {}
 
 void ClientMemory::await(Connection& connection) {
   share_alarm_->next_turn();
@@ -27,8 +26,8 @@ void ClientMemory::await(Connection& connection) {
 }
 
 size_t ClientMemory::reply_room() const {
-  if (budget_.overdraft() == 0) return 0;  // the spool cannot take each connection's last few kilobytes
-  const size_t room = std::min(budget_.overdraft(), budget_.total() / 4) + spool_.sure_room();
+  if (budget().overdraft() == 0) return 0;  // the spool cannot take each connection's last few kilobytes
+  const size_t room = std::min(budget().overdraft(), budget().total() / 4) + spool().sure_room();
   return room - std::min(room, clients_.in_flight.promised_bytes);
 }
 
@@ -39,7 +38,7 @@ void ClientMemory::sweep() {
 }
 
 void ClientMemory::charge(size_t from_bytes, size_t to_bytes) {
-  budget_.change(from_bytes, to_bytes);
+  BufferPool::charge(from_bytes, to_bytes);
   if (to_bytes > from_bytes && 2 * to_bytes > largest_bytes_) {
     largest_bytes_ = std::clamp(to_bytes, largest_bytes_, kRequestLimits.bytes);
     largest_at_ = clients_.coarse_now();
@@ -54,14 +53,14 @@ size_t ClientMemory::unseen_bytes() const {
 }
 
 void ClientMemory::note_growth() {
-  const size_t bytes = budget_.used() + unseen_bytes();
+  const size_t bytes = budget().used() + unseen_bytes();
   least_bytes_ = std::min(least_bytes_, bytes);
   if (bytes >= least_bytes_ + kReportStepBytes) report_alarm_->this_turn();
 }
 
 void ClientMemory::report() {
   reported_unseen_bytes_ = unseen_bytes();
-  least_bytes_ = budget_.used() + reported_unseen_bytes_;
+  least_bytes_ = budget().used() + reported_unseen_bytes_;
   if (clients_.options.on_memory) clients_.options.on_memory(reported_unseen_bytes_);
 }
 
@@ -85,16 +84,16 @@ void ClientMemory::leave_uploads(Connection& connection) {
 }
 
 void ClientMemory::share() {
-  if (waiting_.empty() && uploads_.empty() && !budget_.exhausted()) return;
+  if (waiting_.empty() && uploads_.empty() && !budget().exhausted()) return;
   shed_stalled();
   size_t promised = 0;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     Connection& connection = *next++;
-    if (!budget_.admits(promised + connection.needed_bytes()) || promised > budget_.total() / 2) continue;
+    if (!budget().admits(promised + connection.needed_bytes()) || promised > budget().total() / 2) continue;
     promised += connection.needed_bytes();
     connection.wake();
   }
-  size_t room = budget_.allowance() / 4;
+  size_t room = budget().allowance() / 4;
   for (Connection& connection : uploads_) {
     const bool its_turn = &connection == &uploads_.front() && favoured_ == nullptr;
     if (!its_turn && room < connection.held_bytes() + Inbox::kChunkBytes) break;
@@ -104,7 +103,7 @@ void ClientMemory::share() {
 }
 
 void ClientMemory::shed_stalled() {
-  if (budget_.calm()) return;
+  if (budget().calm()) return;
   std::vector<std::pair<size_t, uint64_t>> stalled;  // bytes and id
   for (const Connection& connection : clients_.followed()) {
     if (connection.stalled(clients_.coarse_now()))
@@ -112,7 +111,7 @@ void ClientMemory::shed_stalled() {
   }
   std::ranges::sort(stalled, std::greater());
   for (const auto& [bytes, id] : stalled) {
-    if (budget_.calm()) return;
+    if (budget().calm()) return;
     if (Connection* connection = clients_.find(id)) connection->shed();
   }
 }

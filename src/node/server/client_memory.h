@@ -2,20 +2,16 @@
 #pragma once
 
 #include "common/io/loop.h"
-#include "node/server/budget.h"
+#include "node/server/buffer_pool.h"
 #include "node/server/connection.h"
-#include "node/server/spool.h"
 
 namespace lockstep::server {
 
-class ClientMemory {
+class ClientMemory final : public BufferPool {
  public:
   ClientMemory(Clients& clients, io::Env& env);
 
-  const Budget& budget() const { return budget_; }
-  Spool& spool() { return spool_; }
-  const Spool& spool() const { return spool_; }
-  void charge(size_t from_bytes, size_t to_bytes);
+  void charge(size_t from_bytes, size_t to_bytes) override;
   void note_growth();                  // the node is told once it adds up
   void await(Connection& connection);  // room for its reply
   void sweep();
@@ -36,7 +32,6 @@ class ClientMemory {
   void report();
 
   Clients& clients_;
-  Budget budget_;
   Connection* favoured_ = nullptr;
   ConnectionList<WaitHook> waiting_;
   ConnectionList<UploadHook> uploads_;
@@ -46,7 +41,6 @@ class ClientMemory {
   Instant largest_at_;
   size_t reported_unseen_bytes_ = 0;
   size_t least_bytes_ = 0;  // that clients have held since the last report
-  Spool spool_;
 };
 
 }  // namespace lockstep::server

@@ -15,7 +15,6 @@ constexpr unsigned kRequestsPerLeaseCheck = 8;
 constexpr Duration kWriteTurnWaitMax = kWriteWaitMax / 3 * 2;
 
 constexpr size_t kBacklogBytes = 32 * kKiB;  // read ahead of a request that waits
-constexpr size_t kPieceBytes = 256 * kKiB;   // of its queue, for a socket that has just taken all that it had
 // Behind a read that has stood for so long, the node reads on this far, to see whether a write is waiting too.
 constexpr Duration kLookAheadAfter = 250ms;
 constexpr size_t kLookAheadBytes = 4 * kMiB;
@@ -24,16 +23,17 @@ constexpr size_t kArgumentsKept = 4096;
 }  // namespace
 
 Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
-    : clients_(clients), socket_(std::move(socket)), unanswered_(clients.in_flight) {
+    : clients_(clients),
+      socket_(std::move(socket)),
+      unanswered_(clients.in_flight),
+      replies_(*this, *socket_, clients.memory, unanswered_),
+      account_(clients.memory) {
   waiter_.wake = [](void* owner) { static_cast<Connection*>(owner)->wake(); };
   waiter_.owner = this;
   socket_->start(*this);
 }
 
-Connection::~Connection() {
-  set_shut_out(false);
-  clients_.memory.charge(charged_bytes_, 0);
-}
+Connection::~Connection() { set_shut_out(false); }
 
 void Connection::on_data(View bytes) {
   if (phase_ != Phase::kOpen) return;
@@ -52,8 +52,8 @@ void Connection::on_data(View bytes) {
 }
 
 size_t Connection::on_data_aside(View bytes, Bytes& replies, size_t thread) {
-  const bool idle =
-      phase_ == Phase::kOpen && unanswered_.empty() && inbox_.rest().empty() && !parser_.skipping() && !queue_;
+  const bool idle = phase_ == Phase::kOpen && unanswered_.empty() && inbox_.rest().empty() && !parser_.skipping() &&
+                    !replies_.is_queued();
   if (!idle || refusals_.in_pipeline()) return 0;
   const size_t taken = clients_.hot_reads.answer(session_, bytes, replies, thread);
   inbox_.pass(taken);
@@ -69,7 +69,7 @@ void Connection::on_closed(const Status& cause) {
 size_t Connection::appetite() const {
   if (clients_.memory.favoured(*this)) return Inbox::kChunkBytes;
   const size_t allowance = session_.logged_in ? clients_.memory.budget().allowance() : Budget::kLeastBytes;
-  return std::clamp(allowance - std::min(allowance, charged_bytes_), Budget::kLeastBytes / 4, Inbox::kChunkBytes);
+  return std::clamp(allowance - std::min(allowance, account_.bytes()), Budget::kLeastBytes / 4, Inbox::kChunkBytes);
 }
 
 void Connection::advance() {
@@ -81,9 +81,9 @@ void Connection::advance() {
     // One that cannot read on would not learn that its client has gone, and would keep its memory for the whole pause.
     if (paused_ && clients_.pause.active()) refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());
   }
-  if (!invalidations_.empty())  // by another's write, unless the first request is being applied in parts
-    release_invalidations(outgoing(), unanswered_.first().tracked_keys != nullptr);
-  if (queue_) flush();
+  // They are by another's write, unless the first request is being applied in parts.
+  replies_.release_invalidations(!unanswered_.empty() && unanswered_.first().tracked_keys != nullptr);
+  if (replies_.is_queued()) replies_.flush();
   wait_ = Wait::kInput;
   serving_ = false;
   run_requests();
@@ -142,33 +142,23 @@ bool Connection::is_pressed() {
 bool Connection::may_produce() {
   if (cornered_) refusals_.cover(machine::Refusal::kTryAgain, inbox_.received());  // a refusal needs little room
   if (output_bytes() <= Budget::kLeastBytes || defers_pushes()) return true;
-  const size_t usual =
-      session_.logged_in ? std::min(unsent_bytes_max(), clients_.memory.budget().allowance()) : Budget::kLeastBytes;
-  if (output_bytes() > usual) flush();
+  const size_t usual = session_.logged_in ? std::min(replies_.unsent_bytes_max(), clients_.memory.budget().allowance())
+                                          : Budget::kLeastBytes;
+  if (output_bytes() > usual) replies_.flush();
   if (output_bytes() <= usual) return true;
-  if (cornered_ && make_room_for_refusal()) return true;
+  if (cornered_ && replies_.pack_refusals()) return true;
   // What its socket holds and cannot spool may fill its allowance, and it will not be closed.
-  if (was_jammed_ && spool_keeps_up() && owes_write()) {
-    start_queue();
-    spool_output();
-    if (queue_->tail().size() <= Budget::kSmallBytes) return true;
+  if (was_jammed_ && replies_.spool_keeps_up() && owes_write()) {
+    replies_.start_queue();
+    replies_.spool();
+    if (replies_.queue_has_room()) return true;
   }
-  if (output_bytes() - stowed_bytes() <= inbox_.rest().size()) {
-    if (unsent() > usual) start_queue();
+  if (output_bytes() - replies_.stowed_bytes() <= inbox_.rest().size()) {
+    if (replies_.unsent() > usual) replies_.start_queue();
     return true;
   }
-  wait(unsent() > 0 ? Wait::kDrain : Wait::kReplies);
+  wait(replies_.unsent() > 0 ? Wait::kDrain : Wait::kReplies);
   return false;
-}
-
-// Behind a request in flight it could not be packed.
-bool Connection::make_room_for_refusal() {
-  if (!unanswered_.empty()) return false;
-  start_queue();
-  if (queue_->tail().size() > PushQueue::kPackBytesMax) spool_output();
-  queue_->pack();
-  held_when_cornered_ = std::min(held_when_cornered_, queue_->held_bytes());
-  return clients_.memory.budget().takes_refusals(queue_->held_bytes() - held_when_cornered_);
 }
 
 bool Connection::next_request() {
@@ -189,14 +179,14 @@ bool Connection::next_request() {
   }
   if (waiter_.hold && waiter_.hold->is_huge()) restart_clock();  // it takes as long as it needs
   was_let_in_ = was_let_in_ || session_.logged_in;
-  const bool hands_over = answer_ && unsent() + answer_->reply.size() > kUnsentBytes;
-  if (hands_over) start_queue();
+  const bool hands_over = answer_ && replies_.unsent() + answer_->reply.size() > kUnsentBytes;
+  if (hands_over) replies_.start_queue();
   const Flow flow = mid_reply_ ? continue_reply() : dispatch(*this, clients_.arguments.views);
   first_try_ = flow == Flow::kDone || wait_ == Wait::kPause;
   if (flow == Flow::kDone) finish_request();
-  if (!defers_pushes()) release_late_pushes();
-  count_held_back();
-  if (hands_over && clients_.memory.budget().crowded()) spool_output();
+  if (!defers_pushes()) replies_.release_late_pushes();
+  replies_.recount();
+  if (hands_over && clients_.memory.budget().crowded()) replies_.spool();
   return flow == Flow::kDone;
 }
 
@@ -228,7 +218,7 @@ void Connection::finish_request() {
   waiter_.footing = machine::Backend::Footing::kPin;
   waiter_.has_read_much = false;
   waiter_.seed.reset();
-  draft_.reset();
+  replies_.drop_draft();
   preview_.on_request_done();
   waiter_.hold.reset();
   job_.reset();
@@ -240,60 +230,29 @@ void Connection::finish_request() {
   session_.count_down_skip();
 }
 
-void Connection::count_held_back() {
-  if (!unanswered_.empty()) unanswered_.recount(unanswered_.last());
-}
-
-Bytes& Connection::stream() { return unanswered_.empty() ? outgoing() : unanswered_.last().held_back; }
-
 Bytes& Connection::out() {
   if (session_.reply_mode == ReplyMode::kOn) return stream();
   clients_.discarded.clear();
   return clients_.discarded;
 }
 
-size_t Connection::unsent_bytes_max() const { return clients_.memory.budget().idle() ? kPieceBytes : kUnsentBytes; }
-
-void Connection::start_queue() {
-  if (!queue_) queue_ = std::make_unique<PushQueue>();
-}
-
-void Connection::flush() {
-  if (!queue_) return socket_->flush();
-  // Spooled bytes come a disk read at a time. Others may be for thousands of subscribers at once.
-  const size_t allowance = clients_.memory.budget().allowance();
-  queue_->send(*socket_, std::min(stowed_bytes() > 0 ? kPieceBytes : Budget::kSmallBytes, allowance));
-  if (queue_->damaged() && std::exchange(phase_, Phase::kDead) != Phase::kDead) wake();
-  if (queue_->empty()) queue_.reset();
-}
-
 // The client reads nothing until it has sent more, and the node takes no more until the client has read.
-bool Connection::jammed() const { return paused_ && deaf() && spool_keeps_up() && socket_->unread() > 0; }
-
-// Which wakes it, or else a sweep does.
-bool Connection::awaits_spool() const { return queue_ && queue_->awaits_disk() && socket_->unsent() == 0; }
-
-bool Connection::spool_keeps_up() const {
-  const Spool& spool = clients_.memory.spool();
-  return !spool.is_short() && spool.unwritten_bytes() < clients_.memory.budget().total() / 8;
+bool Connection::jammed() const {
+  return paused_ && replies_.is_unread() && replies_.spool_keeps_up() && socket_->unread() > 0;
 }
 
-// The rest of the spool is for the replies to writes.
-bool Connection::may_spool() const {
-  const Spool& spool = clients_.memory.spool();
-  return !spool.is_short() && spool.has_room(unsent() - stowed_bytes());
-}
-
-bool Connection::spool(PushQueue& queue) {
-  return queue.move_to(clients_.memory.spool(), [&clients = clients_, id = session_.id] {
+std::function<void()> Connection::spool_waker() {
+  return [&clients = clients_, id = session_.id] {
     if (Connection* connection = clients.find(id)) connection->wake();
-  });
+  };
+}
+
+void Connection::on_replies_lost() {
+  if (std::exchange(phase_, Phase::kDead) != Phase::kDead) wake();
 }
 
 void Connection::note_if_settled() {
-  if (!unanswered_.empty() || unsent() > 0) return;
-  pushed_bytes_ = 0;
-  wrote_ = wrote_ && (!inbox_.rest().empty() || !refusals_.may_close(clients_.sweeps()));
+  if (replies_.settle()) wrote_ = wrote_ && (!inbox_.rest().empty() || !refusals_.may_close(clients_.sweeps()));
 }
 
 // A write's reply may be all that is left of what it popped, and libraries resend a whole pipeline after a close.
@@ -312,35 +271,18 @@ void Connection::evict() {
 // Closes it if not. `charged`: the message's memory has been counted already.
 bool Connection::takes_push(size_t bytes, bool charged) {
   if (phase_ != Phase::kOpen) return false;
-  const Budget& budget = clients_.memory.budget();
-  if (output_bytes() > kUnsentBytes) flush();
+  if (output_bytes() > kUnsentBytes) replies_.flush();
   note_if_settled();
-  const size_t behind = std::min(output_bytes(), std::exchange(pushed_bytes_, pushed_bytes_ + bytes));
-  if (behind + bytes <= budget.total() / 2 && (charged || budget.fits(std::max(behind, bytes)))) return true;
-  drop_messages();
+  if (replies_.admit_push(bytes, charged)) return true;
+  replies_.drop_shared();
   owes_write() ? leave() : evict();
   return false;
 }
 
 void Connection::append_push(char first, View rest) {
-  ((defers_pushes() ? late_pushes_ : stream()) += first) += rest;
-  count_held_back();
-  if (output_bytes() <= kUncountedBytes) return;
-  // One message may be for thousands, whose copies would not all fit until the end of the turn.
-  if (!clients_.memory.budget().calm()) flush();
-  account();
-}
-
-void Connection::release_late_pushes() {
-  if (!late_pushes_.empty()) (late_messages_ ? outgoing() : stream()).append(std::exchange(late_pushes_, {}));
-  if (!late_messages_) return;
-  start_queue();
-  queue_->append(std::move(*std::exchange(late_messages_, nullptr)));
-}
-
-bool Connection::drop_messages() {
-  const bool had_late = std::exchange(late_messages_, nullptr) != nullptr;
-  return (queue_ && queue_->drop_messages()) || had_late;
+  const bool is_counted = output_bytes() + 1 + rest.size() > Budget::kUncountedBytes;
+  replies_.add_push(first, rest, next_push());
+  if (is_counted) account();
 }
 
 void Connection::push(View message) {
@@ -350,38 +292,17 @@ void Connection::push(View message) {
 void Connection::push_invalidation(View message) {
   if (unanswered_.empty() || defers_pushes()) return push(message);
   if (!takes_push(message.size(), false)) return;
-  invalidations_.append(message);
+  replies_.add_invalidation(message);
   wake();
 }
 
-// `again`: a reply that is still to come may be older than they are.
-void Connection::release_invalidations(Bytes& to, bool again) {
-  if (invalidations_.empty()) return;
-  to.append(invalidations_);
-  if (again) {
-    stream().append(invalidations_);
-    count_held_back();
-  }
-  Bytes().swap(invalidations_);
-}
-
-// Only shared messages can be dropped. So behind one, all are shared, or dropping would leave holes. They then pass the
-// replies to what is in flight, which comes later in the log.
 void Connection::push(Broadcast& message) {
   const size_t bytes = 1 + message.text().size();
   const char first = session_.protocol == resp::Protocol::kResp2 ? '*' : '>';
-  // Bytes with a shared message behind them cannot be spooled.
-  const bool may_need_spool = wrote_ && queue_ && queue_->tail().size() > Budget::kSmallBytes;
-  const bool shares =
-      late_messages_ || (queue_ && queue_->has_messages()) ||
-      (!may_need_spool && unanswered_.empty() && !defers_pushes() && output_bytes() + bytes > Budget::kSmallBytes);
+  const bool shares = replies_.should_share(bytes, next_push());
   if (!takes_push(bytes, shares && message.kept())) return;
   if (!shares) return append_push(first, message.text());
-  if (may_need_spool) spool_output();
-  std::unique_ptr<PushQueue>& queue = late_messages_ || defers_pushes() ? late_messages_ : queue_;
-  if (!queue) queue = std::make_unique<PushQueue>();
-  queue->tail() += first;
-  queue->add(message.keep(clients_.memory));
+  replies_.add_shared(first, message, next_push());
   account();
 }
 
@@ -413,7 +334,7 @@ std::unique_ptr<io::Socket> Connection::release_socket() {
 bool Connection::finished() const {
   if (phase_ == Phase::kDead) return true;
   if (phase_ == Phase::kOpen && !hung_up_ && !clients_.draining()) return false;
-  if (!unanswered_.empty() || unsent() > 0) return false;
+  if (!unanswered_.empty() || replies_.unsent() > 0) return false;
   if (wait_ == Wait::kNextTurn || wait_ == Wait::kTurn) return false;
   if (phase_ == Phase::kClosing) return !leaving_ || inbox_.rest().empty() || wait_ == Wait::kInput;
   if (hung_up_) return wait_ == Wait::kInput;
@@ -421,34 +342,26 @@ bool Connection::finished() const {
 }
 
 void Connection::account() {
-  if (queue_ && (cornered_ || jammed())) spool_output();
-  size_t output = output_bytes();
+  if (replies_.is_queued() && (cornered_ || jammed())) replies_.spool();
   // With memory to spare, a reply leaves at the end of the turn, perhaps on another core. Its charge may outlast it by
   // a sweep.
-  const bool leisurely = !queue_ && output <= kPieceBytes && wait_ != Wait::kDrain && clients_.memory.budget().idle();
-  if ((output > Budget::kSmallBytes && !leisurely) || queue_) {
-    flush();
-    output = output_bytes();
-  }
-  // Shared messages are charged once, elsewhere. Whoever waits for one counts as holding memory all the same.
-  if (queue_) output = output - queue_->bytes() + queue_->held_bytes() + kUncountedBytes;
-  const size_t held = inbox_.held_bytes() + (output > kUncountedBytes ? output : 0) + (job_ ? job_->held_bytes() : 0) +
-                      (answer_ ? answer_->reply.size() : 0) + (draft_ ? draft_->held_bytes() : 0) +
-                      (session_.transaction ? session_.transaction->held_bytes() : 0);
-  if (held != charged_bytes_) {
-    if (charged_bytes_ <= kUncountedBytes && held > kUncountedBytes) moved_at_ = clients_.loop.now();
-    clients_.memory.charge(std::exchange(charged_bytes_, held), held);
-  }
+  const bool leisurely = wait_ != Wait::kDrain && replies_.can_wait();
+  if (!leisurely && (replies_.is_queued() || output_bytes() > Budget::kSmallBytes)) replies_.flush();
+  const size_t output = replies_.held_bytes();
+  account_.set(inbox_.held_bytes() + output + replies_.draft_bytes() + (job_ ? job_->held_bytes() : 0) +
+                   (answer_ ? answer_->reply.size() : 0) +
+                   (session_.transaction ? session_.transaction->held_bytes() : 0),
+               [this] { return clients_.loop.now(); });
   const bool ending = phase_ != Phase::kOpen || hung_up_ || clients_.draining();
-  if (((output > kUncountedBytes && !leisurely) || wait_ == Wait::kDrain || ending) &&
-      (unsent() > 0 || wait_ == Wait::kDrain) && !awaits_spool()) {
+  if (((output > 0 && !leisurely) || wait_ == Wait::kDrain || ending) &&
+      (replies_.unsent() > 0 || wait_ == Wait::kDrain) && !replies_.awaits_spool()) {
     socket_->watch_drain();
   }
   if (const bool pause = !may_read(); pause != paused_) {
     socket_->pause_reading(paused_ = pause);
     if (!pause) clock_.on_reading_resumed(socket_->unread() > 0, clients_.loop.now());
   }
-  if (held > kUncountedBytes || !unanswered_.empty() || wait_ != Wait::kInput || paused_ || !session_.logged_in) {
+  if (account_.is_counted() || !unanswered_.empty() || wait_ != Wait::kInput || paused_ || !session_.logged_in) {
     clients_.follow(*this);
   } else {
     SweepHook::unlink();
@@ -463,38 +376,27 @@ bool Connection::may_read() {
     clients_.memory.end_upload(*this);
   if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen) return true;
   if (!session_.logged_in) return uploading;
-  if (backlog + output_bytes() - stowed_bytes() < clients_.memory.budget().allowance()) {
+  if (backlog + output_bytes() - replies_.stowed_bytes() < clients_.memory.budget().allowance()) {
     UploadHook::unlink();
     // A blocked connection reads on, or it would not learn that its client has gone.
-    if (uploading || backlog < kBacklogBytes || blocked() || unsent() > Budget::kSmallBytes) return true;
+    if (uploading || backlog < kBacklogBytes || blocked() || replies_.unsent() > Budget::kSmallBytes) return true;
     return unanswered_.empty() && backlog < kLookAheadBytes && clients_.memory.budget().calm() &&
            waited() >= kLookAheadAfter;
   }
   return uploading && clients_.memory.may_upload(*this);
 }
 
-void Connection::follow_sending(Instant now, Duration period) {
-  deaf_ = std::exchange(sent_at_sweep_, socket_->sent()) == socket_->sent() && socket_->unsent() > 0;
-  // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
-  if (deaf_ || wait_ == Wait::kDrain) clock_.excuse(period, now);
-}
-
 void Connection::sweep(Instant now, Duration period, bool serving) {
   now_ = now;
-  follow_sending(now, std::min(period, 2 * kSweepPeriod));
+  replies_.sample();
+  // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
+  if (replies_.is_unread() || wait_ == Wait::kDrain) clock_.excuse(std::min(period, 2 * kSweepPeriod), now);
   end_overdue(now);
-  const size_t unsent = this->unsent();
-  // By the node, so it is not to blame.
-  const bool held_up = (unsent == 0 && (paused_ || wait_ != Wait::kInput)) || awaits_spool();
-  if (held_up || inbox_.received() >= moved_received_ + Inbox::kChunkBytes ||
-      unsent + Budget::kSmallBytes <= moved_unsent_) {
-    moved_at_ = now;
-    moved_received_ = inbox_.received();
-    moved_unsent_ = unsent;
-  }
-  moved_unsent_ = std::max(moved_unsent_, unsent);
+  const size_t unsent = replies_.unsent();
+  const bool held_up = (unsent == 0 && (paused_ || wait_ != Wait::kInput)) || replies_.awaits_spool();
+  account_.sample({.received = inbox_.received(), .unsent = unsent, .held_up = held_up}, now);
   // A node that does not serve may need the spool's share of the disk to catch up.
-  const bool spools = stowed_bytes() > 0;
+  const bool spools = replies_.stowed_bytes() > 0;
   const bool deadlocked =
       (unsent > 0 && (paused_ || phase_ == Phase::kClosing || (spools && !serving)) && stalled(now, kDeadlock)) ||
       (spools && clients_.memory.spool().is_short() && stalled(now)) ||
@@ -505,18 +407,18 @@ void Connection::sweep(Instant now, Duration period, bool serving) {
     return wake();
   }
   const bool cornered =
-      (cornered_ || (paused_ && stalled(now) && (wait_ == Wait::kMemory || deadlocked || !may_spool()))) && deaf() &&
-      owes_write();
-  if (!cornered) held_when_cornered_ = SIZE_MAX;
+      (cornered_ || (paused_ && stalled(now) && (wait_ == Wait::kMemory || deadlocked || !replies_.may_spool()))) &&
+      replies_.is_unread() && owes_write();
+  if (!cornered) replies_.end_packing();
   if (std::exchange(cornered_, cornered) != cornered) return wake();
   if (wait_ == Wait::kInput && paused_ && !inbox_.rest().empty() && now - clock_start() >= kWriteWaitMax)
     abandon_upload();
   if ((wait_ == Wait::kTurn || wait_ == Wait::kNextTurn) && is_pressed()) return clients_.hurry(*this);
   const bool timed = wait_ >= Wait::kDisk && wait_ <= Wait::kProgress;
   if ((timed && now - clock_start() >= kWriteWaitMax) || (wait_ >= Wait::kDisk && !serving)) return wake();
-  was_jammed_ = (was_jammed_ && deaf()) || jammed();
+  was_jammed_ = (was_jammed_ && replies_.is_unread()) || jammed();
   if (paused_ && (blocked() || was_jammed_)) return wake();
-  if (paused_ || charged_bytes_ > kUncountedBytes) account();
+  if (paused_ || account_.is_counted()) account();
 }
 
 void Connection::abandon_upload() {
@@ -536,14 +438,14 @@ void Connection::abandon_upload() {
 
 void Connection::shed() {
   const bool owes = owes_write();
-  if ((owes || may_spool()) && spool_output()) return account();
-  if (unsent() > kUncountedBytes || queue_) {
+  if ((owes || replies_.may_spool()) && replies_.spool()) return account();
+  if (replies_.unsent() > Budget::kUncountedBytes || replies_.is_queued()) {
     if (!owes) evict();
-    if (drop_messages()) leave();
-    cornered_ = !may_spool();
+    if (replies_.drop_shared()) leave();
+    cornered_ = !replies_.may_spool();
   } else if (wait_ == Wait::kInput) {
     if (session_.transaction) session_.transaction->shed();
-    if (inbox_.held_bytes() > kUncountedBytes) abandon_upload();
+    if (inbox_.held_bytes() > Budget::kUncountedBytes) abandon_upload();
   }
   advance();
 }

@@ -7,11 +7,12 @@
 
 #include "common/io/network.h"
 #include "node/machine/backend.h"
+#include "node/server/buffer_account.h"
 #include "node/server/inbox.h"
 #include "node/server/limits.h"
 #include "node/server/preview.h"
-#include "node/server/push_queue.h"
 #include "node/server/refusals.h"
+#include "node/server/reply_buffer.h"
 #include "node/server/reply_clock.h"
 #include "node/server/reply_room.h"
 #include "node/server/session.h"
@@ -81,7 +82,11 @@ using WaitHook = Hook<0>;    // in the queue for what it waits for
 using SweepHook = Hook<1>;   // has a deadline, or holds memory
 using UploadHook = Hook<2>;  // may not read on for lack of memory
 
-class Connection final : public WaitHook, public SweepHook, public UploadHook, private io::Socket::Handler {
+class Connection final : public WaitHook,
+                         public SweepHook,
+                         public UploadHook,
+                         private io::Socket::Handler,
+                         private ReplyBuffer::Owner {
  public:
   Connection(Clients& clients, std::unique_ptr<io::Socket> socket);
   ~Connection() override;
@@ -95,8 +100,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
 
   bool first_try() const { return first_try_; }
   size_t in_flight() const { return unanswered_.size(); }
-  Bytes& out();     // where its reply belongs
-  Bytes& stream();  // the same, even if replies are turned off
+  Bytes& out();                                // where its reply belongs
+  Bytes& stream() { return replies_.next(); }  // the same, even if replies are turned off
   resp::Reply reply() { return {out(), session_.protocol}; }
   // Runs the request and sees to its reply.
   Flow execute(const machine::Request& request, const Intent& intent);
@@ -150,11 +155,8 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
     return request_bytes_ + (session_.in_multi() ? session_.transaction->weight() : 0);
   }
   size_t input_bytes() const { return inbox_.rest().size(); }
-  size_t output_bytes() const {
-    return unsent() + unanswered_.held_back_bytes() + late_pushes_.size() + invalidations_.size() +
-           (late_messages_ ? late_messages_->bytes() : 0);
-  }
-  size_t held_bytes() const { return charged_bytes_; }
+  size_t output_bytes() const { return replies_.bytes(); }
+  size_t held_bytes() const { return account_.bytes(); }
 
   // For Clients.
 
@@ -165,9 +167,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   void release_room(InFlight& request) { unanswered_.promise(request, 0); }
   std::optional<uint64_t> promise_room(InFlight& request, size_t needed);
   void sweep(Instant now, Duration period, bool serving);
-  bool stalled(Instant now, Duration length = kStall) const {
-    return charged_bytes_ > kUncountedBytes && now - moved_at_ >= length;
-  }
+  bool stalled(Instant now, Duration length = kStall) const { return account_.is_stalled(now, length); }
   // Just before it is destroyed. Null if no reply can be on its way to a client that might still send.
   std::unique_ptr<io::Socket> release_socket();
   void shed();  // gives up its memory; may destroy it
@@ -176,51 +176,35 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
 
  private:
   enum class Phase : uint8_t { kOpen, kClosing, kDead };
-  static constexpr size_t kUncountedBytes = 2 * kKiB;  // so little is not worth following
 
   void on_data(View bytes) override;
   size_t on_data_aside(View bytes, Bytes& replies, size_t thread) override;
   void on_drained() override { advance(); }
   void on_closed(const Status& cause) override;
   size_t appetite() const override;
+  std::function<void()> spool_waker() override;
+  void on_replies_lost() override;
 
   // connection.cc
-  Bytes& outgoing() { return queue_ ? queue_->tail() : socket_->output(); }
-  size_t unsent() const { return socket_->unsent() + (queue_ ? queue_->bytes() : 0); }
-  size_t stowed_bytes() const { return queue_ ? queue_->stowed_bytes() : 0; }
-  void start_queue();
-  size_t unsent_bytes_max() const;  // that are produced ahead of the client
-  void flush();
-  bool deaf() const { return deaf_ && socket_->sent() == sent_at_sweep_; }
   bool jammed() const;
-  bool awaits_spool() const;
-  bool spool_keeps_up() const;
-  bool may_spool() const;
-  bool spool(PushQueue& queue);
-  bool spool_output() { return queue_ && spool(*queue_); }
   void note_if_settled();
   bool owes_write();
   void evict();
   Instant now();
   Instant clock_start();
   void note_headway(Instant now);
-  void follow_sending(Instant now, Duration period);
   bool takes_push(size_t bytes, bool charged);
   // A pinned read's reply may be older than a push that invalidates it, and may go out in parts.
   bool defers_pushes() const { return answer_ || waiter_.is_pinned(); }
+  ReplyBuffer::Push next_push() const { return {.is_late = defers_pushes(), .behind_write = wrote_}; }
   void append_push(char first, View rest);
-  void release_late_pushes();
-  void release_invalidations(Bytes& to, bool again);
-  bool drop_messages();
   void keep_input();
   void run_requests();
   bool is_pressed();
   bool may_produce();
-  bool make_room_for_refusal();
   bool next_request();
   void reject_unparsed(resp::RequestParser::Found found);
   void finish_request();
-  void count_held_back();
   bool finished() const;
   void account();
   bool may_read();
@@ -230,10 +214,7 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   Flow read(const machine::Request& request, const Intent& intent);
   std::optional<Flow> run_read(const machine::Request& request);
   bool is_timely() const { return inbox_.offset() + request_bytes_ <= timely_until_; }
-  static void move_reply(Bytes& from, size_t start, PushQueue& to);
   Flow begin_again(machine::Backend::Read cause, const machine::Request& request);
-  bool find_room_for_draft();
-  void send_draft();
   Flow continue_reply();
   void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
   bool admit_reply(Bytes& out, size_t start);
@@ -288,35 +269,24 @@ class Connection final : public WaitHook, public SweepHook, public UploadHook, p
   bool cornered_ = false;       // its client does not read, no more replies may wait for it, and it cannot be closed
   bool was_let_in_ = false;     // it has been logged in, at some time
   bool mid_reply_ = false;      // a part of the first request's reply has been written
-  bool deaf_ = false;           // its client took none of its replies between the last two sweeps
   uint32_t request_bytes_ = 0;  // the first one's length, once it is whole
   Unanswered unanswered_;
-  size_t charged_bytes_ = 0;
+  ReplyBuffer replies_;
+  BufferAccount account_;
   size_t needed_bytes_ = 0;
-  size_t held_when_cornered_ = SIZE_MAX;  // by its queue
   std::unique_ptr<Job> job_;
   std::unique_ptr<Answer> answer_;
   machine::Backend::Waiter waiter_;
   Refusals refusals_;
   Session session_;
 
-  std::unique_ptr<PushQueue> queue_;          // it goes out behind the socket's output
-  std::unique_ptr<PushQueue> draft_;          // the parts so far of the first request's reply
-  Bytes invalidations_;                       // until the operation that caused them is over
-  Bytes late_pushes_;                         // to follow the first request's reply
-  std::unique_ptr<PushQueue> late_messages_;  // and these follow those
   uint64_t barrier_ = 0;
   uint64_t barrier_until_ = 0;     // an offset in the inbox
   uint64_t time_asked_until_ = 0;  // likewise
   uint64_t timely_until_ = 0;
   ReplyRoom reply_room_;
-  size_t pushed_bytes_ = 0;  // since nothing was unsent
   Preview preview_{clients_, inbox_, request_bytes_};
   std::optional<Instant> now_;  // the clock is read once in an advance, if at all
-  uint64_t sent_at_sweep_ = 0;
-  Instant moved_at_;
-  uint64_t moved_received_ = 0;
-  size_t moved_unsent_ = 0;
 };
 
 template <typename Link>

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "common/base/check.h"
-#include "node/server/client_memory.h"
+#include "node/server/buffer_pool.h"
 
 namespace lockstep::server {
 
@@ -13,7 +13,7 @@ Broadcast::Text::~Text() {
   if (memory != nullptr) memory->charge(bytes.size() + sizeof(Text), 0);
 }
 
-std::shared_ptr<const Bytes> Broadcast::keep(ClientMemory& memory) {
+std::shared_ptr<const Bytes> Broadcast::keep(BufferPool& memory) {
   if (!std::exchange(text_->memory, &memory)) memory.charge(0, text_->bytes.size() + sizeof(Text));
   return {text_, &text_->bytes};
 }

@@ -11,7 +11,7 @@
 
 namespace lockstep::server {
 
-class ClientMemory;
+class BufferPool;
 
 // One message on its way to many connections. It keeps all but the first byte, which depends on each one's protocol.
 class Broadcast {
@@ -21,7 +21,7 @@ class Broadcast {
   View text() const { return text_->bytes; }
   bool kept() const { return text_->memory != nullptr; }
   // It is charged to `memory` from the first call until the last holder lets go.
-  std::shared_ptr<const Bytes> keep(ClientMemory& memory);
+  std::shared_ptr<const Bytes> keep(BufferPool& memory);
 
  private:
   struct Text {
@@ -31,7 +31,7 @@ class Broadcast {
     ~Text();
 
     Bytes bytes;
-    ClientMemory* memory = nullptr;
+    BufferPool* memory = nullptr;
   };
 
   std::shared_ptr<Text> text_;
@@ -44,6 +44,7 @@ class PushQueue {
   static constexpr size_t kPackBytesMax = 32 * kKiB;  // since a pack leaves whole
 
   Bytes& tail() { return tail_; }  // for its own bytes
+  const Bytes& tail() const { return tail_; }
   void add(std::shared_ptr<const Bytes> message);
   void append(PushQueue other);  // which has sent nothing, and has no packs
   // Moves its own bytes there, where many lie together. Returns whether it moved any.

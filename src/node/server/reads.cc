@@ -27,7 +27,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
   if (first_try_ && now() - clock_start() >= kWriteWaitMax && is_late()) return refuse(Refusal::kTryAgain);
   if (intent.strict && !strict_barrier_passed())
     return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
-  if (draft_ && !find_room_for_draft()) {
+  if (replies_.has_draft() && !replies_.find_room_for_draft()) {
     // Once a part has left, the write could be neither refused nor, if this read failed, answered.
     if (preview_.write_may_follow()) return refuse(Refusal::kTryAgain, kNoRoomForDraft);
     waiter_.footing = Footing::kRehearsed;
@@ -48,7 +48,7 @@ Flow Connection::read(const machine::Request& request, const Intent& intent) {
 std::optional<Flow> Connection::run_read(const machine::Request& request) {
   if (inbox_.rest().size() > request_bytes_) preview_.warm(session_);
   Bytes answer;
-  Bytes& bytes = asking_ ? answer : draft_ ? draft_->tail() : out();
+  Bytes& bytes = asking_ ? answer : replies_.has_draft() ? replies_.draft() : out();
   const size_t start = bytes.size();
   resp::Reply writer(bytes, request.protocol);
   machine::Outcome outcome;
@@ -63,37 +63,30 @@ std::optional<Flow> Connection::run_read(const machine::Request& request) {
   if (result == Read::kCrowded) return refuse(Refusal::kTryAgain, kNoRoomForCheckpoint);
   mid_reply_ = result == Read::kPart && waiter_.footing == Footing::kRehearsed;
   if (mid_reply_) return wait(Wait::kDisk);
-  if (result == Read::kPart && !draft_) move_reply(bytes, start, *(draft_ = std::make_unique<PushQueue>()));
+  if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(bytes, start);
   if (result == Read::kPart || result == Read::kCold) return std::nullopt;
   if (result != Read::kDone) return begin_again(result, request);
 
-  if (!draft_ && bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start))
+  if (!replies_.has_draft() && bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start))
     return wait_in_time(Wait::kMemory, kNoMemory);
   if (!first_try_ && !asking_) stopwatch.count_wait_since(clock_start());
   if (!outcome.blocked) stopwatch.stop(*this, request);
-  if (!draft_ && bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
+  if (!replies_.has_draft() && bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
   if (asking_) {
     keep_answer(std::move(answer), outcome);
-  } else if (draft_) {
-    send_draft();
+  } else if (replies_.has_draft()) {
+    replies_.send_draft();
   } else if (bytes.size() - start > (clients_.memory.budget().calm() ? kQueuedReplyBytes : Budget::kSmallBytes) &&
-             (wrote_ || inbox_.rest().size() > request_bytes_) && !queue_ && &bytes == &outgoing()) {
+             (wrote_ || inbox_.rest().size() > request_bytes_)) {
     // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it reads.
-    start_queue();
-    move_reply(bytes, start, *queue_);
+    replies_.queue_reply(bytes, start);
   }
   note_read(request, outcome, was_pinned);
   return Flow::kDone;
 }
 
-void Connection::move_reply(Bytes& from, size_t start, PushQueue& to) {
-  to.tail().assign(from, start);
-  from.resize(start);
-  from.shrink_to_fit();
-}
-
 Flow Connection::begin_again(Read cause, const machine::Request& request) {
-  draft_.reset();
+  replies_.drop_draft();
   waiter_.hold.reset();
   needed_bytes_ = 0;
   if (cause == Read::kNeedsLog) return learn_time(request);
@@ -106,25 +99,14 @@ Flow Connection::begin_again(Read cause, const machine::Request& request) {
   return wait(Wait::kTurn);
 }
 
-bool Connection::find_room_for_draft() {
-  const Budget& budget = clients_.memory.budget();
-  if (budget.calm() || draft_->tail().size() <= Budget::kSmallBytes) return true;
-  return (!clients_.memory.spool().is_short() && spool(*draft_)) || !budget.crowded(budget.total() / 8);
-}
-
-void Connection::send_draft() {
-  start_queue();
-  queue_->append(std::move(*std::exchange(draft_, nullptr)));
-}
-
 // Nothing but the rest of the reply may follow its first part, so it is never refused.
 Flow Connection::continue_reply() {
   if (waiter_.hold->waiting()) return wait(Wait::kDisk);
-  flush();
-  if (unsent() > Budget::kSmallBytes) {
+  replies_.flush();
+  if (replies_.unsent() > Budget::kSmallBytes) {
     if (!jammed()) return wait(Wait::kDrain);
-    start_queue();
-    if (queue_->tail().size() > Budget::kSmallBytes) return wait(Wait::kDrain);
+    replies_.start_queue();
+    if (!replies_.queue_has_room()) return wait(Wait::kDrain);
   }
   needed_bytes_ = waiter_.hold->ready_bytes();
   if (!clients_.memory.budget().admits(needed_bytes_)) return wait(Wait::kMemory);

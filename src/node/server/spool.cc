@@ -2,7 +2,7 @@
 
 #include "common/base/hash.h"
 #include "common/base/logging.h"
-#include "node/server/client_memory.h"
+#include "node/server/buffer_pool.h"
 #include "node/storage/store/aligned_buffer.h"
 
 namespace lockstep::server {
@@ -28,7 +28,7 @@ size_t adjacent_bytes(std::span<const uint32_t> slots) {
 
 }  // namespace
 
-Spool::Spool(io::Env& env, ClientMemory& memory, Bytes path, uint64_t bytes_max)
+Spool::Spool(io::Env& env, BufferPool& memory, Bytes path, uint64_t bytes_max)
     : env_(env), memory_(memory), path_(std::move(path)), slots_max_(bytes_max / kSlotBytes) {}
 
 Spool::~Spool() { worker_.reset(); }

@@ -8,7 +8,7 @@
 
 namespace lockstep::server {
 
-class ClientMemory;
+class BufferPool;
 
 class Spool {
  public:
@@ -16,7 +16,7 @@ class Spool {
   class Run;
 
   // `bytes_max` may be 0. What waits to be written, or is being read, is charged to `memory`.
-  Spool(io::Env& env, ClientMemory& memory, Bytes path, uint64_t bytes_max);
+  Spool(io::Env& env, BufferPool& memory, Bytes path, uint64_t bytes_max);
   ~Spool();
 
   bool has_room(size_t bytes) const;
@@ -37,7 +37,7 @@ class Spool {
   void release(const Run& run);
 
   io::Env& env_;
-  ClientMemory& memory_;
+  BufferPool& memory_;
   const Bytes path_;
   const size_t slots_max_;
   size_t slots_ = 0;  // in the file
