@@ -44,6 +44,7 @@ Admission::Admission(const DryRun::Ground& ground, Listener& listener)
       chaos_(ground.env.chaos),
       turns_(ground, *this),
       surveyor_(ground, [this] { alarm_->this_turn(); }),
+      draws_(ground.state),
       alarm_(ground.env.loop.alarm([this] { advance(); })) {
   alarm_->after(kPeriod);
 }
@@ -52,20 +53,22 @@ void Admission::submit(Request request, uint64_t ticket, Outbox& outbox) {
   outbox_ = &outbox;
   if (request.connection == 0) return outbox.add(request, ticket);
   Outbox::Submission submission = Outbox::submission_of(request, ticket);
+  const Instant now = loop_.now();
+  submission.seed = draws_.seed_for(request, now);
   if (hides_keys(request) && may_meet_cold_records()) submission.kind = Depths::kind_of(request);
   const bool surveyed = submission.surveyed = needs_survey(request) || was_crowded_out(submission);
   if (surveyed || queues_.contains(request.connection) || turns_.is_still()) {
     Waiting waiting{submission, operation_of(request)};
-    if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request));
+    if (surveyed) waiting.survey = surveyor_.survey(request, names_many_keys(request), submission.seed);
     Queue& queue = queue_of(request.connection);
     return wait(queue, queue.waiting.size(), std::move(waiting));
   }
-  const Instant now = loop_.now();
   request.terms = {.connection = request.connection,
                    .scale = waiting_operations_ > 0 ? kModestScale : Terms::kOrdinaryScale,
                    .until = state_.allowances.mark(pace_.window_units(now)),
                    .reply_room = request.reply_room,
                    .links_seen = links_seen(submission)};
+  if (submission.seed) request.terms->plan = {.seed = *submission.seed};
   if (chaos_.sometimes("a write bounces")) request.terms->scale = 0;
   if (chaos_.sometimes("a reply has no room")) request.terms->reply_room = 1;
   submission.sent_at = now;
@@ -324,10 +327,19 @@ void Admission::refuse_the_late() {
   for (const auto& [connection, waits] : late) {
     if (waits) continue;
     Queue& queue = queues_.at(connection);
-    while (!queue.waiting.empty()) listener_.on_refused(*take_first(queue).submission.ticket);
+    while (!queue.waiting.empty()) refuse(take_first(queue));
     queue.returned = 0;
     queue.late = false;
   }
+}
+
+void Admission::refuse(const Waiting& waiting) {
+  const std::optional<uint64_t> surveyed_with = waiting.survey ? surveyor_.leave(waiting.survey) : std::nullopt;
+  if (const std::optional<uint64_t> seed = waiting.submission.seed ? waiting.submission.seed : surveyed_with) {
+    const bool has_bytes = !waiting.operation.empty() && operation_.decode(waiting.operation);
+    draws_.on_refused(has_bytes ? &operation_.request : nullptr, *seed, loop_.now());
+  }
+  listener_.on_refused(*waiting.submission.ticket);
 }
 
 bool Admission::may_send(const Queue& queue, bool heavy) {

@@ -7,6 +7,7 @@
 // way at a time. A queue is refused only when its connection has had no reply for too long.
 #pragma once
 
+#include "node/machine/draws.h"
 #include "node/machine/link_needs.h"
 #include "node/machine/margins.h"
 #include "node/machine/outbox.h"
@@ -118,6 +119,7 @@ class Admission final : private Turns::Owner {
   Duration margin_of(const Queue& queue, Instant now) const;
   Instant expiry_of(const Queue& queue) const;
   void refuse_the_late();
+  void refuse(const Waiting& waiting);
   Queue* longest_waiting(bool heavy);
   void send_ordinary(bool waits);  // for slower nodes
   void send_first(Queue& queue, uint8_t scale);
@@ -132,6 +134,7 @@ class Admission final : private Turns::Owner {
   io::Chaos& chaos_;
   Turns turns_;
   Surveyor surveyor_;
+  Draws draws_;
   std::weak_ptr<Surveyor::Survey> chosen_;  // of the write whose turn is coming
   Depths strays_;                           // kinds that had better be surveyed at once
   LinkNeeds link_needs_;

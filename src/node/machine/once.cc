@@ -23,15 +23,6 @@ void keep_to(Share share, Context& context) {
   refuse(kNoRoomError);
 }
 
-uint64_t fingerprint_of(const Request& request) {
-  uint64_t sum = request.database * 2 + (request.transaction ? 1 : 0);
-  for (const Step& step : request.steps) {
-    sum = hash64(step.command->name, sum + step.args.size());
-    for (const View arg : step.args.subspan(1)) sum = hash64(arg, sum);
-  }
-  return sum;
-}
-
 bool is_small(View reply) {
   Decoder in(reply);
   return KeptReply::decode(in).resp2.size() <= OnceLedger::kSmallReplyBytesMax;
@@ -128,6 +119,15 @@ void convert(Context& context, View record_name, const OnceName& name) {
 }
 
 }  // namespace
+
+uint64_t fingerprint_of(const Request& request) {
+  uint64_t sum = request.database * 2 + (request.transaction ? 1 : 0);
+  for (const Step& step : request.steps) {
+    sum = hash64(step.command->name, sum + step.args.size());
+    for (const View arg : step.args.subspan(1)) sum = hash64(arg, sum);
+  }
+  return sum;
+}
 
 OnceLedger::OnceLedger(Context& context, const Request& request, const Once& once)
     : context_(context),

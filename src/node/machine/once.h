@@ -11,6 +11,8 @@
 
 namespace lockstep::machine {
 
+uint64_t fingerprint_of(const Request& request);  // of its commands and its database
+
 class OnceLedger {
  public:
   static constexpr size_t kSmallReplyBytesMax = kKiB;

@@ -19,7 +19,7 @@ Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long, s
   bare.terms.reset();
   Bytes operation = operation_of(bare);
   const auto same = std::ranges::find_if(long_, [&](const SurveyPtr& other) {
-    return other->operation_ == operation && (other.use_count() == 1 || (!seed && !other->has_own_seed_));
+    return other->operation_ == operation && (seed ? other.use_count() == 1 && other->seed() == *seed : !other->has_own_seed_);
   });
   alarm_->this_turn();
   if (may_be_long && same != long_.end()) {
@@ -39,6 +39,13 @@ Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long, s
   if (seed) survey->run_->findings.seed = *seed;
   due_.push_back(survey);
   return survey;
+}
+
+std::optional<uint64_t> Surveyor::leave(const SurveyPtr& survey) {
+  const bool has_drawn = survey->findings ? survey->findings->has_drawn : survey->drawn_with.has_value();
+  if (!has_drawn || survey.use_count() > 1 + std::ranges::count(long_, survey)) return std::nullopt;
+  survey->has_own_seed_ = true;
+  return survey->seed();
 }
 
 void Surveyor::advance() {

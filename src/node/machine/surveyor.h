@@ -31,6 +31,8 @@ class Surveyor {
       Runner::End end = Runner::End::kDone;
     };
 
+    uint64_t seed() const { return findings ? findings->seed : run_->findings.seed; }
+
     Bytes operation_;
     std::optional<DryRun> run_;
     std::unique_ptr<Aside> aside_;
@@ -46,13 +48,15 @@ class Surveyor {
       : ground_(ground), on_found_(std::move(on_found)), alarm_(ground.env.loop.alarm([this] { advance(); })) {}
 
   // A long one is worth its time only if the writes before it have run, since they may change its way.
-  // One that must draw with `seed` is shared with no other, but may take over one that has been left.
+  // One that must draw with `seed` is shared with no other, but may take over one that has been left with that seed.
   SurveyPtr survey(const Request& request, bool may_be_long, std::optional<uint64_t> seed = std::nullopt);
   // The next such write needs a new one. Those that share this one keep its findings, but draw other numbers.
   void use_up(const SurveyPtr& survey) {
     long_.remove(survey);
     survey->findings->seed = DryRun::new_seed(ground_);
   }
+  // Its holder has been refused. If nobody else waits for it and it has drawn, returns its seed, which it is then kept for.
+  std::optional<uint64_t> leave(const SurveyPtr& survey);
   uint64_t begun() const { return begun_; }
 
  private:

@@ -52,10 +52,19 @@ class CrowdedDraws : public ::testing::Test {
   sim::Cluster cluster{world};
 };
 
-TEST_F(CrowdedDraws, KnownFaultACostlyDrawIsRefusedMoreOftenThanACheapOne) {
+constexpr View kCostlyWin = "if math.random() < 0.5 then return 'lost' end for i = 1, 4e6 do end return 'won'";
+
+TEST_F(CrowdedDraws, ACostlyDrawThatIsRefusedStandsWhenItIsSentAgain) {
   set_turn(40us);
-  Tally tally = call("if math.random() < 0.5 then return 'lost' end for i = 1, 4e6 do end return 'won'", 200, 1);
-  if (tally.replies["won"] < tally.replies["lost"] / 2) GTEST_SKIP() << "known fault: a refused draw does not stand";
+  Tally tally = call(Bytes(kCostlyWin), 200, 1);
+  ASSERT_GT(tally.refusals, 20);
+  int wins = tally.replies["won"];
+  for (int round = 0; round < 30 && tally.refusals > 0; ++round) {
+    tally = call(Bytes(kCostlyWin), tally.refusals, 1);
+    EXPECT_EQ(tally.replies["lost"], 0);
+    wins += tally.replies["won"];
+  }
+  EXPECT_NEAR(wins, 100, 25);
 }
 
 TEST_F(CrowdedDraws, KnownFaultACrowdOfOneWideScriptIsRefusedMoreOftenIfItDraws) {
