@@ -30,3 +30,5 @@ and `tests/test_draws.py`. Each fails without its part. The first test of the cl
 A tester of the fix (a model) found one more cost: a write with a seed of its own shares no survey, so 24 clients of one wide script that draws got `TRYAGAIN` for 7 to 11% of their calls, where none had. The fix stays, since the bias was silent.
 
 `CrowdedDraws.KnownFault...` show both on simulated time. Of 200 even draws, about 100 cheap ones stand and under 20 costly ones. The crowd gets 40 refusals in 96 calls, and 20 without its draw; we found no setting with none at all without it.
+
+A refused write now [keeps its draw](refused-writes-keep-their-draws.md).
