@@ -24,9 +24,11 @@ std::optional<uint64_t> Draws::seed_for(const Request& request, Instant now) {
 }
 
 void Draws::on_refused(const Request* request, uint64_t seed, Instant now) {
-  if (request != nullptr && !has_seed_by_number(*request) && fingerprints_.emplace(seed, fingerprint_of(*request)).second)
+  if (request != nullptr && !has_seed_by_number(*request) &&
+      fingerprints_.emplace(seed, fingerprint_of(*request)).second)
     seeds_.emplace_back(now, seed);
-  if (const auto found = fingerprints_.find(seed); found != fingerprints_.end()) unclaimed_.emplace(found->second, seed);
+  if (const auto found = fingerprints_.find(seed); found != fingerprints_.end())
+    unclaimed_.emplace(found->second, seed);
   forget_old(now);
 }
 

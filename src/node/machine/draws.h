@@ -30,8 +30,8 @@ class Draws {
   void forget_old(Instant now);
 
   const Checkpoint& state_;
-  std::deque<std::pair<Instant, uint64_t>> seeds_;           // by their first refusal
-  absl::flat_hash_map<uint64_t, uint64_t> fingerprints_;     // of the write, for each of those
+  std::deque<std::pair<Instant, uint64_t>> seeds_;            // by their first refusal
+  absl::flat_hash_map<uint64_t, uint64_t> fingerprints_;      // of the write, for each of those
   absl::btree_set<std::pair<uint64_t, uint64_t>> unclaimed_;  // a fingerprint and a seed
 };
 

@@ -19,7 +19,8 @@ Surveyor::SurveyPtr Surveyor::survey(const Request& request, bool may_be_long, s
   bare.terms.reset();
   Bytes operation = operation_of(bare);
   const auto same = std::ranges::find_if(long_, [&](const SurveyPtr& other) {
-    return other->operation_ == operation && (seed ? other.use_count() == 1 && other->seed() == *seed : !other->has_own_seed_);
+    return other->operation_ == operation &&
+           (seed ? other.use_count() == 1 && other->seed() == *seed : !other->has_own_seed_);
   });
   alarm_->this_turn();
   if (may_be_long && same != long_.end()) {

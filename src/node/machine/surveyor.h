@@ -55,7 +55,8 @@ class Surveyor {
     long_.remove(survey);
     survey->findings->seed = DryRun::new_seed(ground_);
   }
-  // Its holder has been refused. If nobody else waits for it and it has drawn, returns its seed, which it is then kept for.
+  // Its holder has been refused. If nobody else waits for it and it has drawn, returns its seed, which it is then kept
+  // for.
   std::optional<uint64_t> leave(const SurveyPtr& survey);
   uint64_t begun() const { return begun_; }
 
