@@ -1,6 +1,6 @@
 // What a connection does with the requests that come back from the log, and with those that do not.
 #include "node/server/clients.h"
-#include "node/server/connection.h"
+#include "node/server/pipeline.h"
 
 namespace lockstep::server {
 namespace {
@@ -16,7 +16,7 @@ constexpr View kReadInDoubt = "INDOUBT this read waited for a write whose fate i
 
 }  // namespace
 
-void Connection::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
+void Pipeline::on_applied(InFlight& request, View reply, const machine::Outcome& outcome) {
   while (request.connection != nullptr && &unanswered_.first() != &request) on_lost(unanswered_.first());  // skipped
   if (request.connection == nullptr) return;
   if (outcome.bounced) {
@@ -32,7 +32,7 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
     clients_.in_flight.last_applied = clients_.loop.now();
     return complete_first({}, {});
   }
-  const Duration waited = clients_.diagnostics.note_applied(*this, request, outcome.blocked.has_value());
+  const Duration waited = clients_.diagnostics.note_applied(connection_, request, outcome.blocked.has_value());
   clients_.in_flight.last_applied = request.arrival + waited;
   Counters& counters = clients_.counters;
   if (request.writes) {
@@ -51,14 +51,14 @@ void Connection::on_applied(InFlight& request, View reply, const machine::Outcom
   }
 }
 
-bool Connection::holds_watched_exec() {
+bool Pipeline::holds_watched_exec() {
   InFlight* at = &unanswered_.first();
   while (at != nullptr && !at->watched) at = unanswered_.after(*at);
   return at != nullptr;
 }
 
 // A read is given up only when the write behind it has to be answered.
-void Connection::end_overdue(Instant now) {
+void Pipeline::end_overdue(Instant now) {
   const auto is_overdue = [&](const InFlight& request) { return start_of(request) + request.patience <= now; };
   while (!unanswered_.empty() && is_overdue(unanswered_.first())) {
     const InFlight* write = unanswered_.next_write(unanswered_.first());
@@ -69,7 +69,7 @@ void Connection::end_overdue(Instant now) {
 
 // Ends the request, and those before it, without the command's own reply. A refusal speaks for all that is behind it.
 // So a read shares the doubt of the next write, and takes that along; or if there is none, all the reads behind it.
-void Connection::on_lost(InFlight& request) {
+void Pipeline::on_lost(InFlight& request) {
   const InFlight* write = unanswered_.next_write(request);
   const InFlight& last = write != nullptr ? *write : unanswered_.last();
   const Refusal cause = clients_.write_refusal().value_or(Refusal::kTryAgain);
@@ -79,7 +79,7 @@ void Connection::on_lost(InFlight& request) {
       refusals_.cover(cause, inbox_.received());  // it cannot be placed before or after this write any more
       doubted_ = true;
       ++clients_.counters.in_doubt;
-      clients_.watch_keeper.on_doubt(*this);
+      clients_.watch_keeper.on_doubt(connection_);
       fail_first(error_reply(kWriteInDoubt));
     } else {
       fail_first(unanswered_.next_write(first) != nullptr ? error_reply(kReadInDoubt) : refusal_reply(cause, {}));
@@ -87,13 +87,13 @@ void Connection::on_lost(InFlight& request) {
   }
 }
 
-void Connection::fail_first(View error) {
+void Pipeline::fail_first(View error) {
   const InFlight& request = unanswered_.first();
   if (request.muted) close();                               // nothing else would tell its client
   complete_first(request.tells_time ? View() : error, {});  // its read is refused in its turn
 }
 
-void Connection::complete_first(View reply, const machine::Outcome& outcome) {
+void Pipeline::complete_first(View reply, const machine::Outcome& outcome) {
   InFlight& request = unanswered_.first();
   unanswered_.remove_first();
   if (!request.asked && !request.tells_time && is_headway(reply)) note_headway(clients_.loop.now());
@@ -107,19 +107,19 @@ void Connection::complete_first(View reply, const machine::Outcome& outcome) {
   if (wait_ == Wait::kReplies || wait_ == Wait::kInput || refusals_.covering(inbox_.offset())) wake();
 }
 
-void Connection::follow_scripts(const machine::Outcome& outcome, const TrackedKeys* cached) {
-  if (clients_.diagnostics.monitored()) clients_.diagnostics.show(*this, *outcome.trace);
+void Pipeline::follow_scripts(const machine::Outcome& outcome, const TrackedKeys* cached) {
+  if (clients_.diagnostics.monitored()) clients_.diagnostics.show(connection_, *outcome.trace);
   if (cached != nullptr) clients_.tracker.remember(session_.id, *outcome.trace, cached->read);
 }
 
-void Connection::keep_answer(Bytes reply, const machine::Outcome& outcome) {
-  set_back_ = !is_headway(reply);
-  answer_ = std::make_unique<Answer>(Answer{.reply = std::move(reply),
-                                            .step_ends = {outcome.step_ends.begin(), outcome.step_ends.end()},
-                                            .blocked = outcome.blocked,
-                                            .version = outcome.version,
-                                            .time = outcome.time});
-  if (job_) job_->on_answer(*answer_);
+void Pipeline::keep_answer(Bytes reply, const machine::Outcome& outcome) {
+  first_.set_back = !is_headway(reply);
+  first_.answer = std::make_unique<Answer>(Answer{.reply = std::move(reply),
+                                                  .step_ends = {outcome.step_ends.begin(), outcome.step_ends.end()},
+                                                  .blocked = outcome.blocked,
+                                                  .version = outcome.version,
+                                                  .time = outcome.time});
+  if (first_.job) first_.job->on_answer(*first_.answer);
 }
 
 }  // namespace lockstep::server

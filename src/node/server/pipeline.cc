@@ -7,9 +7,10 @@
 //
 // What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
 // behind a read while the log is silent, since that read would have to be refused.
+#include "node/server/pipeline.h"
+
 #include "node/commands/arguments.h"
 #include "node/server/clients.h"
-#include "node/server/connection.h"
 
 namespace lockstep::server {
 namespace {
@@ -33,101 +34,94 @@ bool holds_back_an_error(const InFlight& request) {
 
 }  // namespace
 
-Bytes Connection::error_reply(View text) {
+Bytes Pipeline::error_reply(View text) {
   Bytes out;
   resp::Reply(out, resp::Protocol::kResp2).error(text);
   return out;
 }
 
-Flow Connection::execute(const machine::Request& request, const Intent& intent) {
+Flow Pipeline::execute(const machine::Request& request, const Intent& intent) {
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) {
     if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
     return submit(request, intent);
   }
   if (unanswered_.empty()) return read(request, intent);
-  if (!runs_alone_ && holds_up_writes()) return log_read(request, intent);
+  if (!first_.runs_alone && holds_up_writes()) return log_read(request, intent);
   if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
   return wait(Wait::kReplies);
 }
 
-bool Connection::holds_up_writes() {
+bool Pipeline::holds_up_writes() {
   if (now() >= clients_.in_flight.last_applied + kLogSilence || read_refusal()) return false;
   const size_t writes = preview_.writes_behind();
   return writes == Preview::kWritesCounted || (writes > 0 && now() - clock_start() >= kHoldUpMax);
 }
 
 // The trial spares the other nodes most reads that are cold or long. Nothing else rests on it.
-Flow Connection::log_read(const machine::Request& request, const Intent& intent) {
+Flow Pipeline::log_read(const machine::Request& request, const Intent& intent) {
   if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
   machine::Request trial = request;
   trial.trial = trial.timely = true;
   resp::Reply unwritten(nullptr, nullptr);
   machine::Outcome outcome;
-  const bool waits = waiter_.hold && waiter_.hold->waiting();
-  const Read result = waits ? Read::kCold : clients_.backend.read(trial, unwritten, waiter_, outcome);
+  const bool waits = first_.waiter.hold && first_.waiter.hold->waiting();
+  const Read result = waits ? Read::kCold : clients_.backend.read(trial, unwritten, first_.waiter, outcome);
   if (result == Read::kDone) return submit(request, intent);
-  runs_alone_ = result != Read::kCold;
-  if (runs_alone_) return wait(Wait::kReplies);
+  first_.runs_alone = result != Read::kCold;
+  if (first_.runs_alone) return wait(Wait::kReplies);
   preview_.prefetch(session_);
   return wait_in_time(Wait::kDisk, kSlowDisk);
 }
 
 // Only the log can say whether a deadline has passed. One answer serves all that had arrived when it was asked for.
-Flow Connection::learn_time(const machine::Request& request) {
+Flow Pipeline::learn_time(const machine::Request& request) {
   const Intent intent{.logged = true, .tells_time = true};
   if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
   submit({.database = request.database, .privilege = request.privilege}, intent);
   time_asked_until_ = inbox_.received();
-  runs_alone_ = true;
+  first_.runs_alone = true;
   return wait(Wait::kReplies);
 }
 
-std::optional<Answer> Connection::ask(const machine::Request& request, const Intent& intent) {
-  if (unanswered_.empty() && !answer_) {
-    asking_ = true;
-    asked_write_ = intent.writes;
+std::optional<Answer> Pipeline::ask(const machine::Request& request, const Intent& intent) {
+  if (unanswered_.empty() && !first_.answer) {
+    first_.asking = true;
+    first_.asked_write = intent.writes;
     execute(request, intent);
-    asking_ = false;
+    first_.asking = false;
   }
   if (!unanswered_.empty()) wait(Wait::kReplies);
-  if (!answer_) return std::nullopt;
-  waiter_.hold.reset();
-  return std::move(*std::exchange(answer_, nullptr));
+  if (!first_.answer) return std::nullopt;
+  first_.waiter.hold.reset();
+  return std::move(*std::exchange(first_.answer, nullptr));
 }
 
-std::optional<Refusal> Connection::read_refusal() {
+std::optional<Refusal> Pipeline::read_refusal() {
   if (const auto cause = refusals_.covering(inbox_.offset())) return cause;
-  if (paused_ && blocked() && !may_read()) return Refusal::kTryAgain;  // it could not tell if its client is still there
+  if (blocked() && is_deaf()) return Refusal::kTryAgain;
   if (serving_) return std::nullopt;
   const std::optional<Refusal> cause = clients_.read_refusal();
   serving_ = !cause;
   return cause;
 }
 
-bool Connection::can_be_held() {
-  if (hung_up() || clients_.draining()) refusals_.cover(Refusal::kTryAgain, inbox_.received());
+bool Pipeline::can_be_held() {
+  if (hung_up() || clients_.draining()) refuse_received();
   return !refusals_.covering(inbox_.offset());
 }
 
 // One barrier serves all that had arrived when it was asked for.
-bool Connection::strict_barrier_passed() {
-  if (inbox_.offset() + request_bytes_ > barrier_until_) {
+bool Pipeline::strict_barrier_passed() {
+  if (inbox_.offset() + first_.bytes > barrier_until_) {
     barrier_ = clients_.backend.request_barrier();
     barrier_until_ = inbox_.received();
   }
   return barrier_ <= clients_.barrier_passed();
 }
 
-std::optional<Flow> Connection::await_barrier_for_write(bool is_ready) {
-  if (const auto cause = read_refusal()) return refuse(*cause);
-  const bool has_passed = strict_barrier_passed();
-  if (has_passed && is_ready) return std::nullopt;
-  return waited() >= kWriteWaitMax ? refuse(Refusal::kTryAgain) : wait(has_passed ? Wait::kProgress : Wait::kBarrier);
-}
-
 // Waits or refuses, unless the first request may go to the log now.
-std::optional<Flow> Connection::hold_back(const Intent& intent) {
+std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
   if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
   if (!unanswered_.empty() && holds_back_an_error(unanswered_.last())) return wait(Wait::kReplies);
   const std::optional<Refusal> cause = clients_.write_refusal();
@@ -146,17 +140,17 @@ std::optional<Flow> Connection::hold_back(const Intent& intent) {
 }
 
 // A long pipeline would take all the room that its own replies free, so it lets those go first who have nothing there.
-bool Connection::must_make_way() {
-  if (unanswered_.size() < kInFlightWhileCrowded && request_bytes_ <= kRequestBytesWhileCrowded) return false;
+bool Pipeline::must_make_way() {
+  if (unanswered_.size() < kInFlightWhileCrowded && first_.bytes <= kRequestBytesWhileCrowded) return false;
   return (!unanswered_.empty() && clients_.in_flight.shut_out > 0) || clients_.backend.crowded();
 }
 
-void Connection::set_shut_out(bool shut_out) {
+void Pipeline::set_shut_out(bool shut_out) {
   if (std::exchange(shut_out_, shut_out) == shut_out) return;
   shut_out ? ++clients_.in_flight.shut_out : --clients_.in_flight.shut_out;
 }
 
-std::optional<size_t> Connection::room_for_reply(size_t needed) {
+std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
   const ClientMemory& memory = clients_.memory;
   return reply_room_.choose({.needed = needed,
                              .promised = unanswered_.promised_bytes(),
@@ -167,22 +161,22 @@ std::optional<size_t> Connection::room_for_reply(size_t needed) {
                             clients_.coarse_now());
 }
 
-std::optional<uint64_t> Connection::promise_room(InFlight& request, size_t needed) {
+std::optional<uint64_t> Pipeline::promise_room(InFlight& request, size_t needed) {
   reply_room_.on_reply(needed, clients_.coarse_now());
   const std::optional<size_t> bytes = room_for_reply(needed);
   unanswered_.promise(request, bytes.value_or(0));
   return bytes;
 }
 
-Flow Connection::submit(const machine::Request& request, const Intent& intent) {
+Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
   const Instant arrival = clock_start();
-  const uint64_t ticket = unanswered_.add({.connection = this,
+  const uint64_t ticket = unanswered_.add({.connection = &connection_,
                                            .tally = session_.tally,
                                            .arrival = arrival,
                                            .patience = intent.patience,
                                            .receivers = intent.receivers,
                                            .writes = intent.writes,
-                                           .asked = asking_ && !intent.tells_time,
+                                           .asked = first_.asking && !intent.tells_time,
                                            .muted = session_.reply_mode != ReplyMode::kOn,
                                            .watched = request.transaction && session_.is_watching(),
                                            .tells_time = intent.tells_time,
@@ -197,7 +191,7 @@ Flow Connection::submit(const machine::Request& request, const Intent& intent) {
   return Flow::kDone;
 }
 
-Flow Connection::turn_away() {
+Flow Pipeline::turn_away() {
   // Its library would connect again in silence, and go on to EXEC where nothing is watched.
   if (session_.is_watching()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
   if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
@@ -206,7 +200,7 @@ Flow Connection::turn_away() {
 }
 
 // Its keys are remembered now, in case the request itself changes them, and again once it has run.
-void Connection::submit_tracked(machine::Request request, uint64_t ticket) {
+void Pipeline::submit_tracked(machine::Request request, uint64_t ticket) {
   Tracker& tracker = clients_.tracker;
   InFlight& submitted = clients_.in_flight.at(ticket);
   if (tracker.caches(session_.id))
@@ -216,19 +210,19 @@ void Connection::submit_tracked(machine::Request request, uint64_t ticket) {
   clients_.backend.submit(request, ticket);
 }
 
-Duration Connection::waited() { return clients_.loop.now() - clock_start(); }
+Duration Pipeline::waited() { return clients_.loop.now() - clock_start(); }
 
-Flow Connection::wait_in_time(Wait reason, View refusal_text) {
-  return !first_try_ && is_late() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
+Flow Pipeline::wait_in_time(Wait reason, View refusal_text) {
+  return !first_.first_try && is_late() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
 }
 
-bool Connection::is_late() {
+bool Pipeline::is_late() {
   const Duration age = waited();
   if (age < kWriteWaitMax) return false;
-  return age >= kReplyMax || preview_.write_may_follow() || (paused_ && socket_->unread() > 0);
+  return age >= kReplyMax || preview_.write_may_follow() || has_unread_input();
 }
 
-Flow Connection::refuse(Refusal cause, View text) {
+Flow Pipeline::refuse(Refusal cause, View text) {
   // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
   // they would go on with a transaction whose WATCH was refused.
   const bool has_watch = session_.is_watching() || (session_.transaction && session_.transaction->unguarded);
@@ -239,10 +233,10 @@ Flow Connection::refuse(Refusal cause, View text) {
     return Flow::kLater;
   }
   wrote_ = owes_write();
-  set_back_ = true;
+  first_.set_back = true;
   Bytes refusal = refusal_reply(cause, text);
   clients_.count_error(View(refusal).substr(1), nullptr);
-  if (asking_) {
+  if (first_.asking) {
     keep_answer(std::move(refusal), {});
   } else {
     out().append(refusal);
@@ -253,7 +247,7 @@ Flow Connection::refuse(Refusal cause, View text) {
 
 // Under a watch no resend is invited. A library might send EXEC again on another connection, where nothing is watched.
 // And this one would be barred from writing, yet could not be closed, although many programs forget UNWATCH.
-Bytes Connection::refusal_reply(Refusal cause, View text, bool watched) {
+Bytes Pipeline::refusal_reply(Refusal cause, View text, bool watched) {
   using Resend = Refusals::Resend;
   const Resend resend = watched || session_.is_watching() ? Resend::kNothing : Resend::kAnything;
   ++clients_.counters.refused;

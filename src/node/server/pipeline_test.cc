@@ -11,7 +11,7 @@ using ::testing::ElementsAre;
 using ::testing::MatchesRegex;
 using ::testing::StartsWith;
 
-class Pipeline : public ::testing::Test {
+class Pipelines : public ::testing::Test {
  protected:
   // The code of each error among the next replies, and the other replies as they are.
   Bytes codes(size_t count, Duration limit = 10s) {
@@ -30,14 +30,14 @@ class Pipeline : public ::testing::Test {
   testing::Front::Client& client_ = front_.connect();
 };
 
-TEST_F(Pipeline, EachReadSeesEarlierWritesAndNoLaterOnes) {
+TEST_F(Pipelines, EachReadSeesEarlierWritesAndNoLaterOnes) {
   client_("DEL n");
   EXPECT_EQ(client_("GET n; INCR n; GET n; PING; NOSUCH; INCR n; ECHO hi; GET n"),
             R"(nil; 1; "1"; PONG; -ERR unknown command 'NOSUCH', with args beginning with: ; 2; "hi"; "2")");
   EXPECT_EQ(node_.submitted, 3) << "no read needs the log";
 }
 
-TEST_F(Pipeline, WritesDoNotWaitForEachOther) {
+TEST_F(Pipelines, WritesDoNotWaitForEachOther) {
   client_("DEL n");
   front_.stall_log();
   client_.send("INCR n; GET n");
@@ -52,7 +52,7 @@ TEST_F(Pipeline, WritesDoNotWaitForEachOther) {
 // With so many behind it, a read is logged.
 const Bytes kMoreWrites = "; DEL x; DEL x; DEL x; DEL x";
 
-TEST_F(Pipeline, LoggedReadsKeepTheirPlacesAndTheirCounts) {
+TEST_F(Pipelines, LoggedReadsKeepTheirPlacesAndTheirCounts) {
   client_("DEL n; CONFIG RESETSTAT");
   EXPECT_EQ(client_("INCR n; GET n; STRLEN n; GET x; PING; GET n; EXISTS n; INCR n; GET n; GET n" + kMoreWrites),
             R"(1; "1"; 1; nil; PONG; "1"; 1; 2; "2"; "2"; 0; 0; 0; 0)");
@@ -61,7 +61,7 @@ TEST_F(Pipeline, LoggedReadsKeepTheirPlacesAndTheirCounts) {
   EXPECT_EQ(node_.figure("requests_in_flight"), 0);
 }
 
-TEST_F(Pipeline, ALoggedReadSharesTheDoubtOfTheWriteBehindIt) {
+TEST_F(Pipelines, ALoggedReadSharesTheDoubtOfTheWriteBehindIt) {
   client_("SET n 0");
   front_.stall_log();
   EXPECT_EQ(codes("INCR n; GET n; GET a" + kMoreWrites + "; GET n", 1990ms),
@@ -72,7 +72,7 @@ TEST_F(Pipeline, ALoggedReadSharesTheDoubtOfTheWriteBehindIt) {
   EXPECT_EQ(node_.figure("requests_in_flight"), 0);
 }
 
-TEST_F(Pipeline, ARefusalBehindALoggedReadDoesNotWaitForALaterWrite) {
+TEST_F(Pipelines, ARefusalBehindALoggedReadDoesNotWaitForALaterWrite) {
   client_("DEL n");
   front_.stall_log();
   node_.unreachable_after = node_.submitted + 2;
@@ -82,7 +82,7 @@ TEST_F(Pipeline, ARefusalBehindALoggedReadDoesNotWaitForALaterWrite) {
   EXPECT_EQ(codes(client_.send("INCR n") + 6, 990ms), "INDOUBT NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN");
 }
 
-TEST_F(Pipeline, ALoggedReadThatBouncesForGoodIsRefusedWithAllBehindIt) {
+TEST_F(Pipelines, ALoggedReadThatBouncesForGoodIsRefusedWithAllBehindIt) {
   client_("DEL n");
   front_.stall_log();
   client_.send("INCR n; GET n" + kMoreWrites);
@@ -92,7 +92,7 @@ TEST_F(Pipeline, ALoggedReadThatBouncesForGoodIsRefusedWithAllBehindIt) {
   EXPECT_EQ(codes(6, 100ms), "1 NOTRUN NOTRUN NOTRUN NOTRUN NOTRUN");
 }
 
-TEST_F(Pipeline, NoWritePassesAReadThatIsColdOrLong) {
+TEST_F(Pipelines, NoWritePassesAReadThatIsColdOrLong) {
   for (const bool is_long : {false, true}) {
     node_.reads_are_long = is_long;
     client_("SET a 1; DEL n");
@@ -104,7 +104,7 @@ TEST_F(Pipeline, NoWritePassesAReadThatIsColdOrLong) {
   }
 }
 
-TEST_F(Pipeline, ReadsThatMeetADeadlineAskTheLogForTheTimeOnceAndThenRunHere) {
+TEST_F(Pipelines, ReadsThatMeetADeadlineAskTheLogForTheTimeOnceAndThenRunHere) {
   node_.due = {"a", "b"};
   EXPECT_EQ(codes("GET a; GET b; SET a 1"), "nil nil OK");
   EXPECT_EQ(node_.submitted, 2);
@@ -112,7 +112,7 @@ TEST_F(Pipeline, ReadsThatMeetADeadlineAskTheLogForTheTimeOnceAndThenRunHere) {
   EXPECT_EQ(codes("GET a; SET a 2", 1990ms), "TRYAGAIN TRYAGAIN");
 }
 
-TEST_F(Pipeline, AReadThatHasWaitedDoesNotTakeAWriteIntoASilentLog) {
+TEST_F(Pipelines, AReadThatHasWaitedDoesNotTakeAWriteIntoASilentLog) {
   client_("DEL n");
   front_.stall_log();
   client_.send("INCR n; GET n");
@@ -121,7 +121,7 @@ TEST_F(Pipeline, AReadThatHasWaitedDoesNotTakeAWriteIntoASilentLog) {
   EXPECT_EQ(codes(4), "INDOUBT NOTRUN NOTRUN NOTRUN");
 }
 
-TEST_F(Pipeline, NothingPassesAColdReadButLaterOnesAreFetched) {
+TEST_F(Pipelines, NothingPassesAColdReadButLaterOnesAreFetched) {
   node_.cold = {"a"};
   client_.send("GET a; GET b; SET a 1; HGET c f");
   EXPECT_EQ(codes(1, 100ms), "");
@@ -131,7 +131,7 @@ TEST_F(Pipeline, NothingPassesAColdReadButLaterOnesAreFetched) {
   EXPECT_EQ(codes(4), "nil nil OK nil");
 }
 
-TEST_F(Pipeline, TheLeaseIsCheckedAgainAfterTheDisk) {
+TEST_F(Pipelines, TheLeaseIsCheckedAgainAfterTheDisk) {
   node_.cold = {"a"};
   client_.send("GET a");
   front_.world.run_for(10ms);
@@ -140,7 +140,7 @@ TEST_F(Pipeline, TheLeaseIsCheckedAgainAfterTheDisk) {
   EXPECT_EQ(codes(1), "CLUSTERDOWN");
 }
 
-TEST_F(Pipeline, StrictReadsThatArriveTogetherShareABarrier) {
+TEST_F(Pipelines, StrictReadsThatArriveTogetherShareABarrier) {
   front_.stall_log();
   EXPECT_EQ(codes("GET a; STRICT GET a; STRICT GET b", 100ms), "nil");
   front_.stall_log(false);
@@ -153,27 +153,27 @@ TEST_F(Pipeline, StrictReadsThatArriveTogetherShareABarrier) {
   EXPECT_EQ(node_.barriers, 3);
 }
 
-TEST_F(Pipeline, AWriteThatIsNotAppliedInTimeIsInDoubtAndWhatFollowsIsNotRun) {
+TEST_F(Pipelines, AWriteThatIsNotAppliedInTimeIsInDoubtAndWhatFollowsIsNotRun) {
   front_.stall_log();
   EXPECT_EQ(codes("INCR n; INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT INDOUBT NOTRUN NOTRUN NOTRUN");
   front_.stall_log(false);
   EXPECT_EQ(codes("WAITAOF 1 1 0; GET n"), R"([1, 1] "2")");
 }
 
-TEST_F(Pipeline, AfterASilenceOnlyTheFirstReadHoldsUpTheWritesBehindIt) {
+TEST_F(Pipelines, AfterASilenceOnlyTheFirstReadHoldsUpTheWritesBehindIt) {
   const Duration start = front_.world.now();
   for (int pair = 0; pair < 200; ++pair) client_.send("INCR n; GET n");
   EXPECT_THAT(codes(400), ::testing::EndsWith(R"(200 "200")"));
   EXPECT_LT(front_.world.now() - start, 10ms) << "a round of the log takes 1 ms";
 }
 
-TEST_F(Pipeline, AShortPipelineHasOnlyWritesInDoubt) {
+TEST_F(Pipelines, AShortPipelineHasOnlyWritesInDoubt) {
   client_("DEL n");
   front_.stall_log();
   EXPECT_EQ(codes("INCR n; GET n; INCR n; GET n", 1990ms), "INDOUBT NOTRUN NOTRUN NOTRUN");
 }
 
-TEST_F(Pipeline, AReadWaitsForAsLongAsTheWriteBehindItMay) {
+TEST_F(Pipelines, AReadWaitsForAsLongAsTheWriteBehindItMay) {
   client_("DEL n");
   front_.stall_log();
   client_.send("INCR n; GET n");
@@ -186,7 +186,7 @@ TEST_F(Pipeline, AReadWaitsForAsLongAsTheWriteBehindItMay) {
   EXPECT_EQ(codes(2), R"("1" 2)");
 }
 
-TEST_F(Pipeline, AReplyGivesTheWritesBehindItTheirTimeAfresh) {
+TEST_F(Pipelines, AReplyGivesTheWritesBehindItTheirTimeAfresh) {
   node_.overloaded = true;
   node_.cold = {"a"};
   client_.send("GET a; INCR n");
@@ -196,7 +196,7 @@ TEST_F(Pipeline, AReplyGivesTheWritesBehindItTheirTimeAfresh) {
   EXPECT_EQ(codes(1, 100ms), "TRYAGAIN");
 }
 
-TEST_F(Pipeline, OnlyAHugeReadMayKeepAWriteWaitingForLonger) {
+TEST_F(Pipelines, OnlyAHugeReadMayKeepAWriteWaitingForLonger) {
   node_.reads_are_long = true;
   node_.cold = {"a"};
   EXPECT_EQ(codes("GET a; INCR n", 10s), "");
@@ -204,7 +204,7 @@ TEST_F(Pipeline, OnlyAHugeReadMayKeepAWriteWaitingForLonger) {
   EXPECT_EQ(codes(2), "nil 1");
 }
 
-TEST_F(Pipeline, AnyErrorIsHeadwayButThoseThatSayWhyACommandHasNotRun) {
+TEST_F(Pipelines, AnyErrorIsHeadwayButThoseThatSayWhyACommandHasNotRun) {
   for (const auto& [reply, is_headway] :
        {std::pair("-WRONGTYPE no list\r\n", true), {"-OOM out of disk\r\n", false}, {"-STALESEQ too old\r\n", false}}) {
     front_.stall_log();
@@ -219,7 +219,7 @@ TEST_F(Pipeline, AnyErrorIsHeadwayButThoseThatSayWhyACommandHasNotRun) {
   }
 }
 
-TEST_F(Pipeline, QueueingIsNoHeadway) {
+TEST_F(Pipelines, QueueingIsNoHeadway) {
   front_.stall_log();
   client_.send("INCR n; MULTI; WATCH k; INCR n; EXEC");  // WATCH waits for the write, and is then turned down
   front_.world.run_for(1s);
@@ -227,7 +227,7 @@ TEST_F(Pipeline, QueueingIsNoHeadway) {
   EXPECT_THAT(codes(5, 990ms), MatchesRegex("OOM OK ERR QUEUED (INDOUBT|EXECABORT)"));
 }
 
-TEST_F(Pipeline, OneThatMakesHeadwayIsSlowedAndNotRefusedWhateverItsLength) {
+TEST_F(Pipelines, OneThatMakesHeadwayIsSlowedAndNotRefusedWhateverItsLength) {
   front_.world.network().timing().window_bytes = 2 * kMiB;
   front_.requests_per_commit = 1;
   for (const auto& [count, bytes] : {std::pair(2040, 1), {5000, 1}, {5000, 200}, {20'000, 500}}) {
@@ -238,7 +238,7 @@ TEST_F(Pipeline, OneThatMakesHeadwayIsSlowedAndNotRefusedWhateverItsLength) {
   }
 }
 
-TEST_F(Pipeline, SoIsOneOfColdReads) {
+TEST_F(Pipelines, SoIsOneOfColdReads) {
   for (int count = 0; count < 20; ++count) node_.cold.insert(fmt::format("k{:02}", count));
   for (const Bytes& key : node_.cold) client_.send("GET " + key);
   client_.send("INCR n");
@@ -291,7 +291,7 @@ TEST(StalledPipeline, AWriteThatIsFarBehindASlowReadIsRefusedInTime) {
   }
 }
 
-TEST_F(Pipeline, AStoppingNodeAnswersAllOfOneThatWouldGoOnForLong) {
+TEST_F(Pipelines, AStoppingNodeAnswersAllOfOneThatWouldGoOnForLong) {
   front_.stall_log();
   for (int count = 0; count < 100; ++count) client_.send("INCR n");
   front_.world.run_for(10ms);
@@ -304,7 +304,7 @@ TEST_F(Pipeline, AStoppingNodeAnswersAllOfOneThatWouldGoOnForLong) {
   EXPECT_EQ(client_.replies.size(), 100);
 }
 
-TEST_F(Pipeline, AClientThatKeepsMuchUnderWayIsNotRefusedWhileEachWriteIsInTime) {
+TEST_F(Pipelines, AClientThatKeepsMuchUnderWayIsNotRefusedWhileEachWriteIsInTime) {
   front_.requests_per_commit = 4;
   const Bytes write = "SET k " + Bytes(500, 'v');
   size_t sent = 0;
@@ -315,7 +315,7 @@ TEST_F(Pipeline, AClientThatKeepsMuchUnderWayIsNotRefusedWhileEachWriteIsInTime)
   EXPECT_EQ(std::ranges::count(client_.replies, "+OK\r\n"), client_.replies.size());
 }
 
-TEST_F(Pipeline, AWriteBehindASlowReadIsRefusedInTime) {
+TEST_F(Pipelines, AWriteBehindASlowReadIsRefusedInTime) {
   node_.cold = {"a"};
   EXPECT_EQ(codes("GET a; SET b 1", 1990ms), "TRYAGAIN TRYAGAIN");
   EXPECT_EQ(codes("GET a", 4s), "");
@@ -323,14 +323,14 @@ TEST_F(Pipeline, AWriteBehindASlowReadIsRefusedInTime) {
   EXPECT_EQ(codes("GET b"), "nil");
 }
 
-TEST_F(Pipeline, OneBehindManyQuickReadsRuns) {
+TEST_F(Pipelines, OneBehindManyQuickReadsRuns) {
   node_.read_time = 1ms;
   for (int count = 0; count < 6000; ++count) client_.send("GET a");
   client_.send("SET b 1");
   EXPECT_THAT(codes(6001), ::testing::EndsWith("nil OK"));
 }
 
-TEST_F(Pipeline, AWriteBehindASlowReadIsSeenThoughItIsWrappedOrTooLongToBeSeenWhole) {
+TEST_F(Pipelines, AWriteBehindASlowReadIsSeenThoughItIsWrappedOrTooLongToBeSeenWhole) {
   node_.cold = {"a"};
   for (const Bytes& write : {Bytes("ONCE me 1 INCR n"), Bytes("STRICT INCR n"), "SET b " + Bytes(kMiB, 'v')}) {
     EXPECT_EQ(codes("GET a; " + write, 1990ms), "TRYAGAIN TRYAGAIN") << write.substr(0, 20);
@@ -338,7 +338,7 @@ TEST_F(Pipeline, AWriteBehindASlowReadIsSeenThoughItIsWrappedOrTooLongToBeSeenWh
   }
 }
 
-TEST_F(Pipeline, ReadsOfManyClientsDoNotAllRunInOneTurnOfTheLoop) {
+TEST_F(Pipelines, ReadsOfManyClientsDoNotAllRunInOneTurnOfTheLoop) {
   std::vector<testing::Front::Client*> clients;
   while (clients.size() < 100) clients.push_back(&front_.connect());
   node_.cold = {"a"};
@@ -357,7 +357,7 @@ TEST_F(Pipeline, ReadsOfManyClientsDoNotAllRunInOneTurnOfTheLoop) {
   EXPECT_LE(most, 20);
 }
 
-TEST_F(Pipeline, AWriteIsAnsweredInTimeThoughItsConnectionComesBehindManyCostlyOnes) {
+TEST_F(Pipelines, AWriteIsAnsweredInTimeThoughItsConnectionComesBehindManyCostlyOnes) {
   node_.cold = {"a"};
   for (int count = 0; count < 400; ++count) front_.connect().send("GET a");
   front_.world.run_for(10ms);
@@ -370,12 +370,12 @@ TEST_F(Pipeline, AWriteIsAnsweredInTimeThoughItsConnectionComesBehindManyCostlyO
   EXPECT_LT(front_.host.loop().now() - start, 1500ms);
 }
 
-TEST_F(Pipeline, ALongReportThatIsLateIsRefusedAndOtherCommandsForTheNodeStillRun) {
+TEST_F(Pipelines, ALongReportThatIsLateIsRefusedAndOtherCommandsForTheNodeStillRun) {
   node_.cold = {"a"};
   EXPECT_EQ(codes("GET a; CLIENT LIST; COMMAND DOCS; CLIENT SETNAME me"), "TRYAGAIN TRYAGAIN TRYAGAIN OK");
 }
 
-TEST_F(Pipeline, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
+TEST_F(Pipelines, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
   using Read = machine::Backend::Read;
   node_.reads_are_long = true;
   const std::pair<Read, Bytes> old_part{Read::kPart, "*2\r\n+old\r\n"};
@@ -387,7 +387,7 @@ TEST_F(Pipeline, NoPartOfALongReplyLeavesUntilItsReadIsSure) {
   EXPECT_EQ(codes("MGET a b"), "TRYAGAIN");
 }
 
-TEST_F(Pipeline, LongRepliesInARowAllArrive) {
+TEST_F(Pipelines, LongRepliesInARowAllArrive) {
   using Read = machine::Backend::Read;
   node_.reads_are_long = true;
   for (const View part : {"*2\r\n+a\r\n", "*2\r\n+b\r\n"}) {
@@ -403,7 +403,7 @@ TEST_F(Pipeline, LongRepliesInARowAllArrive) {
   EXPECT_THAT(client.receive(3), ::testing::EndsWith("vvv\"; [a, c]; [b, c]"));
 }
 
-TEST_F(Pipeline, ARefusalBehindAWriteHasAPrefixThatNobodyResends) {
+TEST_F(Pipelines, ARefusalBehindAWriteHasAPrefixThatNobodyResends) {
   front_.stall_log();
   client_.send("INCR n");
   front_.world.run_for(10ms);
@@ -415,7 +415,7 @@ TEST_F(Pipeline, ARefusalBehindAWriteHasAPrefixThatNobodyResends) {
   EXPECT_EQ(codes("INCR n; GET n"), "CLUSTERDOWN CLUSTERDOWN");
 }
 
-TEST_F(Pipeline, OverloadDelaysWritesBeforeItRefusesThemAndAllBehindThem) {
+TEST_F(Pipelines, OverloadDelaysWritesBeforeItRefusesThemAndAllBehindThem) {
   node_.overloaded = true;
   EXPECT_EQ(codes("INCR n", 500ms), "");
   node_.overloaded = false;
@@ -425,7 +425,7 @@ TEST_F(Pipeline, OverloadDelaysWritesBeforeItRefusesThemAndAllBehindThem) {
   EXPECT_EQ(codes("GET n"), R"("1")");
 }
 
-TEST_F(Pipeline, AFullClusterAnswersAsRedisDoesAndRunsWhatIsBehind) {
+TEST_F(Pipelines, AFullClusterAnswersAsRedisDoesAndRunsWhatIsBehind) {
   client_("MSET a 0 b 0");
   front_.data.full = true;
   EXPECT_EQ(codes("SET a 1; GET a; DEL b; SET b 1; GET b"), R"(OOM "0" 1 OOM nil)");
@@ -435,7 +435,7 @@ TEST_F(Pipeline, AFullClusterAnswersAsRedisDoesAndRunsWhatIsBehind) {
 }
 
 // A close would have its library send all of it again, with the writes that have run.
-TEST_F(Pipeline, APipelineOnASlowLinkIsNotTakenToEndWhereAPacketDoes) {
+TEST_F(Pipelines, APipelineOnASlowLinkIsNotTakenToEndWhereAPacketDoes) {
   const Bytes command = "*2\r\n$4\r\nINCR\r\n$1\r\nn\r\n";
   Bytes bytes;
   for (int count = 0; count < 400; ++count) bytes += command;
@@ -448,7 +448,7 @@ TEST_F(Pipeline, APipelineOnASlowLinkIsNotTakenToEndWhereAPacketDoes) {
   EXPECT_THAT(codes(400), MatchesRegex("([0-9]+ )+(NOTRUN )+[0-9 ]*(NOTRUN)?"));
 }
 
-TEST_F(Pipeline, NoWriteRunsBehindAReplyThatInvitesAResendHoweverLateItComes) {
+TEST_F(Pipelines, NoWriteRunsBehindAReplyThatInvitesAResendHoweverLateItComes) {
   for (const Duration delay : {0ms, 1ms, 300ms, 60'000ms}) {
     auto& client = front_.connect();
     node_.condition = NodeState::kCutOff;
@@ -462,7 +462,7 @@ TEST_F(Pipeline, NoWriteRunsBehindAReplyThatInvitesAResendHoweverLateItComes) {
   EXPECT_EQ(codes("INCR n"), "1");
 }
 
-TEST_F(Pipeline, AConnectionIsNotClosedWhileAWriteThatRanMayBelongToThePipeline) {
+TEST_F(Pipelines, AConnectionIsNotClosedWhileAWriteThatRanMayBelongToThePipeline) {
   EXPECT_EQ(codes("INCR n"), "1");
   node_.condition = NodeState::kCatchingUp;
   EXPECT_EQ(codes("INCR n"), "LOADING");
@@ -477,7 +477,7 @@ TEST_F(Pipeline, AConnectionIsNotClosedWhileAWriteThatRanMayBelongToThePipeline)
   EXPECT_EQ(front_.connect()("GET n"), R"("1")");
 }
 
-TEST_F(Pipeline, HandshakesAndInfoWorkInEveryState) {
+TEST_F(Pipelines, HandshakesAndInfoWorkInEveryState) {
   for (const auto& [state, name, code] : {std::tuple(NodeState::kCatchingUp, "catching_up", "LOADING"),
                                           {NodeState::kCutOff, "cut_off", "CLUSTERDOWN"},
                                           {NodeState::kDiverged, "diverged", "LOADING"}}) {
@@ -489,7 +489,7 @@ TEST_F(Pipeline, HandshakesAndInfoWorkInEveryState) {
   }
 }
 
-TEST_F(Pipeline, AwaitEndsWithThePositionOrInTime) {
+TEST_F(Pipelines, AwaitEndsWithThePositionOrInTime) {
   EXPECT_EQ(codes("LOCKSTEP AWAIT 2; GET a", 1s), "");
   front_.connect()("SET a 1");
   EXPECT_EQ(codes(2), R"(OK "1")");
@@ -497,7 +497,7 @@ TEST_F(Pipeline, AwaitEndsWithThePositionOrInTime) {
   EXPECT_EQ(codes("LOCKSTEP AWAIT 99; GET a", 4990ms), "TRYAGAIN TRYAGAIN");
 }
 
-TEST_F(Pipeline, OnceWrapsCommandsAndTransactions) {
+TEST_F(Pipelines, OnceWrapsCommandsAndTransactions) {
   EXPECT_EQ(codes("ONCE me 1 INCR n; ONCE me 1 INCR n; ONCE me 1 DECR n"), "1 1 ERR");
   for (int round = 0; round < 2; ++round)
     EXPECT_EQ(codes("MULTI; INCR n; GET n; ONCE me 2 EXEC"), R"(OK QUEUED QUEUED [2, "2"])");
@@ -505,7 +505,7 @@ TEST_F(Pipeline, OnceWrapsCommandsAndTransactions) {
   EXPECT_EQ(codes("MULTI; ONCE me 3 INCR n; EXEC; GET n"), R"(OK ERR EXECABORT "2")");
 }
 
-TEST_F(Pipeline, ATransactionMayHoldCommandsOfTheConnection) {
+TEST_F(Pipelines, ATransactionMayHoldCommandsOfTheConnection) {
   EXPECT_EQ(
       client_(
           "MULTI; CLIENT SETNAME me; SELECT 2; SET k v; CLIENT GETNAME; UNWATCH; PING; EXEC; GET k; SELECT 0; GET k"),
@@ -515,7 +515,7 @@ TEST_F(Pipeline, ATransactionMayHoldCommandsOfTheConnection) {
   EXPECT_EQ(codes("MULTI; SET k v; GET; EXEC; GET k"), "OK QUEUED ERR EXECABORT nil");
 }
 
-TEST_F(Pipeline, WatchesIgnoreEarlierWritesAndCanMove) {
+TEST_F(Pipelines, WatchesIgnoreEarlierWritesAndCanMove) {
   EXPECT_EQ(codes("SET k 1; WATCH k; MULTI; INCR k; EXEC"), "OK OK OK QUEUED [2]");
   EXPECT_EQ(codes("WATCH k; SET k 5; WATCH k; MULTI; INCR k; EXEC"), "OK OK OK OK QUEUED nil");
   Bytes point = client_("LOCKSTEP WATCH k");
@@ -525,14 +525,14 @@ TEST_F(Pipeline, WatchesIgnoreEarlierWritesAndCanMove) {
   EXPECT_EQ(front_.connect()(retry), "OK; OK; QUEUED; nil");
 }
 
-TEST_F(Pipeline, ATransactionWhoseWatchWasRefusedDoesNotRunUnguarded) {
+TEST_F(Pipelines, ATransactionWhoseWatchWasRefusedDoesNotRunUnguarded) {
   node_.condition = NodeState::kCatchingUp;
   EXPECT_EQ(codes("WATCH k"), "LOADING");
   node_.condition = NodeState::kServing;
   EXPECT_EQ(codes("MULTI; INCR k; EXEC"), "OK QUEUED NOTRUN");
 }
 
-TEST_F(Pipeline, WhatIsBehindATransactionWhoseWatchWasRefusedIsRefusedToo) {
+TEST_F(Pipelines, WhatIsBehindATransactionWhoseWatchWasRefusedIsRefusedToo) {
   node_.condition = NodeState::kCatchingUp;
   EXPECT_EQ(codes("WATCH k"), "LOADING");
   node_.condition = NodeState::kServing;
@@ -540,7 +540,7 @@ TEST_F(Pipeline, WhatIsBehindATransactionWhoseWatchWasRefusedIsRefusedToo) {
 }
 
 // Libraries go on with MULTI and EXEC on a new connection, where nothing is watched.
-TEST_F(Pipeline, AConnectionThatTakesNoMoreWritesIsClosedBeforeItWatches) {
+TEST_F(Pipelines, AConnectionThatTakesNoMoreWritesIsClosedBeforeItWatches) {
   node_.condition = NodeState::kCutOff;
   EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
   EXPECT_EQ(codes("WATCH k"), "CLUSTERDOWN");
@@ -550,7 +550,7 @@ TEST_F(Pipeline, AConnectionThatTakesNoMoreWritesIsClosedBeforeItWatches) {
 }
 
 // It may have been forgotten, and a bar on writes would then never end.
-TEST_F(Pipeline, NoRefusalTakesAwayAWatchOrStopsItsConnectionsWrites) {
+TEST_F(Pipelines, NoRefusalTakesAwayAWatchOrStopsItsConnectionsWrites) {
   EXPECT_EQ(codes("WATCH k"), "OK");
   node_.condition = NodeState::kCutOff;
   EXPECT_EQ(codes("GET k"), "NOTRUN");
@@ -562,7 +562,7 @@ TEST_F(Pipeline, NoRefusalTakesAwayAWatchOrStopsItsConnectionsWrites) {
   EXPECT_EQ(codes("GET k"), "CLUSTERDOWN");
 }
 
-TEST_F(Pipeline, NoRefusalInvitesAResendOfAWatchedTransaction) {
+TEST_F(Pipelines, NoRefusalInvitesAResendOfAWatchedTransaction) {
   EXPECT_EQ(codes("WATCH k"), "OK");
   node_.condition = NodeState::kCutOff;
   EXPECT_EQ(codes("MULTI; SET k 0; EXEC"), "OK QUEUED NOTRUN");
@@ -574,12 +574,12 @@ TEST_F(Pipeline, NoRefusalInvitesAResendOfAWatchedTransaction) {
   EXPECT_EQ(codes(1), "NOTRUN");
 }
 
-TEST_F(Pipeline, RepliesCanBeTurnedOff) {
+TEST_F(Pipelines, RepliesCanBeTurnedOff) {
   client_.send("CLIENT REPLY SKIP; INCR n; INCR n; CLIENT REPLY OFF; INCR n; GET n; CLIENT REPLY ON; GET n");
   EXPECT_EQ(codes(4, 1s), R"(2 OK "3")");
 }
 
-TEST_F(Pipeline, ARefusalOrDoubtThatCannotBeToldEndsTheConnection) {
+TEST_F(Pipelines, ARefusalOrDoubtThatCannotBeToldEndsTheConnection) {
   for (const View mode : {"OFF", "SKIP"}) {
     for (const bool doubt : {false, true}) {
       auto& client = front_.connect();
@@ -592,7 +592,7 @@ TEST_F(Pipeline, ARefusalOrDoubtThatCannotBeToldEndsTheConnection) {
   }
 }
 
-TEST_F(Pipeline, ACloseKeepsTheRepliesOnTheirWayThoughTheClientSendsMore) {
+TEST_F(Pipelines, ACloseKeepsTheRepliesOnTheirWayThoughTheClientSendsMore) {
   for (const bool stops : {false, true}) {
     auto& client = front_.connect();
     front_.data("RPUSH jobs a");
@@ -611,7 +611,7 @@ TEST_F(Pipeline, ACloseKeepsTheRepliesOnTheirWayThoughTheClientSendsMore) {
   }
 }
 
-TEST_F(Pipeline, WritesAreAnsweredBeforeTheConnectionCloses) {
+TEST_F(Pipelines, WritesAreAnsweredBeforeTheConnectionCloses) {
   client_.send("INCR n");
   client_.send_raw("*1\r\nGET\r\n");
   EXPECT_EQ(client_.receive(3), "1; -ERR Protocol error: expected '$', got 'G'");
@@ -621,7 +621,7 @@ TEST_F(Pipeline, WritesAreAnsweredBeforeTheConnectionCloses) {
   EXPECT_TRUE(other.closed);
 }
 
-TEST_F(Pipeline, AConnectionEndsAlsoIfItsLastReplyLeavesJustAsItIsFoundUnsent) {
+TEST_F(Pipelines, AConnectionEndsAlsoIfItsLastReplyLeavesJustAsItIsFoundUnsent) {
   front_.world.network().timing().window_bytes = 4 * kMiB;
   front_.data({"SET", "a", Bytes(300 * kKiB, 'v')});
   node_.cold = {"a"};
@@ -634,7 +634,7 @@ TEST_F(Pipeline, AConnectionEndsAlsoIfItsLastReplyLeavesJustAsItIsFoundUnsent) {
   EXPECT_EQ(client_.replies.size(), 1);
 }
 
-TEST_F(Pipeline, DrainingAnswersWhatWasTakenOn) {
+TEST_F(Pipelines, DrainingAnswersWhatWasTakenOn) {
   auto& idle = front_.connect();
   auto& blocked = front_.connect();
   blocked.send("BLPOP q 0");
@@ -653,7 +653,7 @@ TEST_F(Pipeline, DrainingAnswersWhatWasTakenOn) {
   EXPECT_TRUE(front_.world.run_until([&] { return done; }, 200ms));
 }
 
-TEST_F(Pipeline, AStoppingNodeWaitsForTheTransactionOfAWatch) {
+TEST_F(Pipelines, AStoppingNodeWaitsForTheTransactionOfAWatch) {
   EXPECT_EQ(codes("WATCH k"), "OK");
   front_.connect()("INCR k");
   bool done = false;
@@ -663,13 +663,13 @@ TEST_F(Pipeline, AStoppingNodeWaitsForTheTransactionOfAWatch) {
   EXPECT_TRUE(front_.world.run_until([&] { return done; }, 200ms));
 }
 
-TEST_F(Pipeline, KeysWalksTheWholeKeyspaceInSteps) {
+TEST_F(Pipelines, KeysWalksTheWholeKeyspaceInSteps) {
   for (int i = 0; i < 3000; ++i) front_.data(fmt::format("SET key:{} v", i));
   EXPECT_THAT(client_("KEYS key:299?; PING"), MatchesRegex(R"(\[("key:299.",? ?){10}\]; PONG)"));
 }
 
 // Several clients each send a long random pipeline, cut anywhere, on keys of their own.
-TEST_F(Pipeline, AnyMixKeepsItsOrder) {
+TEST_F(Pipelines, AnyMixKeepsItsOrder) {
   front_.world.network().timing().split_chance = 0.8;
   Rng rng(7);
   struct Script {

@@ -109,10 +109,11 @@ void ReplyBuffer::release_late_pushes() {
   queue_->append(std::move(*std::exchange(late_shared_, nullptr)));
 }
 
-void ReplyBuffer::release_invalidations(bool again) {
-  if (invalidations_.empty()) return;
+// They are by another's write, unless the first request is being applied in parts. Its reply may then be older than
+// they are, so they follow that too.
+void ReplyBuffer::send_invalidations() {
   outgoing().append(invalidations_);
-  if (again) {
+  if (!unanswered_.empty() && unanswered_.first().tracked_keys) {
     next().append(invalidations_);
     recount();
   }

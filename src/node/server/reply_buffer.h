@@ -65,8 +65,9 @@ class ReplyBuffer {
   void release_late_pushes();
   // An invalidation does not wait for requests that have yet to run, only for the operation that has caused it.
   void add_invalidation(View message) { invalidations_.append(message); }
-  // `again`: a reply that is still to come may be older than they are, so they follow that too.
-  void release_invalidations(bool again);
+  void release_invalidations() {
+    if (!invalidations_.empty()) send_invalidations();
+  }
 
   // Sending.
 
@@ -92,6 +93,7 @@ class ReplyBuffer {
  private:
   Bytes& outgoing() { return queue_ ? queue_->tail() : socket_.output(); }
   bool spool(PushQueue& queue) { return queue.move_to(pool_.spool(), owner_.spool_waker()); }
+  void send_invalidations();
   bool may_need_spool(Push push) const { return push.behind_write && !queue_has_room(); }
 
   Owner& owner_;

@@ -86,9 +86,9 @@ TEST_F(Buffers, RepliesWaitBehindARequestInFlightAndInvalidationsDoNot) {
 }
 
 TEST_F(Buffers, AnInvalidationCanAlsoFollowAReplyThatMayBeOlder) {
-  unanswered.add({});
+  unanswered.add({.tracked_keys = std::make_unique<TrackedKeys>()});
   replies.add_invalidation("!");
-  replies.release_invalidations(true);
+  replies.release_invalidations();
   complete_first("a");
   EXPECT_EQ(read_all(), "!a!");
 }
