@@ -1,12 +1,5 @@
-// Applies entries in log order, and never waits for the disk with the loop held.
-//
-// When the next operation is cold, those behind it are *scouted*, so that their own disk reads start now and overlap.
-// Their named keys are looked up, and the kinds that have lately needed more than those (a tree's pages, a script's
-// other keys) are then run dry. Each is scouted again when its reads land, so a chain of reads also runs ahead.
-//
-// A dry run sees the data as it is now, so it goes astray where an operation queued before it will change the way: the
-// second increment of a score, or the second pop of a queue of jobs. When such stalls begin to add up, the queued
-// operations like the stalled one are *rehearsed*: run dry together, each on top of the last.
+// Applies entries in log order, and never waits for the disk with the loop held. While it waits, it reads ahead
+// for the operations that are queued (scouting.cc).
 #pragma once
 
 #include <set>
@@ -85,6 +78,9 @@ class Applier {
   static OperationId running();
 
  private:
+  static constexpr int kOperationsPerClockReading = 8;
+  static constexpr uint64_t kScoutedAheadMax = 4096;
+
   struct Queued {
     View bytes;
     feed::Incarnation origin = 0;
@@ -111,13 +107,11 @@ class Applier {
   void end_entry();
   bool apply(Queued& queued);
   void fetch_queue() const;
-  bool was_scouted_in_vain(const Queued& queued);
   bool step(Queued& queued);
   bool is_ready(Queued& queued);
   void set_running(OperationId operation_id);
   bool take_up(const Queued& queued);
   void recall_fate(const Queued& queued);
-  bool may_run_dry(const Queued& queued) const;
   bool is_current_sweep() const;
   Observer::Backlog reply_backlog() const;
   bool is_like_last_long(const Queued& queued) const;
@@ -129,17 +123,22 @@ class Applier {
   void hear(feed::Incarnation origin, View detail);
   Runner::End execute(Runner& runner, Queued& queued, keyspace::Version version, Runner::Purpose purpose);
   std::optional<Runner::End> execute_a_slice(Queued& queued, bool suspends);
-  void note_stall();
-  void rehearse();
   Runner::Run how_to_run(const Queued& queued, keyspace::Version version, Runner::Purpose purpose) const;
   void begin_next_pass(Queued& sweep);
   void deliver_events(feed::Incarnation origin);
   void deliver(Queued& queued);
+  bool decode(const Queued& queued);
+  cache::Hold& hold_of(Queued& queued, keyspace::Version version);
+
+  // In scouting.cc.
+  bool may_run_dry(const Queued& queued) const;
+  bool was_scouted_in_vain(const Queued& queued);
   bool scout_ahead(Instant deadline);
   void look_over(Queued& queued);
   void scout(keyspace::Version version);
-  bool decode(const Queued& queued);
-  cache::Hold& hold_of(Queued& queued, keyspace::Version version);
+  void scout_near_again();
+  void note_stall();
+  void rehearse();
 
   io::Env& env_;
   cache::Cache& cache_;

@@ -293,8 +293,8 @@ TEST_F(Story, AWatchThatWasLeftBehindStillGuardsBehindASkippedOperation) {
   constexpr uint64_t kWatch = 1;
   constexpr uint64_t kAddress = 2;
   send({"SET", "gold", "0"});
-  for (const Bytes& note : {bytes_of_note(WatchedKeys{kWatch, kAddress, 0, {"gold"}}),
-                            bytes_of_note(WatchNews{.left_behind = {kWatch}})}) {
+  for (const Bytes& note :
+       {bytes_of_note(WatchedKeys{kWatch, kAddress, 0, {"gold"}}), bytes_of_note(WatchNews{.left_behind = {kWatch}})}) {
     testing::Parsed parsed({});
     parsed.request.note = note;
     send(parsed, 1);
