@@ -2,7 +2,6 @@
 
 import json
 import time
-from contextlib import suppress
 from typing import Any, Optional
 
 import pytest
@@ -64,20 +63,6 @@ def test_a_node_that_starts_while_another_is_dead_agrees_with_the_rest(cluster: 
     homes = [named(restarted, source) for source in ADDRESSES]
     assert homes == [named(steady, source) for source in ADDRESSES]
     assert set(homes) == {restarted.strict_port, steady.strict_port}
-
-
-def test_a_change_of_the_logs_leader_moves_no_client(cluster: Cluster) -> None:
-    home, other, _ = cluster.nodes
-    client = listener(other, resident_of(home))
-    for _ in range(3):
-        leader = cluster.leader()
-        leader.kill()
-        time.sleep(2)
-        leader.start()
-        cluster.wait_until_serving()
-        time.sleep(2)  # for it to vote again
-    with suppress(ConnectionError):  # a sentinel that lost its lease has sent its subscribers away
-        assert client("PING") == [b"pong", b""]
 
 
 def test_a_node_that_is_cut_off_closes_a_connection_that_it_has_refused(make_cluster: Any) -> None:

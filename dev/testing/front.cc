@@ -116,6 +116,7 @@ void Front::Node::digest(std::optional<Position> at, std::weak_ptr<void> /*asker
 std::vector<feed::Member> Front::Node::members() const {
   std::vector<feed::Member> members;
   for (const Node& node : front_.nodes_) {
+    if (!node.is_member) continue;
     const Bytes address = address_of(node.index_, server::Port::kPlain);
     members.push_back({.peer_address = address,
                        .client_address = address,

@@ -31,7 +31,7 @@ class Front {
     std::optional<machine::Refusal> refusal() override;
     void submit(const machine::Request& request, uint64_t ticket) override;
     uint64_t request_barrier() override;
-    Position applied() const override { return has_copy ? front_.position_ : 0; }
+    Position applied() const override { return front_.position_; }
     Position shown() const override { return front_.position_; }
     void digest(std::optional<Position> at, std::weak_ptr<void> asker, Callback<void(Result<Digest>)> done) override;
     Duration expiry_lag() const override { return sweeps_behind; }
@@ -56,7 +56,7 @@ class Front {
     Bytes zone;
     uint32_t known_behaviour = machine::kBehaviourVersion;
     bool served = true;
-    bool has_copy = true;
+    bool is_member = true;
     Duration sweeps_behind{};
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;

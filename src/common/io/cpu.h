@@ -7,7 +7,6 @@ namespace lockstep::io {
 struct CpuTime {
   Duration user{};
   Duration system{};
-  Duration runnable{};  // of the calling thread alone: running, or waiting for a core
 };
 
 CpuTime cpu_time();     // of all of this process's threads

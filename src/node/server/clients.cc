@@ -95,7 +95,8 @@ void Clients::accept(std::unique_ptr<io::Socket> socket, Port port) {
   session.created = session.last_active = coarse_now_;
   session.port = port;
   session.strict = is_routed(port);
-  if (port == Port::kCluster) session.redirection = std::make_unique<Redirection>();
+  if (port == Port::kCluster)
+    session.redirection = std::make_unique<Redirection>(host_of(connection.socket()), redirected_hosts_);
   log_out(session);
   if (!session.logged_in) follow(connection);
   memory.note_growth();

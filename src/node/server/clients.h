@@ -178,6 +178,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   bool refusing_all_ = false;
   Task drained_;
 
+  Redirection::Hosts redirected_hosts_;
   uint64_t closed_output_bytes_ = 0;
   uint64_t last_id_;
   Farewells farewells_{loop};

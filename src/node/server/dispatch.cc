@@ -70,7 +70,7 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   }
   // What follows MULTI must never run singly, so its EXEC is refused in its place.
   if (call.command->name == "multi" || (call.command->name == "discard" && session.in_multi())) return std::nullopt;
-  return denial(call, {call.command, call.args});
+  return session.denial(*call.command, call.args);
 }
 
 // In Redis a push serves the waiters before anything else runs. Here their claims take a round of the log, so what
@@ -180,10 +180,6 @@ Flow dispatch(Connection& connection, resp::Args args) {
     connection.reply().error(error.text);
     return Flow::kDone;
   }
-}
-
-std::optional<Bytes> denial(const Call& call, const machine::Step& step) {
-  return call.session.denial(*step.command, step.args);
 }
 
 Flow reject(Connection& connection, View error) {

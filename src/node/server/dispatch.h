@@ -8,9 +8,6 @@ namespace lockstep::server {
 // a write to the log. Its handler is then given that write's answer, whatever has changed meanwhile.
 Flow dispatch(Connection& connection, resp::Args args);
 
-// The error, unless the connection may run that command now.
-std::optional<Bytes> denial(const Call& call, const machine::Step& step);
-
 // Replies with an error. Inside MULTI, that also makes EXEC abort.
 Flow reject(Connection& connection, View error);
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kFirstBehaviourWithProbes = 4;
 constexpr Duration kCheckPeriod = 400ms;
+constexpr Duration kNoteLostAfter = 2s;
 constexpr Duration kLeavingMax = 500ms;
 
 // A node leaves a pause between its notes, so all together send at most 10,000 a second, however many clients ask.
@@ -61,7 +62,7 @@ void Liveness::on_probe(feed::Incarnation origin, const Probe& probe) {
   const auto names = [&](feed::Incarnation node) {
     return probe.nodes.empty() || std::ranges::count(probe.nodes, node) > 0;
   };
-  if (origin == backend_.incarnation()) awaits_own_note_ = false;
+  if (origin == backend_.incarnation()) own_note_awaited_until_ = {};
   if (names(backend_.incarnation())) {
     latest_probe_ = backend_.shown();
     owe_answer();
@@ -85,11 +86,13 @@ void Liveness::on_up(feed::Incarnation origin, const Up& up) {
     if (up.probe > question->second.past) asked_.erase(question);
     alarm_->this_turn();
   }
+  const size_t known = peers_.size();
   forget_former_members(peers_, backend_);
+  if (peers_.size() < known) ++changes_;  // nobody will find out that those are down
 }
 
 void Liveness::on_down(feed::Incarnation origin, const Down& down) {
-  if (origin == backend_.incarnation()) awaits_own_note_ = false;
+  if (origin == backend_.incarnation()) own_note_awaited_until_ = {};
   ++changes_;
   for (const feed::Incarnation node : down.nodes) {
     peers_[node].is_up = false;
@@ -107,10 +110,8 @@ void Liveness::on_gap() {
 }
 
 void Liveness::on_progress() {
-  if (std::exchange(joined_as_, backend_.incarnation()) != backend_.incarnation()) {
-    awaits_own_note_ = false;
-    owes_answer_ = owes_answer_ || own_ports_.can_be_named();
-  }
+  const bool is_new = std::exchange(joined_as_, backend_.incarnation()) != backend_.incarnation();
+  if (is_new && own_ports_.can_be_named()) owes_answer_ = true;
   if ((owes_answer_ || !asked_.empty()) && !alarm_->pending()) send_notes();
 }
 
@@ -139,7 +140,7 @@ bool Liveness::send_answer() {
 }
 
 bool Liveness::send_question(Instant now) {
-  if (awaits_own_note_) return false;
+  if (now < own_note_awaited_until_) return false;
   Probe probe;
   Down down;
   for (const auto& [node, question] : asked_) {
@@ -148,8 +149,9 @@ bool Liveness::send_question(Instant now) {
   }
   if (down.nodes.empty() && probe.nodes.empty()) return false;
   if (probe.nodes.size() > kNamesMax) probe.nodes.clear();
-  awaits_own_note_ = announcer_.post(down.nodes.empty() ? Note(probe) : Note(down));
-  return awaits_own_note_;
+  if (!announcer_.post(down.nodes.empty() ? Note(probe) : Note(down))) return false;
+  own_note_awaited_until_ = now + kNoteLostAfter;
+  return true;
 }
 
 }  // namespace lockstep::server

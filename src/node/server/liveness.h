@@ -74,7 +74,7 @@ class Liveness {
   feed::Incarnation joined_as_ = 0;
   Position latest_probe_ = 0;  // of this node
   bool owes_answer_ = false;
-  bool awaits_own_note_ = false;  // a Probe or a Down is on its way through the log
+  Instant own_note_awaited_until_;  // while a Probe or a Down is on its way through the log
   bool has_left_ = false;
   Instant leaving_until_;
 };

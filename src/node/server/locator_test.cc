@@ -158,6 +158,18 @@ TEST(Locator, SubscribersHearWhenTheirNodeGoesAndWhenItReturns) {
   EXPECT_EQ(bystander.receive(1, 1s), "");
 }
 
+TEST(Locator, SubscribersHearWhenTheirNodeIsNoMemberAnyMore) {
+  Front front(3);
+  const Bytes from = resident_of(front, 2);
+  const Bytes neighbour = resident_of(front, 1);
+  Client& listener = subscriber(front, 0, from);
+  EXPECT_EQ(named(front, 0, from), 2);
+  front.node(2).kill();
+  front.node(2).is_member = false;
+  EXPECT_EQ(named(front, 0, neighbour), 1);  // whose answer makes the sentinel forget former members
+  EXPECT_THAT(listener.receive(1, 2s), HasSubstr("lockstep servers 7002 servers 700"));
+}
+
 TEST(Locator, ANodeThatDoesNotServeNamesNoneAndSendsItsSubscribersAway) {
   Front front(2);
   Client& listener = subscriber(front, 0, host(0));
@@ -282,7 +294,6 @@ TEST(Redirection, BeginsAtALoneCommandAWatchOrATransactionAndNeverWithinAPipelin
   EXPECT_EQ(stray()("WATCH foo; GET foo"), moved + "; " + moved);
   EXPECT_THAT(stray()("MULTI; INCR foo; EXEC"), StartsWith("OK; " + moved + "; -EXECABORT"));
   EXPECT_EQ(stray()("INCR foo; INCR bar; GET foo"), R"(1; 1; "1")");
-  EXPECT_EQ(stray()("DBSIZE"), "2");
   EXPECT_THAT(stray()("SSUBSCRIBE foo"), HasSubstr("ssubscribe"));
   EXPECT_EQ(front.connect(2, Port::kCluster, from)("INCR foo"), "2");
   EXPECT_EQ(front.connect(0, Port::kStrict, from)("INCR foo"), "3");
@@ -309,6 +320,19 @@ TEST(Redirection, WaitsForTheHeirOfADeadNodeAndLetsAWatchFinishWhenThatReturns) 
   EXPECT_EQ(client("GET foo"), R"("1")");
   EXPECT_EQ(client("MULTI; INCR foo; EXEC"), "OK; QUEUED; [2]");
   EXPECT_EQ(client("GET foo"), "-MOVED 12182 servers:9001");
+}
+
+TEST(Redirection, AnAddressThatWasSentAwayIsToldToFetchTheMapBeforeItCountsKeysHere) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  EXPECT_EQ(ask(front, 0, Port::kCluster, from, "DBSIZE"), "0");
+  EXPECT_THAT(ask(front, 0, Port::kCluster, from, "GET foo"), StartsWith("-MOVED"));
+  for (const View command : {"DBSIZE", "KEYS *", "SCAN 0"}) {
+    Client& client = front.connect(0, Port::kCluster, from);
+    EXPECT_THAT(client(command), StartsWith("-CLUSTERDOWN"));
+    EXPECT_THAT(client(command), Not(StartsWith("-")));
+    EXPECT_THAT(ask(front, 1, Port::kCluster, from, command), Not(StartsWith("-")));
+  }
 }
 
 TEST(Redirection, EndsForAClientThatKeepsComingBack) {

@@ -1,5 +1,6 @@
 #include "node/server/redirection.h"
 
+#include "common/base/hash.h"
 #include "node/server/clients.h"
 #include "node/server/dispatch.h"
 #include "node/server/slots.h"
@@ -15,6 +16,7 @@ constexpr Duration kInTransitMax = 1s;
 // A client that still comes here never fetches the map, or is sent back by a node that sees another address of it.
 constexpr int kRedirectsMax = 20;
 constexpr Duration kRedirectingMax = 3s;
+constexpr size_t kHostsMax = 16384;
 
 std::optional<uint16_t> slot_of_first_key(const Call& call) {
   std::optional<uint16_t> slot;
@@ -30,6 +32,10 @@ std::optional<uint16_t> slot_of_first_key(const Call& call) {
 std::optional<Flow> Redirection::route(Call& call) {
   const commands::Command& command = *call.command;
   if (!inquiry_ && !target_ && may_stay(call)) return std::nullopt;
+  if (may_count_keys_twice(call)) {
+    was_warned_ = true;
+    return call.connection.refuse(machine::Refusal::kClusterDown, "this node is not the master; fetch the map again");
+  }
   const std::optional<uint16_t> slot = slot_of_first_key(call);
   if (!slot && command.name != "multi") return std::nullopt;
   const bool only_reads = command.has(commands::kRead) && !command.has(commands::kWrite);
@@ -45,11 +51,20 @@ std::optional<Flow> Redirection::route(Call& call) {
 bool Redirection::may_stay(Call& call) {
   Clients& clients = call.clients;
   if (std::exchange(judged_at_, clients.liveness.changes()) != clients.liveness.changes()) {
-    may_stay_ = clients.locator.is_named_here(host_of(call.connection.socket()), Port::kCluster);
+    may_stay_ = clients.locator.is_named_here(host_, Port::kCluster);
+    if (may_stay_) redirected_.erase(hash64(host_));
     redirects_ = 0;
   }
   if (may_stay_) pipeline_end_ = call.connection.received_bytes();
   return may_stay_;
+}
+
+// A library that moves only the slot of a MOVED is left with two masters. One refusal has it fetch the whole map.
+bool Redirection::may_count_keys_twice(const Call& call) const {
+  const View name = call.command->name;
+  const bool covers_all_keys = name == "keys" || name == "dbsize" || (name == "scan" && call.args[1] == "0");
+  return covers_all_keys && !was_warned_ && !reads_anywhere && !call.session.transaction &&
+         redirected_.contains(hash64(host_));
 }
 
 void Redirection::begin(Call& call) {
@@ -70,12 +85,16 @@ void Redirection::begin(Call& call) {
 }
 
 bool Redirection::settle(Call& call) {
-  const Bytes host = host_of(call.connection.socket());
   const bool gives_up = call.connection.read_refusal() || call.connection.waited() >= kHoldMax;
-  const auto found = gives_up ? Locator::Locations() : inquiry_->locate({.host = host, .port = Port::kCluster});
+  const auto found = gives_up ? Locator::Locations() : inquiry_->locate({.host = host_, .port = Port::kCluster});
   if (!found) return false;
   inquiry_.reset();
-  if (!found->empty() && found->front().node != call.clients.backend.incarnation()) target_ = found->front().address;
+  if (!found->empty()) {
+    may_stay_ = found->front().node == call.clients.backend.incarnation();
+    if (!may_stay_) target_ = found->front().address;
+  }
+  if (redirected_.size() == kHostsMax) redirected_.clear();
+  if (target_) redirected_.insert(hash64(host_));
   redirects_all_until_ = std::min(redirects_all_until_, call.clients.loop.now() + (target_ ? kInTransitMax : 0s));
   return true;
 }

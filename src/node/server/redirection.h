@@ -5,6 +5,8 @@
 // is redirected may fail or run in part twice.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "node/server/locator.h"
 
 namespace lockstep::server {
@@ -14,6 +16,10 @@ enum class Flow : uint8_t;
 
 class Redirection {
  public:
+  using Hosts = absl::flat_hash_set<uint64_t>;  // hashes of the addresses that this node has sent to another
+
+  Redirection(Bytes host, Hosts& redirected) : host_(std::move(host)), redirected_(redirected) {}
+
   // What becomes of the connection's first request, unless it is to run here. Call it again while it `holds` that.
   std::optional<Flow> route(Call& call);
   bool holds(const commands::Command& command) const { return inquiry_ && held_ == &command; }
@@ -22,8 +28,13 @@ class Redirection {
 
  private:
   bool may_stay(Call& call);
+  bool may_count_keys_twice(const Call& call) const;
   void begin(Call& call);
   bool settle(Call& call);
+
+  const Bytes host_;
+  Hosts& redirected_;
+  bool was_warned_ = false;
 
   std::optional<uint64_t> judged_at_;  // Liveness::changes
   bool may_stay_ = false;

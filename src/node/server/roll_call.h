@@ -17,7 +17,6 @@ class RollCall {
     Position position = 0;  // of its question; 0 if there has been none
     Instant began;
   };
-  const Round& latest() const { return latest_; }
   const Round& latest_own() const { return latest_own_; }
   bool answered(feed::Incarnation node, const Round& round) const;  // this node always has
 

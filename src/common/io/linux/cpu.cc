@@ -48,10 +48,7 @@ CpuTime cpu_time() {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   const auto duration_of = [](timeval time) { return time.tv_sec * 1s + time.tv_usec * 1us; };
-  int64_t running_ns = 0;
-  int64_t waiting_ns = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> running_ns >> waiting_ns;
-  return {duration_of(usage.ru_utime), duration_of(usage.ru_stime), Duration((running_ns + waiting_ns) / 1000)};
+  return {duration_of(usage.ru_utime), duration_of(usage.ru_stime)};
 }
 
 }  // namespace lockstep::io

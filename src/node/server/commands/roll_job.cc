@@ -7,13 +7,6 @@ namespace lockstep::server {
 RollJob::RollJob(Call& call, Visitor<Plan()> plan)
     : plan_(plan()), alarm_(call.clients.loop.alarm([&c = call.connection] { c.wake(); })) {}
 
-void RollJob::ask_again(Plan plan) {
-  plan_ = std::move(plan);
-  round_.reset();
-  alarm_->cancel();
-  ++rounds_;
-}
-
 bool RollJob::unblock(bool /*with_error*/) {
   if (!blocks()) return false;
   alarm_->this_turn();
@@ -55,14 +48,11 @@ void RollJob::repeat_question(Clients& clients) {
 
 bool RollJob::begin(Call& call, Flow& flow) {
   io::Loop& loop = call.clients.loop;
-  round_ = plan_.reuse;
-  if (!round_) {
-    const Bytes note = serialize(plan_.question);
-    const std::optional<Answer> answer = call.connection.ask({.note = note}, {.logged = true});
-    if (answer && answer->failed()) flow = call.forward(*answer);
-    if (!answer || answer->failed()) return false;
-    round_ = plan_.roll_call->latest_own();
-  }
+  const Bytes note = serialize(plan_.question);
+  const std::optional<Answer> answer = call.connection.ask({.note = note}, {.logged = true});
+  if (answer && answer->failed()) flow = call.forward(*answer);
+  if (!answer || answer->failed()) return false;
+  round_ = plan_.roll_call->latest_own();
   asked_at_ = loop.now();
   const Duration limit = plan_.limit == Duration::zero() ? kForever : std::min(plan_.limit, kForever);
   if (const Duration left = limit - (loop.now() - round_->began); left > Duration::zero()) alarm_->after(left);

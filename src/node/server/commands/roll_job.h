@@ -14,17 +14,13 @@ class RollJob final : public Job {
     RollCall* roll_call = nullptr;
     Note question;
     std::vector<feed::Member> asked;
-    Duration limit = kAnswerTime;          // 0: none
-    size_t enough = SIZE_MAX;              // answers of other nodes
-    std::optional<RollCall::Round> reuse;  // in place of asking
-    bool blocking = false;                 // the client asked to wait, also for nodes that are away now
+    Duration limit = kAnswerTime;  // 0: none
+    size_t enough = SIZE_MAX;      // answers of other nodes
+    bool blocking = false;         // the client asked to wait, also for nodes that are away now
   };
   // The job of the running command, which makes its plan on the first try.
   static RollJob& of(Call& call, Visitor<Plan()> plan) { return call.connection.job<RollJob>(call, plan); }
   RollJob(Call& call, Visitor<Plan()> plan);
-
-  void ask_again(Plan plan);  // after `gather` has given its members
-  int rounds() const { return rounds_; }
 
   bool blocks() const override { return plan_.blocking && round_; }
   bool unblock(bool with_error) override;
@@ -38,7 +34,6 @@ class RollJob final : public Job {
   void repeat_question(Clients& clients);
 
   Plan plan_;
-  int rounds_ = 1;
   Instant asked_at_;
   std::unique_ptr<io::Alarm> alarm_;
   std::optional<RollCall::Round> round_;

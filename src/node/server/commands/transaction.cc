@@ -110,7 +110,7 @@ void rewatch(Call& call) {
 bool turn_down(Call& call, const Transaction& transaction, std::span<const Step> steps) {
   if (transaction.rejected) refuse("EXECABORT Transaction discarded because of previous errors.");
   const auto check = [&](const Step& step) {
-    if (const auto error = denial(call, step)) refuse(discarded_for(*error));
+    if (const auto error = call.session.denial(*step.command, step.args)) refuse(discarded_for(*error));
   };
   static constexpr std::array<View, 1> kMulti{"multi"};
   check({commands::lookup(kMulti), kMulti});
