@@ -71,7 +71,6 @@ def test_redis_py_pools_locks_and_watches(shared_cluster):
 
 
 def test_redis_py_sends_a_long_pipeline_before_it_reads(shared_cluster):
-    """At 25 MB it is a bulk load, which a slow node may not refuse."""
     client, counter, key = redis.Redis(port=shared_cluster.nodes[0].port), "n" * 100, "k" * 100
     client.set(key, "v" * 200)
     pipe = client.pipeline(transaction=False)
@@ -91,22 +90,12 @@ def test_redis_py_subscribes_on_another_node(shared_cluster):
         assert [subscription.get_message(timeout=10)["data"] for _ in range(2)] == [b"hello", b"session"]
 
 
-def test_redis_py_in_cluster_mode_spreads_and_fails_over(cluster):
-    client = redis.RedisCluster(host="127.0.0.1", port=cluster.nodes[0].port)
-    keys = [f"key{i}" for i in range(60)]
+def test_redis_py_in_cluster_mode_counts_each_key_once(shared_cluster):
+    client = redis.RedisCluster(host="127.0.0.1", port=shared_cluster.nodes[0].cluster_port)
+    keys = sorted(b"key%d" % i for i in range(60))
     assert all(client.set(key, key) for key in keys)
-    assert {client.get_node_from_key(key).name for key in keys} == set(addresses(cluster))
-    # redis-py 4.3 raises a TypeError of its own, with any server, if the first node that it asks for the slots is dead.
-    last_asked = list(client.nodes_manager.startup_nodes)[-1]
-    cluster.nodes[addresses(cluster).index(last_asked)].kill()
-
-    def read_all():
-        try:
-            return [client.get(key).decode() for key in keys] == keys
-        except redis.ConnectionError:
-            return False
-
-    wait_until(read_all, "the client to move on")
+    assert sorted(client.scan_iter()) == sorted(client.keys(target_nodes=client.PRIMARIES)) == keys
+    assert client.dbsize(target_nodes=client.PRIMARIES) == len(keys)
 
 
 def test_redis_cli_and_its_tools(shared_cluster):

@@ -72,6 +72,9 @@ class Lockstep(Servers):
 
         self.ports = ports(way)[: 1 if way in ("plain", "strict") else None]
         self.nodes = dict(zip(ports("strict" if way == "sentinel" else way), self.cluster.nodes))
+        # The hardest order for a library has the node that will fail first.
+        first = list(self.nodes).index(named_port(way, self.ports))
+        self.ports.insert(0, self.ports.pop(first))
 
     def client(self) -> Client:
         return self.cluster.client(strict=True)

@@ -162,13 +162,13 @@ class Trial:
         try:
             for library in self._libraries:
                 self.drivers.append(Driver(library, self._servers, self._timeout_ms))
-            self._wait_for_workers()
+            self._wait_for_workers(patience_s=60)
             for event in events:
                 for driver in self.drivers:
                     driver.event = event
                 self._cause(event)
                 if self._fails_over or event not in ("kill", "pause"):
-                    self._wait_for_workers()
+                    self._wait_for_workers(self._patience_s)
         finally:
             for driver in self.drivers:
                 driver.stop()
@@ -205,11 +205,11 @@ class Trial:
             self._servers.hand_back(victim)
             self._servers.wait_until_whole()
 
-    def _wait_for_workers(self) -> None:
+    def _wait_for_workers(self, patience_s: float) -> None:
         time.sleep(1.5)  # A client may be moved only now.
         since = time.monotonic()
         with suppress(AssertionError):
-            wait_until(lambda: not any(driver.idle_since(since) for driver in self.drivers), seconds=self._patience_s)
+            wait_until(lambda: not any(driver.idle_since(since) for driver in self.drivers), seconds=patience_s)
         for driver in self.drivers:
             driver.tallies[driver.event].stuck |= driver.idle_since(since)
         time.sleep(0.5)

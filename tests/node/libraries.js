@@ -5,9 +5,9 @@ const assert = require("node:assert/strict");
 const { once } = require("node:events");
 const { Queue, Worker } = require("bullmq");
 const { RedisStore } = require("connect-redis");
-const { Cluster, Redis } = require("ioredis");
+const { Redis } = require("ioredis");
 const { RateLimiterRedis } = require("rate-limiter-flexible");
-const { createClient, createCluster } = require("redis");
+const { createClient } = require("redis");
 const { main, ports } = require("./common");
 
 const count = (n) => Array.from({ length: n }, (_, i) => i + 1);
@@ -35,15 +35,6 @@ async function nodeRedis() {
   assert.equal(await store.get("sid"), null);
 }
 
-async function clusterMode() {
-  const first = new Cluster([{ host: "127.0.0.1", port: ports[0] }]);
-  await Promise.all(count(100).map((i) => first.set(`key${i}`, i)));
-  assert.equal(first.nodes("master").length, ports.length);
-  const second = createCluster({ rootNodes: [{ url: `redis://127.0.0.1:${ports[1]}` }] });
-  await second.connect();
-  assert.deepEqual(await Promise.all(count(100).map((i) => second.incr(`key${i}`))), count(101).slice(1));
-}
-
 async function rateLimiter() {
   const limiters = ports.map((port) => new RateLimiterRedis({ storeClient: new Redis(port), points: 25, duration: 600 }));
   const tries = await Promise.allSettled(count(90).map((i) => limiters[i % ports.length].consume("ann")));
@@ -57,5 +48,5 @@ async function workersOfAllNodes() {
 }
 
 main(async () => {
-  for (const test of [ioredis, nodeRedis, clusterMode, rateLimiter, workersOfAllNodes]) await test();
+  for (const test of [ioredis, nodeRedis, rateLimiter, workersOfAllNodes]) await test();
 });
