@@ -69,7 +69,7 @@ void Connection::on_reply(View reply) {
   Waiting waiting = std::move(waiting_.front());
   waiting_.pop_front();
   const Duration took = cluster_.world().now() - waiting.start;
-  verdict_.require(took < waiting.deadline || cluster_.node(node_).disturbed_since(waiting.start),
+  verdict_.require(took < waiting.deadline || cluster_.node(node_).disturbed_since(waiting.sent),
                    "node {} took {} ms to answer {} with {}", node_, took / 1ms, waiting.name, quoted(reply));
 
   Answer answer{.kind = Answer::Kind::kReply, .sent = waiting.sent, .bytes = std::make_shared<Bytes>(reply)};
@@ -83,8 +83,7 @@ void Connection::on_reply(View reply) {
                           !reply.starts_with("-STALESEQ") && waiting.name != "MULTI" && reply != "+QUEUED\r\n";
   for (Waiting& behind : waiting_) {
     const Duration now = cluster_.world().now();
-    const bool is_excused = waiting.deadline == Duration::max() || cluster_.node(node_).disturbed_since(behind.start);
-    if (is_headway && (now - behind.start < behind.deadline || is_excused)) behind.start = now;
+    if (is_headway && (now - behind.start < behind.deadline || waiting.deadline == Duration::max())) behind.start = now;
   }
   View kept = *answer.bytes;
   resp::parse_value(kept, answer.value);

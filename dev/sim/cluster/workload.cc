@@ -67,8 +67,7 @@ bool Workload::at_rest() const {
 void Workload::act(Player& player) {
   std::optional<Connection>& connection = player.connection;
   if (connection && connection->waited() > kPatience) {
-    const size_t node = connection->node();
-    verdict_.require(cluster_.node(node).disturbed_since(now() - connection->waited()), "node {} gave no answer", node);
+    verdict_.require(connection->was_disturbed(), "node {} gave no answer", connection->node());
     connection->close();
   }
   // Half of the players give up early, so that a node which has stopped does not soon hold them all.
