@@ -111,8 +111,7 @@ Flow route(Call& call) {
   call.strict = call.strict || call.clients.defaults_to_strict(call.session);
   Redirection* redirection = call.session.redirection.get();
   if (call.connection.first_try() || (redirection != nullptr && redirection->holds(*call.command))) {
-    if (call.clients.pause.active() && call.clients.pause.holds(call) && call.connection.can_be_held())
-      return call.connection.wait(Wait::kPause);
+    if (call.clients.pause.holds(call) && call.connection.can_be_held()) return call.connection.wait(Wait::kPause);
     if (const std::optional<Flow> flow = redirection != nullptr ? redirection->route(call) : std::nullopt) return *flow;
     ++route.tally.calls;
     call.clients.hot_keys.note(*call.command, call.args, call.session.database);

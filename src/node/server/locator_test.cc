@@ -113,10 +113,11 @@ TEST(Locator, ANodeThatStopsIsReplacedAtOnceAndWaitsToSaySo) {
   front.world.run_for(200ms);
   EXPECT_FALSE(stopped);
   front.stall_log(false);
-  EXPECT_THAT(listener.receive(1, 50ms), HasSubstr("lockstep servers 7002 servers 700"));
-  front.world.run_for(100ms);
-  EXPECT_TRUE(stopped);
+  const auto resumed = front.world.now();
   EXPECT_LT(named(front, 1, from), 2);
+  EXPECT_LT(front.world.now() - resumed, 50ms);
+  EXPECT_THAT(listener.receive(1, 300ms), HasSubstr("lockstep servers 7002 servers 700"));
+  EXPECT_TRUE(stopped);
 }
 
 TEST(Locator, AStallOfTheLogMovesNobody) {
@@ -156,6 +157,28 @@ TEST(Locator, SubscribersHearWhenTheirNodeGoesAndWhenItReturns) {
                                      R"(["pmessage", "*", "+slave")",
                                      heir)));
   EXPECT_EQ(bystander.receive(1, 1s), "");
+}
+
+TEST(Locator, TheOldNodeHoldsTheWritesOfAnAddressWhileItsSubscribersHearOfAnother) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  Client& listener = subscriber(front, 0, from);
+  Client& follower = front.connect(0, Port::kStrict, from);
+  Client& stayer = front.connect(0, Port::kStrict, from);
+  Client& neighbour = front.connect(0, Port::kStrict, resident_of(front, 0));
+  front.node(1).condition = feed::NodeState::kCatchingUp;
+  EXPECT_THAT(listener.receive(), HasSubstr("7001 servers 7000"));
+  front.node(1).condition = feed::NodeState::kServing;
+  while (named(front, 0, from) != 1) front.world.run_for(10ms);
+  front.world.run_for(30ms);
+  follower.send("INCR resent");
+  stayer.send("INCR awaited");
+  EXPECT_EQ(neighbour("INCR other"), "1");
+  EXPECT_TRUE(listener.replies.empty());
+  EXPECT_THAT(listener.receive(), HasSubstr("7000 servers 7001"));
+  follower.close();
+  EXPECT_EQ(stayer.receive(1, 500ms), "1");
+  EXPECT_EQ(neighbour("GET resent"), "nil");
 }
 
 TEST(Locator, SubscribersHearWhenTheirNodeIsNoMemberAnyMore) {

@@ -90,13 +90,20 @@ struct Down {
   FIELDS(nodes)
 };
 
+// A sentinel is about to send the clients at that address away from that node. See sentinel_events.h.
+struct Handover {
+  feed::Incarnation node = 0;
+  Bytes host;
+  FIELDS(node, host)
+};
+
 // Keeps the place of a kind that only earlier releases send.
 template <int Kind>
 struct Retired {};
 
 using Note = std::variant<Attempt, Departure, Retired<2>, Retired<3>, Author, Retired<5>, Ping, Pong, NamesWanted,
                           Names, Subscriptions, ListWanted, Retired<12>, Retired<13>, Retired<14>, Retired<15>,
-                          Retired<16>, Retired<17>, Retired<18>, Probe, Up, Down>;
+                          Retired<16>, Retired<17>, Retired<18>, Probe, Up, Down, Handover>;
 static_assert(std::is_same_v<std::variant_alternative_t<Subscriptions::kNoteKind, Note>, Subscriptions>);
 
 // Sends the notes that go with no client's request.

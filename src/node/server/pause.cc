@@ -35,6 +35,11 @@ void Pause::begin(Duration length, bool writes_only) {
   review();
 }
 
+void Pause::begin_for(View host, Duration length) {
+  hosts_until_[Bytes(host)] = loop_.now() + length;
+  review();
+}
+
 void Pause::end() {
   writes_until_ = all_until_ = kNever;
   review();
@@ -44,16 +49,21 @@ void Pause::review() {
   const Instant now = loop_.now();
   if (all_until_ <= now) all_until_ = kNever;
   if (writes_until_ <= now) writes_until_ = kNever;
-  if (active()) alarm_->after((all_until_ != kNever ? all_until_ : writes_until_) - now);
+  std::erase_if(hosts_until_, [&](const auto& entry) { return entry.second <= now; });
+  Instant next = all_until_ != kNever ? all_until_ : active() ? writes_until_ : Instant::max();
+  for (const auto& [host, until] : hosts_until_) next = std::min(next, until);
+  if (next != Instant::max()) alarm_->after(next - now);
   on_change_();
 }
 
 // An operator can always log in and end it, which Redis does not allow.
-bool Pause::holds(const Call& call) const {
+bool Pause::covers(const Call& call) const {
   const View name = call.command->name;
   if (all_until_ != kNever) return name != "client|unpause" && name != "auth" && name != "hello";
-  if (call.session.in_multi()) return name == "exec" && call.session.transaction->writes();
-  return call.command->has(commands::kWrite);
+  const Session& session = call.session;
+  if (session.in_multi() ? name != "exec" || !session.transaction->writes() : !call.command->has(commands::kWrite))
+    return false;
+  return active() || (session.port == Port::kStrict && hosts_until_.contains(host_of(call.connection.socket())));
 }
 
 std::vector<Handler> pause_handlers() { return {{"client|pause", pause}, {"client|unpause", unpause}}; }

@@ -2,6 +2,8 @@
 // the log, so other nodes' writes and expiry still change its data.
 #pragma once
 
+#include <map>
+
 #include "common/io/loop.h"
 
 namespace lockstep::server {
@@ -15,13 +17,16 @@ class Pause {
   // A pause is never shortened or narrowed by a later one.
   void begin(Duration length, bool writes_only);
   void end();
+  // Holds only the writes that one address sends to the strict port.
+  void begin_for(View host, Duration length);
 
   bool active() const { return writes_until_ != kNever; }
-  bool holds(const Call& call) const;
+  bool holds(const Call& call) const { return (active() || !hosts_until_.empty()) && covers(call); }
 
  private:
   static constexpr Instant kNever = Instant::min();
 
+  bool covers(const Call& call) const;
   void review();
 
   io::Loop& loop_;
@@ -29,6 +34,7 @@ class Pause {
   std::unique_ptr<io::Alarm> alarm_;
   Instant writes_until_ = kNever;
   Instant all_until_ = kNever;  // no later than `writes_until_`
+  std::map<Bytes, Instant> hosts_until_;
 };
 
 }  // namespace lockstep::server

@@ -10,6 +10,8 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kNameKept = 10s;  // between a request for a name and the subscription that follows it
 // Subscribers of a node that does not serve would hear nothing. A close has them ask another sentinel.
 constexpr Duration kSilenceMax = 500ms;
+constexpr Duration kNewsDelay = 150ms;  // for the old node to answer the writes that it has begun
+constexpr Duration kWritesHeld = kNewsDelay + kTick + 250ms;
 
 Bytes words_of(const io::Address& address) { return fmt::format("{} {}", address.host, address.port); }
 
@@ -63,13 +65,12 @@ void SentinelEvents::on_progress() {
         const Locator::Locations known = clients_.locator.locate(name.query(host));
         if (known.empty() || !naming.location || known.front().node != naming.location->node) inquire(naming);
       }
-      if (naming.inquiry) settle(host, audience, name, naming);
+      if (naming.inquiry) settle(host, name, naming);
     }
   }
 }
 
-// The messages are those that a Sentinel publishes at a failover. Libraries differ in which of them they listen to.
-void SentinelEvents::settle(View host, const Audience& audience, const MasterName& name, Naming& naming) {
+void SentinelEvents::settle(View host, const MasterName& name, Naming& naming) {
   const std::optional<Locator::Locations> found = naming.inquiry->locate(name.query(host));
   is_inquiring_ = is_inquiring_ || !found;
   if (!found) return;
@@ -77,11 +78,25 @@ void SentinelEvents::settle(View host, const Audience& audience, const MasterNam
   if (found->empty()) return;
   const std::optional<Locator::Location> old = std::exchange(naming.location, found->front());
   if (!old || old->address.text() == naming.location->address.text()) return;
-  const Bytes from = words_of(old->address);
-  const Bytes to = words_of(naming.location->address);
-  if (!clients_.liveness.is_up(old->node)) publish(audience, "+sdown", fmt::format("master {} {}", name.text(), from));
-  publish(audience, "+switch-master", fmt::format("{} {} {}", name.text(), from, to));
-  publish(audience, "+slave", fmt::format("slave {} {} @ {} {}", old->address.text(), from, name.text(), to));
+  if (clients_.liveness.is_up(old->node)) clients_.announcer.post(Handover{old->node, Bytes(host)});
+  switches_.push_back({Bytes(host), name, *old, *naming.location, clients_.loop.now() + kNewsDelay});
+}
+
+void SentinelEvents::on_handover(const Handover& handover) {
+  if (handover.node == clients_.backend.incarnation()) clients_.pause.begin_for(handover.host, kWritesHeld);
+}
+
+// The messages are those that a Sentinel publishes at a failover. Libraries differ in which of them they listen to.
+void SentinelEvents::announce(const Switch& change) {
+  const auto found = audiences_.find(change.host);
+  if (found == audiences_.end()) return;
+  const Audience& audience = found->second;
+  const Bytes name = change.name.text();
+  const Bytes from = words_of(change.from.address);
+  const Bytes to = words_of(change.to.address);
+  if (!clients_.liveness.is_up(change.from.node)) publish(audience, "+sdown", fmt::format("master {} {}", name, from));
+  publish(audience, "+switch-master", fmt::format("{} {} {}", name, from, to));
+  publish(audience, "+slave", fmt::format("slave {} {} @ {} {}", change.from.address.text(), from, name, to));
 }
 
 void SentinelEvents::publish(const Audience& audience, View channel, View message) {
@@ -105,6 +120,7 @@ void SentinelEvents::publish(const Audience& audience, View channel, View messag
 void SentinelEvents::tick() {
   const Instant now = clients_.loop.now();
   if (!clients_.read_refusal()) served_at_ = now;
+  for (; !switches_.empty() && switches_.front().due <= now; switches_.pop_front()) announce(switches_.front());
   for (auto next = audiences_.begin(); next != audiences_.end();) {
     Audience& audience = next->second;
     std::erase_if(audience.subscribers, [&](uint64_t id) {
@@ -123,7 +139,7 @@ void SentinelEvents::tick() {
     next = audience.namings.empty() ? audiences_.erase(next) : std::next(next);
   }
   if (now - served_at_ >= kSilenceMax) served_at_ = now;  // so one that connects again at once does not spin
-  if (!audiences_.empty()) alarm_->after(kTick);
+  if (!audiences_.empty() || !switches_.empty()) alarm_->after(kTick);
 }
 
 }  // namespace lockstep::server
