@@ -24,7 +24,7 @@ class Front::Node::Hold final : public machine::ReadHold {
   ~Hold() override { node_.holds_.erase(place_); }
 
   bool waiting() const override { return node_.cold.contains(key_); }
-  bool is_pinned() const override { return node_.reads_are_long; }
+  bool is_long() const override { return node_.reads_are_long; }
   bool is_huge() const override { return node_.reads_are_long; }
   void wake_if_ready() const {
     if (!waiting()) waiter_.wake(waiter_.owner);

@@ -17,7 +17,7 @@ class ReadHold {
   virtual ~ReadHold() = default;
   virtual bool waiting() const = 0;
   // Its read is long, and answers with the state as it was when it became so.
-  virtual bool is_pinned() const { return false; }
+  virtual bool is_long() const { return false; }
   // Such a read has proved to be of a huge collection or a whole keyspace, and so has no deadline.
   virtual bool is_huge() const { return false; }
   virtual bool keeps_others_waiting() const { return false; }  // for a turn, a lane or a checkpoint
@@ -80,7 +80,7 @@ class Backend {
   };
   // What a long read runs on.
   enum class Footing : uint8_t {
-    kPin,         // the cache, for as long as writes leave it enough of what they replace
+    kSnapshot,    // the cache, for as long as writes leave it enough of what they replace
     kCheckpoint,  // a new one, which is slower, and lost only if the node runs out of disk or replaces its copy
     kRehearsed,   // the same, and it first runs to its end with no parts, so that it cannot fail after one
   };
@@ -91,11 +91,11 @@ class Backend {
     void* owner = nullptr;
     std::unique_ptr<ReadHold> hold;
     bool takes_parts = false;
-    Footing footing = Footing::kPin;
+    Footing footing = Footing::kSnapshot;
     bool has_read_much = false;    // in some try at this request. The owner resets these three for the next
     std::optional<uint64_t> seed;  // every try draws alike, or the draws that need another would come up too seldom
 
-    bool is_pinned() const { return hold && hold->is_pinned(); }
+    bool is_long() const { return hold && hold->is_long(); }
   };
   virtual Read read(const Request& request, resp::Reply& reply, Waiter& waiter, Outcome& outcome) = 0;
   // The same on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.

@@ -76,7 +76,7 @@ class LongReads::Read final : public ReadHold {
   void on_checkpoint_begun() { huge_ = had_read_much_ && is_lone_command(); }
 
   bool waiting() const override { return progress_ == Progress::kWaiting; }
-  bool is_pinned() const override { return true; }
+  bool is_long() const override { return true; }
   bool is_huge() const override { return huge_; }
   bool keeps_others_waiting() const override {
     if (reads_ == nullptr) return false;
@@ -328,7 +328,7 @@ bool LongReads::is_much(const cache::Txn& txn) {
 void LongReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {
   ++begun_;
   auto read = std::make_unique<Read>(*this, request, how, waiter);
-  if (waiter.footing == Backend::Footing::kPin) {
+  if (waiter.footing == Backend::Footing::kSnapshot) {
     read->take_snapshot(nullptr);
   } else {
     wanting_checkpoint_.push_back(read->place);
@@ -392,7 +392,7 @@ LongReads::Progress LongReads::collect(resp::Reply& reply, Backend::Waiter& wait
 }
 
 Backend::Read LongReads::collect_rest(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome) {
-  const Progress progress = waiter.is_pinned() ? collect(reply, waiter, outcome) : Progress::kLost;
+  const Progress progress = waiter.is_long() ? collect(reply, waiter, outcome) : Progress::kLost;
   return progress == Progress::kWaiting ? Backend::Read::kCold
          : progress == Progress::kPart  ? Backend::Read::kPart
          : progress == Progress::kDone  ? Backend::Read::kDone

@@ -71,7 +71,7 @@ void Machine::set_memory(size_t bytes) {
 
 Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                             Outcome& outcome) {
-  if (waiter.is_pinned()) return collect(reply, waiter, outcome);
+  if (waiter.is_long()) return collect(reply, waiter, outcome);
   auto* cold = static_cast<ColdRead*>(waiter.hold.get());
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
   if (!waiter.seed) waiter.seed = rng_();

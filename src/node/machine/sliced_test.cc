@@ -121,7 +121,7 @@ Backend::Read read_in_parts(sim::World& world, MachineRig& rig, const Bytes& com
 TEST(Sliced, NotEvenAFlushOvertakesAReadOfACheckpoint) {
   using enum Backend::Footing;
   for (const Bytes command : {"LRANGE list 0 -1", "KEYS *"}) {
-    for (const Backend::Footing footing : {kPin, kCheckpoint, kRehearsed}) {
+    for (const Backend::Footing footing : {kSnapshot, kCheckpoint, kRehearsed}) {
       WrittenLog log;
       log.write({{"EVAL", "for i = 1, 30000 do redis.call('RPUSH', 'list', string.rep('a', 100) .. i) end", "0"}});
       log.write({{"EVAL", "for i = 1, 30000 do redis.call('SET', string.rep('k', 100) .. i, 1) end", "0"}});
@@ -129,15 +129,15 @@ TEST(Sliced, NotEvenAFlushOvertakesAReadOfACheckpoint) {
       MachineRig rig(world, {});
       rig.play(log);
       Bytes undisturbed;
-      ASSERT_EQ(read_in_parts(world, rig, command, kPin, undisturbed, [] {}), Backend::Read::kDone);
+      ASSERT_EQ(read_in_parts(world, rig, command, kSnapshot, undisturbed, [] {}), Backend::Read::kDone);
       Bytes out;
       const Backend::Read end = read_in_parts(world, rig, command, footing, out, [&] {
         log.write({{"FLUSHALL"}, split("RPUSH list new")});
         rig.play(log);
         rig.checkpoint();
       });
-      EXPECT_EQ(end, footing == kPin ? Backend::Read::kOvertaken : Backend::Read::kDone) << command;
-      EXPECT_TRUE(footing == kPin || out == undisturbed) << command;
+      EXPECT_EQ(end, footing == kSnapshot ? Backend::Read::kOvertaken : Backend::Read::kDone) << command;
+      EXPECT_TRUE(footing == kSnapshot || out == undisturbed) << command;
       EXPECT_FALSE(rig.machine->long_reads().holds_checkpoints());
     }
   }
@@ -156,7 +156,7 @@ TEST(Sliced, AFlushOvertakesAPinnedReadThoughALaterPlanNamesWhatItDropped) {
     ASSERT_EQ(survey.run(rig.machine->ground().runner, &walk.request, {}), Runner::End::kDone);
     const keyspace::Contents dropped = rig.machine->state().catalog.databases[0];
     Bytes out;
-    const Backend::Read end = read_in_parts(world, rig, "LRANGE list 0 -1", Backend::Footing::kPin, out, [&] {
+    const Backend::Read end = read_in_parts(world, rig, "LRANGE list 0 -1", Backend::Footing::kSnapshot, out, [&] {
       Request planned = walk.request;
       planned.terms = {.connection = 1, .scale = Terms::kOrdinaryScale, .until = 100};
       planned.terms->plan = {.records = survey.findings.records, .footprint = survey.findings.footprint};
@@ -212,7 +212,7 @@ class LongRead : public ::testing::TestWithParam<Backend::Footing> {
   Bytes out;
   Backend::Waiter waiter{.wake = [](void*) {}, .footing = GetParam()};
 };
-INSTANTIATE_TEST_SUITE_P(On, LongRead, ::testing::Values(Backend::Footing::kPin, Backend::Footing::kCheckpoint));
+INSTANTIATE_TEST_SUITE_P(On, LongRead, ::testing::Values(Backend::Footing::kSnapshot, Backend::Footing::kCheckpoint));
 
 TEST_P(LongRead, OfLittleDataIsNeverHuge) {
   rig.go_cold();

@@ -78,7 +78,7 @@ void Surveyor::run_short(const SurveyPtr& survey) {
 
 // A few are begun at a time. When there are more, the newest go first: the others would be too late for their clients.
 Surveyor::Survey* Surveyor::choose_long(Instant now) {
-  const auto is_begun = [](const SurveyPtr& survey) { return survey->aside_ || survey->findings; };
+  const auto is_begun = [](const SurveyPtr& survey) { return survey->sliced_ || survey->findings; };
   for (const SurveyPtr& survey : long_) {
     if (survey.use_count() > 1) survey->wanted_at_ = now;
   }
@@ -91,15 +91,15 @@ Surveyor::Survey* Surveyor::choose_long(Instant now) {
     if (!has_room() && now - (*least_wanted)->wanted_at_ > kKeptWhileOthersWait) long_.erase(least_wanted);
     if (has_room()) {
       Survey& newest = **std::find_if_not(long_.rbegin(), long_.rend(), is_begun);
-      newest.aside_ = std::make_unique<Survey::Aside>(ground_.env, ground_.cache);
-      CHECK(newest.aside_->operation.decode(newest.operation_));
+      newest.sliced_ = std::make_unique<Survey::Sliced>(ground_.env, ground_.cache);
+      CHECK(newest.sliced_->operation.decode(newest.operation_));
     }
   }
   if (Survey* alone = bulky()) return alone->run_->hold().waiting() ? nullptr : alone;
-  const auto rank = [](const Survey& survey) { return std::pair(survey.aside_->lane.running(), survey.wanted_at_); };
+  const auto rank = [](const Survey& survey) { return std::pair(survey.sliced_->lane.running(), survey.wanted_at_); };
   Survey* chosen = nullptr;
   for (const SurveyPtr& survey : long_) {
-    if (!survey->aside_ || survey->run_->hold().waiting()) continue;
+    if (!survey->sliced_ || survey->run_->hold().waiting()) continue;
     if (chosen == nullptr || rank(*survey) > rank(*chosen)) chosen = survey.get();
   }
   return chosen;
@@ -109,32 +109,33 @@ Surveyor::Survey* Surveyor::choose_long(Instant now) {
 Surveyor::Survey* Surveyor::bulky() const {
   const uint64_t bytes_max = ground_.state.catalog.work_bytes() / kLongBegunMax;
   for (const SurveyPtr& survey : long_) {
-    if (survey->aside_ && survey->aside_->lane.running() && survey->aside_->lane.runner().txn().bytes() > bytes_max)
+    if (survey->sliced_ && survey->sliced_->lane.running() && survey->sliced_->lane.runner().txn().bytes() > bytes_max)
       return survey.get();
   }
   return nullptr;
 }
 
 void Surveyor::run_a_slice(Survey& survey, Instant deadline) {
-  Survey::Aside& aside = *survey.aside_;
+  Survey::Sliced& sliced = *survey.sliced_;
   DryRun& run = *survey.run_;
-  if (aside.pin && aside.pin->records.revoked()) aside.lane.give_up();  // it begins again, and is warm up to here
-  if (!aside.lane.running()) {
-    aside.lane.enter(aside.pin.emplace(ground_.cache, ground_.state, true, [this] { alarm_->this_turn(); }));
-    aside.lane.start(run.hold().is_stubborn() || run.hold().waits() >= kRerunsMax, [&aside, &run] {
-      aside.end = run.run(aside.lane.runner(), &aside.operation.request, {.lists_named_keys = true});
+  // It then begins again, and is warm up to here.
+  if (sliced.snapshot && sliced.snapshot->records.revoked()) sliced.lane.give_up();
+  if (!sliced.lane.running()) {
+    sliced.lane.enter(sliced.snapshot.emplace(ground_.cache, ground_.state, true, [this] { alarm_->this_turn(); }));
+    sliced.lane.start(run.hold().is_stubborn() || run.hold().waits() >= kRerunsMax, [&sliced, &run] {
+      sliced.end = run.run(sliced.lane.runner(), &sliced.operation.request, {.lists_named_keys = true});
     });
   }
-  const Lane::Stop stop = aside.lane.advance(deadline);
+  const Lane::Stop stop = sliced.lane.advance(deadline);
   if (stop != Lane::Stop::kShortOfMemory) alarm_->next_turn();
   if (stop != Lane::Stop::kOver) return;
-  aside.pin.reset();
-  if (aside.end != Runner::End::kCold && aside.end != Runner::End::kGaveUp) finish(survey);
+  sliced.snapshot.reset();
+  if (sliced.end != Runner::End::kCold && sliced.end != Runner::End::kGaveUp) finish(survey);
 }
 
 void Surveyor::finish(Survey& survey) {
   survey.findings = std::move(survey.run_->findings);
-  survey.aside_.reset();
+  survey.sliced_.reset();
   survey.run_.reset();
   on_found_();
 }

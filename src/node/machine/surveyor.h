@@ -1,6 +1,6 @@
 // Finds out, before a write is logged, which records it needs: it is run dry on its own node until it is warm.
 //
-// Only its own client waits. A short write is run at one go. A long one runs aside, in slices, and if it finds its
+// Only its own client waits. A short write is run at one go. A long one runs in slices, and if it finds its
 // records only one by one it sleeps at each. That may take longer than a write may wait, so it goes on for a while
 // after its client has been refused, and the same write sent again takes it over.
 #pragma once
@@ -23,10 +23,10 @@ class Surveyor {
 
    private:
     friend class Surveyor;
-    struct Aside {
-      Aside(io::Env& env, cache::Cache& cache) : lane(env, cache) {}
+    struct Sliced {
+      Sliced(io::Env& env, cache::Cache& cache) : lane(env, cache) {}
       Operation operation;
-      std::optional<Snapshot> pin;
+      std::optional<Snapshot> snapshot;
       Lane lane;
       Runner::End end = Runner::End::kDone;
     };
@@ -35,7 +35,7 @@ class Surveyor {
 
     Bytes operation_;
     std::optional<DryRun> run_;
-    std::unique_ptr<Aside> aside_;
+    std::unique_ptr<Sliced> sliced_;
     bool may_be_long_ = false;
     bool is_long_ = false;
     bool has_own_seed_ = false;

@@ -68,7 +68,7 @@ inline void PendingRequest::clear() {
   set_back = runs_alone = parts_failed = mid_reply = false;
   times_overtaken = 0;
   needed_bytes = 0;
-  waiter.footing = machine::Backend::Footing::kPin;
+  waiter.footing = machine::Backend::Footing::kSnapshot;
   waiter.has_read_much = false;
   waiter.seed.reset();
   waiter.hold.reset();

@@ -144,7 +144,7 @@ class Pipeline {
   size_t request_held_bytes() const;
   bool has_answer() const { return first_.answer != nullptr; }
   // A long read's reply may be older than a push that invalidates it, and may go out in parts.
-  bool defers_pushes() const { return first_.answer || first_.waiter.is_pinned(); }
+  bool defers_pushes() const { return first_.answer || first_.waiter.is_long(); }
   bool keeps_others_waiting() const {
     return first_.mid_reply && first_.waiter.hold && first_.waiter.hold->keeps_others_waiting();
   }
@@ -172,7 +172,7 @@ class Pipeline {
   bool is_timely() const { return inbox_.offset() + first_.bytes <= timely_until_; }
   Flow begin_again(machine::Backend::Read cause, const machine::Request& request);
   Flow continue_reply();
-  void note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned);
+  void note_read(const machine::Request& request, const machine::Outcome& outcome, bool is_long);
   bool admit_reply(Bytes& out, size_t start);
 
   // pipeline.cc

@@ -33,15 +33,15 @@ Flow Pipeline::read(const machine::Request& request, const Intent& intent) {
     first_.waiter.footing = Footing::kRehearsed;
     return begin_again(Read::kPart, request);
   }
-  if (first_.waiter.is_pinned()) first_.needed_bytes = first_.waiter.hold->ready_bytes();
+  if (first_.waiter.is_long()) first_.needed_bytes = first_.waiter.hold->ready_bytes();
   if (first_.needed_bytes > 0 && !clients_.memory.budget().admits(first_.needed_bytes))
     return wait_in_time(Wait::kMemory, kNoMemory);
   if (!first_.waiter.hold || !first_.waiter.hold->waiting()) {
     if (const std::optional<Flow> flow = run_read(request)) return *flow;
   }
   preview_.prefetch(session_);
-  return wait_in_time(
-      Wait::kDisk, first_.waiter.is_pinned() ? "this long read, or the others on its node, take too long" : kSlowDisk);
+  return wait_in_time(Wait::kDisk,
+                      first_.waiter.is_long() ? "this long read, or the others on its node, take too long" : kSlowDisk);
 }
 
 // Returns nothing if it has to wait for its hold.
@@ -54,12 +54,12 @@ std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
   machine::Outcome outcome;
   Diagnostics::Stopwatch stopwatch(clients_.diagnostics, *session_.tally,
                                    request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
-  const bool was_pinned = first_.waiter.is_pinned();
+  const bool was_long = first_.waiter.is_long();
   first_.waiter.takes_parts = !first_.asking && !first_.parts_failed && session_.reply_mode == ReplyMode::kOn;
   machine::Request own = request;
   own.timely = is_timely();
   const Read result = clients_.backend.read(own, writer, first_.waiter, outcome);
-  if (!was_pinned && first_.waiter.is_pinned()) note_read(request, {}, false);  // so later changes invalidate its reply
+  if (!was_long && first_.waiter.is_long()) note_read(request, {}, false);  // so later changes invalidate its reply
   if (result == Read::kCrowded) return refuse(Refusal::kTryAgain, kNoRoomForCheckpoint);
   first_.mid_reply = result == Read::kPart && first_.waiter.footing == Footing::kRehearsed;
   if (first_.mid_reply) return wait(Wait::kDisk);
@@ -81,7 +81,7 @@ std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
     // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it reads.
     replies_.queue_reply(bytes, start);
   }
-  note_read(request, outcome, was_pinned);
+  note_read(request, outcome, was_long);
   return Flow::kDone;
 }
 
@@ -121,14 +121,14 @@ Flow Pipeline::continue_reply() {
   return first_.mid_reply ? wait(Wait::kDisk) : Flow::kDone;
 }
 
-void Pipeline::note_read(const machine::Request& request, const machine::Outcome& outcome, bool pinned) {
+void Pipeline::note_read(const machine::Request& request, const machine::Outcome& outcome, bool is_long) {
   Tracker& tracker = clients_.tracker;
   if (session_.tracking) tracker.remember(session_.id, tracker.keys_read(session_.id, request));
   if (outcome.trace == nullptr) return;
   const bool cached = session_.tracking && tracker.caches(session_.id);
   const TrackedKeys none;  // nothing in it writes
   follow_scripts(outcome, cached ? &none : nullptr);
-  if (cached && pinned) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
+  if (cached && is_long) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
 }
 
 // A reply's size is known only once it is there. If memory is short it is dropped, and made again when there is room.
