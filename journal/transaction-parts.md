@@ -54,3 +54,7 @@ Instructions for each operation through the runner, by callgrind, since the mach
 
 The split alone cost writes 4%, half of it since a write now looks up its space a second time. That lookup took 61 instructions, so the cache remembers its 16 latest
 spaces. Copying values with `string_view::copy` in place of `std::ranges::copy` took off the rest.
+
+Processor time was too noisy to add much: one program's runs differed by a factor of two. In 24 pairs by turns, the median ratio of new to old was 0.89 to 1.01 for
+the live and shared kinds, and 0.78 to 0.91 for the retained one. A first five pairs had given up to 1.07, and 1.38 for `SCAN`. In five runs each, `collections_bench` took
+1.02 to 1.38 s before and 1.02 to 1.42 s after, and `script_bench` 2.14 to 2.78 s and 2.25 to 2.78 s.
