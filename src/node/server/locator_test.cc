@@ -181,6 +181,17 @@ TEST(Locator, TheOldNodeHoldsTheWritesOfAnAddressWhileItsSubscribersHearOfAnothe
   EXPECT_EQ(neighbour("GET resent"), "nil");
 }
 
+TEST(Locator, SubscribersDoNotHearOfAnAbsenceThatIsAlreadyOver) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  Client& listener = subscriber(front, 0, from);
+  front.node(1).condition = feed::NodeState::kCatchingUp;
+  EXPECT_EQ(named(front, 0, from), 0);
+  front.node(1).condition = feed::NodeState::kServing;
+  front.connect(1)("SET a 1");  // so it notices
+  EXPECT_EQ(listener.receive(1, 2s), "");
+}
+
 TEST(Locator, SubscribersHearWhenTheirNodeIsNoMemberAnyMore) {
   Front front(3);
   const Bytes from = resident_of(front, 2);

@@ -79,7 +79,15 @@ void SentinelEvents::settle(View host, const MasterName& name, Naming& naming) {
   const std::optional<Locator::Location> old = std::exchange(naming.location, found->front());
   if (!old || old->address.text() == naming.location->address.text()) return;
   if (clients_.liveness.is_up(old->node)) clients_.announcer.post(Handover{old->node, Bytes(host)});
-  switches_.push_back({Bytes(host), name, *old, *naming.location, clients_.loop.now() + kNewsDelay});
+  Switch change{Bytes(host), name, *old, *naming.location, clients_.loop.now() + kNewsDelay};
+  // News that has been overtaken, as by a quick restart, would send clients to a node that is no longer named.
+  const auto overtaken =
+      std::ranges::find_if(switches_, [&](const Switch& each) { return each.host == host && each.name == name; });
+  if (overtaken != switches_.end()) {
+    change.from = overtaken->from;
+    switches_.erase(overtaken);
+  }
+  if (change.from.address.text() != change.to.address.text()) switches_.push_back(std::move(change));
 }
 
 void SentinelEvents::on_handover(const Handover& handover) {
