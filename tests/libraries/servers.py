@@ -5,7 +5,7 @@ import time
 from abc import ABC, abstractmethod
 from contextlib import suppress
 from pathlib import Path
-from typing import Sequence
+from typing import Optional, Sequence
 
 from harness import Client, Cluster, Error, Process, free_port, wait_until
 
@@ -92,6 +92,27 @@ class Lockstep(Servers):
         self.cluster.close()
 
 
+class Machine(Process):
+    """A server of Valkey's with the sentinel beside it, if any. They fail together, as the ports of one node do."""
+
+    sentinel: Optional[Process] = None
+
+    def start(self) -> None:
+        super().start()
+        if self.sentinel:
+            self.sentinel.start()
+
+    def signal(self, number: int) -> None:
+        super().signal(number)
+        if self.sentinel:
+            self.sentinel.signal(number)
+
+    def wait(self, seconds: float = 60) -> int:
+        if self.sentinel:
+            self.sentinel.wait(seconds)
+        return super().wait(seconds)
+
+
 class Valkey(Servers):
     """One server, or a primary and two replicas under three sentinels or as one shard. Each keeps an append-only file.
 
@@ -104,8 +125,8 @@ class Valkey(Servers):
         self.way = way
         self._directory = directory
         self.ports = [free_port() for _ in range(1 if way in ("plain", "strict") else 3)]
-        self.nodes = {port: self._start(port, self._node_settings(port)) for port in self.ports}
-        self._sentinels: list[Process] = []
+        machines = [self._start(port, self._node_settings(port)) for port in self.ports]
+        self.nodes = dict(zip(self.ports, machines))
         primary = self.ports[0]
         if way == "sentinel":
             self.ports = [free_port() for _ in range(3)]
@@ -115,7 +136,8 @@ class Valkey(Servers):
                 f"sentinel failover-timeout {MASTER_NAME} {2 * self.PATIENCE_MS}",
             ]
             wait_until(lambda: self._has_both_replicas(primary))
-            self._sentinels = [self._start(port, settings, "--sentinel") for port in self.ports]
+            for machine, port in zip(machines, self.ports):
+                machine.sentinel = self._start(port, settings, "--sentinel")
         elif way == "cluster":
             self._form_shard(primary)
         self.wait_until_whole()
@@ -149,7 +171,7 @@ class Valkey(Servers):
         wait_until(handed_back, "a planned failover")
 
     def close(self) -> None:
-        for process in [*self._sentinels, *self.nodes.values()]:
+        for process in self.nodes.values():
             process.kill()
 
     def _node_settings(self, port: int) -> list[str]:
@@ -161,12 +183,12 @@ class Valkey(Servers):
             settings += [f"replicaof 127.0.0.1 {self.ports[0]}"]
         return settings
 
-    def _start(self, port: int, settings: list[str], *flags: str) -> Process:
+    def _start(self, port: int, settings: list[str], *flags: str) -> Machine:
         directory = self._directory / f"valkey{port}"
         directory.mkdir()
         file = directory / "valkey.conf"
         file.write_text("\n".join(["bind 127.0.0.1", f"port {port}", f"dir {directory}", *settings, ""]))
-        process = Process([os.environ["REDIS_SERVER"], file, *flags], directory / "valkey.log")
+        process = Machine([os.environ["REDIS_SERVER"], file, *flags], directory / "valkey.log")
         process.start()
         wait_until(lambda: _ask(port, "PING"), "Valkey to answer")
         return process

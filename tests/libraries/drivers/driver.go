@@ -26,6 +26,9 @@ var (
 func connect() redis.UniversalClient {
 	milliseconds, _ := strconv.Atoi(os.Args[3])
 	options := &redis.UniversalOptions{ReadTimeout: time.Duration(milliseconds) * time.Millisecond}
+	if milliseconds > 0 {
+		options.MaxRetries = -1
+	}
 	for _, port := range os.Args[4:] {
 		options.Addrs = append(options.Addrs, "127.0.0.1:"+port)
 	}

@@ -127,6 +127,8 @@ function nodeRedis({ createClient, createCluster, createSentinel }, slotOf) {
 function glide({ GlideClient, GlideClusterClient, Batch, ClusterBatch, ClusterScanCursor, Logger }) {
   const [Client, Commands] = way === "cluster" ? [GlideClusterClient, ClusterBatch] : [GlideClient, Batch];
   Logger.init("off");
+  // A step of a cluster scan never ends if its connection breaks, with Valkey too.
+  const withTimeout = (step) => Promise.race([step, sleep(3000).then(() => Promise.reject(new Error("no answer")))]);
   return {
     connect: () => Client.createClient({ addresses, requestTimeout: timeout }),
     async swap(client, attempt) {
@@ -144,7 +146,7 @@ function glide({ GlideClient, GlideClusterClient, Batch, ClusterBatch, ClusterSc
       // This scan starts afresh on another node when the map changes, so it may repeat keys.
       const seen = new Set();
       for (let cursor = new ClusterScanCursor(), keys; !cursor.isFinished(); ) {
-        [cursor, keys] = await client.scan(cursor, SCAN);
+        [cursor, keys] = await withTimeout(client.scan(cursor, SCAN));
         keys.forEach((key) => seen.add(key));
       }
       return seen.size;

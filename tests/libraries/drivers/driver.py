@@ -34,7 +34,9 @@ def connect() -> Any:
     package = "redis.asyncio" if STYLE == "asyncio" else "redis"
     options = {"socket_timeout": TIMEOUT_S} if TIMEOUT_S else {}
     if WAY == "sentinel":
-        return importlib.import_module(f"{package}.sentinel").Sentinel(ADDRESSES, **options).master_for("lockstep")
+        module = importlib.import_module(f"{package}.sentinel")
+        sentinel_options = {**options, "retry": None} if TIMEOUT_S else None
+        return module.Sentinel(ADDRESSES, sentinel_kwargs=sentinel_options, **options).master_for("lockstep")
     if WAY == "cluster":
         module = importlib.import_module(f"{package}.cluster")
         return module.RedisCluster(startup_nodes=[module.ClusterNode(*address) for address in ADDRESSES], **options)
