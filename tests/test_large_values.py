@@ -38,6 +38,9 @@ def check(client, values):
         reply = client(*read)
         is_whole = (sorted(reply) if isinstance(reply, list) else reply) == expected  # too long for pytest to show
         assert is_whole, read
+    # A read between writes may be sent through the log, where the limit is that of a write.
+    is_whole = client.pipeline([("INCR", "count"), ("HGET", "hash", 0)] * 8)[1::2] == [values[0]] * 8
+    assert is_whole
 
 
 @pytest.mark.parametrize("setting", [("work-limit-bytes", "1mb"), ("work-limit-units", 1000)], ids=["bytes", "units"])

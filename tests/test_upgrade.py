@@ -40,10 +40,27 @@ def restart_as(program, member, cluster):
     cluster.wait_until_serving()
 
 
+def use_connection_state(node):
+    """For these a node logs more than the commands, and what it logs depends on its release."""
+    with node.client(strict=True) as client, node.client(strict=True) as waiter:
+        client("SELECT", 2)
+        client.ask("CLUSTER", "SLOTS")
+        for changes in (0, 1):
+            client("WATCH", "watched", "missing")
+            client.pipeline([("INCR", "watched")] * changes)
+            assert (client.pipeline([("MULTI",), ("INCR", "watched"), ("EXEC",)])[-1] is None) == changes
+        waiter.send("BLPOP", "jobs", 30)
+        client.pipeline([("SELECT", 0), ("RPUSH", "jobs", "job"), ("SELECT", 2)])
+        assert waiter.read() == [b"jobs", b"job"]
+        client.ask("ONCE", secrets.token_hex(8), 1, "FCALL", "missing", 0)
+        client("EVAL", "redis.call('SET', 'at', table.concat(redis.call('TIME')), 'PX', 500)", 0)
+
+
 def write_until_all_agree(cluster, generator):
     """An audit compares every write that the nodes have applied."""
     before = [int(figures(node)["audits_agreed"]) for node in cluster.nodes]
     for node in itertools.cycle(cluster.nodes):
+        use_connection_state(node)
         with node.client() as client:
             client("SELECT", 2)
             for _ in range(500):
@@ -122,6 +139,24 @@ def test_either_release_copies_the_others_data(make_cluster, tmp_path, old, from
     assert figures(late)["snapshots_installed"] != "0"
     cluster.agreed_digest()
     subprocess.run([receiver, "backup", *cluster.admin_flags, "--dir", tmp_path / "backup"], check=True, timeout=120)
+
+
+KEEP_REPLY = "redis.call('RPUSH', 'replies', cjson.encode({redis.pcall(unpack(ARGV))}))"
+
+
+def test_a_script_gets_the_same_reply_to_any_command_from_both_releases(make_cluster, old):
+    cluster = make_cluster(form=False, logs=1, nodes=2)
+    set_program(old, cluster.nodes[0])
+    form_with_old_node_first(cluster, cluster.nodes[0])
+    clients = [node.client(strict=True) for node in cluster.nodes]
+    differing = []
+    for name in sorted({name for client in clients for name in client("COMMAND", "LIST")}):
+        calls = [("EVAL", KEEP_REPLY, 0, *name.split(b"|"), *[1] * count) for count in range(4)]
+        clients[0].pipeline([("DEL", "replies"), *calls])
+        replies = [client("LRANGE", "replies", 0, -1) for client in clients]
+        assert replies[0]
+        differing += [replies] if replies[0] != replies[1] else []
+    assert differing == []
 
 
 def test_a_node_of_the_previous_release_stops_once_the_behaviour_has_switched(make_cluster, old):

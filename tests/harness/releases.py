@@ -7,7 +7,6 @@ import pytest
 from .cluster import Cluster, Member, Node
 from .process import ROOT, wait_until
 
-VERSIONS = ["0.2.0", "0.3.0"]
 PREVIOUS = "0.4.0"  # the only one that may run beside this build
 OUTDATED = "0.3.0"
 
