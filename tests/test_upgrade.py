@@ -213,6 +213,24 @@ def test_an_outdated_cluster_is_not_joined_and_not_harmed_but_can_be_upgraded_wh
     assert cluster.agreed_digest() == digest
 
 
+@pytest.mark.parametrize("nodes", [3, 2], ids=["removed", "replaced"])
+def test_an_outdated_node_that_is_gone_for_good_need_not_return(make_cluster, nodes):
+    cluster = make_cluster(form=False, logs=1, nodes=nodes)
+    form_with_outdated_nodes(cluster)
+    cluster.client()("SET", "gold", 7)
+    *others, gone = cluster.nodes
+    gone.kill()
+    switch(PROGRAM, *cluster.logs, *others)
+    wait_until(lambda: f"{gone.peer_address}. If they are stopped" in others[0].output())
+    if nodes == 2:  # one copy would be too few for a removal
+        gone.wipe()
+        switch(PROGRAM, gone)
+    else:
+        lockstep("remove-node", cluster.nodes.pop().peer_address, *cluster.admin_flags, check=True)
+    cluster.wait_until_serving()
+    assert [node.client()("GET", "gold") for node in cluster.nodes] == [b"7"] * 2
+
+
 def test_an_outdated_node_is_refused_with_advice(make_cluster):
     cluster = make_cluster(nodes=1)
     node = cluster.add_node()
