@@ -9,7 +9,7 @@ that limit can fall. A script tried 27 reads of strings, hashes, lists, sets, so
 | --- | --- | --- | --- |
 | 9.9 MB | `work-limit-bytes 1mb` | all 27, `GET` too | the script |
 | 9.9 MB | `work-limit-units 1000` | 24 | the script |
-| 5.3 MB | a node of 64 MB joins | `HGET` and others | the script, and a request that names such a value |
+| 5.3 MB | a node of 64 MB joins | some; the test stops at the first | the script, and a request that names such a value |
 
 The last row needs no setting. A small node accepts records of up to half its work limit and 512 KB, but a reply could take only the half.
 

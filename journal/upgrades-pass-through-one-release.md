@@ -3,7 +3,7 @@
 ## The problem
 
 0.4.0 could run beside 0.2.0 and 0.3.0. Every sender therefore asked which behaviour was in force, and every link which dialect its peer had. One known
-issue, one entry among the limits that no fix can remove, and a dozen tests existed only for that, and CI built two old programs to run them.
+issue, one entry among the limits that no fix can remove, and several tests existed only for that, and CI built two old programs to run them.
 
 ## Options
 
