@@ -127,7 +127,7 @@ void WatchKeeper::end_delivered() {
     if (found == held_.end()) return true;
     Held& held = found->second;
     if (held.connection->hung_up() || !has_delivered_reply(held, now)) return false;
-    if (!held.invites_resend) news_.ended.push_back(id);
+    if (!held.is_in_doubt) news_.ended.push_back(id);
     forget(id);
     return true;
   });
@@ -139,17 +139,9 @@ void WatchKeeper::on_doubt(const Connection& connection) {
   for (const uint64_t id : held_by(connection)) {
     Held& held = held_.at(id);
     if (!held.reply_start || held.reply_end) continue;
-    held.invites_resend = true;
+    held.is_in_doubt = true;
     leave_behind(id, held);
   }
-}
-
-void WatchKeeper::on_redirect(const Connection& connection) {
-  const Transaction* transaction = connection.session().transaction.get();
-  if (transaction == nullptr || !transaction->logged_watch) return;
-  Held& held = held_.at(*transaction->logged_watch);
-  held.invites_resend = true;
-  leave_behind(*transaction->logged_watch, held);
 }
 
 void WatchKeeper::on_close(const Connection& connection) {
@@ -161,7 +153,7 @@ void WatchKeeper::on_close(const Connection& connection) {
 
 // A socket that has failed drops its output, so that only its count of bytes shows that the reply never left.
 bool WatchKeeper::on_break(uint64_t id, Held& held) {
-  const bool has_ended = held.over_at && !held.invites_resend && has_delivered_reply(held, clients_.loop.now()) &&
+  const bool has_ended = held.over_at && !held.is_in_doubt && has_delivered_reply(held, clients_.loop.now()) &&
                          held.connection->socket().sent() > held.reply_start;
   if (!has_ended) leave_behind(id, held);
   return !has_ended;

@@ -30,7 +30,6 @@ class WatchKeeper {
   Finding look_over(Connection& connection, const machine::Request& request);
 
   void on_doubt(const Connection& connection);     // a write has ended as INDOUBT
-  void on_redirect(const Connection& connection);  // it has been told MOVED
   void on_close(const Connection& connection);
   void on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders);
   void on_progress();
@@ -40,7 +39,7 @@ class WatchKeeper {
     Connection* connection = nullptr;
     uint64_t address = 0;
     bool is_left_behind = false;
-    bool invites_resend = false;     // so it outlasts its transaction
+    bool is_in_doubt = false;     // its EXEC is, so it outlasts its transaction
     std::optional<Instant> over_at;  // its transaction
     // Offsets in its socket's output, between which lies the reply to its EXEC.
     std::optional<uint64_t> reply_start;

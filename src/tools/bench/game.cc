@@ -152,8 +152,10 @@ Verdict Game::judge_error(Op& op, const Replies& replies) {
   const bool unknown_script = error.starts_with("NOSCRIPT") && op.step == 0 && op.kind < Kind::kCustom;
   // An error behind a reply that succeeded says nothing of that earlier command, unless that was only queued.
   const bool whole = replies.error == replies.tokens.data() || (replies.error - 1)->text == "QUEUED";
-  const bool no_effect = whole && (unknown_script || says_refused(error));
+  const bool met_watch = error.starts_with("EXECABORT") && error.find("left behind") != View::npos;
+  const bool no_effect = whole && (unknown_script || met_watch || says_refused(error));
   if (in_ledger(op)) no_effect ? ledger_.refuse(op) : ledger_.doubt(op);
+  if (met_watch) return {Outcome::kConflict};
   if (unknown_script && whole) {
     ++op.step;
     return {.again = true};

@@ -1,0 +1,109 @@
+"""Watches that a lost connection or a lost node leaves behind on the strict port."""
+
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any
+
+import pytest
+
+from harness import Client, Cluster, wait_until
+from harness.resp import Error
+
+PURCHASE = [("MULTI",), ("INCR", "gold"), ("EXEC",)]
+
+
+def outcome(reply: Any) -> str:
+    return reply.prefix if isinstance(reply, Error) else "nil" if reply is None else "ran"
+
+
+def purchase(port: int, source: str = "127.0.0.1") -> str:
+    """What becomes of it on a new connection, once it is not refused."""
+
+    def attempt() -> str:
+        with Client(port, source=source) as client:
+            got = outcome(client.pipeline(PURCHASE)[-1])
+        return "" if got in ("LOADING", "CLUSTERDOWN", "TRYAGAIN") else got
+
+    return wait_until(lambda: attempt() or None, "a verdict")
+
+
+@pytest.mark.parametrize("fault", ["close", "kill", "pause", "wipe"])
+def test_a_watch_left_behind_discards_only_its_own_addresss_transaction(cluster: Cluster, fault: str) -> None:
+    holder, other, _ = cluster.nodes
+    with holder.client(strict=True) as watcher, other.client() as rival:
+        watcher("WATCH", "gold")
+        rival("SET", "gold", 0)
+        if fault == "close":
+            watcher.close()
+        elif fault == "wipe":
+            holder.kill()
+            holder.wipe()
+            holder.start()
+            holder.wait_for("serving")
+        else:
+            getattr(holder, fault)()
+        for node in cluster.nodes if fault in ("close", "wipe") else [other]:
+            assert purchase(node.strict_port) == "EXECABORT"
+        assert purchase(other.strict_port, source="127.0.1.1") == purchase(other.port) == "ran"
+        assert rival("GET", "gold") == b"2"
+    if fault == "pause":
+        holder.resume()
+
+
+class Reconnecting:
+    """Sends what got no reply again on a new connection, to any node, as ioredis does."""
+
+    def __init__(self, cluster: Cluster):
+        self.ports = [node.strict_port for node in cluster.nodes]
+        self.client = Client(self.ports[0])
+
+    def last_reply(self, *commands: tuple[Any, ...]) -> Any:
+        while True:
+            with suppress(OSError):
+                reply = self.client.pipeline(commands)[-1]
+                if outcome(reply) not in ("LOADING", "CLUSTERDOWN", "TRYAGAIN"):
+                    return reply
+            self.reconnect()
+
+    def reconnect(self) -> None:
+        self.client.close()
+        time.sleep(0.01)
+        with suppress(OSError):
+            self.client = Client(random.choice(self.ports))
+
+
+def count_by_check_and_set(cluster: Cluster, stop: threading.Event, confirmed: list[int]) -> None:
+    library = Reconnecting(cluster)
+    while not stop.is_set():
+        if isinstance(library.last_reply(("WATCH", "count")), Error):
+            continue
+        if isinstance(count := library.last_reply(("GET", "count")), Error):
+            continue
+        if random.random() < 0.2:
+            library.reconnect()
+        number = int(count or 0) + 1
+        if outcome(library.last_reply(("MULTI",), ("SET", "count", number), ("EXEC",))) == "ran":
+            confirmed.append(number)
+    library.client.close()
+
+
+def test_clients_that_reconnect_inside_their_transactions_lose_no_update(cluster: Cluster) -> None:
+    stop = threading.Event()
+    confirmed: list[int] = []
+    with ThreadPoolExecutor(4) as pool:
+        clients = [pool.submit(count_by_check_and_set, cluster, stop, confirmed) for _ in range(4)]
+        try:
+            for node in cluster.nodes:
+                goal = len(confirmed) + 50
+                wait_until(lambda: len(confirmed) > goal, "updates")
+                node.kill()
+                node.start()
+                node.wait_for("serving")
+        finally:
+            stop.set()
+        for client in clients:
+            client.result()
+    assert len(set(confirmed)) == len(confirmed)
