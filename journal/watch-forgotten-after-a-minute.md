@@ -1,5 +1,7 @@
 # A watch at another node was forgotten after a minute
 
+This guard is gone: see [watches left behind](watches-left-behind.md).
+
 Found by: an engineer (a model), as a limit of an [earlier fix](watch-left-at-another-node.md).
 
 **How it showed.** A transaction that took over 60 s, and whose key's node changed meanwhile, ran unguarded.

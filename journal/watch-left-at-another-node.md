@@ -1,5 +1,7 @@
 # EXEC ran unguarded at another node than its WATCH
 
+This guard is gone: see [watches left behind](watches-left-behind.md).
+
 Found by: a tester of the clients (a model), with ioredis, as what the [first fix](watch-lost-at-a-new-deal.md) left; and another, with redis-py 7.4 in a rolling restart.
 
 **How it showed.** Twelve clients of ioredis in cluster mode incremented 20 counters under `WATCH`, half of them in a pipeline, some taking up to 1.5 s. With five faults a run:

@@ -1,5 +1,7 @@
 # A new deal between WATCH and EXEC made ioredis's transactions unguarded
 
+This guard is gone: see [watches left behind](watches-left-behind.md).
+
 Found by: a tester of the clients (a model), on the real system, with ioredis 5 in cluster mode.
 
 **How it showed.** Twelve clients incremented 20 counters under `WATCH`, with plain reads beside, while nodes were added. There was no fault and no error, but 7 or 8 of 3,300 confirmed increments were lost.

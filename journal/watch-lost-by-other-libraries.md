@@ -1,5 +1,7 @@
 # GLIDE, node-redis 4 and threads of redis-py lost their watches
 
+This guard is gone: see [watches left behind](watches-left-behind.md).
+
 Found by: a tester of the clients (a model), on the real system, in cluster mode.
 
 | library | fault | ran unguarded before | after |

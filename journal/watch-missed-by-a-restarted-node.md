@@ -1,5 +1,7 @@
 # A node that had just restarted ran an EXEC whose watch was elsewhere
 
+This guard is gone: see [watches left behind](watches-left-behind.md).
+
 Found by: a tester of the clients (a model), as what an [earlier fix](watch-left-at-another-node.md) left.
 
 **How it showed.** `WATCH k` at one node, `INCR k` at another, a restart of the third, and `EXEC` there as soon as it served: it ran. Now it gets `EXECABORT`, after 4 to 30 ms.

@@ -44,6 +44,8 @@ Flow Pipeline::execute(const machine::Request& request, const Intent& intent) {
   if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
   if (intent.writes || intent.logged) {
     if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
+    // The reads behind a WATCH need a barrier, which can be on its way meanwhile.
+    if (intent.logged && intent.strict && inbox_.rest().size() > first_.bytes) strict_barrier_passed();
     return submit(request, intent);
   }
   if (unanswered_.empty()) return read(request, intent);

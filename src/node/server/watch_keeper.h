@@ -29,7 +29,7 @@ class WatchKeeper {
   // Of a request that has a guard and no watches. It first logs what this node has left behind of those that it meets.
   Finding look_over(Connection& connection, const machine::Request& request);
 
-  void on_doubt(const Connection& connection);     // a write has ended as INDOUBT
+  void on_doubt(const Connection& connection);  // a write has ended as INDOUBT
   void on_close(const Connection& connection);
   void on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders);
   void on_progress();
@@ -39,7 +39,7 @@ class WatchKeeper {
     Connection* connection = nullptr;
     uint64_t address = 0;
     bool is_left_behind = false;
-    bool is_in_doubt = false;     // its EXEC is, so it outlasts its transaction
+    bool is_in_doubt = false;        // its EXEC is, so it outlasts its transaction
     std::optional<Instant> over_at;  // its transaction
     // Offsets in its socket's output, between which lies the reply to its EXEC.
     std::optional<uint64_t> reply_start;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "common/base/logging.h"
+#include "node/server/in_flight.h"
 #include "sim/cluster/connection.h"
 #include "sim/cluster/seeds.h"
 #include "testing/machine_rig.h"
@@ -237,6 +238,23 @@ TEST_F(WatchLeftBehind, IsNotOneOnAWholeConnectionAndAPipelineBesideItKeepsItsOr
   EXPECT_EQ(ask(connect(1), pipeline), digits);
   EXPECT_GT(bounces(1), 0);
   EXPECT_EQ(buy(watcher), "nil");
+}
+
+TEST_F(WatchLeftBehind, AFullTableRefusesWatchAndItsTransaction) {
+  const auto tell = [&](const machine::WatchNote& note) {
+    cluster.node(2).node()->submit({.note = machine::bytes_of_note(note)}, InFlightTable::kNoTicket);
+  };
+  machine::WatchNews all_end;
+  for (uint64_t id = 1; id <= WatchTable::kWatchesMax; ++id) {
+    tell(machine::WatchedKeys{.watch = id});
+    all_end.ended.push_back(id);
+  }
+  ASSERT_TRUE(world.run_until([&] { return table().is_full(); }, 5s));
+  EXPECT_EQ(ask(connect(1), {"WATCH gold"}), "TRYAGAIN");
+  EXPECT_THAT(ask(connect(1), {"WATCH gold", "MULTI", "INCR gold", "EXEC"}), ::testing::AnyOf("TRYAGAIN", "NOTRUN"));
+  tell(all_end);
+  world.run_for(500ms);
+  EXPECT_EQ(ask(connect(1), {"WATCH gold", "MULTI", "INCR gold", "EXEC", "GET gold"}), "1");
 }
 
 TEST_F(WatchLeftBehind, OfTooManyKeysToListGuardsEveryKey) {
