@@ -47,6 +47,9 @@ Not with its `EXEC`: a library resends a transaction whose reply it has not seen
 At 5,000 trades a second, a kill would then leave up to 300 finished watches with changed keys, and each would block those keys for a minute. So an applied `EXEC`
 narrows its watch to a hash of its commands. The resend of one that ran gets `INDOUBT`, since "discarded" would make the program buy twice.
 
+At first a transaction that only reads was treated alike. It is not logged, so its watch was not narrowed, and a clean stop just after its reply, before the delayed acknowledgement, left the
+whole watch behind. The differential test found that. Such a watch now ends with its `EXEC`.
+
 A discard is `EXECABORT` and not nil, as in 0.4.0: a program that never watched does not look for nil, and would lose its write in silence.
 
 No transaction uses a watch up. Four workers of one process watch one key, and send the same bytes over a shared pool, so any rule of "once for each connection"

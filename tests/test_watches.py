@@ -53,6 +53,18 @@ def test_a_watch_left_behind_discards_only_its_own_addresss_transaction(cluster:
         holder.resume()
 
 
+def test_a_clean_stop_leaves_no_watch_behind_that_has_just_ended(cluster: Cluster) -> None:
+    holder, other, _ = cluster.nodes
+    for _ in range(5):
+        with holder.client(strict=True) as watcher:
+            for command in ("WATCH", "gold"), ("SET", "gold", 0), ("MULTI",), ("GET", "gold"), ("EXEC",):
+                watcher(*command)
+            holder.stop()
+        holder.start()
+        holder.wait_for("serving")
+    assert purchase(other.strict_port) == "ran"
+
+
 class Reconnecting:
     """Sends what got no reply again on a new connection, to any node, as ioredis does."""
 

@@ -75,7 +75,7 @@ std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
     const uint32_t map = connection.session().port == Port::kCluster ? own_map() : 0;
     return {{commands, std::nullopt, address_of(connection), ++last_number_, map}};
   }
-  held_.at(*transaction.logged_watch).reply_start = end_of_output(connection);
+  if (transaction.writes()) held_.at(*transaction.logged_watch).reply_start = end_of_output(connection);
   return {{commands, transaction.logged_watch}};
 }
 
@@ -146,8 +146,9 @@ void WatchKeeper::on_doubt(const Connection& connection) {
 
 void WatchKeeper::on_close(const Connection& connection) {
   for (const uint64_t id : held_by(connection)) {
-    if (!on_break(id, held_.at(id))) news_.ended.push_back(id);  // the alarm is set, since it was among `ending_`
+    if (!on_break(id, held_.at(id))) news_.ended.push_back(id);
     forget(id);
+    if (clients_.draining()) news_alarm_->this_turn();  // or else `ending_alarm_` sends it
   }
 }
 

@@ -41,7 +41,7 @@ class WatchKeeper {
     bool is_left_behind = false;
     bool is_in_doubt = false;        // its EXEC is, so it outlasts its transaction
     std::optional<Instant> over_at;  // its transaction
-    // Offsets in its socket's output, between which lies the reply to its EXEC.
+    // Offsets in its socket's output, between which lies the reply to its EXEC, if that writes.
     std::optional<uint64_t> reply_start;
     std::optional<uint64_t> reply_end;
   };
