@@ -12,6 +12,8 @@ const SWAPS = `{${name}}:swaps`;
 const INCREMENTS = [0, 1, 2, 3, 4].map((key) => `${name}:increments:${key}`);
 const SCAN = { match: "scanned:*", count: 1000 };
 
+class BrokenClient extends Error {}
+
 const ignoreErrors = (client) => client.on("error", () => {});
 
 /** The value that follows the counter's, after a moment in which another worker can get in between. */
@@ -127,8 +129,8 @@ function nodeRedis({ createClient, createCluster, createSentinel }, slotOf) {
 function glide({ GlideClient, GlideClusterClient, Batch, ClusterBatch, ClusterScanCursor, Logger }) {
   const [Client, Commands] = way === "cluster" ? [GlideClusterClient, ClusterBatch] : [GlideClient, Batch];
   Logger.init("off");
-  // A step of a cluster scan never ends if its connection breaks, with Valkey too.
-  const withTimeout = (step) => Promise.race([step, sleep(3000).then(() => Promise.reject(new Error("no answer")))]);
+  // If its connection breaks during a step of a cluster scan, none of that client's scans ever ends, with Valkey too.
+  const withTimeout = (step) => Promise.race([step, sleep(3000).then(() => Promise.reject(new BrokenClient()))]);
   return {
     connect: () => Client.createClient({ addresses, requestTimeout: timeout }),
     async swap(client, attempt) {
@@ -181,6 +183,7 @@ async function repeat(worker, pauseMs, job) {
       console.log(worker, number, await job(client, `${worker}-${number}`, number));
     } catch (error) {
       console.log(worker, number, "failed", describe(error));
+      if (error instanceof BrokenClient) client = undefined;
       await sleep(50);
     }
     await sleep(2 * pauseMs * Math.random());
