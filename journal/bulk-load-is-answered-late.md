@@ -1,4 +1,6 @@
-# The writes of a bulk load are answered later than 2 s (open)
+# The writes of a bulk load are answered later than 2 s
+
+Ended by a new rule: deadlines [start afresh with each reply](headway.md).
 
 Found by: the review of release 0.3.0 (by models), on the real system.
 

@@ -1,4 +1,6 @@
-# A bulk load of costly writes is refused (open)
+# A bulk load of costly writes is refused
+
+Ended by a new rule: deadlines [start afresh with each reply](headway.md).
 
 Found by: a tester (a model), on the real system.
 

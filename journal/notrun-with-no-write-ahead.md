@@ -1,5 +1,7 @@
 # A refusal under WATCH was NOTRUN, with no write ahead of it
 
+Replaced: every refusal under `WATCH` is [`NOTRUN` again](headway.md#refusals-under-watch).
+
 Found by: `test_promises_hold_while_real_processes_fail`, now and then: when a fault began between a new connection's `WATCH` and its `EXEC`.
 
 **Cause.** The [fix for a lost watch](watch-lost-with-a-closed-connection.md) made every refusal under `WATCH` a `NOTRUN`, so that the connection was never barred and then closed. The interface

@@ -1,5 +1,7 @@
 # The end of a pipeline of 5 MB was refused, though one of 8 MB was not
 
+Ended by a new rule: deadlines [start afresh with each reply](headway.md).
+
 Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
 
 **How it showed.** On a busy machine, redis-py's 100,000 pairs of `INCR` and `GET` got `NOTRUN` near their end. With the cluster on a sixth of a core, 0.3.0 refused a part in one run of three, and the build with

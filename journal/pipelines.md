@@ -1,5 +1,7 @@
 # Pipelines
 
+Deadlines now [start afresh with each reply](headway.md).
+
 Since 0.3.0 a submitted read [takes no place in the log](riding-reads.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # A pipeline that took dozens of members at a time from a cold sorted set ended in doubt
 
+Long pipelines of pops now [run whole](headway.md).
+
 Found by: a tester of data (a model), on the real system. `SPOP` proved to do the same.
 
 **How it showed.** Of 1,200 pipelined `ZPOPMIN z 40` on a disk of 10 ms, about 850 got `INDOUBT`, and other writes waited as long.

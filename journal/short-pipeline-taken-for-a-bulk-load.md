@@ -1,4 +1,6 @@
-# A short pipeline was answered after 3 s when the log stalled (open)
+# A short pipeline was answered after 3 s when the log stalled
+
+Ended by a new rule: deadlines [start afresh with each reply](headway.md).
 
 Found by: a tester (a model), once in about 800 faults of the history test with a wrong clock.
 

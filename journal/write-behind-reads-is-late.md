@@ -1,5 +1,7 @@
 # A write behind reads was answered after 3 to 12 s
 
+Ended by a new rule: deadlines [start afresh with each reply](headway.md).
+
 Found by: the review of release 0.3.0 (by models), on the real system.
 
 **How it showed.** Behind 5,000 hot reads of 1 ms, or one script over 600 cold keys, a write missed its 2 s (the cases `ordering/write-behind-short-reads` and `write-behind-slow-read`).

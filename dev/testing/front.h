@@ -29,6 +29,7 @@ class Front {
     Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
     void prefetch(const machine::Request& request) override { prefetched.emplace_back(request.steps[0].args[1]); }
     std::optional<machine::Refusal> refusal() override;
+    bool crowded() override { return front_.log_.size() >= crowded_from; }
     void submit(const machine::Request& request, uint64_t ticket) override;
     uint64_t request_barrier() override;
     Position applied() const override { return front_.position_; }
@@ -60,6 +61,7 @@ class Front {
     Duration sweeps_behind{};
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;
+    size_t crowded_from = SIZE_MAX;  // requests in the log
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted
     bool hears_notes = true;
     bool reads_are_long = false;  // the cold ones: they are pinned and under way

@@ -238,7 +238,17 @@ TEST_F(Pipelines, OneThatMakesHeadwayIsSlowedAndNotRefusedWhateverItsLength) {
   }
 }
 
-TEST_F(Pipelines, SoIsOneOfColdReads) {
+TEST_F(Pipelines, OneThatCrowdsTheWayToTheLogLetsAnotherClientsLargeWritePass) {
+  front_.requests_per_commit = 1;
+  node_.crowded_from = 100;
+  for (int count = 0; count < 3000; ++count) client_.send("INCR n");
+  front_.world.run_for(10ms);
+  auto& other = front_.connect();
+  EXPECT_EQ(other.receive(other.send("SET save " + Bytes(10 * kKiB, 'v')), 200ms), "OK");
+  EXPECT_THAT(codes(3000), ::testing::EndsWith(" 3000"));
+}
+
+TEST_F(Pipelines, OneOfColdReadsIsSlowedToo) {
   for (int count = 0; count < 20; ++count) node_.cold.insert(fmt::format("k{:02}", count));
   for (const Bytes& key : node_.cold) client_.send("GET " + key);
   client_.send("INCR n");
