@@ -61,7 +61,7 @@ class Front {
     Duration sweeps_behind{};
     uint32_t behaviour_in_force = machine::kBehaviourVersion;
     bool overloaded = false;
-    size_t crowded_from = SIZE_MAX;  // requests in the log
+    size_t crowded_from = SIZE_MAX;           // requests in the log
     uint64_t unreachable_after = UINT64_MAX;  // the log is, once so many have been submitted
     bool hears_notes = true;
     bool reads_are_long = false;  // the cold ones: they are pinned and under way
