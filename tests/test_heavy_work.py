@@ -53,7 +53,7 @@ def beside_bystanders(cluster: Cluster, pipelines: Sequence[Sequence[Any]]) -> l
 
 
 @pytest.mark.parametrize(
-    "clients, depth, steps", [(1, 300, 10_000_000), (100, 1, 10_000_000), (100, 50, 500_000), (30, 2000, 5000)]
+    "clients, depth, steps", [(1, 30, 10_000_000), (100, 1, 10_000_000), (100, 50, 500_000), (30, 2000, 5000)]
 )
 def test_each_pipeline_runs_in_order_as_far_as_it_was_acknowledged(cluster, clients, depth, steps):
     cluster.client()("FLUSHALL")

@@ -244,7 +244,7 @@ TEST_F(Pipelines, OneThatCrowdsTheWayToTheLogLetsAnotherClientsLargeWritePass) {
   for (int count = 0; count < 3000; ++count) client_.send("INCR n");
   front_.world.run_for(10ms);
   auto& other = front_.connect();
-  EXPECT_EQ(other.receive(other.send("SET save " + Bytes(10 * kKiB, 'v')), 200ms), "OK");
+  EXPECT_EQ(other.receive(other.send("SET save " + Bytes(10 * kKiB, 'v')), 110ms), "OK") << "100 are ahead";
   EXPECT_THAT(codes(3000), ::testing::EndsWith(" 3000"));
 }
 
