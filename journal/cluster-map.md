@@ -1,5 +1,7 @@
 # The cluster map, and a client's own writes
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 ## The problem
 
 A node shows a write to all its own connections at once, and to other nodes' a moment later. Two set-ups that we recommend moved a

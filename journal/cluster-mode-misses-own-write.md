@@ -1,5 +1,7 @@
 # A client in cluster mode missed its own write
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: the review of release 0.3.0 (by models), on the real system.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # In cluster mode, FUNCTION LOAD reported success and loaded nothing
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: the review of release 0.3.0 (by models), on the real system.
 
 **How it showed.** Version 5 of a library was loaded and replaced by 6 through one node. Loading 5 through another then succeeded, and `FCALL` ran 6: the case

@@ -1,5 +1,7 @@
 # node-redis stayed broken after a rolling restart
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: the review of release 0.3.0 (by models), on the real system.
 
 ## How it showed

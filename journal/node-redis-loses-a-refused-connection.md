@@ -1,5 +1,7 @@
 # node-redis lost a live node for good, after a refusal and a redirect on one connection
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: an engineer (a model) who was making or reviewing the fixes since 0.3.0.
 
 **How it showed.** `test_cluster_mode_leaves_a_node_that_is_away_and_returns_to_it` failed once in a full run: when the faults were long over, 38 of a player's 60

@@ -1,5 +1,7 @@
 # A plain client got MOVED for reading numbered keys
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: a tester of the clients (a model), on the real system, after a search for such keys by calculation.
 
 **How it showed.** Once anyone had asked for the map, a plain ioredis client that read `user:0:name`, `user:1:name` and so on from one of four nodes got `MOVED` for `user:91:name`, and more later. There was no fault.

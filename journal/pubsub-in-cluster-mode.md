@@ -1,5 +1,7 @@
 # Pub/sub failed libraries in cluster mode in three ways
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: a tester of the clients (a model), on the real system.
 
 **redis-py could not publish.** It routes `PUBLISH` by the flag `pubsub` in `COMMAND`, and `SPUBLISH` by its key positions. Both are now reported. Test: `test_redis_py_can_publish`.

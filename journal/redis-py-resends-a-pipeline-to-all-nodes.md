@@ -1,5 +1,7 @@
 # One node's CLUSTERDOWN made redis-py run other nodes' writes three times
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: a tester of the clients (a model), on the real system, with redis-py 4.3 in cluster mode.
 
 **How it showed.** A pipeline had an `INCR` for each of two nodes, and one of them was paused for 3 s. No connection was lost and no error was raised, but the healthy node's counter stood at 3.

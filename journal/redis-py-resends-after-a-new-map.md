@@ -1,5 +1,7 @@
 # redis-py ran writes three times after it had taken a new map
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: an engineer (a model), by reading the [earlier fix](redis-py-resends-a-pipeline-to-all-nodes.md). Confirmed with redis-py 4.3; release 7.4 did not show it.
 
 **How it showed.** The client had a map of one node. Two were added, the first restarted, and the client read 300 keys there and then fetched the map. With that node paused for 3 s, a pipeline of two `INCR`s gave `[1, 3]`.

@@ -1,5 +1,7 @@
 # LOADING from a node that had just started made redis-py 8 run writes twice
 
+The deal of slots is gone: each client now has [one node](one-node-to-a-client.md).
+
 Found by: an engineer (a model), reading the library's source. Confirmed with release 8.0.0: a pipeline with an `INCR` for each of three nodes, one of them restarted, gave `[1, 2, 2]` and no error.
 
 **Cause.** The library tries a refused command again alone. A second `LOADING` is a kind of `ConnectionError` to it, for which it sends the whole pipeline again, since a change of February 2025. The [earlier fix](redis-py-resends-a-pipeline-to-all-nodes.md)

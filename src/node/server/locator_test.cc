@@ -369,6 +369,30 @@ TEST(Redirection, AnAddressThatWasSentAwayIsToldToFetchTheMapBeforeItCountsKeysH
   }
 }
 
+TEST(Redirection, TheCountsOfSubscribersAddUpOverAMapHoweverOldItIs) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  front.connect(0)("SUBSCRIBE room; PSUBSCRIBE r*");
+  const View count = "PUBSUB NUMSUB room; PUBSUB NUMPAT";
+  const View all = R"(["room", 1]; 1)";
+  const View none = R"(["room", 0]; 0)";
+  Client& client = front.connect(0, Port::kCluster, from);
+  EXPECT_EQ(client(count), none);
+  EXPECT_EQ(front.connect(1, Port::kCluster, from)("PUBSUB NUMSUB room"), R"(["room", 1])");
+
+  front.node(1).condition = feed::NodeState::kCatchingUp;
+  EXPECT_THAT(mapped(front, 0, from), ElementsAre(0));
+  EXPECT_EQ(client(count), all);
+  front.node(1).condition = feed::NodeState::kServing;
+  front.world.run_for(2s);
+  EXPECT_EQ(client(count), all);
+  client("READONLY");
+  EXPECT_EQ(client(count), none);
+  client("READWRITE");
+  EXPECT_THAT(client("GET foo"), StartsWith("-MOVED"));
+  EXPECT_EQ(client(count), none);
+}
+
 TEST(Redirection, EndsForAClientThatKeepsComingBack) {
   Front front(2);
   Client& client = front.connect(0, Port::kCluster, resident_of(front, 1));

@@ -55,6 +55,7 @@ bool Redirection::may_stay(Call& call) {
     if (may_stay_) redirected_.erase(hash64(host_));
     redirects_ = 0;
   }
+  was_at_master_ = was_at_master_ || may_stay_;
   if (may_stay_) pipeline_end_ = call.connection.received_bytes();
   return may_stay_;
 }
@@ -91,6 +92,7 @@ bool Redirection::settle(Call& call) {
   inquiry_.reset();
   if (!found->empty()) {
     may_stay_ = found->front().node == call.clients.backend.incarnation();
+    was_at_master_ = may_stay_;
     if (!may_stay_) target_ = found->front().address;
   }
   if (redirected_.size() == kHostsMax) redirected_.clear();

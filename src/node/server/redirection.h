@@ -24,6 +24,9 @@ class Redirection {
   std::optional<Flow> route(Call& call);
   bool holds(const commands::Command& command) const { return inquiry_ && held_ == &command; }
 
+  // Whether the client takes this node for a replica. One whose map is old still takes it for the master.
+  bool is_at_replica() const { return !may_stay_ && (reads_anywhere || !was_at_master_); }
+
   bool reads_anywhere = false;  // by READONLY
 
  private:
@@ -35,6 +38,7 @@ class Redirection {
   const Bytes host_;
   Hosts& redirected_;
   bool was_warned_ = false;
+  bool was_at_master_ = false;  // and has not been told otherwise
 
   std::optional<uint64_t> judged_at_;  // Liveness::changes
   bool may_stay_ = false;

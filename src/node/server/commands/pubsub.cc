@@ -207,20 +207,23 @@ void list_channels(Call& call) {
   for (const View channel : found) reply.bulk(channel);
 }
 
+// Libraries in cluster mode add up the counts of all nodes in their map, and the master's are the whole cluster's.
+bool counts_nothing(const Call& call) { return call.session.redirection && call.session.redirection->is_at_replica(); }
+
 template <Kind Which>
 void count_subscribers(Call& call) {
   resp::Reply reply = call.reply();
   reply.array(2 * (call.args.size() - 2));
   for (const View channel : call.args.subspan(2)) {
     reply.bulk(channel);
-    reply.integer(static_cast<int64_t>(call.clients.census.subscribers(Which, channel)));
+    reply.integer(counts_nothing(call) ? 0 : static_cast<int64_t>(call.clients.census.subscribers(Which, channel)));
   }
 }
 
 void count_patterns(Call& call) {
   int64_t patterns = 0;
   call.clients.census.each_topic(Kind::kPattern, [&](View) { ++patterns; });
-  call.reply().integer(patterns);
+  call.reply().integer(counts_nothing(call) ? 0 : patterns);
 }
 
 }  // namespace
