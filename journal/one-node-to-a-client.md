@@ -66,7 +66,7 @@ go-redis closes its connections at `+switch-master`, and resends what was unansw
 Not announcing returns would leave a restarted node without Jedis's clients for good. So the news comes 150 to 250 ms late, and the old node holds that address's writes for half a second.
 
 The delay at first made quick restarts worse, with 2 doubled pipelines in 8: the news of the stop came after the return. Overtaken news is now dropped, and 40 restarts doubled none.
-RETURNS
+Over 25 returns after a kill, go-redis doubled 3 pipelines without the hold and none with it. The kills themselves doubled 2 either way.
 
 ## Master names
 

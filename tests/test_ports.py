@@ -70,8 +70,13 @@ def test_a_node_that_is_cut_off_closes_a_connection_that_it_has_refused(make_clu
     cluster = make_cluster(logs=1, nodes=1)
     (node,) = cluster.nodes
     plain, strict, mapped = (Client(port) for port in (node.port, node.strict_port, node.cluster_port))
+    watcher = Client(node.strict_port)
+    watcher("WATCH", "k")
     cluster.logs[0].kill()
     node.wait_for("cut_off")
+    assert [watcher.ask(command, "k").prefix for command in ("GET", "WATCH", "GET")] == ["NOTRUN"] * 3
+    with pytest.raises(ConnectionError):
+        watcher("WATCH", "k")
     for client in plain, strict, mapped:
         assert client.ask("GET", "k").prefix == "CLUSTERDOWN"
     assert plain.ask("GET", "k").prefix == "CLUSTERDOWN"

@@ -226,10 +226,13 @@ bool Pipeline::is_late() {
 
 Flow Pipeline::refuse(Refusal cause, View text) {
   // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
-  // they would go on with a transaction whose WATCH was refused.
-  const bool has_watch = session_.is_watching() || (session_.transaction && session_.transaction->unguarded);
-  if (cause != Refusal::kTryAgain && is_routed(session_.port) && refusals_.bars_writes() && !has_watch &&
-      !refusals_.covering(inbox_.offset()) && refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&
+  // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
+  const Transaction* transaction = session_.transaction.get();
+  const bool has_watch = session_.is_watching() || (transaction != nullptr && transaction->unguarded);
+  const bool can_move =
+      has_watch ? transaction->was_turned_down && session_.last_command->name == "watch" : refusals_.bars_writes();
+  if (cause != Refusal::kTryAgain && is_routed(session_.port) && can_move && !refusals_.covering(inbox_.offset()) &&
+      refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&
       clients_.backend.state() != feed::NodeState::kServing) {
     close();
     return Flow::kLater;

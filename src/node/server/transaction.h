@@ -15,10 +15,11 @@ class Transaction {
     if (on_end) on_end();
   }
 
-  bool open = false;       // MULTI was sent
-  bool rejected = false;   // a command could not be queued, so EXEC aborts
-  bool unguarded = false;  // the last WATCH was refused, so EXEC is too
-  bool bound = false;      // by a plain WATCH, whose guard no other connection would have
+  bool open = false;             // MULTI was sent
+  bool rejected = false;         // a command could not be queued, so EXEC aborts
+  bool unguarded = false;        // the last WATCH was refused, so EXEC is too
+  bool was_turned_down = false;  // likewise, but it stays as it is while the next WATCH runs
+  bool bound = false;            // by a plain WATCH, whose guard no other connection would have
   bool strict = false;
   // These are for WatchKeeper.
   std::optional<uint64_t> logged_watch;

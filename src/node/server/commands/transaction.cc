@@ -84,6 +84,7 @@ Flow watch(Call& call) {
   intent.logged = !note.empty();
   const std::optional<Answer> now = call.connection.ask(request, intent);
   if (!now) return Flow::kLater;
+  call.session.transaction->was_turned_down = now->failed();
   if (now->failed()) return call.forward(*now);
   add_watches(call, call.args.subspan(TellsPoint ? 2 : 1), now->version, now->time);
   if (TellsPoint) {
