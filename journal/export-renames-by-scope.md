@@ -18,4 +18,4 @@ pass that on to the text that they compile. `_G.unpack` and the like are left al
 **What is left is Lua's.** The expression needs one more of a function's 250 registers than the name did, two copies of `_G` are not the same table, and loaded text with no room for four more upvalues or one more local runs without `server`.
 A library that needs `setfenv` fails on today's Redis with or without that name.
 
-**Tests.** `test_redis_runs_an_exported_library_that_uses_server`, on Redis and Valkey: five of its nine cases fail on 0.4.0. `variables_fuzz` holds the parser to Lua's compiler, which emits one instruction for each use of a global.
+**Tests.** `test_redis_runs_an_exported_library_that_uses_server`, on Redis and Valkey: five of its nine cases fail on 0.4.0. `variables_fuzz` holds the parser to Lua's compiler, which emits one instruction for each use of a global. It found that Lua takes a zero byte for an exponent's `e`; by its source, for the second dot of `..` too.

@@ -47,6 +47,8 @@ TEST(SourceForRedis, RenamesTheGlobalAndTheLocalsThatWouldHideIt) {
            {"x = 1.\nserver.log()", "x = 1.\nredis.log()"},
            {"x = 0xA..server.y..1e+5 ..server.z", "x = 0xA..redis.y..1e+5 ..redis.z"},
            {"-- a\rx = 'a\\\\' .. server.x", "-- a\rx = 'a\\\\' .. redis.x"},
+           {Bytes("x = 0\0server", 12), Bytes("x = 0\0server", 12)},
+           {Bytes("x = a.\0server", 13), Bytes("x = a.\0redis", 12)},
            {"x = a[ [[]] ] server.f()", "x = a[ [[]] ] redis.f()"},
            {"x = ... server --[[server]] .f(a.server, 'server')", "x = ... redis --[[server]] .f(a.server, 'server')"},
            {"x = {server = server, [server] = -server; server == 1}",

@@ -18,6 +18,14 @@ size_t end_of_run(View code, size_t from, bool (*belongs)(char)) {
   return std::ranges::find_if_not(code.substr(from), belongs) - code.begin();
 }
 
+bool is_name(View token) { return !token.empty() && is_in_name(token[0]) && !absl::ascii_isdigit(token[0]); }
+bool is_number(View code) { return absl::ascii_isdigit(code[code[0] == '.' && code.size() > 1 ? 1 : 0]); }
+
+// Where Lua looks for an optional character, it takes a zero byte for it too.
+size_t past_one_of(View characters, View code, size_t at) {
+  return at < code.size() && (code[at] == 0 || characters.find(code[at]) != View::npos) ? at + 1 : at;
+}
+
 // Of the long string that begins there, or 0.
 size_t long_string_length(View code) {
   const size_t second = code.find_first_not_of('=', 1);
@@ -36,12 +44,15 @@ size_t token_length(View code) {
     while (end < code.size() && code[end] != code[0]) end += code[end] == '\\' ? 2 : 1;
     return std::min(end + 1, code.size());
   }
-  for (const View sign : {"...", "..", "==", "~=", "<=", ">="}) {
+  for (const View sign : {"==", "~=", "<=", ">="}) {
     if (code.starts_with(sign)) return sign.size();
   }
-  // An exponent's sign passes for an operator between two numbers, which comes to the same here.
-  if (code.size() > 1 && absl::ascii_isdigit(code[code[0] == '.' ? 1 : 0]))
-    return end_of_run(code, end_of_run(code, 0, is_in_digits), is_in_name);
+  if (is_number(code)) {
+    const size_t digits = end_of_run(code, 0, is_in_digits);
+    const size_t exponent = past_one_of("Ee", code, digits);
+    return end_of_run(code, exponent > digits ? past_one_of("+-", code, exponent) : digits, is_in_name);
+  }
+  if (code[0] == '.') return past_one_of(".", code, past_one_of(".", code, 1));
   if (is_in_name(code[0])) return end_of_run(code, 0, is_in_name);
   return std::max<size_t>(long_string_length(code), 1);
 }
@@ -51,6 +62,7 @@ View take_token(View& code) {
   while (!code.empty()) {
     const View token = code.substr(0, token_length(code));
     code.remove_prefix(token.size());
+    if (token[0] == '.' && !is_number(token)) return View("...").substr(0, token.size());
     if (!absl::ascii_isspace(token[0]) && !token.starts_with("--")) return token;
   }
   return code;
@@ -63,6 +75,7 @@ class Parser {
 
   std::vector<Variable> run() && {
     statements();
+    std::erase_if(found_, [](const Variable& one) { return !is_name(one.name); });  // in code that does not compile
     return std::move(found_);
   }
 
@@ -197,9 +210,8 @@ class Parser {
   void operand() {
     if (accept({"function"})) return function_body();
     if (token_ == "{") return table();
-    const bool is_name = !token_.empty() && is_in_name(token_[0]) && !absl::ascii_isdigit(token_[0]);
-    if (token_ != "(" && (!is_name || at({"nil", "true", "false"}))) return void(take());
-    if (is_name) variable();
+    if (token_ != "(" && (!is_name(token_) || at({"nil", "true", "false"}))) return void(take());
+    if (is_name(token_)) variable();
     while (suffix()) continue;
   }
 
