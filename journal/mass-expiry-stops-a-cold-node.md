@@ -18,3 +18,5 @@ The same run then had no error, and its slowest write took 0.05 s.
 **What is left.** A few sweeps are logged before the word is heard. On a simulated disk of 50 ms each takes 0.4 s, and beside other cold nodes with fast disks the slow one's client still got an error on 9 seeds of 21. At 20 ms it got none.
 
 `MassExpiry.KnownFault...` show that, and the refused `DBSIZE`. Letting `DBSIZE` wait for as long as the sweeps get on would break its 5 s. Counting the due keys itself would help only the nodes that have them in memory.
+
+Both are ended by [slowest-node-keeps-the-sweeps.md](slowest-node-keeps-the-sweeps.md).

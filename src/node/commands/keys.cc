@@ -12,7 +12,6 @@ using keyspace::Object;
 using keyspace::Type;
 
 constexpr View kSameObject = "ERR source and destination objects are the same";
-constexpr size_t kKeysPerStep = 2048;
 constexpr size_t kKeptKeyBytesMax = 512 * kKiB;
 constexpr size_t kExpiredKeysPassedMax = 8192;
 constexpr size_t kKeysDrawnFrom = 16;
@@ -120,13 +119,9 @@ bool will_run_again(const Call& call) { return call.txn().cold() || call.context
 
 void each_matching_key(Call& call, Visitor<void(View key)> visit) {
   const ScanOptions options{.pattern = call.args[1]};
-  uint64_t cursor = 0;
-  do {
-    cursor = call.db.scan(cursor, kKeysPerStep, [&](View key, Type) {
-      if (options.matches(call.txn(), key)) visit(key);
-    });
-    call.txn().let_go_of_all();
-  } while (cursor != 0 && !will_run_again(call));
+  call.db.scan_all([&](View key, Type) {
+    if (options.matches(call.txn(), key)) visit(key);
+  });
 }
 
 // The reply starts with a count, so keys that are too many to keep are listed a second time.
@@ -146,7 +141,7 @@ void stream_keys(Call& call) {
 void keys(Call& call) {
   const uint64_t records = call.txn().size(call.context().catalog.databases[call.db.index()].keys).records;
   const bool is_lone_read = call.context().stretch != nullptr;
-  const bool streams = is_lone_read && records > kKeysPerStep;
+  const bool streams = is_lone_read && records > Database::kKeysPerStep;
   if (streams) call.txn().stream();
   call.txn().charge(records);  // fails, or makes it a long read, before any is read
   if (streams) return stream_keys(call);

@@ -70,6 +70,16 @@ TEST_F(NearADeadline, NorACrowd) {
   EXPECT_EQ(read(split("DBSIZE"), 0), Read::kCold) << out;
 }
 
+TEST_F(NearADeadline, DbsizeCountsByItselfOnceTheSweepsAreFarBehind) {
+  set_keys(5000, 30'000);
+  log.now += 2200;
+  log.write({split("SET another 1")});
+  rig.play(log);
+  EXPECT_EQ(rig.read("DBSIZE"), "5001");
+  rig.go_cold();
+  EXPECT_EQ(rig.read("DBSIZE"), "5001");
+}
+
 TEST_F(NearADeadline, ReadsThatMeetNoSuchKeyDoNotWait) {
   set_keys(1, 1);
   EXPECT_EQ(read({"EVAL_RO", "return redis.call('GET', 'lasting1')", "0"}, 1800), Read::kDone);

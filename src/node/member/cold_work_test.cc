@@ -221,13 +221,10 @@ class MassExpiry : public ColdWork {
   }
 };
 
-TEST_F(MassExpiry, KnownFaultDbsizeIsRefusedWhileTheSweepsAreFarBehind) {
-  if (fails_meanwhile(kHot, {"DBSIZE"})) GTEST_SKIP() << "known fault: it waits for sweeps at the slowest node's pace";
-}
+TEST_F(MassExpiry, DbsizeIsAnsweredWhileTheSweepsAreFarBehind) { EXPECT_FALSE(fails_meanwhile(kHot, {"DBSIZE"})); }
 
-TEST_F(MassExpiry, KnownFaultTheClientsOfAColdNodeWithAVerySlowDiskGetErrors) {
-  if (fails_meanwhile(kCold, {"INCR", "hot"}) || cluster.node(kCold).figure("leases_lost") > 0)
-    GTEST_SKIP() << "known fault: sweeps are logged before its word is heard";
+TEST_F(MassExpiry, TheClientsOfAColdNodeWithAVerySlowDiskGetNoErrors) {
+  EXPECT_FALSE(fails_meanwhile(kCold, {"INCR", "hot"}));
 }
 
 TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {

@@ -65,10 +65,11 @@ std::unique_ptr<Copy> Copy::open(std::shared_ptr<Gate> gate, std::unique_ptr<sto
   self->sweeper_ = std::make_unique<Sweeper>(
       self->machine_->ground(), [&owner] { return owner.log_time(); },
       [self] {
-        if (self->machine_->admission().holds_still())
-          return false;  // a sweep would keep a script from being backdated
-        return self->propose(machine::Kind::kSweep, serialize(self->machine_->state().last_sweep));
-      });
+        // A sweep would keep the script for which all hold still from being backdated.
+        return !self->machine_->admission().holds_still() &&
+               self->propose(machine::Kind::kSweep, serialize(self->machine_->state().last_sweep));
+      },
+      [self] { self->propose(machine::Kind::kStrain, Sweeper::kOutrun); });
   self->audits_.due_in(self->audit_interval_, self->members());
   return copy;
 }
@@ -189,8 +190,7 @@ void Copy::on_rest() {
     pace_->after(Pacer::kPeriod);
   }
   sweeper_->schedule();
-  if (applier.waits_in_sweep_of_another() && sweeper_->tells_of_cold_sweep())
-    propose(machine::Kind::kStrain, Sweeper::kOutrun);
+  if (applier.waits_in_sweep_of_another()) sweeper_->on_cold_sweep();
   owner_.on_rest();
   if (!introduced_ || upgrade_unchecked_) introduce();
   if (!introduced_) return preload_if_slow();

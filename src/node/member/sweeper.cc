@@ -18,12 +18,14 @@ constexpr Duration kTakenMax = 60s;  // a node that cannot keep up with steady e
 
 }  // namespace
 
-Sweeper::Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose)
+Sweeper::Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose,
+                 Task tell)
     : ground_(ground),
       log_time_(std::move(log_time)),
-      chore_(ground.env.loop,
-             [this, propose = std::move(propose)]() mutable { return (taken_here_ || !is_taken_over()) && propose(); }),
-      reader_(ground.env.loop.alarm([this] { read(); })) {}
+      chore_(ground.env.loop, [this, propose = std::move(propose)]() mutable { return may_propose() && propose(); }),
+      tell_(std::move(tell)),
+      reader_(ground.env.loop.alarm([this] { read(); })),
+      teller_(ground.env.loop.alarm([this] { keep_telling(); })) {}
 
 void Sweeper::schedule() {
   const std::optional<UnixMs> due = keyspace::next_sweep(ground_.state.catalog);
@@ -42,25 +44,43 @@ void Sweeper::on_swept(bool by_this_node) {
   run_.reset();
 }
 
-bool Sweeper::tells_of_cold_sweep() {
-  const Instant now = ground_.env.loop.now();
+void Sweeper::on_cold_sweep() {
   const keyspace::Version sweep = ground_.state.version + 1;
-  if (std::exchange(cold_sweep_, sweep) != sweep) cold_since_ = now;
-  const bool is_stuck = now > cold_since_ + kTakenFor;
-  if (is_stuck || now < told_at_ + kTellingGap) return false;
-  told_at_ = now;
-  return true;
+  if (std::exchange(cold_sweep_, sweep) == sweep) return;
+  cold_since_ = ground_.env.loop.now();
+  keep_telling();
+}
+
+void Sweeper::keep_telling() {
+  const Instant now = ground_.env.loop.now();
+  const bool waits = cold_sweep_ == ground_.state.version + 1 && now <= cold_since_ + kTakenFor;
+  const bool reads = taken_here_ && is_taken_over() && run_ && cold_;
+  // Only a wait of some length takes the sweeps from another, which may be far slower.
+  const Instant since = is_taken_over() ? std::max(told_at_, cold_since_) : told_at_;
+  if ((waits && now >= since + kTellingGap) || (reads && now >= told_at_ + kTakenFor / 2)) {
+    told_at_ = now;
+    tell_();
+  }
+  if (waits || (taken_here_ && is_taken_over())) teller_->after(kTellingGap);
 }
 
 void Sweeper::on_outrun(bool this_node) {
   const Instant now = ground_.env.loop.now();
+  const bool had_them = taken_here_ && is_taken_over();
   if (now > std::exchange(taken_until_, now + kTakenFor) + kTakenFor) taken_since_ = now;
   taken_here_ = this_node;
-  if (!this_node || !is_taken_over()) return;
+  if (!this_node || !is_taken_over() || had_them) return;
+  taken_here_since_ = now;
+  teller_->after(kTellingGap);
   chore_.done(false);
   chore_.take_over();
   next_.reset();
   if (run_) reader_->this_turn();
+}
+
+// A node that has just taken over leaves a slower one the time to speak again.
+bool Sweeper::may_propose() const {
+  return !is_taken_over() || (taken_here_ && ground_.env.loop.now() >= taken_here_since_ + 2 * kTellingGap);
 }
 
 bool Sweeper::is_taken_over() const {

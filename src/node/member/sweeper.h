@@ -3,7 +3,8 @@
 //
 // Every node knows when the next sweep is due and what it will meet, so all read at the same time without a word. But
 // one that has the keys in memory would sweep them far faster than another can read them. So a node that has to wait
-// for the disk in another's sweep says so, and all leave the sweeps to it for a while.
+// for the disk in another's sweep says so, and all leave the sweeps to it for a while. It says so again for as long as
+// it reads for the next one.
 #pragma once
 
 #include "node/machine/dry_run.h"
@@ -15,23 +16,27 @@ class Sweeper {
  public:
   static constexpr View kOutrun = "s";  // the detail of a strain
 
-  // `log_time` gives 0 while it is unknown. `propose` is as for a Chore.
-  Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose);
+  // `log_time` gives 0 while it is unknown. `propose` is as for a Chore, and `tell` logs `kOutrun`.
+  Sweeper(const machine::DryRun::Ground& ground, Callback<UnixMs()> log_time, Callback<bool()> propose, Task tell);
 
   void schedule();  // after anything has been applied
   void on_swept(bool by_this_node);
   void sweep_now_if_due();
-  bool tells_of_cold_sweep();  // call it while apply waits for the disk in another node's sweep
+  void on_cold_sweep();  // apply waits for the disk in another node's sweep
   void on_outrun(bool this_node);
 
  private:
   void read();
+  void keep_telling();
+  bool may_propose() const;
   bool is_taken_over() const;
 
   machine::DryRun::Ground ground_;
   Callback<UnixMs()> log_time_;
   Chore chore_;
+  Task tell_;
   std::unique_ptr<io::Alarm> reader_;
+  std::unique_ptr<io::Alarm> teller_;
   std::optional<UnixMs> next_;  // as last scheduled
   UnixMs last_ = 0;
 
@@ -46,6 +51,7 @@ class Sweeper {
   Instant told_at_;
   Instant taken_since_;  // without a break
   Instant taken_until_;
+  Instant taken_here_since_;
   bool taken_here_ = false;
 };
 

@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kKeysNotedSinglyMax = 256;
 constexpr uint64_t kBytesNotedSinglyMax = 256 * kKiB;  // so that all databases together fit the smallest node's limit
 constexpr uint64_t kDueKeysCheckedMax = 2048;
+constexpr UnixMs kSweepsAwaitedMs = 2000;  // mostly they catch up long before, which is far cheaper than counting
 constexpr UnixMs kCountedAfterDeadlineMs = 1000;  // by a logged DBSIZE, before behaviour 3
 constexpr size_t kExpiredBytesPerStep = 2 * kMiB;
 constexpr size_t kExpiredFieldsPerStep = 1024;
@@ -220,6 +221,23 @@ uint64_t Database::scan(uint64_t cursor, size_t count, Visitor<void(View key, Ty
   }
 }
 
+void Database::scan_all(Visitor<void(View key, Type type)> visit) {
+  uint64_t cursor = 0;
+  do {
+    cursor = scan(cursor, kKeysPerStep, visit);
+    txn().let_go_of_all();
+  } while (cursor != 0 && !txn().cold() && !context_->needs_time);
+}
+
+// As a long read, like KEYS. Listing keys reads them in order, where the expiry index would lead to each by itself.
+uint64_t Database::count_by_scan() {
+  txn().stream();
+  txn().charge(txn().size(contents().keys).records);
+  uint64_t keys = 0;
+  scan_all([&](View, Type) { ++keys; });
+  return keys;
+}
+
 uint64_t Database::size() {
   uint64_t keys = txn().size(contents().keys).records;
   const UnixMs now = context_->now;
@@ -227,6 +245,8 @@ uint64_t Database::size() {
   ExpiryIndex index(*this);
   const uint64_t due = index.count_before(context_->latest_time());
   if (due > kDueKeysCheckedMax) {
+    const bool is_lone_read = context_->stretch != nullptr;
+    if (is_lone_read && contents().first_indexed < now - kSweepsAwaitedMs) return count_by_scan();
     if (!context_->writable) {
       (index.count_before(now) > kDueKeysCheckedMax ? context_->needs_sweep : context_->needs_time) = true;
       return keys;

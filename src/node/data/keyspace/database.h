@@ -76,6 +76,9 @@ class Database {
   // Visits about `count` keys, less those that have expired, and returns the next cursor: 0 at the start and the end.
   // No key comes twice. Cursors have at most 14 digits, so they survive clients that keep them as floating point.
   uint64_t scan(uint64_t cursor, size_t count, Visitor<void(View key, Type type)> visit);
+  // For a read that streams: it holds only a step's keys at a time. It ends early if the read has to run again.
+  static constexpr size_t kKeysPerStep = 2048;
+  void scan_all(Visitor<void(View key, Type type)> visit);
   uint64_t size();
 
   // Both take constant time.
@@ -90,6 +93,7 @@ class Database {
  private:
   cache::Txn& txn() const { return context_->txn; }
   Contents& contents() const { return context_->catalog.databases[index_]; }
+  uint64_t count_by_scan();
   Object open(View key) const { return {*context_, index_, txn().find_optional(contents().keys, key)}; }
 
   void move_deadline(View key, Header& header, UnixMs deadline);
