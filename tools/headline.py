@@ -43,7 +43,7 @@ def parse() -> argparse.Namespace:
     add("--tmpfs", type=Path, default=Path("/dev/shm/lockstep-headline"), help="in place of --dir, for cluster")
     add("--system", choices=("lockstep", "valkey"), default=Setup.system)
     add("--seconds", type=int, default=5, help="of each row")
-    add("--warm-up", type=int, default=1, help="seconds before each row")
+    add("--warm-up", type=int, help="seconds before each row; by default 1, or 60 where the cache is small")
     add("--profile", type=int, default=0, metavar="N", help="add time by stage, and each thread's N costliest places")
     options = parser.parse_args()
     if unknown := set(options.groups) - set(GROUPS):
@@ -76,6 +76,11 @@ def read_counts(deployment: Deployment) -> dict[str, int]:
     return {name: int(count) for name, count in re.findall(r"^(disk|logged)_reads:(\d+)", info, re.MULTILINE)}
 
 
+def counts_after(delay_s: int, stop: threading.Event, deployment: Deployment) -> tuple[float, dict[str, int]]:
+    stop.wait(delay_s)
+    return time.monotonic(), read_counts(deployment)
+
+
 def rebuild_until(stop: threading.Event, port: int) -> list[float]:
     """The seconds that each rebuild took."""
     took = []
@@ -99,14 +104,14 @@ def latency(nodes: list[dict[str, Any]], rank: str) -> str:
     return f"{rank} " + "/".join(f"{ms:.3g}" if ms < 100 else f"{ms:.0f}" for ms in times)
 
 
-def run_row(deployment: Deployment, row: Row, options: argparse.Namespace) -> bool:
+def run_row(deployment: Deployment, row: Row, warm_up_s: int, options: argparse.Namespace) -> bool:
     """Whether every reply was right."""
-    flags = f"--seconds {options.seconds} --warm-up {options.warm_up} --verify-sample 1 --no-digests {row.flags}"
+    flags = f"--seconds {options.seconds} --warm-up {warm_up_s} --verify-sample 1 --no-digests {row.flags}"
     flags += "" if deployment.setup.nodes > 1 else " --verify nothing"
-    counts_before = read_counts(deployment)
     stop = threading.Event()
     with ThreadPoolExecutor() as pool:
         rebuilds = pool.submit(rebuild_until, stop, deployment.ports[0]) if row.rebuilds else None
+        counts = [pool.submit(counts_after, warm_up_s + s, stop, deployment) for s in (0, options.seconds)]
         try:
             events = [Event(1, "profile")] if options.profile else []
             outcome = measure(deployment, shlex.split(flags), events, quiet=True)
@@ -122,9 +127,8 @@ def run_row(deployment: Deployment, row: Row, options: argparse.Namespace) -> bo
     ]
     if result["offered_rate"]:
         words.append("MISS" if any(node["misses"] for node in nodes) else "ok")
-        operations = node_rate * (options.seconds + options.warm_up)
-        for name, count in read_counts(deployment).items():
-            words.append(f"{name} {(count - counts_before[name]) / operations:.2f}")
+        (began, before), (ended, after) = (sample.result() for sample in counts)
+        words += [f"{name} {(after[name] - before[name]) / (ended - began) / node_rate:.2f}" for name in after]
         words.append(f"{used.peak_rss_mb:.0f}MB")
     if rebuilds:
         words.append(f"rebuild {statistics.median(rebuilds.result()) * 1e3:.0f}ms")
@@ -147,13 +151,18 @@ def main() -> int:
         rows = chosen_rows(group, options)
         if not rows:
             continue
-        with Deployment(group_setup(group, options)) as deployment:
+        setup = group_setup(group, options)
+        if group.load_memory_mb and options.system == "lockstep":
+            with Deployment(replace(setup, memory_mb=group.load_memory_mb)) as deployment:
+                prepare(deployment, "load", group.load.split(), quiet=True)
+        with Deployment(setup) as deployment:
             prepare(deployment, "load", group.load.split(), quiet=True)
             if group.warm and options.system == "lockstep":
                 prepare(
                     deployment, "run", f"{group.warm} --warm-up 0 --verify nothing --no-digests".split(), quiet=True
                 )
-            right += [run_row(deployment, row, options) for row in rows]
+            warm_up_s = group.warm_up_s if options.warm_up is None else options.warm_up
+            right += [run_row(deployment, row, warm_up_s, options) for row in rows]
     if not right:
         raise RigError("no row matches")
     return 0 if all(right) else FOUND_WRONG

@@ -32,6 +32,10 @@ class Group:
     warm: str  # a run that fills the cache, before the first row
     rows: list[Row]
     row_named: Callable[[str], Row | None] = lambda name: None  # for rows at any rate
+    warm_up_s: int = (
+        1  # before each row. Every run has active players of its own, which a small cache takes a while to find
+    )
+    load_memory_mb: int = 0  # if set, the nodes have so much while the data is loaded
     on_tmpfs: bool = False  # since its nodes together would saturate one disk
 
 
@@ -63,9 +67,10 @@ GROUPS = {
     "twelve": Group(
         {"nodes": 2, "one_of": 12, "others_cores": 4, "sync_delay_us": SLOW_SYNC_US},
         "--players 1000000",
-        "--one-of 12 --rate 40000 --seconds 60",
-        named(one_of_twelve, ["p50", "m50", "a50", "m100", "p80", "a150"]),
+        "",
+        named(one_of_twelve, ["p50", "m50", "a50"]),
         one_of_twelve,
+        warm_up_s=60,
     ),
     "cluster": Group(
         {
@@ -76,9 +81,10 @@ GROUPS = {
             "capped": False,  # a cgroup would count the files on tmpfs
         },
         "--players 1000000",
-        "--rate 240000 --seconds 60",
-        named(whole_cluster, ["c75", "c150", "c300", "c600"]),
+        "",
+        named(whole_cluster, ["c150", "c300"]),
         whole_cluster,
+        warm_up_s=60,
         on_tmpfs=True,
     ),
     "two": Group(
@@ -122,5 +128,7 @@ GROUPS = {
             Row("saves", "--only get_save,set_save --write-share 0.5 --cold-share 1"),
         ],
     ),
-    "ranks": Group({"nodes": 1}, "--players 1000 --board 40000000", f"{RANKS} --seconds 10", [Row("ranks", RANKS)]),
+    "ranks": Group(
+        {"nodes": 1}, "--players 1000 --board 40000000", "", [Row("ranks", RANKS)], warm_up_s=10, load_memory_mb=4096
+    ),
 }
