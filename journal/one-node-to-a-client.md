@@ -68,6 +68,9 @@ Not announcing returns would leave a restarted node without Jedis's clients for 
 The delay at first made quick restarts worse, with 2 doubled pipelines in 8: the news of the stop came after the return. Overtaken news is now dropped, and 40 restarts doubled none.
 Over 25 returns after a kill, go-redis doubled 3 pipelines without the hold and none with it. The kills themselves doubled 2 either way.
 
+The hold made node-redis worse: 12 doubled pipelines in 10 returns and restarts, under load. It moved at `+slave`, but took seconds, by when the held writes had run. It does not listen to `+switch-master`, so without `+slave` it stays
+on its live node. It then needs `+sdown` when that one dies, which a sentinel now publishes for former nodes too.
+
 ## Master names
 
 A hash of the address puts all programs of one machine on one node. A name that carries a node's address would vanish from `SENTINEL MASTERS` with that node, and redis-py knows only what is listed there.

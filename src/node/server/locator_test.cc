@@ -144,19 +144,19 @@ TEST(Locator, SubscribersHearWhenTheirNodeGoesAndWhenItReturns) {
   EXPECT_EQ(front.connect(0)("PUBLISH +switch-master forged; PUBSUB NUMPAT"), "0; 0");
 
   front.node(2).condition = feed::NodeState::kCatchingUp;
-  const Bytes heard = listener.receive(3, 2s);
+  const Bytes heard = listener.receive(2, 2s);
   const size_t heir = named(front, 1, from);
   EXPECT_EQ(heard, fmt::format(R"(["pmessage", "*", "+sdown", "master lockstep servers 7002"]; )"
-                               R"(["pmessage", "*", "+switch-master", "lockstep servers 7002 servers 700{0}"]; )"
-                               R"(["pmessage", "*", "+slave", )"
-                               R"("slave servers:7002 servers 7002 @ lockstep servers 700{0}"])",
+                               R"(["pmessage", "*", "+switch-master", "lockstep servers 7002 servers 700{}"])",
                                heir));
+  Client& stayer = subscriber(front, 1 - heir, from, "SUBSCRIBE +sdown");
   front.node(2).condition = feed::NodeState::kServing;
-  EXPECT_THAT(listener.receive(3, 2s),
-              StartsWith(fmt::format(R"(["pmessage", "*", "+switch-master", "lockstep servers 700{} servers 7002"]; )"
-                                     R"(["pmessage", "*", "+slave")",
-                                     heir)));
+  EXPECT_EQ(listener.receive(2, 2s),
+            fmt::format(R"(["pmessage", "*", "+switch-master", "lockstep servers 700{} servers 7002"])", heir));
   EXPECT_EQ(bystander.receive(1, 1s), "");
+  EXPECT_TRUE(stayer.replies.empty());
+  front.node(heir).kill();
+  EXPECT_THAT(stayer.receive(1, 2s), HasSubstr(fmt::format("slave servers:700{}", heir)));
 }
 
 TEST(Locator, TheOldNodeHoldsTheWritesOfAnAddressWhileItsSubscribersHearOfAnother) {

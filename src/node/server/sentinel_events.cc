@@ -78,7 +78,11 @@ void SentinelEvents::settle(View host, const MasterName& name, Naming& naming) {
   if (found->empty()) return;
   const std::optional<Locator::Location> old = std::exchange(naming.location, found->front());
   if (!old || old->address.text() == naming.location->address.text()) return;
-  if (clients_.liveness.is_up(old->node)) clients_.announcer.post(Handover{old->node, Bytes(host)});
+  std::erase_if(naming.formers, [&](const Locator::Location& former) { return former.node == naming.location->node; });
+  if (clients_.liveness.is_up(old->node)) {
+    clients_.announcer.post(Handover{old->node, Bytes(host)});
+    naming.formers.push_back(*old);
+  }
   Switch change{Bytes(host), name, *old, *naming.location, clients_.loop.now() + kNewsDelay};
   // News that has been overtaken, as by a quick restart, would send clients to a node that is no longer named.
   const auto overtaken =
@@ -94,7 +98,7 @@ void SentinelEvents::on_handover(const Handover& handover) {
   if (handover.node == clients_.backend.incarnation()) clients_.pause.begin_for(handover.host, kWritesHeld);
 }
 
-// The messages are those that a Sentinel publishes at a failover. Libraries differ in which of them they listen to.
+// A Sentinel would also publish +slave. At that node-redis leaves a live node, too slowly for its writes to be held.
 void SentinelEvents::announce(const Switch& change) {
   const auto found = audiences_.find(change.host);
   if (found == audiences_.end()) return;
@@ -104,7 +108,19 @@ void SentinelEvents::announce(const Switch& change) {
   const Bytes to = words_of(change.to.address);
   if (!clients_.liveness.is_up(change.from.node)) publish(audience, "+sdown", fmt::format("master {} {}", name, from));
   publish(audience, "+switch-master", fmt::format("{} {} {}", name, from, to));
-  publish(audience, "+slave", fmt::format("slave {} {} @ {} {}", change.from.address.text(), from, name, to));
+}
+
+void SentinelEvents::check_nodes(const Audience& audience, const MasterName& name, Naming& naming) {
+  if (!naming.location) return;
+  clients_.liveness.check(naming.location->node);
+  std::erase_if(naming.formers, [&](const Locator::Location& former) {
+    clients_.liveness.check(former.node);
+    if (clients_.liveness.is_up(former.node)) return false;
+    publish(audience, "+sdown",
+            fmt::format("slave {} {} @ {} {}", former.address.text(), words_of(former.address), name.text(),
+                        words_of(naming.location->address)));
+    return true;
+  });
 }
 
 void SentinelEvents::publish(const Audience& audience, View channel, View message) {
@@ -140,9 +156,7 @@ void SentinelEvents::tick() {
     if (audience.subscribers.empty()) {
       std::erase_if(audience.namings, [&](const auto& entry) { return now - entry.second.asked_at >= kNameKept; });
     } else {
-      for (const auto& [name, naming] : audience.namings) {
-        if (naming.location) clients_.liveness.check(naming.location->node);
-      }
+      for (auto& [name, naming] : audience.namings) check_nodes(audience, name, naming);
     }
     next = audience.namings.empty() ? audiences_.erase(next) : std::next(next);
   }

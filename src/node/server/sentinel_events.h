@@ -32,6 +32,7 @@ class SentinelEvents {
     std::optional<Locator::Location> location;  // that the address is taken to use
     std::optional<Locator::Inquiry> inquiry;    // into whether that is still named
     Instant asked_at;
+    Locator::Locations formers;  // nodes that were left while they were up, where some libraries stay
   };
   struct Audience {
     std::set<uint64_t> subscribers;
@@ -49,6 +50,7 @@ class SentinelEvents {
   void tick();
   void inquire(Naming& naming);
   void settle(View host, const MasterName& name, Naming& naming);
+  void check_nodes(const Audience& audience, const MasterName& name, Naming& naming);
   void announce(const Switch& change);
   void publish(const Audience& audience, View channel, View message);
 
