@@ -1,0 +1,389 @@
+# The journal
+
+Each file tells of one design decision or one bug: how the problem showed, what was tried, and why one option won. A file is true of its time, so the [manual](../README.md#manual) is the place for today's behaviour and figures.
+
+## Design decisions
+
+### Speed, and how it is measured
+
+- [Where a node's microseconds go](main-job.md)
+- [The baseline](baseline.md)
+- [The bench: checking every answer at a million a second](bench.md)
+- [What the fixes since 0.3.0 cost in speed](cost-of-the-fixes.md)
+- [Every command family beside Valkey](families.md)
+- [Stalls: the tail belonged to the background](stalls.md)
+- [Sockets: sharing system calls, not connections](sockets.md)
+- [Client threads](threads.md)
+- [The processor's cache](processor-cache.md)
+- [The release build](build.md)
+- [From 12 nodes to 1,000](scale.md)
+- [Defaults at 256 GB and 3 TB](default-sizes.md)
+
+### The log
+
+- [What others taught us about replicated logs](log-literature.md)
+- [Old and empty disks](recovery.md)
+- [Failover, and the cost of a write](failover.md)
+- [Log time](log-time.md)
+- [A leader that limps or falls silent](limping.md)
+- [When the log may be trimmed](trimming.md)
+- [The leader's bytes and packets](leader-traffic.md)
+- [The relay tree](relay-tree.md)
+- [A second way for the stream](detour.md)
+- [How members prove the secret](members-secret.md)
+
+### Applying the log
+
+- [One map of records under everything](state-machine.md)
+- [Admission: no client may fill the log with work](admission.md)
+- [Overload: the fastest node must not run away](overload.md)
+- [What ONCE remembers](once.md)
+- [Expiry](expiry.md)
+- [Deadlines on hash fields](field-deadlines.md)
+- [The slowest node keeps the sweeps, and DBSIZE stops waiting for them](slowest-node-keeps-the-sweeps.md)
+- [Scripts that give one result on every node](scripts.md)
+- [A script has one time: its entry's, or wholly its survey's](scripts-are-backdated-whole.md)
+- [A refused write keeps its draw](refused-writes-keep-their-draws.md)
+- [A node skips only what crashes every member](skip-only-what-crashes.md)
+
+### Memory and disk
+
+- [The store: our own sorted runs instead of RocksDB](store.md)
+- [Cold keys without stalls](cold-keys.md)
+- [Large collections: tree pages, or members as records](collections.md)
+- [Long strings in pieces](long-strings.md)
+- [Long operations beside short ones](versions.md)
+- [A transaction in parts](transaction-parts.md)
+- [Snapshots for readers on many threads: a plan](snapshots-design.md)
+- [Staying inside 256 MB](memory.md)
+- [Keeping within the disk](capacity.md)
+- [Trimming and copying a large board](housekeeping.md)
+- [Catching up and repairing by difference](catch-up.md)
+- [Failing disks under a data node](failing-disks-under-a-node.md)
+- [A stored value can always be read](stored-values-stay-readable.md)
+
+### Clients
+
+- [One node to a client](one-node-to-a-client.md)
+- [The cluster map, and a client's own writes](cluster-map.md)
+- [WATCH](watch.md)
+- [Watches left behind, as replicated state](watches-left-behind.md)
+- [Pipelines](pipelines.md)
+- [A pipeline that makes headway runs whole](headway.md)
+- [Reads that ride on writes](riding-reads.md)
+- [A read between two writes failed, and the writes behind it ran](reads-between-writes.md)
+- [Refusals that hold however the bytes arrive](refusals.md)
+- [Splitting the connection](splitting-the-connection.md)
+- [Memory for 10,000 clients](client-memory.md)
+- [Blocking pops across nodes](blocking.md)
+- [Counting subscribers across nodes, and delivering without stalling apply](subscribers.md)
+- [Users with rules](users.md)
+- [Compatibility with Redis](compatibility.md)
+
+### Upgrades and tools
+
+- [Upgrades](upgrades.md)
+- [Rolling upgrades pass through 0.4.0](upgrades-pass-through-one-release.md)
+- [Does this release drift from the earlier ones?](drift-between-releases.md)
+- [Repairing the sorted sets that 0.3.0 damaged](repairing-sorted-sets.md)
+- [Import, export and backup](migration.md)
+- [An import's ONCE ids come from its name](imports-have-names.md)
+- [An export renames `server` by Lua's rules of scope](export-renames-by-scope.md)
+- [What running it as an operator found](operating.md)
+
+### Testing
+
+- [Simulating whole clusters](simulation.md)
+- [Checking real processes from outside](fault-checks.md)
+- [A review of the node](review.md)
+- [System tests that failed by chance](tests-that-fail-by-chance.md)
+
+## Bugs
+
+### Backups, imports, exports and skipping
+
+- [A dump that was given up kept reading](abandoned-dump-keeps-its-snapshot.md)
+- [An append-only file was imported without its commands](append-only-file-loses-its-commands.md)
+- [With every node dead, a backup stopped short and gave the wrong advice](backup-stops-short-without-nodes.md)
+- [Clusters from one restored directory shared an id](clusters-from-one-restore-mix.md)
+- [Redis refused an export with a large library that uses `server`](export-passes-the-limits-of-lua.md)
+- [An export replaced a pipe or a link](export-replaces-a-pipe.md)
+- [Redis refused an export with a library that uses `server`](export-with-server-is-refused.md)
+- [A following import stored other members than its source](following-import-breaks-ties-otherwise.md)
+- [A following import dropped late writes, or built on stale keys](import-drops-late-writes.md)
+- [An import into small nodes failed after it had emptied the cluster](import-fails-late-on-small-nodes.md)
+- [An import kept the old value of a key that was empty at its source](import-keeps-value-of-an-empty-key.md)
+- [An import from a lagging replica lost a key](import-loses-key-hidden-by-replica.md)
+- [A following import showed half of a transaction that flushes or swaps](import-parts-a-transaction-at-a-flush.md)
+- [Readers saw half of a source's transaction](import-splits-transactions.md)
+- [An import that ran out of room did not say what it had left](import-stops-on-a-full-cluster.md)
+- [A write of an interrupted import took effect after the next import](interrupted-import-writes-late.md)
+- [A killed export left its files](killed-export-leaves-its-files.md)
+- [A new backup followed a rebuilt log into another history](new-backup-follows-a-rebuilt-log.md)
+- [Under a node's `--skip`, an empty pop takes an element (open)](node-skip-and-empty-pops.md)
+- [A node's `--skip` lost or doubled other writes](node-skip-loses-other-writes.md)
+- [Small payloads and small sets that took a node's memory](payloads-that-grow-in-memory.md)
+- [`redis-cli --rdb` took a node past its memory](rdb-file-of-many-pending-entries.md)
+- [A backup could not be restored onto the disk that its node ran on](restore-outgrows-the-disk.md)
+- [`restore --skip` gave effect to writes that had had none](restore-skip-guesses-fates.md)
+- [`restore --skip` lost or doubled other writes](restore-skip-loses-other-writes.md)
+- [One shard's import deleted the other shards' keys](shard-import-deletes-other-shards.md)
+- [`--skip` changed which later writes found room](skip-changes-which-writes-find-room.md)
+- [`--skip` lost or doubled transactions that watched other keys](skip-decides-watches-anew.md)
+- [`--find` did not show that a skip would drop a whole transaction](skip-drops-a-whole-transaction.md)
+- [`--skip` applied one blocking pop twice](skip-repeats-a-blocking-pop.md)
+- [`restore --skip` dropped a write that now passed the work limit](skip-takes-a-write-past-the-work-limit.md)
+- [In `restore --skip`, a pop of several keys took from one that it had found empty](skip-takes-from-a-key-that-was-empty.md)
+- [Skipping an `EVAL` lost every later call of its script](skipped-eval-loses-later-calls.md)
+- [Skipping a `FUNCTION FLUSH` ran refused calls, and lost acknowledged ones](skipped-function-flush-repeats-calls.md)
+- [`backup`, `export` and `restore` never ended on a full disk](tools-hang-on-a-full-disk.md)
+- [A useless backup or export passed for a good one](useless-backup-passes-for-good.md)
+- [Valkey 9.1's payloads and files were refused for an element of 16,378 bytes](valkey-91-packs-three-sizes-differently.md)
+
+### Client libraries and cluster mode
+
+- [A client in cluster mode missed its own write](cluster-mode-misses-own-write.md)
+- [In cluster mode, FUNCTION LOAD reported success and loaded nothing](function-load-succeeds-without-loading.md)
+- [ioredis stayed with the one node that had survived](ioredis-stays-with-one-node.md)
+- [node-redis stayed broken after a rolling restart](node-redis-broken-after-restart.md)
+- [node-redis lost a live node for good, after a refusal and a redirect on one connection](node-redis-loses-a-refused-connection.md)
+- [A plain client got MOVED for reading numbered keys](plain-client-gets-moved.md)
+- [Pub/sub failed libraries in cluster mode in three ways](pubsub-in-cluster-mode.md)
+- [One node's CLUSTERDOWN made redis-py run other nodes' writes three times](redis-py-resends-a-pipeline-to-all-nodes.md)
+- [redis-py ran writes three times after it had taken a new map](redis-py-resends-after-a-new-map.md)
+- [LOADING from a node that had just started made redis-py 8 run writes twice](redis-py-resends-after-loading.md)
+- [A node that was removed closed its connections in place of answering](removed-node-closes-in-place-of-answers.md)
+- [A removed node came back by itself](removed-node-returns.md)
+- [`status` showed a removed replica as a follower](removed-replica-shown-as-follower.md)
+- [A removed user's pipeline was closed unanswered](removed-user-pipeline-unanswered.md)
+- [SSUBSCRIBE was judged by key rules](shard-channel-judged-as-a-key.md)
+- [Waiters, watchers and transactions of node commands took all of a node's memory](waiters-and-watchers-take-all-memory.md)
+- [A watch at another node was forgotten after a minute](watch-forgotten-after-a-minute.md)
+- [EXEC ran unguarded at another node than its WATCH](watch-left-at-another-node.md)
+- [A new deal between WATCH and EXEC made ioredis's transactions unguarded](watch-lost-at-a-new-deal.md)
+- [GLIDE, node-redis 4 and threads of redis-py lost their watches](watch-lost-by-other-libraries.md)
+- [A transaction ran without its watch, after the node had closed the connection](watch-lost-with-a-closed-connection.md)
+- [A node that had just restarted ran an EXEC whose watch was elsewhere](watch-missed-by-a-restarted-node.md)
+- [WATCH missed the expiry of a hash's field until it was swept](watch-misses-an-expired-field.md)
+- [WATCH missed changes that left a tree's root alone](watch-misses-changes-in-pages.md)
+- [The Python wrapper raised an error for mget()](wrapper-fails-on-no-keys.md)
+- [The Python wrapper reused numbers in a forked child](wrapper-reuses-numbers-after-fork.md)
+- [The wrappers gave up, or were refused, though the cluster was well](wrappers-give-up-needlessly.md)
+- [The wrappers wrote something else than they were asked to](wrappers-misplace-writes.md)
+- [The wrappers waited for ever on a silent node](wrappers-wait-on-a-silent-node.md)
+
+### Upgrades
+
+- [`--skip` ran writes that an older release had refused](old-log-hides-its-refusals.md)
+- [A rebuild during an upgrade switched the behaviour, and ended the old nodes](rebuild-upgrades-past-old-nodes.md)
+- [During an upgrade, replies passed their bound, and a read between writes failed](replies-during-an-upgrade.md)
+- [A scan past a low work limit still made copies drift during an upgrade](scan-drifts-during-an-upgrade.md)
+- [A small node that joined was killed for memory](small-node-killed-by-old-work.md)
+- [An upgrade from 0.2.0 made large values unreadable on small nodes](upgrade-makes-values-unreadable.md)
+
+### Scripts
+
+- [Replacing a cold library and calling a function that it had](cold-library-replaced-and-called.md)
+- [Compiling was free once programs outgrew their cache](compiling-for-free.md)
+- [Connections took the descriptors that the store needed](connections-take-the-stores-descriptors.md)
+- [A random draw was made again when its result was costly](costly-draws-are-drawn-again.md)
+- [Equal scripts drew equal random numbers](equal-scripts-draw-alike.md)
+- [A fiber paused with state that belongs to it still on the thread](fiber-pauses-with-thread-state.md)
+- [INFO in a script of a user with rules ended every node](info-in-script-under-rules-crashes.md)
+- [A replay held other scripts than the first run, and lost or doubled their calls](replay-holds-other-scripts.md)
+- [A script walked a cold chain while all writes waited](script-leaves-its-surveyed-path.md)
+- [A script's -0 was no integer](script-passes-minus-zero.md)
+- [A script that chooses many cold keys by a time to live is always refused](script-that-goes-by-a-time-to-live.md)
+- [A script's TIME can be earlier than the time by which its keys expire](script-time-behind-expiry.md)
+- [Scripts that each went on from the last held up all other writes](scripts-that-follow-each-other.md)
+- [Scripts that took far longer than they were charged](scripts-that-outrun-their-charge.md)
+- [Many scripts that scan cold keys stopped all writes](scripts-that-scan-cold-keys.md)
+
+### The log, its members and its clocks
+
+- [An absent majority was dropped in steps](absent-majority-goes-in-steps.md)
+- [An absent majority was dropped, and two disks of five held all the data](absent-majority-is-dropped.md)
+- [A node on a slow disk was slower the further it was behind](backlog-is-read-one-record-at-a-time.md)
+- [Two bad blocks ended a replica at every start](bad-ballot-passes-for-a-dead-disk.md)
+- [One unreadable block ended a replica at every start](bad-block-ends-a-replica.md)
+- [After its clock jumped, a node closed refused connections just after writes that had run](clock-jump-closes-refused-connections.md)
+- [A replica that had just died kept a slow clock from being passed over](dead-replica-shields-a-slow-clock.md)
+- [A dropped node forgot where the replicas had moved](dropped-node-forgets-the-replicas.md)
+- [Empty replicas began the log anew](empty-replicas-begin-the-log-anew.md)
+- [Two far followers cut off the nodes beside the leader](far-followers-cut-off-all-nodes.md)
+- [A leader that had become far from all others stayed in office](far-leader-stays.md)
+- [A node 150 ms away never served](far-node-never-serves.md)
+- [Two far replicas split every vote, and a slow one won the recovery that was to pass it over](far-or-slow-replicas-spoil-elections.md)
+- [Replicas far apart never connected](far-replicas-never-connect.md)
+- [One replica with bad paths left the log without a useful leader](faulty-paths-leave-no-useful-leader.md)
+- [The first nodes never joined while a replica was down](first-nodes-never-join.md)
+- [Removed replicas took up the log again](former-set-takes-up-the-log.md)
+- [Four replicas, two of them in doubt, found no leader](four-replicas-find-no-leader.md)
+- [A leader that stood still with its node stamped writes with the old time](frozen-leader-stamps-old-time.md)
+- [A full cluster refused removals, and FLUSHALL could be too much work](full-cluster-refuses-removals.md)
+- [A full log kept the only node with the data from giving it](full-log-keeps-its-only-donor-waiting.md)
+- [A full log never dropped absent nodes](full-log-never-drops-absent-nodes.md)
+- [One hung disk stopped the log](hung-disk-stops-the-log.md)
+- [A node that was joining blocked a recovery](joining-node-blocks-recovery.md)
+- [A leader stayed in office with nobody to trust](leader-stays-without-a-trusted-majority.md)
+- [A leader that nobody could call stayed leader](leader-with-blocked-port-stays.md)
+- [On small data, a long log delays a replica's vote (open)](long-log-delays-a-replicas-vote.md)
+- [A misrouted call outlasted the mistake](misrouted-calls-outlast-the-mistake.md)
+- [A node never heard of followers that were 100 to 150 ms away](node-never-hears-far-followers.md)
+- [A node stayed with a follower that had become far](node-stays-with-a-far-follower.md)
+- [Nodes served under a log that lacked their entries](nodes-serve-under-an-older-log.md)
+- [One node's directory counted as two](one-directory-counts-twice.md)
+- [One wrong clock expired every key with a deadline](one-wrong-clock-expires-keys.md)
+- [`rebuild` said that nothing could be lost, and gave up acknowledged writes](rebuild-gives-false-assurance.md)
+- [`rebuild` kept the first node to call](rebuild-keeps-the-first-node-to-call.md)
+- [After a rebuild, one node acknowledged writes as the only copy](rebuild-leaves-one-copy.md)
+- [A rebuild on the lone survivor left no leader](rebuild-on-the-lone-survivor-has-no-leader.md)
+- [With every node lost and the replicas restarted, a backup could not get the last writes](rebuild-refuses-when-all-nodes-are-lost.md)
+- [A rebuild from a node's data stamped its entry with an old time](rebuild-stamps-an-old-time.md)
+- [`rebuild` waited for a node that had no copy](rebuild-waits-for-a-node-without-a-copy.md)
+- [Recovery on small data took a minute](recovery-is-slow-on-cold-data.md)
+- [After a change of replicas, a power loss could leave the log without a leader for good](recovery-waits-for-ever-after-a-change.md)
+- [A write's refusal waited behind a logged read](refusal-waits-behind-logged-read.md)
+- [`remove-node` counted a node that had just died](removal-counts-a-dead-node.md)
+- [One replica counted twice, and a replaced one still voted](replica-counts-twice.md)
+- [Disks smaller than `--retain` ended every replica](replicas-end-on-small-disks.md)
+- [A request that was in the log was decided anew](request-in-the-log-decided-anew.md)
+- [One slow disk held up recovery, or stopped it for good](slow-disk-holds-up-recovery.md)
+- [A slow follower's memory grew with every broken connection](slow-follower-outgrows-its-memory.md)
+- [`status` and `remove-node` misled while there was no leader](status-misleads-without-a-leader.md)
+- [One stray address joined a node to another cluster](stray-address-joins-another-cluster.md)
+- [With one replica down and another's clock slow, keys expired late, and then early](two-clocks-that-disagree.md)
+
+### Users and settings
+
+- [A key that the rules allow got NOPERM](allowed-key-denied-by-costly-pattern.md)
+- [Broadcast tracking named keys that its user may not read](broadcast-tracking-names-denied-keys.md)
+- [CONFIG GET showed old settings of the cluster](config-get-shows-old-settings.md)
+- [A demoted administrator's queued commands still ran](demoted-user-keeps-queued-commands.md)
+- [A denied command could be had under another name](denied-commands-under-other-names.md)
+- [Commands behind a denied MULTI ran singly](denied-multi-lets-commands-run-singly.md)
+- [A member with mistaken flags was restarted for ever](mistaken-flags-restart-for-ever.md)
+- [A line that was no password let people in](note-taken-for-a-password.md)
+- [Any user could use, block and read any ONCE id](once-ids-open-to-every-user.md)
+- [A pool of TLS clients was turned away](tls-pool-is-turned-away.md)
+
+### Subscribers and client caches
+
+- [After a mass expiry, a client's cache kept an expired key for 6 s](cache-keeps-expired-keys.md)
+- [A transaction changed what it had read, and no invalidation followed](cache-misses-a-transactions-own-change.md)
+- [A caching client missed its own acknowledged write](cache-misses-own-write.md)
+- [PUBLISH counted a subscriber that did not get the message](counted-subscriber-misses-the-message.md)
+- [The keyspace event `new` came at the wrong times](new-event-at-the-wrong-times.md)
+- [A node that had just copied a peer counted no subscribers](no-subscribers-counted-after-copy.md)
+- [One message closed subscribers that were reading](one-message-closes-reading-subscribers.md)
+- [A SET with a deadline long past emptied all client-side caches](past-deadline-empties-caches.md)
+- [A lagging subscriber got messages with holes](subscriber-gets-messages-with-holes.md)
+- [Subscribers were deaf for good after an outage, or their process ended](subscriber-is-deaf-after-an-outage.md)
+- [A subscriber missed a message whose match was long](subscriber-misses-long-match.md)
+- [A tracking client was never told of a change to what it had read between two writes](tracked-read-between-writes.md)
+- [One wide write stalled a node with many broadcast caches](wide-write-stalls-a-node-with-many-caches.md)
+
+### Pipelines, refusals and blocking commands
+
+- [The writes of a bulk load are answered later than 2 s](bulk-load-is-answered-late.md)
+- [A bulk load of costly writes is refused](bulk-load-of-costly-writes-is-refused.md)
+- [A close threw away replies that the kernel still held](close-discards-replies.md)
+- [Three more places closed a connection in place of answering a write](closed-in-place-of-an-answer.md)
+- [Commands for the connection took effect after their transaction](connection-commands-take-effect-after-transaction.md)
+- [A crowd of middling uploads took a node past its memory](crowd-of-uploads-passes-the-memory.md)
+- [`cjson.encode` refused a table with large numbers as keys](json-refuses-large-keys.md)
+- [Four large transactions at once hung for 10 s](large-transactions-at-once-hang.md)
+- [A wrapper ran a write twice after `NOSCRIPT` or `OOM`](late-attempt-runs-after-a-refusal.md)
+- [A blocking command of over 32 KB got TRYAGAIN on an idle cluster](long-blocking-request-refused.md)
+- [A long read was cut off, or refused for good, when writes overtook it](long-reply-cut-off.md)
+- [A new cluster refused its newest commands](new-cluster-refuses-new-commands.md)
+- [A refusal under WATCH was NOTRUN, with no write ahead of it](notrun-with-no-write-ahead.md)
+- [`ONCE` repeated a refusal that the log did not show](once-repeats-a-refusal-without-notice.md)
+- [One failed read of the spool lost the replies in it](one-failed-read-loses-spooled-replies.md)
+- [With two nodes, a returning one still applied all the history](one-of-two-replays-all-history.md)
+- [`CLIENT PAUSE` closed connections in place of answering their writes](pause-closes-in-place-of-an-answer.md)
+- [The end of a pipeline of 5 MB was refused, though one of 8 MB was not](pipeline-of-five-megabytes-refused.md)
+- [A refusal could leave before its notice](refusal-leaves-before-its-notice.md)
+- [A refused EXEC left the transaction open](refused-exec-leaves-transaction-open.md)
+- [Three rejections left a connection in the wrong state](rejected-requests-leave-old-state.md)
+- [A repeat under ONCE gave another reply, or did not select its database](repeated-once-differs.md)
+- [A replaced node vouched for a log that lacked its successor's write](replaced-node-testifies.md)
+- [A node that returned under heavy writes hardly closed in on the log](returning-node-never-closes-in.md)
+- [A returning node applied all the history that the log still had](returning-node-replays-all-history.md)
+- [A short pipeline was answered after 3 s when the log stalled](short-pipeline-taken-for-a-bulk-load.md)
+- [A pipeline on a slow link was closed in its middle, and ran twice](slow-pipeline-closed-in-its-middle.md)
+- [A client that did read was closed while its reply waited for the spool](slow-spool-closes-a-reader.md)
+- [A pipeline of surveyed writes went one for each round of the log](surveyed-pipeline-goes-one-by-one.md)
+- [A waiting pop got WRONGTYPE](waiter-gets-wrongtype.md)
+- [Waiters slept beside elements](waiters-sleep-beside-elements.md)
+- [BLPOP timed out while its list held elements](waiters-time-out-beside-elements.md)
+- [A write behind reads was answered after 3 to 12 s](write-behind-reads-is-late.md)
+- [Writes ran, and their replies were thrown away](write-replies-thrown-away.md)
+- [A large ZADD beside many cold keys ran again for ever](write-runs-again-for-ever.md)
+- [A write was answered late behind a crowd of costly connections](write-waits-behind-other-clients.md)
+- [A client that wrote and never read hung one that read late](writers-that-never-read-hang-others.md)
+- [Writes were refused in silence under `CLIENT REPLY OFF`](writes-vanish-with-replies-off.md)
+
+### Copies, disks and catching up
+
+- [An audit took every sound copy for wrong](audit-takes-sound-copies-for-wrong.md)
+- [A tied audit replaced the right copy](audit-tie-drops-the-right-copy.md)
+- [A bad sector in a small file ended a node at every start](bad-sector-ends-a-node-at-every-start.md)
+- [Catching up took up to a minute on a busy disk](catch-up-is-slow-on-a-busy-disk.md)
+- [A node never caught up in a fairly full cluster under writes](catch-up-never-ends-when-nearly-full.md)
+- [An empty node did not take the chosen copy while the log had its start](chosen-copy-is-not-copied.md)
+- [Using a copy of a cold collection crashed every node](cold-copy-crashes-nodes.md)
+- [A sweep of cold keys held up the nodes that read a little slower](cold-sweep-outruns-other-nodes.md)
+- [A node whose disk was too small for the data passed `--disk` before it gave up](copy-passes-a-small-disk.md)
+- [A digest held disk space until writes stopped](digest-holds-disk-space.md)
+- [A digest of a few megabytes took a minute on a slow disk](digest-is-slow-on-large-values.md)
+- [A node passed its `--disk` while it caught up](disk-limit-passed-while-catching-up.md)
+- [Donors died of large values, and of names that share a hash](donors-die-of-large-chunks.md)
+- [A node on an earlier directory ignored the operator's choice](earlier-directory-ignores-the-choice.md)
+- [A loop of flushes killed or stalled nodes](flush-loops-kill-nodes.md)
+- [A node that was frozen with its clocks gave stale reads](frozen-node-gives-stale-reads.md)
+- [A node answered nothing for 3 s while it installed a copy](node-waits-for-its-disk-on-the-loop.md)
+- [One passing read error condemned a node's copy](passing-read-error-condemns-a-copy.md)
+- [Scans of cold keys killed nodes for memory](scans-of-cold-keys-kill-nodes.md)
+- [Pipelined copies of 28 KB cost every lease](small-copies-cost-the-leases.md)
+- [A node with a small disk joined, and all writes got `OOM`](small-disk-fills-the-cluster.md)
+- [STRICT was ignored before the node's own commands](strict-ignored-by-node-commands.md)
+- [WAIT never counted a node that was away when it began](wait-never-counts-a-returning-node.md)
+
+### Commands, cold data and memory
+
+- [Aborting a stuck node did not always name the operation](abort-between-slices-names-no-operation.md)
+- [A pipeline that trimmed a cold list in batches stopped every node for seconds](batches-off-a-cold-queue-stall-apply.md)
+- [Writes that work off a cold queue waited for the disk one by one](cold-queues-wait-one-by-one.md)
+- [Commands that took memory or time without being charged](commands-that-forget-to-charge.md)
+- [A crowd of costly writes outran a node that was a little slower](crowd-outruns-a-slower-node.md)
+- [A hash outlived its last field](emptied-hash-lingers.md)
+- [`KEYS`, `SCAN`, `RANDOMKEY` and `DBSIZE` brought an expired key back](expired-key-is-listed-again.md)
+- [A script that spread a new stream id over many sets was refused on an idle cluster](fan-out-never-runs.md)
+- [`restore --find` did not know `FUNCTION FLUSH`](find-misses-subcommands.md)
+- [`restore --find` showed the wrong database](find-shows-the-wrong-database.md)
+- [Floods of short-lived data outran the sweeps](floods-outrun-the-sweeps.md)
+- [Deleting a cold list of very large elements took a small node past its memory](freeing-large-elements-passes-the-memory.md)
+- [The history run with `--full` was never full](full-history-run-was-not-full.md)
+- [Apply waited for a read that nobody had started](glance-waits-for-ever.md)
+- [Large cold elements held up every node](huge-cold-elements-stall-apply.md)
+- [Clients that did not read kept every other long read out](idle-readers-keep-the-turns.md)
+- [A healthy cluster left writes in doubt](in-doubt-in-a-costly-crowd.md)
+- [The store's index could outgrow the memory](index-outgrows-the-memory.md)
+- [SINTERSTORE of half a million keys killed nodes](intersection-of-very-many-keys.md)
+- [ZINCRBY of a long member on a huge board crashed nodes](long-member-crashes-scouting.md)
+- [One long write stopped all reads](long-operation-costs-every-lease.md)
+- [A long read was cut off by a key's deadline, or by its own size](long-read-meets-a-deadline.md)
+- [A long read that a flush had overtaken went on, and gave wrong answers](long-read-misses-a-flush.md)
+- [A string could be built that GET could not read](long-string-cannot-be-read.md)
+- [Keys that expired together took a restarted node out of service](mass-expiry-stops-a-cold-node.md)
+- [A pipeline that took dozens of members at a time from a cold sorted set ended in doubt](pops-of-many-cold-members-end-in-doubt.md)
+- [A raised work limit let one write stop the cluster](raised-work-limit-stops-the-cluster.md)
+- [HRANDFIELD was too much work after many fields had expired](reads-of-mostly-expired-hash.md)
+- [A scan that passed a lowered work limit made copies drift, and lost writes](scan-past-the-limit-drifts.md)
+- [A search of tiny radius missed a place at longitude 180](search-misses-a-place-at-longitude-180.md)
+- [A short read counted as huge, and the write behind it was late](short-read-counts-as-huge.md)
+- [Short reads of many clients cost the node its lease](short-reads-cost-the-lease.md)
+- [TIME was the same for a whole entry](time-stands-still-in-an-entry.md)
+- [TLS connections took a node past its memory](tls-connections-pass-the-memory.md)
+- [A ZADD of many members hid some of them](zadd-batch-loses-members.md)
