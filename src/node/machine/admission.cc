@@ -20,6 +20,7 @@ constexpr Duration kHeldUpMax = 300ms;
 constexpr Duration kLinger = 200ms;  // a costly connection keeps its empty queue, so that its next burst is paced
 constexpr size_t kLoggedFootprintBytesMax = 256 * kKiB;
 constexpr Duration kPeriod = 25ms;
+constexpr size_t kSentAfterBounce = 16;
 
 uint8_t scale_above(uint64_t units) {
   return std::clamp<uint8_t>(std::bit_width(units) - 1 + kScaleStep, kModestScale, Terms::kOrdinaryScale);
@@ -127,6 +128,8 @@ void Admission::on_return(Outbox::Submission& own, std::optional<uint64_t> units
   Queue& queue = found->second;
   if (own.expected_units > 0 && queue.sent > 0) --queue.sent;
   if (!units) return;
+  queue.has_run = true;
+  if (queue.sent_max != SIZE_MAX) ++queue.sent_max;
   queue.cost = *units;
   queue.costly = *units > Allowances::kSmallUnits;
   queue.moved_at = loop_.now();
@@ -168,6 +171,8 @@ void Admission::on_bounced(Outbox::Submission& own, View operation, uint64_t gra
   } else if (is_measured(own)) {
     measure(own, granted_units, links);
   }
+  // One that bounces again and again would have all its rest voided each time, and every node has to read that.
+  if (queue.has_run) queue.sent_max = kSentAfterBounce;
   queue.bounced = true;
   queue.returned = 0;
   if (!queue.waiting.empty() && std::exchange(queue.waiting.front().reply_room, std::nullopt))
@@ -330,6 +335,7 @@ void Admission::refuse_the_late() {
     while (!queue.waiting.empty()) refuse(take_first(queue));
     queue.returned = 0;
     queue.late = false;
+    queue.sent_max = SIZE_MAX;
   }
 }
 
@@ -380,6 +386,7 @@ void Admission::send_ordinary(bool waits) {
   std::priority_queue<Due, std::vector<Due>, std::greater<>> order;
   const auto enqueue = [&](uint32_t connection, const Queue& queue) {
     if ((holds_back && queue.cost > uint64_t{1} << kModestScale) || (waits && queue.costly)) return;
+    if (queue.sent >= queue.sent_max) return;
     if (may_send(queue, false)) order.emplace(queue.moved_at + kHandicapPerUnit * expected_units(queue), connection);
   };
   for (const auto& [connection, queue] : queues_) enqueue(connection, queue);

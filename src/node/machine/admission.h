@@ -88,6 +88,8 @@ class Admission final : private Turns::Owner {
     bool costly = false;                     // its last request needed more than a small allowance
     bool late = false;                       // so nothing is sent, and only a reply ahead can spare it a refusal
     size_t sent = 0;                         // from here, and not yet back
+    size_t sent_max = SIZE_MAX;              // grows with each that runs
+    bool has_run = false;                    // one of its requests
     uint64_t cost = 0;                       // of its last request that ran, or the least that it can be
     Instant moved_at;                        // a request that bounces keeps its place among the queues
   };
