@@ -50,6 +50,11 @@ We guessed that the cause was a late bounce making its queue forget its cost. Sh
 
 That is noise, so none was kept. What is missing is a fair share of the log's window among the nodes, which have no way to agree on one.
 
+## A pipeline that keeps bouncing
+
+The case `bounds/pipeline-on-large-cold-fields`, 1,000 `HDEL`s of cold fields of 4 MB, then cost a node its lease in two runs of three on crowded cores. In such a run the pipeline bounced 106 times, about every ten commands, and each time all of its rest was
+sent again and voided: 31,000 operations for 1,000 writes, which the slowest node had to scout. The old deadline had ended that after 1.5 s. Now a queue that bounces after one of its requests has run has at most 16 on their way, and one more for each that runs.
+
 ## Blocking commands at a stop
 
 Celery's and RQ's workers die of an error to a blocking pop, and connect again after a close. So a waiter is closed when its node stops or stops serving, and so is a blocking command that would be refused for that cause.
@@ -63,3 +68,5 @@ writing for 5 to 10 s after any fault, until timers guess that its watch is aban
 ## A wrong alarm
 
 One simulated seed in 300 then said that a node gave no answer. Its last reply had been on the way while it lost power and started again, so the checker took it for headway after the fault. A fault now excuses from when a request was sent, as it did before.
+
+Another seed had a waiter closed by a node that seemed to have served throughout. We did not trace it. The checker went by the count of lost leases and by looks at the node, which both miss a lapse between two ticks, so it now asks whether the node has ever said that it was out of service meanwhile.

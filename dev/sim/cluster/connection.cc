@@ -5,9 +5,8 @@
 namespace lockstep::sim {
 namespace {
 
-bool is_out_of_service(const Member& member) {
-  return member.node() == nullptr ||
-         member.node()->refusal().value_or(machine::Refusal::kTryAgain) != machine::Refusal::kTryAgain;
+uint64_t times_out_of_service(const Member& member) {
+  return member.node() != nullptr ? member.node()->times_out_of_service() : 0;
 }
 
 }  // namespace
@@ -17,8 +16,7 @@ Connection::Connection(Cluster& cluster, Verdict& verdict, size_t node, server::
       verdict_(verdict),
       node_(node),
       opened_(cluster.world().now()),
-      socket_((from != nullptr ? *from : cluster.clients()).network.connect(cluster.client_address(node, port))),
-      leases_lost_(cluster.node(node).figure("leases_lost")) {
+      socket_((from != nullptr ? *from : cluster.clients()).network.connect(cluster.client_address(node, port))) {
   socket_->start(*this);
 }
 
@@ -31,8 +29,8 @@ void Connection::send(const Words& words, Then then) {
   const bool untimed = has(commands::kBlocking) || words == Words{"LOCKSTEP", "DIGEST"};  // no time is promised
   const Duration deadline = untimed ? Duration::max() : Duration(write ? 2s : 5s);
   const Duration now = cluster_.world().now();
-  waiting_.push_back({words[0], now, now, deadline, has(commands::kBlocking), std::move(then)});
-  was_out_of_service_ = was_out_of_service_ || (has(commands::kBlocking) && is_out_of_service(cluster_.node(node_)));
+  waiting_.push_back({words[0], now, now, deadline, has(commands::kBlocking),
+                      times_out_of_service(cluster_.node(node_)), std::move(then)});
   if (closed()) return close();
   resp::encode_request(args, socket_->output());
 }
@@ -44,14 +42,10 @@ void Connection::end(Answer::Kind fate) {
   }
 }
 
-bool Connection::has_left_service() const {
-  const Member& member = cluster_.node(node_);
-  return was_out_of_service_ || is_out_of_service(member) || member.figure("leases_lost") > leases_lost_;
-}
-
 void Connection::on_closed(const Status& /*cause*/) {
   const bool disturbed = cluster_.node(node_).disturbed_since(opened_);
-  const bool ends_wait = !disturbed && !idle() && waiting_.front().blocks && has_left_service();
+  const bool ends_wait = !disturbed && !idle() && waiting_.front().blocks &&
+                         times_out_of_service(cluster_.node(node_)) > waiting_.front().times_out_of_service;
   verdict_.require(disturbed || told_to_resend_ || ends_wait || (may_be_closed && may_be_closed()),
                    "node {} closed a connection", node_);
   if (told_to_resend_ || ends_wait) return end(Answer::Kind::kRefused);  // none of its writes may run any more

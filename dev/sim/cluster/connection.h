@@ -54,14 +54,14 @@ class Connection final : private io::Socket::Handler {
     Duration start;  // of its time: when it was sent, or the last headway since
     Duration deadline;
     bool blocks;
+    uint64_t times_out_of_service;  // of its node, when it was sent
     Then then;
   };
 
   void on_data(View bytes) override;
   void on_closed(const Status& cause) override;
   void on_reply(View reply);
-  bool has_left_service() const;  // at some time since it was opened
-  void end(Answer::Kind fate);    // of what is unanswered
+  void end(Answer::Kind fate);  // of what is unanswered
 
   Cluster& cluster_;
   Verdict& verdict_;
@@ -70,8 +70,6 @@ class Connection final : private io::Socket::Handler {
   std::unique_ptr<io::Socket> socket_;
   resp::ReplyParser parser_;
   std::deque<Waiting> waiting_;
-  uint64_t leases_lost_;  // by its node, when it was opened
-  bool was_out_of_service_ = false;
   bool was_refused_ = false;
   bool told_to_resend_ = false;
 };

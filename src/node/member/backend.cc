@@ -35,7 +35,10 @@ void Node::detach() {
 
 feed::NodeState Node::state() {
   now_ = env_.loop.now();
-  if (!damaged_ && !disputed()) return lease_.state(now_);
+  const bool is_sound = !damaged_ && !disputed();
+  const feed::NodeState by_lease = lease_.state(now_);
+  if (!is_sound || by_lease != feed::NodeState::kServing) ++times_out_of_service_;
+  if (is_sound) return by_lease;
   // It says so only once a restart would not make it forget.
   return saved_health_ == Identity::Health::kSound ? feed::NodeState::kCatchingUp : feed::NodeState::kDiverged;
 }
@@ -76,7 +79,10 @@ std::optional<machine::Refusal> Node::refusal() {
   if (current == feed::NodeState::kCutOff) return machine::Refusal::kClusterDown;
   if (current != feed::NodeState::kServing) return machine::Refusal::kLoading;
   const feed::LogClient::Intake intake = log_->intake();
-  if (intake == feed::LogClient::Intake::kUnreachable) return machine::Refusal::kClusterDown;
+  if (intake == feed::LogClient::Intake::kUnreachable) {
+    ++times_out_of_service_;
+    return machine::Refusal::kClusterDown;
+  }
   const bool is_behind = now_ >= lease_.until();  // it serves only since others vouch for it
   if (outgoing_bytes() > kOutgoingBytesMax || copy_->holds_writes(now_) || is_behind ||
       intake == feed::LogClient::Intake::kFull)

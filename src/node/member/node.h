@@ -28,6 +28,8 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
 
   void attach(machine::Submitter& submitter, machine::Observer& observer) override;
   feed::NodeState state() override;
+  // That it has been asked, and has said so. A lapse can be too short to count among its lost leases.
+  uint64_t times_out_of_service() const { return times_out_of_service_; }
   Read read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) override;
   bool read_aside(const machine::Request& request, Instant now, resp::Reply& reply, size_t thread) override;
   void prefetch(const machine::Request& request) override;
@@ -245,6 +247,7 @@ class Node final : public machine::Backend, private feed::LogClient::Listener, p
   size_t unseen_bytes_ = 0;
   uint64_t disk_in_use_ = 0;
   uint64_t leases_lost_ = 0;
+  uint64_t times_out_of_service_ = 0;
   uint64_t repairs_ = 0;
   uint64_t brakings_ = 0;
   uint64_t pleas_ = 0;
