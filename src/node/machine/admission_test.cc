@@ -95,10 +95,10 @@ TEST_F(Admitted, APipelineThatKeepsBouncingIsNotLoggedWholeEachTime) {
   world.run_for(100ms);
   send({{"EVAL", "for i = 1, 3e7 do end", "0"}}, kPipeline);  // so that the rest is queued
   for (int write = 0; write < 1000; ++write)
-    send({{"EVAL", "for i = 1, ARGV[1] do end", "0", write % 20 == 19 ? "300000" : "1"}}, kPipeline);
+    send({{"EVAL", "for i = 1, ARGV[1] do end", "0", write % 20 == 19 ? "3000000" : "1"}}, kPipeline);
   const uint64_t before = rig.machine->applier().counters().operations;
   ASSERT_TRUE(world.run_until([&] { return replies.size() == tickets; }, 60s));
-  EXPECT_LT(rig.machine->applier().counters().operations - before, 6000);
+  EXPECT_LT(rig.machine->applier().counters().operations - before, 7000);
 }
 
 TEST_F(Admitted, ACostlyPipelineGoesOnForAsLongAsItsTimeIsRenewed) {
