@@ -37,6 +37,9 @@ Three replicas and three nodes on four shared cores, directories in memory, one 
 
 On the simulator, 10,000 requests in five waves cost 30 notes at 3 nodes, 1,000 at 100, and 5,253 at 1,000, where a wave took 240 ms.
 
+At first only the named node was probed, so nodes that died together were found out in turn: another was named after 1.3, 2.6 and 3.8 s for one, two and three of seven.
+A node's third unanswered probe now has all others probed as well, which makes that 1.3, 1.8 and 1.8 s, for one note from each node.
+
 The price: a node that has just started does not know who was down before. If a member is dead, its first request waits 1.3 s.
 
 ## Replicas in the map, and MOVED

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kFirstBehaviourWithProbes = 4;
 constexpr Duration kCheckPeriod = 400ms;
+constexpr int kSuspectedAtProbe = 3;
 constexpr Duration kNoteLostAfter = 2s;
 constexpr Duration kLeavingMax = 500ms;
 
@@ -69,10 +70,17 @@ void Liveness::on_probe(feed::Incarnation origin, const Probe& probe) {
   }
   if (asked_.empty()) return;
   const Instant now = loop_.now();
+  bool is_suspected = false;
   for (auto& [node, question] : asked_) {
     if (!names(node) || !question.is_due(now)) continue;
     ++question.probes;
     question.probed_at = now;
+    is_suspected = is_suspected || question.probes == kSuspectedAtProbe;
+  }
+  // Nodes often die together. If each were probed only when it is next in line, their clients would wait for each in
+  // turn.
+  if (is_suspected) {
+    for (const auto& [node, peer] : peers_) check(node);
   }
   alarm_->this_turn();
 }

@@ -103,6 +103,19 @@ TEST(Locator, ARequestJustAfterADeathWaitsForAnotherNode) {
   EXPECT_LT(front.world.now() - died, 1500ms);
 }
 
+TEST(Locator, NodesThatDieTogetherAreFoundOutTogether) {
+  Front front(9);
+  const std::vector<size_t> first = mapped(front, 0, host(0));
+  size_t survivor = 0;
+  while (std::ranges::count(first, survivor) > 0) ++survivor;
+  for (size_t node = 0; node < 9; ++node) {
+    if (node != survivor) front.node(node).kill();
+  }
+  const auto died = front.world.now();
+  EXPECT_EQ(named(front, survivor, host(0)), survivor);
+  EXPECT_LT(front.world.now() - died, 2s);
+}
+
 TEST(Locator, ANodeThatStopsIsReplacedAtOnceAndWaitsToSaySo) {
   Front front(3);
   const Bytes from = resident_of(front, 2);
