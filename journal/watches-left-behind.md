@@ -50,6 +50,12 @@ narrows its watch to a hash of its commands. The resend of one that ran gets `IN
 At first a transaction that only reads was treated alike. It is not logged, so its watch was not narrowed, and a clean stop just after its reply, before the delayed acknowledgement, left the
 whole watch behind. The differential test found that. Such a watch now ends with its `EXEC`.
 
+TCP's acknowledgement proved too early for one case. ioredis 5 and 6, stalled for 6.5 s after `exec()` with a timeout of 6 s, run their timers before they read. They dropped the unread nil, sent the
+transaction again, and lost an update each time. So the watch of a connection's last `EXEC`, if that gave nil, lingers until the next `WATCH`, a `QUIT`, a close without a reset, or for a minute.
+To keep those that ran as well would stop the same stall from doubling a transaction. It was not built: nearly every connection would hold a watch, and each close by a reset would leave one behind.
+
+It was also too late for `QUIT`, whose own reply counted as undelivered. After `EXEC` and `QUIT`, the same commands without a watch got `INDOUBT` in 8 of 9 tries. `QUIT` now ends all of a connection's watches.
+
 A discard is `EXECABORT` and not nil, as in 0.4.0: a program that never watched does not look for nil, and would lose its write in silence.
 
 No transaction uses a watch up. Four workers of one process watch one key, and send the same bytes over a shared pool, so any rule of "once for each connection"
@@ -94,5 +100,5 @@ The last two columns are the same code for trades without a watch, which shows t
 
 - A break that the holder has not seen, while it answers the other nodes: the client's network alone has failed, or a proxy keeps its side open. It looks exactly like two programs on one machine.
 - A transaction that sends a further `WATCH` on its new connection has a watch of its own, so the earlier ones do not guard it.
-- A proxy that acknowledges a reply and then loses it ends the watch, so the resend runs.
+- If the reply to an `EXEC` that ran is acknowledged and then lost, by a proxy or a stalled process, the resend runs.
 - Nothing is guarded until behaviour 4 is in force, nor is a watch that was taken before then.

@@ -1,6 +1,7 @@
 """Watches that a lost connection or a lost node leaves behind on the strict port."""
 
 import random
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -63,6 +64,32 @@ def test_a_clean_stop_leaves_no_watch_behind_that_has_just_ended(cluster: Cluste
         holder.start()
         holder.wait_for("serving")
     assert purchase(other.strict_port) == "ran"
+
+
+@pytest.mark.parametrize("fault", ["close", "kill"])
+def test_a_discarded_transaction_stays_guarded_until_its_client_has_read_that(cluster: Cluster, fault: str) -> None:
+    """A process that stalls finds its timeout due before it looks at its socket, and sends the transaction again."""
+    holder, other, _ = cluster.nodes
+    with holder.client(strict=True) as watcher:
+        watcher.pipeline([("WATCH", "gold"), ("SET", "gold", 0)])
+        for command in PURCHASE:
+            watcher.send(*command)
+        wait_until(lambda: watcher.socket.recv(100, socket.MSG_PEEK).endswith(b"*-1\r\n"), "the reply")
+        time.sleep(0.5)  # for TCP to acknowledge it
+        if fault == "kill":
+            holder.kill()
+    assert purchase(other.strict_port) == "EXECABORT"
+
+
+@pytest.mark.parametrize("is_pipelined", [False, True])
+def test_quit_just_after_exec_leaves_no_watch_behind(cluster: Cluster, is_pipelined: bool) -> None:
+    for node in cluster.nodes:
+        with node.client(strict=True) as watcher:
+            watcher("WATCH", "gold")
+            watcher.pipeline([*PURCHASE, ("QUIT",)] if is_pipelined else PURCHASE)
+            if not is_pipelined:
+                watcher("QUIT")
+        assert purchase(node.strict_port) == "ran"
 
 
 class Reconnecting:

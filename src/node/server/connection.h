@@ -30,6 +30,8 @@ class Connection final : public WaitHook,
   const io::Socket& socket() const { return *socket_; }
   bool hung_up() const override { return hung_up_ || phase_ != Phase::kOpen; }
   bool is_hanging_up() const { return socket_->peer_has_finished(); }  // perhaps before the loop has heard of it
+  // Its client has closed it in good order. Had it left a reply unread, its system would have sent a reset instead.
+  bool was_closed_cleanly() const { return hung_up_ && phase_ == Phase::kOpen; }
   bool is_leaving() const { return leaving_; }
   size_t held_bytes() const { return account_.bytes(); }
 

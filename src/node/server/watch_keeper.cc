@@ -13,6 +13,7 @@ using machine::WatchTable;
 constexpr Duration kEndingPeriod = 20ms;
 constexpr Duration kPollPeriod = 50ms;
 constexpr Duration kComparePeriod = 5s;
+constexpr Duration kLingerMax = 60s;
 constexpr Duration kOvertakingMax = 250ms;  // Linux sends a lost FIN again after 200 ms
 
 uint64_t address_of(Connection& connection) {
@@ -54,6 +55,9 @@ Bytes WatchKeeper::note_for(Connection& connection, resp::Args keys) {
   if (table_for(connection) == nullptr) return {};
   Transaction& transaction = *connection.session().transaction;
   if (!transaction.logged_watch) {
+    for (const uint64_t earlier : held_by(connection)) {
+      if (held_.at(earlier).lingers) end(earlier);
+    }
     const uint64_t id = transaction.logged_watch.emplace(++last_id_);
     held_.emplace_hint(held_.end(), id, Held{&connection, address_of(connection)});
     by_connection_.emplace(&connection, id);
@@ -119,6 +123,24 @@ bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
                                std::min(*held.reply_end, end_of_output(connection)) + connection.socket().undelivered();
 }
 
+// A reply that has arrived may yet go unread: a process that has stalled finds its timeout due, drops the connection
+// and sends the transaction again. If that was discarded, it would then overwrite the change. So the watch lingers
+// until the client shows that it has gone on. That of a transaction that ran does not, or nearly every connection would
+// hold one.
+bool WatchKeeper::may_be_resent(uint64_t id, const Held& held) const {
+  const WatchTable* table = table_for(*held.connection);
+  if (table == nullptr || !held.reply_start || held.is_in_doubt || held.connection->was_closed_cleanly()) return false;
+  const auto watch = table->watches().find(id);
+  return watch != table->watches().end() && watch->second.scope == WatchTable::Watch::Scope::kFailed &&
+         held_by(*held.connection).back() == id && clients_.loop.now() - *held.over_at < kLingerMax;
+}
+
+void WatchKeeper::end(uint64_t id) {
+  if (!held_.at(id).is_in_doubt) news_.ended.push_back(id);
+  forget(id);
+  if (!ending_alarm_->pending()) ending_alarm_->after(kEndingPeriod);  // which sends the news
+}
+
 // A watch lasts until the reply to its EXEC has arrived, since until then its library may send the transaction again.
 void WatchKeeper::end_delivered() {
   const Instant now = clients_.loop.now();
@@ -127,8 +149,8 @@ void WatchKeeper::end_delivered() {
     if (found == held_.end()) return true;
     Held& held = found->second;
     if (held.connection->hung_up() || !has_delivered_reply(held, now)) return false;
-    if (!held.is_in_doubt) news_.ended.push_back(id);
-    forget(id);
+    held.lingers = may_be_resent(id, held);
+    if (!held.lingers) end(id);
     return true;
   });
   if (!news_.ended.empty()) send_news();
@@ -144,18 +166,26 @@ void WatchKeeper::on_doubt(const Connection& connection) {
   }
 }
 
+// A client that quits sends nothing again, whether or not its replies arrive.
+void WatchKeeper::on_quit(const Connection& connection) {
+  for (const uint64_t id : held_by(connection)) held_.at(id).reply_start.reset();
+}
+
 void WatchKeeper::on_close(const Connection& connection) {
   for (const uint64_t id : held_by(connection)) {
-    if (!on_break(id, held_.at(id))) news_.ended.push_back(id);
-    forget(id);
-    if (clients_.draining()) news_alarm_->this_turn();  // or else `ending_alarm_` sends it
+    if (on_break(id, held_.at(id))) {
+      forget(id);
+    } else {
+      end(id);
+    }
+    if (clients_.draining()) news_alarm_->this_turn();
   }
 }
 
 // A socket that has failed drops its output, so that only its count of bytes shows that the reply never left.
 bool WatchKeeper::on_break(uint64_t id, Held& held) {
   const bool has_ended = held.over_at && !held.is_in_doubt && has_delivered_reply(held, clients_.loop.now()) &&
-                         held.connection->socket().sent() > held.reply_start;
+                         held.connection->socket().sent() > held.reply_start && !may_be_resent(id, held);
   if (!has_ended) leave_behind(id, held);
   return !has_ended;
 }
@@ -194,7 +224,12 @@ void WatchKeeper::on_progress() {
   if (table == nullptr || table->watches().empty()) return;
   const uint64_t call = table->last_call(clients_.backend.incarnation());
   if (call != 0 && std::exchange(last_call_, call) != call) answer(*table);
-  if (clients_.coarse_now() - compared_at_ >= kComparePeriod) leave_unknown(*table);
+  if (clients_.coarse_now() - compared_at_ < kComparePeriod) return;
+  leave_unknown(*table);
+  for (auto next = held_.begin(); next != held_.end();) {
+    const auto& [id, held] = *next++;
+    if (held.lingers && !may_be_resent(id, held)) end(id);
+  }
 }
 
 // A node that was paused may come to a question before it has seen to its sockets, so now and then it asks the kernel.

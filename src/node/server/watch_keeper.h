@@ -30,6 +30,7 @@ class WatchKeeper {
   Finding look_over(Connection& connection, const machine::Request& request);
 
   void on_doubt(const Connection& connection);  // a write has ended as INDOUBT
+  void on_quit(const Connection& connection);
   void on_close(const Connection& connection);
   void on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders);
   void on_progress();
@@ -40,6 +41,7 @@ class WatchKeeper {
     uint64_t address = 0;
     bool is_left_behind = false;
     bool is_in_doubt = false;        // its EXEC is, so it outlasts its transaction
+    bool lingers = false;            // only because it `may_be_resent`
     std::optional<Instant> over_at;  // its transaction
     // Offsets in its socket's output, between which lies the reply to its EXEC, if that writes.
     std::optional<uint64_t> reply_start;
@@ -54,6 +56,8 @@ class WatchKeeper {
   void leave_behind(uint64_t id, Held& held);
   std::vector<uint64_t> held_by(const Connection& connection) const;
   void forget(uint64_t id);
+  bool may_be_resent(uint64_t id, const Held& held) const;
+  void end(uint64_t id);
   void end_delivered();
   void answer(const machine::WatchTable& table);
   void leave_unknown(const machine::WatchTable& table);

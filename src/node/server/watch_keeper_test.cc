@@ -222,6 +222,22 @@ TEST_F(WatchLeftBehind, IsNotOneWhoseTransactionEndedBeforeTheClose) {
   EXPECT_TRUE(table().watches().empty());
 }
 
+TEST_F(WatchLeftBehind, OneThatHasDiscardedItsTransactionEndsAtTheNextWatchOrACleanCloseOrInAMinute) {
+  const std::vector<std::function<void(Connection&)>> endings{
+      [&](Connection& watcher) { ask(watcher, {"WATCH hat", "UNWATCH"}); },
+      [&](Connection& watcher) { ask(watcher, {"QUIT"}); }, [&](Connection& watcher) { watcher.close(); },
+      [&](Connection& /*watcher*/) { world.run_for(65s); }};
+  for (const auto& ending : endings) {
+    Connection& watcher = spoiled_watch();
+    EXPECT_EQ(buy(watcher), "nil");
+    world.run_for(1s);
+    EXPECT_EQ(table().watches().size(), 1);
+    ending(watcher);
+    world.run_for(1s);
+    ASSERT_TRUE(table().watches().empty());
+  }
+}
+
 TEST_F(WatchLeftBehind, IsNotOneOnAWholeConnectionAndAPipelineBesideItKeepsItsOrder) {
   Connection& watcher = spoiled_watch();
   EXPECT_EQ(buy(connect(0)), kRan);

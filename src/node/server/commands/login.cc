@@ -92,7 +92,8 @@ void select(Call& call) {
 }
 
 void quit(Call& call) {
-  call.session.transaction.reset();  // so its watch is not left behind
+  call.session.transaction.reset();
+  call.clients.watch_keeper.on_quit(call.connection);
   call.reply().ok();
   call.connection.close();
 }
