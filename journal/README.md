@@ -95,6 +95,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 
 - [Simulating whole clusters](simulation.md)
 - [Checking real processes from outside](fault-checks.md)
+- [What is newly promised since 0.4.0, and what checks it](new-promises.md)
 - [A review of the node](review.md)
 - [System tests that failed by chance](tests-that-fail-by-chance.md)
 
