@@ -279,7 +279,13 @@ class Backdating : public Admitted {
  protected:
   static constexpr int kNamed = 50;  // so few that it may also meet as many others
 
-  Backdating() { fill_and_go_cold("redis.call('SET', 'old', 1, 'PX', 9000)"); }
+  // Only keys that exist can lie outside a plan, so those that a script may choose by its time do.
+  Backdating() {
+    fill_and_go_cold(fmt::format(
+        "redis.call('SET', 'old', 1, 'PX', 9000) "
+        "for _, age in ipairs{{0, 100, 101, 102}} do for i = 1, {} do redis.call('SET', age .. ':' .. i, 1) end end",
+        kNamed));
+  }
 
   void write(View command) {
     const uint64_t ticket = send({testing::split(Bytes(command))});
@@ -349,6 +355,16 @@ TEST_F(Backdating, NorDoesAField) {
   write("HSET brief lasting 1 field 1");
   write("HPEXPIRE brief 50 FIELDS 1 field");
   EXPECT_EQ(run("redis.call('RENAME', 'brief', 'new') return math.min(age, 100)", true), "100");
+}
+
+TEST_F(Backdating, ADeadlineThatOnlyAColdRunMeetsDecidesNothing) {
+  write("SET brief 1 PX 50");
+  for (int key = 1; key <= kNamed; ++key)  // so that a run at the entry's time would be warm
+    rig.read(fmt::format("MGET 100:{0} 101:{0} 102:{0}", key));
+  constexpr View kGoesAstrayWhileCold = R"(
+    if age == 0 and not redis.call('GET', 'old') then redis.call('GET', 'brief') for i = 1, 1e7 do end end
+    return math.min(age, 100))";
+  EXPECT_EQ(run(kGoesAstrayWhileCold, true), "0");
 }
 
 TEST_F(Admitted, ASurveyedScriptThatSetsTheTimeLeftKeepsTheDeadline) {

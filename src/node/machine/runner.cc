@@ -268,7 +268,9 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   if (how.purpose == Purpose::kApply && catalog_.behaviour >= 4 && (request == nullptr || !request->steps.empty()))
     bar_earlier_times(context);
 
-  const bool too_early = (context.needs_time || context.needs_sweep) && (!context.writable || context.is_backdated());
+  // A cold run may meet a deadline that a warm one does not, so one that has given up must not decide a logged time.
+  const bool heeds_time = !context.writable || (context.is_backdated() && !txn_.gave_up());
+  const bool too_early = (context.needs_time || context.needs_sweep) && heeds_time;
   // A client thread keeps no draw, since it could keep only those that are hot and small.
   const bool gave_up =
       txn_.gave_up() || ((txn_.cold() || outcome.drawn_with) && txn_.kind() == cache::Txn::Kind::kShared);
