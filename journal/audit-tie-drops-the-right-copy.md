@@ -10,7 +10,7 @@ Found by: the review of release 0.3.0 (by models), on the real system.
 **Fix.** After a tie every node marks its copy *disputed*, on disk. It neither serves that copy nor replaces it, shows `diverged`, and logs
 how to choose one. It goes on applying the log and answering audits, so a member that restarted just before the verdict meets the tie again.
 
-**Tests.** `TwoNodes.BothKeepTheirCopiesWhenTheFirstHasMissedAWrite`, and `TheSecond`.
+**Tests.** `TwoNodes.BothKeepTheirCopiesWhenTheFirstHasMissedAWrite`, and `TheSecond`. `tests/test_drift.py` does the same with real processes, one of which is made to misread a number.
 
 **Cost.** Two nodes that drift apart stop until an operator chooses. One of them would be giving wrong answers, and nothing says which. Three
 nodes need no operator.
