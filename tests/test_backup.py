@@ -13,7 +13,7 @@ from datetime import datetime, timezone
 import pytest
 
 from datasets import contents, fill
-from harness import PROGRAM, Process, RedisServer, lockstep, wait_until
+from harness import PROGRAM, Process, RedisServer, encode, lockstep, wait_until
 from harness.counting import Counting
 from harness.faults import kill_leader_and_each_node
 from harness.releases import OUTDATED, form_with_outdated_nodes, release
@@ -422,8 +422,22 @@ def test_skipping_keeps_the_write_before_those_that_were_refused_as_late(backed_
     cluster, backup = backed_up_board
     cluster.client()("APPEND", "oops", "x")
     heavy = ("EVAL", "for i = 1, 20 do redis.call('ZRANGE', 'board', 0, -1) end return redis.call('INCR', 'gold')", 0)
+    is_outdated = cluster.client().info("lockstep")["behaviour_version"] == "2"
+
+    def runs_in_part():
+        """That release refuses a pipeline for its length, and this one only if the log stalls."""
+        with cluster.client() as client, ExitStack() as stall:
+            client.socket.sendall(encode(*heavy) * 1000)
+            replies = [client.read() for _ in range(3)]
+            if not is_outdated:
+                cluster.logs[0].pause()
+                stall.callback(cluster.logs[0].resume)
+            replies += [client.read() for _ in range(997)]
+        cluster.wait_until_serving()
+        return isinstance(replies[0], int) and "NOTRUN" in str(replies[-1])
+
     for _ in range(3):
-        wait_until(lambda: any(isinstance(reply, int) for reply in cluster.client().pipeline([heavy] * 1000)))
+        wait_until(runs_in_part)
 
     def back_up_at_rest():
         """A write that was in doubt may still land."""
