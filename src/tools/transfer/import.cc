@@ -220,8 +220,8 @@ void take_over(View name, Uploader& uploader, Loader& loader) {
   if (status.ok()) return;
   fail(
       "nothing was imported, since writes of an earlier import of the same name might still arrive: {}. If another "
-      "user "
-      "ran that, run this as that user or as one without rules. If it is known to have finished, give a new --name",
+      "user ran that, run this as that user or as one without rules. If it is known to have finished, give a new "
+      "--name",
       message_of(status));
 }
 

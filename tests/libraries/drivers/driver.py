@@ -32,7 +32,7 @@ async def result(value: Any) -> Any:
 
 def connect() -> Any:
     package = "redis.asyncio" if STYLE == "asyncio" else "redis"
-    options = {"socket_timeout": TIMEOUT_S} if TIMEOUT_S else {}
+    options: dict[str, Any] = {"socket_timeout": TIMEOUT_S} if TIMEOUT_S else {}
     if WAY == "sentinel":
         module = importlib.import_module(f"{package}.sentinel")
         sentinel_options = {**options, "retry": None} if TIMEOUT_S else None
