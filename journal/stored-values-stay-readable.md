@@ -25,7 +25,7 @@ The last row needs no setting. A small node accepts records of up to half its wo
 The floor is the default limit. Where the smallest node is too small for that, it is twice the largest record which that node accepts: 1 MB more than before.
 A node of 64 MB that read all those values of 5.25 MB peaked at 37 MB.
 
-**Cost.** A lowered limit no longer stops a wide `SINTER` or `SORT_RO`. Two unit tests that relied on that now use the forms that store.
+**Cost.** A lowered limit no longer stops a wide `SINTER` or `SORT_RO`. Two unit tests that relied on that now use the forms that store, and try the reads with the smallest node.
 Scripts and transactions keep the limit as it is set.
 
 **Tests.** `tests/test_large_values.py`; all three fail without the floor.

@@ -93,6 +93,18 @@ def test_a_client_sees_its_writes_at_whichever_node_a_map_has_named(cluster: Clu
         assert read_beside_a_write(writer, reader, cluster.nodes[1], f"key:{number}") == b"written"
 
 
+def test_reads_that_are_strict_by_default_stay_so_after_a_restart_of_all_nodes(cluster: Cluster) -> None:
+    cluster.client()("CONFIG", "SET", "default-consistency", "strict")
+    for node in cluster.nodes:
+        assert node.stop() == 0
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_serving()
+    writer, reader = cluster.client(0), cluster.client(1)
+    for number in range(20):
+        assert read_beside_a_write(writer, reader, cluster.nodes[1], f"key:{number}") == b"written"
+
+
 def test_redis_py_in_cluster_mode_does_each_thing_once(cluster: Cluster) -> None:
     library = redis.RedisCluster("127.0.0.1", cluster.nodes[0].cluster_port)
     keys = [b"key:%d" % number for number in range(100)]

@@ -311,3 +311,28 @@ def test_old_and_new_nodes_skip_together(make_cluster, tmp_path):
     counting.check(new.client(strict=True))
     incident.expect(5000, None)
     wait_for_audit(new)
+
+
+@pytest.mark.parametrize("version", [PREVIOUS, OUTDATED])
+def test_the_flag_may_stay_through_an_upgrade(make_cluster, tmp_path, version):
+    incident = incident_on(version, make_cluster, tmp_path)
+    cluster = incident.cluster
+    skip(incident.crash(*cluster.nodes), *cluster.nodes)
+    cluster.wait_until_serving()
+    gold = count_and_earn(cluster.client())
+    incident.expect(5000, gold)
+    for node in cluster.nodes:
+        assert node.stop() == 0
+    emptied = cluster.nodes[0]
+    emptied.wipe()
+    set_program(PROGRAM, *cluster.nodes)
+    for node in cluster.nodes:
+        node.start()
+    if version == OUTDATED:  # whose log does not show the skip, so only a copy can get a node past it
+        assert is_refused(emptied, "directories that hold only an empty file `node`")
+        take_flag_off(emptied)
+        emptied.wipe()
+        emptied.directory.mkdir()
+        (emptied.directory / "node").touch()
+        emptied.start()
+    incident.expect(5000, gold)

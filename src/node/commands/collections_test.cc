@@ -46,6 +46,12 @@ TEST_P(Collections, NamingVeryManySetsCountsAsMemory) {
   EXPECT_EQ(redis(command), "1");
   command.resize(20'000, "s");
   EXPECT_THAT(redis(command), StartsWith("-ERR too much work"));
+
+  redis.catalog.capacity.memory_bytes = keyspace::kMemoryBytesMin;  // which alone lowers the limit of a single read
+  command[0] = "SINTER";
+  EXPECT_EQ(redis(command), R"(["a"])");
+  command.resize(200'000, "s");
+  EXPECT_THAT(redis(command), StartsWith("-ERR too much work"));
 }
 
 TEST(SmallestFirst, KeepsTheOrderOfEqualSizes) {

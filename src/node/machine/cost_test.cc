@@ -269,6 +269,12 @@ TEST(Cost, OfSortCountsTheNullsThatItHolds) {
   Words sort{"SORT", "list", "STORE", "sorted"};
   for (int get = 0; get < 900; ++get) sort.insert(sort.end(), {"GET", "none"});
   EXPECT_LT(testing::peak_bytes([&] { redis(sort); }), kMemoryRatio * 2 * kMiB);
+
+  redis.catalog.capacity.memory_bytes = keyspace::kMemoryBytesMin;  // which alone lowers the limit of a single read
+  sort[0] = "SORT_RO";
+  sort.erase(sort.begin() + 2, sort.begin() + 4);
+  EXPECT_LT(testing::peak_bytes([&] { redis(sort); }),
+            kMemoryRatio * keyspace::work_bytes_in(keyspace::kMemoryBytesMin));
 }
 
 TEST(Cost, OfCoordinatesCountsTheirPrinting) {

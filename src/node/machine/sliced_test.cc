@@ -143,7 +143,7 @@ TEST(Sliced, NotEvenAFlushOvertakesAReadOfACheckpoint) {
   }
 }
 
-TEST(Sliced, AFlushOvertakesAPinnedReadThoughALaterPlanNamesWhatItDropped) {
+TEST(Sliced, AFlushOvertakesALongReadThoughALaterPlanNamesWhatItDropped) {
   for (const Bytes flush : {"FLUSHDB", "FLUSHALL"}) {
     WrittenLog log;
     log.upgrade();

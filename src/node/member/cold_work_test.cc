@@ -225,6 +225,7 @@ TEST_F(MassExpiry, DbsizeIsAnsweredWhileTheSweepsAreFarBehind) { EXPECT_FALSE(fa
 
 TEST_F(MassExpiry, TheClientsOfAColdNodeWithAVerySlowDiskGetNoErrors) {
   EXPECT_FALSE(fails_meanwhile(kCold, {"INCR", "hot"}));
+  EXPECT_EQ(cluster.node(kCold).figure("leases_lost"), 0);
 }
 
 TEST_F(ColdWork, ANodeThatDiesWhileItReadsIsNotWaitedForLong) {

@@ -1,8 +1,13 @@
 #include "node/member/vetting.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "common/base/logging.h"
+#include "sim/cluster/connection.h"
+#include "sim/cluster/new_node.h"
+#include "sim/cluster/seeds.h"
 #include "testing/machine_rig.h"
+#include "testing/store_driver.h"
 
 namespace lockstep::node {
 namespace {
@@ -26,6 +31,68 @@ TEST(Vetting, FindsAValueFromBehaviour1ThatIsTooLargeForTheNode) {
   EXPECT_TRUE(Vetting::is_needed(*rig.machine, 64 * kMiB));
   EXPECT_TRUE(absl::IsOutOfRange(verdict_for(64 * kMiB)));
   EXPECT_EQ(verdict_for(128 * kMiB), Status());
+}
+
+// A node that is smaller than the others joins while a value that is too large for it is being written.
+class SmallNewcomer : public ::testing::Test {
+ protected:
+  static void SetUpTestSuite() { set_least_severity(Severity::kFatal); }
+  void SetUp() override {
+    cluster.node(0).retire();
+    sim::add_node(cluster, 256 * kMiB);
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+    write({"SET", "enough to be read through"});
+  }
+
+  void write(sim::Words words) {
+    sim::Connection connection(cluster, verdict, 1);
+    words.push_back(testing::random_bytes(world.rng(), 6 * kMiB));
+    connection.send(words, [](const sim::Answer& answer) { EXPECT_FALSE(answer.is(resp::Type::kError)); });
+    EXPECT_TRUE(world.run_until([&] { return connection.idle(); }, 2s));
+  }
+
+  // It has looked at the data by then, and its word on its memory comes just after the write.
+  sim::Member& join_during(sim::Words words) {
+    sim::Member& small = sim::add_node(cluster, 64 * kMiB);
+    const auto set_delay = [&](Duration delay) {
+      for (sim::Member& replica : cluster.replicas())
+        world.network().set_delay(small.machine.name(), replica.machine.name(), {delay, delay});
+    };
+    EXPECT_TRUE(world.run_until([&] { return small.figure("stored_bytes") > 5 * kMiB; }, 2s));
+    set_delay(300ms);
+    EXPECT_TRUE(world.run_until([&] { return small.figure("operations_in_flight") > 0; }, 2s));
+    write(std::move(words));
+    EXPECT_EQ(limiting_memory(), 256 * kMiB);
+    set_delay(1ms);
+    return small;
+  }
+  uint64_t limiting_memory() { return cluster.node(1).node()->least_memory_bytes(); }
+  bool serves(sim::Member& member) {
+    const auto does = [&] { return member.node() != nullptr && member.node()->state() == feed::NodeState::kServing; };
+    return world.run_until(does, 5s);
+  }
+
+  sim::World world{sim::first_seed([](sim::Cluster& drawn) {
+    return drawn.nodes().size() == 1 && drawn.world().network().timing().delay.most < 1ms;
+  })};
+  sim::Verdict verdict{world};
+  sim::Cluster cluster{world};
+};
+
+TEST_F(SmallNewcomer, IsRefusedForAValueWrittenAfterItsCheckAndLeavesTheLimitsAsTheyWere) {
+  sim::Member& small = join_during({"HSET", "save", "blob"});
+  for (int start = 0; start < 2; ++start) {
+    small.start();
+    EXPECT_FALSE(serves(small));
+    EXPECT_THAT(std::exchange(small.last_words, {}), ::testing::HasSubstr("--memory 64mb is too little"));
+    world.run_for(1s);
+    EXPECT_EQ(limiting_memory(), 256 * kMiB);
+  }
+}
+
+TEST_F(SmallNewcomer, ServesIfThatValueIsStoredInPieces) {
+  EXPECT_TRUE(serves(join_during({"SET", "save"})));
+  EXPECT_TRUE(world.run_until([&] { return limiting_memory() == 64 * kMiB; }, 1s));
 }
 
 }  // namespace
