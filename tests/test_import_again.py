@@ -1,5 +1,6 @@
 """An import that is run again is not disturbed by what the first run had left on its way."""
 
+import re
 import select
 import socket
 import threading
@@ -41,11 +42,14 @@ class Relay:
                 unsent += data
                 if b"MULTI\r\n" in unsent and not unsent.endswith(b"EXEC\r\n"):
                     continue
-                if self.word in unsent:
-                    self.kept = self.kept or unsent
-                else:
+                if self.lets_through(unsent):
                     node.sendall(unsent)
                 unsent = b""
+
+    def lets_through(self, requests):
+        if self.word in requests:
+            self.kept = self.kept or requests
+        return self.word not in requests
 
     def deliver(self):
         self.listener.shutdown(socket.SHUT_RDWR)
@@ -155,6 +159,30 @@ def test_a_follower_ends_if_another_of_its_name_begins(redis_server, make_cluste
             assert first.wait() == 1 and "another import of the same name" in first.output()
             cut_over(second)
     assert held(cluster) == contents(source)
+
+
+class Rival(Relay):
+    """Stands for an import that starts at the same moment, and takes the name between another's first two steps."""
+
+    def __init__(self, node):
+        super().__init__(node, None)
+        self.client, self.steps = node.client(), 0
+
+    def lets_through(self, requests):
+        if step := re.search(rb"ONCE\r\n\S+\r\n(\S+)\r\n\S+\r\n(\d+)", requests):
+            self.steps += 1
+            if self.steps == 2:
+                self.client.pipeline([("MULTI",), ("ONCE", step[1], int(step[2]) + 10**9, "EXEC")])
+        return True
+
+
+def test_an_import_that_cannot_take_its_name_says_why(redis_server, make_cluster):
+    node, file = make_cluster(logs=1, nodes=1).nodes[0], saved_list(redis_server)
+    causes = {Rival(node).address: "each needs its own --name", f"127.0.0.1:{node.sentinel_port}": "unknown command"}
+    for address, cause in causes.items():
+        result = lockstep("import", "--from", file, "--to", address, "--replace")
+        assert result.returncode == 1 and cause in result.stderr and "another user" not in result.stderr
+    assert node.client()("DBSIZE") == 0
 
 
 def test_followers_of_different_names_run_side_by_side(redis_server, shared_cluster, client, tmp_path):

@@ -61,10 +61,8 @@ class Loader final : public rdb::FileSink {
     }
   }
 
-  Status take_over(View name) {
-    for (size_t lane = 0; lane < kLanes; ++lane)
-      RETURN_IF_ERROR(lanes_[lane].uploader.take_over(fmt::format("{} {}", name, lane)));
-    return {};
+  void take_over(View name) {
+    for (size_t lane = 0; lane < kLanes; ++lane) lanes_[lane].uploader.take_over(fmt::format("{} {}", name, lane));
   }
   void finish() {
     for (Lane& lane : lanes_) lane.uploader.finish();
@@ -215,14 +213,8 @@ Bytes name_of(const Share& share) {
 
 // Ends the earlier imports of that name, with the writes that they have left on their way.
 void take_over(View name, Uploader& uploader, Loader& loader) {
-  Status status = uploader.take_over(name);
-  if (status.ok()) status = loader.take_over(name);
-  if (status.ok()) return;
-  fail(
-      "nothing was imported, since writes of an earlier import of the same name might still arrive: {}. If another "
-      "user ran that, run this as that user or as one without rules. If it is known to have finished, give a new "
-      "--name",
-      message_of(status));
+  uploader.take_over(name);
+  loader.take_over(name);
 }
 
 // `mark` tells the source from others at that path or address. Release 0.4.0 named an import by both.

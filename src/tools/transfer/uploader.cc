@@ -20,6 +20,8 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
 constexpr Duration kRetryAfter = 200ms;
 constexpr uint64_t kNumbersPerMs = 1024 * machine::kOnceWindow;
+constexpr View kOvertaken =
+    "another import of the same name has begun, so this one ends. To run side by side, each needs its own --name";
 
 bool is_passing(View reply) {
   constexpr std::array<View, 5> kPrefixes = {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN", "-INDOUBT"};
@@ -67,7 +69,7 @@ Client& Uploader::client() {
 
 // Uploaders of one name share an id, and ONCE refuses any number that is far below the highest. The clock gives a first
 // guess at a number that is high enough.
-Status Uploader::take_over(View name) {
+void Uploader::take_over(View name) {
   id_ = fmt::format("import-{:016x}", hash64(name));
   last_number_ = static_cast<uint64_t>(errand_.env().loop.wall_ms()) * kNumbersPerMs;
   Bytes reply = run_nothing(last_number_);
@@ -76,7 +78,15 @@ Status Uploader::take_over(View name) {
   // That number may be only just above the last uploader's, or the same as that of one which starts at this moment.
   if (!reply.starts_with('-'))
     reply = run_nothing(last_number_ += kNumbersPerMs * (1 + errand_.env().loop.entropy() % 1000));
-  return reply.starts_with('-') ? failure("{}", parse(reply).text) : Status();
+  if (is_used(reply)) fail("nothing was imported: {}", kOvertaken);
+  if (reply.starts_with("-NOPERM")) {
+    fail(
+        "nothing was imported, since writes of an earlier import of the same name might still arrive: {}. If another "
+        "user ran that, run this as that user or as one without rules. If it is known to have finished, give a new "
+        "--name",
+        parse(reply).text);
+  }
+  if (reply.starts_with('-')) fail("nothing was imported: {} answered {}", client().address(), parse(reply).text);
 }
 
 uint64_t Uploader::count_keys() {
@@ -268,9 +278,7 @@ void Uploader::settle(Commands commands, Attempt attempt) {
   const Bytes bytes = outcome(commands, attempt);
   const resp::Value reply = parse(bytes);
   if (reply.text.starts_with("NOPERM")) fail("the cluster refused: {}", reply.text);
-  if (is_used(bytes) && is_used(run_nothing(++last_number_))) {
-    fail("another import of the same name has begun, so this one ends. To run side by side, each needs its own --name");
-  }
+  if (is_used(bytes) && is_used(run_nothing(++last_number_))) fail("{}", kOvertaken);
   const size_t middle = reply.type == resp::Type::kError ? weakest_bond(commands) : 0;
   // With STALESEQ it ran, but its replies were too large to be kept.
   if (reply.type == resp::Type::kError && (middle == 0 || reply.text.starts_with("STALESEQ"))) {

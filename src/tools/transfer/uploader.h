@@ -23,8 +23,8 @@ class Uploader {
   Uploader(Errand& errand, Destination destination);
   void report_to(Report report) { report_ = std::move(report); }  // until then a failure throws
 
-  // Before any write. If it succeeds, nothing that an earlier uploader of that name has sent can still take effect.
-  Status take_over(View name);
+  // Before any write. Once it returns, nothing that an earlier uploader of that name has sent can still take effect.
+  void take_over(View name);
 
   void add(int database, resp::Args args, size_t elements = 1, bool watched = false);
   void add(int database, std::initializer_list<View> args, size_t elements = 1, bool watched = false) {
