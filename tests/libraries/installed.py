@@ -38,7 +38,8 @@ def node() -> list[str]:
     with _only_installer():
         installed = NODE_PROJECT / "node_modules/.package-lock.json"
         if not installed.exists() or installed.stat().st_mtime < (NODE_PROJECT / "package-lock.json").stat().st_mtime:
-            subprocess.run(["npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund"], cwd=NODE_PROJECT, check=True)
+            command = ["npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund"]
+            subprocess.run(command, cwd=NODE_PROJECT, stdout=subprocess.DEVNULL, check=True)
     return ["env", f"NODE_PATH={NODE_PROJECT}/node_modules", "node"]
 
 
