@@ -65,6 +65,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 ### Clients
 
 - [One node to a client](one-node-to-a-client.md)
+- [Real libraries, beside Valkey](libraries-beside-valkey.md)
 - [The cluster map, and a client's own writes](cluster-map.md)
 - [WATCH](watch.md)
 - [Watches left behind, as replicated state](watches-left-behind.md)

@@ -84,7 +84,7 @@ One run each cannot tell such chance from a real difference.
 | `MOVED` to a node that was not in the client's map | redis-py 7.4 scanned two masters for good: 39 to 60 wrong scans a run | 0 |
 | `+switch-master` when a node returned | go-redis closed its busy connections and resent: 4 doubled in 10 returns and restarts | 0, with writes held meanwhile |
 | That hold, and `+slave` for node-redis | It switched more slowly than the hold lasted: 12 doubled in 10 | 0, without `+slave` |
-| Replicas in the map counted subscribers | GLIDE's sum and ioredis's were 3 for one subscriber | mended, but not run again here |
+| Replicas in the map counted subscribers | GLIDE's sum and ioredis's were 3 for one subscriber | 1 |
 | A node that was cut off never closed a connection that had sent `WATCH` | ioredis and GLIDE stayed for the whole cut, and at times all threads of redis-py | They leave in 2 to 4 s |
 
 The cuts were made with nftables in a network namespace, and have no run on Valkey beside them. No swap was unguarded and none vanished. In cluster mode, node-redis and redis-py's asyncio clients stayed with the node that was cut off.
