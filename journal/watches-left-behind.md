@@ -38,8 +38,11 @@ A bounced transaction's node asks the holder through the log. I first let the bo
 that transaction, and a pipeline of 300 would bounce 300 times. So transactions are numbered as they arrive, and one question covers all so far.
 
 Silence is counted in the table, so all nodes agree. Plain log time was wrong for that: a question just before a change of leader made every holder silent at the next entry.
-Each review now counts for at most 250 ms. A silent node's next note takes its watches back, which is safe, as only a fresh answer clears one.
-Dead nodes stay members for long, so a holder that says nothing for 5 s is called anyway. Otherwise its minute would begin hours later, at the first question.
+Each review now counts for at most 250 ms. Dead nodes stay members for long, so a holder that says nothing is called anyway. Otherwise its minute would begin hours later, at the first question.
+
+At first a silent node's next note took its watches back, which seemed safe, as only a fresh answer clears one. But that answer can be wrong. When the node's network is down, its client times out and closes,
+and the `FIN` is lost. TCP sends it again seconds after the outage, and the client's new connection is quicker. That lost an update in 4 of 4 outages of 1.6 to 7.5 s.
+Now only a silence that is too short to move a client, or for its timeout, is forgiven. So that an outage is noticed even when nobody asks, the call comes after 1 s instead of 5 s.
 
 ## When a watch ends
 
@@ -99,6 +102,7 @@ The last two columns are the same code for trades without a watch, which shows t
 ## What is left
 
 - A break that the holder has not seen, while it answers the other nodes: the client's network alone has failed, or a proxy keeps its side open. It looks exactly like two programs on one machine.
+- Silence is counted at entries of the log. So while nobody writes, an outage must last a few seconds more to be noticed.
 - A transaction that sends a further `WATCH` on its new connection has a watch of its own, so the earlier ones do not guard it.
 - If the reply to an `EXEC` that ran is acknowledged and then lost, by a proxy or a stalled process, the resend runs.
 - Nothing is guarded until behaviour 4 is in force, nor is a watch that was taken before then.

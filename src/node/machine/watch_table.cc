@@ -11,7 +11,8 @@ using Scope = WatchTable::Watch::Scope;
 constexpr UnixMs kReviewMs = 100;
 constexpr UnixMs kCountedGapMsMax = 250;  // so that a stall of the log makes no holder seem silent
 constexpr UnixMs kForgetMs = 1000;
-constexpr UnixMs kUnheardMs = 5000;  // then a holder is called anyway, so that a dead one's minute begins
+constexpr UnixMs kUnheardMs = 1000;  // then a holder is called anyway, so that its silence is noticed
+constexpr UnixMs kForgivenMs = 600;  // of silence. No client has timed out or been moved by then
 constexpr UnixMs kInquiryMs = 5000;  // longer than any transaction waits
 
 uint64_t key_hash(uint64_t address, uint64_t database, View key) { return hash64(key, address + database); }
@@ -35,8 +36,7 @@ size_t key_bytes_of(const WatchTable::Watch& watch) {
 View WatchTable::error_for(Verdict verdict) {
   if (verdict == Verdict::kMayHaveRun) {
     return "INDOUBT the same transaction has just run for this address, and its reply may have been lost, so it was "
-           "not "
-           "run again";
+           "not run again";
   }
   return "EXECABORT Transaction discarded because of: a key has changed under a watch that this address left behind on "
          "another connection. Begin again at WATCH";
@@ -140,8 +140,13 @@ void WatchTable::on_note(feed::Incarnation origin, View note, keyspace::Version 
   std::optional<WatchNote> parsed = deserialize<WatchNote>(note.substr(1));
   if (!parsed) return;
   now_ = now;  // behaviour 4 may have begun in this very entry
-  // Even a late note may end the silence, since only a fresh answer clears a watch.
   Holder& holder = holders_[origin];
+  // If its network was down, its clients' closes were lost, and may come only after their transactions.
+  if (holder.silent_since && now_ - *holder.silent_since > kForgivenMs) {
+    for (auto& [id, watch] : watches_) {
+      if (watch.holder == origin) watch.left_at = left_at(watch);
+    }
+  }
   holder = {.heard_at = now_, .last_call = holder.last_call};
   std::visit(Cases{[&](WatchedKeys& watching) { take(origin, std::move(watching), version); },
                    [&](const WatchNews& news) { take(origin, news); }},

@@ -111,7 +111,7 @@ TEST_F(Watches, ALiveOneContestsUntilItsHolderHasAnsweredForThatTransaction) {
   EXPECT_EQ(buy(), Verdict::kRuns);
 }
 
-TEST_F(Watches, ASilentHolderLeavesThemBehindUntilItIsHeardAgain) {
+TEST_F(Watches, ASilentHolderLeavesThemBehindUnlessItIsSoonHeardAgain) {
   watch({"gold"});
   change("gold");
   ask(10);
@@ -123,6 +123,9 @@ TEST_F(Watches, ASilentHolderLeavesThemBehindUntilItIsHeardAgain) {
   EXPECT_EQ(buy(), Verdict::kContested);
   answer();
   EXPECT_EQ(buy(), Verdict::kRuns);
+  pass(2500);
+  answer();
+  EXPECT_EQ(buy(), Verdict::kDiscarded);
 }
 
 TEST_F(Watches, AStallOfTheLogMakesNoHolderSilent) {

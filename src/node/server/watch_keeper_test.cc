@@ -114,7 +114,7 @@ TEST_F(WatchLeftBehind, ByANodeThatIsKilled) {
   EXPECT_EQ(buy(connect(0)), kDiscarded);
 }
 
-TEST_F(WatchLeftBehind, ByANodeThatIsPausedOrCutOffButOnlyForThatTime) {
+TEST_F(WatchLeftBehind, ByANodeThatIsBrieflyPausedOrCutOffButOnlyForThatTime) {
   Connection& watcher = spoiled_watch();
   cluster.node(0).pause();
   EXPECT_EQ(buy(connect(1)), kDiscarded);
@@ -126,6 +126,18 @@ TEST_F(WatchLeftBehind, ByANodeThatIsPausedOrCutOffButOnlyForThatTime) {
   world.network().heal();
   heal();
   EXPECT_EQ(buy(watcher), "nil");
+}
+
+TEST_F(WatchLeftBehind, ByANodeThatWasCutOffForLongerEvenIfItHasYetToSeeTheClose) {
+  spoiled_watch();
+  world.network().isolate("node0");
+  for (const auto until = world.now() + 3s; world.now() < until; world.run_for(100ms)) rival("INCR visits");
+  world.network().heal();
+  heal();
+  world.run_for(1s);
+  for (size_t node = 0; node < 3; ++node) EXPECT_EQ(buy(connect(node)), kDiscarded) << node;
+  world.run_for(60s);
+  EXPECT_EQ(buy(connect(1)), kRan);
 }
 
 TEST_F(WatchLeftBehind, OutlastsARestartOfAllAndReachesANodeThatCopiesAPeer) {
