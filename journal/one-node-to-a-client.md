@@ -56,6 +56,7 @@ A `MOVED` waits until the named node has answered. Otherwise ioredis spends its 
 
 It brought one new wrong answer. redis-py 7.4 moves only the one slot if it does not know the new node, and then scanned two masters for good, 39 to 60 times in a run. Listing nodes that are away as replicas would
 have hurt every client that reads from replicas, and missed new nodes. So a node that has sent an address away refuses its `SCAN 0`, `KEYS` or `DBSIZE` once on a connection, with `CLUSTERDOWN`, at which redis-py fetches the whole map. Wrong scans fell to 0.
+ioredis keeps its connection, and counted keys twice at about every second later return. So the refusal is now given anew after each time that the node was the master: 0 wrong scans in 20 returns.
 
 Replicas also tripled `PUBSUB NUMSUB` for libraries that add it up over all nodes. A replica now counts 0, unless the connection dates from when it was the master and has been told nothing since.
 

@@ -382,6 +382,21 @@ TEST(Redirection, AnAddressThatWasSentAwayIsToldToFetchTheMapBeforeItCountsKeysH
   }
 }
 
+TEST(Redirection, AConnectionIsToldToFetchTheMapEachTimeThatItsNodeReturns) {
+  Front front(2);
+  const Bytes from = resident_of(front, 1);
+  Client& client = front.connect(0, Port::kCluster, from);
+  for (int round = 0; round < 2; ++round) {
+    front.node(1).condition = feed::NodeState::kCatchingUp;
+    EXPECT_THAT(mapped(front, 0, from), ElementsAre(0));
+    EXPECT_EQ(client("GET foo"), "nil");
+    front.node(1).condition = feed::NodeState::kServing;
+    front.world.run_for(2s);
+    EXPECT_THAT(client("GET foo"), StartsWith("-MOVED"));
+    EXPECT_THAT(client("SCAN 0"), StartsWith("-CLUSTERDOWN"));
+  }
+}
+
 TEST(Redirection, TheCountsOfSubscribersAddUpOverAMapHoweverOldItIs) {
   Front front(2);
   const Bytes from = resident_of(front, 1);

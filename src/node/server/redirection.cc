@@ -56,6 +56,7 @@ bool Redirection::may_stay(Call& call) {
     redirects_ = 0;
   }
   was_at_master_ = was_at_master_ || may_stay_;
+  was_warned_ = was_warned_ && !may_stay_;
   if (may_stay_) pipeline_end_ = call.connection.received_bytes();
   return may_stay_;
 }
