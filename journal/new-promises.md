@@ -29,15 +29,19 @@ throwaway recorder ran 3 replicas and 4 nodes, with 60 connections from 12 addre
 They pipelined `INCR` and `GET` on 40 uneven counters, and made watched transfers, which they finished or sent again on whatever connection they had next, with no new `WATCH`.
 Each transfer appended the versions that it had read to a ledger, so a replay of the ledger finds every one that ran unguarded or twice.
 
-Nodes were killed, stopped, paused, cut off and wiped; the leader, a majority and everything were killed. The program was a development build from about e21b5774.
+Nodes were killed, stopped, paused, cut off and wiped; the leader, a majority and everything were killed. Unless a row says otherwise, the program was a development build from about e21b5774.
 
 | Run | Faults | Answered counter calls | Transfers finished on another connection (on another node) | Stale reads | Unguarded, doubled or lost transfers |
 | --- | --- | --- | --- | --- | --- |
 | 24 fixed accounts | 16 | 1,140,869 | 1,507 (103) | 0 | 0 |
 | 24 new accounts every 250 ms | 18 | 1,046,244 | 1,534 (117) | 0 | 0 |
+| The same, on a release build of 3fa3d0dc, two seeds | 53 | 2,895,876 | 3,873 (315) | 0 | 0 |
 | Control: the same on the plain ports, which promise neither | 3 | 281,407 | 451 (58) | 1,808 | 283 |
 
-No other node named an absent one later than 0.45 s after its fault. Only one node was away at a time, unless all were.
+No other node named an absent one later than 0.72 s after its fault. Only one node was away at a time, unless all were.
 
 The first run proved less than it seemed to. With fixed accounts, some old watch left behind soon covered nearly every key, so 98% of the transfers
 without a watch were discarded, whether or not their own watch had been kept. New accounts made each depend on its own, and 24% then ran.
+
+The recorder is blind to the two lost updates that were found by hand and mended in 8b03bc59 and 3fa3d0dc: the first two runs held on a program that had both.
+Its clients always read a reply that has arrived, and its cuts part a node from the other members, never from its clients.
