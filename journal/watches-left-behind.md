@@ -54,10 +54,12 @@ At first a transaction that only reads was treated alike. It is not logged, so i
 whole watch behind. The differential test found that. Such a watch now ends with its `EXEC`.
 
 TCP's acknowledgement proved too early for one case. ioredis 5 and 6, stalled for 6.5 s after `exec()` with a timeout of 6 s, run their timers before they read. They dropped the unread nil, sent the
-transaction again, and lost an update each time. So the watch of a connection's last `EXEC`, if that gave nil, lingers until the next `WATCH`, a `QUIT`, a close without a reset, or for a minute.
+transaction again, and lost an update each time. So the watch of a connection's last `EXEC`, if that did not run, lingers until the next `WATCH`, a `QUIT`, a close without a reset, or for a minute.
 To keep those that ran as well would stop the same stall from doubling a transaction. It was not built: nearly every connection would hold a watch, and each close by a reset would leave one behind.
 
-It was also too late for `QUIT`, whose own reply counted as undelivered. After `EXEC` and `QUIT`, the same commands without a watch got `INDOUBT` in 8 of 9 tries. `QUIT` now ends all of a connection's watches.
+At first only a nil lingered. Over TLS, a node that came out of a pause then still lost updates: it refused an `EXEC` whose connection had been reset, and took the dropped reply for delivered.
+
+The acknowledgement was also too late for `QUIT`, whose own reply counted as undelivered. After `EXEC` and `QUIT`, the same commands without a watch got `INDOUBT` in 8 of 9 tries. `QUIT` now ends all of a connection's watches.
 
 A discard is `EXECABORT` and not nil, as in 0.4.0: a program that never watched does not look for nil, and would lose its write in silence.
 

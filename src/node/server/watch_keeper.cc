@@ -119,19 +119,21 @@ bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
   const Connection& connection = *held.connection;
   if (!held.reply_end && (connection.in_flight() == 0 || now - *held.over_at > kReplyMax))
     held.reply_end = end_of_output(connection);
+  // A socket that has failed drops its output, so that only its count of bytes shows that the reply never left.
+  if (connection.socket().sent() <= *held.reply_start) return false;
   return held.reply_end && connection.socket().sent() >=
                                std::min(*held.reply_end, end_of_output(connection)) + connection.socket().undelivered();
 }
 
 // A reply that has arrived may yet go unread: a process that has stalled finds its timeout due, drops the connection
-// and sends the transaction again. If that was discarded, it would then overwrite the change. So the watch lingers
+// and sends the transaction again. If that did not run, it would then overwrite the change. So the watch lingers
 // until the client shows that it has gone on. That of a transaction that ran does not, or nearly every connection would
 // hold one.
 bool WatchKeeper::may_be_resent(uint64_t id, const Held& held) const {
   const WatchTable* table = table_for(*held.connection);
   if (table == nullptr || !held.reply_start || held.is_in_doubt || held.connection->was_closed_cleanly()) return false;
   const auto watch = table->watches().find(id);
-  return watch != table->watches().end() && watch->second.scope == WatchTable::Watch::Scope::kFailed &&
+  return watch != table->watches().end() && watch->second.scope != WatchTable::Watch::Scope::kRan &&
          held_by(*held.connection).back() == id && clients_.loop.now() - *held.over_at < kLingerMax;
 }
 
@@ -182,10 +184,9 @@ void WatchKeeper::on_close(const Connection& connection) {
   }
 }
 
-// A socket that has failed drops its output, so that only its count of bytes shows that the reply never left.
 bool WatchKeeper::on_break(uint64_t id, Held& held) {
-  const bool has_ended = held.over_at && !held.is_in_doubt && has_delivered_reply(held, clients_.loop.now()) &&
-                         held.connection->socket().sent() > held.reply_start && !may_be_resent(id, held);
+  const bool has_ended =
+      held.over_at && !held.is_in_doubt && has_delivered_reply(held, clients_.loop.now()) && !may_be_resent(id, held);
   if (!has_ended) leave_behind(id, held);
   return !has_ended;
 }

@@ -197,6 +197,18 @@ TEST_F(WatchLeftBehind, ByAnExecInDoubtGuardsItsResendOnTheSameConnection) {
   EXPECT_EQ(buy(watcher), kDiscarded);
 }
 
+TEST_F(WatchLeftBehind, ByARefusedExecWhoseConnectionIsThenReset) {
+  Connection& watcher = spoiled_watch();
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  world.run_for(3s);
+  EXPECT_EQ(buy(watcher), "NOTRUN");
+  for (sim::Member& replica : cluster.replicas()) replica.resume();
+  heal();
+  world.run_for(1s);
+  world.network().reset("node0", "shop");
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
 TEST_F(WatchLeftBehind, ByAClientThatTheMapHasMoved) {
   const auto named_by = [&](size_t asked) {
     std::optional<size_t> node;
