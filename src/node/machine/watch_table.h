@@ -6,7 +6,8 @@
 //
 // Only a watch's *holder*, the node that took it, can tell whether its connection is still whole. A transaction whose
 // verdict depends on that is *contested*: it bounces (allowances.h) until the holder has answered a question that was
-// put after the transaction arrived, or has stayed silent. server/watch_keeper.h is each node's side of this.
+// put after the transaction arrived, or has stayed silent. server/transactions/watch_keeper.h is each node's side of
+// this.
 #pragma once
 
 #include <set>

@@ -1,6 +1,6 @@
 #include "node/server/notes.h"
 
-#include "node/server/in_flight.h"
+#include "node/server/connection/in_flight.h"
 
 namespace lockstep::server {
 

@@ -3,7 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "node/server/connection.h"
+#include "node/server/connection/connection.h"
 
 namespace lockstep::server {
 

@@ -4,9 +4,9 @@
 #include "common/io/loop.h"
 #include "node/commands/rules.h"
 #include "node/server/port.h"
-#include "node/server/redirection.h"
+#include "node/server/routing/redirection.h"
 #include "node/server/tally.h"
-#include "node/server/transaction.h"
+#include "node/server/transactions/transaction.h"
 
 namespace lockstep::server {
 

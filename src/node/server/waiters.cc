@@ -1,7 +1,7 @@
 #include "node/server/waiters.h"
 
 #include "common/base/hash.h"
-#include "node/server/connection.h"
+#include "node/server/connection/connection.h"
 
 namespace lockstep::server {
 namespace {

@@ -4,7 +4,7 @@
 #include <bitset>
 #include <map>
 
-#include "node/server/slots.h"
+#include "node/server/routing/slots.h"
 #include "tools/transfer/client.h"
 
 namespace lockstep::transfer {

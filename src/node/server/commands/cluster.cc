@@ -1,7 +1,7 @@
 // CLUSTER. The map has one shard, whose master is the node for the client's address.
 #include "node/server/commands/info.h"
 #include "node/server/commands/locate_job.h"
-#include "node/server/slots.h"
+#include "node/server/routing/slots.h"
 
 namespace lockstep::server {
 namespace {

@@ -1,0 +1,189 @@
+#include "node/server/buffers/reply_buffer.h"
+
+#include <gtest/gtest.h>
+
+#include "node/server/buffers/buffer_account.h"
+#include "sim/world.h"
+
+namespace lockstep::server {
+namespace {
+
+// Its client has read as many bytes as the test allows.
+class SlowSocket final : public io::Socket {
+ public:
+  void start(Handler& /*handler*/) override {}
+  Bytes& output() override { return output_; }
+  size_t unsent() const override { return output_.size(); }
+  uint64_t sent() const override { return taken.size(); }
+  void watch_drain() override {}
+  void flush() override {
+    const size_t bytes = std::min(output_.size(), bytes_max - taken.size());
+    taken.append(output_, 0, bytes);
+    output_.erase(0, bytes);
+  }
+  void finish_sending() override {}
+  size_t undelivered() const override { return 0; }
+  void pause_reading(bool /*paused*/) override {}
+  size_t unread() const override { return 0; }
+  bool peer_has_finished() const override { return false; }
+  Bytes peer_address() const override { return {}; }
+  Bytes local_address() const override { return {}; }
+
+  Bytes taken;
+  size_t bytes_max = 0;
+
+ private:
+  Bytes output_;
+};
+
+class Buffers : public ::testing::Test, private ReplyBuffer::Owner {
+ protected:
+  std::function<void()> spool_waker() override {
+    return [] {};
+  }
+  void on_replies_lost() override { FAIL(); }
+
+  Bytes read_all() {
+    socket.bytes_max = SIZE_MAX;
+    for (int step = 0; step < 1000 && replies.unsent() > 0; ++step) {
+      replies.flush();
+      world.run_for(10ms);
+    }
+    return std::exchange(socket.taken, {});
+  }
+  void complete_first(View reply) {
+    InFlight& request = unanswered.first();
+    unanswered.remove_first();
+    replies.complete(request, reply);
+  }
+  void reply(View bytes) {
+    replies.next().append(bytes);
+    replies.recount();
+  }
+
+  sim::World world{1};
+  io::Env& env = world.add_machine("node").env();
+  BufferPool pool{env, kMiB, "/spool", 16 * kMiB};
+  SlowSocket socket;
+  InFlightTable table;
+  Unanswered unanswered{table};
+  ReplyBuffer replies{*this, socket, pool, unanswered};
+};
+
+TEST_F(Buffers, RepliesWaitBehindARequestInFlightAndInvalidationsDoNot) {
+  reply("a");
+  unanswered.add({});
+  reply("c");
+  unanswered.add({.muted = true});
+  reply("d");
+  replies.add_invalidation("!");
+  EXPECT_EQ(replies.bytes(), 4);
+  EXPECT_EQ(read_all(), "a");
+  complete_first("b");
+  complete_first("muted");
+  EXPECT_EQ(read_all(), "b!cd");
+  EXPECT_TRUE(replies.settle());
+}
+
+TEST_F(Buffers, AnInvalidationCanAlsoFollowAReplyThatMayBeOlder) {
+  unanswered.add({.tracked_keys = std::make_unique<TrackedKeys>()});
+  replies.add_invalidation("!");
+  replies.release_invalidations();
+  complete_first("a");
+  EXPECT_EQ(read_all(), "!a!");
+}
+
+TEST_F(Buffers, LatePushesFollowTheReplyThatIsBeingMade) {
+  Broadcast message(Bytes("?shared"));
+  unanswered.add({.asked = true});
+  reply("1");
+  complete_first("only for the command");
+  replies.add_push('>', "2", {.is_late = true});
+  replies.add_shared('>', message, {.is_late = true});
+  EXPECT_EQ(read_all(), "");
+  reply("a");
+  replies.release_late_pushes();
+  EXPECT_EQ(read_all(), "a1>2>shared");
+}
+
+TEST_F(Buffers, NothingOfADraftLeavesUntilItIsSent) {
+  reply("a-void");
+  replies.begin_draft(replies.next(), 1);
+  replies.drop_draft();
+  reply("first");
+  replies.begin_draft(replies.next(), 1);
+  replies.draft().append(" last");
+  EXPECT_EQ(read_all(), "a");
+  replies.send_draft();
+  EXPECT_EQ(read_all(), "first last");
+}
+
+TEST_F(Buffers, QueuedRepliesGiveUpTheirMemoryToTheSpoolAndArriveWhole) {
+  const Bytes large(2 * kMiB, 'v');
+  reply("a" + large);
+  EXPECT_FALSE(replies.spool()) << "they are in the socket's buffer";
+  replies.queue_reply(replies.next(), 1);
+  ASSERT_TRUE(replies.may_spool() && replies.spool());
+  world.run_for(1s);
+  EXPECT_LT(replies.held_bytes() + pool.budget().used(), Budget::kSmallBytes);
+  reply("z");
+  EXPECT_TRUE(read_all() == "a" + large + "z");
+  EXPECT_EQ(pool.spool().used_bytes(), 0);
+}
+
+TEST_F(Buffers, EqualRefusalsTakeNoRoom) {
+  for (int count = 0; count < 100'000; ++count) {
+    ASSERT_TRUE(replies.pack_refusals());
+    reply("-NOTRUN refused\r\n");
+  }
+  EXPECT_LT(replies.held_bytes(), 2 * PushQueue::kPackBytesMax);
+  EXPECT_EQ(read_all().size(), 1'700'000);
+}
+
+TEST_F(Buffers, ASubscriberMayFallBehindByHalfOfThePoolAndThenLosesOnlyItsLastMessages) {
+  Broadcast message('?' + Bytes(100 * kKiB, 'm'));
+  size_t admitted = 0;
+  for (; replies.admit_push(100 * kKiB, message.kept()); ++admitted) {
+    ASSERT_TRUE(replies.should_share(100 * kKiB, {}));
+    replies.add_shared('>', message, {});
+  }
+  EXPECT_EQ(admitted, 5);
+  EXPECT_LT(pool.budget().used(), 101 * kKiB) << "it is kept once";
+  EXPECT_TRUE(replies.should_share(1, {}));
+  EXPECT_TRUE(replies.drop_shared());
+  EXPECT_TRUE(read_all() == '>' + Bytes(100 * kKiB, 'm'));
+}
+
+TEST_F(Buffers, AClientIsNotReadingOnceASweepFindsThatItHasTakenNothing) {
+  replies.sample();
+  EXPECT_FALSE(replies.is_unread());
+  reply("ab");
+  replies.sample();
+  EXPECT_TRUE(replies.is_unread());
+  socket.bytes_max = 1;
+  replies.flush();
+  EXPECT_FALSE(replies.is_unread());
+}
+
+TEST_F(Buffers, AnAccountStallsUnlessItsClientMovesManyBytesOrIsHeldUp) {
+  std::optional<BufferAccount> account(pool);
+  Instant now = env.loop.now();
+  const auto stalls = [&](const BufferAccount::Sample& sample) {
+    account->sample(sample, now += 1s);
+    return account->is_stalled(now, 1s);
+  };
+  EXPECT_FALSE(stalls({}));
+  account->set(kMiB, [&] { return now; });
+  EXPECT_FALSE(account->is_stalled(now, 1s));
+  EXPECT_TRUE(stalls({.received = 100, .unsent = kMiB}));
+  EXPECT_TRUE(stalls({.received = 100, .unsent = kMiB - 100}));
+  EXPECT_FALSE(stalls({.received = 100, .unsent = kMiB / 2}));
+  EXPECT_FALSE(stalls({.received = kMiB, .unsent = kMiB / 2}));
+  EXPECT_FALSE(stalls({.received = kMiB, .unsent = kMiB / 2, .held_up = true}));
+  EXPECT_EQ(pool.budget().used(), kMiB);
+  account.reset();
+  EXPECT_EQ(pool.budget().used(), 0);
+}
+
+}  // namespace
+}  // namespace lockstep::server

@@ -1,0 +1,285 @@
+#include "node/server/connection/connection.h"
+
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+// One connection's share of a turn.
+constexpr Duration kSlice = 500us;
+constexpr unsigned kSliceRequests = 1024;
+constexpr unsigned kRequestsPerLeaseCheck = 8;
+
+constexpr size_t kBacklogBytes = 32 * kKiB;  // read ahead of a request that waits
+// Behind a read that has stood for so long, the node reads on this far, to see whether a write is waiting too.
+constexpr Duration kLookAheadAfter = 250ms;
+constexpr size_t kLookAheadBytes = 4 * kMiB;
+constexpr size_t kArgumentsKept = 4096;
+
+}  // namespace
+
+Connection::Connection(Clients& clients, std::unique_ptr<io::Socket> socket)
+    : Pipeline(clients, *this, replies_),
+      socket_(std::move(socket)),
+      replies_(*this, *socket_, clients.memory, unanswered()),
+      account_(clients.memory) {
+  socket_->start(*this);
+}
+
+void Connection::on_data(View bytes) {
+  if (phase_ != Phase::kOpen) return;
+  receive(bytes, bytes.size() >= Budget::kLeastBytes / 4 && bytes.size() == appetite());
+  if (waits_for() != Wait::kTurn && waits_for() != Wait::kNextTurn) return advance();
+  keep_input();
+  account();
+}
+
+size_t Connection::on_data_aside(View bytes, Bytes& replies, size_t thread) {
+  return phase_ == Phase::kOpen && !replies_.is_queued() ? answer_aside(bytes, replies, thread) : 0;
+}
+
+void Connection::on_closed(const Status& cause) {
+  hung_up_ = true;
+  if (!cause.ok()) phase_ = Phase::kDead;
+  advance();
+}
+
+size_t Connection::appetite() const {
+  if (clients().memory.favoured(*this)) return Inbox::kChunkBytes;
+  const size_t allowance = session().logged_in ? clients().memory.budget().allowance() : Budget::kLeastBytes;
+  return std::clamp(allowance - std::min(allowance, account_.bytes()), Budget::kLeastBytes / 4, Inbox::kChunkBytes);
+}
+
+void Connection::advance() {
+  WaitHook::unlink();
+  end_wait(!paused_);
+  replies_.release_invalidations();
+  if (replies_.is_queued()) replies_.flush();
+  run_requests();
+  keep_input();
+  if (clients().arguments.views.capacity() > kArgumentsKept) clients().arguments.views = std::vector<View>();
+  if (!clients().discarded.empty()) Bytes().swap(clients().discarded);
+  if (finished()) return clients().remove(*this);
+  account();
+  // Another thread may have sent the last reply just in between, and then no drain is being watched for.
+  if (finished()) clients().remove(*this);
+}
+
+void Connection::run_requests() {
+  if (inbox().rest().empty()) return;
+  if (clients().turn_is_over()) return void(wait(was_quick_ ? Wait::kNextTurn : Wait::kTurn));
+  const Instant started = now();
+  for (unsigned count = 1; !inbox().rest().empty(); ++count) {
+    if (phase_ == Phase::kDead || (phase_ == Phase::kClosing && !has_answer() && !leaving_)) break;
+    if (!may_produce() || !run_next() || inbox().rest().empty()) break;
+    if (count == kSliceRequests || now() - started > kSlice) {
+      wait(Wait::kTurn);
+      break;
+    }
+    if (count % kRequestsPerLeaseCheck == 0) recheck_lease();
+  }
+  const Duration took = clients().loop.now() - started;
+  was_quick_ = took <= kSlice;
+  clients().spend(took);
+}
+
+// Some clients read nothing until they have sent a whole pipeline. So behind unsent replies the connection goes on
+// reading, and runs requests whenever they take more memory than the replies do. When both have filled its allowance,
+// the replies are spooled.
+bool Connection::may_produce() {
+  if (cornered_) refuse_received();  // a refusal needs little room
+  if (output_bytes() <= Budget::kLeastBytes || defers_pushes()) return true;
+  const size_t usual = session().logged_in
+                           ? std::min(replies_.unsent_bytes_max(), clients().memory.budget().allowance())
+                           : Budget::kLeastBytes;
+  if (output_bytes() > usual) replies_.flush();
+  if (output_bytes() <= usual) return true;
+  if (cornered_ && replies_.pack_refusals()) return true;
+  // What its socket holds and cannot spool may fill its allowance, and it will not be closed.
+  if (was_jammed_ && replies_.spool_keeps_up() && owes_write()) {
+    replies_.start_queue();
+    replies_.spool();
+    if (replies_.queue_has_room()) return true;
+  }
+  if (output_bytes() - replies_.stowed_bytes() <= inbox().rest().size()) {
+    if (replies_.unsent() > usual) replies_.start_queue();
+    return true;
+  }
+  wait(replies_.unsent() > 0 ? Wait::kDrain : Wait::kReplies);
+  return false;
+}
+
+// The client reads nothing until it has sent more, and the node takes no more until the client has read.
+bool Connection::is_jammed() const { return replies_.is_unread() && replies_.spool_keeps_up() && has_unread_input(); }
+
+std::function<void()> Connection::spool_waker() {
+  return [&all = clients(), id = session().id] {
+    if (Connection* connection = all.find(id)) connection->wake();
+  };
+}
+
+void Connection::on_replies_lost() {
+  if (std::exchange(phase_, Phase::kDead) != Phase::kDead) wake();
+}
+
+void Connection::evict() {
+  ++clients().counters.evicted;
+  phase_ = Phase::kDead;
+  wake();
+}
+
+// Closes it if not. `charged`: the message's memory has been counted already.
+bool Connection::takes_push(size_t bytes, bool charged) {
+  if (phase_ != Phase::kOpen) return false;
+  if (output_bytes() > kUnsentBytes) replies_.flush();
+  note_if_settled();
+  if (replies_.admit_push(bytes, charged)) return true;
+  replies_.drop_shared();
+  owes_write() ? leave() : evict();
+  return false;
+}
+
+void Connection::append_push(char first, View rest) {
+  const bool is_counted = output_bytes() + 1 + rest.size() > Budget::kUncountedBytes;
+  replies_.add_push(first, rest, next_push());
+  if (is_counted) account();
+}
+
+void Connection::push(View message) {
+  if (takes_push(message.size(), false)) append_push(message.front(), message.substr(1));
+}
+
+void Connection::push_invalidation(View message) {
+  if (in_flight() == 0 || defers_pushes()) return push(message);
+  if (!takes_push(message.size(), false)) return;
+  replies_.add_invalidation(message);
+  wake();
+}
+
+void Connection::push(Broadcast& message) {
+  const size_t bytes = 1 + message.text().size();
+  const char first = session().protocol == resp::Protocol::kResp2 ? '*' : '>';
+  const bool shares = replies_.should_share(bytes, next_push());
+  if (!takes_push(bytes, shares && message.kept())) return;
+  if (!shares) return append_push(first, message.text());
+  replies_.add_shared(first, message, next_push());
+  account();
+}
+
+void Connection::close() {
+  if (phase_ == Phase::kOpen) phase_ = Phase::kClosing;
+  leaving_ = false;
+  wake();
+}
+
+void Connection::leave() {
+  if (phase_ != Phase::kOpen) return;
+  close();
+  leaving_ = true;
+  refuse_received();
+}
+
+std::unique_ptr<io::Socket> Connection::release_socket() {
+  return !is_stranger() && !hung_up_ ? std::move(socket_) : nullptr;
+}
+
+bool Connection::finished() const {
+  if (phase_ == Phase::kDead) return true;
+  if (phase_ == Phase::kOpen && !hung_up_ && !clients().draining()) return false;
+  if (in_flight() > 0 || replies_.unsent() > 0) return false;
+  if (waits_for() == Wait::kNextTurn || waits_for() == Wait::kTurn) return false;
+  if (phase_ == Phase::kClosing) return !leaving_ || inbox().rest().empty() || waits_for() == Wait::kInput;
+  if (hung_up_) return waits_for() == Wait::kInput;
+  return inbox().rest().empty() && !session().in_multi() && !session().is_watching();  // EXEC would go on unguarded
+}
+
+void Connection::account() {
+  if (replies_.is_queued() && (cornered_ || is_jammed())) replies_.spool();
+  // With memory to spare, a reply leaves at the end of the turn, perhaps on another core. Its charge may outlast it by
+  // a sweep.
+  const bool leisurely = waits_for() != Wait::kDrain && replies_.can_wait();
+  if (!leisurely && (replies_.is_queued() || output_bytes() > Budget::kSmallBytes)) replies_.flush();
+  const size_t output = replies_.held_bytes();
+  account_.set(request_held_bytes() + output + replies_.draft_bytes(), [this] { return clients().loop.now(); });
+  const bool ending = phase_ != Phase::kOpen || hung_up_ || clients().draining();
+  if (((output > 0 && !leisurely) || waits_for() == Wait::kDrain || ending) &&
+      (replies_.unsent() > 0 || waits_for() == Wait::kDrain) && !replies_.awaits_spool()) {
+    socket_->watch_drain();
+  }
+  if (const bool pause = !may_read(); pause != paused_) {
+    socket_->pause_reading(paused_ = pause);
+    if (!pause) on_reading_resumed(socket_->unread() > 0);
+  }
+  if (account_.is_counted() || in_flight() > 0 || waits_for() != Wait::kInput || paused_ || !session().logged_in) {
+    clients().follow(*this);
+  } else {
+    SweepHook::unlink();
+  }
+}
+
+bool Connection::may_read() {
+  const size_t backlog = inbox().rest().size();
+  const bool uploading = waits_for() == Wait::kInput && backlog >= Budget::kLeastBytes;
+  // The favoured request keeps its turn while it waits to run, or such requests would pile up.
+  if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen || !(uploading || clients().memory.favoured(*this)))
+    clients().memory.end_upload(*this);
+  if (backlog < Budget::kLeastBytes || phase_ != Phase::kOpen) return true;
+  if (!session().logged_in) return uploading;
+  if (backlog + output_bytes() - replies_.stowed_bytes() < clients().memory.budget().allowance()) {
+    UploadHook::unlink();
+    // A blocked connection reads on, or it would not learn that its client has gone.
+    if (uploading || backlog < kBacklogBytes || blocked() || replies_.unsent() > Budget::kSmallBytes) return true;
+    return in_flight() == 0 && backlog < kLookAheadBytes && clients().memory.budget().calm() &&
+           waited() >= kLookAheadAfter;
+  }
+  return uploading && clients().memory.may_upload(*this);
+}
+
+void Connection::sweep(Instant now, Duration period, bool serving) {
+  set_now(now);
+  replies_.sample();
+  // No reply could reach a client that has yet to read the earlier ones, so that time does not count.
+  if (replies_.is_unread() || waits_for() == Wait::kDrain) excuse(std::min(period, 2 * kSweepPeriod));
+  end_overdue(now);
+  const size_t unsent = replies_.unsent();
+  const bool held_up = (unsent == 0 && (paused_ || waits_for() != Wait::kInput)) || replies_.awaits_spool();
+  account_.sample({.received = inbox().received(), .unsent = unsent, .held_up = held_up}, now);
+  // A node that does not serve may need the spool's share of the disk to catch up.
+  const bool spools = replies_.stowed_bytes() > 0;
+  const bool deadlocked =
+      (unsent > 0 && (paused_ || phase_ == Phase::kClosing || (spools && !serving)) && stalled(now, kDeadlock)) ||
+      (spools && clients().memory.spool().is_short() && stalled(now)) || (keeps_others_waiting() && stalled(now));
+  if (deadlocked && !owes_write()) return evict();
+  if (!session().logged_in && (!wrote() || unsent == 0) && now - session().last_active > kLoginMax) {
+    phase_ = Phase::kDead;
+    return wake();
+  }
+  const bool cornered = (cornered_ || (paused_ && stalled(now) &&
+                                       (waits_for() == Wait::kMemory || deadlocked || !replies_.may_spool()))) &&
+                        replies_.is_unread() && owes_write();
+  if (!cornered) replies_.end_packing();
+  if (std::exchange(cornered_, cornered) != cornered) return wake();
+  if (waits_for() == Wait::kInput && paused_ && !inbox().rest().empty() && has_waited(kWriteWaitMax)) abandon_upload();
+  if ((waits_for() == Wait::kTurn || waits_for() == Wait::kNextTurn) && is_pressed()) return clients().hurry(*this);
+  const bool timed = waits_for() >= Wait::kDisk && waits_for() <= Wait::kProgress;
+  if ((timed && has_waited(kWriteWaitMax)) || (waits_for() >= Wait::kDisk && !serving)) return wake();
+  was_jammed_ = (was_jammed_ && replies_.is_unread()) || is_jammed();
+  if (paused_ && (blocked() || was_jammed_)) return wake();
+  if (paused_ || account_.is_counted()) account();
+}
+
+void Connection::shed() {
+  const bool owes = owes_write();
+  if ((owes || replies_.may_spool()) && replies_.spool()) return account();
+  if (replies_.unsent() > Budget::kUncountedBytes || replies_.is_queued()) {
+    if (!owes) evict();
+    if (replies_.drop_shared()) leave();
+    cornered_ = !replies_.may_spool();
+  } else if (waits_for() == Wait::kInput) {
+    if (session().transaction) session().transaction->shed();
+    if (inbox().held_bytes() > Budget::kUncountedBytes) abandon_upload();
+  }
+  advance();
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,95 @@
+// One client: a Pipeline on a socket. This class decides when to read on, when to run requests and when to close, by
+// the connection's share of the loop and of the memory, and by how fast its client reads.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "common/io/network.h"
+#include "node/server/buffers/buffer_account.h"
+#include "node/server/connection/pipeline.h"
+
+namespace lockstep::server {
+
+template <int Number>
+using Hook = boost::intrusive::list_base_hook<boost::intrusive::tag<std::integral_constant<int, Number>>,
+                                              boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+using WaitHook = Hook<0>;    // in the queue for what it waits for
+using SweepHook = Hook<1>;   // has a deadline, or holds memory
+using UploadHook = Hook<2>;  // may not read on for lack of memory
+
+class Connection final : public WaitHook,
+                         public SweepHook,
+                         public UploadHook,
+                         public Pipeline,
+                         private io::Socket::Handler,
+                         private ReplyBuffer::Owner {
+ public:
+  Connection(Clients& clients, std::unique_ptr<io::Socket> socket);
+  ~Connection() override { drop_first(); }  // its job may still use the connection
+
+  const io::Socket& socket() const { return *socket_; }
+  bool hung_up() const override { return hung_up_ || phase_ != Phase::kOpen; }
+  bool is_hanging_up() const { return socket_->peer_has_finished(); }  // perhaps before the loop has heard of it
+  // Its client has closed it in good order. Had it left a reply unread, its system would have sent a reset instead.
+  bool was_closed_cleanly() const { return hung_up_ && phase_ == Phase::kOpen; }
+  bool is_leaving() const { return leaving_; }
+  size_t held_bytes() const { return account_.bytes(); }
+
+  // None of these destroys it at once.
+
+  void push(View message);  // closes the connection instead, if it is too far behind
+  void push(Broadcast& message);
+  void push_invalidation(View message);  // it does not wait for requests that have yet to run
+  void close() override;
+  void leave();  // closes it too, but what it has received and not yet run is refused first
+
+  // For Clients.
+
+  void advance();  // may destroy it
+  void sweep(Instant now, Duration period, bool serving);
+  bool stalled(Instant now, Duration length = kStall) const { return account_.is_stalled(now, length); }
+  // Just before it is destroyed. Null if no reply can be on its way to a client that might still send.
+  std::unique_ptr<io::Socket> release_socket();
+  void shed();  // gives up its memory; may destroy it
+
+ private:
+  enum class Phase : uint8_t { kOpen, kClosing, kDead };
+
+  void on_data(View bytes) override;
+  size_t on_data_aside(View bytes, Bytes& replies, size_t thread) override;
+  void on_drained() override { advance(); }
+  void on_closed(const Status& cause) override;
+  size_t appetite() const override;
+  std::function<void()> spool_waker() override;
+  void on_replies_lost() override;
+  bool is_deaf() override { return paused_ && !may_read(); }
+  bool has_unread_input() const override { return paused_ && socket_->unread() > 0; }
+  bool is_jammed() const override;
+  void account() override;
+
+  void run_requests();
+  bool may_produce();
+  bool may_read();
+  bool finished() const;
+  void evict();
+  bool takes_push(size_t bytes, bool charged);
+  ReplyBuffer::Push next_push() const { return {.is_late = defers_pushes(), .behind_write = wrote()}; }
+  void append_push(char first, View rest);
+
+  std::unique_ptr<io::Socket> socket_;
+  ReplyBuffer replies_;
+  BufferAccount account_;
+  Phase phase_ = Phase::kOpen;
+  bool hung_up_ = false;
+  bool leaving_ = false;
+  bool paused_ = false;      // its socket is not being read
+  bool was_quick_ = false;   // its requests, when they last ran
+  bool was_jammed_ = false;  // and its client has not read since
+  bool cornered_ = false;    // its client does not read, no more replies may wait for it, and it cannot be closed
+};
+
+template <typename Link>
+using ConnectionList =
+    boost::intrusive::list<Connection, boost::intrusive::base_hook<Link>, boost::intrusive::constant_time_size<false>>;
+
+}  // namespace lockstep::server

@@ -1,0 +1,263 @@
+// What a connection may run when, and what it says when it cannot.
+//
+// Writes go to the log without waiting for each other. A read behind them waits for their replies and then runs here,
+// and nothing passes it. That costs a round of the log for each change from writes to reads. So where more writes are
+// waiting, a read that proves hot and short is logged like a write: every node runs it, and if it has become too
+// costly by then, every node holds back what is behind it. No write ever takes effect behind a read that has no answer.
+//
+// What is in the log cannot be called back, so nothing before it can be refused any more. A write therefore does wait
+// behind a read while the log is silent, since that read would have to be refused.
+#include "node/server/connection/pipeline.h"
+
+#include "node/commands/arguments.h"
+#include "node/server/clients.h"
+
+namespace lockstep::server {
+namespace {
+
+using machine::Refusal;
+using Read = machine::Backend::Read;
+
+// If no request of this node has come back from the log for this long, the log may have stopped.
+constexpr Duration kLogSilence = 50ms;
+constexpr Duration kHoldUpMax = 20ms;  // of fewer writes than Preview counts
+
+constexpr uint32_t kConnectionNumbers = 2'000'000;  // short in the log. Two that share one only wait for each other
+constexpr View kBarred = "an earlier command on this connection was refused; send this one again";
+constexpr View kBarredWhileWatching =
+    "an earlier command on this connection was refused; end the transaction by EXEC or UNWATCH, and begin it again";
+
+// A logged read waits for as long as the next write may. An earlier write's refusal must not wait with it.
+bool holds_back_an_error(const InFlight& request) {
+  return !request.writes && (request.held_back.starts_with('-') || request.held_back.find("\n-") != Bytes::npos);
+}
+
+}  // namespace
+
+Bytes Pipeline::error_reply(View text) {
+  Bytes out;
+  resp::Reply(out, resp::Protocol::kResp2).error(text);
+  return out;
+}
+
+Flow Pipeline::execute(const machine::Request& request, const Intent& intent) {
+  if (const auto cause = refusals_.covering(inbox_.offset())) return refuse(*cause);
+  if (intent.writes || intent.logged) {
+    if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
+    // The reads behind a WATCH need a barrier, which can be on its way meanwhile.
+    if (intent.logged && intent.strict && inbox_.rest().size() > first_.bytes) strict_barrier_passed();
+    return submit(request, intent);
+  }
+  if (unanswered_.empty()) return read(request, intent);
+  if (!first_.runs_alone && holds_up_writes()) return log_read(request, intent);
+  if (intent.strict) strict_barrier_passed();  // asked for now, so that the two waits overlap
+  return wait(Wait::kReplies);
+}
+
+bool Pipeline::holds_up_writes() {
+  if (now() >= clients_.in_flight.last_applied + kLogSilence || read_refusal()) return false;
+  const size_t writes = preview_.writes_behind();
+  return writes == Preview::kWritesCounted || (writes > 0 && now() - clock_start() >= kHoldUpMax);
+}
+
+// The trial spares the other nodes most reads that are cold or long. Nothing else rests on it.
+Flow Pipeline::log_read(const machine::Request& request, const Intent& intent) {
+  if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
+  machine::Request trial = request;
+  trial.trial = trial.timely = true;
+  resp::Reply unwritten(nullptr, nullptr);
+  machine::Outcome outcome;
+  const bool waits = first_.waiter.hold && first_.waiter.hold->waiting();
+  const Read result = waits ? Read::kCold : clients_.backend.read(trial, unwritten, first_.waiter, outcome);
+  if (result == Read::kDone) return submit(request, intent);
+  first_.runs_alone = result != Read::kCold;
+  if (first_.runs_alone) return wait(Wait::kReplies);
+  preview_.prefetch(session_);
+  return wait_in_time(Wait::kDisk, kSlowDisk);
+}
+
+// Only the log can say whether a deadline has passed. One answer serves all that had arrived when it was asked for.
+Flow Pipeline::learn_time(const machine::Request& request) {
+  const Intent intent{.logged = true, .tells_time = true};
+  if (const std::optional<Flow> flow = hold_back(intent)) return *flow;
+  submit({.database = request.database, .privilege = request.privilege}, intent);
+  time_asked_until_ = inbox_.received();
+  first_.runs_alone = true;
+  return wait(Wait::kReplies);
+}
+
+std::optional<Answer> Pipeline::ask(const machine::Request& request, const Intent& intent) {
+  if (unanswered_.empty() && !first_.answer) {
+    first_.asking = true;
+    first_.asked_write = intent.writes;
+    execute(request, intent);
+    first_.asking = false;
+  }
+  if (!unanswered_.empty()) wait(Wait::kReplies);
+  if (!first_.answer) return std::nullopt;
+  first_.waiter.hold.reset();
+  return std::move(*std::exchange(first_.answer, nullptr));
+}
+
+std::optional<Refusal> Pipeline::read_refusal() {
+  if (const auto cause = refusals_.covering(inbox_.offset())) return cause;
+  if (blocked() && is_deaf()) return Refusal::kTryAgain;
+  if (serving_) return std::nullopt;
+  const std::optional<Refusal> cause = clients_.read_refusal();
+  serving_ = !cause;
+  return cause;
+}
+
+bool Pipeline::can_be_held() {
+  if (hung_up() || clients_.draining()) refuse_received();
+  return !refusals_.covering(inbox_.offset());
+}
+
+// One barrier serves all that had arrived when it was asked for.
+bool Pipeline::strict_barrier_passed() {
+  if (inbox_.offset() + first_.bytes > barrier_until_) {
+    barrier_ = clients_.backend.request_barrier();
+    barrier_until_ = inbox_.received();
+  }
+  return barrier_ <= clients_.barrier_passed();
+}
+
+// Waits or refuses, unless the first request may go to the log now.
+std::optional<Flow> Pipeline::hold_back(const Intent& intent) {
+  if (unanswered_.size() >= kInFlightPerConnectionMax) return wait(Wait::kReplies);
+  if (!unanswered_.empty() && holds_back_an_error(unanswered_.last())) return wait(Wait::kReplies);
+  const std::optional<Refusal> cause = clients_.write_refusal();
+  if (cause && *cause != Refusal::kTryAgain) return refuse(*cause);
+  if (intent.writes && refusals_.bars_writes()) return turn_away();
+  // What is in flight is no younger. So it is answered in time, and that may yet be headway.
+  if (now() - clock_start() >= kWriteWaitMax)
+    return unanswered_.empty() ? refuse(Refusal::kTryAgain) : wait(Wait::kReplies);
+  if (cause || (intent.writes && clients_.backend.gives_way(write_bytes()))) return wait(Wait::kRoom);
+  if (must_make_way()) {
+    set_shut_out(unanswered_.empty());
+    return wait(unanswered_.empty() ? Wait::kProgress : Wait::kReplies);
+  }
+  if (!room_for_reply(0)) return wait(Wait::kReplies);
+  return std::nullopt;
+}
+
+// A long pipeline would take all the room that its own replies free, so it lets those go first who have nothing there.
+bool Pipeline::must_make_way() {
+  if (unanswered_.size() < kInFlightWhileCrowded && first_.bytes <= kRequestBytesWhileCrowded) return false;
+  return (!unanswered_.empty() && clients_.in_flight.shut_out > 0) || clients_.backend.crowded();
+}
+
+void Pipeline::set_shut_out(bool shut_out) {
+  if (std::exchange(shut_out_, shut_out) == shut_out) return;
+  shut_out ? ++clients_.in_flight.shut_out : --clients_.in_flight.shut_out;
+}
+
+std::optional<size_t> Pipeline::room_for_reply(size_t needed) {
+  const ClientMemory& memory = clients_.memory;
+  return reply_room_.choose({.needed = needed,
+                             .promised = unanswered_.promised_bytes(),
+                             .unsent = output_bytes(),
+                             .free = memory.reply_room(),
+                             .in_flight = clients_.in_flight.size(),
+                             .calm = memory.budget().calm()},
+                            clients_.coarse_now());
+}
+
+std::optional<uint64_t> Pipeline::promise_room(InFlight& request, size_t needed) {
+  reply_room_.on_reply(needed, clients_.coarse_now());
+  const std::optional<size_t> bytes = room_for_reply(needed);
+  unanswered_.promise(request, bytes.value_or(0));
+  return bytes;
+}
+
+Flow Pipeline::submit(const machine::Request& request, const Intent& intent) {
+  const Instant arrival = clock_start();
+  const uint64_t ticket = unanswered_.add({.connection = &connection_,
+                                           .tally = session_.tally,
+                                           .arrival = arrival,
+                                           .patience = intent.patience,
+                                           .receivers = intent.receivers,
+                                           .writes = intent.writes,
+                                           .asked = first_.asking && !intent.tells_time,
+                                           .muted = session_.reply_mode != ReplyMode::kOn,
+                                           .watched = request.transaction && session_.is_watching(),
+                                           .tells_time = intent.tells_time,
+                                           .brief = Brief(request, clients_.diagnostics.notes_fast_commands())});
+  if (intent.writes) refusals_.on_write_logged(clients_.note_write());
+  wrote_ = wrote_ || intent.writes;
+  machine::Request own = request;
+  own.reply_room = promise_room(unanswered_.last(), 0).value_or(Budget::kLeastBytes);
+  own.connection = 1 + session_.id % kConnectionNumbers;
+  own.expires = arrival + kWriteWaitMax;
+  session_.tracking ? submit_tracked(own, ticket) : clients_.backend.submit(own, ticket);
+  return Flow::kDone;
+}
+
+Flow Pipeline::turn_away() {
+  // Its library would connect again in silence, and go on to EXEC where nothing is watched.
+  if (session_.is_watching()) return refuse(Refusal::kTryAgain, kBarredWhileWatching);
+  if (!refusals_.may_close(clients_.sweeps())) return refuse(Refusal::kTryAgain, kBarred);
+  close();
+  return Flow::kLater;
+}
+
+// Its keys are remembered now, in case the request itself changes them, and again once it has run.
+void Pipeline::submit_tracked(machine::Request request, uint64_t ticket) {
+  Tracker& tracker = clients_.tracker;
+  InFlight& submitted = clients_.in_flight.at(ticket);
+  if (tracker.caches(session_.id))
+    submitted.tracked_keys = std::make_unique<TrackedKeys>(tracker.on_submit(session_.id, request));
+  const Bytes author = serialize(Note(Author{session_.id}));
+  if (submitted.writes && request.note.empty() && tracker.find(session_.id)->ignores_own_writes) request.note = author;
+  clients_.backend.submit(request, ticket);
+}
+
+Duration Pipeline::waited() { return clients_.loop.now() - clock_start(); }
+
+Flow Pipeline::wait_in_time(Wait reason, View refusal_text) {
+  return !first_.first_try && is_late() ? refuse(Refusal::kTryAgain, refusal_text) : wait(reason);
+}
+
+bool Pipeline::is_late() {
+  const Duration age = waited();
+  if (age < kWriteWaitMax) return false;
+  return age >= kReplyMax || preview_.write_may_follow() || has_unread_input();
+}
+
+Flow Pipeline::refuse(Refusal cause, View text) {
+  // Some libraries ask a sentinel or the map for another node only when they lose their connection. But on a new one,
+  // they would go on with a transaction that has lost its WATCH, unless they are just beginning it again.
+  const Transaction* transaction = session_.transaction.get();
+  const bool has_watch = session_.is_watching() || (transaction != nullptr && transaction->unguarded);
+  const bool can_move =
+      has_watch ? transaction->was_turned_down && session_.last_command->name == "watch" : refusals_.bars_writes();
+  if (cause != Refusal::kTryAgain && is_routed(session_.port) && can_move && !refusals_.covering(inbox_.offset()) &&
+      refusals_.may_close(clients_.sweeps()) && unanswered_.empty() &&
+      clients_.backend.state() != feed::NodeState::kServing) {
+    close();
+    return Flow::kLater;
+  }
+  wrote_ = owes_write();
+  first_.set_back = true;
+  Bytes refusal = refusal_reply(cause, text);
+  clients_.count_error(View(refusal).substr(1), nullptr);
+  if (first_.asking) {
+    keep_answer(std::move(refusal), {});
+  } else {
+    out().append(refusal);
+  }
+  if (session_.reply_mode != ReplyMode::kOn) close();  // nothing else would tell its client
+  return Flow::kDone;
+}
+
+// Under a watch no resend is invited. A library might send EXEC again on another connection, where nothing is watched.
+// And this one would be barred from writing, yet could not be closed, although many programs forget UNWATCH.
+Bytes Pipeline::refusal_reply(Refusal cause, View text, bool watched) {
+  using Resend = Refusals::Resend;
+  const Resend resend = watched || session_.is_watching() ? Resend::kNothing : Resend::kAnything;
+  ++clients_.counters.refused;
+  if (text.empty() && cause == Refusal::kTryAgain) text = clients_.backend.hindrance();
+  return error_reply(refusals_.refuse(cause, text, resend, inbox_.offset(), inbox_.received(), clients_.loop.now()));
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,226 @@
+// The requests of one connection, from their bytes to their replies. It never touches a socket: Connection feeds it,
+// decides when it may run, and sends what it puts into the ReplyBuffer.
+//
+// Requests are started strictly in order. The first one in the inbox either gets going or stays there, and is
+// dispatched again when what it waits for has changed. requests.cc takes them one by one, pipeline.cc holds the rules
+// on what may run when, reads.cc runs reads, and answers.cc takes what comes back from the log.
+#pragma once
+
+#include "node/server/buffers/reply_buffer.h"
+#include "node/server/connection/inbox.h"
+#include "node/server/connection/pending_request.h"
+#include "node/server/connection/preview.h"
+#include "node/server/connection/refusals.h"
+#include "node/server/connection/reply_clock.h"
+#include "node/server/connection/reply_room.h"
+#include "node/server/connection/unanswered.h"
+#include "node/server/session.h"
+
+namespace lockstep::server {
+
+class Clients;
+
+constexpr View kNoMemory = "the node's client buffers are full";
+constexpr View kSlowDisk = "the node's disk is slow to answer";
+
+enum class Flow : uint8_t { kDone, kLater };
+
+// What keeps a connection from going on.
+enum class Wait : uint8_t {
+  kInput,
+  kNextTurn,  // others have used up this one, and it is known to be quick
+  kTurn,      // it has had its share of this one, or may well take more
+  kDrain,     // the client has to read first
+  kPause,     // CLIENT PAUSE
+  kReplies,   // to what it has in the log
+  kDisk,
+  kBarrier,
+  kRoom,      // in the log
+  kMemory,    // for a reply
+  kProgress,  // of the applied position
+  kSignal,    // its job will call `wake`
+};
+
+class Pipeline {
+ public:
+  Pipeline(const Pipeline&) = delete;
+  Pipeline& operator=(const Pipeline&) = delete;
+  virtual ~Pipeline() { set_shut_out(false); }
+
+  Clients& clients() const { return clients_; }
+  Session& session() { return session_; }
+  const Session& session() const { return session_; }
+
+  // For the command that is being dispatched.
+
+  bool first_try() const { return first_.first_try; }
+  size_t in_flight() const { return unanswered_.size(); }
+  Bytes& out();                                // where its reply belongs
+  Bytes& stream() { return replies_.next(); }  // the same, even if replies are turned off
+  resp::Reply reply() { return {out(), session_.protocol}; }
+  // Runs the request and sees to its reply.
+  Flow execute(const machine::Request& request, const Intent& intent);
+  // Runs the request and hands over its reply, which may be a refusal. Until then the command returns kLater, and asks
+  // for the same again when it is next dispatched.
+  std::optional<Answer> ask(const machine::Request& request, const Intent& intent);
+  // What was asked for is still in the log.
+  bool awaits_answer() const { return !unanswered_.empty() && unanswered_.last().asked; }
+  // It was a write, and has been answered. So the command may have taken effect, and nothing may refuse it any more.
+  bool has_written() const { return first_.answer && first_.asked_write; }
+  bool bars_writes() const { return refusals_.bars_writes(); }  // the next one closes it
+  Flow turn_away();  // one that bars writes: closes it, or refuses if it is too soon for that
+  bool bars_watch() { return bars_writes() && !read_refusal(); }  // its transaction could not run here
+  bool follows_write() const { return refusals_.follows_write(); }
+  bool has_job() const { return first_.job != nullptr; }
+  std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
+  Flow refuse(machine::Refusal cause, View text = {});
+  Flow wait(Wait reason);
+  Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
+  Duration waited();
+  void restart_clock() { clock_.restart(now()); }  // after a wait that the client asked for
+  bool awaits_reader() const { return wait_ == Wait::kDrain; }
+  bool is_stranger() const { return !was_let_in_ && !session_.logged_in; }  // so it can be owed no write's reply
+  bool write_may_follow() { return preview_.write_may_follow(); }
+  bool can_be_held();                        // by CLIENT PAUSE. If not, it is to go on, and is refused
+  bool doubted() const { return doubted_; }  // a write has ended as INDOUBT
+  void end_doubt() { doubted_ = false; }
+  template <typename T, typename... A>
+  T& job(A&&... arguments) {
+    if (!first_.job) first_.job = std::make_unique<T>(std::forward<A>(arguments)...);
+    return static_cast<T&>(*first_.job);
+  }
+
+  // For others. None of these destroys it at once.
+
+  void wake();
+  virtual void close() = 0;  // once what is in flight has been answered
+  virtual bool hung_up() const = 0;
+  bool blocked() const { return wait_ == Wait::kPause || (first_.job && first_.job->blocks()); }
+  bool unblock(bool with_error) { return first_.job && first_.job->unblock(with_error); }
+  uint64_t received_bytes() const { return inbox_.received(); }
+  size_t write_bytes() const {  // of the first request, with the transaction that it may end
+    return first_.bytes + (session_.in_multi() ? session_.transaction->weight() : 0);
+  }
+  size_t input_bytes() const { return inbox_.rest().size(); }
+  size_t output_bytes() const { return replies_.bytes(); }
+
+  // For Clients.
+
+  void on_applied(InFlight& request, View reply, const machine::Outcome& outcome);
+  void on_lost(InFlight& request);
+  Instant renewed_expiry(const InFlight& request) const { return start_of(request) + kWriteWaitMax; }
+  void release_room(InFlight& request) { unanswered_.promise(request, 0); }
+  std::optional<uint64_t> promise_room(InFlight& request, size_t needed);
+  uint64_t barrier() const { return barrier_; }
+  size_t needed_bytes() const { return first_.needed_bytes; }
+
+ protected:
+  // Commands and other parts of the node know it as `connection`. Neither that nor `replies` is used yet.
+  Pipeline(Clients& clients, Connection& connection, ReplyBuffer& replies);
+
+  const Inbox& inbox() const { return inbox_; }
+  Unanswered& unanswered() { return unanswered_; }
+  Wait waits_for() const { return wait_; }
+  Instant now() { return now_ ? *now_ : read_clock(); }  // the clock is read once for each request, if at all
+  void set_now(std::optional<Instant> now) { now_ = now; }
+
+  void receive(View bytes, bool filled_buffer);  // they are only borrowed, until `keep_input`
+  void keep_input() { inbox_.keep(parser_.awaited_bytes()); }
+  size_t answer_aside(View bytes, Bytes& replies, size_t thread);  // see io::Socket::Handler::on_data_aside
+  void on_reading_resumed(bool input_was_left);
+  void abandon_upload();  // refuses the request that is still arriving
+
+  void end_wait(bool can_read_on);
+  bool run_next();  // returns whether the one behind it may follow
+  void recheck_lease() { serving_ = false; }
+  void refuse_received() { refusals_.cover(machine::Refusal::kTryAgain, inbox_.received()); }
+  void drop_first() { first_.clear(); }
+
+  void excuse(Duration length) { clock_.excuse(length, now()); }
+  void end_overdue(Instant now);  // of those in flight
+  bool has_waited(Duration length) { return now() - clock_start() >= length; }
+  bool is_pressed();
+
+  size_t request_held_bytes() const;
+  bool has_answer() const { return first_.answer != nullptr; }
+  // A long read's reply may be older than a push that invalidates it, and may go out in parts.
+  bool defers_pushes() const { return first_.answer || first_.waiter.is_long(); }
+  bool keeps_others_waiting() const {
+    return first_.mid_reply && first_.waiter.hold && first_.waiter.hold->keeps_others_waiting();
+  }
+  bool wrote() const { return wrote_; }
+  bool owes_write();
+  void note_if_settled();
+
+ private:
+  // What it has to know of its client.
+  virtual bool is_deaf() = 0;                 // the node cannot read on, so it would not learn that its client has gone
+  virtual bool has_unread_input() const = 0;  // which the node has left in the socket
+  virtual bool is_jammed() const = 0;         // each side waits for the other to read
+  virtual void account() = 0;                 // for the memory that it holds
+
+  // requests.cc
+  Instant read_clock();
+  Instant clock_start();
+  void note_headway(Instant now);
+  void reject_unparsed(resp::RequestParser::Found found);
+  void finish_request();
+
+  // reads.cc
+  Flow read(const machine::Request& request, const Intent& intent);
+  std::optional<Flow> run_read(const machine::Request& request);
+  bool is_timely() const { return inbox_.offset() + first_.bytes <= timely_until_; }
+  Flow begin_again(machine::Backend::Read cause, const machine::Request& request);
+  Flow continue_reply();
+  void note_read(const machine::Request& request, const machine::Outcome& outcome, bool is_long);
+  bool admit_reply(Bytes& out, size_t start);
+
+  // pipeline.cc
+  bool is_late();
+  bool must_make_way();
+  void set_shut_out(bool shut_out);
+  bool holds_up_writes();
+  Flow log_read(const machine::Request& request, const Intent& intent);
+  Flow learn_time(const machine::Request& request);
+  std::optional<Flow> hold_back(const Intent& intent);
+  std::optional<size_t> room_for_reply(size_t needed);
+  Flow submit(const machine::Request& request, const Intent& intent);
+  void submit_tracked(machine::Request request, uint64_t ticket);
+  bool strict_barrier_passed();
+  Bytes refusal_reply(machine::Refusal cause, View text, bool watched = false);
+  static Bytes error_reply(View text);
+
+  // answers.cc
+  bool holds_watched_exec();  // among those in flight
+  Instant start_of(const InFlight& request) const { return clock_.renewed(request.arrival); }
+  void fail_first(View error);
+  void complete_first(View reply, const machine::Outcome& outcome);
+  void follow_scripts(const machine::Outcome& outcome, const TrackedKeys* cached);
+  void keep_answer(Bytes reply, const machine::Outcome& outcome);
+
+  Clients& clients_;
+  Connection& connection_;
+  ReplyBuffer& replies_;
+  Inbox inbox_;
+  resp::RequestParser parser_;
+  PendingRequest first_;
+  Unanswered unanswered_;
+  Wait wait_ = Wait::kInput;
+  bool serving_ = false;  // the backend has said so, since `recheck_lease`
+  bool doubted_ = false;
+  bool shut_out_ = false;    // see InFlightTable
+  bool wrote_ = false;       // or tried to, in a pipeline that may not be over, or not have left
+  bool was_let_in_ = false;  // it has been logged in, at some time
+  ReplyClock clock_;
+  Refusals refusals_;
+  Session session_;
+  uint64_t barrier_ = 0;
+  uint64_t barrier_until_ = 0;     // an offset in the inbox
+  uint64_t time_asked_until_ = 0;  // likewise
+  uint64_t timely_until_ = 0;
+  ReplyRoom reply_room_;
+  Preview preview_{clients_, inbox_, first_.bytes};
+  std::optional<Instant> now_;
+};
+
+}  // namespace lockstep::server

@@ -1,0 +1,144 @@
+// How a connection runs a read on this node's copy.
+//
+// A long reply comes in parts, and its read may yet fail: writes take its state, or it meets a deadline. So the parts
+// gather in a *draft*, in memory or in the spool, and none leaves before the last has come. Nor does such a read then
+// keep its turn and its state for as long as its client takes. A read that writes have overtaken begins again on a
+// checkpoint. So does one whose draft has no room: it is rehearsed there, and then leaves as it is made.
+#include "node/server/clients.h"
+#include "node/server/connection/pipeline.h"
+
+namespace lockstep::server {
+namespace {
+
+using machine::Refusal;
+using Read = machine::Backend::Read;
+using Footing = machine::Backend::Footing;
+
+constexpr size_t kQueuedReplyBytes = kMiB;
+constexpr uint8_t kOvertakenMax = 3;
+constexpr View kNoRoomForDraft = "this reply has no room in the spool; send the read with no write behind it";
+constexpr View kNoRoomForCheckpoint =
+    "this reply has no room in the spool, and the node's disk is too full to send it as it is made; read in ranges";
+
+}  // namespace
+
+Flow Pipeline::read(const machine::Request& request, const Intent& intent) {
+  if (const auto cause = read_refusal()) return refuse(*cause);
+  if (first_.first_try && now() - clock_start() >= kWriteWaitMax && is_late()) return refuse(Refusal::kTryAgain);
+  if (intent.strict && !strict_barrier_passed())
+    return wait_in_time(Wait::kBarrier, "the log's leader is slow to answer");
+  if (replies_.has_draft() && !replies_.find_room_for_draft()) {
+    // Once a part has left, the write could be neither refused nor, if this read failed, answered.
+    if (preview_.write_may_follow()) return refuse(Refusal::kTryAgain, kNoRoomForDraft);
+    first_.waiter.footing = Footing::kRehearsed;
+    return begin_again(Read::kPart, request);
+  }
+  if (first_.waiter.is_long()) first_.needed_bytes = first_.waiter.hold->ready_bytes();
+  if (first_.needed_bytes > 0 && !clients_.memory.budget().admits(first_.needed_bytes))
+    return wait_in_time(Wait::kMemory, kNoMemory);
+  if (!first_.waiter.hold || !first_.waiter.hold->waiting()) {
+    if (const std::optional<Flow> flow = run_read(request)) return *flow;
+  }
+  preview_.prefetch(session_);
+  return wait_in_time(Wait::kDisk,
+                      first_.waiter.is_long() ? "this long read, or the others on its node, take too long" : kSlowDisk);
+}
+
+// Returns nothing if it has to wait for its hold.
+std::optional<Flow> Pipeline::run_read(const machine::Request& request) {
+  if (inbox_.rest().size() > first_.bytes) preview_.warm(session_);
+  Bytes answer;
+  Bytes& bytes = first_.asking ? answer : replies_.has_draft() ? replies_.draft() : out();
+  const size_t start = bytes.size();
+  resp::Reply writer(bytes, request.protocol);
+  machine::Outcome outcome;
+  Diagnostics::Stopwatch stopwatch(clients_.diagnostics, *session_.tally,
+                                   request.steps.size() == 1 && request.steps[0].command->has(commands::kFast));
+  const bool was_long = first_.waiter.is_long();
+  first_.waiter.takes_parts = !first_.asking && !first_.parts_failed && session_.reply_mode == ReplyMode::kOn;
+  machine::Request own = request;
+  own.timely = is_timely();
+  const Read result = clients_.backend.read(own, writer, first_.waiter, outcome);
+  if (!was_long && first_.waiter.is_long()) note_read(request, {}, false);  // so later changes invalidate its reply
+  if (result == Read::kCrowded) return refuse(Refusal::kTryAgain, kNoRoomForCheckpoint);
+  first_.mid_reply = result == Read::kPart && first_.waiter.footing == Footing::kRehearsed;
+  if (first_.mid_reply) return wait(Wait::kDisk);
+  if (result == Read::kPart && !replies_.has_draft()) replies_.begin_draft(bytes, start);
+  if (result == Read::kPart || result == Read::kCold) return std::nullopt;
+  if (result != Read::kDone) return begin_again(result, request);
+
+  if (!replies_.has_draft() && bytes.size() - start > Budget::kLeastBytes && !admit_reply(bytes, start))
+    return wait_in_time(Wait::kMemory, kNoMemory);
+  if (!first_.first_try && !first_.asking) stopwatch.count_wait_since(clock_start());
+  if (!outcome.blocked) stopwatch.stop(connection_, request);
+  if (!replies_.has_draft() && bytes[start] == '-') clients_.count_error(View(bytes).substr(start + 1), session_.tally);
+  if (first_.asking) {
+    keep_answer(std::move(answer), outcome);
+  } else if (replies_.has_draft()) {
+    replies_.send_draft();
+  } else if (bytes.size() - start > (clients_.memory.budget().calm() ? kQueuedReplyBytes : Budget::kSmallBytes) &&
+             (wrote_ || inbox_.rest().size() > first_.bytes)) {
+    // What lies in the socket's buffer cannot be spooled, and the client may have much more to send before it reads.
+    replies_.queue_reply(bytes, start);
+  }
+  note_read(request, outcome, was_long);
+  return Flow::kDone;
+}
+
+Flow Pipeline::begin_again(Read cause, const machine::Request& request) {
+  replies_.drop_draft();
+  first_.waiter.hold.reset();
+  first_.needed_bytes = 0;
+  if (cause == Read::kNeedsLog) return learn_time(request);
+  first_.parts_failed = first_.parts_failed || cause == Read::kBroken;
+  if (cause == Read::kOvertaken) {
+    if (++first_.times_overtaken == kOvertakenMax)
+      return refuse(Refusal::kTryAgain, "writes needed the disk space that this read held");
+    first_.waiter.footing = std::max(first_.waiter.footing, Footing::kCheckpoint);
+  }
+  return wait(Wait::kTurn);
+}
+
+// Nothing but the rest of the reply may follow its first part, so it is never refused.
+Flow Pipeline::continue_reply() {
+  if (first_.waiter.hold->waiting()) return wait(Wait::kDisk);
+  replies_.flush();
+  if (replies_.unsent() > Budget::kSmallBytes) {
+    if (!is_jammed()) return wait(Wait::kDrain);
+    replies_.start_queue();
+    if (!replies_.queue_has_room()) return wait(Wait::kDrain);
+  }
+  first_.needed_bytes = first_.waiter.hold->ready_bytes();
+  if (!clients_.memory.budget().admits(first_.needed_bytes)) return wait(Wait::kMemory);
+  resp::Reply writer(out(), session_.protocol);
+  machine::Outcome outcome;
+  const Read result = clients_.backend.read({}, writer, first_.waiter, outcome);
+  if (result != Read::kDone && result != Read::kPart && result != Read::kCold) {
+    ++clients_.counters.evicted;
+    close();  // the replies before it still leave
+  }
+  first_.mid_reply = result != Read::kDone;
+  return first_.mid_reply ? wait(Wait::kDisk) : Flow::kDone;
+}
+
+void Pipeline::note_read(const machine::Request& request, const machine::Outcome& outcome, bool is_long) {
+  Tracker& tracker = clients_.tracker;
+  if (session_.tracking) tracker.remember(session_.id, tracker.keys_read(session_.id, request));
+  if (outcome.trace == nullptr) return;
+  const bool cached = session_.tracking && tracker.caches(session_.id);
+  const TrackedKeys none;  // nothing in it writes
+  follow_scripts(outcome, cached ? &none : nullptr);
+  if (cached && is_long) tracker.invalidate_for(session_.id);  // what its scripts read may have changed meanwhile
+}
+
+// A reply's size is known only once it is there. If memory is short it is dropped, and made again when there is room.
+bool Pipeline::admit_reply(Bytes& out, size_t start) {
+  first_.needed_bytes = out.size() - start;
+  if (clients_.memory.budget().admits(first_.needed_bytes)) return true;
+  out.resize(start);
+  out.shrink_to_fit();
+  first_.waiter.hold.reset();
+  return false;
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,177 @@
+// How a pipeline takes its input, and goes from one request to the next.
+#include "node/server/clients.h"
+#include "node/server/connection/pipeline.h"
+#include "node/server/dispatch.h"
+
+namespace lockstep::server {
+namespace {
+
+using Found = resp::RequestParser::Found;
+
+constexpr Duration kWriteTurnWaitMax = kWriteWaitMax / 3 * 2;
+
+}  // namespace
+
+Pipeline::Pipeline(Clients& clients, Connection& connection, ReplyBuffer& replies)
+    : clients_(clients), connection_(connection), replies_(replies), unanswered_(clients.in_flight) {
+  first_.waiter.wake = [](void* owner) { static_cast<Pipeline*>(owner)->wake(); };
+  first_.waiter.owner = this;
+}
+
+void Pipeline::receive(View bytes, bool filled_buffer) {
+  now_.reset();
+  note_if_settled();
+  clients_.counters.input_bytes += bytes.size();
+  session_.last_active = clients_.coarse_now();
+  refusals_.on_input(inbox_.received(), bytes.size(), unanswered_.empty() && inbox_.rest().empty(),
+                     !inbox_.rest().empty(), filled_buffer, [this] { return now(); });
+  clock_.on_input(inbox_.received(), wait_ == Wait::kInput, filled_buffer, now());
+  inbox_.add(bytes, parser_.awaited_bytes());
+}
+
+size_t Pipeline::answer_aside(View bytes, Bytes& replies, size_t thread) {
+  if (!unanswered_.empty() || !inbox_.rest().empty() || parser_.skipping() || refusals_.in_pipeline()) return 0;
+  const size_t taken = clients_.hot_reads.answer(session_, bytes, replies, thread);
+  inbox_.pass(taken);
+  return taken;
+}
+
+void Pipeline::on_reading_resumed(bool input_was_left) {
+  clock_.on_reading_resumed(input_was_left, clients_.loop.now());
+}
+
+void Pipeline::end_wait(bool can_read_on) {
+  now_.reset();
+  set_shut_out(false);
+  recheck_lease();
+  if (std::exchange(wait_, Wait::kInput) != Wait::kPause) return;
+  restart_clock();
+  // It would not learn that its client has gone, and would keep its memory for the whole pause.
+  if (!can_read_on && clients_.pause.active()) refuse_received();
+}
+
+size_t Pipeline::request_held_bytes() const {
+  return inbox_.held_bytes() + first_.held_bytes() + (session_.transaction ? session_.transaction->held_bytes() : 0);
+}
+
+Instant Pipeline::read_clock() { return now_.emplace(clients_.loop.now()); }
+
+// Of the first request, which is sent with its last byte.
+Instant Pipeline::clock_start() {
+  return clock_.start_of_byte(first_.bytes > 0 ? inbox_.offset() + first_.bytes - 1 : inbox_.offset());
+}
+
+// A node that is stopping has to come to an end, so there the time runs on.
+void Pipeline::note_headway(Instant now) {
+  if (!clients_.refuses_all()) clock_.on_headway(now);
+}
+
+// The wait behind costly connections has no bound, so one whose deadline is near has to pass them.
+bool Pipeline::is_pressed() {
+  if (inbox_.rest().empty() || !session_.logged_in) return false;
+  const Duration age = now() - clock_start();
+  if (age < kWriteTurnWaitMax) return false;
+  return preview_.write_may_follow() || (age >= kReplyMax && !preview_.begins_with_slow_local());
+}
+
+bool Pipeline::run_next() {
+  // One that has been found whole may be in the log by now, so it is not held to limits that have fallen since.
+  const resp::RequestLimits& limits = first_.bytes > 0     ? kRequestLimits
+                                      : session_.logged_in ? clients_.options.request_limits
+                                                           : kAnonymousLimits;
+  const auto [found, consumed] = parser_.parse(inbox_.rest(), limits, clients_.arguments);
+  if (found != Found::kRequest) {
+    inbox_.take(consumed);
+    reject_unparsed(found);
+    return found == Found::kOversized;
+  }
+  first_.bytes = consumed;
+  if (clients_.arguments.views.empty()) {
+    inbox_.take(std::exchange(first_.bytes, 0));
+    return true;
+  }
+  if (first_.waiter.hold && first_.waiter.hold->is_huge()) restart_clock();  // it takes as long as it needs
+  was_let_in_ = was_let_in_ || session_.logged_in;
+  const bool hands_over = first_.answer && replies_.unsent() + first_.answer->reply.size() > kUnsentBytes;
+  if (hands_over) replies_.start_queue();
+  const Flow flow = first_.mid_reply ? continue_reply() : dispatch(connection_, clients_.arguments.views);
+  first_.first_try = flow == Flow::kDone || wait_ == Wait::kPause;
+  if (flow == Flow::kDone) finish_request();
+  if (!defers_pushes()) replies_.release_late_pushes();
+  replies_.recount();
+  if (hands_over && clients_.memory.budget().crowded()) replies_.spool();
+  return flow == Flow::kDone;
+}
+
+void Pipeline::reject_unparsed(Found found) {
+  if (found == Found::kMalformed) {
+    reply().error(parser_.error());
+    close();
+  } else if (found == Found::kOversized && !session_.logged_in) {
+    reply().error("NOAUTH Authentication required. A request this long is not read before that.");
+  } else if (found == Found::kOversized) {
+    reject(connection_, fmt::format("ERR request too large: the limits are {} bytes and {} arguments",
+                                    clients_.options.request_limits.bytes, clients_.options.request_limits.arguments));
+  }
+  if (found == Found::kOversized) session_.count_down_skip();
+}
+
+void Pipeline::finish_request() {
+  now_.reset();
+  // Behind a request in flight its reply has yet to be given, and in a transaction it has only been queued.
+  if (!first_.set_back && unanswered_.empty() && !session_.in_multi()) note_headway(now());
+  inbox_.take(std::exchange(first_.bytes, 0));
+  ++session_.commands;
+  ++clients_.counters.commands;
+  clients_.memory.end_upload(connection_);
+  replies_.drop_draft();
+  preview_.on_request_done();
+  first_.clear();
+  // CLIENT CACHING holds for the next command, or the next transaction.
+  if (session_.tracking && !session_.in_multi() && !session_.last_command->name.starts_with("client|")) {
+    clients_.tracker.find(session_.id)->exception = false;
+  }
+  session_.count_down_skip();
+}
+
+void Pipeline::abandon_upload() {
+  if (!parser_.abandon()) {
+    refuse(machine::Refusal::kTryAgain, kNoMemory);
+    return close();
+  }
+  if (session_.in_multi()) {
+    session_.transaction->shed();
+    reply().status("QUEUED");
+  } else {
+    refuse(machine::Refusal::kTryAgain, kNoMemory);
+    first_.set_back = false;  // the request ends here
+  }
+  wake();
+}
+
+Bytes& Pipeline::out() {
+  if (session_.reply_mode == ReplyMode::kOn) return stream();
+  clients_.discarded.clear();
+  return clients_.discarded;
+}
+
+void Pipeline::note_if_settled() {
+  if (replies_.settle()) wrote_ = wrote_ && (!inbox_.rest().empty() || !refusals_.may_close(clients_.sweeps()));
+}
+
+// A write's reply may be all that is left of what it popped, and libraries resend a whole pipeline after a close.
+bool Pipeline::owes_write() {
+  const bool first_writes =
+      first_.bytes > 0 && session_.last_command != nullptr && session_.last_command->has(commands::kWrite);
+  return wrote_ || (session_.logged_in && (first_writes || preview_.write_may_follow()));
+}
+
+Flow Pipeline::wait(Wait reason) {
+  wait_ = reason;
+  clients_.enqueue(connection_, reason);
+  return Flow::kLater;
+}
+
+void Pipeline::wake() { clients_.wake(connection_); }
+
+}  // namespace lockstep::server

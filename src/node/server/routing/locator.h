@@ -1,0 +1,73 @@
+// Which node the sentinels and the cluster map name to each client address. Every address puts the nodes in an order of
+// its own, by a rendezvous hash, and gets the first that is up. So a node's death moves only its own clients.
+#pragma once
+
+#include "common/io/address.h"
+#include "common/io/network.h"
+#include "node/server/routing/liveness.h"
+
+namespace lockstep::server {
+
+Bytes host_of(const io::Socket& client);  // its IP address, spelled alike on every node
+
+class Locator {
+ public:
+  struct Query {
+    View host;
+    Port port = Port::kStrict;
+    std::optional<size_t> preferred;  // a node of this zone, counted in the order of peer addresses, and round again
+    size_t count = 1;
+  };
+  struct Location {
+    feed::Incarnation node = 0;
+    Bytes id;  // the same for each start of that node
+    Bytes zone;
+    io::Address address;
+  };
+  using Locations = std::vector<Location>;
+
+  // One request's wait for the other nodes. Ask it again whenever the node makes progress.
+  class Inquiry {
+   public:
+    explicit Inquiry(Locator& locator);
+
+    // Whether every member's state is known, with all that any node had heard when the inquiry began.
+    bool is_informed();
+    // As `Locator::locate`, once it is informed, and the first of them has answered since it began.
+    std::optional<Locations> locate(const Query& query);
+
+   private:
+    bool is_waiting() const;
+
+    Locator& locator_;
+    const uint64_t barrier_;
+    std::optional<Position> began_at_;  // what lies past this in the log was committed after it began
+    feed::Incarnation awaited_ = 0;
+  };
+
+  Locator(machine::Backend& backend, Liveness& liveness) : backend_(backend), liveness_(liveness) {}
+
+  // The first nodes that have such a port and were up when last heard of. Those of this node's zone come first.
+  Locations locate(const Query& query);
+  // The first node for an address, which may be one that nothing is known of yet.
+  std::optional<feed::Incarnation> node_for(View host, Port port);
+  bool is_named_here(View host, Port port) { return node_for(host, port) == backend_.incarnation(); }
+  const feed::Member* own_member();  // null until this node has joined
+  static Bytes id_of(const feed::Member& member);
+
+  bool on_barrier(uint64_t number);  // returns whether an inquiry may have waited for it
+
+ private:
+  const std::vector<feed::Member>& members();
+  std::vector<const feed::Member*> rank(const Query& query, bool with_unknown);
+  std::optional<feed::Incarnation> ask_unknown();  // returns one of them
+
+  machine::Backend& backend_;
+  Liveness& liveness_;
+  std::vector<feed::Member> members_;  // by peer address
+  std::optional<Position> members_at_;
+  uint64_t barrier_awaited_ = 0;
+  uint64_t barrier_passed_ = 0;
+};
+
+}  // namespace lockstep::server

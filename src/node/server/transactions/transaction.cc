@@ -1,0 +1,75 @@
+#include "node/server/transactions/transaction.h"
+
+#include "common/base/hash.h"
+#include "node/resp/request_parser.h"
+
+namespace lockstep::server {
+
+size_t Transaction::weight_of(resp::Args args) {
+  size_t weight = 0;
+  for (const View arg : args) weight += arg.size() + resp::kArgumentOverheadBytes;
+  return weight;
+}
+
+void Transaction::queue(const commands::Command& command, resp::Args args) {
+  if (shed_) return;
+  const size_t weight = weight_of(args);
+  if (queued_.empty()) {  // room for a typical transaction
+    queued_.reserve(8);
+    lengths_.reserve(32);
+    text_.reserve(256);
+  }
+  if (text_.size() + weight > text_.capacity()) text_.reserve(text_.size() + weight + weight / 16);
+  local_steps_ += command.has(commands::kLocal) ? 1 : 0;
+  queued_.push_back({&command, args.size()});
+  for (const View arg : args) {
+    lengths_.push_back(arg.size());
+    text_.append(arg);
+  }
+  weight_ += weight;
+}
+
+void Transaction::watch(const keyspace::Watch& watch) {
+  if (!shed_ && watches_.try_emplace({watch.database, Bytes(watch.key)}, watch.version, watch.time).second) {
+    weight_ += weight_of({&watch.key, 1});
+  }
+}
+
+void Transaction::shed() {
+  queued_ = std::vector<Queued>();
+  lengths_ = std::vector<uint32_t>();
+  Bytes().swap(text_);
+  watches_.clear();
+  weight_ = 0;
+  shed_ = true;
+}
+
+std::vector<machine::Step> Transaction::steps(std::vector<View>& args) const {
+  args.reserve(lengths_.size());
+  View text = text_;
+  for (const uint32_t length : lengths_) {
+    args.push_back(text.substr(0, length));
+    text.remove_prefix(length);
+  }
+  std::vector<machine::Step> steps;
+  steps.reserve(queued_.size());
+  resp::Args rest = args;
+  for (const Queued& queued : queued_) {
+    steps.push_back({queued.command, rest.first(queued.arguments)});
+    rest = rest.subspan(queued.arguments);
+  }
+  return steps;
+}
+
+uint64_t Transaction::hash_of_commands(int database) const {
+  return hash64(text_, lengths_.size() * keyspace::kDatabases + database);
+}
+
+std::vector<keyspace::Watch> Transaction::watches() const {
+  std::vector<keyspace::Watch> all;
+  all.reserve(watches_.size());
+  for (const auto& [key, point] : watches_) all.push_back({key.first, key.second, point.first, point.second});
+  return all;
+}
+
+}  // namespace lockstep::server

@@ -1,0 +1,311 @@
+// Watches that are left behind, in a simulated cluster of three nodes.
+#include <gmock/gmock.h>
+
+#include "common/base/logging.h"
+#include "node/server/connection/in_flight.h"
+#include "sim/cluster/connection.h"
+#include "sim/cluster/seeds.h"
+#include "testing/machine_rig.h"
+
+namespace lockstep::server {
+namespace {
+
+using machine::WatchTable;
+using sim::Connection;
+
+constexpr View kRan = "ran";
+constexpr View kDiscarded = "EXECABORT";
+
+class WatchLeftBehind : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    set_least_severity(Severity::kFatal);
+    heal();
+  }
+  void TearDown() override { EXPECT_EQ(verdict.text(), ""); }
+
+  void heal() {
+    ASSERT_TRUE(world.run_until([&] { return cluster.healthy(); }, 15s));
+  }
+  const WatchTable& table(size_t node = 1) { return *cluster.node(node).node()->watch_table(); }
+
+  Connection& connect(size_t node, Port port = Port::kStrict) {
+    Connection& connection = connections.emplace_back(cluster, verdict, node, port, &shop);
+    connection.may_be_closed = [] { return true; };
+    return connection;
+  }
+  // The last command's reply will be there: "ran" for an array, and the prefix of an error.
+  const Bytes& send(Connection& connection, const std::vector<Bytes>& commands) {
+    Bytes& last = replies.emplace_back();
+    for (const Bytes& command : std::span(commands).first(commands.size() - 1))
+      connection.send(testing::split(command));
+    connection.send(testing::split(commands.back()), [&last](const sim::Answer& answer) {
+      const View text = answer.value.text;
+      last = !answer.bytes ? "closed" : answer.is(resp::Type::kArray) ? kRan : text.substr(0, text.find(' '));
+      if (last.empty()) last = "nil";
+    });
+    return last;
+  }
+  Bytes await(const Bytes& reply) {
+    EXPECT_TRUE(world.run_until([&] { return !reply.empty(); }, 10s));
+    return reply;
+  }
+  Bytes ask(Connection& connection, const std::vector<Bytes>& commands) { return await(send(connection, commands)); }
+  Bytes rival(const Bytes& command) { return ask(connections.emplace_back(cluster, verdict, 2), {command}); }
+
+  Connection& spoiled_watch(size_t node = 0, Port port = Port::kStrict) {
+    Connection& connection = connect(node, port);
+    EXPECT_EQ(ask(connection, {"WATCH gold"}), "OK");
+    EXPECT_EQ(rival("SET gold 0"), "OK");
+    return connection;
+  }
+  Bytes buy(Connection& connection) { return ask(connection, purchase); }
+  uint64_t bounces(size_t node) { return cluster.node(node).node()->machine()->admission().counters().bounces; }
+
+  const std::vector<Bytes> purchase{"MULTI", "INCR gold", "EXEC"};
+  sim::World world{sim::first_seed([](sim::Cluster& drawn) { return drawn.nodes().size() == 3; })};
+  sim::Verdict verdict{world};
+  sim::Cluster cluster{world};
+  io::Env& shop = world.add_machine("shop").env();
+  std::deque<Bytes> replies;
+  std::deque<Connection> connections;
+};
+
+TEST_F(WatchLeftBehind, GuardsEveryTransactionWithoutAWatchOnEveryNodeForAMinute) {
+  Connection& watcher = spoiled_watch();
+  world.run_for(70s);
+  watcher.close();
+  world.run_for(58s);
+  for (size_t node = 0; node < 3; ++node) {
+    Connection& next = connect(node);
+    EXPECT_EQ(ask(next, {"GET gold"}), "0");
+    EXPECT_EQ(buy(next), kDiscarded);
+    EXPECT_EQ(buy(next), kDiscarded);
+    EXPECT_EQ(ask(next, {"MULTI", "GET gold", "EXEC"}), kDiscarded);
+    EXPECT_EQ(ask(next, {"WATCH gold", "MULTI", "SET gold 0", "EXEC"}), kRan);
+    EXPECT_EQ(ask(connect(node, Port::kPlain), {"MULTI", "SET gold 0", "EXEC"}), kRan);
+  }
+  world.run_for(4s);
+  EXPECT_EQ(buy(connect(1)), kRan);
+  EXPECT_TRUE(table().watches().empty());
+}
+
+TEST_F(WatchLeftBehind, SeesAFlushAndAnExpiry) {
+  for (const Bytes change : {"FLUSHALL", "SWAPDB 0 1", "PING"}) {
+    EXPECT_EQ(rival("SET gold 1 PX 5000"), "OK");
+    Connection& watcher = connect(0);
+    ask(watcher, {"WATCH gold"});
+    watcher.close();
+    world.run_for(100ms);
+    EXPECT_EQ(ask(connect(1), {"MULTI", "GET gold", "EXEC"}), kRan);
+    rival(change);
+    if (change == "PING") world.run_for(5100ms);
+    EXPECT_EQ(buy(connect(1)), kDiscarded) << change;
+    world.run_for(62s);
+  }
+}
+
+TEST_F(WatchLeftBehind, ByANodeThatIsKilled) {
+  spoiled_watch();
+  cluster.node(0).crash(true);
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+  cluster.node(0).start();
+  heal();
+  EXPECT_EQ(buy(connect(0)), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, ByANodeThatIsBrieflyPausedOrCutOffButOnlyForThatTime) {
+  Connection& watcher = spoiled_watch();
+  cluster.node(0).pause();
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+  cluster.node(0).resume();
+  world.run_for(500ms);
+  EXPECT_EQ(buy(connect(1)), kRan);
+  world.network().isolate("node0");
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+  world.network().heal();
+  heal();
+  EXPECT_EQ(buy(watcher), "nil");
+}
+
+TEST_F(WatchLeftBehind, ByANodeThatWasCutOffForLongerEvenIfItHasYetToSeeTheClose) {
+  spoiled_watch();
+  world.network().isolate("node0");
+  for (const auto until = world.now() + 3s; world.now() < until; world.run_for(100ms)) rival("INCR visits");
+  world.network().heal();
+  heal();
+  world.run_for(1s);
+  for (size_t node = 0; node < 3; ++node) EXPECT_EQ(buy(connect(node)), kDiscarded) << node;
+  world.run_for(60s);
+  EXPECT_EQ(buy(connect(1)), kRan);
+}
+
+TEST_F(WatchLeftBehind, OutlastsARestartOfAllAndReachesANodeThatCopiesAPeer) {
+  spoiled_watch();
+  for (int count = 0; count < 100; ++count)
+    rival("SET filler " + Bytes(100 * kKiB, static_cast<char>('a' + count % 26)));
+  world.run_for(5s);
+  for (sim::Member& node : cluster.nodes()) node.crash(true);
+  cluster.node(0).lose_disk(true);
+  for (sim::Member& node : cluster.nodes()) node.start();
+  heal();
+  EXPECT_GT(cluster.node(0).figure("snapshots_installed"), 0);
+  for (size_t node = 0; node < 3; ++node) EXPECT_EQ(buy(connect(node)), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, CountsAtANodeThatHasYetToApplyTheWatch) {
+  Connection& next = connect(1);
+  EXPECT_EQ(buy(next), kRan);
+  for (const sim::Member* member : cluster.members())
+    world.network().set_delay(member->machine.name(), "node1", {150ms, 150ms});
+  spoiled_watch();
+  cluster.node(0).crash(true);
+  ASSERT_TRUE(table().watches().empty());
+  EXPECT_EQ(buy(next), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, EvenIfExecOvertakesTheClose) {
+  for (const size_t node : {0, 1}) {
+    Connection& watcher = spoiled_watch();
+    const Bytes& outcome = send(connect(node), purchase);
+    world.run_for(200ms);
+    watcher.close();
+    EXPECT_EQ(await(outcome), kDiscarded) << node;
+    world.run_for(62s);
+  }
+}
+
+TEST_F(WatchLeftBehind, AResendOfAnExecThatHasRunIsInDoubtAndDoesNotRunAgain) {
+  Connection& watcher = connect(0);
+  ask(watcher, {"WATCH gold"});
+  world.network().cut("node0", "shop");
+  send(watcher, purchase);
+  world.run_for(1s);
+  world.network().reset("node0", "shop");
+  EXPECT_EQ(buy(connect(1)), "INDOUBT");
+  EXPECT_EQ(rival("GET gold"), "1");
+  EXPECT_EQ(ask(connect(1), {"MULTI", "INCRBY gold 2", "EXEC"}), kRan);
+}
+
+TEST_F(WatchLeftBehind, ByAnExecInDoubtGuardsItsResendOnTheSameConnection) {
+  Connection& watcher = spoiled_watch();
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  EXPECT_EQ(buy(watcher), "INDOUBT");
+  for (sim::Member& replica : cluster.replicas()) replica.resume();
+  heal();
+  world.run_for(1s);
+  EXPECT_EQ(buy(watcher), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, ByARefusedExecWhoseConnectionIsThenReset) {
+  Connection& watcher = spoiled_watch();
+  for (sim::Member& replica : cluster.replicas()) replica.pause();
+  world.run_for(3s);
+  EXPECT_EQ(buy(watcher), "NOTRUN");
+  for (sim::Member& replica : cluster.replicas()) replica.resume();
+  heal();
+  world.run_for(1s);
+  world.network().reset("node0", "shop");
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
+TEST_F(WatchLeftBehind, ByAClientThatTheMapHasMoved) {
+  const auto named_by = [&](size_t asked) {
+    std::optional<size_t> node;
+    connect(asked, Port::kCluster).send({"CLUSTER", "SLOTS"}, [&](const sim::Answer& map) {
+      node = map.value.items.at(0).items.at(2).items.at(0).text.back() - '0';
+    });
+    EXPECT_TRUE(world.run_until([&] { return node.has_value(); }, 10s));
+    return node.value_or(0);
+  };
+  const size_t home = named_by(0);
+  cluster.node(home).stop();
+  world.run_for(3s);
+  const size_t refuge = named_by((home + 1) % 3);
+  Connection& watcher = connect(refuge, Port::kCluster);
+  EXPECT_EQ(ask(watcher, {"WATCH gold", "SET gold 0"}), "OK");
+  EXPECT_EQ(buy(connect(refuge, Port::kCluster)), kRan);
+  cluster.node(home).start();
+  heal();
+  world.run_for(1s);
+  ASSERT_EQ(named_by(refuge), home);
+  EXPECT_EQ(buy(connect(home, Port::kCluster)), kDiscarded);
+  EXPECT_FALSE(watcher.closed());
+}
+
+TEST_F(WatchLeftBehind, IsNotOneWhoseTransactionEndedBeforeTheClose) {
+  const std::vector<std::vector<Bytes>> endings{purchase, {"UNWATCH"}, {"MULTI", "DISCARD"}, {"RESET"}, {"QUIT"}};
+  for (const std::vector<Bytes>& ending : endings) {
+    Connection& watcher = spoiled_watch();
+    ask(watcher, ending);
+    watcher.close();
+    EXPECT_EQ(buy(connect(0)), kRan) << ending.back();
+    EXPECT_EQ(buy(connect(1)), kRan) << ending.back();
+  }
+  world.run_for(100ms);
+  EXPECT_TRUE(table().watches().empty());
+}
+
+TEST_F(WatchLeftBehind, OneThatHasDiscardedItsTransactionEndsAtTheNextWatchOrACleanCloseOrInAMinute) {
+  const std::vector<std::function<void(Connection&)>> endings{
+      [&](Connection& watcher) { ask(watcher, {"WATCH hat", "UNWATCH"}); },
+      [&](Connection& watcher) { ask(watcher, {"QUIT"}); }, [&](Connection& watcher) { watcher.close(); },
+      [&](Connection& /*watcher*/) { world.run_for(65s); }};
+  for (const auto& ending : endings) {
+    Connection& watcher = spoiled_watch();
+    EXPECT_EQ(buy(watcher), "nil");
+    world.run_for(1s);
+    EXPECT_EQ(table().watches().size(), 1);
+    ending(watcher);
+    world.run_for(1s);
+    ASSERT_TRUE(table().watches().empty());
+  }
+}
+
+TEST_F(WatchLeftBehind, IsNotOneOnAWholeConnectionAndAPipelineBesideItKeepsItsOrder) {
+  Connection& watcher = spoiled_watch();
+  EXPECT_EQ(buy(connect(0)), kRan);
+  EXPECT_EQ(ask(connect(1), {"MULTI", "INCR hat", "EXEC"}), kRan);
+  EXPECT_EQ(bounces(0) + bounces(1), 0);
+  std::vector<Bytes> pipeline;
+  Bytes digits;
+  for (int count = 0; count < 300; ++count) {
+    digits += fmt::format("{0}{0}", count);
+    const Bytes append = fmt::format("APPEND digits {}", count);
+    pipeline.insert(pipeline.end(), {"MULTI", "INCR gold", append, "EXEC", append});
+  }
+  pipeline.emplace_back("GET digits");
+  EXPECT_EQ(ask(connect(1), pipeline), digits);
+  EXPECT_GT(bounces(1), 0);
+  EXPECT_EQ(buy(watcher), "nil");
+}
+
+TEST_F(WatchLeftBehind, AFullTableRefusesWatchAndItsTransaction) {
+  const auto tell = [&](const machine::WatchNote& note) {
+    cluster.node(2).node()->submit({.note = machine::bytes_of_note(note)}, InFlightTable::kNoTicket);
+  };
+  machine::WatchNews all_end;
+  for (uint64_t id = 1; id <= WatchTable::kWatchesMax; ++id) {
+    tell(machine::WatchedKeys{.watch = id});
+    all_end.ended.push_back(id);
+  }
+  ASSERT_TRUE(world.run_until([&] { return table().is_full(); }, 5s));
+  EXPECT_EQ(ask(connect(1), {"WATCH gold"}), "TRYAGAIN");
+  EXPECT_THAT(ask(connect(1), {"WATCH gold", "MULTI", "INCR gold", "EXEC"}), ::testing::AnyOf("TRYAGAIN", "NOTRUN"));
+  tell(all_end);
+  world.run_for(500ms);
+  EXPECT_EQ(ask(connect(1), {"WATCH gold", "MULTI", "INCR gold", "EXEC", "GET gold"}), "1");
+}
+
+TEST_F(WatchLeftBehind, OfTooManyKeysToListGuardsEveryKey) {
+  Bytes command = "WATCH";
+  for (int count = 0; count < 2000; ++count) command += fmt::format(" item{}", count);
+  Connection& watcher = connect(0);
+  EXPECT_EQ(ask(watcher, {command}), "OK");
+  EXPECT_EQ(buy(connect(1)), kRan);
+  watcher.close();
+  EXPECT_EQ(buy(connect(1)), kDiscarded);
+}
+
+}  // namespace
+}  // namespace lockstep::server
