@@ -23,6 +23,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 
 - [What others taught us about replicated logs](log-literature.md)
 - [Old and empty disks](recovery.md)
+- [A zone is lost, and then one replica restarts](exclusion-of-a-lost-replica.md)
 - [Failover, and the cost of a write](failover.md)
 - [Log time](log-time.md)
 - [A leader that limps or falls silent](limping.md)
@@ -65,7 +66,6 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 ### Clients
 
 - [One node to a client](one-node-to-a-client.md)
-- [Real libraries, beside Valkey](libraries-beside-valkey.md)
 - [The cluster map, and a client's own writes](cluster-map.md)
 - [WATCH](watch.md)
 - [Watches left behind, as replicated state](watches-left-behind.md)
@@ -80,6 +80,7 @@ Each file tells of one design decision or one bug: how the problem showed, what 
 - [Counting subscribers across nodes, and delivering without stalling apply](subscribers.md)
 - [Users with rules](users.md)
 - [Compatibility with Redis](compatibility.md)
+- [Real libraries, beside Valkey](libraries-beside-valkey.md)
 
 ### Upgrades and tools
 
