@@ -119,10 +119,13 @@ bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
   const Connection& connection = *held.connection;
   if (!held.reply_end && (connection.in_flight() == 0 || now - *held.over_at > kReplyMax))
     held.reply_end = end_of_output(connection);
-  // A socket that has failed drops its output, so that only its count of bytes shows that the reply never left.
-  if (connection.socket().sent() <= *held.reply_start) return false;
-  return held.reply_end && connection.socket().sent() >=
-                               std::min(*held.reply_end, end_of_output(connection)) + connection.socket().undelivered();
+  if (!held.reply_end) return false;
+  // The end may be too low: a socket that has failed drops its output, and what another thread has just sent is not
+  // counted yet. So some of the reply must have been acknowledged too.
+  const uint64_t sent = connection.socket().sent();
+  const size_t undelivered = connection.socket().undelivered();
+  return sent > *held.reply_start + undelivered &&
+         sent >= std::min(*held.reply_end, end_of_output(connection)) + undelivered;
 }
 
 // A reply that has arrived may yet go unread: a process that has stalled finds its timeout due, drops the connection
