@@ -59,6 +59,10 @@ To keep those that ran as well would stop the same stall from doubling a transac
 
 At first only a nil lingered. Over TLS, a node that came out of a pause then still lost updates: it refused an `EXEC` whose connection had been reset, and took the dropped reply for delivered.
 
+Without TLS, such a node still let 73 of 900 resends run. The reply's end was taken as `Socket::sent()` plus `unsent()`, but a send that a client thread has made is in neither until the loop collects it:
+it leaves `unsent` when the call is done, and enters `sent` in `on_returned`. An end that was taken in between lay at the reply's start, and so seemed acknowledged. It takes a burst of replies, and a call to answer
+for the watches in the same moment. The first remedy was to require that some byte past the reply's start is acknowledged: 0 of 900. The simulated socket has no such gap, so the test uses real processes.
+
 The acknowledgement was also too late for `QUIT`, whose own reply counted as undelivered. After `EXEC` and `QUIT`, the same commands without a watch got `INDOUBT` in 8 of 9 tries. `QUIT` now ends all of a connection's watches.
 
 A discard is `EXECABORT` and not nil, as in 0.4.0: a program that never watched does not look for nil, and would lose its write in silence.

@@ -5,13 +5,13 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from typing import Any
+from contextlib import ExitStack, suppress
+from typing import Any, Sequence
 
 import pytest
 
 from harness import Client, Cluster, wait_until
-from harness.resp import Error
+from harness.resp import Error, encode
 
 PURCHASE = [("MULTI",), ("INCR", "gold"), ("EXEC",)]
 
@@ -20,12 +20,12 @@ def outcome(reply: Any) -> str:
     return reply.prefix if isinstance(reply, Error) else "nil" if reply is None else "ran"
 
 
-def purchase(port: int, source: str = "127.0.0.1") -> str:
+def purchase(port: int, source: str = "127.0.0.1", commands: Sequence[tuple[str, ...]] = PURCHASE) -> str:
     """What becomes of it on a new connection, once it is not refused."""
 
     def attempt() -> str:
         with Client(port, source=source) as client:
-            got = outcome(client.pipeline(PURCHASE)[-1])
+            got = outcome(client.pipeline(commands)[-1])
         return "" if got in ("LOADING", "CLUSTERDOWN", "TRYAGAIN") else got
 
     return wait_until(lambda: attempt() or None, "a verdict")
@@ -79,6 +79,25 @@ def test_a_discarded_transaction_stays_guarded_until_its_client_has_read_that(cl
         if fault == "kill":
             holder.kill()
     assert purchase(other.strict_port) == "EXECABORT"
+
+
+def test_a_node_that_wakes_to_many_abandoned_transactions_ends_none_of_their_watches(cluster: Cluster) -> None:
+    """It takes hundreds of replies at once for client threads to send some of them."""
+    holder, other, _ = cluster.nodes
+    for turn in range(3):
+        purchases = {key: [("MULTI",), ("INCR", key), ("EXEC",)] for key in (f"gold:{turn}:{n}" for n in range(300))}
+        with ExitStack() as closing:
+            watchers = {key: closing.enter_context(holder.client(strict=True)) for key in purchases}
+            for key, watcher in watchers.items():
+                assert watcher.pipeline([("WATCH", key), ("SET", key, 0)]) == ["OK", "OK"]
+            holder.pause()
+            for key, watcher in watchers.items():
+                watcher.socket.sendall(b"".join(encode(*command) for command in purchases[key]))
+        time.sleep(2.5)  # so that it wakes to a call to answer for its watches
+        holder.resume()
+        time.sleep(1)  # for it to end any that it takes for finished
+        assert {purchase(other.strict_port, commands=commands) for commands in purchases.values()} == {"EXECABORT"}
+        wait_until(lambda: purchase(holder.strict_port) == "ran", "the node to serve again")
 
 
 @pytest.mark.parametrize("is_pipelined", [False, True])
