@@ -63,6 +63,10 @@ Without TLS, such a node still let 73 of 900 resends run. The reply's end was ta
 it leaves `unsent` when the call is done, and enters `sent` in `on_returned`. An end that was taken in between lay at the reply's start, and so seemed acknowledged. It takes a burst of replies, and a call to answer
 for the watches in the same moment. The first remedy was to require that some byte past the reply's start is acknowledged: 0 of 900. The simulated socket has no such gap, so the test uses real processes.
 
+That left a hole, since the reply's start is too low as well: by an earlier reply that is uncounted or still in the log, or by TLS's 22 bytes a record. The earlier reply's acknowledgement then passed for this one's,
+if this one was uncounted or had been dropped after a reset. In the simulator a resend ran twice that way (`ByAnExecWhoseReplyIsDroppedBehindOneThatHasArrived`). So offsets now come from `Socket::written()`,
+which neither a client thread nor a failure lowers. And `sent()` counts what a thread has sent at once, or a clean close just after a reply could leave its watch behind.
+
 The acknowledgement was also too late for `QUIT`, whose own reply counted as undelivered. After `EXEC` and `QUIT`, the same commands without a watch got `INDOUBT` in 8 of 9 tries. `QUIT` now ends all of a connection's watches.
 
 A discard is `EXECABORT` and not nil, as in 0.4.0: a program that never watched does not look for nil, and would lose its write in silence.
@@ -111,4 +115,6 @@ The last two columns are the same code for trades without a watch, which shows t
 - Silence is counted at entries of the log. So while nobody writes, an outage must last a few seconds more to be noticed.
 - A transaction that sends a further `WATCH` on its new connection has a watch of its own, so the earlier ones do not guard it.
 - If the reply to an `EXEC` that ran is acknowledged and then lost, by a proxy or a stalled process, the resend runs.
+- Two narrow cases count a reply as acknowledged too soon. Both are from reading the code. Output that TLS has yet to wrap lacks its records' 22 bytes, so a break within that many bytes of its end goes unseen.
+  And if a client thread answers a read behind the `EXEC` and that send fails, the answer still counts as sent.
 - Nothing is guarded until behaviour 4 is in force, nor is a watch that was taken before then.

@@ -47,6 +47,7 @@ class Host::Socket final : public io::Socket {
   }
   size_t unsent() const override { return output_.size() - sent_ + std::exchange(sending_aside_, 0); }
   uint64_t sent() const override { return total_sent_; }
+  uint64_t written() const override { return total_sent_ + dropped_ + output_.size() - sent_; }
   void watch_drain() override {
     drain_watched_ = true;
     send_soon();
@@ -68,7 +69,7 @@ class Host::Socket final : public io::Socket {
 
   void send_now() {
     sending_aside_ = 0;
-    if (!open_ || in_->broken) sent_ = output_.size();
+    if (!open_ || in_->broken) drop_unsent();
     const sim::Network::Timing& timing = host_.network_.timing_;
     Rng& rng = host_.network_.timeline_.rng();
     while (connected_ && host_.loop_.running() && unsent() > 0 && out_->unread_bytes < timing.window_bytes) {
@@ -83,7 +84,7 @@ class Host::Socket final : public io::Socket {
 
   void finish_sending() override {
     flush();
-    sent_ = output_.size();
+    drop_unsent();
     if (open_ && !std::exchange(finished_, true)) out_->send([&pipe = *out_] { pipe.finished = true; });
   }
   size_t undelivered() const override { return out_->unread_bytes; }
@@ -121,6 +122,8 @@ class Host::Socket final : public io::Socket {
       if (host.sockets_.contains(number)) step();
     };
   }
+
+  void drop_unsent() { dropped_ += output_.size() - std::exchange(sent_, output_.size()); }
 
   void transmit(Bytes bytes) {
     host_.network_.timeline_.record(bytes);
@@ -205,6 +208,7 @@ class Host::Socket final : public io::Socket {
   Bytes output_;
   mutable size_t sending_aside_ = 0;
   uint64_t total_sent_ = 0;
+  uint64_t dropped_ = 0;
   size_t sent_ = 0;
   bool open_ = false;
   bool connected_ = true;

@@ -35,6 +35,9 @@ class Socket {
   virtual Bytes& output() = 0;
   virtual size_t unsent() const = 0;
   virtual uint64_t sent() const = 0;  // in all
+  // All the output so far: sent, unsent, or dropped after a failure. Unlike a sum of those two, it holds still while
+  // another thread sends.
+  virtual uint64_t written() const = 0;
   virtual void watch_drain() = 0;
   virtual void flush() = 0;  // sends now, for what must leave before this turn's other work
   // Drops what is `unsent`, and ends the stream behind the rest. Input still arrives.

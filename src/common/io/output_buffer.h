@@ -66,10 +66,18 @@ class OutputBuffer {
     }
   }
 
+  // Gives up all that is unsent.
+  void drop() {
+    dropped_ += unsent().size();
+    consume(unsent().size());
+  }
+  uint64_t dropped() const { return dropped_; }  // in all
+
  private:
   BufferPool& pool_;
   Bytes bytes_;
   size_t sent_ = 0;
+  uint64_t dropped_ = 0;
   bool borrowed_ = false;
 };
 

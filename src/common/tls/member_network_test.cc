@@ -70,6 +70,19 @@ TEST(MemberNetwork, CarriesBytesThroughSplitsAndPauses) {
   }
 }
 
+TEST(MemberNetwork, OutputThatIsDroppedAfterAResetStillCountsAsWritten) {
+  sim::World world(1);
+  Member a(world, "a", kOld), b(world, "b", kOld);
+  SocketRecorder client(a.secure->connect("b:1"));
+  world.run_for(10ms);
+  world.network().reset("a", "b");
+  world.run_for(10ms);
+  client.socket->output() += "lost";
+  client.socket->flush();
+  EXPECT_EQ(client.socket->unsent(), 0);
+  EXPECT_EQ(client.socket->written(), client.socket->sent() + 4);
+}
+
 TEST(MemberNetwork, AWrongOrMissingSecretIsRefusedAndNamed) {
   for (const auto& [ours, theirs] : {std::pair{kOld, kNew}, {kOld, ""}, {"", kNew}}) {
     sim::World world(1);

@@ -145,7 +145,7 @@ void SecureSocket::encrypt() {
   if (!established_ && !failed_) return;
   const View plain = output_.unsent();
   if (std::optional<Status> ending = failed_ ? std::nullopt : write_records(plain)) end(*std::move(ending));
-  output_.consume(plain.size());
+  failed_ ? output_.drop() : output_.consume(plain.size());
   if (std::exchange(drain_owed_, false)) inner_->watch_drain();
 }
 

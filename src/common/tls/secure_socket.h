@@ -54,6 +54,7 @@ class SecureSocket final : public io::Socket, public io::ChainLink, io::Socket::
   Bytes& output() override;
   size_t unsent() const override { return output_.unsent().size() + inner_->unsent(); }
   uint64_t sent() const override { return inner_->sent(); }
+  uint64_t written() const override { return inner_->written() + output_.unsent().size() + output_.dropped(); }
   void watch_drain() override;
   void flush() override;
   void finish_sending() override;

@@ -37,6 +37,7 @@ class Storm {
       EXPECT_EQ(storm.steps_begun_, storm.steps_ended_);
       const View taken = bytes.substr(0, std::min(bytes.find('.'), rng.chance(0.2) ? 0 : rng.below(3000)));
       replies += taken;
+      echoed += taken.size();
       storm.echoed_aside_ += taken.size();
       return taken.size();
     }
@@ -45,12 +46,22 @@ class Storm {
       EXPECT_FALSE(resume->pending());
       EXPECT_LE(bytes.size(), limit);
       socket->output() += bytes;
+      echoed += bytes.size();
       if (storm.rng_.chance(0.1)) storm.echoes_.front().pause();
       if (storm.rng_.chance(0.05)) socket->flush();
+      for (const Echo& each : storm.echoes_) each.check_counts();
       ++storm.steps_ended_;
       if (bytes.ends_with('.')) storm.echoes_.erase(place);
     }
     void on_closed(const Status& /*cause*/) override { storm.echoes_.erase(place); }
+    // Another thread may send at any moment, so the order of reading decides which way a sum can be off.
+    void check_counts() const {
+      const uint64_t sent_before = socket->sent();
+      const size_t unsent = socket->unsent();
+      ASSERT_LE(sent_before + unsent, echoed);
+      ASSERT_GE(socket->sent() + unsent, echoed);
+      ASSERT_EQ(socket->written(), echoed);
+    }
     void pause() {
       socket->pause_reading(true);
       resume->next_turn();
@@ -58,6 +69,7 @@ class Storm {
 
     Storm& storm;
     std::unique_ptr<Socket> socket;
+    uint64_t echoed = 0;
     const size_t limit = 500 + storm.rng_.below(5000);
     Rng rng{storm.rng_()};
     std::unique_ptr<Alarm> resume = storm.env_.loop.alarm([this] { socket->pause_reading(false); });

@@ -98,6 +98,15 @@ size_t PolledSocket::unsent() const {
   return output_.unsent().size() + (sending_ == nullptr ? 0 : sending_->unsent()) + answer_bytes();
 }
 
+// `sent_` counts a call only once it has been handed back, and an answer as soon as a client thread has made it.
+uint64_t PolledSocket::sent() const {
+  return sent_ + (sending_ == nullptr ? 0 : sending_->bytes.size() - sending_->unsent()) - answer_bytes();
+}
+
+uint64_t PolledSocket::written() const {
+  return sent_ + (sending_ == nullptr ? 0 : sending_->bytes.size()) + output_.unsent().size() + output_.dropped();
+}
+
 void PolledSocket::send_later() { shared_.loop.send_later(*this); }
 
 bool PolledSocket::ready_to_send() {
@@ -107,7 +116,7 @@ bool PolledSocket::ready_to_send() {
     if (!inlet_->take_or_call()) return false;
     shared_.crew.inlets().give_back(*inlet_);  // the answer has just gone
   }
-  if (output_.unsent().empty() || failed_ || error_ != 0) output_.consume(output_.unsent().size());
+  if (output_.unsent().empty() || failed_ || error_ != 0) output_.drop();
   return !output_.unsent().empty() && !blocked_ && descriptor_;
 }
 
@@ -117,7 +126,7 @@ void PolledSocket::flush() {
 
 void PolledSocket::finish_sending() {
   flush();
-  output_.consume(output_.unsent().size());
+  output_.drop();
   if (descriptor_) shutdown(**descriptor_, SHUT_WR);
 }
 
@@ -130,7 +139,7 @@ size_t PolledSocket::undelivered() const {
 void PolledSocket::note_sent(ssize_t result, size_t tried) {
   if (result < 0) {
     error_ = static_cast<int>(-result);
-    output_.consume(output_.unsent().size());
+    output_.drop();
     return send_later();
   }
   output_.consume(result);
@@ -249,7 +258,7 @@ void PolledSocket::note_received(const char* bytes, ssize_t result) {
 void PolledSocket::fail(const Status& cause) {
   failed_ = true;
   watch_.reset();
-  output_.consume(output_.unsent().size());
+  output_.drop();
   handler_->on_closed(cause);
 }
 

@@ -30,7 +30,8 @@ class PolledSocket final : public Socket, EventLoop::Sender, CallQueue::Caller, 
   void start(Handler& handler) override;
   Bytes& output() override;
   size_t unsent() const override;
-  uint64_t sent() const override { return sent_; }
+  uint64_t sent() const override;
+  uint64_t written() const override;
   void watch_drain() override;
   void flush() override;
   void finish_sending() override;

@@ -25,8 +25,9 @@ class ReplyBuffer {
   ReplyBuffer(Owner& owner, io::Socket& socket, BufferPool& pool, Unanswered& unanswered)
       : owner_(owner), socket_(socket), pool_(pool), unanswered_(unanswered) {}
 
+  uint64_t end_offset() const { return socket_.written() + bytes_behind_socket(); }    // in the socket's output
   size_t unsent() const { return socket_.unsent() + (queue_ ? queue_->bytes() : 0); }  // that are ready to leave
-  size_t bytes() const;                                                                // and those that are not
+  size_t bytes() const { return socket_.unsent() + bytes_behind_socket(); }            // and those that are not
   size_t stowed_bytes() const { return queue_ ? queue_->stowed_bytes() : 0; }          // spooled or compressed
   size_t held_bytes() const;        // what it is charged with, besides its draft
   size_t unsent_bytes_max() const;  // that should be made ahead of the client
@@ -91,6 +92,7 @@ class ReplyBuffer {
   void end_packing() { held_before_packing_ = SIZE_MAX; }
 
  private:
+  size_t bytes_behind_socket() const;
   Bytes& outgoing() { return queue_ ? queue_->tail() : socket_.output(); }
   bool spool(PushQueue& queue) { return queue.move_to(pool_.spool(), owner_.spool_waker()); }
   void send_invalidations();
@@ -111,8 +113,8 @@ class ReplyBuffer {
   bool was_unread_ = false;
 };
 
-inline size_t ReplyBuffer::bytes() const {
-  return unsent() + unanswered_.held_back_bytes() + late_pushes_.size() + invalidations_.size() +
+inline size_t ReplyBuffer::bytes_behind_socket() const {
+  return (queue_ ? queue_->bytes() : 0) + unanswered_.held_back_bytes() + late_pushes_.size() + invalidations_.size() +
          (late_shared_ ? late_shared_->bytes() : 0);
 }
 

@@ -15,6 +15,7 @@ class SlowSocket final : public io::Socket {
   Bytes& output() override { return output_; }
   size_t unsent() const override { return output_.size(); }
   uint64_t sent() const override { return taken.size(); }
+  uint64_t written() const override { return sent() + unsent(); }
   void watch_drain() override {}
   void flush() override {
     const size_t bytes = std::min(output_.size(), bytes_max - taken.size());

@@ -22,8 +22,6 @@ uint64_t address_of(Connection& connection) {
   return *address;
 }
 
-uint64_t end_of_output(const Connection& connection) { return connection.socket().sent() + connection.output_bytes(); }
-
 bool is_broken(const Connection& connection, bool polls) {
   return connection.hung_up() || (polls && connection.is_hanging_up());
 }
@@ -79,7 +77,7 @@ std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
     const uint32_t map = connection.session().port == Port::kCluster ? own_map() : 0;
     return {{commands, std::nullopt, address_of(connection), ++last_number_, map}};
   }
-  if (transaction.writes()) held_.at(*transaction.logged_watch).reply_start = end_of_output(connection);
+  if (transaction.writes()) held_.at(*transaction.logged_watch).reply_start = connection.end_of_output();
   return {{commands, transaction.logged_watch}};
 }
 
@@ -118,14 +116,13 @@ bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
   if (!held.reply_start) return true;
   const Connection& connection = *held.connection;
   if (!held.reply_end && (connection.in_flight() == 0 || now - *held.over_at > kReplyMax))
-    held.reply_end = end_of_output(connection);
+    held.reply_end = connection.end_of_output();
   if (!held.reply_end) return false;
-  // The end may be too low: a socket that has failed drops its output, and what another thread has just sent is not
-  // counted yet. So some of the reply must have been acknowledged too.
+  // The end is a little too low while TLS has yet to wrap the reply, so something past the start must have arrived too.
   const uint64_t sent = connection.socket().sent();
   const size_t undelivered = connection.socket().undelivered();
   return sent > *held.reply_start + undelivered &&
-         sent >= std::min(*held.reply_end, end_of_output(connection)) + undelivered;
+         sent >= std::min(*held.reply_end, connection.end_of_output()) + undelivered;
 }
 
 // A reply that has arrived may yet go unread: a process that has stalled finds its timeout due, drops the connection

@@ -187,6 +187,27 @@ TEST_F(WatchLeftBehind, AResendOfAnExecThatHasRunIsInDoubtAndDoesNotRunAgain) {
   EXPECT_EQ(ask(connect(1), {"MULTI", "INCRBY gold 2", "EXEC"}), kRan);
 }
 
+TEST_F(WatchLeftBehind, ByAnExecWhoseReplyIsDroppedBehindOneThatHasArrived) {
+  Connection& watcher = connect(0);
+  ask(watcher, {"WATCH gold"});
+  for (const sim::Member* member : cluster.members())
+    world.network().set_delay(member->machine.name(), "node0", {100ms, 100ms});
+  const Bytes& earlier = send(watcher, {"SET hat 1"});
+  world.run_for(50ms);
+  const Bytes& outcome = send(watcher, purchase);
+  EXPECT_EQ(await(earlier), "OK");
+  world.run_for(10ms);
+  cluster.node(0).pause();
+  world.run_for(200ms);
+  world.network().reset("node0", "shop");
+  world.network().forget_delays();
+  cluster.node(0).resume();
+  EXPECT_EQ(await(outcome), "closed");
+  world.run_for(1s);
+  EXPECT_EQ(buy(connect(1)), "INDOUBT");
+  EXPECT_EQ(rival("GET gold"), "1");
+}
+
 TEST_F(WatchLeftBehind, ByAnExecInDoubtGuardsItsResendOnTheSameConnection) {
   Connection& watcher = spoiled_watch();
   for (sim::Member& replica : cluster.replicas()) replica.pause();
