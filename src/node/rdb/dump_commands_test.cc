@@ -6,6 +6,7 @@
 #include "node/rdb/writer.h"
 #include "node/resp/reply_parser.h"
 #include "testing/costs.h"
+#include "testing/machine_rig.h"
 #include "testing/session.h"
 
 namespace lockstep::rdb {
@@ -251,8 +252,19 @@ TEST(HugeWhenUnpacked, ADumpOfMembersThatBeginAlikeStopsGrowingAtTheLimit) {
     }
     ASSERT_EQ(redis("ZCARD k"), "100000");
     redis.catalog.settings.work.bytes = 4 * kMiB;
-    EXPECT_LT(testing::peak_bytes([&] { EXPECT_THAT(redis("DUMP k"), StartsWith("-ERR too much work")); }), 14 * kMiB);
+    const testing::Parsed transaction({{"DUMP", "k"}, {"DUMP", "k"}}, true);
+    const auto dump_in_transaction = [&] {
+      EXPECT_THAT(redis.run(transaction.request), ::testing::HasSubstr("too much work"));
+    };
+    EXPECT_LT(testing::peak_bytes(dump_in_transaction), 14 * kMiB);
     if (behaviour == 2) EXPECT_EQ(redis.units(), 251'112);  // as in release 0.3.0
+
+    // A lone read's limit does not fall below twice the largest record that the smallest node allows.
+    const uint64_t memory_bytes = std::exchange(redis.catalog.capacity.memory_bytes, 64 * kMiB);
+    const uint64_t limit = 2 * keyspace::record_bytes_max(64 * kMiB);
+    const auto dump_alone = [&] { EXPECT_THAT(redis("DUMP k"), StartsWith("-ERR too much work")); };
+    EXPECT_LT(testing::peak_bytes(dump_alone), limit * 14 / 4);
+    redis.catalog.capacity.memory_bytes = memory_bytes;
     redis.catalog.settings.work.bytes = 64 * kMiB;
     EXPECT_GT(redis.raw({{"DUMP", "k"}}).size(), 100'000 * 240);
   }
