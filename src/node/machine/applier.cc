@@ -447,7 +447,7 @@ std::optional<Runner::End> Applier::execute_a_slice(Queued& queued, bool suspend
     ++counters_.sliced;
     counters_.suspensions += suspends ? 1 : 0;
     hold_of(queued, state_.version + 1);
-    lane_.enter(snapshot_.emplace(cache_, state_, true, nullptr));
+    lane_.enter(snapshot_.emplace(cache_, nullptr), state_.catalog);
     runner.set_fingerprint(runner_.fingerprint());
     lane_.start(suspends, [&] { sliced_end_ = execute(runner, queued, state_.version + 1, Runner::Purpose::kApply); });
   }

@@ -192,7 +192,7 @@ class Applier {
   Instant deadline_;                               // of this slice
   size_t last_long_bytes_ = 0;  // of the last operation that was run in slices; 0 if that proved short
   uint16_t last_long_kind_ = 0;
-  std::optional<Snapshot> snapshot_;
+  std::optional<cache::RetainedSnapshot> snapshot_;
   Runner::End sliced_end_ = Runner::End::kDone;
   Lane lane_{env_, cache_};
 

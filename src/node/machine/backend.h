@@ -8,6 +8,8 @@ namespace lockstep::machine {
 
 class Dump;
 class WatchTable;
+struct Snapshot;
+using SnapshotPtr = std::shared_ptr<Snapshot>;
 
 enum class Refusal : uint8_t { kLoading, kClusterDown, kTryAgain };  // no effect, now or ever
 
@@ -94,11 +96,20 @@ class Backend {
     Footing footing = Footing::kSnapshot;
     bool has_read_much = false;    // in some try at this request. The owner resets these three for the next
     std::optional<uint64_t> seed;  // every try draws alike, or the draws that need another would come up too seldom
+    // If set, the read runs on this, at its log time. kOvertaken then says that it never can.
+    SnapshotPtr snapshot;
 
     bool is_long() const { return hold && hold->is_long(); }
   };
   virtual Read read(const Request& request, resp::Reply& reply, Waiter& waiter, Outcome& outcome) = 0;
-  // The same on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.
+  // The state as it is now, between two operations. Writes copy what they change for as long as it is held. It may be
+  // dropped on any thread.
+  virtual SnapshotPtr snapshot() { return nullptr; }
+  // Whether no operation after `since` has changed the keys with these hashes. Now and then it is wrongly false.
+  virtual bool is_unchanged(int /*database*/, std::span<const uint64_t> /*hashes*/, keyspace::Version /*since*/) {
+    return false;
+  }
+  // As `read`, on a client thread (io::Socket::Handler::on_data_aside), for one command that arrived before `now`.
   // Returns false unless the node serves and the read is hot and short, and draws nothing.
   virtual bool read_aside(const Request& /*request*/, Instant /*now*/, resp::Reply& /*reply*/, size_t /*thread*/) {
     return false;

@@ -67,12 +67,15 @@ class LongReads::Read final : public ReadHold {
     how_.now = state.time;
     how_.clock = std::max(how_.clock, state.time);
     how_.version = state.version;
-    snapshot_.emplace(cache(), state, false, [this] { reads_->schedule(*this); });
-    snapshot_->keep_removals(state.catalog.removals, operation_.request.watches);
+    read_from(std::make_shared<Snapshot>(cache(), state, [this] { reads_->schedule(*this); }));
     rest_on_keys(snapshot_->records, operation_.request, state.catalog);
+  }
+  void read_from(SnapshotPtr snapshot) {
+    snapshot_ = std::move(snapshot);
     make_hold();
     reads_->schedule(*this);
   }
+  bool is_revoked() const { return snapshot_ && snapshot_->records.revoked(); }
   void on_checkpoint_begun() { huge_ = had_read_much_ && is_lone_command(); }
 
   bool waiting() const override { return progress_ == Progress::kWaiting; }
@@ -86,7 +89,7 @@ class LongReads::Read final : public ReadHold {
   size_t ready_bytes() const override { return waiting() ? 0 : reply_.size(); }
 
   void step(Instant deadline) {
-    if (snapshot_->records.revoked()) return finish(Runner::End::kGaveUp);
+    if (is_revoked()) return finish(Runner::End::kGaveUp);
     if (hold_->waiting() || progress_ == Progress::kPart) return;
     if (!frozen_ && !lane_ && reads_->env_.chaos.sometimes("a long read is overtaken")) return abandon();
     if (!reads_->take_turn(*this)) return;
@@ -269,7 +272,7 @@ class LongReads::Read final : public ReadHold {
   void* owner_;
 
   std::shared_ptr<FrozenCopy> frozen_;
-  std::optional<Snapshot> snapshot_;
+  SnapshotPtr snapshot_;
   std::optional<cache::Hold> hold_;
   std::unique_ptr<Lane> lane_;
   Runner::End end_ = Runner::End::kDone;
@@ -328,13 +331,21 @@ bool LongReads::is_much(const cache::Txn& txn) {
 void LongReads::begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter) {
   ++begun_;
   auto read = std::make_unique<Read>(*this, request, how, waiter);
-  if (waiter.footing == Backend::Footing::kSnapshot) {
+  if (waiter.snapshot) {
+    read->read_from(waiter.snapshot);
+  } else if (waiter.footing == Backend::Footing::kSnapshot) {
     read->take_snapshot(nullptr);
   } else {
     wanting_checkpoint_.push_back(read->place);
     runner_->next_turn();
   }
   waiter.hold = std::move(read);
+}
+
+void LongReads::on_revoked() {
+  for (const Place& place : all_) {
+    if (place.read->is_revoked()) schedule(*place.read);
+  }
 }
 
 size_t LongReads::frozen_copies() const {

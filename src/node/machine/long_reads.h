@@ -40,8 +40,9 @@ class LongReads {
   // Whether a lone command that has got so far is long for what it reads, and not only for how often it has waited.
   static bool is_much(const cache::Txn& txn);
 
-  // Takes a snapshot now or soon, and puts a hold into the waiter. `how` has the clocks and the seed.
+  // Takes a snapshot now or soon, unless the waiter has one, and puts a hold there. `how` has the clocks and the seed.
   void begin(const Request& request, const Runner::Run& how, Backend::Waiter& waiter);
+  void on_revoked();  // of some snapshot that a waiter may have brought
 
   enum class Progress : uint8_t {
     kWaiting,

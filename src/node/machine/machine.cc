@@ -37,6 +37,7 @@ Machine::Machine(io::Env& env, std::unique_ptr<store::Store> store, Checkpoint s
       checkpointed_(state_.position),
       checkpoint_version_(state_.version) {
   cache_.on_growth([this](size_t bytes) { listener_.on_growth(bytes); });
+  cache_.recent_changes().note_all(state_.version);
   runner_.set_fingerprint(state_.fingerprint);
   runner_.give_up_by([this] { return env_.loop.now(); });
   const auto on_frozen = [this](SnapshotPtr snapshot) { long_reads_->on_frozen(std::move(snapshot), allocated_much_); };
@@ -62,6 +63,7 @@ Machine::~Machine() {
 
 void Machine::leave_long_reads() {
   if (long_reads_) std::exchange(long_reads_, nullptr)->detach();
+  lender_.revoke_all();
 }
 
 void Machine::set_memory(size_t bytes) {
@@ -72,25 +74,33 @@ void Machine::set_memory(size_t bytes) {
 Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                             Outcome& outcome) {
   if (waiter.is_long()) return collect(reply, waiter, outcome);
+  Snapshot* snapshot = waiter.snapshot.get();
+  if (snapshot != nullptr && snapshot->records.revoked()) {
+    waiter.hold.reset();
+    return Backend::Read::kOvertaken;
+  }
   auto* cold = static_cast<ColdRead*>(waiter.hold.get());
   cache::Hold* hold = cold != nullptr && cold->hold ? &*cold->hold : nullptr;
   if (!waiter.seed) waiter.seed = rng_();
   // The log draws anew for a read that passes its trial, so the draw of one that fails it must not stand either.
   const uint64_t seed = request.trial ? ~*waiter.seed : *waiter.seed;
-  const Runner::Run how{.now = state_.time,
-                        .clock = request.timely ? state_.time : std::max(clock, state_.time),
-                        .clock_doubt_ms = request.timely ? 0 : clock_doubt_ms_,
-                        .version = state_.version,
+  const UnixMs now = snapshot != nullptr ? snapshot->time : state_.time;
+  const bool timely = request.timely || snapshot != nullptr;
+  const Runner::Run how{.now = now,
+                        .clock = timely ? now : std::max(clock, now),
+                        .clock_doubt_ms = timely ? 0 : clock_doubt_ms_,
+                        .version = snapshot != nullptr ? snapshot->version : state_.version,
                         .seed = seed,
                         .hold = hold,
                         .traced = request.traced,
                         .patience = request.trial ? kPatienceOnTrial : kUnslicedWork};
   const bool is_long = (hold != nullptr && hold->waits() > kReadWaitsMax) || env_.chaos.sometimes("a read seems long");
+  Runner& runner = runner_for(snapshot);
   const Runner::End end =
       is_long ? Runner::End::kGaveUp
-              : runner_.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter).hold; });
+              : runner.run(&request, how, reply, outcome, [&]() -> cache::Hold& { return *cold_read(waiter).hold; });
   reply.free_rewound();  // nobody counts a client's spare room, and any number of them may be waiting
-  if (end != Runner::End::kDone && !is_long && LongReads::is_much(runner_.txn())) waiter.has_read_much = true;
+  if (end != Runner::End::kDone && !is_long && LongReads::is_much(runner.txn())) waiter.has_read_much = true;
   if (end == Runner::End::kCold) {
     if (runner_.has_keys(request)) prefetcher_.note_deep_miss(request);
     return Backend::Read::kCold;
@@ -102,6 +112,21 @@ Backend::Read Machine::read(const Request& request, UnixMs clock, resp::Reply& r
   if (waiter.footing == Backend::Footing::kRehearsed && !could_keep_checkpoint()) return Backend::Read::kCrowded;
   long_reads_->begin(request, how, waiter);
   return Backend::Read::kCold;
+}
+
+Runner& Machine::runner_for(Snapshot* snapshot) {
+  if (snapshot == nullptr) return runner_;
+  if (!snapshot_runner_) {
+    snapshot_runner_.emplace(cache_, cache::Txn::Kind::kRetained).give_up_by([this] { return env_.loop.now(); });
+  }
+  snapshot_runner_->read_from(snapshot->records, snapshot->catalog);
+  return *snapshot_runner_;
+}
+
+bool Machine::is_unchanged(int database, std::span<const uint64_t> hashes, keyspace::Version since) {
+  const auto has_changed = [&](uint64_t hash) { return cache_.recent_changes().any_since(hash, since); };
+  return since <= state_.version && state_.catalog.upheavals[database].swap <= since &&
+         std::ranges::none_of(hashes, has_changed);
 }
 
 // Though all that it holds be replaced meanwhile.
@@ -135,6 +160,7 @@ Backend::Read Machine::collect(resp::Reply& reply, Backend::Waiter& waiter, Outc
 }
 
 Backend::Read Machine::await_sweep(Backend::Waiter& waiter) {
+  if (waiter.snapshot) return Backend::Read::kOvertaken;  // which no sweep will change
   ColdRead& read = cold_read(waiter);
   read.parked = true;
   read.unlink();
@@ -158,6 +184,7 @@ bool Machine::read_aside(const Request& request, UnixMs clock, int64_t clock_dou
 
 keyspace::KeyCounts Machine::key_counts() const {
   keyspace::KeyCounts counts = runner_.counts();
+  if (snapshot_runner_) counts.add(snapshot_runner_->counts());
   for (const std::unique_ptr<ClientThread>& thread : client_threads_) {
     if (!thread) continue;
     counts.hits += thread->runner.counts().hits;
@@ -214,6 +241,7 @@ void Machine::on_rest() {
 }
 
 void Machine::write_if_due() {
+  lender_.end_returned();
   if (cache_.write_is_late()) store_->hurry();
   if (cache_.writes_under_way() > 0) return;
   const bool checkpoint_due = checkpoint_wanted_ || store_->wants_checkpoint() ||

@@ -35,6 +35,8 @@ class Machine final : private Applier::Listener {
   // As on Backend. `clock` is the node's estimate of log time.
   Backend::Read read(const Request& request, UnixMs clock, resp::Reply& reply, Backend::Waiter& waiter,
                      Outcome& outcome);
+  std::shared_ptr<Snapshot> snapshot() { return lender_.take(); }
+  bool is_unchanged(int database, std::span<const uint64_t> hashes, keyspace::Version since);
   bool read_aside(const Request& request, UnixMs clock, int64_t clock_doubt_ms, resp::Reply& reply, size_t thread);
   void set_clock_doubt(int64_t ms) { clock_doubt_ms_ = ms; }  // see keyspace::Context
   void prefetch(const Request& request) { prefetcher_.add(request); }
@@ -93,6 +95,7 @@ class Machine final : private Applier::Listener {
   void on_entry_applied() override;
   void on_rest() override;
 
+  Runner& runner_for(Snapshot* snapshot);  // null: the latest state
   Backend::Read collect(resp::Reply& reply, Backend::Waiter& waiter, Outcome& outcome);
   ColdRead& cold_read(Backend::Waiter& waiter);
   Backend::Read await_sweep(Backend::Waiter& waiter);
@@ -106,6 +109,8 @@ class Machine final : private Applier::Listener {
   std::unique_ptr<store::Store> store_;
   cache::Cache cache_;
   Runner runner_;
+  SnapshotLender lender_{cache_, state_, [this] { long_reads_->on_revoked(); }};
+  std::optional<Runner> snapshot_runner_;                                            // for short reads of those
   std::array<std::unique_ptr<ClientThread>, io::kClientThreadsMax> client_threads_;  // each makes its own
   std::optional<Admission> admission_;
   std::shared_ptr<LongReads> long_reads_;

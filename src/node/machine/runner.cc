@@ -110,7 +110,7 @@ void Runner::give_up_by(Callback<Instant()> clock) {
 
 bool Runner::has_keys(const Request& request) const {
   bool all = true;
-  for_each_named_key(request, catalog_, [&](store::Space space, View key) {
+  for_each_named_key(request, *catalog_, [&](store::Space space, View key) {
     all = all && cache_.peek(store::Key::of(space, key)) != nullptr;
   });
   return all;
@@ -120,7 +120,7 @@ bool Runner::has_keys(const Request& request) const {
 // miss that it is gone.
 void Runner::open_keys(const Request& request) {
   try {
-    for_each_named_key(request, catalog_, [&](store::Space space, View key) {
+    for_each_named_key(request, *catalog_, [&](store::Space space, View key) {
       if (cache_.has_space(space)) txn_.find(space, key);
     });
   } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): the rest can wait for its run
@@ -130,7 +130,7 @@ void Runner::open_keys(const Request& request) {
 void Runner::limit_footprint(const Request& request, bool allows_links) {
   footprint_limit_.reset(request.terms->plan ? request.terms->plan->survey : cache::FootprintLimit::Survey(),
                          allows_links);
-  for_each_declared_key(request, catalog_,
+  for_each_declared_key(request, *catalog_,
                         [&](store::Space space, View key) { footprint_limit_.name(store::Key::of(space, key)); });
   txn_.keep_to(footprint_limit_);
 }
@@ -155,7 +155,7 @@ void Runner::store_scripts(std::span<const View> sources) {
   txn_.lift_limit();
   try {
     for (const View source : sources) {
-      cache::Record record = txn_.find(catalog_.scripts, script::Digest::of(source).view());
+      cache::Record record = txn_.find(catalog_->scripts, script::Digest::of(source).view());
       if (!record.exists()) record.assign(source);
     }
   } catch (const cache::OverWorkLimit&) {  // NOLINT(bugprone-empty-catch): with the limit lifted, the run is cold
@@ -169,7 +169,7 @@ keyspace::Context Runner::context_for(const Run& how) {
   lists_duds_ = how.lists_duds;
   duds_.clear();
   return {.txn = txn_,
-          .catalog = catalog_,
+          .catalog = *catalog_,
           .now = how.now,
           .clock = how.clock,
           .clock_doubt_ms = how.clock_doubt_ms,
@@ -188,7 +188,7 @@ keyspace::Context Runner::context_for(const Run& how) {
 // passed.
 Runner::End Runner::run(const Request* request, const Run& how, resp::Reply& reply, Outcome& outcome,
                         Visitor<cache::Hold&()> make_hold) {
-  const std::optional<UnixMs> backdate = backdate_of(request, how, catalog_);
+  const std::optional<UnixMs> backdate = backdate_of(request, how, *catalog_);
   if (!backdate) return try_run(request, how, reply, outcome, make_hold);
   Run on_plan = how;
   on_plan.allows_links = false;
@@ -210,7 +210,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   limit = {std::min(limit.units, how.allowance.units), std::min(limit.bytes, how.allowance.bytes),
            how.allowance.records, how.allowance.disk_units};
   txn_.begin(limit, how.hold);
-  txn_.set_prices({.passes = catalog_.behaviour >= 2, .huge_records = catalog_.behaviour >= 3});
+  txn_.set_prices({.passes = catalog_->behaviour >= 2, .huge_records = catalog_->behaviour >= 3});
   txn_.give_up_past(how.patience);
   first_look_.reset();
   may_give_up_ = how.patience.units != UINT64_MAX || how.purpose == Purpose::kScout;
@@ -244,7 +244,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
       context.keeps_scripts = how.rerun->keeps_scripts;
       context.is_skipped = how.rerun->is_skipped;
     }
-    const bool limits_footprint = request->terms && catalog_.behaviour >= 3 && hides_keys(*request);
+    const bool limits_footprint = request->terms && catalog_->behaviour >= 3 && hides_keys(*request);
     if (limits_footprint) {
       limit_footprint(*request, how.allows_links);
       keep_time_of_survey(*request->terms, context);
@@ -265,7 +265,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     outcome.turned_down = outcome.refused_as_full || context.lacked;
   }
 
-  if (how.purpose == Purpose::kApply && catalog_.behaviour >= 4 && (request == nullptr || !request->steps.empty()))
+  if (how.purpose == Purpose::kApply && catalog_->behaviour >= 4 && (request == nullptr || !request->steps.empty()))
     bar_earlier_times(context);
 
   // A cold run may meet a deadline that a warm one does not, so one that has given up must not decide a logged time.
@@ -275,6 +275,7 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
   const bool gave_up =
       txn_.gave_up() || ((txn_.cold() || outcome.drawn_with) && txn_.kind() == cache::Txn::Kind::kShared);
   if (!txn_.cold() && !gave_up && !too_early && !context.dry && !outcome.bounced) {
+    if (how.purpose == Purpose::kApply) txn_.note_changes(how.version);
     txn_.commit();
     fingerprint_ = fingerprint;
     counts_.add(context.counts);
@@ -404,7 +405,7 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
   outcome.bounced = outcome.strayed || (over_limit && txn_.disk_units() > limit.disk_units) ||
                     (over_limit && (txn_.units() > limit.units ? limit.units < most.units : limit.bytes < most.bytes));
   outcome.too_long_to_log = over_limit && !outcome.bounced && !writes(request);
-  if (catalog_.behaviour >= 3) txn_.forget_units_past_limit();
+  if (catalog_->behaviour >= 3) txn_.forget_units_past_limit();
   reply.error(*error);
   duds_.clear();
   note_dud(request, Dud::kWhole, Dud::Kind::kFailed, reply, start);
@@ -413,11 +414,11 @@ void Runner::run_bounded(const Request& request, keyspace::Context& context, res
 // It goes by what the operation has done, so no command can add to the data unnoticed.
 std::optional<Bytes> Runner::lack_of_room(cache::SpaceSize before, keyspace::Context& context) const {
   if (context.met_full) return Bytes(commands::kFullError);
-  if (catalog_.behaviour < 2 || !context.writable || context.has_room || txn_.cold()) return std::nullopt;
-  const uint64_t bytes_max = catalog_.capacity.share(keyspace::Share::kOneWrite).stored_bytes;
-  const bool too_large = catalog_.settings.work.bytes > bytes_max && txn_.changed_bytes() > bytes_max;
+  if (catalog_->behaviour < 2 || !context.writable || context.has_room || txn_.cold()) return std::nullopt;
+  const uint64_t bytes_max = catalog_->capacity.share(keyspace::Share::kOneWrite).stored_bytes;
+  const bool too_large = catalog_->settings.work.bytes > bytes_max && txn_.changed_bytes() > bytes_max;
   before.add(context.room_for_removals.value_or(cache::SpaceSize()));
-  if (!too_large && !catalog_.capacity.is_outgrown(before, txn_.total())) return std::nullopt;
+  if (!too_large && !catalog_->capacity.is_outgrown(before, txn_.total())) return std::nullopt;
   context.met_full = true;
   return too_large ? large_write_error(bytes_max) : Bytes(commands::kFullError);
 }
@@ -531,7 +532,7 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
   }
 
   const auto note_verdict = [&](uint32_t verdict) {
-    if (catalog_.behaviour < 3 || !context.writable || !writes(request)) return;
+    if (catalog_->behaviour < 3 || !context.writable || !writes(request)) return;
     refused_steps_.push_back(verdict);
     outcome.refused_steps = refused_steps_;
   };

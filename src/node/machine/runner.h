@@ -64,7 +64,13 @@ class Runner {
   };
 
   Runner(cache::Cache& cache, keyspace::Catalog& catalog, cache::Txn::Kind kind = cache::Txn::Kind::kLive)
-      : cache_(cache), txn_(cache, kind), catalog_(catalog) {}
+      : cache_(cache), txn_(cache, kind), catalog_(&catalog) {}
+  // Such a runner is told before each run what that is to see.
+  Runner(cache::Cache& cache, cache::Txn::Kind kind) : cache_(cache), txn_(cache, kind) {}
+  void read_from(cache::Snapshot& records, keyspace::Catalog& catalog) {
+    txn_.read_from(&records);
+    catalog_ = &catalog;
+  }
 
   // From now on a run that has a patience, and a scout, also give up when they have taken long, whatever they were
   // charged. That changes no outcome: it only moves the work to where it can pause.
@@ -113,7 +119,7 @@ class Runner {
 
   cache::Cache& cache_;
   cache::Txn txn_;
-  keyspace::Catalog& catalog_;
+  keyspace::Catalog* catalog_ = nullptr;
   cache::FootprintLimit footprint_limit_;
   script::Engine scripts_;
   resp::Reply::Growing reply_grows_ = [this](size_t bytes) { on_reply_growth(bytes); };

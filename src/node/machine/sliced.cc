@@ -3,39 +3,14 @@
 #include "common/base/check.h"
 
 namespace lockstep::machine {
-namespace {
 
-keyspace::Catalog copy_of(keyspace::Catalog& catalog, bool with_removals) {
-  if (with_removals) return catalog;
-  keyspace::Removals removals = std::exchange(catalog.removals, {.versions = {}, .deadlines = {}});
-  keyspace::Catalog copy = catalog;
-  catalog.removals = std::move(removals);
-  return copy;
-}
-
-}  // namespace
-
-Snapshot::Snapshot(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_revoked)
-    : records(cache, std::move(on_revoked)),
-      catalog(copy_of(state.catalog, with_removals)),
-      time(state.time),
-      version(state.version) {}
-
-void Snapshot::keep_removals(const keyspace::Removals& removals, std::span<const keyspace::Watch> watches) {
-  if (watches.size() > keyspace::Removals::kSlots / 4) return void(catalog.removals = removals);  // no larger
-  for (const keyspace::Watch& watch : watches) removals.copy_slots(watch.database, watch.key, removal_slots);
-}
-
-Lane::Lane(io::Env& env, cache::Cache& cache)
-    : env_(env), cache_(cache), runner_(cache, catalog_, cache::Txn::Kind::kRetained) {
+Lane::Lane(io::Env& env, cache::Cache& cache) : env_(env), cache_(cache), runner_(cache, cache::Txn::Kind::kRetained) {
   runner_.txn().pause_with([this] { return pause(); });
 }
 
-void Lane::enter(Snapshot& snapshot) {
+void Lane::read_from(cache::RetainedSnapshot& records, keyspace::Catalog& catalog) {
   CHECK(!running());
-  catalog_ = snapshot.catalog;
-  if (!snapshot.removal_slots.empty()) catalog_.removals = keyspace::Removals::of(snapshot.removal_slots);
-  runner_.txn().read_from(&snapshot.records);
+  runner_.read_from(records, catalog);
   runner_.txn().fetcher().suspend_with([this] { return wait(); }, cache::Fetcher::Suspends::kWhileReadingAhead);
 }
 

@@ -1,9 +1,9 @@
 // Runs operations beside the live transaction, on a snapshot and a slice of time at a stretch.
 #pragma once
 
-#include "node/machine/checkpoint.h"
 #include "node/machine/fiber.h"
 #include "node/machine/runner.h"
+#include "node/machine/snapshot.h"
 
 namespace lockstep::machine {
 
@@ -11,29 +11,19 @@ namespace lockstep::machine {
 // it can be freed. It is given up, and run again in slices.
 constexpr cache::WorkLimit kUnslicedWork{.units = 8192, .bytes = 4 * kMiB};
 
-// All that an operation can see, as it was between two others.
-struct Snapshot {
-  // The catalog's removals are large. A write needs them all, and a read only those that bear on its watches.
-  Snapshot(cache::Cache& cache, Checkpoint& state, bool with_removals, Task on_revoked);
-  void keep_removals(const keyspace::Removals& removals, std::span<const keyspace::Watch> watches);
-
-  cache::RetainedSnapshot records;
-  keyspace::Catalog catalog;
-  std::vector<keyspace::Removals::Slot> removal_slots;
-  UnixMs time;
-  keyspace::Version version;
-};
-
 // What it takes to run one operation in slices. It has a Lua engine of its own, so it is worth keeping for the next.
 class Lane {
  public:
   Lane(io::Env& env, cache::Cache& cache);
   ~Lane() { give_up(); }
 
-  // The runner works on a copy of the snapshot's catalog. The snapshot must last until the operation is over.
-  void enter(Snapshot& snapshot);
+  // For a read, and for a write, which works on a copy of the catalog. The snapshot must outlast the operation.
+  void enter(Snapshot& snapshot) { read_from(snapshot.records, snapshot.catalog); }
+  void enter(cache::RetainedSnapshot& records, const keyspace::Catalog& catalog) {
+    read_from(records, catalog_.emplace(catalog));
+  }
   Runner& runner() { return runner_; }
-  keyspace::Catalog& catalog() { return catalog_; }
+  keyspace::Catalog& catalog() { return *catalog_; }  // of the write
 
   // `body` uses the runner, and is paused between slices. If it `suspends`, so it is at each miss, until its hold is
   // ready.
@@ -53,12 +43,13 @@ class Lane {
   void suspend_at_misses();
 
  private:
+  void read_from(cache::RetainedSnapshot& records, keyspace::Catalog& catalog);
   bool pause();
   bool stop(Stop cause);
 
   io::Env& env_;
   cache::Cache& cache_;
-  keyspace::Catalog catalog_;
+  std::optional<keyspace::Catalog> catalog_;
   Runner runner_;
   std::unique_ptr<Fiber> fiber_;
   Instant deadline_;

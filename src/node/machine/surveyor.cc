@@ -119,9 +119,9 @@ void Surveyor::run_a_slice(Survey& survey, Instant deadline) {
   Survey::Sliced& sliced = *survey.sliced_;
   DryRun& run = *survey.run_;
   // It then begins again, and is warm up to here.
-  if (sliced.snapshot && sliced.snapshot->records.revoked()) sliced.lane.give_up();
+  if (sliced.snapshot && sliced.snapshot->revoked()) sliced.lane.give_up();
   if (!sliced.lane.running()) {
-    sliced.lane.enter(sliced.snapshot.emplace(ground_.cache, ground_.state, true, [this] { alarm_->this_turn(); }));
+    sliced.lane.enter(sliced.snapshot.emplace(ground_.cache, [this] { alarm_->this_turn(); }), ground_.state.catalog);
     sliced.lane.start(run.hold().is_stubborn() || run.hold().waits() >= kRerunsMax, [&sliced, &run] {
       sliced.end = run.run(sliced.lane.runner(), &sliced.operation.request, {.lists_named_keys = true});
     });

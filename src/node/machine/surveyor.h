@@ -26,7 +26,7 @@ class Surveyor {
     struct Sliced {
       Sliced(io::Env& env, cache::Cache& cache) : lane(env, cache) {}
       Operation operation;
-      std::optional<Snapshot> snapshot;
+      std::optional<cache::RetainedSnapshot> snapshot;
       Lane lane;
       Runner::End end = Runner::End::kDone;
     };

@@ -50,6 +50,7 @@ machine::Outbox* Node::outbox_if_current() {
 }
 
 Node::Read Node::read(const machine::Request& request, resp::Reply& reply, Waiter& waiter, machine::Outcome& outcome) {
+  if (!copy_ && waiter.snapshot) return Read::kOvertaken;
   if (!copy_) return machine::LongReads::collect_rest(reply, waiter, outcome);  // nothing else is asked for then
   copy_->machine().set_clock_doubt(lease_.log_time_doubt_ms(now_));
   const Read result = copy_->machine().read(request, lease_.log_time(now_), reply, waiter, outcome);

@@ -19,6 +19,21 @@ Space Catalog::new_space(cache::Txn& txn) {
   return last_space;
 }
 
+Catalog Catalog::copy_for_reads() {
+  Removals other_removals{.versions = {}, .deadlines = {}, .original = &removals};
+  std::map<Bytes, uint64_t> other_memory_bytes;
+  std::map<Bytes, uint64_t> other_disk_bytes;
+  const auto swap_large_parts = [&] {
+    std::swap(removals, other_removals);
+    since2.memory_bytes.swap(other_memory_bytes);
+    since3.disk_bytes.swap(other_disk_bytes);
+  };
+  swap_large_parts();
+  Catalog copy = *this;
+  swap_large_parts();
+  return copy;
+}
+
 Bytes Catalog::encode() const {
   Bytes bytes = static_cast<char>(std::min<uint32_t>(behaviour, kNewestFormat)) + serialize(*this);
   if (behaviour >= 2) bytes += serialize(since2);

@@ -19,20 +19,8 @@ void Removals::note(cache::Txn& txn, int database, View key, Version version, Un
   }
 }
 
-void Removals::copy_slots(int database, View key, std::vector<Slot>& slots) const {
-  for (const size_t slot : slots_of(database, key)) slots.push_back({slot, versions[slot], deadlines[slot]});
-}
-
-Removals Removals::of(std::span<const Slot> slots) {
-  Removals removals;
-  for (const Slot& slot : slots) {
-    removals.versions[slot.index] = slot.version;
-    removals.deadlines[slot.index] = slot.deadline;
-  }
-  return removals;
-}
-
 bool Removals::any_since(int database, View key, Version version, UnixMs time) const {
+  if (original != nullptr) return original->any_since(database, key, version, time);
   const auto [first, second] = slots_of(database, key);
   const UnixMs deadline = std::min(deadlines[first], deadlines[second]);
   return std::min(versions[first], versions[second]) > version || (deadline != kNoDeadline && deadline >= time);

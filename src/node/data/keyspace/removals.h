@@ -4,7 +4,6 @@
 // a wrong "no"; it is a wrong "yes" only if removals of other keys have hit both slots since the WATCH.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "common/base/serial.h"
@@ -21,18 +20,11 @@ struct Removals {
   void note(cache::Txn& txn, int database, View key, Version version, UnixMs deadline = kNoDeadline);
   bool any_since(int database, View key, Version version, UnixMs time) const;
 
-  // One slot of both arrays. A reader that asks about a few keys need keep only theirs.
-  struct Slot {
-    size_t index = 0;
-    Version version = 0;
-    UnixMs deadline = 0;
-  };
-  void copy_slots(int database, View key, std::vector<Slot>& slots) const;
-  static Removals of(std::span<const Slot> slots);
-
   std::vector<Version> versions = std::vector<Version>(kSlots);
   std::vector<UnixMs> deadlines = std::vector<UnixMs>(kSlots);
   FIELDS(versions, deadlines)
+  // Stands in for the arrays in a catalog that is only read. What is noted there later can only add a wrong "yes".
+  const Removals* original = nullptr;
 };
 
 }  // namespace lockstep::keyspace

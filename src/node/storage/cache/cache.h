@@ -21,6 +21,7 @@
 #include "node/storage/cache/hold.h"
 #include "node/storage/cache/load_queue.h"
 #include "node/storage/cache/queue.h"
+#include "node/storage/cache/recent_changes.h"
 #include "node/storage/cache/streaks.h"
 
 namespace lockstep::cache {
@@ -84,6 +85,8 @@ class Cache final : private store::Store::Reader {
   void warm(std::span<Expected> records) const;
   // Visits the records in a range of hashes that are supposed to equal the store's.
   void visit_unchanged(Space space, uint64_t from, uint64_t last, Visitor<void(const Item&)> visit) const;
+
+  RecentChanges& recent_changes() { return recent_changes_; }  // see Txn::note_changes
 
   SpaceSizes sizes() const;
   SpaceSize total() const { return total_; }  // of all spaces, with the running transaction's writes
@@ -212,6 +215,7 @@ class Cache final : private store::Store::Reader {
 
   const ReadSet* live_read_set_ = nullptr;  // of the live transaction, which pins nothing since it never waits
   History history_;
+  RecentChanges recent_changes_;
   Changes changed_;
   std::vector<std::unique_ptr<ChangeBatch>> batches_;  // the store is writing the first
   std::vector<Space> dropped_;

@@ -22,7 +22,12 @@ RetainedSnapshot::RetainedSnapshot(Cache& cache, Task on_revoked)
   cache.history_.add(*this);
 }
 
-RetainedSnapshot::~RetainedSnapshot() { cache().history_.remove(*this); }
+RetainedSnapshot::~RetainedSnapshot() { detach(); }
+
+void RetainedSnapshot::detach() {
+  revoked_ = true;
+  if (!std::exchange(detached_, true)) cache().history_.remove(*this);
+}
 
 void RetainedSnapshot::rest(std::span<const uint64_t> hashes) { cache().history_.rest(*this, hashes); }
 

@@ -32,6 +32,7 @@ class RetainedSnapshot final : public Snapshot {
 
   // It kept too much memory from others, or its reader wanted a record that has been dropped.
   bool revoked() const { return revoked_; }
+  void detach();  // revokes it silently, after which it may outlast the cache
 
   void end(ReadSet& opened, uint64_t lookups) override;
   Found open(const store::Key& key, Lookup lookup, Fetcher& fetcher) override;
@@ -58,6 +59,7 @@ class RetainedSnapshot final : public Snapshot {
   std::vector<Item*> kept_;  // the history's items that no later snapshot sees
   absl::InlinedVector<uint64_t, 2> resting_on_;
   bool revoked_ = false;
+  bool detached_ = false;
 };
 
 class History {

@@ -84,6 +84,9 @@ class Txn final : public Read {
   // It is the log's next operation. Each write from here to its end is folded into `sum`, by which nodes compare what
   // they did.
   void fingerprint_into(uint64_t& sum);
+  // Just before its commit, for RecentChanges. If it has written anything, all that it has opened counts as changed,
+  // since a key's pages may change while its own record does not.
+  void note_changes(uint64_t version) { write().note_changes(version); }
 
   Savepoint mark() { return write_ ? write_->mark() : Savepoint(); }
   void rollback(Savepoint savepoint) {

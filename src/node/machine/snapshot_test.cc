@@ -1,0 +1,83 @@
+#include "node/machine/snapshot.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "testing/machine_rig.h"
+
+namespace lockstep::machine {
+namespace {
+
+using testing::split;
+
+class Snapshots : public ::testing::Test {
+ protected:
+  Snapshots() { log_.upgrade(); }
+
+  void write(const Bytes& command) {
+    log_.write({split(command)});
+    rig_.play(log_);
+  }
+  Bytes read(const SnapshotPtr& snapshot, const Bytes& command) {
+    const testing::Parsed parsed({split(command)});
+    Backend::Waiter waiter{.wake = [](void* /*owner*/) {}, .snapshot = snapshot};
+    Bytes out;
+    resp::Reply reply(out, resp::Protocol::kResp2);
+    Outcome outcome;
+    for (;;) {
+      const Backend::Read end = rig_.machine->read(parsed.request, 0, reply, waiter, outcome);
+      if (end != Backend::Read::kCold) return end == Backend::Read::kOvertaken ? "overtaken" : out;
+      CHECK(world_.run_until([&] { return !waiter.hold->waiting(); }, 10s));
+    }
+  }
+  bool is_unchanged_by(View key, const Bytes& command) {
+    const keyspace::Version before = rig_.machine->state().version;
+    write(command);
+    return rig_.machine->is_unchanged(0, std::array{hash64(key)}, before);
+  }
+
+  sim::World world_{1};
+  testing::WrittenLog log_;
+  testing::MachineRig rig_{world_, {}};
+};
+
+TEST_F(Snapshots, ServeHotColdAndLongReadsAtTheirOwnTime) {
+  Bytes add = "SADD large";
+  for (int member = 0; member < 20'000; ++member) add += " m" + std::to_string(member);
+  write(add);
+  write("MSET hot 1 cold 2");
+  write("SET expiring 3 PX 1000");
+  rig_.go_cold();
+  const SnapshotPtr snapshot = rig_.machine->snapshot();
+  log_.now += 5000;
+  write("SET hot changed");
+  write("SREM large m1");
+  EXPECT_EQ(read(snapshot, "MGET hot cold expiring"), "*3\r\n$1\r\n1\r\n$1\r\n2\r\n$1\r\n3\r\n");
+  EXPECT_EQ(read(snapshot, "SINTERCARD 2 large large"), ":20000\r\n");
+  EXPECT_EQ(rig_.machine->long_reads_begun(), 1);
+}
+
+TEST_F(Snapshots, MayOutlastTheirMachineAndEndOnAnyThread) {
+  write("SET k v");
+  SnapshotPtr early = rig_.machine->snapshot();
+  SnapshotPtr late = rig_.machine->snapshot();
+  std::jthread other([&] { early.reset(); });
+  rig_.restart();
+  EXPECT_EQ(read(late, "GET k"), "overtaken");
+  other = std::jthread([&] { late.reset(); });
+}
+
+TEST_F(Snapshots, AreNotNeededForKeysThatAreKnownToBeUnchanged) {
+  EXPECT_FALSE(is_unchanged_by("k", "SET k v"));
+  EXPECT_TRUE(is_unchanged_by("k", "SET other v"));
+  EXPECT_TRUE(is_unchanged_by("k", "SETNX k w"));
+  EXPECT_FALSE(is_unchanged_by("k", "SWAPDB 0 1"));
+  write("XADD k 1-1 f v");
+  write("XGROUP CREATE k group 0");
+  EXPECT_FALSE(is_unchanged_by("k", "XREADGROUP GROUP group consumer STREAMS k >"));
+  EXPECT_FALSE(is_unchanged_by("k", "FLUSHALL"));
+}
+
+}  // namespace
+}  // namespace lockstep::machine
