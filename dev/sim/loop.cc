@@ -1,7 +1,5 @@
 #include "sim/loop.h"
 
-#include <cmath>
-
 #include "common/base/check.h"
 
 namespace lockstep::sim {
@@ -20,7 +18,7 @@ void Loop::Worker::run(Task job, Task done) {
   if (jobs_.size() == 1) plan();
 }
 
-void Loop::Worker::plan() { loop_.post_after(loop_.timeline_.draw(loop_.timing_.job), if_alive(&Worker::work)); }
+void Loop::Worker::plan() { loop_.post_after(loop_.timeline().draw(loop_.timing_.job), if_alive(&Worker::work)); }
 
 Task Loop::Worker::if_alive(void (Worker::*step)()) {
   return [self = std::weak_ptr(self_), step] {
@@ -51,16 +49,15 @@ void Loop::Worker::finish() {
 }
 
 Loop::Loop(Timeline& timeline, Callback<void(int)> stopped)
-    : timeline_(timeline),
+    : Turns(timeline),
       stopped_(std::move(stopped)),
       drift_since_(timeline.now()),
-      local_then_(timeline.draw({1h, 1000h})),
-      schedule_(*this, [this] { plan_next_turn(); }) {
+      local_then_(timeline.draw({1h, 1000h})) {
   set_wall_error(0us);
 }
 
 Duration Loop::local_time() const {
-  const Duration elapsed = timeline_.now() - drift_since_;
+  const Duration elapsed = timeline().now() - drift_since_;
   return local_then_ + elapsed + Duration(static_cast<int64_t>(static_cast<double>(elapsed.count()) * drift_));
 }
 
@@ -70,17 +67,17 @@ UnixMs Loop::wall_ms() { return (local_time() + wall_offset_) / 1ms; }
 
 void Loop::set_drift(double rate) {
   local_then_ = local_time();
-  drift_since_ = timeline_.now();
+  drift_since_ = timeline().now();
   drift_ = rate;
-  plan_next_turn();
+  plan_all_turns();
 }
 
 void Loop::step_clocks(Duration step) {
   local_then_ += step;
-  plan_next_turn();
+  plan_all_turns();
 }
 
-void Loop::set_wall_error(Duration error) { wall_offset_ = kWorldBegins + timeline_.now() + error - local_time(); }
+void Loop::set_wall_error(Duration error) { wall_offset_ = kWorldBegins + timeline().now() + error - local_time(); }
 
 std::unique_ptr<io::Worker> Loop::worker(View /*name*/, io::Urgency /*urgency*/) {
   auto made = std::make_unique<Worker>(*this);
@@ -89,72 +86,68 @@ std::unique_ptr<io::Worker> Loop::worker(View /*name*/, io::Urgency /*urgency*/)
 }
 
 void Loop::stop(int status) {
-  if (!running_ || exit_status_) return;
+  if (!running() || exit_status_) return;
   exit_status_ = status;
-  plan_next_turn();
-}
-
-void Loop::begin_life() {
-  if (!std::exchange(running_, true)) schedule_.clear();
+  post([] {});
 }
 
 void Loop::end_life() {
-  running_ = false;
+  Turns::end_life();
   paused_ = false;
-  ++life_;
+  for (Thread& thread : threads_) thread.end();
   exit_status_.reset();
-  schedule_.clear();
   workers_.clear();
-  events_.clear();
   asides_.clear();
-  sends_.clear();
   behind_disk_.clear();
+}
+
+std::unique_ptr<io::Thread> Loop::start_thread(View /*name*/) {
+  const auto ended = std::ranges::find_if_not(threads_, &Thread::running);
+  return (ended != threads_.end() ? *ended : threads_.emplace_back(*this)).start();
+}
+
+void Loop::interleave() {
+  constexpr double kChance = 0.25;
+  while (!threads_.empty() && timeline().rng().chance(kChance))
+    threads_[timeline().rng().below(threads_.size())].run_beside_loop(false);
+}
+
+void Loop::wait_for_others() {
+  for (Thread& thread : threads_) thread.run_beside_loop(true);
+}
+
+void Loop::plan_all_turns() {
+  plan_next_turn();
+  for (Thread& thread : threads_) thread.plan_next_turn();
 }
 
 void Loop::set_paused(bool paused) {
   paused_ = paused;
-  plan_next_turn();
-}
-
-void Loop::post(Task event) {
-  if (!running_) return;
-  events_.push_back(std::move(event));
-  wake();
-}
-
-void Loop::post_after(Duration delay, Task event) {
-  if (!running_) return;
-  timeline_.after(delay, [this, life = life_, event = std::move(event)]() mutable {
-    if (life == life_) post(std::move(event));
-  });
+  plan_all_turns();
 }
 
 void Loop::post_aside(Task step) {
-  if (!running_) return;
+  if (!running()) return;
   asides_.push_back(std::move(step));
-  wake();
+  send_later([this] {
+    while (!asides_.empty()) run_aside();
+  });
 }
 
 void Loop::let_threads_read() {
-  while (!asides_.empty() && timeline_.rng().chance(0.25)) run_aside();
+  while (!asides_.empty() && timeline().rng().chance(0.25)) run_aside();
 }
 
 // Threads overtake each other.
 void Loop::run_aside() {
-  std::swap(asides_.front(), asides_[timeline_.rng().below(asides_.size())]);
+  std::swap(asides_.front(), asides_[timeline().rng().below(asides_.size())]);
   Task step = std::move(asides_.front());
   asides_.pop_front();
   step();
 }
 
-void Loop::send_later(Task send) {
-  if (!running_) return;
-  sends_.push_back(std::move(send));
-  wake();
-}
-
 void Loop::note_wait(View what) const {
-  if (waits_forbidden_ && running_ && turning_ && !working_) DIE("the loop waits for " + Bytes(what));
+  if (waits_forbidden_ && running() && turning() && !working_) DIE("the loop waits for " + Bytes(what));
 }
 
 void Loop::set_disk_hung(bool hung) {
@@ -167,52 +160,16 @@ void Loop::when_disk_answers(Task task) { disk_hung_ ? behind_disk_.push_back(st
 
 void Loop::run_jobs_early() {
   for (Worker& worker : workers_) {
-    if (timeline_.rng().chance(0.5)) worker.work();
+    if (timeline().rng().chance(0.5)) worker.work();
   }
 }
 
-void Loop::wake() {
-  if (turning_ || paused_ || std::exchange(turn_planned_, true)) return;
-  timeline_.at(processor_.free_at() + timeline_.draw(timing_.turn), [this] {
-    turn_planned_ = false;
-    turn();
-  });
-}
-
-void Loop::plan_next_turn() {
-  if (turning_ || paused_ || !running_) return;
-  if (schedule_.busy() || !events_.empty() || !asides_.empty() || !sends_.empty() || exit_status_) return wake();
-  const std::optional<Instant> deadline = schedule_.first_deadline();
-  if (!deadline) return;
-  const double wait = std::ceil(static_cast<double>((*deadline - now()).count()) / (1 + drift_));
-  const Duration time = timeline_.now() + std::max(1us, Duration(static_cast<int64_t>(wait)));
-  if (time >= timer_planned_) return;
-  timer_planned_ = time;
-  timeline_.at(time, [this, time] {
-    if (timer_planned_ != time) return;
-    timer_planned_ = Duration::max();
-    turn();
-  });
-}
-
-void Loop::run_batch(std::vector<Task>& tasks) {
-  batch_.swap(tasks);
-  for (Task& task : batch_) task();
-  batch_.clear();
-}
-
 void Loop::turn() {
-  if (paused_ || !running_) return;
-  if (processor_.free_at() > timeline_.now()) return wake();
+  if (processor_.free_at() > timeline().now()) return wake();
   processor_.work(processor_.costs().turn);
-  turning_ = true;
-  schedule_.begin_turn();
-  run_batch(events_);
-  schedule_.run_timers();
-  schedule_.run_deferred();
-  while (!asides_.empty()) run_aside();
-  run_batch(sends_);
-  turning_ = false;
+  Interleaver* outer = std::exchange(current, threads_.empty() ? current : static_cast<Interleaver*>(this));
+  run_turn();
+  current = outer;
   if (exit_status_) return stopped_(*exit_status_);
   plan_next_turn();
 }

@@ -3,16 +3,17 @@
 
 #include <deque>
 
-#include "common/io/schedule.h"
 #include "sim/processor.h"
+#include "sim/thread.h"
 
 namespace lockstep::sim {
 
-class Loop final : public io::Loop {
+class Loop final : public Turns, private io::Interleaver {
  public:
   struct Timing {
-    Delay turn{1us, 20us};   // from an event until the process wakes for it
-    Delay job{10us, 300us};  // from a worker being free until its next job runs, all at once
+    Delay turn{1us, 20us};                      // from an event until the process wakes for it
+    Delay job{10us, 300us};                     // from a worker being free until its next job runs, all at once
+    Delay thread_stop{0us, 20us, 0.002, 20ms};  // of a further thread, in the middle of its turn
   };
 
   // `stopped` is called after the turn in which the process asked to stop.
@@ -20,14 +21,15 @@ class Loop final : public io::Loop {
 
   Instant now() override;
   UnixMs wall_ms() override;
-  uint64_t entropy() override { return timeline_.rng()(); }
-  std::unique_ptr<io::Alarm> alarm(Task task) override { return schedule_.alarm(std::move(task)); }
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
   void let_threads_read() override;
+  size_t cores() const override { return cores_; }
+  std::unique_ptr<io::Thread> start_thread(View name) override;
   void stop(int status) override;
 
   Timing& timing() { return timing_; }
   Processor& processor() { return processor_; }
+  void set_cores(size_t cores) { cores_ = cores; }
   void set_drift(double rate);      // 0.01: both clocks gain 1%
   void step_clocks(Duration step);  // both; back only by as much as they have run during a pause
   void step_wall_clock(Duration step) { wall_offset_ += step; }
@@ -36,18 +38,13 @@ class Loop final : public io::Loop {
   void forbid_waits() { waits_forbidden_ = true; }  // for a disk or a worker, inside a turn
 
   // The rest is for the machine and its other fakes.
-  Timeline& timeline() { return timeline_; }
-  bool running() const { return running_; }
-  void begin_life();
+  using Turns::begin_life;
   void end_life();  // what the process made does nothing from here on
   void set_paused(bool paused);
   bool paused() const { return paused_; }
+  double clock_rate() const override { return 1 + drift_; }
 
-  bool turning() const { return turning_; }
-  void post(Task event);  // runs in the next turn, unless the process ends first
-  void post_after(Duration delay, Task event);
   void post_aside(Task step);  // of a client thread: runs in this turn or the next, at any `let_threads_read`
-  void send_later(Task send);  // runs at the end of the turn
   void spend(Duration time) { spent_ += time; }  // a blocking call took this long, which delays its job's `done`
   void note_wait(View what) const;
   Duration spent() const { return spent_; }
@@ -76,39 +73,33 @@ class Loop final : public io::Loop {
   };
 
   Duration local_time() const;
-  void wake();
-  void plan_next_turn();
-  void turn();
+  bool stands_still() const override { return paused_; }
+  Duration waking_time() override { return processor_.free_at() + timeline().draw(timing_.turn); }
+  void turn() override;
+  void interleave() override;
+  void wait_for_others() override;
+  void plan_all_turns();
   void run_aside();
-  void run_batch(std::vector<Task>& tasks);
 
-  Timeline& timeline_;
   Callback<void(int)> stopped_;
   Timing timing_;
-  Processor processor_{timeline_};
+  Processor processor_{timeline()};
+  size_t cores_ = 1;
   Duration drift_since_{0};  // true time
   Duration local_then_;
   double drift_ = 0;
   Duration wall_offset_{0};
 
-  bool running_ = true;
   bool paused_ = false;
-  bool turning_ = false;
   bool working_ = false;
   bool waits_forbidden_ = false;
-  bool turn_planned_ = false;
-  uint64_t life_ = 0;  // counts processes
-  Duration timer_planned_ = Duration::max();
   Duration spent_{0};
   bool disk_hung_ = false;
   std::vector<Task> behind_disk_;
   std::optional<int> exit_status_;
-  io::Schedule schedule_;
-  std::vector<Task> events_;
   std::deque<Task> asides_;
-  std::vector<Task> sends_;
-  std::vector<Task> batch_;
   io::Chain<Worker> workers_;
+  std::deque<Thread> threads_;
 };
 
 }  // namespace lockstep::sim

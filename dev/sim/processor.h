@@ -28,18 +28,18 @@ class Processor {
   void freeze(Duration length) { thaws_at_ = std::max(thaws_at_, timeline_.now() + length); }
   void limp(Duration stall, Duration every);  // from now on; a stall of 0 ends it
 
-  void work(Duration time);         // on the loop
-  void work_beside(Duration time);  // on another thread, which only uses up the quota
-  Duration look();                  // how far the loop's work has run ahead of true time
-  Duration carry(size_t bytes);     // how long from now until the packet is through
-  Duration free_at();               // when the loop may take its next turn, in true time
+  void work(Duration time);              // on the loop
+  void work_beside(Duration time);       // on another thread, which only uses up the quota
+  Duration look();                       // how far the loop's work has run ahead of true time
+  Duration carry(size_t bytes);          // how long from now until the packet is through
+  Duration free_at();                    // when the loop may take its next turn, in true time
+  Duration thawed(Duration time) const;  // when the machine next runs, from that true time on
 
   uint64_t packets() const { return packets_; }
   Duration used() const { return used_; }
 
  private:
   Duration charge(Duration time);
-  Duration thawed(Duration time) const;
 
   Timeline& timeline_;
   Costs costs_;

@@ -59,6 +59,33 @@ class EnvTest : public ::testing::TestWithParam<Setting> {
   std::deque<SocketRecorder> servers_;
 };
 
+TEST_P(EnvTest, AThreadRunsPostsAndAlarmsExceptWhileItIsHeld) {
+  const std::unique_ptr<Thread> thread = env_.loop.start_thread("test");
+  int steps = 0;
+  int reports = 0;
+  std::unique_ptr<Alarm> step;
+  thread->loop().post([&] {
+    step = thread->loop().alarm([&] {
+      ++steps;
+      interleave();
+      ++steps;
+      env_.loop.post([&] { ++reports; });
+      step->after(50us);
+    });
+    step->this_turn();
+  });
+  for (int round = 1; round <= 100; ++round) {
+    EXPECT_TRUE(run_until([&] { return reports >= 3 * round; }));
+    thread->hold();
+    const int seen = steps;
+    run_for(200us);
+    EXPECT_EQ(seen % 2, 0);
+    EXPECT_EQ(steps, seen);
+    if (round == 100) step.reset();
+    thread->release();
+  }
+}
+
 TEST_P(EnvTest, AlarmsRingInOrderAndNeverEarly) {
   Bytes rung;
   const auto alarm = [&](char name) { return env_.loop.alarm([&rung, name] { rung += name; }); };

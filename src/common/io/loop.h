@@ -40,6 +40,22 @@ class Alarm {
 
 constexpr size_t kClientThreadsMax = 16;  // they are numbered from 0, which is the loop's own thread
 
+class Loop;
+
+// A further thread, with a loop of its own that has no workers and is never stopped. Only the thread that started it
+// makes these calls. Whatever was made from its loop must be destroyed first, on it or while it is held.
+class Thread {
+ public:
+  virtual ~Thread() = default;  // drops what was posted and has not run
+  virtual Loop& loop() = 0;
+
+  // Waits until the thread is between two turns, and keeps it there. Until `release` the caller may act in its place.
+  // It takes at least one turn between two holds.
+  virtual void hold() = 0;
+  virtual void release() = 0;
+  virtual void ask_to_hold() = 0;  // before `hold`, so that several threads come to a stand side by side
+};
+
 class Loop {
  public:
   virtual ~Loop() = default;
@@ -51,6 +67,11 @@ class Loop {
 
   virtual std::unique_ptr<Alarm> alarm(Task task) = 0;
   virtual std::unique_ptr<Worker> worker(View name, Urgency urgency) = 0;
+  // From any thread, as are the clocks and `idle_time`. Tasks run in the order posted. Each poster bounds its own.
+  virtual void post(Task task) = 0;
+
+  virtual size_t cores() const { return 1; }  // so many threads can run at once, this one included
+  virtual std::unique_ptr<Thread> start_thread(View /*name*/) { return nullptr; }
 
   // Client threads read the loop's state between its callbacks. A long callback lets them in here, whenever what they
   // read is whole. It costs nothing if none is waiting.

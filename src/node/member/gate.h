@@ -32,6 +32,7 @@ class Gate final : private io::Loop, private io::Disk {
   std::unique_ptr<io::Alarm> alarm(Task task) override;
   std::unique_ptr<io::Worker> worker(View name, io::Urgency urgency) override;
   void let_threads_read() override { outer_.loop.let_threads_read(); }
+  void post(Task task) override { outer_.loop.post(std::move(task)); }
   void stop(int status) override { outer_.loop.stop(status); }
 
   Result<std::unique_ptr<io::File>> open(View path, io::Access access) override;

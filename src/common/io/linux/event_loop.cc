@@ -15,6 +15,19 @@ namespace {
 
 std::atomic<Duration> clock_steps_back;  // in all
 
+// A hypervisor can set a guest's clock back, which would stop every timer and stretch every lease. So such steps are
+// taken out.
+Instant read_clock() {
+  thread_local Instant latest;
+  for (Duration lost = clock_steps_back.load(std::memory_order_relaxed);;) {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    const Instant read(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000) + lost);
+    if (read >= latest) return latest = read;
+    if (clock_steps_back.compare_exchange_strong(lost, lost + (latest - read))) return latest;
+  }
+}
+
 }  // namespace
 
 EventLoop::Watch::~Watch() {
@@ -37,8 +50,9 @@ void EventLoop::Watch::control(int operation, uint32_t events) {
   if (rank_ == Rank::kPrompt) CHECK(epoll_ctl(*loop_.prompt_epoll_, operation, descriptor_, &event) == 0);
 }
 
-EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+EventLoop::EventLoop(size_t cores)
+    : cores_(cores),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
       prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
@@ -50,18 +64,7 @@ EventLoop::EventLoop()
   doorbell_watch_.set(EPOLLIN | EPOLLET);
 }
 
-// A hypervisor can set a guest's clock back, which would stop every timer and stretch every lease. So such steps are
-// taken out.
-Instant EventLoop::now() {
-  thread_local Instant latest;
-  for (Duration lost = clock_steps_back.load(std::memory_order_relaxed);;) {
-    timespec time{};
-    clock_gettime(CLOCK_BOOTTIME, &time);
-    const Instant read(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000) + lost);
-    if (read >= latest) return latest = read;
-    if (clock_steps_back.compare_exchange_strong(lost, lost + (latest - read))) return latest;
-  }
-}
+Instant EventLoop::now() { return read_clock(); }
 
 UnixMs EventLoop::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
@@ -90,21 +93,56 @@ void EventLoop::post(Task task) {
   bool asleep = false;
   {
     const std::lock_guard lock(mutex_);
-    asleep = std::exchange(asleep_, false);
+    asleep = std::exchange(needs_doorbell_, false);
     posted_.push_back(std::move(task));
   }
   if (asleep) eventfd_write(*doorbell_, 1);
 }
 
-bool EventLoop::fall_asleep() {
+Duration EventLoop::idle_time() const {
   const std::lock_guard lock(mutex_);
-  asleep_ = posted_.empty();
-  return asleep_;
+  return idle_ + (asleep_since_ ? read_clock() - *asleep_since_ : 0us);
 }
 
-void EventLoop::wake_up() {
+void EventLoop::ask_to_hold() {
   const std::lock_guard lock(mutex_);
-  asleep_ = false;
+  held_ = true;
+}
+
+void EventLoop::hold() {
+  std::unique_lock lock(mutex_);
+  held_ = true;
+  turning_changed_.wait(lock, [this] { return !turning_; });
+}
+
+void EventLoop::release() {
+  {
+    const std::lock_guard lock(mutex_);
+    held_ = false;
+    turning_ = was_held_ = true;
+  }
+  turning_changed_.notify_all();
+  eventfd_write(*doorbell_, 1);
+}
+
+// Until `enter_turn` a holder may act in this thread's place. Returns whether it may sleep.
+bool EventLoop::leave_turn(std::optional<Instant> asleep_since) {
+  const std::lock_guard lock(mutex_);
+  turning_ = false;
+  if (held_) turning_changed_.notify_all();
+  if (posted_.empty()) asleep_since_ = asleep_since;
+  needs_doorbell_ = asleep_since_.has_value();
+  return needs_doorbell_;
+}
+
+// Returns whether it has been held meanwhile.
+bool EventLoop::enter_turn() {
+  std::unique_lock lock(mutex_);
+  needs_doorbell_ = false;
+  if (asleep_since_) idle_ += now() - *std::exchange(asleep_since_, std::nullopt);
+  turning_changed_.wait(lock, [this] { return turning_ || !held_; });
+  turning_ = true;
+  return std::exchange(was_held_, false);
 }
 
 void EventLoop::run_posted() {
@@ -134,16 +172,17 @@ int EventLoop::look_for_events() {
   constexpr Duration kShortestSleep = 20us;  // a wait that ends sooner found its events ready
   const bool free = !schedule_.busy() && senders_.empty();
   const bool assisting = assistant_ != nullptr && assistant_->holds_work();
-  const bool may_sleep = free && !assisting && fall_asleep();
-  if (may_sleep) arm_timer();
+  if (free && !assisting) arm_timer();
   const Instant began = now();
   weigh_load(began);
-  const int count = epoll_wait(*epoll_, event_space_.data(), kEventsPerTurn, may_sleep ? -1 : 0);
-  CHECK(count >= 0 || errno == EINTR);
+  const bool may_sleep = leave_turn(free && !assisting ? std::optional(began) : std::nullopt);
+  int count = ask_epoll(may_sleep);
+  if (enter_turn()) {  // the holder may have destroyed watches, so those events are void, the timer's too
+    armed_for_ = Instant::max();
+    count = exit_status_ ? -1 : ask_epoll(false);
+  }
   if (may_sleep) {
-    wake_up();
     const Instant ended = now();
-    idle_ += ended - began;
     if (ended - began > kShortestSleep) last_rest_ = ended;
   } else if (free && assisting && count == 0) {
     assistant_->on_spare_time();
@@ -151,13 +190,20 @@ int EventLoop::look_for_events() {
   return count == kEventsPerTurn ? add_prompt_events() : count;
 }
 
+int EventLoop::ask_epoll(bool may_sleep) {
+  const int count = epoll_wait(*epoll_, event_space_.data(), kEventsPerTurn, may_sleep ? -1 : 0);
+  CHECK(count >= 0 || errno == EINTR);
+  return count;
+}
+
 // It is busy if it lately slept for less than half of the time.
 void EventLoop::weigh_load(Instant now) {
   constexpr Duration kPeriod = 10ms;
   if (now - weighed_at_ < kPeriod) return;
-  if (2 * (idle_ - idle_then_) < now - weighed_at_) busy_until_.store(now + (5 * kPeriod), std::memory_order_relaxed);
+  const Duration idle = idle_time();
+  if (2 * (idle - idle_then_) < now - weighed_at_) busy_until_.store(now + (5 * kPeriod), std::memory_order_relaxed);
   weighed_at_ = now;
-  idle_then_ = idle_;
+  idle_then_ = idle;
 }
 
 // A write passes through the members' sockets several times, and must not wait behind thousands of clients at each.

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -58,19 +59,26 @@ class EventLoop final : public Loop {
     virtual void on_spare_time() = 0;
   };
 
-  EventLoop();
+  explicit EventLoop(size_t cores = 1);
 
   Instant now() override;
   UnixMs wall_ms() override;
   uint64_t entropy() override;
-  Duration idle_time() const override { return idle_; }
+  Duration idle_time() const override;
   std::unique_ptr<Alarm> alarm(Task task) override { return schedule_.alarm(std::move(task)); }
   std::unique_ptr<Worker> worker(View name, Urgency urgency) override;
   void let_threads_read() override { lock_.pass(); }
+  void post(Task task) override;
+  size_t cores() const override { return cores_; }
+  std::unique_ptr<Thread> start_thread(View name) override;
   void stop(int status) override;
 
+  // From another thread: see io::Thread.
+  void ask_to_hold();
+  void hold();
+  void release();
+
   int run();
-  void post(Task task);  // from any thread. Each poster bounds what it has under way
   void send_later(Sender& sender) {
     if (!sender.is_linked()) senders_.push_back(sender);
   }
@@ -88,10 +96,12 @@ class EventLoop final : public Loop {
   int look_for_events();
   void weigh_load(Instant now);
   int add_prompt_events();
-  bool fall_asleep();
-  void wake_up();
+  int ask_epoll(bool may_sleep);
+  bool leave_turn(std::optional<Instant> asleep_since);
+  bool enter_turn();
   void run_posted();
 
+  const size_t cores_;
   PhaseLock lock_;
   Descriptor epoll_;
   Descriptor prompt_epoll_;  // also has the prompt watches, and is asked when the first has more than a turn takes
@@ -106,14 +116,19 @@ class EventLoop final : public Loop {
   Chain<Sender> senders_;
   Assistant* assistant_ = nullptr;
   Instant last_rest_;
-  Duration idle_{0};
   Instant weighed_at_ = now();
   Duration idle_then_{0};
   std::atomic<Instant> busy_until_{};
   std::optional<int> exit_status_;
 
-  std::mutex mutex_;
-  bool asleep_ = false;  // only then does a post need the doorbell
+  mutable std::mutex mutex_;
+  std::condition_variable turning_changed_;
+  bool turning_ = true;  // or about to, so a holder has to wait
+  bool held_ = false;
+  bool was_held_ = false;                // since it last asked for events
+  std::optional<Instant> asleep_since_;  // in epoll
+  bool needs_doorbell_ = false;          // it is asleep, and nobody has rung yet
+  Duration idle_{0};
   std::vector<Task> posted_;
   std::vector<Task> running_;
 };

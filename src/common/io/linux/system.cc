@@ -65,7 +65,8 @@ std::unique_ptr<AsyncReader> make_reader(EventLoop& loop, Crew& crew, const Syst
 class LinuxSystem final : public System {
  public:
   explicit LinuxSystem(const SystemOptions& options)
-      : crew_(loop_, std::min(options.threads, kClientThreadsMax)),
+      : loop_(options.threads),
+        crew_(loop_, std::min(options.threads, kClientThreadsMax)),
         reader_(make_reader(loop_, crew_, options)),
         network_(make_tcp_network(loop_, crew_)) {}
 

@@ -1,0 +1,37 @@
+// A further thread with an event loop of its own.
+#include <thread>
+
+#include "common/io/linux/event_loop.h"
+
+namespace lockstep::io {
+namespace {
+
+class LoopThread final : public Thread {
+ public:
+  explicit LoopThread(const Bytes& name)
+      : thread_([this, name] {
+          pthread_setname_np(pthread_self(), name.c_str());
+          loop_.run();
+        }) {}
+  ~LoopThread() override {
+    loop_.hold();
+    loop_.stop(0);
+    loop_.release();
+    thread_.join();
+  }
+
+  Loop& loop() override { return loop_; }
+  void ask_to_hold() override { loop_.ask_to_hold(); }
+  void hold() override { loop_.hold(); }
+  void release() override { loop_.release(); }
+
+ private:
+  EventLoop loop_;
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Thread> EventLoop::start_thread(View name) { return std::make_unique<LoopThread>(Bytes(name)); }
+
+}  // namespace lockstep::io
