@@ -375,8 +375,10 @@ void Applier::follow_watches(const Queued& queued) {
   if (!outcome_.bounced) state_.watches.on_note(queued.origin, request.note, state_.version + 1, queued.time);
   if (!request.guard) return;
   state_.watches.on_transaction(*request.guard, outcome_);
-  Observer* observer = queued.own != nullptr && !outcome_.contested_by.empty() ? listener_.observer() : nullptr;
-  if (observer != nullptr) observer->on_contest(*request.guard, outcome_.contested_by);
+  Observer* observer = queued.own != nullptr ? listener_.observer() : nullptr;
+  if (observer == nullptr) return;
+  if (!outcome_.contested_by.empty()) observer->on_contest(*request.guard, outcome_.contested_by);
+  if (outcome_.discarded_by != 0) observer->on_discard(*request.guard, outcome_.discarded_by);
 }
 
 void Applier::hear(feed::Incarnation origin, View detail) {

@@ -60,16 +60,17 @@ void encode_terms(const Terms& terms, Encoder& out) {
 }
 
 Guard decode_guard(Decoder& in) {
-  const auto commands = in.fixed<uint64_t>();
-  const auto whose = in.fixed<uint64_t>();
-  const uint64_t number = in.varint();
-  return number == 0 ? Guard{commands, whose}
-                     : Guard{commands, std::nullopt, whose, number, static_cast<uint32_t>(in.varint())};
+  Guard guard{in.fixed<uint64_t>(), std::nullopt, in.fixed<uint64_t>(), in.varint(),
+              static_cast<uint32_t>(in.varint())};
+  if (in.varint() == 0) return guard;
+  guard.watch = in.fixed<uint64_t>();
+  guard.spent_watches = in.string();
+  return guard;
 }
 
 void encode_guard(const Guard& guard, Encoder& out) {
-  out.fixed(guard.commands).fixed(guard.watch.value_or(guard.address)).varint(guard.number);
-  if (!guard.watch) out.varint(guard.map);
+  out.fixed(guard.commands).fixed(guard.address).varint(guard.number).varint(guard.map).varint(guard.watch ? 1 : 0);
+  if (guard.watch) out.fixed(*guard.watch).string(guard.spent_watches);
 }
 
 }  // namespace

@@ -29,10 +29,11 @@ struct Once {
 // What ties a transaction to the watches of watch_table.h. Only from behaviour 4.
 struct Guard {
   uint64_t commands = 0;          // a hash of them, by which a resend is known
-  std::optional<uint64_t> watch;  // its own, in the table. If it has none:
+  std::optional<uint64_t> watch;  // its own, in the table
   uint64_t address = 0;           // a hash of its client's
   uint64_t number = 0;            // counts up with the transactions that arrive at its node
   uint32_t map = 0;               // on a cluster port, a hash of the zone whose map leads there. Else 0
+  View spent_watches;             // ids of 8 bytes: those that a transaction with a watch of its own is to ignore
 };
 
 // Holds only views: the callee copies what it keeps.
@@ -101,6 +102,7 @@ struct Outcome {
   bool failed = false;                     // one of its commands replied with an error
   bool outgrew_room = false;               // it bounced for its reply
   bool discarded = false;                  // by a watch
+  uint64_t discarded_by = 0;               // its id, if it was left behind
   std::span<const uint64_t> contested_by;  // the nodes whose watches made it bounce: see WatchTable
   bool too_long_to_log = false;   // it is a read, and bounced at the work limit, which it is free of when it runs alone
   uint64_t reply_weight = 0;      // see resp::Reply; also of one that outgrew its room
@@ -120,6 +122,7 @@ class Observer {
   virtual void on_events(std::span<const keyspace::Event> events) = 0;
   virtual void on_note(uint64_t origin, View note, const Outcome& outcome) = 0;  // before that request's events
   virtual void on_contest(const Guard& /*guard*/, std::span<const uint64_t> /*holders*/) {}  // of this node's own
+  virtual void on_discard(const Guard& /*guard*/, uint64_t /*watch*/) {}                     // likewise
 
   // Of replies that their clients have not taken. Those to writes cannot be made again, so apply must not outrun them.
   enum class Backlog : uint8_t {

@@ -491,10 +491,10 @@ bool Runner::watches_hold(const Request& request, keyspace::Context& context) co
 
 // A replay that knows what became of the request at first goes by that.
 WatchTable::Verdict Runner::judge(const Request& request, keyspace::Context& context) {
-  if (watches_.table == nullptr || (rerun_ != nullptr && rerun_->is_exact) || !request.guard || request.guard->watch)
+  if (watches_.table == nullptr || (rerun_ != nullptr && rerun_->is_exact) || !request.guard)
     return WatchTable::Verdict::kRuns;
   const auto has_changed = [&](const keyspace::Watch& watch) { return changed_since(context, watch); };
-  const WatchTable::Verdict verdict = watches_.table->judge(request, watches_.origin, has_changed, holders_);
+  const WatchTable::Verdict verdict = watches_.table->judge(request, watches_.origin, has_changed, grounds_);
   return txn_.cold() ? WatchTable::Verdict::kRuns : verdict;
 }
 
@@ -539,11 +539,12 @@ void Runner::run_steps(const Request& request, keyspace::Context& context, resp:
   const WatchTable::Verdict verdict = judge(request, context);
   if (verdict == WatchTable::Verdict::kContested) {
     outcome.bounced = true;
-    outcome.contested_by = holders_;
+    outcome.contested_by = grounds_.holders;
     return;
   }
   if (verdict != WatchTable::Verdict::kRuns || !watches_hold(request, context)) {
     outcome.discarded = true;
+    if (verdict == WatchTable::Verdict::kDiscarded) outcome.discarded_by = grounds_.watch;
     note_verdict(Outcome::kWatchFailed);
     const resp::Reply::Mark start = reply.mark();
     verdict == WatchTable::Verdict::kRuns ? reply.null_array() : reply.error(WatchTable::error_for(verdict));

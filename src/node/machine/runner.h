@@ -138,7 +138,7 @@ class Runner {
   std::vector<uint32_t> refused_steps_;
   const Rerun* rerun_ = nullptr;
   Watches watches_;
-  std::vector<feed::Incarnation> holders_;  // of the watches that contest the running request
+  WatchTable::Grounds grounds_;  // of the verdict on the running request
   bool lists_duds_ = false;
   std::vector<Dud> duds_;
   std::optional<commands::ScriptTrace> trace_;  // of the latest run, if it was traced

@@ -32,6 +32,19 @@ size_t key_bytes_of(const WatchTable::Watch& watch) {
 
 }  // namespace
 
+void for_each_unwatched_key(const Request& request, Visitor<void(int database, View key)> visit) {
+  const auto place_of = [](const keyspace::Watch& watch) { return std::pair(watch.database, watch.key); };
+  int database = request.database;
+  for (const Step& step : request.steps) {
+    const int64_t selected = step.command->name == "select" ? parse_integer(step.args[1]).value_or(-1) : -1;
+    if (selected >= 0 && selected < keyspace::kDatabases) database = static_cast<int>(selected);
+    commands::for_each_key(*step.command, step.args, [&](size_t index) {
+      const View key = step.args[index];
+      if (!std::ranges::binary_search(request.watches, std::pair(database, key), {}, place_of)) visit(database, key);
+    });
+  }
+}
+
 // Nil would pass unnoticed in a program that never watched.
 View WatchTable::error_for(Verdict verdict) {
   if (verdict == Verdict::kMayHaveRun) {
@@ -48,15 +61,14 @@ std::set<uint64_t> WatchTable::watches_met_by(const Request& request) const {
   const auto look_up = [&](uint64_t hash) {
     for (auto at = index_.lower_bound({hash, 0}); at != index_.end() && at->first == hash; ++at) met.insert(at->second);
   };
-  const uint64_t address = request.guard->address;
-  look_up(address);
-  look_up(commands_hash(address, request.guard->commands));
-  int64_t database = request.database;
-  for (const Step& step : request.steps) {
-    const int64_t selected = step.command->name == "select" ? parse_integer(step.args[1]).value_or(-1) : -1;
-    if (selected >= 0 && selected < keyspace::kDatabases) database = selected;
-    commands::for_each_key(*step.command, step.args,
-                           [&](size_t index) { look_up(key_hash(address, database, step.args[index])); });
+  const Guard& guard = *request.guard;
+  look_up(guard.address);
+  for_each_unwatched_key(request, [&](int database, View key) { look_up(key_hash(guard.address, database, key)); });
+  if (guard.watch) {
+    met.erase(*guard.watch);
+    for (Decoder spent(guard.spent_watches); spent.ok() && !spent.empty();) met.erase(spent.fixed<uint64_t>());
+  } else {
+    look_up(commands_hash(guard.address, guard.commands));
   }
   return met;
 }
@@ -75,13 +87,14 @@ bool WatchTable::is_cleared(const Watch& watch, feed::Incarnation origin, const 
 }
 
 WatchTable::Verdict WatchTable::judge(const Request& request, feed::Incarnation origin,
-                                      Visitor<bool(const keyspace::Watch&)> has_changed,
-                                      std::vector<feed::Incarnation>& holders) const {
+                                      Visitor<bool(const keyspace::Watch&)> has_changed, Grounds& grounds) const {
   const auto is_spoiled = [&](const Key& key) {
     return has_changed({static_cast<int>(key.database), key.name, key.version, key.time});
   };
+  std::vector<feed::Incarnation>& holders = grounds.holders;
   holders.clear();
-  bool is_discarded = is_blind_to(request.guard->address);
+  grounds.watch = 0;
+  bool is_discarded = is_blind_to(*request.guard);
   for (const uint64_t id : watches_met_by(request)) {
     const Watch& watch = watches_.at(id);
     if (is_cleared(watch, origin, *request.guard)) continue;
@@ -90,6 +103,7 @@ WatchTable::Verdict WatchTable::judge(const Request& request, feed::Incarnation 
     if (is_discarded || (!is_left && std::ranges::count(holders, watch.holder) > 0)) continue;
     if (watch.scope == Scope::kKeys && std::ranges::none_of(watch.keys, is_spoiled)) continue;
     is_discarded = is_left;
+    if (is_left) grounds.watch = id;
     holders.push_back(watch.holder);
   }
   return is_discarded ? Verdict::kDiscarded : holders.empty() ? Verdict::kRuns : Verdict::kContested;

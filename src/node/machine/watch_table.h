@@ -2,7 +2,8 @@
 //
 // After a fault or a new map, some libraries send EXEC on another connection than the one that took its WATCH, and only
 // the client's address links the two. So a watch that is *left behind* goes on guarding, for a minute, the transactions
-// from its address that have no watch of their own.
+// from its address that use one of its keys without watching it. If they watch other keys, they may have begun again at
+// WATCH, which has to help. So it discards only one of those on each connection.
 //
 // Only a watch's *holder*, the node that took it, can tell whether its connection is still whole. A transaction whose
 // verdict depends on that is *contested*: it bounces (allowances.h) until the holder has answered a question that was
@@ -48,6 +49,9 @@ using WatchNote = std::variant<WatchedKeys, WatchNews>;
 constexpr char kWatchNoteKind = 64;  // the byte in front of it
 inline Bytes bytes_of_note(const WatchNote& note) { return kWatchNoteKind + serialize(note); }
 
+// The keys that a transaction uses and does not watch. Its watches must be in the order of their databases and keys.
+void for_each_unwatched_key(const Request& request, Visitor<void(int database, View key)> visit);
+
 class WatchTable {
  public:
   static constexpr UnixMs kGuardMs = 60'000;
@@ -84,11 +88,18 @@ class WatchTable {
   enum class Verdict : uint8_t { kRuns, kContested, kDiscarded, kMayHaveRun };
   static View error_for(Verdict verdict);  // one of the last two
 
-  // Of a transaction from `origin` that has a guard and no watches. If it is contested, `holders` are those to ask.
+  struct Grounds {
+    std::vector<feed::Incarnation> holders;  // to ask, if it is contested
+    uint64_t watch = 0;                      // that has discarded it
+  };
+
+  // Of a transaction from `origin` that has a guard.
   Verdict judge(const Request& request, feed::Incarnation origin, Visitor<bool(const keyspace::Watch&)> has_changed,
-                std::vector<feed::Incarnation>& holders) const;
+                Grounds& grounds) const;
   std::set<uint64_t> watches_met_by(const Request& request) const;  // whether or not their keys have changed
-  bool is_blind_to(uint64_t address) const { return blind_until_.contains(address % kBlindSlots); }
+  bool is_blind_to(const Guard& guard) const {
+    return !guard.watch && blind_until_.contains(guard.address % kBlindSlots);
+  }
 
   const std::map<uint64_t, Watch>& watches() const { return watches_; }
   bool is_full() const { return watches_.size() >= kWatchesMax; }  // no node may begin another

@@ -51,7 +51,7 @@ class Watches : public ::testing::Test {
     testing::Parsed parsed(words, true);
     parsed.request.guard = guard;
     const auto has_changed = [&](const keyspace::Watch& one) { return changed_at[Bytes(one.key)] > one.version; };
-    return table.judge(parsed.request, origin, has_changed, holders);
+    return table.judge(parsed.request, origin, has_changed, grounds);
   }
   Verdict buy() { return judge({"SET gold 7"}); }
 
@@ -60,7 +60,7 @@ class Watches : public ::testing::Test {
   keyspace::Version version = 0;
   uint64_t last_watch = 0;
   std::map<Bytes, keyspace::Version> changed_at;
-  std::vector<feed::Incarnation> holders;
+  WatchTable::Grounds grounds;
 };
 
 TEST_F(Watches, OneLeftBehindGuardsOnlyItsAddressAndItsKeysAndOnlyAfterAChange) {
@@ -104,7 +104,7 @@ TEST_F(Watches, ALiveOneContestsUntilItsHolderHasAnsweredForThatTransaction) {
   ask(9);
   answer();
   EXPECT_EQ(buy(), Verdict::kContested);
-  EXPECT_EQ(holders, std::vector{kHolder});
+  EXPECT_EQ(grounds.holders, std::vector{kHolder});
   ask(10);
   EXPECT_EQ(buy(), Verdict::kContested);
   answer();

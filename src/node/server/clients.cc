@@ -292,6 +292,7 @@ void Clients::on_barrier(uint64_t number) {
 void Clients::on_gap() {
   census.on_gap();
   liveness.on_gap();
+  watch_keeper.announced.on_gap();
   for (auto& [id, connection] : connections_) {
     if (connection.session().subscribed) connection.leave();
   }
@@ -337,6 +338,9 @@ void Clients::on_note(uint64_t origin, View note, const machine::Outcome& outcom
             [&](const Up& up) { liveness.on_up(origin, up); },
             [&](const Down& down) { liveness.on_down(origin, down); },
             [&](const Handover& handover) { sentinel_events.on_handover(handover); },
+            [&](const Watching& watching) { watch_keeper.announced.on_note(watching); },
+            [&](const WatchesWanted& question) { watch_keeper.announced.on_question(origin, question); },
+            [&](const KnownWatches& answer) { watch_keeper.announced.on_answer(origin, answer); },
             [&](const Ping&) { pings.on_question(origin); },
             [&](const Pong& pong) { pings.on_answer(origin, pong.ping); },
             [&](const NamesWanted&) { named_clients.roll_call.on_question(origin); },

@@ -138,6 +138,7 @@ class Clients final : private machine::Submitter, private machine::Observer {
   void on_contest(const machine::Guard& guard, std::span<const uint64_t> holders) override {
     watch_keeper.on_contest(guard, holders);
   }
+  void on_discard(const machine::Guard& guard, uint64_t watch) override { watch_keeper.on_discard(guard, watch); }
 
   void accept(std::unique_ptr<io::Socket> socket, Port port);
   bool drop_anonymous();

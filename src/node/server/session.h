@@ -24,11 +24,10 @@ struct Session {
   bool monitoring = false;
   bool tracking = false;
   Port port = Port::kPlain;
-  bool rdb_only = false;        // so it is no replica, and may SYNC
-  bool has_transacted = false;  // these two are for WatchKeeper
-  std::optional<uint64_t> address_hash;
+  bool rdb_only = false;  // so it is no replica, and may SYNC
   int database = 0;
   std::unique_ptr<Transaction> transaction;  // from WATCH or MULTI on
+  std::unique_ptr<TransactionHistory> transaction_history;
   std::unique_ptr<Redirection> redirection;  // on the cluster port
   const commands::Command* last_command = nullptr;
   Tally* tally = nullptr;  // of that command

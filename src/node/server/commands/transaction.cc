@@ -10,6 +10,9 @@ namespace {
 using machine::Step;
 
 constexpr size_t kLocalStepsMax = 4096;  // they are not counted as work
+constexpr View kWatchedElsewhere =
+    "the cluster is being upgraded, and one of its keys has a watch that this client may have left behind on another "
+    "connection. Begin again at WATCH";
 
 Transaction& transaction_of(Session& session) {
   if (!session.transaction) session.transaction = std::make_unique<Transaction>();
@@ -77,7 +80,7 @@ Flow watch(Call& call) {
   WatchKeeper& keeper = call.clients.watch_keeper;
   if (!TellsPoint && !keeper.has_room(call.connection))
     return call.connection.refuse(machine::Refusal::kTryAgain, "too many connections are watching keys");
-  const Bytes note = TellsPoint ? "" : keeper.note_for(call.connection, call.args.subspan(1));
+  const View note = TellsPoint ? View() : keeper.note_for(call.connection, call.args.subspan(1));
   machine::Request request = call.request();
   request.note = note;
   Intent intent = call.intent();
@@ -138,10 +141,17 @@ Flow run_transaction(Call& call, const Transaction& transaction) {
   Intent intent = call.intent(transaction.writes());
   intent.strict = intent.strict || transaction.strict || !watches.empty();  // a key may have changed on another node
   request.guard = call.clients.watch_keeper.guard_for(call.connection);
-  if (request.guard && watches.empty() && !call.connection.has_written()) {
-    const WatchKeeper::Finding finding = call.clients.watch_keeper.look_over(call.connection, request);
-    if (finding == WatchKeeper::Finding::kTooEarly) return call.connection.wait(Wait::kProgress);
-    intent.logged = finding == WatchKeeper::Finding::kWatchesMet;
+  if (!call.connection.has_written()) {
+    using Finding = WatchKeeper::Finding;
+    const Finding finding = call.clients.watch_keeper.look_over(call.connection, request);
+    if (finding == Finding::kDiscarded) refuse(discarded_for(kWatchedElsewhere));
+    if (finding == Finding::kTooEarly || finding == Finding::kNeedsBarrier) {
+      const std::optional<machine::Refusal> cause = call.connection.read_refusal();
+      if (cause || call.connection.waited() >= kWriteWaitMax)
+        return call.connection.refuse(cause.value_or(machine::Refusal::kTryAgain));
+      return call.connection.wait(finding == Finding::kTooEarly ? Wait::kProgress : Wait::kBarrier);
+    }
+    intent.logged = finding == Finding::kWatchesMet;
   }
   return needs_merging(call, steps) ? run_and_merge(call, request, intent) : call.connection.execute(request, intent);
 }

@@ -74,6 +74,7 @@ class Pipeline {
   bool has_job() const { return first_.job != nullptr; }
   std::optional<machine::Refusal> read_refusal();  // why a read would be refused now
   Flow refuse(machine::Refusal cause, View text = {});
+  bool strict_barrier_passed();  // asks for one if need be
   Flow wait(Wait reason);
   Flow wait_in_time(Wait reason, View refusal_text);  // refuses instead, once its deadline has come
   Duration waited();
@@ -186,7 +187,6 @@ class Pipeline {
   std::optional<size_t> room_for_reply(size_t needed);
   Flow submit(const machine::Request& request, const Intent& intent);
   void submit_tracked(machine::Request request, uint64_t ticket);
-  bool strict_barrier_passed();
   Bytes refusal_reply(machine::Refusal cause, View text, bool watched = false);
   static Bytes error_reply(View text);
 

@@ -7,6 +7,16 @@
 
 namespace lockstep::server {
 
+// What WatchKeeper remembers of a connection from one transaction to the next.
+struct TransactionHistory {
+  uint64_t address = 0;  // as in machine::Guard
+  bool has_sent_watched = false;
+  bool has_sent_unwatched = false;
+  // The watches that have discarded a transaction here, and will not again.
+  std::vector<uint64_t> spent;
+  std::vector<uint64_t> spent_announced;
+};
+
 class Transaction {
  public:
   static constexpr size_t kWatchBytes = 96;  // besides its key
@@ -24,6 +34,10 @@ class Transaction {
   // These are for WatchKeeper.
   std::optional<uint64_t> logged_watch;
   std::optional<keyspace::Version> newest_awaited_watch;
+  std::optional<uint64_t> newest_awaited_announcement;
+  Bytes note;                             // of its last WATCH
+  std::optional<uint64_t> noted_command;  // that WATCH, as Session::commands counts
+  Bytes spent_watches;                    // as in machine::Guard
   Task on_end;
 
   void queue(const commands::Command& command, resp::Args args);

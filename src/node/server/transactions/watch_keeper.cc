@@ -16,11 +16,14 @@ constexpr Duration kComparePeriod = 5s;
 constexpr Duration kLingerMax = 60s;
 constexpr Duration kOvertakingMax = 250ms;  // Linux sends a lost FIN again after 200 ms
 
-uint64_t address_of(Connection& connection) {
-  std::optional<uint64_t>& address = connection.session().address_hash;
-  if (!address) address = hash64(host_of(connection.socket()));
-  return *address;
+TransactionHistory& history_of(Connection& connection) {
+  std::unique_ptr<TransactionHistory>& history = connection.session().transaction_history;
+  if (!history)
+    history = std::make_unique<TransactionHistory>(TransactionHistory{hash64(host_of(connection.socket()))});
+  return *history;
 }
+
+uint64_t address_of(Connection& connection) { return history_of(connection).address; }
 
 bool is_broken(const Connection& connection, bool polls) {
   return connection.hung_up() || (polls && connection.is_hanging_up());
@@ -29,10 +32,11 @@ bool is_broken(const Connection& connection, bool polls) {
 }  // namespace
 
 WatchKeeper::WatchKeeper(Clients& clients)
-    : clients_(clients),
+    : announced(clients.loop, clients.backend, clients.announcer),
+      clients_(clients),
       ending_alarm_(clients.loop.alarm([this] { end_delivered(); })),
       news_alarm_(clients.loop.alarm([this] { send_news(); })),
-      last_id_(clients.run_id) {}
+      last_id_(clients.run_id % (AnnouncedWatches::kIdsMax / 2)) {}
 
 const WatchTable* WatchKeeper::table_for(const Connection& connection) const {
   const bool is_logged = is_routed(connection.session().port) && clients_.backend.behaviour() >= 4;
@@ -49,45 +53,85 @@ bool WatchKeeper::has_room(const Connection& connection) const {
   return table == nullptr || connection.session().transaction->logged_watch || !table->is_full();
 }
 
-Bytes WatchKeeper::note_for(Connection& connection, resp::Args keys) {
-  if (table_for(connection) == nullptr) return {};
+View WatchKeeper::note_for(Connection& connection, resp::Args keys) {
+  const bool announces = connection.session().port == Port::kCluster && clients_.backend.behaviour() == 3;
+  if (table_for(connection) == nullptr && !announces) return {};
   Transaction& transaction = *connection.session().transaction;
+  const uint64_t command = connection.session().commands;
+  if (std::exchange(transaction.noted_command, command) == command) return transaction.note;
   if (!transaction.logged_watch) {
     for (const uint64_t earlier : held_by(connection)) {
       if (held_.at(earlier).lingers) end(earlier);
     }
     const uint64_t id = transaction.logged_watch.emplace(++last_id_);
-    held_.emplace_hint(held_.end(), id, Held{&connection, address_of(connection)});
+    held_.emplace_hint(held_.end(), id, Held{&connection, address_of(connection), announces});
     by_connection_.emplace(&connection, id);
     transaction.on_end = [this, id] { on_transaction_over(id); };
   }
+  if (held_.at(*transaction.logged_watch).is_announced)
+    return transaction.note = announced.announce(*transaction.logged_watch, keys);
   WatchedKeys watching{*transaction.logged_watch, address_of(connection),
                        static_cast<uint32_t>(connection.session().database)};
   size_t bytes = 0;
   for (const View key : keys) bytes += WatchTable::key_bytes(key);
   if (bytes <= WatchTable::kKeyBytesOfWatchMax) watching.keys = {keys.begin(), keys.end()};
-  return machine::bytes_of_note(std::move(watching));
+  return transaction.note = machine::bytes_of_note(std::move(watching));
 }
 
 std::optional<machine::Guard> WatchKeeper::guard_for(Connection& connection) {
-  const Transaction& transaction = *connection.session().transaction;
-  if (table_for(connection) == nullptr || (transaction.watched() > 0 && !transaction.logged_watch)) return std::nullopt;
-  const uint64_t commands = transaction.hash_of_commands(connection.session().database);
-  if (transaction.watched() == 0) {
-    const uint32_t map = connection.session().port == Port::kCluster ? own_map() : 0;
-    return {{commands, std::nullopt, address_of(connection), ++last_number_, map}};
+  Transaction& transaction = *connection.session().transaction;
+  Held* own = transaction.logged_watch && transaction.watched() > 0 ? &held_.at(*transaction.logged_watch) : nullptr;
+  if (own != nullptr) own->owes_reply = transaction.writes();
+  const WatchTable* table = table_for(connection);
+  if (table == nullptr || (transaction.watched() > 0 && own == nullptr)) return std::nullopt;
+  machine::Guard guard{transaction.hash_of_commands(connection.session().database), std::nullopt,
+                       address_of(connection), ++last_number_,
+                       connection.session().port == Port::kCluster ? own_map() : 0};
+  if (own == nullptr) return guard;
+  std::vector<uint64_t>& spent = history_of(connection).spent;
+  std::erase_if(spent, [&](uint64_t id) { return !table->watches().contains(id); });
+  transaction.spent_watches.clear();
+  for (const uint64_t id : spent) Encoder(transaction.spent_watches).fixed(id);
+  guard.watch = transaction.logged_watch;
+  guard.spent_watches = transaction.spent_watches;
+  return guard;
+}
+
+WatchKeeper::Finding WatchKeeper::look_over(Connection& connection, const machine::Request& request) {
+  const Finding finding = look_over_announced(connection, request);
+  return finding == Finding::kNothing && request.guard ? look_over_table(connection, request) : finding;
+}
+
+WatchKeeper::Finding WatchKeeper::look_over_announced(Connection& connection, const machine::Request& request) {
+  Transaction& transaction = *connection.session().transaction;
+  if (connection.session().port != Port::kCluster || !announced.may_guard() || request.once || !transaction.writes())
+    return Finding::kNothing;
+  if (!connection.strict_barrier_passed()) return Finding::kNeedsBarrier;
+  if (!announced.is_informed()) return Finding::kTooEarly;
+  std::vector<uint64_t>& spent = history_of(connection).spent_announced;
+  std::optional<uint64_t>& awaited = transaction.newest_awaited_announcement;
+  uint64_t newest = 0;
+  for (const auto& [number, own_id] : announced.met_by(request)) {
+    const auto own = own_id ? held_.find(*own_id) : held_.end();
+    if (own != held_.end() && !own->second.is_in_doubt && !is_broken(*own->second.connection, true)) continue;
+    if (number <= awaited.value_or(number) && std::ranges::count(spent, number) == 0) newest = std::max(newest, number);
   }
-  if (transaction.writes()) held_.at(*transaction.logged_watch).reply_start = connection.end_of_output();
-  return {{commands, transaction.logged_watch}};
+  if (newest == 0) return Finding::kNothing;
+  awaited = newest;
+  if (connection.waited() < kOvertakingMax) return Finding::kTooEarly;
+  spent.push_back(newest);
+  return Finding::kDiscarded;
 }
 
 // A library that replaces its connection may get its EXEC here before the old one's close has come. So a connection's
 // first transaction waits a little for the watches that it meets, while they may yet prove to be left behind.
-WatchKeeper::Finding WatchKeeper::look_over(Connection& connection, const machine::Request& request) {
+WatchKeeper::Finding WatchKeeper::look_over_table(Connection& connection, const machine::Request& request) {
   const WatchTable& table = *table_for(connection);
   std::optional<keyspace::Version>& awaited = connection.session().transaction->newest_awaited_watch;
-  const bool is_first = !std::exchange(connection.session().has_transacted, true);
-  bool needs_log = table.is_blind_to(request.guard->address);
+  TransactionHistory& history = history_of(connection);
+  const bool is_first =
+      !std::exchange(request.guard->watch ? history.has_sent_watched : history.has_sent_unwatched, true);
+  bool needs_log = table.is_blind_to(*request.guard);
   bool waits = false;
   for (const uint64_t id : table.watches_met_by(request)) {
     const WatchTable::Watch& watch = table.watches().at(id);
@@ -113,16 +157,11 @@ void WatchKeeper::on_transaction_over(uint64_t id) {
 }
 
 bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
-  if (!held.reply_start) return true;
   const Connection& connection = *held.connection;
-  if (!held.reply_end && (connection.in_flight() == 0 || now - *held.over_at > kReplyMax))
-    held.reply_end = connection.end_of_output();
-  if (!held.reply_end) return false;
-  // The end is a little too low while TLS has yet to wrap the reply, so something past the start must have arrived too.
-  const uint64_t sent = connection.socket().sent();
-  const size_t undelivered = connection.socket().undelivered();
-  return sent > *held.reply_start + undelivered &&
-         sent >= std::min(*held.reply_end, connection.end_of_output()) + undelivered;
+  if (!held.owes_reply) return true;
+  if (!held.receipt && (connection.in_flight() == 0 || now - *held.over_at > kReplyMax))
+    held.receipt.emplace(connection.socket(), connection.end_of_output());
+  return held.receipt && held.receipt->has_come(connection.socket(), connection.end_of_output());
 }
 
 // A reply that has arrived may yet go unread: a process that has stalled finds its timeout due, drops the connection
@@ -131,14 +170,15 @@ bool WatchKeeper::has_delivered_reply(Held& held, Instant now) {
 // hold one.
 bool WatchKeeper::may_be_resent(uint64_t id, const Held& held) const {
   const WatchTable* table = table_for(*held.connection);
-  if (table == nullptr || !held.reply_start || held.is_in_doubt || held.connection->was_closed_cleanly()) return false;
+  if (table == nullptr || !held.owes_reply || held.is_in_doubt || held.connection->was_closed_cleanly()) return false;
   const auto watch = table->watches().find(id);
   return watch != table->watches().end() && watch->second.scope != WatchTable::Watch::Scope::kRan &&
          held_by(*held.connection).back() == id && clients_.loop.now() - *held.over_at < kLingerMax;
 }
 
 void WatchKeeper::end(uint64_t id) {
-  if (!held_.at(id).is_in_doubt) news_.ended.push_back(id);
+  if (const Held& held = held_.at(id); !held.is_in_doubt)
+    held.is_announced ? announced.withdraw(id) : news_.ended.push_back(id);
   forget(id);
   if (!ending_alarm_->pending()) ending_alarm_->after(kEndingPeriod);  // which sends the news
 }
@@ -162,7 +202,7 @@ void WatchKeeper::end_delivered() {
 void WatchKeeper::on_doubt(const Connection& connection) {
   for (const uint64_t id : held_by(connection)) {
     Held& held = held_.at(id);
-    if (!held.reply_start || held.reply_end) continue;
+    if (!held.owes_reply || held.receipt) continue;
     held.is_in_doubt = true;
     leave_behind(id, held);
   }
@@ -170,7 +210,7 @@ void WatchKeeper::on_doubt(const Connection& connection) {
 
 // A client that quits sends nothing again, whether or not its replies arrive.
 void WatchKeeper::on_quit(const Connection& connection) {
-  for (const uint64_t id : held_by(connection)) held_.at(id).reply_start.reset();
+  for (const uint64_t id : held_by(connection)) held_.at(id).owes_reply = false;
 }
 
 void WatchKeeper::on_close(const Connection& connection) {
@@ -192,7 +232,7 @@ bool WatchKeeper::on_break(uint64_t id, Held& held) {
 }
 
 void WatchKeeper::leave_behind(uint64_t id, Held& held) {
-  if (std::exchange(held.is_left_behind, true)) return;
+  if (std::exchange(held.is_left_behind, true) || held.is_announced) return;
   news_.left_behind.push_back(id);
   news_alarm_->this_turn();
 }
@@ -203,6 +243,11 @@ std::vector<uint64_t> WatchKeeper::held_by(const Connection& connection) const {
        ++at)
     ids.push_back(at->second);
   return ids;
+}
+
+bool WatchKeeper::holds(const Connection& connection) const {
+  const auto first = by_connection_.lower_bound({&connection, 0});
+  return first != by_connection_.end() && first->first == &connection;
 }
 
 void WatchKeeper::forget(uint64_t id) { by_connection_.erase({held_.extract(id).mapped().connection, id}); }
@@ -220,7 +265,13 @@ void WatchKeeper::on_contest(const machine::Guard& guard, std::span<const feed::
   }
 }
 
+void WatchKeeper::on_discard(const machine::Guard& guard, uint64_t watch) {
+  const auto own = guard.watch ? held_.find(*guard.watch) : held_.end();
+  if (own != held_.end()) history_of(*own->second.connection).spent.push_back(watch);
+}
+
 void WatchKeeper::on_progress() {
+  announced.on_progress();
   const WatchTable* table = clients_.backend.watch_table();
   if (table == nullptr || table->watches().empty()) return;
   const uint64_t call = table->last_call(clients_.backend.incarnation());

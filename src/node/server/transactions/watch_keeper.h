@@ -4,6 +4,8 @@
 
 #include "common/io/loop.h"
 #include "node/machine/watch_table.h"
+#include "node/server/transactions/announced_watches.h"
+#include "node/server/transactions/receipt.h"
 #include "node/server/transactions/transaction.h"
 
 namespace lockstep::server {
@@ -17,7 +19,7 @@ class WatchKeeper {
 
   // For WATCH, on a connection that has a transaction.
   bool has_room(const Connection& connection) const;
-  Bytes note_for(Connection& connection, resp::Args keys);  // to be logged before the reply. Empty if none is needed
+  View note_for(Connection& connection, resp::Args keys);  // to be logged before the reply. Empty if none is needed
 
   // For EXEC.
   std::optional<machine::Guard> guard_for(Connection& connection);
@@ -25,31 +27,41 @@ class WatchKeeper {
     kNothing,
     kWatchesMet,  // so even a transaction that only reads has to get its verdict from the log
     kTooEarly,    // ask again later
+    // These two come only of `announced`.
+    kNeedsBarrier,
+    kDiscarded,
   };
-  // Of a request that has a guard and no watches. It first logs what this node has left behind of those that it meets.
+  // It first logs what this node has left behind of the watches that the request meets.
   Finding look_over(Connection& connection, const machine::Request& request);
 
   void on_doubt(const Connection& connection);  // a write has ended as INDOUBT
   void on_quit(const Connection& connection);
   void on_close(const Connection& connection);
   void on_contest(const machine::Guard& guard, std::span<const feed::Incarnation> holders);
+  void on_discard(const machine::Guard& guard, uint64_t watch);
   void on_progress();
+
+  bool holds(const Connection& connection) const;  // a watch of it, and so may look at it at any time
+
+  AnnouncedWatches announced;
 
  private:
   struct Held {
     Connection* connection = nullptr;
     uint64_t address = 0;
+    bool is_announced = false;  // and not in the table
     bool is_left_behind = false;
     bool is_in_doubt = false;        // its EXEC is, so it outlasts its transaction
     bool lingers = false;            // only because it `may_be_resent`
     std::optional<Instant> over_at;  // its transaction
-    // Offsets in its socket's output, between which lies the reply to its EXEC, if that writes.
-    std::optional<uint64_t> reply_start;
-    std::optional<uint64_t> reply_end;
+    bool owes_reply = false;         // to an EXEC that writes
+    std::optional<Receipt> receipt;  // for that reply, once it has been made
   };
 
   const machine::WatchTable* table_for(const Connection& connection) const;  // null unless its watches are logged
   uint32_t own_map();                                                        // see machine::Guard
+  Finding look_over_table(Connection& connection, const machine::Request& request);
+  Finding look_over_announced(Connection& connection, const machine::Request& request);
   void on_transaction_over(uint64_t id);
   static bool has_delivered_reply(Held& held, Instant now);
   bool on_break(uint64_t id, Held& held);  // returns whether that leaves it behind

@@ -90,6 +90,23 @@ TEST_F(WatchLeftBehind, GuardsEveryTransactionWithoutAWatchOnEveryNodeForAMinute
   EXPECT_TRUE(table().watches().empty());
 }
 
+TEST_F(WatchLeftBehind, DiscardsOneTransactionOnEachConnectionThatWatchesOnlyOtherKeys) {
+  const std::vector<Bytes> trade{"WATCH hat", "MULTI", "INCR gold", "INCR hat", "EXEC"};
+  Connection& first = spoiled_watch();
+  Connection& second = spoiled_watch();
+  for (size_t node = 0; node < 2; ++node) EXPECT_EQ(ask(connect(node), trade), kRan);
+  first.close();
+  second.close();
+  for (size_t node = 0; node < 2; ++node) {
+    Connection& pooled = connect(node);
+    EXPECT_EQ(ask(pooled, trade), kDiscarded);
+    EXPECT_EQ(ask(pooled, {"WATCH gold", "WATCH hat", "MULTI", "INCR gold", "INCR hat", "EXEC"}), kRan);
+    EXPECT_EQ(ask(pooled, trade), kDiscarded);
+    EXPECT_EQ(ask(pooled, trade), kRan);
+    EXPECT_EQ(buy(pooled), kDiscarded);
+  }
+}
+
 TEST_F(WatchLeftBehind, SeesAFlushAndAnExpiry) {
   for (const Bytes change : {"FLUSHALL", "SWAPDB 0 1", "PING"}) {
     EXPECT_EQ(rival("SET gold 1 PX 5000"), "OK");

@@ -1,0 +1,77 @@
+"""Watches in cluster mode, while nodes of the previous release and of this one run side by side."""
+
+from typing import Callable
+
+import pytest
+
+from harness import PROGRAM, Client, Cluster, wait_until
+from harness.cluster import Node
+from harness.releases import PREVIOUS, release, set_program
+from harness.resp import Error
+from samples.make import await_newest_behaviour
+
+
+@pytest.fixture
+def old_cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
+    cluster = make_cluster(form=False, logs=1)
+    set_program(release(PREVIOUS), *cluster.nodes)
+    cluster.form()
+    wait_until(lambda: cluster.client().info("lockstep")["behaviour_version"] == "3")
+    connect(cluster.nodes[0])("CLUSTER", "SLOTS")
+    return cluster
+
+
+def connect(node: Node) -> Client:
+    """As a library in cluster mode, from an address that the node does not send to another."""
+    if PROGRAM not in node.command:
+        client = node.client()
+        client("CLIENT", "SETINFO", "LIB-NAME", "redis-py")
+        return client
+    clients = (Client(node.cluster_port, source=f"127.0.1.{number}") for number in range(1, 255))
+    return next(client for client in clients if client("CLUSTER", "SLOTS")[0][2][1] == node.cluster_port)
+
+
+def upgrade(node: Node) -> None:
+    assert node.stop() == 0
+    set_program(PROGRAM, node)
+    node.start()
+    node.wait_for("serving")
+
+
+def spoiled_watch(node: Node, key: str) -> Client:
+    watcher = connect(node)
+    watcher("WATCH", key)
+    node.client()("SET", key, 0)
+    return watcher
+
+
+def buy(client: Client, key: str, *watched: str) -> str:
+    reply = client.pipeline([*(("WATCH", other) for other in watched), ("MULTI",), ("INCR", key), ("EXEC",)])[-1]
+    return reply.prefix if isinstance(reply, Error) else "nil" if reply is None else "ran"
+
+
+@pytest.mark.parametrize("holder, taker", [(1, 2), (1, 0), (0, 1)], ids=["old to old", "old to new", "new to old"])
+def test_a_watch_guards_on_a_node_of_either_release(old_cluster: Cluster, holder: int, taker: int) -> None:
+    nodes = old_cluster.nodes
+    upgrade(nodes[0])
+    connect(nodes[2])("CLUSTER", "SLOTS")
+    watcher = spoiled_watch(nodes[holder], "gold")
+    assert buy(connect(nodes[taker]), "gold") == "EXECABORT"
+    client = connect(nodes[taker])
+    assert buy(client, "hat") == buy(client, "gold", "gold") == "ran"
+    assert [buy(client, "gold", "hat") for _ in range(2)] == ["EXECABORT", "ran"]
+    assert buy(watcher, "gold") == "nil"
+    wait_until(lambda: buy(connect(nodes[taker]), "gold") == "ran", "the watch to end", seconds=20)
+
+
+def test_a_watch_outlasts_the_upgrade_of_its_own_node_and_of_the_last(old_cluster: Cluster) -> None:
+    first, _, last = old_cluster.nodes
+    for node in old_cluster.nodes:
+        if node is last:
+            spoiled_watch(first, "hat").close()
+        with spoiled_watch(node, node.name):
+            upgrade(node)
+        assert buy(connect(node), node.name) == buy(connect(first), node.name) == "EXECABORT"
+    await_newest_behaviour(old_cluster.client())
+    assert buy(connect(last), "hat") == buy(connect(first), "hat") == "EXECABORT"
+    assert buy(connect(last), "hat", "hat") == "ran"
