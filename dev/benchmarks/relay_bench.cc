@@ -15,6 +15,8 @@ struct Options {
   size_t writes_per_s = 1500;
   size_t write_bytes = 1000;
   int zone_round_trip_ms = 0;
+  std::pair<int, int> hop_us{500, 1000};
+  std::pair<int, int> sync_us{100, 1000};
   bool stalls = false;
   bool costs = false;
   double quota_cores = 1;
@@ -121,7 +123,9 @@ class Trial {
   }
 
   void lay_wires() {
-    world_.network().timing().delay = {500us, 1ms};
+    world_.network().timing().delay = {options_.hop_us.first * 1us, options_.hop_us.second * 1us};
+    for (sim::Machine* machine : machines_)
+      machine->disk().timing().sync = {options_.sync_us.first * 1us, options_.sync_us.second * 1us};
     world_.network().timing().split_chance = 0;
     const Duration crossing = options_.zone_round_trip_ms * 500us;
     for (size_t from = 0; from < machines_.size() && crossing > 0us; ++from) {
@@ -233,6 +237,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): std::te
   app.add_option("--bytes", options.write_bytes);
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--zones-ms", options.zone_round_trip_ms, "Three zones, so far apart.");
+  app.add_option("--hop-us", options.hop_us, "The least and the most that a packet takes within a zone.");
+  app.add_option("--sync-us", options.sync_us, "The least and the most that a sync takes.");
   // Gains a measure of detours, which took the write p99 at 1,000 nodes from 285 ms to 9.7 (journal/relay-tree.md).
   // Off, as the base case is a quiet network. Turn it on when changing them.
   app.add_flag("--stalls", options.stalls, "Each path between levels stands still for 200 ms in 10 s.");
