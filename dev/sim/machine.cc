@@ -1,5 +1,7 @@
 #include "sim/machine.h"
 
+#include "common/base/hash.h"
+
 namespace lockstep::sim {
 
 Machine::Machine(Timeline& timeline, Network& network, io::Chaos& chaos, View name)
@@ -12,7 +14,9 @@ Machine::Machine(Timeline& timeline, Network& network, io::Chaos& chaos, View na
             }),
       disk_(loop_),
       host_(network, loop_, name),
-      env_{loop_, host_, disk_, chaos} {}
+      env_{loop_, host_, disk_, chaos} {
+  loop_.set_machine_id(hash64(name_));
+}
 
 void Machine::kill() {
   disk_.interrupt([this] { loop_.run_jobs_early(); });

@@ -4,6 +4,9 @@
 
 namespace lockstep::io {
 
+// What the kernel calls this boot of the machine. Empty if that cannot be read.
+Bytes boot_id();
+
 // A number that stays the same for a directory on one machine, whatever it holds, and that a copy of it does not have.
 // A clone of the whole machine differs only in being another boot, so it shows only in a number that ends with that.
 Result<uint64_t> directory_id(View directory, bool ends_with_boot);

@@ -10,6 +10,10 @@ namespace lockstep::wire {
 
 constexpr size_t kMessageBytesMax = 24 * kMiB;
 
+// Which additions to messages a program understands. Release 0.4.0 has dialect 1. Earlier ones name none, and are
+// refused.
+constexpr uint8_t kDialect = 2;
+
 // What a connection is for. One listening port serves several.
 enum class Service : uint8_t { kRaft = 1, kFeed, kAdmin, kSnapshot, kNodes, kShare, kRing, kRoom };
 
@@ -41,6 +45,9 @@ class Link {
   // What the peer calls the end that was dialled: its own name, or the address that it dialled. Empty if it has not
   // said.
   virtual View callee_name() const { return {}; }
+  virtual uint8_t peer_dialect() const { return 0; }
+  // Both ends have named their machines (io::Loop::machine_id), which dialect 1 does not, and those differ.
+  virtual bool spans_machines() const { return false; }
 };
 
 // A process's end of all its links, which it outlives. Cluster id 0 is accepted by, and accepts, any cluster.

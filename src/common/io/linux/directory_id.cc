@@ -10,6 +10,12 @@
 
 namespace lockstep::io {
 
+Bytes boot_id() {
+  Bytes boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return boot;
+}
+
 // A copy gets another inode, or at least another time of birth. Machines made from one image differ in their id. The
 // device may get another number at each boot, so it serves only where the file system keeps no time of birth.
 Result<uint64_t> directory_id(View directory, bool ends_with_boot) {
@@ -18,8 +24,7 @@ Result<uint64_t> directory_id(View directory, bool ends_with_boot) {
     return system_error("examine", directory);
   Bytes machine;
   std::ifstream("/etc/machine-id") >> machine;
-  Bytes boot;
-  if (ends_with_boot) std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  const Bytes boot = ends_with_boot ? boot_id() : Bytes();
   const Bytes origin = (facts.stx_mask & STATX_BTIME) != 0
                            ? fmt::format("{}.{}", facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec)
                            : fmt::format("{}:{}", facts.stx_dev_major, facts.stx_dev_minor);

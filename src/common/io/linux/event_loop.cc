@@ -8,6 +8,8 @@
 #include <algorithm>
 
 #include "common/base/check.h"
+#include "common/base/hash.h"
+#include "common/io/directory_id.h"
 #include "common/io/linux/thread_pool.h"
 
 namespace lockstep::io {
@@ -67,6 +69,11 @@ EventLoop::EventLoop(size_t cores)
 Instant EventLoop::now() { return read_clock(); }
 
 UnixMs EventLoop::wall_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+uint64_t EventLoop::machine_id() const {
+  static const Bytes kBoot = boot_id();
+  return kBoot.empty() ? 0 : hash64(kBoot);
+}
 
 uint64_t EventLoop::entropy() {
   uint64_t value = 0;
