@@ -24,6 +24,8 @@ A file does not tell its slots, so it counts as a whole server. An import that c
 
 **Cost.** Twenty empty writes at the start, where there were five. Files or whole servers that are imported at the same time need a name each; without, the earlier one ends and says so.
 
-**What the name cannot know.** A live shard and its file have different default names, as has a shard whose slots have changed. The import prints its name, and the manual says to give it then.
+**What the name cannot know.** A live shard and its file have different default names, as has a shard whose slots have changed. At first the manual said to give the printed name then, which is no fence.
+Now the cluster keeps the default names (`LOCKSTEP IMPORTS`, one record among the ids), and an import also takes over each whose slots it writes to. For a file those are its keys' slots, so a dead shard's file does not end the other shards' followers.
+Also weighed: a watch on a key that every new import touches, which needs no names, but other imports' deletions would keep spoiling a watch of a missing key; and probing ONCE for an id for each first slot, which misses a shard that has lost that slot.
 
 **Tests.** `tests/test_import_again.py`, and `test_shards_are_followed_side_by_side`.

@@ -289,6 +289,16 @@ def test_shards_are_followed_side_by_side(shards, client, following):
     assert set(client("STRICT", "KEYS", "*")) == keys_of(*shards)
 
 
+def test_a_shards_file_does_not_end_the_follower_of_another(shards, shared_cluster, client, following):
+    shards[0].client()("SAVE")
+    with following(shards[1]) as follower:
+        file = shards[0].directory / "dump.rdb"
+        lockstep("import", "--from", file, "--to", addresses(shared_cluster), "--replace", check=True)
+        shards[1].client()("DEL", min(keys_of(shards[1])))
+        cut_over(follower)
+    assert set(client("STRICT", "KEYS", "*")) == keys_of(*shards)
+
+
 @pytest.mark.parametrize("mark", [None, "Redis", "Valkey"])
 def test_a_shards_file_does_not_flush_other_shards(shards, shared_cluster, client, tmp_path, mark):
     def imported(file, flag):

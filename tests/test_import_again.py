@@ -12,6 +12,7 @@ import pytest
 from datasets import contents
 from harness import PROGRAM, Cluster, Process, RedisServer, lockstep, wait_until
 from harness.clocks import WrongClocks
+from harness.ports import free_port
 from harness.releases import release
 from importing import addresses, cut_over, held, start_following
 
@@ -95,6 +96,22 @@ def test_a_late_piece_has_no_effect(redis_server, cluster, tmp_path, again):
     relay = interrupt(cluster, tmp_path, PROGRAM, "import", "--from", file, *flags)
     source = {"same file": file, "server": redis_server.address}.get(again) or file.rename(tmp_path / "copy.rdb")
     lockstep("import", "--from", source, "--to", addresses(cluster), "--flush", *flags, check=True)
+    relay.deliver()
+    assert cluster.client(strict=True)("LLEN", "game:jobs") == len(JOBS)
+
+
+@pytest.mark.parametrize("first, second", [("shard", "file"), ("file", "shard"), ("shard", "grown shard")])
+def test_nor_has_one_of_an_import_with_another_default_name(cluster, tmp_path, first, second):
+    flags = ["--cluster-enabled", "yes", "--cluster-port", free_port(), "--cluster-require-full-coverage", "no"]
+    with RedisServer(tmp_path / "shard", flags) as shard:
+        slot = shard.client()("CLUSTER", "KEYSLOT", "game:jobs")
+        shard.client()("CLUSTER", "ADDSLOTS", slot - 2, slot)
+        wait_until(lambda: b"cluster_state:ok" in shard.client()("CLUSTER", "INFO"))
+        sources = {"file": saved_list(shard), "shard": shard.address, "grown shard": shard.address}
+        relay = interrupt(cluster, tmp_path, PROGRAM, "import", "--from", sources[first])
+        if second == "grown shard":
+            shard.client()("CLUSTER", "ADDSLOTS", slot - 3)
+        lockstep("import", "--from", sources[second], "--to", addresses(cluster), "--replace", check=True)
     relay.deliver()
     assert cluster.client(strict=True)("LLEN", "game:jobs") == len(JOBS)
 

@@ -71,6 +71,29 @@ void set_settings(Call& call) {
   call.reply.ok();
 }
 
+// Imports take their ONCE ids from their names, so the list lies among those ids. The oldest names give way.
+void list_imports(Call& call) {
+  constexpr size_t kListBytesMax = 128 * kKiB;
+  if (call.args.size() != 3) refuse(wrong_arity("lockstep|imports"));
+  if (call.args[2].size() > kListBytesMax) refuse("ERR an import's name is at most 128 KB");
+  keyspace::Catalog& catalog = call.context().catalog;
+  keyspace::Space& ids = catalog.since2.once.ids;
+  if (ids == 0) keyspace::assign(call.txn(), ids, catalog.new_space(call.txn()));
+  cache::Record record = call.txn().find(ids, "imports");
+  Bytes list;
+  Encoder(list).string(call.args[2]);
+  std::vector<View> others;
+  for (Decoder in(record.value()); in.ok() && !in.empty();) {
+    const View name = in.string();
+    if (name == call.args[2]) continue;
+    others.push_back(name);
+    if (list.size() + name.size() <= kListBytesMax) Encoder(list).string(name);
+  }
+  call.reply.array(others.size());
+  for (const View name : others) call.reply.bulk(name);
+  record.assign(list);
+}
+
 void select(Call& call) {
   call.scope.database = to_database(call.args[1]);
   call.reply.ok();
@@ -100,6 +123,8 @@ constexpr auto kServerCommands = std::to_array<Command>({
      "Deletes all keys of all databases, in constant time."},
     {"flushdb", flushdb, -1, kWrite | kRemoves | kHidden, kNoKeys, "[ASYNC | SYNC]",
      "Deletes the selected database's keys, in constant time."},
+    {"lockstep|imports", list_imports, -2, kWrite | kNoScript | kSince4, kNoKeys, "name",
+     "Notes an import's name, and lists those of earlier imports."},
     {"lockstep|set", set_settings, -4, kWrite | kAdmin | kNoScript, kNoKeys, "name value [name value ...]",
      "Changes settings of the whole cluster, as CONFIG SET does."},
     {"swapdb", swapdb, 3, kWrite | kFast | kHidden, kNoKeys, "index1 index2", "Swaps two databases."},

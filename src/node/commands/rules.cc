@@ -136,7 +136,7 @@ bool Rules::allows_channels(const Command& command, Args args, uint32_t behaviou
 
 std::optional<Bytes> Rules::forbidden(const Command& command, Args args, uint32_t behaviour) const {
   bool allowed = true;
-  if (command.name == "once" && behaviour >= 3) {
+  if ((command.name == "once" || command.name == "lockstep|imports") && behaviour >= 3) {
     if (!allows_once_) allows_once_ = allows_once();
     allowed = *allows_once_;
   } else if (!is_always_allowed(command)) {

@@ -77,7 +77,7 @@ std::optional<Bytes> forbidden(const commands::Command& command, Host& host) {
 
 // Then a script must see what it would on an older node.
 bool is_too_new(const commands::Command* command, const Host& host) {
-  return command != nullptr && command->has(commands::kSince2) && host.scope->context.catalog.behaviour < 2;
+  return command != nullptr && !command->is_known_in(host.scope->context.catalog.behaviour);
 }
 
 std::optional<Bytes> objection(const commands::Command* command, Host& host) {

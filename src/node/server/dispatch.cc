@@ -57,6 +57,10 @@ std::optional<Bytes> objection(const Call& call, const Handler& handler) {
   const Session& session = call.session;
   if (!session.logged_in && !handler.has(kAnonymous)) return "NOAUTH Authentication required.";
   if (std::optional<Bytes> error = objection_of_port(call)) return error;
+  if (call.command->has(commands::kSince4) && !call.command->is_known_in(call.clients.backend.behaviour()) &&
+      (session.in_multi() || !call.connection.read_refusal())) {
+    return fmt::format("ERR unknown command '{}' until every node has been upgraded", call.command->name);
+  }
   if (session.subscribed && session.protocol == resp::Protocol::kResp2 && !handler.has(kSubscribed)) {
     return fmt::format(
         "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this "

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include <ranges>
+
 #include "common/base/logging.h"
 #include "common/base/numbers.h"
 #include "common/base/size.h"
@@ -211,6 +213,20 @@ Bytes name_of(const Share& share) {
   return "slots " + absl::StrJoin(ranges, ",");
 }
 
+// Whether such a name has any of these slots.
+bool overlaps(View name, const Source::Slots& slots) {
+  for (const auto part : name.substr(name.find(' ') + 1) | std::views::split(',')) {
+    const View range(part.begin(), part.end());
+    const size_t dash = range.find('-');
+    const auto last = static_cast<size_t>(parse_integer(range.substr(dash + 1)).value_or(0));
+    auto slot = static_cast<size_t>(parse_integer(range.substr(0, dash)).value_or(-1));
+    for (; slot <= last && slot < slots.size(); ++slot) {
+      if (slots[slot]) return true;
+    }
+  }
+  return false;
+}
+
 // Ends the earlier imports of that name, with the writes that they have left on their way.
 void take_over(View name, Uploader& uploader, Loader& loader) {
   uploader.take_over(name);
@@ -239,8 +255,15 @@ std::optional<Handover> copy(Errand& errand, io::File& file, View name, View mar
   Loader loader(errand, options, load, inspector, options.replace || share);
   const Bytes import_name = options.name.empty() ? name_of(share) : options.name;
   log_info("this import's name is {}", quoted(View(import_name)));
-  if (options.name.empty()) take_over(fmt::format("{} {}", name, mark), *uploader, loader);
-  take_over(fmt::format("{} named", import_name), *uploader, loader);
+  if (options.name.empty()) {
+    take_over(fmt::format("{} {}", name, mark), *uploader, loader);
+    const Source::Slots written =
+        share.value_or(options.flush || live != nullptr ? ~Source::Slots() : inspector.shard_file().used_slots());
+    for (const Bytes& earlier : uploader->enlist(import_name)) {
+      if (overlaps(earlier, written)) take_over(earlier + " named", *uploader, loader);
+    }
+  }
+  take_over(import_name + " named", *uploader, loader);
   if (!options.flush && !options.replace) expect_no_keys(*uploader, live);  // a late write may have come meanwhile
   if (options.flush) flush(*uploader, share);
   try {

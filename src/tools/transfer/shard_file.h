@@ -10,6 +10,7 @@ class ShardFile {
   void note_key(uint64_t database, View name);
   void note_property(View name);
 
+  const Source::Slots& used_slots() const { return used_; }
   // Slots that may be other shards'. None if nothing shows that it is a shard's file.
   Source::Slots foreign_slots() const;
 

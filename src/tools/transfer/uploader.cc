@@ -21,7 +21,8 @@ constexpr Duration kSilenceMax = 10s;  // a node answers a write within 2
 constexpr Duration kRetryAfter = 200ms;
 constexpr uint64_t kNumbersPerMs = 1024 * machine::kOnceWindow;
 constexpr View kOvertaken =
-    "another import of the same name has begun, so this one ends. To run side by side, each needs its own --name";
+    "another import of the same name or slots has begun, so this one ends. To run side by side, each needs its own "
+    "--name";
 
 bool is_passing(View reply) {
   constexpr std::array<View, 5> kPrefixes = {"-LOADING", "-CLUSTERDOWN", "-TRYAGAIN", "-NOTRUN", "-INDOUBT"};
@@ -87,6 +88,24 @@ void Uploader::take_over(View name) {
         parse(reply).text);
   }
   if (reply.starts_with('-')) fail("nothing was imported: {} answered {}", client().address(), parse(reply).text);
+}
+
+std::vector<Bytes> Uploader::enlist(View name) {
+  for (const Instant since = errand_.now();;) {
+    client().send({"LOCKSTEP", "IMPORTS", name});
+    const Result<Bytes> reply = client().receive();
+    if (!reply.ok() || is_passing(*reply)) {
+      retry_or_fail(reply.ok() ? failure("{}", parse(*reply).text) : reply.status(), since);
+      continue;
+    }
+    const resp::Value listed = parse(*reply);
+    if (listed.type == resp::Type::kError && !listed.text.starts_with("ERR unknown"))
+      fail("nothing was imported: {} answered {}", client().address(), listed.text);
+    std::vector<Bytes> names;
+    names.reserve(listed.items.size());
+    for (const resp::Value& item : listed.items) names.emplace_back(item.text);
+    return names;
+  }
 }
 
 uint64_t Uploader::count_keys() {

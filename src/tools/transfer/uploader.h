@@ -25,6 +25,8 @@ class Uploader {
 
   // Before any write. Once it returns, nothing that an earlier uploader of that name has sent can still take effect.
   void take_over(View name);
+  // Adds a name to the cluster's list of imports, and returns the others. A cluster with nodes of 0.4.0 keeps none.
+  std::vector<Bytes> enlist(View name);
 
   void add(int database, resp::Args args, size_t elements = 1, bool watched = false);
   void add(int database, std::initializer_list<View> args, size_t elements = 1, bool watched = false) {
