@@ -406,6 +406,8 @@ def most_variables(names):
         pytest.param(most_variables(["redis", *NAMES[1:]]), "server.call('GET', 'gold')", id="both"),
         pytest.param("local loadstring", "_G.server.call('GET', 'gold')", id="field of the globals"),
         pytest.param("", "rawget(_G._G, 'ser' .. 'ver').call('GET', 'gold')", id="computed name"),
+        pytest.param("local globals_1", "_G == _G and ({[_G] = '7'})[_G._G]", id="globals compared"),
+        pytest.param(most_variables(NAMES), "_G.server.call('GET', 'gold')", id="globals and most variables"),
         pytest.param("", "loadstring([[return server.call('GET', ...) -- end]])('gold')", id="loadstring"),
         pytest.param("", """load(("return loadstring('return_server')"):gmatch('.'))() or '7'""", id="bad text"),
         pytest.param("", "load(([[return _G.server.call('GET', 'gold')]]):gmatch('.'))()", id="load"),
