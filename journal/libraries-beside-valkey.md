@@ -71,7 +71,14 @@ Valkey was given every help: a primary counts as dead after 1.5 s in place of 15
 under way, and this Valkey neither synced nor waited for a replica. With `appendfsync always`, and both on one real disk, 20 crashes under the plain port doubled 29 writes on Valkey and 39 on Lockstep. Only `ONCE` ends this.
 
 The other 7 were redis-py 4.3's, in one run of clean restarts in cluster mode. Its errors show that a subscribed connection had got into its shared pool, and that replies were out of step. Twelve more restarts did not repeat it, nor did 13 of Valkey's.
-It was not traced further.
+It was traced later, by reading the library. Its `_execute_command` keeps `connection` from one try to the next, so a try that cannot connect closes and releases the last one again, which another thread may have by then.
+That needs a command under way at the close, and the node still down 250 ms later: 40 quick restarts under twelve such drivers doubled none of 73,825 pipelines. With tight loops and the node down for 0.6 s, six restarts gave:
+
+| server | library | connections released twice | pipelines | doubled |
+| --- | --- | --- | --- | --- |
+| Valkey | as it is | 106 | 12,326 | 27 |
+| Lockstep | as it is | 8 | 18,768 | 2 |
+| Lockstep | with that variable reset for each try | 0 | 19,142 | 0 |
 
 **Some waits are longer,** by the tables: redis-py 7.4 and node-redis 6 at a clean restart under Sentinel, and go-redis at a pause. The first backs off at random on a sentinel that refuses connections, and the last picks its sentinel at random.
 One run each cannot tell such chance from a real difference.
