@@ -23,7 +23,7 @@ or runs the calls of one script strictly one after another, stopping all at the 
 
 **Measured.** In the same test no resent call now loses, so the wins are those of the first draws, within 25 of 100.
 
-**Cost.** A script under `ONCE` is about 16 bytes longer in the log, and whoever knows the cluster's id, the `ONCE` id and the number can foresee its draws. While a node holds unclaimed seeds, it hashes each write's arguments. No logged operation changes its meaning.
+**Cost.** A script under `ONCE` is about 16 bytes longer in the log. At first its seed came from the cluster's id, which `INFO` shows, so a client could pick a lucky number. It now comes from a secret in the checkpoint. While a node holds unclaimed seeds, it hashes each write's arguments. No logged operation changes its meaning.
 
 **What stays.** A plain write that is resent to another node, or never, loses its draw. So does a read, which has no effect.
 

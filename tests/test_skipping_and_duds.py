@@ -187,7 +187,16 @@ def test_no_write_is_dropped_in_silence_for_work_that_the_skip_has_added(make_cl
 
 
 @pytest.mark.parametrize(
-    "write", [("HSET", "board", "a", 1), ("SETNX", "board", 1), ("EVAL", "redis.call('INCR', 'board')", 0)]
+    "write",
+    [
+        ("HSET", "board", "a", 1),
+        ("SETNX", "board", 1),
+        ("EVAL", "redis.call('INCR', 'board')", 0),
+        ("ZADD", "board", "NX", 1, "player:7"),
+        ("ZADD", "board", "GT", 1, "player:7", 1, "newcomer"),
+        ("GEOADD", "board", "NX", 1, 1, "player:7"),
+        ("EVAL", "redis.call('INCR', 'gold') redis.call('SETNX', 'board', 1)", 0),
+    ],
 )
 def test_a_write_that_the_kept_data_defeats_is_named(make_cluster, tmp_path, write):
     incident = incident_on(None, make_cluster, tmp_path)
@@ -196,6 +205,20 @@ def test_a_write_that_the_kept_data_defeats_is_named(make_cluster, tmp_path, wri
     spots = incident.find("unlink")
     result = lockstep("restore", "--from", incident.backup, "--dir", tmp_path / "node", "--skip", spots)
     assert result.returncode == 1 and f": 1, starting with {incident.find(write[0]).split(',')[-1]}." in result.stderr
+
+
+def test_a_condition_that_was_unmet_at_first_or_loses_nothing_is_not_named(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    additions = [("ZADD", "board", "GT", score, "player:7") for score in (7, 9, 8)]
+    incident.cluster.client().pipeline([("UNLINK", "board"), *additions])
+    assert restore_without("unlink", incident, make_cluster)("ZSCORE", "board", "player:7") == b"9"
+
+
+def test_a_restore_before_an_operation_does_not_speak_of_skipping(make_cluster, tmp_path):
+    incident = incident_on(None, make_cluster, tmp_path)
+    incident.cluster.client()("UNLINK", "board")
+    flags = ["--dir", tmp_path / "node", "--before", incident.find("unlink")]
+    assert "skipping operation" not in lockstep("restore", "--from", incident.backup, *flags, check=True).stderr
 
 
 def test_an_aborted_transaction_and_a_repeated_once_stay_without_effect(make_cluster, tmp_path):

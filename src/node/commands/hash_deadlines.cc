@@ -2,6 +2,7 @@
 #include "node/commands/collections.h"
 #include "node/commands/deadlines.h"
 #include "node/commands/families.h"
+#include "node/commands/tally.h"
 #include "node/data/types/hash.h"
 
 namespace lockstep::commands {
@@ -68,8 +69,8 @@ void reschedule(Call& call, Args fields, std::optional<UnixMs> deadline, const C
     if (!hash.get(field)) {
       call.reply.integer(kNoField);
     } else {
-      call.reply.integer(!deadline || conditions.allow(hash.deadline_of(field), *deadline) ? change.apply(field)
-                                                                                           : kUnchanged);
+      const bool allowed = !deadline || condition(call, conditions.allow(hash.deadline_of(field), *deadline), field);
+      call.reply.integer(allowed ? change.apply(field) : kUnchanged);
     }
   }
   change.finish();

@@ -3,6 +3,7 @@
 
 #include "node/commands/collections.h"
 #include "node/commands/families.h"
+#include "node/commands/tally.h"
 #include "node/data/geo/grid.h"
 #include "node/data/types/sorted_set.h"
 
@@ -68,7 +69,8 @@ void geoadd(Call& call) {
   int64_t changed = 0;
   for (size_t i = 0; i < scores.size(); ++i) {
     places.update(triples[3 * i + 2], [&](std::optional<double> before) -> std::optional<double> {
-      if ((before ? only_new : only_old) || before == scores[i]) return std::nullopt;
+      if (before == scores[i] || !condition(call, before ? !only_new : !only_old, triples[3 * i + 2]))
+        return std::nullopt;
       added += before ? 0 : 1;
       ++changed;
       return scores[i];

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "node/commands/families.h"
+#include "node/commands/tally.h"
 
 namespace lockstep::commands {
 namespace {
@@ -48,6 +49,7 @@ void add(Call& call, const AddRule& rule, Args pairs) {
   const auto member_at = [&](size_t index) { return pairs[2 * index + 1]; };
   set.update(scores.size(), member_at, [&](size_t index, std::optional<double> before) {
     after = rule.rescore(before, scores[index]);
+    condition(call, after || (before == scores[index] && !rule.increments), member_at(index));
     if (after && after != before) ++(before ? moved : added);
     return after;
   });

@@ -68,13 +68,17 @@ std::vector<uint64_t> Tally::vain_pops() const {
   return pops;
 }
 
+void Tally::note_unmet(const Call& call, View element) {
+  unmet_.insert(hash64(element, hash64(call.args[1], call.scope.database)));
+}
+
 void Tally::note(const Command& command, const Call& call, cache::Txn::Savepoint before, resp::Reply::Mark start) {
   if (!command.has(kWrite) || runs_script(command)) return;
   cache::Txn& txn = call.txn();
   if (!is_pop(command)) {
     const cache::Txn::Savepoint after = txn.mark();
     txn.release(after);
-    has_effect_ |= after.undo != before.undo || !has(kConditionals, command.name);
+    has_effect_ |= condition(call, after.undo != before.undo || !has(kConditionals, command.name));
     return;
   }
   const auto [resp2, resp3] = call.reply.since(start);

@@ -22,17 +22,20 @@ class Tally {
   bool lets_take(const Call& call, View key, View group, bool has_any);
   // After each command that has succeeded, with where it began. The reply of a pop must have been written.
   void note(const Command& command, const Call& call, cache::Txn::Savepoint before, resp::Reply::Mark start);
+  void note_unmet(const Call& call, View element);   // a condition has kept it from writing that, or its whole key
   void note_failed_script() { has_failed_ = true; }  // which keeps its writes
 
   bool has_effect() const { return has_effect_; }
   bool has_failed() const { return has_failed_; }
   bool has_emptied() const { return has_emptied_; }
   std::vector<uint64_t> vain_pops() const;  // but not those that found something at another time
+  std::vector<uint64_t> unmet() const { return {unmet_.begin(), unmet_.end()}; }  // hashes, in order
 
  private:
   std::multiset<uint64_t> to_empty_;
   std::vector<uint64_t> vain_;  // hashes of their keys
   std::set<uint64_t> fruitful_;
+  std::set<uint64_t> unmet_;
   bool has_effect_ = false;
   bool has_failed_ = false;
   bool has_emptied_ = false;
@@ -41,6 +44,12 @@ class Tally {
 inline bool may_take(const Call& call, View key, bool has_any, View group = {}) {
   Tally* tally = call.context().tally;
   return tally != nullptr ? tally->lets_take(call, key, group, has_any) : has_any;
+}
+
+// A command passes here the verdict of each NX, XX, GT or LT, and gets it back.
+inline bool condition(const Call& call, bool holds, View element = {}) {
+  if (Tally* tally = call.context().tally; !holds && tally != nullptr) tally->note_unmet(call, element);
+  return holds;
 }
 
 }  // namespace lockstep::commands

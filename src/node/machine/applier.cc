@@ -168,6 +168,7 @@ void Applier::end_entry() {
   keyspace::Skips& skips = state_.catalog.since3.skips;
   if (precedent_ != nullptr) precedent_->on_entry_applied(entry.position, skips);
   if (state_.catalog.behaviour >= 3 && skips.known_from == 0) skips.known_from = entry.position + 1;
+  if (state_.catalog.behaviour >= 4 && state_.draw_secret == 0) state_.draw_secret = entry.seed;
   entry_bytes_ -= entry.bytes + sizeof(QueuedEntry);
   entries_.pop_front();
   begun_ = false;
@@ -254,7 +255,6 @@ bool Applier::is_ready(Queued& queued) {
 // Decodes the operation for its turn. Returns false if it is skipped, and nothing of it is left to run.
 bool Applier::take_up(const Queued& queued) {
   const bool skipped = skipped_.contains(queued.operation_id);
-  if (skipped && !queued.hold) log_warning("skipping operation {}, as told", queued.operation_id);
   if (!decode(queued)) {
     if (!skipped) DIE("the log holds an operation that this program does not know: upgrade it");
     return false;

@@ -14,7 +14,7 @@ Bytes Checkpoint::encode() const {
   for (const auto& [space, size] : sizes) out.varint(space).varint(size.records).varint(size.bytes);
   if (catalog.behaviour >= 2) Serial<Allowances>::put(out.varint(last_sweep), allowances);
   if (catalog.behaviour >= 3) Serial<Links>::put(out, links);
-  if (catalog.behaviour >= 4) watches.encode(out);
+  if (catalog.behaviour >= 4) watches.encode(out.fixed(draw_secret));
   return bytes;
 }
 
@@ -44,7 +44,10 @@ Result<Checkpoint> Checkpoint::decode(View bytes) {
     Serial<Allowances>::get(in, state.allowances);
   }
   if (format >= 3) Serial<Links>::get(in, state.links);
-  if (format >= 4) state.watches.decode(in);
+  if (format >= 4) {
+    state.draw_secret = in.fixed<uint64_t>();
+    state.watches.decode(in);
+  }
   if (!in.finished() || !roster.ok() || !catalog.ok()) return absl::DataLossError("the checkpoint is malformed");
   state.roster = *std::move(roster);
   state.catalog = *std::move(catalog);

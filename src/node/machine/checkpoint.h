@@ -24,6 +24,7 @@ struct Checkpoint {
   keyspace::Version last_sweep = 0;
   Links links;
   WatchTable watches;
+  uint64_t draw_secret = 0;  // for Draws, from behaviour 4. No client is told it
 
   Bytes encode() const;
   static Result<Checkpoint> decode(View bytes);  // no bytes: the state before the first entry

@@ -8,13 +8,15 @@ namespace {
 
 constexpr size_t kSeedsMax = 8192;  // in half a megabyte
 
-bool has_seed_by_number(const Request& request) { return request.once && hides_keys(request); }
-
 }  // namespace
+
+bool Draws::has_seed_by_number(const Request& request) const {
+  return request.once && state_.draw_secret != 0 && hides_keys(request);
+}
 
 std::optional<uint64_t> Draws::seed_for(const Request& request, Instant now) {
   if (has_seed_by_number(request))
-    return hash64(bytes_of(request.once->sequence), hash64(request.once->client, state_.cluster));
+    return hash64(bytes_of(request.once->sequence), hash64(request.once->client, state_.draw_secret));
   forget_old(now);
   if (unclaimed_.empty()) return std::nullopt;
   const uint64_t fingerprint = fingerprint_of(request);

@@ -27,6 +27,7 @@ class Draws {
   void on_refused(const Request* request, uint64_t seed, Instant now);
 
  private:
+  bool has_seed_by_number(const Request& request) const;
   void forget_old(Instant now);
 
   const Checkpoint& state_;

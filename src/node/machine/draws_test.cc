@@ -37,12 +37,14 @@ TEST_F(KeptDraws, FollowFromTheIdAndNumberUnderOnce) {
     ada.request.once = {client, number};
     return Draws(state).seed_for(ada.request, start);
   };
+  EXPECT_EQ(seed_of("shop", 1), std::nullopt) << "without a secret, anybody could foresee it";
+  state.draw_secret = 5;
   const std::optional<uint64_t> seed = seed_of("shop", 1);
   EXPECT_TRUE(seed);
   EXPECT_EQ(seed_of("shop", 1), seed);
   EXPECT_NE(seed_of("shop", 2), seed);
   EXPECT_NE(seed_of("bank", 1), seed);
-  ++state.cluster;
+  ++state.draw_secret;
   EXPECT_NE(seed_of("shop", 1), seed);
 }
 

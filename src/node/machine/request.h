@@ -68,16 +68,17 @@ struct Dud {
   static constexpr uint32_t kWhole = UINT32_MAX;
   enum class Kind : uint8_t {
     kFailed,
-    kIdle,       // see commands::Tally
-    kEmptyPops,  // of a script, or a pop of several keys, that did something else
+    kIdle,     // see commands::Tally
+    kPartial,  // it is run again, but some of its pops found nothing, or some of its conditions were unmet
   };
 
   uint32_t step = 0;
   Kind kind = Kind::kFailed;
   Bytes resp2;  // its reply, if ONCE has to remember that
   Bytes resp3;
-  std::vector<uint64_t> pops;  // see commands::Tally::vain_pops
-  FIELDS(step, kind, resp2, resp3, pops)
+  std::vector<uint64_t> pops;   // see commands::Tally::vain_pops
+  std::vector<uint64_t> unmet;  // see commands::Tally::unmet
+  FIELDS(step, kind, resp2, resp3, pops, unmet)
 };
 
 // What became of a request, besides its reply. The views end with the call that passes it.

@@ -474,8 +474,9 @@ bool Runner::run_weighed(const Request& request, uint32_t number, commands::Scop
   if (!ran || !tally.has_effect()) {
     note_dud(request, number, ran ? Dud::Kind::kIdle : Dud::Kind::kFailed, reply, start);
     if (lists_duds_ && commands::is_pop(*step.command)) duds_.back().pops = tally.vain_pops();
-  } else if (std::vector<uint64_t> pops = tally.vain_pops(); lists_duds_ && !pops.empty()) {
-    duds_.push_back({.step = number, .kind = Dud::Kind::kEmptyPops, .pops = std::move(pops)});
+  } else if (lists_duds_) {
+    Dud partial{.step = number, .kind = Dud::Kind::kPartial, .pops = tally.vain_pops(), .unmet = tally.unmet()};
+    if (!partial.pops.empty() || !partial.unmet.empty()) duds_.push_back(std::move(partial));
   }
   return ran;
 }

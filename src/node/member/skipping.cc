@@ -79,8 +79,10 @@ void Node::go_past_skip() {
   foresight_->go_on();
   machine::Applier& applier = copy_->machine().applier();
   applier.skip(foresight_->skipped());
-  for (const OperationId& id : foresight_->skipped())
+  for (const OperationId& id : foresight_->skipped()) {
+    log_warning("skipping operation {}, as told", id);
     outbox_->add_signal(machine::Kind::kPlace, Foresight::confirmation_of(id));
+  }
   if (on_trial_) {
     log_warning("running operation {} first, to see whether it crashes this node", *on_trial_);
     applier.put_on_trial(*on_trial_, std::bind_front(options_.skips.on_trial, *on_trial_));

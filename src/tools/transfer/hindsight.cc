@@ -144,10 +144,13 @@ void Hindsight::check_effect(machine::OperationId operation_id, const machine::O
   if (operation_id > first_unsure_) ++guessed_;
   if (!is_known(operation_id)) return;
   const Fates::Record* record = fates_.find(outcome.version);
-  const auto is_void = [](const machine::Dud& dud) { return dud.kind != machine::Dud::Kind::kEmptyPops; };
-  const auto is_undone = [&](const machine::Dud& dud) {
-    const auto is_same = [&](const machine::Dud& first) { return first.step == dud.step && is_void(first); };
-    return is_void(dud) && (record == nullptr || std::ranges::none_of(record->duds, is_same));
+  using machine::Dud;
+  const std::span<const Dud> at_first = record != nullptr ? record->duds : std::span<const Dud>();
+  const auto is_undone = [&](const Dud& dud) {
+    const auto first = std::ranges::find(at_first, dud.step, &Dud::step);
+    if (first != at_first.end() && first->kind != Dud::Kind::kPartial) return false;
+    if (dud.kind != Dud::Kind::kPartial) return true;
+    return first == at_first.end() ? !dud.unmet.empty() : !std::ranges::includes(first->unmet, dud.unmet);
   };
   if (std::ranges::any_of(outcome.duds, is_undone) && ++undone_ <= kNamedMax) first_undone_.push_back(operation_id);
 }

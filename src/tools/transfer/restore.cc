@@ -96,6 +96,9 @@ class Replay final : private machine::Machine::Listener {
       guard_->set_timed(true);
     }
     std::set<machine::OperationId> left_out = options.skipped;
+    for (const machine::OperationId& id : left_out) {
+      if (id.position == entry.position) log_warning("skipping operation {}, as told", id);
+    }
     machine::each_operation(entry, roster_,
                             [&](machine::OperationId operation_id, feed::Incarnation /*origin*/, View /*bytes*/) {
                               if (options.before && operation_id >= *options.before) left_out.insert(operation_id);
