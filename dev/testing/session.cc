@@ -59,6 +59,7 @@ Bytes Session::run(const machine::Request* request, uint32_t sweep_pass) {
                   .full = full,
                   .hold = &hold,
                   .events = &emitted_,
+                  .effects = effects,
                   .sweep_pass = sweep_pass};
   if (writes) how.allowance.units = allowance;
   if (writes && catalog.behaviour >= 3) how.allowance.disk_units = allowance;

@@ -50,6 +50,7 @@ class Session {
   bool full = false;
   uint64_t allowance = UINT64_MAX;  // in units
   int database = 0;
+  keyspace::Effects* effects = nullptr;
   keyspace::Version version = 0;
   // Of the last command.
   machine::Outcome outcome;

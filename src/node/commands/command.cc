@@ -160,6 +160,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
   const cache::Txn::Savepoint savepoint = context.txn.mark();
   const resp::Reply::Mark reply_start = reply.mark();
   const size_t events_before = context.events == nullptr ? 0 : context.events->size();
+  const size_t effects_before = context.effects == nullptr ? 0 : context.effects->mark();
   const uint64_t room = reply.room();
   try {
     if (const auto error = forbidden(command, scope.privilege)) refuse(*error);
@@ -189,6 +190,7 @@ bool run(const Command& command, Args args, Scope& scope, resp::Reply& reply) {
     context.txn.rollback(savepoint);
     context.txn.release(savepoint);
     if (context.events != nullptr) context.events->truncate(events_before);
+    if (context.effects != nullptr) context.effects->undo_to(effects_before);
     reply.rewind(reply_start);
     reply.error(error.text);
     context.txn.charge_pass(kBytesPerError);

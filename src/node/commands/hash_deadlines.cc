@@ -169,12 +169,16 @@ void hsetex(Call& call) {
     if (hash.get(pairs[index]).has_value() != *of_fields.wanted) return call.reply.integer(0);
   }
 
+  keyspace::Effects* const effects = deadline ? call.context().effects : nullptr;
+  const size_t mark = effects != nullptr ? effects->mark() : 0;
+  const UnixMs hash_lasts_until = hash ? hash.object().lasts_until() : keyspace::kNever;
   Rescheduling change(call, hash, deadline);
   for (size_t index = 0; index < pairs.size(); index += 2) {
     const View field = pairs[index];
     deadline || lifetime.plain() ? hash.update(field, pairs[index + 1]) : hash.set(field, pairs[index + 1]);
     if (deadline) change.apply(field);
   }
+  if (effects != nullptr) effects->hold_until(mark, hash_lasts_until);  // nothing of the old fields is left
   call.db.notify(keyspace::kHash, "hset", call.args[1]);
   if (change.deletes()) call.db.notify(keyspace::kHash, "hexpire", call.args[1]);
   change.finish();

@@ -55,6 +55,11 @@ void pfadd(Call& call) {
     registers.push_back(hll::register_for(element));
   }
   const bool changed = (!registers.empty() && raise(call, object, registers)) || created;
+  if (changed && object.is_recorded()) {
+    std::vector<View> words(call.args.begin(), call.args.end());
+    words[0] = "PFADD";
+    object.record(words);
+  }
   if (changed) call.db.notify(keyspace::kString, "pfadd", key);
   call.reply.integer(changed ? 1 : 0);
 }

@@ -19,6 +19,10 @@ View pop_event(End end) { return end == kLeft ? "lpop" : "rpop"; }
 
 Range at_end(const List& list, End end, uint64_t count) { return take_from_end(list.size(), inward_from(end), count); }
 
+void record_pop(List& list, End end, uint64_t count) {
+  end == kLeft ? list.record_trim(count, 0) : list.record_trim(0, count);
+}
+
 std::optional<uint64_t> to_index(View argument, const List& list) {
   const int64_t index = to_integer(argument);
   const uint64_t from_start = index < 0 ? list.size() + index : index;
@@ -43,6 +47,7 @@ void pop_from(Call& call, List& list, End end, std::optional<uint64_t> count) {
   if (range.count == 0) return;
   list.each(range, inward_from(end), [&](View element) { call.reply.bulk(element); });
   list.erase(range);
+  record_pop(list, end, range.count);
   list.changed(pop_event(end));
 }
 
@@ -94,6 +99,7 @@ bool move_element(Call& call, End from, End to) {
   const Bytes element(source.at(range.first));
   source.erase(range);
   target.push(to, element);
+  record_pop(source, from, 1);  // after the push, or a list of one that is rotated would be gone with its deadline
   target.changed(push_event(to));
   source.changed(pop_event(from));
   call.reply.bulk(element);
@@ -152,9 +158,11 @@ void lrange(Call& call) {
 void ltrim(Call& call) {
   const Indexes indexes = Indexes::parse(call.args[2], call.args[3]);
   if (List list(call.db, call.args[1]); list) {
-    const Range kept = indexes.within(list.size());
+    const uint64_t size = list.size();
+    const Range kept = indexes.within(size);
     list.erase({.first = kept.first + kept.count});
     list.erase({.count = kept.first});
+    list.record_trim(kept.first, size - kept.first - kept.count);
     list.object().touch();
     list.changed("ltrim");
   }
@@ -186,6 +194,7 @@ void linsert(Call& call) {
     return;
   }
   list.insert(*pivot + (after ? 1 : 0), call.args[4]);
+  list.object().record({"LINSERT", list.key(), after ? "AFTER" : "BEFORE", call.args[3], call.args[4]});
   list.changed("linsert");
   reply_count(call, list.size());
 }
@@ -206,7 +215,10 @@ void lrem(Call& call) {
   });
   if (count >= 0) std::ranges::reverse(runs);  // so that no erasure moves those still to come
   for (const Range run : runs) list.erase(run);
-  if (found > 0) list.changed("lrem");
+  if (found > 0) {
+    list.object().record({"LREM", list.key(), call.args[2], call.args[3]});
+    list.changed("lrem");
+  }
   call.reply.integer(found);
 }
 

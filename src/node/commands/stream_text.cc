@@ -60,8 +60,6 @@ streams::Interval to_interval(View first, View last) {
           checked(checked(parse_id(last.substr(1), UINT64_MAX)).previous(), "ERR invalid end ID for the interval")};
 }
 
-Bytes id_text(Id id) { return fmt::format("{}-{}", id.ms, id.sequence); }
-
 void reply_id(resp::Reply& reply, Id id) {
   std::array<char, kIdCharactersMax> text{};
   reply.bulk({text.data(), fmt::format_to(text.data(), FMT_COMPILE("{}-{}"), id.ms, id.sequence)});

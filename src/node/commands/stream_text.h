@@ -3,6 +3,7 @@
 
 #include "node/commands/arguments.h"
 #include "node/data/streams/group.h"
+#include "node/data/streams/spelling.h"
 
 namespace lockstep::commands {
 
@@ -12,7 +13,7 @@ streams::Id to_bound(View argument, uint64_t default_sequence);  // also "-" and
 streams::Id to_first_id(View argument);                          // also "(id", which leaves that id out
 streams::Interval to_interval(View first, View last);
 
-Bytes id_text(streams::Id id);
+using streams::id_text;
 void reply_id(resp::Reply& reply, streams::Id id);
 void reply_entry(resp::Reply& reply, const streams::Entry& entry);
 void reply_entries(resp::Reply& reply, const streams::Stream& stream, streams::Range located,

@@ -121,6 +121,7 @@ void Applier::pump() {
       pump_->after(kSpoolPollPeriod);
       break;
     }
+    if (!begun_ && !listener_.takes_entry()) break;
     if (!begun_) begin_entry();
     if (state_.version < entries_.front().last_version && !apply(operations_.front())) {
       if (!waiting_since_) waiting_since_ = env_.loop.now();
@@ -408,6 +409,7 @@ Runner::End Applier::execute(Runner& runner, Queued& queued, keyspace::Version v
   const Observer* observer = real ? listener_.observer() : nullptr;
   Runner::Run how = how_to_run(queued, version, purpose);
   if (observer != nullptr && (suspended() || observer->wants_events())) how.events = &events_;
+  if (real) how.effects = effects_;
   if (real) how.followers = &followers_;
   if (real) how.watches = {&state_.watches, queued.origin};
   if (real && fate_ == Precedent::Fate::kRan) how.rerun = &rerun_;

@@ -22,6 +22,7 @@ class Applier {
    public:
     virtual ~Listener() = default;
     virtual Observer* observer() { return nullptr; }
+    virtual bool takes_entry() { return true; }  // if not, it calls `resume` when it does
     virtual void on_own(uint64_t /*ticket*/, View /*reply*/, const Outcome& /*outcome*/) {}
     virtual void on_signal(Kind /*kind*/, feed::Incarnation /*origin*/, View /*detail*/) {}
     virtual void on_entry_applied() {}
@@ -54,6 +55,7 @@ class Applier {
   // operation that it has no room for.
   void set_memory(uint64_t bytes) { memory_bytes_ = bytes; }
   bool outgrown() const { return outgrown_; }
+  void record_into(keyspace::Effects& effects) { effects_ = &effects; }
   void follow(Precedent* precedent) { precedent_ = precedent; }  // null: every fate is decided here
 
   Position shown() const { return begun_ ? state_.position + 1 : state_.position; }
@@ -160,6 +162,7 @@ class Applier {
   std::set<OperationId> skipped_;
   OperationId on_trial_{UINT64_MAX};
   Callback<void(bool running)> watch_trial_;
+  keyspace::Effects* effects_ = nullptr;
   Precedent* precedent_ = nullptr;
 
   bool begun_ = false;             // the first entry

@@ -88,6 +88,7 @@ class Machine final : private Applier::Listener {
           std::shared_ptr<LongReads> long_reads);
 
   Observer* observer() override { return listener_.observer(); }
+  bool takes_entry() override { return listener_.takes_entry(); }
   void on_own(uint64_t ticket, View reply, const Outcome& outcome) override {
     listener_.on_own(ticket, reply, outcome);
   }

@@ -180,6 +180,7 @@ keyspace::Context Runner::context_for(const Run& how) {
           .full = how.full && how.rerun == nullptr,
           .has_room = how.rerun != nullptr,
           .events = how.events,
+          .effects = how.effects,
           .followers = how.followers};
 }
 
@@ -279,10 +280,12 @@ Runner::End Runner::try_run(const Request* request, const Run& how, resp::Reply&
     txn_.commit();
     fingerprint_ = fingerprint;
     counts_.add(context.counts);
+    if (how.effects != nullptr) how.effects->commit(how.version);
     return End::kDone;
   }
   reply.rewind(start);
   if (how.events != nullptr) how.events->clear();
+  if (how.effects != nullptr) how.effects->undo_to(0);
   if (txn_.cold() && !gave_up) {
     txn_.abort_and_wait(make_hold());
     return End::kCold;
@@ -365,6 +368,7 @@ void Runner::undo(const Request& request, cache::Txn::Savepoint to, keyspace::Co
   ran_through_ = false;
   txn_.rollback(to);
   if (context.events != nullptr) context.events->clear();
+  if (context.effects != nullptr) context.effects->undo_to(0);
   outcome = {.database = request.database,
              .refused_as_full = context.met_full,
              .version = outcome.version,

@@ -42,6 +42,7 @@ class Runner {
     const Rerun* rerun = nullptr;  // if it has run before, on other data
     cache::Hold* hold = nullptr;   // of an earlier cold run
     keyspace::Events* events = nullptr;
+    keyspace::Effects* effects = nullptr;
     Callback<size_t(View key)>* followers = nullptr;  // see keyspace::Context
     Watches watches;
     uint32_t sweep_pass = 0;

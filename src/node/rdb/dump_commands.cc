@@ -142,16 +142,23 @@ void function_restore(Call& call) {
   } catch (const rdb::Malformed&) {
     refuse("ERR failed loading the given functions payload");
   }
-  if (is_word(policy, "flush")) script::replace_space(call.context(), call.context().catalog.functions);
+  if (is_word(policy, "flush")) {
+    script::replace_space(call.context(), call.context().catalog.functions);
+    call.context().record(0, {"FUNCTION", "FLUSH"});
+  }
   script::Libraries libraries(call.scope);
   // All the old ones go first, since a function may have moved from one library to another.
   for (const Bytes& source : sources) {
     const Bytes name = script::Header::parse(script::Kind::kLibrary, source).library;
     if (libraries.is_spared(name)) libraries.remove(name);
-    if (libraries.remove(name) && !replace)
-      script::turn_down(call.context(), fmt::format("ERR Library {} already exists", name));
+    if (!libraries.remove(name)) continue;
+    if (!replace) script::turn_down(call.context(), fmt::format("ERR Library {} already exists", name));
+    call.context().record(0, {"FUNCTION", "DELETE", name});
   }
-  for (const Bytes& source : sources) libraries.add(source, false);
+  for (const Bytes& source : sources) {
+    libraries.add(source, false);
+    call.context().record(0, {"FUNCTION", "LOAD", "REPLACE", source});
+  }
   call.reply.ok();
 }
 

@@ -105,7 +105,11 @@ class Adder final : public ValueSink {
     streams::Group stored(stream(), group.name);
     stored.set_progress(group.progress);
     for (const Consumer& consumer : group.consumers) stored.set_consumer(consumer.name, consumer.activity);
+    keyspace::Effects* const effects = db_.context().effects;
+    const size_t mark = effects != nullptr ? effects->mark() : 0;
     for (const streams::Pending& pending : group.pending) stored.set_pending(pending);
+    // No command makes a deleted entry pending, so these may build on what is gone already.
+    if (effects != nullptr && stream().totals().length < stream().totals().entries_added) effects->hold_until(mark, 0);
   }
 
   void end() override {

@@ -29,6 +29,7 @@ void function_load(Call& call) {
   }
   const View source = call.args.back();
   Libraries(call.scope).add(source, call.args.size() > 3);
+  call.context().record(0, {"FUNCTION", "LOAD", "REPLACE", source});
   call.reply.bulk(script::Header::parse(script::Kind::kLibrary, source).library);
 }
 
@@ -39,11 +40,13 @@ void function_delete(Call& call) {
   }
   if (call.context().must_lack || !Libraries(call.scope).remove(call.args[2]))
     script::turn_down(call.context(), "ERR Library not found");
+  call.context().record(0, {"FUNCTION", "DELETE", call.args[2]});
   call.reply.ok();
 }
 
 void function_flush(Call& call) {
   if (call.args.size() > 3) refuse(script::wrong_function_use(call.args));
+  call.context().record(0, {"FUNCTION", "FLUSH"});
   if (!call.context().is_skipped) return script::flush_space(call, "FUNCTION", call.context().catalog.functions);
   Libraries(call.scope).spare_all();
   call.reply.ok();

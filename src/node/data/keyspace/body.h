@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/storage/tree/home.h"
+#include "node/storage/tree/scratch.h"
 
 namespace lockstep::keyspace {
 
@@ -29,6 +30,10 @@ inline size_t contents_offset(View body) {
 }
 inline View index_name(View indexed_body) { return indexed_body.substr(1, sizeof(tree::PageId)); }
 inline bool has_tree(View body) { return layout_of(body) >= Layout::kTree; }
+
+// An item of a NameTree starts with a hash of its name, and then the name.
+using NameHash = uint16_t;
+inline View name_in(View item) { return tree::load_string(item.data() + sizeof(NameHash)); }
 
 constexpr size_t kStreamTreeOffset = 64;  // a stream's body is its totals, then a root
 

@@ -3,6 +3,7 @@
 
 #include "common/base/random.h"
 #include "node/data/keyspace/catalog.h"
+#include "node/data/keyspace/effects.h"
 #include "node/data/keyspace/events.h"
 
 namespace lockstep::commands {
@@ -60,6 +61,7 @@ struct Context {
   // sweep.
   bool needs_sweep = false;
   Events* events = nullptr;    // null when nobody here listens
+  Effects* effects = nullptr;  // null but in a follower of the log
   Stretch* stretch = nullptr;  // only for a local read of one command and no script, since it differs between nodes
   commands::Tally* tally = nullptr;
   // Only in the log's turn, and only to read ahead by: how many operations behind this one name that key.
@@ -81,6 +83,9 @@ struct Context {
     room.add({total.records - std::min(total.records, total_before.records),
               total.bytes - std::min(total.bytes, total_before.bytes)});
     room_for_removals = room;
+  }
+  void record(int database, std::initializer_list<View> words, UnixMs holds_until = kNever) const {
+    if (effects != nullptr) effects->add(database, words, holds_until);
   }
   void emit(EventClass kind, int database, View subject, View text) const {
     if (events != nullptr) events->add({kind, database, subject, text});

@@ -1,5 +1,6 @@
 #include "node/data/keyspace/database.h"
 
+#include "common/base/numbers.h"
 #include "node/data/keyspace/expiry_index.h"
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/keyspace/garbage.h"
@@ -64,6 +65,14 @@ void Object::set_paged(bool paged) {
   write_header(changed);
 }
 
+UnixMs Object::whole_until() const {
+  const UnixMs of_key = deadline() == kNoDeadline ? kNever : deadline();
+  return has_field_deadlines(type(), body()) ? std::min(of_key, first_field_deadline(body())) : of_key;
+}
+
+// A hash goes with its last field. The next write makes it again, but without a deadline.
+UnixMs Object::lasts_until() const { return deadline() == kNoDeadline ? kNever : whole_until(); }
+
 Object Database::find(View key) {
   Object object = open(key);
   const Header header = object.header();
@@ -118,6 +127,7 @@ Object Database::create(View key, Type type, View body, UnixMs deadline) {
   note_doubt(header);
   if (header.expired(context_->now)) note_expiry(key);
   if ((context_->catalog.settings.notified_events & kNewKey) != 0 && !object) notify(kNewKey, "new", key);
+  if (type != Type::kString && object.record_.exists()) context_->record(index_, {"DEL", key});
   if (header.paged) free_pages(*this, header.type, object.body());
 
   move_deadline(key, header, deadline);
@@ -145,11 +155,14 @@ void Database::remove(Object& object, Header header, UnixMs ended) {
   if (header.paged) free_pages(*this, header.type, object.body());
   if (header.deadline != kNoDeadline) assign(txn(), contents().deadlines, contents().deadlines - 1);
   if (ended != kNoDeadline) header.deadline = ended;  // to WATCH, it expired then
+  context_->record(index_, {"DEL", key});
   note_removal(key, header);
   object.record_.erase();
 }
 
 void Database::rename(Object& object, View key) {
+  object.record({"RENAME", object.record_.name(), key}, object.whole_until());
+  const Effects::Muted muted(context_->effects);
   Object renamed = create(key, object.type(), object.body(), object.deadline());
   if (object.paged()) {
     renamed.set_paged(true);
@@ -159,8 +172,13 @@ void Database::rename(Object& object, View key) {
 }
 
 void Database::set_deadline(Object& object, UnixMs deadline) {
+  const View key = object.record_.name();
+  if (object.is_recorded()) {
+    deadline == kNoDeadline ? object.record({"PERSIST", key})
+                            : object.record({"PEXPIREAT", key, IntegerText(deadline).view()});
+  }
   Header header = object.header();
-  move_deadline(object.record_.name(), header, deadline);
+  move_deadline(key, header, deadline);
   if (deadline != kNoDeadline) context_->note_deadline(object.stored_bytes());
   header.version = context_->version;
   object.write_header(header);
@@ -267,6 +285,7 @@ void Database::flush() {
   const Contents old = contents();
   context_->emit(kDatabase, index_, {}, "flushdb");
   if (txn().size(old.keys).records == 0 && old.garbage == 0) return;
+  context_->record(index_, {"FLUSHDB"});
   note_removal_of_all(*this);
   txn().drop(old.keys);
   txn().drop(old.pages);
@@ -276,6 +295,7 @@ void Database::flush() {
 
 void Database::swap(Database other) {
   if (other.index_ == index_) return;
+  context_->record(index_, {"SWAPDB", IntegerText(index_).view(), IntegerText(other.index_).view()});
   note_removal_of_all(other);
   other.note_removal_of_all(*this);
   const Contents mine = contents();

@@ -20,6 +20,7 @@ class Object {
     return context_ != nullptr && !emptied_ && record_.exists() && !header().expired(context_->now);
   }
 
+  View key() const { return record_.name(); }
   Type type() const { return header().type; }
   UnixMs deadline() const { return header().deadline; }
   // Ends with the next change to this key.
@@ -36,6 +37,17 @@ class Object {
   void set_paged(bool paged);
   Space page_space() const { return context_->catalog.databases[database_].pages; }
   Context& context() const { return *context_; }
+
+  // Notes a change that builds on this key, for Effects. Words that take time to make are worth an `is_recorded` first.
+  bool is_recorded() const { return context_->effects != nullptr; }
+  void record(Effects::Words words, UnixMs holds_until = kNever) const {
+    if (is_recorded()) context_->effects->add(database_, words, std::min(holds_until, lasts_until()));
+  }
+  void record(std::initializer_list<View> words, UnixMs holds_until = kNever) const {
+    record(Effects::Words(words), holds_until);
+  }
+  UnixMs whole_until() const;  // the earliest deadline of the key and its fields
+  UnixMs lasts_until() const;  // before which no server that expires keys by itself loses it, or its deadline
 
  private:
   friend class Database;

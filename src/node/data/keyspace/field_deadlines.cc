@@ -106,6 +106,7 @@ size_t FieldDeadlines::expire(Visitor<bool()> go_on) {
   });
   if (db_.context().txn.cold()) return 0;
   for (const Bytes& field : due) {
+    db_.context().record(db_.index(), {"HDEL", hash_.key(), name_in(field)});
     exchange(field, kNoDeadline);
     erase_item(table, field);
   }

@@ -1,5 +1,7 @@
 #include "node/data/keyspace/string.h"
 
+#include "common/base/numbers.h"
+
 namespace lockstep::keyspace {
 namespace {
 
@@ -90,9 +92,17 @@ Object create(Database db, View key, const Pieces& pieces, UnixMs deadline) {
   return object;
 }
 
+void record_value(const Database& db, View key, View value, UnixMs deadline) {
+  const Context& context = db.context();
+  if (context.effects == nullptr) return;
+  deadline == kNoDeadline ? context.record(db.index(), {"SET", key, value})
+                          : context.record(db.index(), {"SET", key, value, "PXAT", IntegerText(deadline).view()});
+}
+
 }  // namespace
 
 Object String::put(Database db, View key, View value, UnixMs deadline) {
+  record_value(db, key, value, deadline);
   if (!goes_in_pieces(db, value.size())) return db.create(key, Type::kString, value, deadline);
   Pieces pieces{db.new_id()};
   extend(db, pieces, value);
@@ -181,13 +191,24 @@ View String::read(uint64_t offset, uint64_t count) {
 }
 
 void String::assign(View value) {
-  if (object_ && !object_.paged() && !goes_in_pieces(db_, value.size())) return object_.set_body(value);
+  if (object_ && !object_.paged() && !goes_in_pieces(db_, value.size())) {
+    record_value(db_, key_, value, object_.deadline());
+    return object_.set_body(value);
+  }
   object_ = put(db_, key_, value, object_ ? object_.deadline() : kNoDeadline);
 }
 
 bool String::pad(uint64_t bytes) {
   const uint64_t length = size();
   if (object_ && length >= bytes) return false;
+  if (db_.context().effects != nullptr) {
+    if (!object_) record_value(db_, key_, "", kNoDeadline);
+    if (bytes > 0) {
+      db_.context().record(db_.index(), {"SETRANGE", key_, fmt::to_string(bytes - 1), zeros(1)},
+                           object_ ? object_.lasts_until() : kNever);
+    }
+  }
+  const Effects::Muted muted(db_.context().effects);
   if (!goes_in_pieces(db_, bytes)) {
     const Bytes padding(bytes - length, '\0');
     object_ ? append(padding) : assign(padding);
@@ -206,6 +227,8 @@ bool String::pad(uint64_t bytes) {
 }
 
 void String::append(View bytes) {
+  object_.record({"APPEND", key_, bytes});
+  const Effects::Muted muted(db_.context().effects);
   if (object_.paged()) {
     Pieces pieces = Pieces::of(object_.body());
     extend(db_, pieces, bytes);
@@ -219,6 +242,7 @@ void String::append(View bytes) {
 
 void String::overwrite(uint64_t offset, View bytes) {
   if (!object_.paged() && goes_in_pieces(db_, size())) assign(object_.body());  // behaviour 1 left it whole
+  if (object_.is_recorded()) object_.record({"SETRANGE", key_, fmt::to_string(offset), bytes});
   if (!object_.paged()) return object_.splice(offset, bytes.size(), bytes);
   Pieces pieces = Pieces::of(object_.body());
   bool fills_hole = false;

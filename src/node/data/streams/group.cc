@@ -1,5 +1,7 @@
 #include "node/data/streams/group.h"
 
+#include "node/data/streams/spelling.h"
+
 namespace lockstep::streams {
 namespace {
 
@@ -20,15 +22,24 @@ Pending read_pending(Id id, Decoder& in) {
 }
 
 Group::Group(Stream& stream, View name)
-    : stream_(stream), key_(ItemKey(Section::kGroup).with(name)), inside_(ItemKey(Section::kInGroup).with(name)) {}
+    : stream_(stream),
+      name_(name),
+      key_(ItemKey(Section::kGroup).with(name)),
+      inside_(ItemKey(Section::kInGroup).with(name)) {}
 
 std::optional<Progress> Group::progress() const { return decoded<Progress>(stream_.get(key_)); }
 
-void Group::set_progress(const Progress& progress) { stream_.put(key_, bytes_of(progress)); }
+void Group::set_progress(const Progress& progress) {
+  const bool is_new = stream_.put(key_, bytes_of(progress));
+  if (!stream_.object_.is_recorded()) return;
+  if (is_new) spell_new_group(stream_.key_, name_, stream_.recorder());
+  spell_progress(stream_.key_, name_, progress, stream_.recorder());
+}
 
 void Group::destroy() {
   stream_.tree_.erase(stream_.locate(inside_));
   stream_.remove(key_);
+  stream_.object_.record({"XGROUP", "DESTROY", stream_.key_, name_});
 }
 
 bool Group::counts_passed_gaps() const { return stream_.db_.context().catalog.behaviour >= 2; }
@@ -68,12 +79,14 @@ std::optional<Activity> Group::consumer(View name) const {
 }
 
 void Group::set_consumer(View name, const Activity& activity) {
-  stream_.put(inside_.with(Part::kConsumer).with(name), bytes_of(activity));
+  if (stream_.put(inside_.with(Part::kConsumer).with(name), bytes_of(activity)))
+    stream_.object_.record({"XGROUP", "CREATECONSUMER", stream_.key_, name_, name});
 }
 
 void Group::erase_consumer(View name) {
   for (const Pending& owned : pending({}, UINT64_MAX, name)) erase_pending(owned.id);
   stream_.remove(inside_.with(Part::kConsumer).with(name));
+  stream_.object_.record({"XGROUP", "DELCONSUMER", stream_.key_, name_, name});
 }
 
 std::vector<std::pair<Bytes, Activity>> Group::consumers() const {
@@ -138,11 +151,13 @@ void Group::set_pending(const Pending& pending) {
   Bytes value;
   Encoder(value).varint(pending.delivered).varint(pending.deliveries).raw(pending.consumer);
   stream_.put(pending_prefix().with(pending.id), value);
+  if (stream_.object_.is_recorded()) spell_pending(stream_.key_, name_, pending, stream_.recorder());
 }
 
 bool Group::erase_pending(Id id) {
   const std::optional<Pending> pending = find_pending(id);
   if (!pending) return false;
+  if (stream_.object_.is_recorded()) stream_.object_.record({"XACK", stream_.key_, name_, id_text(id)});
   stream_.remove(pending_prefix(pending->consumer).with(id));
   return stream_.remove(pending_prefix().with(id));
 }

@@ -26,7 +26,7 @@ struct Pending {
 
 Pending read_pending(Id id, Decoder& in);  // from what follows the id in its item
 
-// A handle that keeps nothing, for a group that need not exist. It lasts as long as the stream's.
+// A handle that keeps nothing, for a group that need not exist. It lasts as long as the stream's, and its name.
 class Group {
  public:
   Group(Stream& stream, View name);
@@ -56,6 +56,7 @@ class Group {
   ItemKey pending_prefix(std::optional<View> consumer = {}) const;
 
   Stream& stream_;
+  View name_;
   ItemKey key_;
   ItemKey inside_;
 };

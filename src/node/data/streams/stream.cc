@@ -1,5 +1,7 @@
 #include "node/data/streams/stream.h"
 
+#include "node/data/streams/spelling.h"
+
 namespace lockstep::streams {
 namespace {
 
@@ -44,12 +46,22 @@ Stream::Stream(const keyspace::Database& db, View key)
       tree_(home_, kShape) {}
 
 void Stream::create_if_absent() {
-  if (!object_) object_ = db_.create(key_, keyspace::Type::kStream, bytes_of(Totals{}));
+  if (object_) return;
+  object_ = db_.create(key_, keyspace::Type::kStream, bytes_of(Totals{}));
+  is_new_ = true;
 }
 
 Totals Stream::totals() const { return object_ ? load<Totals>(object_.body().data()) : Totals{}; }
 
-void Stream::set_totals(const Totals& totals) { object_.splice(0, sizeof totals, bytes_of(totals)); }
+void Stream::set_totals(const Totals& totals) {
+  if (object_.is_recorded()) {
+    if (is_new_ && totals.length == 0) spell_empty_stream(key_, recorder());
+    spell_totals(key_, totals, recorder());
+  }
+  store_totals(totals);
+}
+
+void Stream::store_totals(const Totals& totals) { object_.splice(0, sizeof totals, bytes_of(totals)); }
 
 void Stream::append(Id id, std::span<const View> strings) {
   Bytes encoded;
@@ -60,7 +72,8 @@ void Stream::append(Id id, std::span<const View> strings) {
   if (now.length++ == 0) now.first = id;
   ++now.entries_added;
   now.last = id;
-  set_totals(now);
+  store_totals(now);
+  if (object_.is_recorded()) spell_entry(key_, id, strings, recorder());
 }
 
 bool Stream::erase(Id id) {
@@ -68,6 +81,7 @@ bool Stream::erase(Id id) {
   Totals now = totals();
   now.greatest_deleted = std::max(now.greatest_deleted, id);
   note_erased(now, 1);
+  if (object_.is_recorded()) object_.record({"XDEL", key_, id_text(id)});
   return true;
 }
 
@@ -75,6 +89,7 @@ void Stream::erase_first(uint64_t count) {
   const Totals now = totals();
   tree_.erase(Range{tree_.size() - now.length, count});
   note_erased(now, count);
+  if (object_.is_recorded()) object_.record({"XTRIM", key_, "MAXLEN", fmt::to_string(now.length - count)});
 }
 
 void Stream::note_erased(Totals totals, uint64_t count) {
@@ -83,7 +98,7 @@ void Stream::note_erased(Totals totals, uint64_t count) {
   if (!home_.txn().cold()) {
     each({tree_.size() - totals.length, 1}, Direction::kForward, [&](const Entry& entry) { totals.first = entry.id; });
   }
-  set_totals(totals);
+  store_totals(totals);
 }
 
 bool Stream::find(Id id, Visitor<void(const Entry&)> visit) const {

@@ -74,6 +74,10 @@ class Stream {
   Range locate(const ItemKey& prefix, Interval interval) const;
   void read(Range range, const ItemKey& prefix, Direction direction, Visitor<void(Decoder& rest)> visit) const;
 
+  auto recorder() const {
+    return [this](keyspace::Effects::Words words) { object_.record(words); };
+  }
+  void store_totals(const Totals& totals);
   void note_erased(Totals totals, uint64_t count);
 
   keyspace::Database db_;
@@ -81,6 +85,7 @@ class Stream {
   keyspace::Object object_;
   keyspace::BodyHome home_;
   tree::Tree tree_;
+  bool is_new_ = false;
 };
 
 }  // namespace lockstep::streams

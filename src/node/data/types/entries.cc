@@ -78,11 +78,14 @@ bool Entries<kValued>::erase(View name) {
   txn().charge(1);
   if (has_tree(body())) {
     keyspace::BodyHome home(db_, object_, contents_offset(body()));
-    return NameTree(home).erase(name);
+    if (!NameTree(home).erase(name)) return false;
+  } else {
+    const std::optional<Found> found = find_packed(body(), name);
+    if (!found) return false;
+    splice_packed(object_, found->offset, found->end - found->offset, {}, -1);
   }
-  const std::optional<Found> found = find_packed(body(), name);
-  if (found) splice_packed(object_, found->offset, found->end - found->offset, {}, -1);
-  return found.has_value();
+  object_.record({kValued ? "HDEL" : "SREM", key(), name});
+  return true;
 }
 
 template <bool kValued>

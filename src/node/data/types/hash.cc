@@ -1,5 +1,6 @@
 #include "node/data/types/hash.h"
 
+#include "common/base/numbers.h"
 #include "node/data/keyspace/field_deadlines.h"
 #include "node/data/types/layout.h"
 #include "node/data/types/live_fields.h"
@@ -10,14 +11,22 @@ using keyspace::FieldDeadlines;
 using keyspace::kNoDeadline;
 
 bool Hash::set(View field, View value) {
-  if (!has_deadlines()) return put(field, value);
-  const bool expired = has_expired(field);
-  exchange_deadline(field, kNoDeadline);
-  return put(field, value) || expired;
+  const bool expired = has_deadlines() && has_expired(field);
+  UnixMs holds_until = keyspace::kNever;
+  if (has_deadlines()) {
+    holds_until = object_.lasts_until();
+    exchange_deadline(field, kNoDeadline);
+  }
+  const bool is_new = put(field, value);
+  object_.record({"HSET", key(), field, value}, holds_until);
+  return is_new || expired;
 }
 
 bool Hash::update(View field, View value) {
-  return has_deadlines() && has_expired(field) ? set(field, value) : put(field, value);
+  if (!has_deadlines() || has_expired(field)) return set(field, value);
+  // Looking up the field's own deadline would be charged.
+  object_.record({"HSETEX", key(), "KEEPTTL", "FIELDS", "1", field, value}, object_.whole_until());
+  return put(field, value);
 }
 
 bool Hash::erase(View field) {
@@ -87,8 +96,13 @@ void Hash::set_deadline(View field, UnixMs deadline) {
     if (!has_tree(body())) move_to_table();
     FieldDeadlines::prepare(db_, object_);
   }
-  exchange_deadline(field, deadline);
+  const UnixMs old = exchange_deadline(field, deadline);
   object_.touch();
+  if (!object_.is_recorded() || old == deadline) return;
+  const UnixMs holds_until = old == kNoDeadline ? keyspace::kNever : old;
+  deadline == kNoDeadline
+      ? object_.record({"HPERSIST", key(), "FIELDS", "1", field}, holds_until)
+      : object_.record({"HPEXPIREAT", key(), IntegerText(deadline).view(), "FIELDS", "1", field}, holds_until);
 }
 
 void Hash::each_with_deadline(Visitor<void(View field, View value, UnixMs deadline)> visit) const {
@@ -96,12 +110,14 @@ void Hash::each_with_deadline(Visitor<void(View field, View value, UnixMs deadli
   db_.context().catalog.behaviour >= 3 ? each({}, with_deadline) : Entries::each({}, with_deadline);
 }
 
-void Hash::exchange_deadline(View field, UnixMs deadline) {
+UnixMs Hash::exchange_deadline(View field, UnixMs deadline) {
   txn().charge(2);
   expired_ranks_.reset();
   tree::Scratch key;
   FieldDeadlines deadlines(db_, object_);
-  if (deadlines.exchange(NameTree::write_key(key, field), deadline) != deadline) deadlines.settle();
+  const UnixMs old = deadlines.exchange(NameTree::write_key(key, field), deadline);
+  if (old != deadline) deadlines.settle();
+  return old;
 }
 
 bool Hash::may_have_expired() const { return keyspace::first_field_deadline(body()) < db_.context().latest_time(); }

@@ -32,7 +32,7 @@ class Hash : public Entries<true> {
 
  private:
   bool put(View field, View value);
-  void exchange_deadline(View field, UnixMs deadline);
+  UnixMs exchange_deadline(View field, UnixMs deadline);  // returns the one before
   bool may_have_expired() const;
   bool has_expired(View field) const;
   uint64_t count_expired() const;

@@ -30,6 +30,11 @@ void List::search(Range range, Direction direction, Visitor<bool(View element)> 
   tree::Tree(home, kShape).search(range, direction, visit);
 }
 
+void List::push(End end, View element) {
+  insert(end == End::kLeft ? 0 : tree::kItemsMax, element);
+  object_.record({end == End::kLeft ? "LPUSH" : "RPUSH", key(), element});
+}
+
 void List::insert(uint64_t index, View element) {
   txn().charge(1);
   create_if_absent(kEmptyTree);
@@ -39,6 +44,7 @@ void List::insert(uint64_t index, View element) {
 }
 
 void List::set(uint64_t index, View element) {
+  if (object_.is_recorded()) object_.record({"LSET", key(), fmt::to_string(index), element});
   keyspace::BodyHome home(db_, object_, kTreeOffset);
   tree::Tree tree(home, kShape);
   tree.replace(tree.at(index), element);
@@ -49,6 +55,11 @@ void List::erase(Range range) {
   txn().charge(1);
   keyspace::BodyHome home(db_, object_, kTreeOffset);
   tree::Tree(home, kShape).erase(range);
+}
+
+void List::record_trim(uint64_t left, uint64_t right) {
+  if (object_.is_recorded() && left + right > 0)
+    object_.record({"LTRIM", key(), fmt::to_string(left), fmt::format("-{}", right + 1)});
 }
 
 }  // namespace lockstep::types

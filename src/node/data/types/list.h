@@ -16,10 +16,13 @@ class List : public Collection {
   void each(Range range, Direction direction, Visitor<void(View element)> visit) const;
   void search(Range range, Direction direction, Visitor<bool(View element)> visit) const;  // until it returns false
 
-  void push(End end, View element) { insert(end == End::kLeft ? 0 : tree::kItemsMax, element); }
-  void insert(uint64_t index, View element);  // at the end, if `index` is past it
+  void push(End end, View element);
   void set(uint64_t index, View element);
+
+  // No Redis command does these at any index, so the caller records their effect.
+  void insert(uint64_t index, View element);  // at the end, if `index` is past it
   void erase(Range range);
+  void record_trim(uint64_t left, uint64_t right);  // so many were erased at each end
 };
 
 }  // namespace lockstep::types

@@ -1,6 +1,7 @@
 #include "node/data/types/name_tree.h"
 
 #include "common/base/hash.h"
+#include "node/data/keyspace/body.h"
 #include "node/data/types/strings.h"
 
 namespace lockstep::types {
@@ -8,7 +9,7 @@ namespace {
 
 // An item is 16 bits of the name's hash with the high byte first, the length-prefixed name, and the value. With so few
 // bits, the neighbours in a large table have equal hashes and similar names, which the leaves store only once.
-using NameHash = uint16_t;
+using keyspace::NameHash;
 
 NameHash hash_of_item(View item) { return __builtin_bswap16(load<NameHash>(item.data())); }
 
@@ -18,7 +19,7 @@ View NameTree::write_key(tree::Scratch& key, View name) {
   return key.raw(bytes_of(static_cast<NameHash>(hash64(name)))).string(name).view();
 }
 
-View NameTree::name_of(View item) { return tree::load_string(item.data() + sizeof(NameHash)); }
+View NameTree::name_of(View item) { return keyspace::name_in(item); }
 
 View NameTree::key_of(View item) { return item.substr(0, name_of(item).end() - item.data()); }
 

@@ -26,6 +26,12 @@ size_t offset_for_integer(View body, View member) {
 }  // namespace
 
 bool Set::add(View member) {
+  const bool is_new = insert(member);
+  if (is_new) object_.record({"SADD", key(), member});
+  return is_new;
+}
+
+bool Set::insert(View member) {
   txn().charge(1);
   create_if_absent(kEmptyIntegers);
   if (const View packed = body(); layout_of(packed) != Layout::kTree) {
@@ -52,6 +58,7 @@ void Set::fill(std::span<const View> members) {
     return;
   }
   create_if_absent(kEmptyTree);
+  for (const View member : members) object_.record({"SADD", key(), member});
   keyspace::BodyHome home(db_, object_, kTreeOffset);
   NameTree(home).fill([&](NameTree::Visit add) {
     for (const View member : members) add(member, {});

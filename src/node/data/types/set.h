@@ -22,6 +22,9 @@ class Set : public Entries<false> {
 
   bool add(View member);                     // whether it is new
   void fill(std::span<const View> members);  // of an absent set, with members that differ
+
+ private:
+  bool insert(View member);
 };
 
 }  // namespace lockstep::types

@@ -149,6 +149,10 @@ void SortedSet::move_buffered(tree::Home& index_home, View key, View member, std
   swap_items(Order(db_, object_).to_edit(), ordered_from.view(), ordered_to.view(), writing);
 }
 
+void SortedSet::record_score(View member, double score) const {
+  if (object_.is_recorded()) object_.record({"ZADD", key(), fmt::to_string(score), member});
+}
+
 uint64_t SortedSet::size() const { return Order(db_, object_).tree().size(); }
 
 std::optional<double> SortedSet::score(View member) const {
@@ -202,6 +206,7 @@ void SortedSet::update(View member, Rescore rescore) {
     const std::optional<double> after = rescore(before);
     if (!after || after == before) return;
     create_if_absent(kEmptyTree);
+    record_score(member, *after);
     Order(db_, object_).move(member, before, *after);
     index_if_large();
     return;
@@ -213,6 +218,7 @@ void SortedSet::update(View member, Rescore rescore) {
     const std::optional<double> before = score_of(found.rest);
     const std::optional<double> after = rescore(before);
     if (!after || after == before || !found.reached || home.root().empty()) return;
+    record_score(member, *after);
     move_buffered(home, key.view(), member, before, after);
     return;
   }
@@ -227,6 +233,7 @@ void SortedSet::update(View member, Rescore rescore) {
     Order(db_, object_).scout_move(member, before, *after);
     return;
   }
+  record_score(member, *after);
   index.set(place, ScoreBytes(*after).view());
   Order(db_, object_).move(member, before, *after);
   if (!before) buffer_if_huge();
@@ -270,6 +277,7 @@ void SortedSet::update(size_t count, MemberAt member_at, RescoreAt rescore) {
     for (; next != order.end() && keys[*next] == distinct[at]; ++next) {
       if (const std::optional<double> score = rescore(places[*next], after)) after = score;
     }
+    if (after && after != before) record_score(member, *after);
     for (const auto& [score, adds] : {std::pair(before, false), std::pair(after, true)}) {
       if (!score || after == before) continue;
       indexed.add(distinct[at], ScoreBytes(*score).view(), adds);
@@ -290,6 +298,7 @@ void SortedSet::set(View member, double score) {
 bool SortedSet::erase(View member) {
   const std::optional<double> before = score(member);
   if (!before) return false;
+  object_.record({"ZREM", key(), member});
   if (is_buffered(object_) && size() == 1) {  // its trees may have pages still
     clear();
     return true;
@@ -316,6 +325,10 @@ void SortedSet::erase(Range range) {
   }
   // Most of it may be gone by its turn, as with rising bounds on the score. If not, few such fit in the log at once.
   if (db_.context().scouting && range.count > kMembersScoutedMax) return;
+  if (object_.is_recorded())
+    object_.record(
+        {"ZREMRANGEBYRANK", key(), fmt::to_string(range.first), fmt::to_string(range.first + range.count - 1)});
+  const keyspace::Effects::Muted muted(db_.context().effects);
   const uint64_t kept = size() - range.count;
   const bool many = in_batches() && range.count >= kMembersPerStep;
   if (many && range.count >= 8 * kept) return keep_all_but(range);
@@ -413,6 +426,10 @@ void SortedSet::fill(Visitor<void(Visit add)> source) {
   if (strings.size() == 0) return;
   if (db_.context().catalog.since3.repair.under_way()) drop_repeated_members(strings);
   create_if_absent(kEmptyTree);
+  for (size_t index = 0; object_.is_recorded() && index < strings.size(); ++index) {
+    const Scored scored = Scored::unpack(strings[index]);
+    record_score(scored.member, scored.score);
+  }
   Order(db_, object_).to_edit().fill(strings.sorted());
   if (db_.context().catalog.behaviour < 2) return index_if_large();
   if (strings.charged_bytes() > kGatheredTwiceBytesMax) {

@@ -43,6 +43,7 @@ class SortedSet : public Collection {
  private:
   bool indexed() const;
   bool buffers(View member) const;  // whether even a single change to it goes through Tree::apply
+  void record_score(View member, double score) const;
   void buffer_if_huge();
   void settle(NameTree& index, View member) const;
   void move_buffered(tree::Home& index_home, View key, View member, std::optional<double> from,

@@ -72,6 +72,10 @@ void rename(Database db, Object& object, View key) {
 
 void copy(const Database& source_db, Object source, Database destination, View key) {
   const bool suspect = types::awaits_repair(source_db, source);
+  if (source.is_recorded())
+    source.record({"COPY", source.key(), key, "DB", fmt::to_string(destination.index()), "REPLACE"},
+                  source.whole_until());
+  const keyspace::Effects::Muted muted(source_db.context().effects);
   copy_contents(source_db, source, destination, key);
   if (suspect) types::repair_too(destination, key);
 }

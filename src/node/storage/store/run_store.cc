@@ -30,7 +30,13 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
                   merger_.resume();
                   on_progress();
                 }),
-        factory_{env.disk, options_.directory, spares_, loaded.next_table_number, 0, !options_.snapshots_are_brief},
+        factory_{env.disk,
+                 options_.directory,
+                 spares_,
+                 loaded.next_table_number,
+                 0,
+                 !options_.snapshots_are_brief,
+                 !options_.shares_files},
         reads_(env.loop, *this, options_.read_delay),
         stack_(loaded.runs, loaded.lent, options_.files_max / 4),
         checkpoint_(std::make_shared<const Bytes>(std::move(loaded.checkpoint))),

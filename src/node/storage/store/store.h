@@ -134,6 +134,7 @@ struct Options {
   Duration read_delay{0};
   size_t files_max = 8192;           // that it may have open. With fewer, its files are larger
   bool snapshots_are_brief = false;  // so merges need not wait for them on a crowded disk
+  bool shares_files = false;         // by hard links from another directory, so none is ever written over
   std::shared_ptr<Loans> loans;      // shared by the stores that follow each other in this directory. May be null
 
   // The sizes of tables and steps follow this, as batches do, so the store has the same shape at any scale.

@@ -96,7 +96,8 @@ Status TableWriter::open_file() {
   const Bytes path = table_path(factory_.directory, number_);
   // One that is finished before its first write knows its size.
   const uint64_t bytes = buffered_bytes_ < buffer_.size() ? buffered_bytes_ : expected_bytes_;
-  const std::optional<Spares::Spare> spare = factory_.spares.take(bytes + (bytes / 4));
+  const std::optional<Spares::Spare> spare =
+      factory_.takes_spares ? factory_.spares.take(bytes + (bytes / 4)) : std::nullopt;
   if (spare) RETURN_IF_ERROR(factory_.disk.rename(spare->path, path));
   auto file = spare ? factory_.disk.open(path, io::Access::kDirect) : factory_.disk.create(path, io::Access::kDirect);
   RETURN_IF_ERROR(file.status());

@@ -17,6 +17,7 @@ struct TableFactory {
   std::atomic<uint64_t> next_number = 1;
   std::atomic<uint64_t> bytes_written = 0;
   bool has_readers = true;  // who may have to wait behind a long write
+  bool takes_spares = true;
 };
 
 class TableWriter {

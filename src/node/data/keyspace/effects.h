@@ -1,0 +1,66 @@
+// What writes have done to the data, as Redis commands that do the same to another copy.
+//
+// Each type records its own changes where it makes them, so a command needs no code for this, and whatever chose the
+// change (a draw, the time, a condition, a script) is already resolved. Recording must never read a record or charge
+// work, since only a follower of the log records, and its outcomes have to equal the nodes'.
+#pragma once
+
+#include <vector>
+
+#include "node/data/keyspace/catalog.h"
+
+namespace lockstep::keyspace {
+
+class Effects {
+ public:
+  using Words = std::span<const View>;
+  struct Command {
+    int database = 0;
+    std::vector<Bytes> words;
+    // The earliest deadline of what it builds on. A server that runs it later has dropped that by itself.
+    UnixMs holds_until = kNever;
+  };
+  struct Write {
+    Version version = 0;
+    std::vector<Command> commands;
+  };
+
+  // While one lives nothing is recorded, for a change that one command describes better than its steps do.
+  class Muted {
+   public:
+    explicit Muted(Effects* effects) : effects_(effects) {
+      if (effects_ != nullptr) ++effects_->muted_;
+    }
+    Muted(const Muted&) = delete;
+    Muted& operator=(const Muted&) = delete;
+    ~Muted() {
+      if (effects_ != nullptr) --effects_->muted_;
+    }
+
+   private:
+    Effects* effects_;
+  };
+
+  // A command that only adds elements to the one before it, as SADD may, is joined to that.
+  void add(int database, Words words, UnixMs holds_until);
+
+  size_t mark() { return sealed_ = open_.size(); }
+  void undo_to(size_t mark) { open_.resize(sealed_ = mark); }
+  void hold_until(size_t mark, UnixMs time);  // corrects all since the mark
+  void commit(Version version);               // a sweep does so for each of its passes
+
+  std::vector<Write> take_committed() { return std::exchange(committed_, {}); }
+
+ private:
+  bool continues_last(int database, Words words) const;
+
+  std::vector<Command> open_;
+  size_t sealed_ = 0;  // so many take no more elements
+  size_t last_bytes_ = 0;
+  int muted_ = 0;
+  std::vector<Write> committed_;
+};
+
+size_t memory_bytes(std::span<const Effects::Command> commands);
+
+}  // namespace lockstep::keyspace
