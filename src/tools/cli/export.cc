@@ -1,8 +1,14 @@
 // lockstep export
 #include "tools/transfer/export.h"
 
+#include <absl/strings/str_split.h>
+
+#include "common/io/address.h"
+#include "tools/cli/access.h"
+#include "tools/cli/following.h"
 #include "tools/cli/process.h"
 #include "tools/cli/verb.h"
+#include "tools/follow/live_export.h"
 
 namespace lockstep::cli {
 namespace {
@@ -10,27 +16,50 @@ namespace {
 class Export final : public Verb {
  public:
   void declare(Flags& flags) override {
-    flags.path("--to", path_, "The RDB file to write. A node's copy of the data lies beside it meanwhile.").required();
+    flags
+        .path("--to", to_,
+              "The RDB file to write, beside which a copy of the data lies meanwhile. With --follow, the "
+              "HOST:PORT of an empty Redis or Valkey, or a list of another cluster's nodes.")
+        .shown_as("TARGET")
+        .required();
+    // Gains a way out without stopping writers, or a standby cluster. Off, as it never ends by itself. Turn it on when
+    // the target is a server (journal/change-feed.md).
+    flags.toggle("--follow", follow_,
+                 "Copy into a server, and repeat each write there until Ctrl-C. Run it again to resume.");
+    declare_following(flags, options_);
+    access_.declare(flags, "to-", "the target");
     process_.declare(flags, Process::Role::kAdmin);
   }
 
   Result<int> run() override {
     RETURN_IF_ERROR(process_.open());
+    transfer::Destination server;
+    if (follow_) {
+      server.nodes = absl::StrSplit(to_, ',');
+      if (!std::ranges::all_of(server.nodes, [](View node) { return io::Address::parse(node).ok(); }))
+        return misuse("with --follow, --to takes a server's HOST:PORT");
+      RETURN_IF_ERROR(assign(server.login, access_.open(process_.system().env())));
+    }
     RETURN_IF_ERROR(transfer::Errand::run(process_.system(), [&](transfer::Errand& errand) {
-      transfer::run_export({errand, process_.endpoint(), process_.replicas()}, path_);
+      const transfer::Origin origin{errand, process_.endpoint(), process_.replicas()};
+      follow_ ? follow::run_live_export(origin, options_, server) : transfer::run_export(origin, to_);
     }));
     return 0;
   }
 
  private:
   Process process_;
-  Bytes path_;
+  Bytes to_;
+  bool follow_ = false;
+  follow::Options options_;
+  Access access_;
 };
 
 const Registration<Export> kExport(
     {.name = "export",
-     .summary = "Write the data, as of one position, to a file that Redis loads.",
-     .example = "lockstep export --log 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 --to dump.rdb"});
+     .summary = "Write the data to a file that Redis loads, or keep another server equal to it.",
+     .example = "lockstep export --log 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 --to dump.rdb\n"
+                "lockstep export --log 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 --to valkey.lan:6379 --follow"});
 
 }  // namespace
 }  // namespace lockstep::cli

@@ -3,42 +3,11 @@
 
 #include <filesystem>
 
-#include "common/tls/tls.h"
-#include "tools/cli/password.h"
+#include "tools/cli/access.h"
 #include "tools/cli/verb.h"
 
 namespace lockstep::cli {
 namespace {
-
-// How to get into one of the two servers.
-struct Access {
-  Bytes user = "default";
-  Bytes password_file;
-  Bytes authority_file;
-  Bytes certificate_file;
-  Bytes key_file;
-
-  void declare(Flags& flags, View prefix, View server) {
-    flags.text(fmt::format("--{}user", prefix), user, fmt::format("Who to log in to {} as.", server));
-    flags.path(fmt::format("--{}password-file", prefix), password_file,
-               fmt::format("Holds the password for {}; a file like a node's will do.", server));
-    // Gains a verified, private connection; not measured. Off, as a server without TLS would refuse it. Turn it on when
-    // that server speaks TLS (journal/operating.md).
-    flags.path(fmt::format("--{}tls-ca-file", prefix), authority_file,
-               fmt::format("Speak TLS to {}, whose certificate an authority in this PEM file has signed.", server));
-  }
-
-  Result<transfer::Login> open(io::Env& env) const {
-    transfer::Login login{.user = user};
-    RETURN_IF_ERROR(assign(login.password, read_password(password_file, user)));
-    if (authority_file.empty()) return login;
-    Result<std::unique_ptr<io::Network>> network =
-        tls::make_dialing_network(env, authority_file, certificate_file, key_file);
-    RETURN_IF_ERROR(network.status());
-    login.tls = *std::move(network);
-    return login;
-  }
-};
 
 class Import final : public Verb {
  public:

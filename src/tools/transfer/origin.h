@@ -17,6 +17,8 @@ struct Origin {
   struct Head {
     ClusterId cluster = 0;
     Position commit = 0;  // no write acknowledged before the call is past it
+    Position first = 0;   // the oldest that is retained
+    uint64_t log_bytes = 0;
   };
   Head head();
   const log::Standing* learn_from(const log::Survey& survey);  // adds the leader's replicas; null if there is none

@@ -1,0 +1,200 @@
+#include "tools/follow/follower.h"
+
+#include "node/machine/foresight.h"
+
+namespace lockstep::follow {
+namespace {
+
+using transfer::fail;
+using transfer::must;
+
+constexpr size_t kBacklogBytesMax = 4 * kMiB;
+constexpr size_t kAppliedBytesMax = 8 * kMiB;
+constexpr uint64_t kQuickLogBytes = 64 * kMiB;  // applying so much takes a few seconds
+constexpr Position kSavesPerLog = 8;
+constexpr Duration kBetweenSavesMin = 1s;
+
+size_t weight_of(const Follower::Applied& applied) {
+  size_t bytes = sizeof applied;
+  for (const Effects::Write& write : applied.writes) bytes += keyspace::memory_bytes(write.commands);
+  return bytes;
+}
+
+}  // namespace
+
+Follower::Follower(transfer::Origin& origin, Options options, std::optional<Position> after)
+    : errand_(origin.errand),
+      options_(std::move(options)),
+      head_(origin.head()),
+      copies_(errand_, options_.directory, head_.cluster),
+      queue_(errand_.env().disk, copies_.work_directory()),
+      given_(after.value_or(head_.commit)) {
+  if (given_ > head_.commit) fail("position {} is past the end of the log, which is at {}", given_, head_.commit);
+  if (given_ + 1 < head_.first) must(trimmed(head_.first));
+  const std::optional<Position> loaded = load_saved_copy(given_, after.has_value());
+  // The copy's last entry is read too, to see that the log is still of its history.
+  tail_.emplace(origin, std::max<Position>(loaded.value_or(head_.commit), 1) - 1, static_cast<Owner&>(*this));
+  if (!loaded && given_ == head_.commit) origin.fetch(copies_.store_directory(), head_.commit);
+  open_machine();
+  opened_ = fed_ = saved_ = machine_->state().position;
+  if (!loaded && after && opened_ != *after) {
+    fail(
+        "what the writes past position {} did cannot be told: that takes a copy of the data from before them, {} has "
+        "none, and the log has been trimmed to position {}. Start from the present, or give the --dir of an earlier "
+        "run",
+        *after, options_.directory, head_.first);
+  }
+  given_ = std::max(given_, opened_);
+  if (opened_ > 0) expect(machine_->state().roster.bookmark().stamp);
+  if (!loaded) save();
+}
+
+// A log that has never been trimmed starts from no data at all.
+std::optional<Position> Follower::load_saved_copy(Position at_most, bool at_any_cost) const {
+  const std::vector<Position> saved = copies_.positions();
+  if (const auto later = std::ranges::upper_bound(saved, at_most); later != saved.begin() && later[-1] >= head_.first) {
+    copies_.load(later[-1]);
+    return later[-1];
+  }
+  if (head_.first <= 1 && (at_any_cost || head_.log_bytes <= kQuickLogBytes)) return 0;
+  return std::nullopt;
+}
+
+void Follower::open_machine() {
+  store::Options store = transfer::store_in(copies_.store_directory(), options_.memory_bytes);
+  store.shares_files = true;
+  machine_ = must(machine::Machine::open(errand_.env(), must(store::open(errand_.env(), store)), *this));
+  machine_->applier().record_into(effects_);
+  machine_->applier().skip(options_.skipped);
+  saved_at_ = errand_.now();
+}
+
+void Follower::expect(raft::Stamp stamp) {
+  if (!tail_->expect(stamp)) must(forked());
+}
+
+Status Follower::take(feed::Entry entry) {
+  RETURN_IF_ERROR(queue_.push(std::move(entry)));
+  feed();
+  return {};
+}
+
+void Follower::feed() {
+  if (!machine_) return;
+  machine_->set_memory(options_.memory_bytes / 4 * 3);
+  while (status_.ok() && !saving_ && !queue_.empty() && machine_->applier().backlog_bytes() < kBacklogBytesMax) {
+    Result<feed::Entry> entry = queue_.pop();
+    if (entry.ok() && entry->position <= fed_) continue;
+    status_ = entry.ok() ? check_skips(*entry) : entry.status();
+    if (!status_.ok()) return;
+    fed_ = entry->position;
+    machine_->receive(*std::move(entry), nullptr);
+  }
+}
+
+Status Follower::check_skips(const feed::Entry& entry) const {
+  for (const machine::OperationId& id : machine::Foresight::confirmed_in(entry)) {
+    if (options_.skipped.contains(id) || id.position <= opened_) continue;
+    return failure(
+        "the nodes skipped operation {}.{}, which ran here, so later effects may be wrong. Remove {}, and start from "
+        "the present",
+        id.position, id.index, options_.directory);
+  }
+  return {};
+}
+
+bool Follower::takes_entry() { return applied_bytes_ < kAppliedBytesMax; }
+
+void Follower::on_entry_applied() {
+  const machine::Checkpoint& state = machine_->state();
+  Applied applied{state.roster.bookmark().stamp, state.time, effects_.take_committed()};
+  if (state.position > given_) applied_bytes_ += weight_of(applied_.emplace_back(std::move(applied)));
+}
+
+void Follower::on_rest() {
+  feed();
+  errand_.wake();
+}
+
+std::optional<Follower::Applied> Follower::next(Position at_most) {
+  if (applied_.empty() || applied_.front().stamp.position > at_most) return std::nullopt;
+  if (!takes_entry()) machine_->applier().resume();
+  Applied applied = std::move(applied_.front());
+  applied_.pop_front();
+  applied_bytes_ -= weight_of(applied);
+  given_ = applied.stamp.position;
+  return applied;
+}
+
+void Follower::wait() {
+  feed();
+  bool has_waited = false;
+  await([&] { return !applied_.empty() || std::exchange(has_waited, true); });
+  const Position at = machine_->state().position;
+  if (applied_.empty() && queue_.empty() && at == fed_) must(tail_->status());
+  if (at < given_) errand_.progress([&] { return fmt::format("applying the log: at position {} of {}", at, given_); });
+}
+
+void Follower::await(Visitor<bool()> done) {
+  errand_.wait([&] { return !status_.ok() || done(); });
+  must(status_);
+}
+
+Copy Follower::copy() {
+  const auto records = std::make_shared<std::shared_ptr<const store::Snapshot>>();
+  machine_->checkpoint([wanted = std::weak_ptr(records)](std::shared_ptr<const store::Snapshot> made) {
+    if (const auto place = wanted.lock()) *place = std::move(made);
+  });
+  await([&] { return *records != nullptr; });
+  return {*records, must(machine::Checkpoint::decode((*records)->checkpoint()))};
+}
+
+// A copy from before the log's start would be of no use to a later follower.
+void Follower::save_if_due() {
+  const Position first = std::max(head_.first, tail_->first());
+  saving_ = saving_ || (fed_ >= first && (fed_ - saved_) * kSavesPerLog > tail_->read() - first &&
+                        errand_.now() - saved_at_ > kBetweenSavesMin);
+  if (saving_ && machine_->state().position == fed_) save();
+}
+
+void Follower::save() {
+  saving_ = true;
+  if (machine_->state().position < fed_) {
+    applied_.clear();
+    applied_bytes_ = 0;
+    given_ = std::max(given_, fed_);
+    machine_->applier().resume();
+    await([&] { return machine_->state().position == fed_; });
+  }
+  if (fed_ == 0) return;
+  if (machine_->checkpointed() < fed_) copy();
+  machine_.reset();
+  copies_.save(saved_ = fed_, std::max(head_.first, tail_->first()));
+  open_machine();
+  saving_ = false;
+}
+
+void Follower::on_damage(const Status& cause) {
+  status_.Update(failure("{}. Remove {}, and start from the present", message_of(cause), options_.directory));
+}
+
+Status Follower::forked() const {
+  return failure(
+      "the log was rebuilt without some of the writes that were followed. Remove {}, and start from the present",
+      options_.directory);
+}
+
+Status Follower::silent() const {
+  return failure("the log gives no entries past position {}. {}. See `lockstep status`, and run this again",
+                 tail_->read(), transfer::LogTail::kNeedsNode);
+}
+
+Status Follower::trimmed(Position first) const {
+  return failure(
+      "the log has been trimmed to position {}, so some of the writes past position {} are gone from it. Start from "
+      "the "
+      "present, and give the replicas a --retain that covers the longest pause",
+      first, given_);
+}
+
+}  // namespace lockstep::follow

@@ -1,0 +1,82 @@
+// Learns the effect of each write by applying the log to a copy of its own. It is no member, so no node waits for it.
+#pragma once
+
+#include "node/machine/machine.h"
+#include "tools/follow/entry_queue.h"
+#include "tools/follow/saved_copies.h"
+#include "tools/transfer/log_tail.h"
+
+namespace lockstep::follow {
+
+using keyspace::Effects;
+
+struct Options {
+  Bytes directory = "lockstep-follower";
+  uint64_t memory_bytes = kGiB;
+  std::set<machine::OperationId> skipped;
+};
+
+// The data as of one position. It must be let go of before the follower next saves.
+struct Copy {
+  std::shared_ptr<const store::Snapshot> records;
+  machine::Checkpoint state;
+};
+
+class Follower final : private transfer::LogTail::Owner, private machine::Machine::Listener {
+ public:
+  struct Applied {
+    raft::Stamp stamp;
+    UnixMs time = 0;
+    std::vector<Effects::Write> writes;
+  };
+
+  // It gives the entries past `after`, or by default past the present.
+  Follower(transfer::Origin& origin, Options options, std::optional<Position> after);
+  void expect(raft::Stamp stamp);  // fails, now or then, unless the log has that entry
+
+  std::optional<Applied> next(Position at_most = UINT64_MAX);
+  Position position() const { return given_; }
+  Position applied() const { return machine_->state().position; }
+  bool is_near_end() const { return queue_.empty(); }
+  void wait();  // a moment at most, until `next` has more. Fails if it never will
+
+  Copy copy();  // as of `applied` or later
+  void save_if_due();
+  void save();  // at its end. It applies, without giving them, the few entries that are under way
+
+ private:
+  Status take(feed::Entry entry) override;
+  Status forked() const override;
+  Status silent() const override;
+  Status trimmed(Position first) const override;
+  bool takes_entry() override;
+  void on_entry_applied() override;
+  void on_rest() override;
+  void on_damage(const Status& cause) override;
+
+  std::optional<Position> load_saved_copy(Position at_most, bool at_any_cost) const;
+  void open_machine();
+  void feed();
+  Status check_skips(const feed::Entry& entry) const;
+  void await(Visitor<bool()> done);
+
+  transfer::Errand& errand_;
+  Options options_;
+  transfer::Origin::Head head_;
+  SavedCopies copies_;
+  EntryQueue queue_;
+  std::optional<transfer::LogTail> tail_;
+  Effects effects_;
+  std::deque<Applied> applied_;
+  size_t applied_bytes_ = 0;
+  Position opened_ = 0;  // of the copy that it began with
+  Position fed_ = 0;
+  Position given_ = 0;
+  Position saved_ = 0;
+  Instant saved_at_;
+  bool saving_ = false;  // so nothing is fed
+  Status status_;
+  std::unique_ptr<machine::Machine> machine_;
+};
+
+}  // namespace lockstep::follow

@@ -1,0 +1,187 @@
+#include "tools/follow/key_commands.h"
+
+#include "node/data/keyspace/field_deadlines.h"
+#include "node/data/streams/spelling.h"
+#include "node/data/types/any.h"
+#include "node/data/values/values.h"
+#include "node/script/libraries.h"
+#include "node/storage/tree/whole.h"
+
+namespace lockstep::follow {
+namespace {
+
+using keyspace::kNoDeadline;
+using keyspace::Type;
+using transfer::must;
+
+// A stream's tree has its groups before its entries, and an entry must be there before it can be made pending.
+class StreamSpeller {
+ public:
+  StreamSpeller(View key, const streams::Totals& totals, streams::Spelled take)
+      : key_(key), totals_(totals), take_(take) {
+    if (totals.length == 0) streams::spell_empty_stream(key, take);
+  }
+
+  void item(Decoder in) {
+    const auto section = in.fixed<streams::Section>();
+    if (section == streams::Section::kEntry) return entry({streams::read_id(in), in.rest()});
+    Bytes group = streams::read_name(in);
+    if (section == streams::Section::kGroup) {
+      streams::spell_new_group(key_, group, take_);
+      groups_.emplace(std::move(group), in.fixed<streams::Progress>());
+    } else if (const auto part = in.fixed<streams::Part>(); part == streams::Part::kConsumer) {
+      take_(std::to_array<View>({"XGROUP", "CREATECONSUMER", key_, group, streams::read_name(in)}));
+    } else if (part == streams::Part::kPending) {
+      const streams::Id id = streams::read_id(in);
+      pending_.emplace(id, std::pair(std::move(group), streams::read_pending(id, in)));
+    }
+  }
+
+  void end() {
+    while (!pending_.empty()) deleted_entry(pending_.begin()->first);
+    streams::spell_totals(key_, totals_, take_);
+    for (const auto& [group, progress] : groups_) streams::spell_progress(key_, group, progress, take_);
+  }
+
+ private:
+  void entry(const streams::Entry& entry) {
+    while (!pending_.empty() && pending_.begin()->first < entry.id) deleted_entry(pending_.begin()->first);
+    std::vector<View> strings;
+    entry.each_string([&](View string) { strings.push_back(string); });
+    add(entry.id, strings);
+    has_entries_ = true;
+  }
+
+  // It is still pending, so it is there for a moment. Only a trim leaves the greatest deleted id alone.
+  void deleted_entry(streams::Id id) {
+    add(id, std::to_array<View>({"", ""}));
+    has_entries_ ? take_(std::to_array<View>({"XDEL", key_, streams::id_text(id)}))
+                 : take_(std::to_array<View>({"XTRIM", key_, "MAXLEN", "0"}));
+  }
+
+  void add(streams::Id id, std::span<const View> strings) {
+    streams::spell_entry(key_, id, strings, take_);
+    while (const auto found = pending_.extract(id))
+      streams::spell_pending(key_, found.mapped().first, found.mapped().second, take_);
+  }
+
+  View key_;
+  streams::Totals totals_;
+  streams::Spelled take_;
+  std::map<Bytes, streams::Progress> groups_;
+  std::multimap<streams::Id, std::pair<Bytes, streams::Pending>> pending_;  // with their groups
+  bool has_entries_ = false;
+};
+
+class KeySpeller {
+ public:
+  KeySpeller(const Copy& copy, int database, TakePart take)
+      : records_(*copy.records),
+        pages_(copy.state.catalog.databases[database].pages),
+        now_(copy.state.time),
+        database_(database),
+        take_(take) {}
+
+  void add(std::initializer_list<View> words) { add_words(words); }
+
+  // Returns whether the key is alive.
+  bool spell(View key, View record) {
+    const auto header = keyspace::Header::read(record);
+    if (header.expired(now_)) return false;
+    const View body = record.substr(header.size());
+    if (header.type == Type::kStream) {
+      spell_stream(key, body);
+    } else if (has_field_deadlines(header.type, body)) {
+      spell_timed_hash(key, body);
+    } else {
+      spell_elements(key, header.type, record);
+    }
+    if (header.deadline != kNoDeadline) add({"PEXPIREAT", key, fmt::to_string(header.deadline)});
+    return true;
+  }
+
+  void end_part() {
+    part_.commit(0);
+    bytes_ = 0;
+    for (Effects::Write& write : part_.take_committed()) take_(std::move(write.commands));
+  }
+
+ private:
+  static constexpr size_t kPartBytes = 256 * kKiB;
+
+  void add_words(Effects::Words words) {
+    if (bytes_ >= kPartBytes) end_part();
+    part_.add(database_, words, keyspace::kNever);
+    for (const View word : words) bytes_ += sizeof(Bytes) + word.size();
+  }
+
+  void spell_elements(View key, Type type, View record) {
+    bool is_first = true;
+    must(values::walk(records_, pages_, record, [&](View element, View detail) {
+      if (type == Type::kList) return add({"RPUSH", key, element});
+      if (type == Type::kSet) return add({"SADD", key, element});
+      if (type == Type::kHash) return add({"HSET", key, element, detail});
+      if (type == Type::kSortedSet) return add({"ZADD", key, fmt::to_string(load<double>(detail.data())), element});
+      add({std::exchange(is_first, false) ? "SET" : "APPEND", key, element});
+    }));
+  }
+
+  void spell_timed_hash(View key, View body) {
+    must(types::walk_timed(records_, pages_, body, [&](View field, View value, UnixMs deadline) {
+      add({"HSET", key, field, value});
+      if (deadline != kNoDeadline) add({"HPEXPIREAT", key, fmt::to_string(deadline), "FIELDS", "1", field});
+    }));
+  }
+
+  void spell_stream(View key, View body) {
+    const auto take = [this](Effects::Words words) { add_words(words); };
+    StreamSpeller stream(key, load<streams::Totals>(body.data()), take);
+    must(tree::walk(records_, pages_, body.substr(sizeof(streams::Totals)),
+                    [&](View item) { stream.item(Decoder(item)); }));
+    stream.end();
+  }
+
+  const store::Snapshot& records_;
+  store::Space pages_;
+  UnixMs now_;
+  int database_;
+  TakePart take_;
+  Effects part_;
+  size_t bytes_ = 0;
+};
+
+void scan(const Copy& copy, store::Space space, Visitor<void(View name, View record)> visit) {
+  must(copy.records->scan(space, 0, [&](const store::Key& key, View record) {
+    if (key.space == space) visit(key.name, record);
+    return key.space == space;
+  }));
+}
+
+}  // namespace
+
+uint64_t spell_all(const Copy& copy, TakePart take) {
+  const keyspace::Catalog& catalog = copy.state.catalog;
+  scan(copy, catalog.functions, [&](View name, View record) {
+    if (const auto library = script::Libraries::in_record(name, record))
+      take({{.words = {"FUNCTION", "LOAD", "REPLACE", Bytes(library->source)}}});
+  });
+  uint64_t keys = 0;
+  for (int database = 0; database < std::ssize(catalog.databases); ++database) {
+    KeySpeller speller(copy, database, take);
+    scan(copy, catalog.databases[database].keys, [&](View key, View record) {
+      keys += speller.spell(key, record) ? 1 : 0;
+      speller.end_part();
+    });
+  }
+  return keys;
+}
+
+void spell_key(const Copy& copy, int database, View key, TakePart take) {
+  KeySpeller speller(copy, database, take);
+  speller.add({"DEL", key});
+  if (const auto record = must(copy.records->get(store::Key::of(copy.state.catalog.databases[database].keys, key))))
+    speller.spell(key, *record);
+  speller.end_part();
+}
+
+}  // namespace lockstep::follow

@@ -1,0 +1,29 @@
+#include "tools/follow/stale_keys.h"
+
+#include "tools/transfer/effect.h"
+
+namespace lockstep::follow {
+
+bool StaleKeys::note(const keyspace::Effects::Command& command, UnixMs ran_by) {
+  bool is_doubtful = command.holds_until <= ran_by;
+  if (!is_doubtful && keys_.empty()) return false;
+  const std::vector<View> args(command.words.begin(), command.words.end());
+  if (args[0] == "SWAPDB") swap_databases(transfer::to_database(args[1]), transfer::to_database(args[2]));
+  const transfer::Effect effect(*commands::lookup(args), command.database, args);
+  for (const auto& key : effect.keys) is_doubtful = is_doubtful || keys_.contains({key.database, Bytes(key.name)});
+  for (const auto& key : effect.keys) {
+    if (effect.blind) {
+      keys_.erase({key.database, Bytes(key.name)});
+    } else if (is_doubtful && key.written) {
+      keys_.emplace(key.database, key.name);
+    }
+  }
+  return is_doubtful && !effect.blind;
+}
+
+void StaleKeys::swap_databases(int first, int second) {
+  for (const auto& [database, key] : take())
+    keys_.emplace(database == first || database == second ? first + second - database : database, key);
+}
+
+}  // namespace lockstep::follow

@@ -1,0 +1,179 @@
+#include "tools/follow/target.h"
+
+#include "common/base/logging.h"
+#include "common/base/numbers.h"
+#include "node/script/for_redis.h"
+
+namespace lockstep::follow {
+namespace {
+
+using resp::encode_request;
+using transfer::fail;
+using transfer::parse;
+
+constexpr Duration kPatience = 60s;
+constexpr Duration kStalenessMax = 2s;  // of what a Lockstep node shows
+constexpr auto kPassingErrors =
+    std::to_array<View>({"-BUSY ", "-CLUSTERDOWN ", "-INDOUBT ", "-LOADING ", "-NOTRUN ", "-TRYAGAIN "});
+constexpr size_t kOwn = SIZE_MAX;
+
+class Transaction {
+ public:
+  Transaction(Target::Commands commands, View key, View bookmark) {
+    encode_request({"MULTI"}, requests);
+    for (size_t place = 0; place < commands.size(); ++place) {
+      const std::vector<Bytes>& words = commands[place].words;
+      if (words[0] == "SWAPDB") add_own({"DEL", key});  // or it would move too
+      args_.assign(words.begin(), words.end());
+      Bytes library;
+      if (words[0] == "FUNCTION" && words[1] == "LOAD") args_.back() = library = script::source_for_redis(words.back());
+      add(commands[place].database, args_, place);
+    }
+    add_own({"SET", key, bookmark});
+    add_own({"TIME"});
+    encode_request({"EXEC"}, requests);
+  }
+
+  Bytes requests;
+  std::vector<size_t> places;  // of each step among the commands, or kOwn
+
+ private:
+  void add_own(std::initializer_list<View> args) { add(0, args, kOwn); }
+  void add(int database, resp::Args args, size_t place) {
+    if (std::exchange(selected_, database) != database) {
+      encode_request({"SELECT", IntegerText(database).view()}, requests);
+      places.push_back(kOwn);
+    }
+    encode_request(args, requests);
+    places.push_back(place);
+  }
+
+  int selected_ = 0;
+  std::vector<View> args_;
+};
+
+void encode_watch(View key, Bytes& out) {
+  encode_request({"WATCH", key}, out);
+  encode_request({"GET", key}, out);
+}
+
+bool is_error(const Bytes& reply) { return reply.starts_with('-'); }
+
+}  // namespace
+
+Target::Target(transfer::Errand& errand, transfer::Destination destination, ClusterId source)
+    : errand_(errand),
+      destination_(std::move(destination)),
+      key_(fmt::format("lockstep:export:{:016x}", source)),
+      run_id_(errand.env().loop.entropy()) {}
+
+Bytes Target::next_bookmark(View note) { return fmt::format("{:016x}.{} {}", run_id_, ++transactions_, note); }
+
+Bytes Target::take_over(View first_note) {
+  while (true) {
+    const std::optional<Bytes> found = watch();
+    if (!found || (found->empty() && !is_known_empty())) continue;
+    Bytes note = found->empty() ? Bytes(first_note) : found->substr(found->find(' ') + 1);
+    bookmark_ = next_bookmark(note);
+    if (const std::optional<Result<Errors>> ran = transact({}, bookmark_)) {
+      transfer::must(ran->status());
+      return note;
+    }
+  }
+}
+
+bool Target::is_known_empty() {
+  Bytes request;
+  encode_request({"INFO", "keyspace"}, request);
+  const auto replies = exchange(request, 1);
+  if (!replies) return false;
+  if (is_error(replies->front())) fail("{} refused INFO: {}", address(), quoted(parse(replies->front()).text));
+  if (replies->front().find("\ndb") != Bytes::npos)
+    fail("{} has keys, and no export from this cluster has written them. Give an empty server", address());
+  return true;
+}
+
+Result<Target::Errors> Target::run(Commands commands, View note) {
+  const Bytes next = next_bookmark(note);
+  for (bool has_looked_twice = false;;) {
+    const std::optional<Bytes> found = watch();
+    if (!found) continue;
+    if (*found != bookmark_ && *found != next) {
+      if (std::exchange(has_looked_twice, true))
+        fail("another export has taken over {}, or it has lost writes. In that case, run this again", address());
+      client_.reset();
+      watched_.reset();
+      errand_.sleep(kStalenessMax);
+      continue;
+    }
+    std::optional<Result<Errors>> ran = transact(*found == next ? Commands() : commands, next);
+    if (!ran) continue;
+    if (*found == next) transfer::must(ran->status());  // the commands themselves have run
+    if (ran->ok()) bookmark_ = next;
+    return *std::move(ran);
+  }
+}
+
+std::optional<Bytes> Target::watch() {
+  if (watched_) return watched_;
+  Bytes requests;
+  encode_watch(key_, requests);
+  const auto replies = exchange(requests, 2);
+  if (!replies) return std::nullopt;
+  if (const auto error = std::ranges::find_if(*replies, is_error); error != replies->end())
+    fail("{} refused to watch and read {}: {}", address(), key_, quoted(parse(*error).text));
+  return watched_ = parse(replies->back()).text;
+}
+
+std::optional<Result<Target::Errors>> Target::transact(Commands commands, const Bytes& bookmark) {
+  Transaction transaction(commands, key_, bookmark);
+  encode_watch(key_, transaction.requests);  // for the next one
+  watched_.reset();
+  const size_t steps = transaction.places.size();
+  const auto replies = exchange(transaction.requests, steps + 4);
+  if (!replies) return std::nullopt;
+  const auto error = std::ranges::find_if(*replies, is_error);
+  if (error == replies->end()) watched_ = parse(replies->back()).text;
+  if (error < replies->end() - 2) return failure("{} refused a write: {}", address(), quoted(parse(*error).text));
+  const std::vector<resp::Value> results = parse((*replies)[steps + 1]).items;
+  if (results.size() != steps || results.back().items.size() != 2)
+    return reconnect(failure("{} discards this export's transactions", address()));
+
+  failing_since_.reset();
+  const std::vector<resp::Value>& time = results.back().items;
+  time_ = parse_integer(time[0].text).value_or(0) * 1000 + parse_integer(time[1].text).value_or(0) / 1000 + 1;
+  Errors errors;
+  for (size_t step = 0; step < steps; ++step) {
+    if (results[step].type == resp::Type::kError) errors.emplace(transaction.places[step], results[step].text);
+  }
+  return errors;
+}
+
+std::optional<std::vector<Bytes>> Target::exchange(View requests, size_t count) {
+  if (!client_) client_.emplace(errand_, address(), destination_.login);
+  client_->send(requests);
+  std::vector<Bytes> replies;
+  while (replies.size() < count) {
+    Result<Bytes> reply = client_->receive();
+    if (!reply.ok()) return reconnect(reply.status());
+    if (is_error(*reply) && std::ranges::any_of(kPassingErrors, [&](View code) { return reply->starts_with(code); }))
+      return reconnect(failure("{} answers {}", address(), quoted(parse(*reply).text)));
+    replies.push_back(*std::move(reply));
+  }
+  return replies;
+}
+
+std::nullopt_t Target::reconnect(const Status& cause) {
+  const bool has_been_reached = transactions_ > 0;
+  if (!has_been_reached && current_ + 1 == destination_.nodes.size()) transfer::must(cause);
+  if (!failing_since_) log_warning("{}; trying again", message_of(cause));
+  failing_since_ = failing_since_.value_or(errand_.now());
+  if (errand_.now() - *failing_since_ > kPatience) transfer::must(cause);
+  client_.reset();
+  watched_.reset();
+  current_ = (current_ + 1) % destination_.nodes.size();
+  errand_.sleep(100ms);
+  return std::nullopt;
+}
+
+}  // namespace lockstep::follow

@@ -1,0 +1,231 @@
+"""`lockstep export --follow` and `lockstep changes`, with a real Redis at the other end."""
+
+import base64
+import json
+import random
+import signal
+import time
+
+import pytest
+
+from datasets import contents, fill
+from differential import TEMPLATES, Generator
+from harness import PROGRAM, Process, lockstep, wait_until
+from importing import addresses, field_deadlines, held
+
+
+def exporter(cluster, target, tmp_path, name="export"):
+    command = [PROGRAM, "export", "--log", cluster.log_list, "--to", target, "--follow", "--dir", tmp_path / "follower"]
+    return Process(command, tmp_path / f"{name}.log")
+
+
+def feed(cluster, tmp_path, name, *flags):
+    return Process(
+        [PROGRAM, "changes", "--log", cluster.log_list, "--dir", tmp_path / "follower", *flags], tmp_path / name
+    )
+
+
+def await_output(process, text, times=1):
+    wait_until(lambda: process.output().count(text) >= times or not process.running, repr(text))
+    assert process.running, process.output()
+
+
+def finish(process):
+    process.signal(signal.SIGINT)
+    assert process.wait() == 0, process.output()
+
+
+def lines_of(process):
+    return [json.loads(line) for line in process.output().split("\n") if line.startswith("{")]
+
+
+def replay(lines, client):
+    for line in lines:
+        for database, *words in line["commands"]:
+            client("SELECT", database)
+            client(*(base64.b64decode(word["base64"]) if isinstance(word, dict) else word for word in words))
+
+
+def write_at_random(client, generator, count):
+    for _ in range(count):
+        command = generator.command(generator.random.choice(list(TEMPLATES)))
+        if not command[0].startswith("FLUSH") or generator.random.random() < 0.1:
+            in_script = generator.random.random() < 0.1
+            client.ask(*(["EVAL", "return redis.call(unpack(ARGV))", 0] if in_script else []), *command)
+
+
+def comparable(client):
+    """Equal sketches may be encoded differently."""
+    found = contents(client)
+    for place, value in found.items():
+        if place != "libraries" and isinstance(value[0], bytes) and value[0].startswith(b"HYLL"):
+            client("SELECT", place[0])
+            found[place] = client.ask("PFCOUNT", place[1]), value[1]
+    return found
+
+
+def trim_past(cluster, position):
+    client = cluster.client()
+
+    def trimmed():
+        for _ in range(10):
+            client.ask("SET", "filler", random.randbytes(50_000))
+        return cluster.status()["first"] > position + 1
+
+    wait_until(trimmed, "the log to be trimmed")
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_commands_have_the_same_effect_in_redis(cluster, redis_server, tmp_path, seed):
+    client, target, generator = cluster.client(), redis_server.client(), Generator(seed, large=seed % 2 == 1)
+    write_at_random(client, generator, 1500)
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        for number in range(8):
+            write_at_random(client, generator, 400)
+            cluster.client()("SET", "round", number)
+            wait_until(lambda: redis_server.client()("GET", "round") == b"%d" % number, "the export")
+            in_target = comparable(target)
+            del in_target[0, redis_server.client()("KEYS", "lockstep:export:*")[0]]
+            assert in_target == comparable(cluster.client(strict=True))
+        finish(export)
+    with feed(cluster, tmp_path, "all", "--from", 0) as changes:
+        await_output(changes, '"round","7"')
+        finish(changes)
+    target("FLUSHALL")
+    replay(lines_of(changes), target)
+    assert comparable(target) == comparable(cluster.client(strict=True))
+
+
+def without_bookmark(client):
+    client("DEL", *client("KEYS", "lockstep:export:*"))
+    return contents(client)
+
+
+def test_the_first_copy_has_every_kind_of_value(cluster, redis_server, tmp_path):
+    client = cluster.client()
+    fill(client)
+    client("XGROUP", "CREATE", "jobs", "workers", 0, "MKSTREAM")
+    for number in range(1, 7):
+        client("XADD", "jobs", number, "n", number)
+    client("XREADGROUP", "GROUP", "workers", "ann", "STREAMS", "jobs", ">")
+    client("XTRIM", "jobs", "MAXLEN", 4)
+    client("XDEL", "jobs", 4, 6)
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        client("RESTORE", "restored", 0, client("DUMP", "jobs"))
+        client("FUNCTION", "RESTORE", client("FUNCTION", "DUMP"), "REPLACE")
+        finish(export)
+    assert without_bookmark(redis_server.client()) == held(cluster)
+
+
+def test_kills_and_broken_connections_lose_and_double_nothing(make_cluster, redis_server, tmp_path):
+    cluster = make_cluster(log_flags=["--retain", "16mb"])
+    trim_past(cluster, 1)
+    client, target, chance = cluster.client(), redis_server.client(), random.Random(1)
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        await_output(export, "following")
+        for number in range(60):
+            client.pipeline([("MULTI",), ("RPUSH", "a", number), ("RPUSH", "b", number), ("EXEC",)] * 20)
+            time.sleep(chance.uniform(0, 0.15))
+            lengths = target.pipeline([("MULTI",), ("LLEN", "a"), ("LLEN", "b"), ("EXEC",)])[-1]
+            assert lengths[0] == lengths[1]
+            if number % 10 == 5:
+                export.kill()
+                export.start()
+                await_output(export, "following", 2 + number // 10)
+            else:
+                target("CLIENT", "KILL", "TYPE", "normal")
+        finish(export)
+    assert without_bookmark(target) == held(cluster)
+
+
+def test_an_export_ends_the_one_before_it(cluster, redis_server, tmp_path):
+    with exporter(cluster, redis_server.address, tmp_path, "old") as old:
+        await_output(old, "following")
+        old.pause()
+        cluster.client()("RPUSH", "queue", "job")
+        with exporter(cluster, redis_server.address, tmp_path) as new:
+            await_output(new, "following")
+            finish(new)
+        old.resume()
+        assert old.wait() == 1 and "another export has taken over" in old.output()
+    assert redis_server.client()("LRANGE", "queue", 0, -1) == [b"job"]
+
+
+def test_a_standby_gets_back_what_it_expired_while_the_export_was_behind(make_cluster, tmp_path):
+    cluster, standby = make_cluster(), make_cluster(node_flags=["--memory", "64mb"])
+    client = cluster.client()
+    with exporter(cluster, addresses(standby), tmp_path) as export:
+        await_output(export, "following")
+        export.kill()
+        client.pipeline(
+            [
+                *[("SADD", "party", "ann"), ("PEXPIRE", "party", 2000), ("SADD", "party", "bob"), ("PERSIST", "party")],
+                *[("SET", "login", 1, "PX", 2000), ("RENAME", "login", "kept"), ("EXPIRE", "kept", 900)],
+                *[("COPY", "kept", "copied"), ("SWAPDB", 0, 1)],
+                *[("HSETEX", "seen", "PX", 2000, "FIELDS", 1, "ann", 1), ("HEXPIRE", "seen", 900, "FIELDS", 1, "ann")],
+            ]
+        )
+        for number in range(20):  # more than the standby takes in one transaction
+            client("ZADD", f"board:{number}", *(word for score in range(4000) for word in (score, f"player:{score}")))
+        standby.client()("CONFIG", "SET", "work-limit-units", 50_000)
+        time.sleep(2.5)
+        standby.nodes[0].kill()
+        export.start()
+        await_output(export, "following", 2)
+        finish(export)
+    target = standby.client(1, strict=True)
+    assert without_bookmark(target) == held(cluster)
+    assert field_deadlines(target, "seen") == field_deadlines(client, "seen")
+
+
+def test_a_target_that_is_not_the_exports_alone_is_refused(cluster, redis_server, tmp_path):
+    target = redis_server.client()
+    target("SET", "queue", "mine")
+    with exporter(cluster, redis_server.address, tmp_path) as export:
+        assert export.wait() == 1 and "Give an empty server" in export.output()
+        assert target("KEYS", "*") == [b"queue"]
+        target("FLUSHALL")
+        export.start()
+        await_output(export, "following")
+        target("SET", "queue", "mine")
+        cluster.client()("RPUSH", "queue", "job")
+        assert export.wait() == 1 and 'failed RPUSH "queue": "WRONGTYPE' in export.output()
+        export.start()
+        assert export.wait() == 1 and "since an earlier run failed" in export.output()
+
+
+def test_changes_carry_any_bytes_and_keep_a_transaction_on_one_line(cluster, tmp_path):
+    with feed(cluster, tmp_path, "now") as changes:
+        await_output(changes, "printing the writes")
+        cluster.client().pipeline(
+            [("MULTI",), ("SET", 'é"\n', b"\xff\x00"), ("SELECT", 2), ("INCR", "last"), ("EXEC",)]
+        )
+        await_output(changes, "last")
+        finish(changes)
+    wanted = [[0, "SET", 'é"\n', {"base64": "/wA="}], [2, "SET", "last", "1"]]
+    assert [line["commands"] for line in lines_of(changes)] == [wanted]
+
+
+def test_changes_resume_before_the_last_line_printed_until_the_log_is_trimmed(make_cluster, tmp_path):
+    cluster = make_cluster(log_flags=["--retain", "16mb"])
+    trim_past(cluster, 1)
+    client = cluster.client()
+    with feed(cluster, tmp_path, "first") as first:
+        await_output(first, "printing the writes")
+        for number in range(100):
+            client("SET", "turn", f"t{number}")
+        await_output(first, "t99")
+        finish(first)
+    middle = lines_of(first)[49]["position"]
+    with feed(cluster, tmp_path, "second", "--from", middle) as second:
+        await_output(second, "t99")
+        finish(second)
+    assert lines_of(second) == lines_of(first)[50:]
+
+    elsewhere = lockstep("changes", "--log", cluster.log_list, "--dir", tmp_path / "other", "--from", middle)
+    assert elsewhere.returncode == 1 and "takes a copy of the data from before them" in elsewhere.stderr
+    trim_past(cluster, middle)
+    late = lockstep("changes", "--log", cluster.log_list, "--dir", tmp_path / "follower", "--from", middle)
+    assert late.returncode == 1 and "has been trimmed" in late.stderr and not late.stdout
