@@ -71,9 +71,12 @@ void setbit(Call& call) {
   const Field bit = to_bit(call.args[2]);
   const int64_t value = to_integer_in(call.args[3], 0, 1, "ERR bit is not an integer or out of range");
   String string(call.db, key);
+  OwnEffect effect(call, string.object());
   const bool grew = pad(call, string, bit.end_byte());
   call.reply.integer(bit.read(string));
-  if (bit.write(string, value) || grew) call.db.notify(keyspace::kString, "setbit", key);
+  if (!bit.write(string, value) && !grew) return;
+  effect.record();
+  call.db.notify(keyspace::kString, "setbit", key);
 }
 
 // "[start [end [BYTE | BIT]]]"
@@ -312,6 +315,7 @@ void bitfield(Call& call) {
   }
   if (written_end > 0 && !kMayWrite) refuse("ERR BITFIELD_RO only supports the GET subcommand");
   String string(call.db, key);
+  OwnEffect effect(call, string.object());
   const bool grew = written_end > 0 && pad(call, string, written_end);
   bool changed = false;
 
@@ -327,6 +331,7 @@ void bitfield(Call& call) {
       call.reply.null();
     }
   }
+  if (changed || grew) effect.record();
   if (changed) call.db.notify(keyspace::kString, "setbit", key);
 }
 

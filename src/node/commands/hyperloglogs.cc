@@ -46,6 +46,7 @@ bool raise(Call& call, Object& object, std::span<const hll::Register> registers)
 void pfadd(Call& call) {
   const View key = call.args[1];
   Object object = find_sketch(call, key);
+  OwnEffect effect(call, object);
   const bool created = !object;
   if (created) object = String::put(call.db, key, hll::empty_sketch());
   std::vector<hll::Register> registers;
@@ -55,11 +56,7 @@ void pfadd(Call& call) {
     registers.push_back(hll::register_for(element));
   }
   const bool changed = (!registers.empty() && raise(call, object, registers)) || created;
-  if (changed && object.is_recorded()) {
-    std::vector<View> words(call.args.begin(), call.args.end());
-    words[0] = "PFADD";
-    object.record(words);
-  }
+  if (changed) effect.record();
   if (changed) call.db.notify(keyspace::kString, "pfadd", key);
   call.reply.integer(changed ? 1 : 0);
 }

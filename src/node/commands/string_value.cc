@@ -1,5 +1,7 @@
 #include "node/commands/string_value.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "node/commands/arguments.h"
@@ -22,6 +24,23 @@ bool reads_in_parts(const Call& call, const String& string, uint64_t bytes) {
 
 void check_grown_size(const Call& call, uint64_t bytes) {
   if (call.context().catalog.behaviour < 2 || bytes > String::kGrownBytesMax) check_value_size(bytes);
+}
+
+OwnEffect::OwnEffect(const Call& call, const keyspace::Object& before)
+    : call_(call),
+      existed_(call.context().effects != nullptr && before),
+      holds_until_(existed_ ? before.lasts_until() : keyspace::kNever),
+      muted_(call.context().effects) {}
+
+void OwnEffect::record() {
+  const keyspace::Context& context = call_.context();
+  if (context.effects == nullptr) return;
+  muted_.reset();
+  if (!existed_) context.record(call_.db.index(), {"DEL", call_.args[1]});  // it may have expired
+  const Bytes name = absl::AsciiStrToUpper(to_absl(call_.args[0]));
+  std::vector<View> words(call_.args.begin(), call_.args.end());
+  words[0] = name;
+  context.effects->add(call_.db.index(), words, holds_until_);
 }
 
 }  // namespace lockstep::commands

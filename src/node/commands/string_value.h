@@ -24,4 +24,18 @@ inline void charge_pass(Call& call, uint64_t bytes) { call.txn().charge(bytes / 
 // Whether to use String::each_part for so many of its bytes. Asking for all pieces at once is quicker, if they fit.
 bool reads_in_parts(const Call& call, const String& string, uint64_t bytes);
 
+// For a command that is its own effect. The bytes that it writes would mean little to a reader of changes, and those of
+// a sketch would not fit another server's, which may be encoded otherwise.
+class OwnEffect {
+ public:
+  OwnEffect(const Call& call, const keyspace::Object& before);  // of its first key
+  void record();                                                // at its end, if it has changed anything
+
+ private:
+  const Call& call_;
+  bool existed_;
+  UnixMs holds_until_;
+  std::optional<keyspace::Effects::Muted> muted_;
+};
+
 }  // namespace lockstep::commands

@@ -23,6 +23,7 @@ class String {
   void copy_to(Database db, View key) const;  // likewise, with the deadline; of one that is in pieces
 
   explicit operator bool() const { return static_cast<bool>(object_); }
+  const Object& object() const { return object_; }
   uint64_t size() const;  // 0 if absent
 
   // Both stop at the string's end. The views last until the next call.
