@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "common/base/check.h"
+#include "common/io/aligned_buffer.h"
 
 namespace lockstep::sim {
 namespace {
@@ -32,8 +33,7 @@ class Disk::File final : public io::File {
     disk_.open_.insert(number_);
   }
   ~File() override {
-    if (!pending_->empty() || !disk_.image_.names.contains(normal(path_)))
-      disk_.loop_.note_wait("the closing of " + path_);
+    if (!disk_.image_.names.contains(normal(path_))) disk_.loop_.note_wait("the closing of " + path_);
     disk_.open_.erase(disk_.open_.find(number_));
     const auto saved = disk_.image_.saved_names.find(path_);
     if (saved == disk_.image_.saved_names.end() || saved->second != number_) disk_.forget_unreachable();
@@ -42,14 +42,6 @@ class Disk::File final : public io::File {
   Result<size_t> read(uint64_t offset, std::span<char> into) override {
     spend(disk_.timing_.read);
     return read_now(offset, into);
-  }
-
-  void read_async(uint64_t offset, std::span<char> into, Callback<void(Result<size_t>)> done) override {
-    const auto pending = pending_->emplace(reads_begun_++, std::move(done)).first;
-    disk_.loop_.post_after(disk_.loop_.timeline().draw(disk_.timing_.read),
-                           [this, alive = std::weak_ptr(pending_), pending, offset, into] {
-                             if (!alive.expired()) pending_->extract(pending).mapped()(read_now(offset, into));
-                           });
   }
 
   Status write(uint64_t offset, View bytes) override {
@@ -86,7 +78,7 @@ class Disk::File final : public io::File {
   size_t alignment() const override { return alignment_; }
 
  private:
-  using Pending = std::map<uint64_t, Callback<void(Result<size_t>)>>;
+  friend Reader;
 
   FileContents& contents() { return disk_.image_.files[number_]; }
   void spend(const Delay& delay) {
@@ -128,9 +120,50 @@ class Disk::File final : public io::File {
   const uint64_t number_;
   const Bytes path_;
   const size_t alignment_;
-  std::shared_ptr<Pending> pending_ = std::make_shared<Pending>();
-  uint64_t reads_begun_ = 0;
 };
+
+class Disk::Reader final : public io::AsyncReader {
+ public:
+  Reader(Disk& disk, io::Loop& loop) : disk_(disk), loop_(loop), alarm_(loop.alarm([this] { deliver(); })) {}
+  ~Reader() override {
+    if (!reads_.empty()) disk_.loop_.note_wait("the end of a reader");
+  }
+
+  void read(io::File& file, uint64_t offset, size_t bytes, Done done) override {
+    reads_.emplace(loop_.now() + disk_.loop_.timeline().draw(disk_.timing_.read),
+                   Read{static_cast<File&>(file), offset, bytes, std::move(done)});
+    set_alarm();
+  }
+
+ private:
+  struct Read {
+    File& file;
+    uint64_t offset;
+    size_t bytes;
+    Done done;
+  };
+
+  void set_alarm() {
+    if (!reads_.empty()) alarm_->after(reads_.begin()->first - loop_.now());
+  }
+
+  void deliver() {
+    for (const Instant now = loop_.now(); !reads_.empty() && reads_.begin()->first <= now;) {
+      Read read = std::move(reads_.extract(reads_.begin()).mapped());
+      const io::AlignedBuffer buffer(read.bytes);
+      const Result<size_t> size = read.file.read_now(read.offset, buffer.first(read.bytes));
+      read.done(size.ok() ? Result<View>(View(buffer.data(), *size)) : size.status());
+    }
+    set_alarm();
+  }
+
+  Disk& disk_;
+  io::Loop& loop_;
+  std::multimap<Instant, Read> reads_;  // by when they end
+  std::unique_ptr<io::Alarm> alarm_;
+};
+
+std::unique_ptr<io::AsyncReader> Disk::reader(io::Loop& loop) { return std::make_unique<Reader>(*this, loop); }
 
 std::unique_ptr<io::File> Disk::handle(uint64_t number, View path, io::Access access) {
   return std::make_unique<File>(*this, number, path, access == io::Access::kDirect ? kSectorBytes : 1);

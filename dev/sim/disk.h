@@ -46,6 +46,7 @@ class Disk final : public io::Disk {
   Status sync_directory(View path) override;
   Status lock_directory(View path) override;
   void overlap(size_t count, Visitor<void(size_t)> call) override;
+  std::unique_ptr<io::AsyncReader> reader(io::Loop& loop) override;
 
   Timing& timing() { return timing_; }
   void set_capacity(uint64_t bytes) { capacity_bytes_ = bytes; }  // past it, files cannot grow: ResourceExhausted
@@ -71,6 +72,7 @@ class Disk final : public io::Disk {
 
  private:
   class File;
+  class Reader;
   std::unique_ptr<io::File> handle(uint64_t number, View path, io::Access access);
   void change_name(DiskImage::Renaming renaming);
   void note_change();

@@ -1,5 +1,6 @@
-// Files. Every call but `read_async` blocks, so while serving they belong on a Worker. All are thread-safe.
-// A crash keeps any part of what was not synced, and of creations, renames and removals in an unsynced directory.
+// Files. Their calls block, so while serving they belong on a Worker, or go through an AsyncReader. All are
+// thread-safe. A crash keeps any part of what was not synced, and of creations, renames and removals in an unsynced
+// directory.
 #pragma once
 
 #include <span>
@@ -9,6 +10,8 @@
 #include "common/base/status.h"
 
 namespace lockstep::io {
+
+class Loop;
 
 // Direct access bypasses the page cache, which would count against the memory limit. Its offsets, lengths and buffer
 // addresses are multiples of `File::alignment`, which divides this.
@@ -20,14 +23,25 @@ class File {
   virtual ~File() = default;
 
   virtual Result<size_t> read(uint64_t offset, std::span<char> into) = 0;  // short only at the end of the file
-  // From the loop only. Reads issued in one turn go to the disk together. The buffer must outlive `done` or
-  // the file: destroying a file (then on the loop) waits for its reads, and calls no more `done`.
-  virtual void read_async(uint64_t offset, std::span<char> into, Callback<void(Result<size_t>)> done) = 0;
   virtual Status write(uint64_t offset, View bytes) = 0;
   virtual Status sync() = 0;
   virtual Status resize(uint64_t size) = 0;
   virtual uint64_t size() = 0;
   virtual size_t alignment() const = 0;
+};
+
+// Reads that leave a loop free. It belongs to that loop's thread. Destroying it, which a `done` may not do, waits for
+// the reads that are at the disk, and calls no more `done`.
+class AsyncReader {
+ public:
+  using Done = Callback<void(const Result<View>&)>;  // the view ends with the call
+
+  virtual ~AsyncReader() = default;
+  // Reads issued in one turn go to the disk together. Callers bound their bytes. The file must last until `done` is
+  // called or the reader ends.
+  virtual void read(File& file, uint64_t offset, size_t bytes, Done done) = 0;
+  // On a busy loop, reads may wait a moment for others. Those issued up to the end of this turn do not.
+  virtual void hurry() {}
 };
 
 class Disk {
@@ -47,9 +61,7 @@ class Disk {
   // Makes `call(0)` and on, perhaps from other threads, so that their waits for the disk pass together.
   virtual void overlap(size_t count, Visitor<void(size_t index)> call) = 0;
 
-  // From the loop only. On a busy one, asynchronous reads may wait a moment for others; those issued up to the end of
-  // this turn do not.
-  virtual void hurry_reads() {}
+  virtual std::unique_ptr<AsyncReader> reader(Loop& loop) = 0;  // of its own files; call it on that loop
 
   // From now on, accepted connections leave the process able to have so many files open. Returns how many it could.
   virtual int reserve_files(int wanted) { return wanted; }

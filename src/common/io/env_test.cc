@@ -255,42 +255,44 @@ TEST_P(EnvTest, MembersDoNotWaitBehindACrowdOfClients) {
 struct alignas(kBlockBytes) Block : std::array<char, kBlockBytes> {};
 
 TEST_P(EnvTest, DirectReadsComeBackRight) {
-  connect();  // which brings in the helpers
   constexpr size_t kBlocks = 600;
-  std::vector<Block> written(kBlocks), read(kBlocks + 1);
+  std::vector<Block> written(kBlocks);
   for (size_t index = 0; index < kBlocks; ++index) noise(kBlockBytes, index).copy(written[index].data(), kBlockBytes);
   auto file = *env_.disk.create(path("blocks"), Access::kDirect);
   EXPECT_EQ(kBlockBytes % file->alignment(), 0);
   ASSERT_TRUE(file->write(0, {written[0].data(), kBlocks * kBlockBytes}).ok());
   ASSERT_TRUE(env_.disk.remove(path("blocks")).ok());
 
+  const std::unique_ptr<AsyncReader> reader = env_.disk.reader(env_.loop);
   size_t answers = 0;
   for (size_t index = 0; index <= kBlocks; ++index) {
-    file->read_async(index * kBlockBytes, read[index], [&, index](const Result<size_t>& length) {
-      EXPECT_EQ(length.value(), index < kBlocks ? kBlockBytes : 0);
+    reader->read(*file, index * kBlockBytes, kBlockBytes, [&, index](const Result<View>& bytes) {
+      EXPECT_EQ(bytes.value(), index < kBlocks ? View(written[index].data(), kBlockBytes) : View());
       ++answers;
     });
   }
   ASSERT_TRUE(run_until([&] { return answers == kBlocks + 1; }));
-  EXPECT_TRUE(std::equal(written.begin(), written.end(), read.begin()));
 }
 
-TEST_P(EnvTest, DestroyedFileAnswersNoMore) {
-  connect();
-  auto blocks = std::make_unique<std::vector<Block>>(600);
+TEST_P(EnvTest, DestroyedReaderAnswersNoMore) {
+  const std::vector<Block> blocks(600);
   auto file = *env_.disk.create(path("blocks"), Access::kDirect);
-  ASSERT_TRUE(file->write(0, {blocks->front().data(), blocks->size() * kBlockBytes}).ok());
-  int answers = 0;
-  for (size_t index = 0; index < blocks->size(); ++index) {
-    file->read_async(index * kBlockBytes, (*blocks)[index], [&](const Result<size_t>&) {
+  ASSERT_TRUE(file->write(0, {blocks.front().data(), blocks.size() * kBlockBytes}).ok());
+  std::unique_ptr<AsyncReader> reader = env_.disk.reader(env_.loop);
+  size_t answers = 0;
+  std::function<void(size_t)> keep_reading = [&](size_t index) {
+    reader->read(*file, index * kBlockBytes, kBlockBytes, [&, index](const Result<View>&) {
       ++answers;
-      file.reset();
-      blocks.reset();
+      keep_reading(index);
     });
-  }
-  ASSERT_TRUE(run_until([&] { return !file; }));
+  };
+  for (size_t index = 0; index < blocks.size(); ++index) keep_reading(index);
+  ASSERT_TRUE(run_until([&] { return answers > 0; }));
+  reader.reset();
+  file.reset();
+  answers = 0;
   run_for(20ms);
-  EXPECT_EQ(answers, 1);
+  EXPECT_EQ(answers, 0);
 }
 
 TEST_P(EnvTest, FilesAreNamedResizedAndSealed) {

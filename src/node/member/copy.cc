@@ -86,7 +86,7 @@ Copy::Copy(std::shared_ptr<Gate> gate, const Options& options, Owner& owner)
       pace_(loop_.alarm([this] { pace(); })) {}
 
 Copy::~Copy() {
-  if (gate_->is_still()) machine_->store().lend_tables(gate_);  // to the long reads that outlast it
+  if (gate_->is_still()) machine_->store().lend_tables();  // to the long reads that outlast it
 }
 
 std::shared_ptr<Gate> Copy::close() {

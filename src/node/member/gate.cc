@@ -1,5 +1,7 @@
 #include "node/member/gate.h"
 
+#include "common/base/check.h"
+
 namespace lockstep::node {
 
 class Gate::Worker final : public io::Worker {
@@ -33,33 +35,28 @@ class Gate::Worker final : public io::Worker {
   std::unique_ptr<io::Worker> inner_;
 };
 
-class Gate::File final : public io::File {
+class Gate::Reader final : public io::AsyncReader {
  public:
-  File(Gate& gate, std::unique_ptr<io::File> inner) : gate_(gate), inner_(std::move(inner)) {}
-  ~File() override {
+  Reader(Gate& gate, std::unique_ptr<io::AsyncReader> inner) : gate_(gate), inner_(std::move(inner)) {}
+  ~Reader() override {
     if (reads_ > 0) gate_.passes(reads_);
   }
 
-  void read_async(uint64_t offset, std::span<char> into, Callback<void(Result<size_t>)> done) override {
+  void read(io::File& file, uint64_t offset, size_t bytes, Done done) override {
     if (gate_.shut_) return;
     ++reads_;
     ++gate_.under_way_;
-    inner_->read_async(offset, into, [this, done = std::move(done)](Result<size_t> size) mutable {
+    inner_->read(file, offset, bytes, [this, done = std::move(done)](const Result<View>& read) mutable {
       --reads_;
-      if (gate_.passes(1)) done(std::move(size));
+      if (gate_.passes(1)) done(read);
     });
   }
-  Result<size_t> read(uint64_t offset, std::span<char> into) override { return inner_->read(offset, into); }
-  Status write(uint64_t offset, View bytes) override { return inner_->write(offset, bytes); }
-  Status sync() override { return inner_->sync(); }
-  Status resize(uint64_t size) override { return inner_->resize(size); }
-  uint64_t size() override { return inner_->size(); }
-  size_t alignment() const override { return inner_->alignment(); }
+  void hurry() override { inner_->hurry(); }
 
  private:
   Gate& gate_;
   size_t reads_ = 0;
-  std::unique_ptr<io::File> inner_;
+  std::unique_ptr<io::AsyncReader> inner_;
 };
 
 void Gate::shut(Task on_still) {
@@ -85,17 +82,9 @@ std::unique_ptr<io::Worker> Gate::worker(View name, io::Urgency urgency) {
   return std::make_unique<Worker>(*this, outer_.loop.worker(name, urgency));
 }
 
-Result<std::unique_ptr<io::File>> Gate::open(View path, io::Access access) {
-  return wrap(outer_.disk.open(path, access));
-}
-
-Result<std::unique_ptr<io::File>> Gate::create(View path, io::Access access) {
-  return wrap(outer_.disk.create(path, access));
-}
-
-Result<std::unique_ptr<io::File>> Gate::wrap(Result<std::unique_ptr<io::File>> file) {
-  RETURN_IF_ERROR(file.status());
-  return std::make_unique<File>(*this, *std::move(file));
+std::unique_ptr<io::AsyncReader> Gate::reader(io::Loop& loop) {
+  CHECK(&loop == this);
+  return std::make_unique<Reader>(*this, outer_.disk.reader(outer_.loop));
 }
 
 }  // namespace lockstep::node

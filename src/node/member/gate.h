@@ -1,7 +1,7 @@
 // Lets something that uses the disk be ended without a wait on the loop.
 //
-// Destroying a worker waits for its job, and destroying a file for its reads. What is built on a gate's `env` can first
-// be brought to a stand: once the gate is shut its alarms are silent, no further job starts, and no outcome is
+// Destroying a worker waits for its job, and destroying a reader for its reads. What is built on a gate's `env` can
+// first be brought to a stand: once the gate is shut its alarms are silent, no further job starts, and no outcome is
 // delivered. When the disk has answered what was under way, it can be destroyed at once.
 #pragma once
 
@@ -23,7 +23,7 @@ class Gate final : private io::Loop, private io::Disk {
 
  private:
   class Worker;
-  class File;
+  class Reader;
 
   Instant now() override { return outer_.loop.now(); }
   UnixMs wall_ms() override { return outer_.loop.wall_ms(); }
@@ -35,8 +35,12 @@ class Gate final : private io::Loop, private io::Disk {
   void post(Task task) override { outer_.loop.post(std::move(task)); }
   void stop(int status) override { outer_.loop.stop(status); }
 
-  Result<std::unique_ptr<io::File>> open(View path, io::Access access) override;
-  Result<std::unique_ptr<io::File>> create(View path, io::Access access) override;
+  Result<std::unique_ptr<io::File>> open(View path, io::Access access) override {
+    return outer_.disk.open(path, access);
+  }
+  Result<std::unique_ptr<io::File>> create(View path, io::Access access) override {
+    return outer_.disk.create(path, access);
+  }
   Status rename(View from, View to) override { return outer_.disk.rename(from, to); }
   Status remove(View path) override { return outer_.disk.remove(path); }
   Result<std::vector<Bytes>> list(View directory) override { return outer_.disk.list(directory); }
@@ -44,9 +48,8 @@ class Gate final : private io::Loop, private io::Disk {
   Status sync_directory(View path) override { return outer_.disk.sync_directory(path); }
   Status lock_directory(View path) override { return outer_.disk.lock_directory(path); }
   void overlap(size_t count, Visitor<void(size_t)> call) override { outer_.disk.overlap(count, call); }
-  void hurry_reads() override { outer_.disk.hurry_reads(); }
+  std::unique_ptr<io::AsyncReader> reader(io::Loop& loop) override;
 
-  Result<std::unique_ptr<io::File>> wrap(Result<std::unique_ptr<io::File>> file);
   bool passes(size_t ended);  // takes note of calls that have ended, and says whether their outcomes are wanted
 
   io::Env& outer_;

@@ -1,7 +1,9 @@
-// Disk reads that leave the loop free.
+// The real disk's readers.
 #pragma once
 
-#include "common/io/linux/crew.h"
+#include "common/io/disk.h"
+#include "common/io/linux/device_queue.h"
+#include "common/io/linux/event_loop.h"
 
 namespace lockstep::io {
 
@@ -12,25 +14,26 @@ bool is_worth_retrying(int error, int retries);  // after that many
 // Reads until `into` is full or the file ends. Returns the length, or an error number negated.
 ssize_t read_fully(int descriptor, uint64_t offset, std::span<char> into);
 
-class AsyncReader {
+// What the readers need of a file. They take no other kind.
+class SystemFile : public File {
  public:
-  using Done = Callback<void(Result<size_t>)>;
+  SystemFile(Descriptor descriptor, View path) : descriptor_(std::move(descriptor)), path_(path) {}
 
-  // A file being read. `reads` is the reader's to keep.
-  struct Source {
-    Descriptor descriptor;
-    Bytes path;
-    size_t reads = 0;
-  };
+  int number() const { return *descriptor_; }
+  const Bytes& path() const { return path_; }
+  // Of a read into `buffer` that returned a length, or an error number negated.
+  Result<View> outcome_of_read(const char* buffer, ssize_t returned) const {
+    if (returned < 0) return system_error("read", path_, static_cast<int>(-returned));
+    return View(buffer, returned);
+  }
 
-  virtual ~AsyncReader() = default;
-  virtual void read(Source& source, uint64_t offset, std::span<char> into, Done done) = 0;  // callers bound these
-  virtual void hurry() {}
-  // Blocks until the source's buffers are no longer written to, and drops its callbacks.
-  virtual void abandon(Source& source) = 0;
+ private:
+  Descriptor descriptor_;
+  Bytes path_;
 };
 
-std::unique_ptr<AsyncReader> make_ring_reader(EventLoop& loop, Crew& crew);  // null where io_uring is forbidden
+Status try_io_uring();  // says why it cannot be used, if it cannot
+std::unique_ptr<AsyncReader> make_ring_reader(EventLoop& loop, DeviceQueue& device);  // null then
 std::unique_ptr<AsyncReader> make_thread_reader(EventLoop& loop);
 
 }  // namespace lockstep::io

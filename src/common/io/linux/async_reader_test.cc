@@ -1,7 +1,6 @@
 #include "common/io/linux/async_reader.h"
 
 #include <gtest/gtest.h>
-#include <liburing.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
@@ -30,7 +29,10 @@ namespace {
 
 Result<size_t> read_async(System& system, File& file, uint64_t offset, std::span<char> into) {
   std::optional<Result<size_t>> result;
-  file.read_async(offset, into, [&](Result<size_t> length) { result = std::move(length); });
+  const std::unique_ptr<AsyncReader> reader = system.env().disk.reader(system.env().loop);
+  reader->read(file, offset, into.size(), [&](const Result<View>& bytes) {
+    result = bytes.ok() ? Result<size_t>(bytes->copy(into.data(), into.size())) : bytes.status();
+  });
   EXPECT_TRUE(testing::run_until(system, [&] { return result.has_value(); }));
   return result.value_or(absl::DeadlineExceededError(""));
 }
@@ -61,9 +63,7 @@ TEST(ReadErrors, AreReportedOnlyIfTheyLast) {
 class RingReadErrors : public ::testing::Test {
  protected:
   void SetUp() override {
-    io_uring ring{};
-    if (io_uring_queue_init(1, &ring, IORING_SETUP_COOP_TASKRUN) != 0) GTEST_SKIP() << "io_uring is forbidden here";
-    io_uring_queue_exit(&ring);
+    if (const Status status = try_io_uring(); !status.ok()) GTEST_SKIP() << status;
     Result<std::unique_ptr<File>> opened = system_->env().disk.open("/proc/self/mem", Access::kBuffered);
     if (!opened.ok()) GTEST_SKIP() << opened.status();
     memory_ = *std::move(opened);
@@ -87,10 +87,11 @@ TEST_F(RingReadErrors, AreReportedOnlyIfTheyLast) {
   EXPECT_EQ(bytes_, "gold");
 }
 
-TEST_F(RingReadErrors, AreNotRetriedOnceTheFileIsClosed) {
+TEST_F(RingReadErrors, AreNotRetriedOnceTheReaderHasEnded) {
   bool answered = false;
-  memory_->read_async(address(), bytes_, [&](const auto& /*length*/) { answered = true; });
-  const auto close = system_->env().loop.alarm([&] { memory_.reset(); });
+  std::unique_ptr<AsyncReader> reader = system_->env().disk.reader(system_->env().loop);
+  reader->read(*memory_, address(), bytes_.size(), [&](const auto& /*bytes*/) { answered = true; });
+  const auto close = system_->env().loop.alarm([&] { reader.reset(); });
   close->after(kReadRetryPause / 2);
   EXPECT_FALSE(testing::run_until(*system_, [&] { return answered; }, 10 * kReadRetryPause));
 }

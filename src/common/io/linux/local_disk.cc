@@ -14,6 +14,7 @@
 
 #include "common/base/check.h"
 #include "common/base/size.h"
+#include "common/io/linux/async_reader.h"
 #include "common/io/linux/descriptor_limit.h"
 
 namespace lockstep::io {
@@ -56,37 +57,30 @@ Result<Descriptor> drain(View pipe) {
   return copy;
 }
 
-class LocalFile final : public File {
+class LocalFile final : public SystemFile {
  public:
-  LocalFile(AsyncReader& reader, Descriptor descriptor, View path, Access access)
-      : reader_(reader),
-        source_{std::move(descriptor), Bytes(path)},
+  LocalFile(Descriptor descriptor, View path, Access access)
+      : SystemFile(std::move(descriptor), path),
         alignment_(access == Access::kDirect ? bypass_page_cache(number()) : 1) {}
-  ~LocalFile() override {
-    if (source_.reads > 0) reader_.abandon(source_);
-  }
 
   Result<size_t> read(uint64_t offset, std::span<char> into) override {
     const ssize_t length = read_fully(number(), offset, into);
-    if (length < 0) return system_error("read", source_.path, static_cast<int>(-length));
+    if (length < 0) return system_error("read", path(), static_cast<int>(-length));
     return length;
-  }
-  void read_async(uint64_t offset, std::span<char> into, Callback<void(Result<size_t>)> done) override {
-    reader_.read(source_, offset, into, std::move(done));
   }
   Status write(uint64_t offset, View bytes) override {
     while (!bytes.empty()) {
       const ssize_t length =
           TEMP_FAILURE_RETRY(pwrite(number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-      if (length < 0) return system_error("write", source_.path);
+      if (length < 0) return system_error("write", path());
       bytes.remove_prefix(length);
       offset += length;
     }
     return absl::OkStatus();
   }
-  Status sync() override { return outcome(fdatasync(number()), "sync", source_.path); }
+  Status sync() override { return outcome(fdatasync(number()), "sync", path()); }
   Status resize(uint64_t size) override {
-    return outcome(ftruncate(number(), static_cast<off_t>(size)), "resize", source_.path);
+    return outcome(ftruncate(number(), static_cast<off_t>(size)), "resize", path());
   }
   uint64_t size() override {
     struct stat facts{};
@@ -96,16 +90,12 @@ class LocalFile final : public File {
   size_t alignment() const override { return alignment_; }
 
  private:
-  int number() const { return *source_.descriptor; }
-
-  AsyncReader& reader_;
-  AsyncReader::Source source_;
   size_t alignment_;
 };
 
 class LocalDisk final : public Disk {
  public:
-  explicit LocalDisk(AsyncReader& reader) : reader_(reader) {}
+  explicit LocalDisk(bool io_uring) : io_uring_(io_uring) {}
 
   Result<std::unique_ptr<File>> open(View path, Access access) override {
     struct stat facts{};
@@ -201,7 +191,11 @@ class LocalDisk final : public Disk {
     for (const pthread_t thread : threads) pthread_join(thread, nullptr);
   }
 
-  void hurry_reads() override { reader_.hurry(); }
+  std::unique_ptr<AsyncReader> reader(Loop& loop) override {
+    auto& real = dynamic_cast<EventLoop&>(loop);
+    std::unique_ptr<AsyncReader> ring = io_uring_ ? make_ring_reader(real, device_) : nullptr;
+    return ring ? std::move(ring) : make_thread_reader(real);
+  }
 
   int reserve_files(int wanted) override {
     return descriptors_kept_for_files = std::min(wanted, claim_descriptors() / 4);
@@ -215,7 +209,8 @@ class LocalDisk final : public Disk {
   Result<std::unique_ptr<File>> open_with(int flags, View path, Access access) {
     Descriptor descriptor(::open(Bytes(path).c_str(), flags | O_CLOEXEC | O_NOCTTY, kFileMode));
     if (!descriptor) return system_error("open", path);
-    return std::make_unique<LocalFile>(reader_, std::move(descriptor), path, access);
+    if (access == Access::kDirect) std::call_once(device_found_, [&] { device_.fit_to(*descriptor); });
+    return std::make_unique<LocalFile>(std::move(descriptor), path, access);
   }
 
   // A pipe gives its bytes once, so they are kept in a file in memory for each later opening.
@@ -229,10 +224,12 @@ class LocalDisk final : public Disk {
     }
     Descriptor again(fcntl(*copy, F_DUPFD_CLOEXEC, 0));
     if (!again) return system_error("open", path);
-    return std::make_unique<LocalFile>(reader_, std::move(again), path, Access::kBuffered);
+    return std::make_unique<LocalFile>(std::move(again), path, Access::kBuffered);
   }
 
-  AsyncReader& reader_;
+  const bool io_uring_;
+  DeviceQueue device_;
+  std::once_flag device_found_;
   std::atomic<int> slowness_ = 0;  // how many quick calls in a row it takes before no more threads are used
   std::mutex mutex_;
   std::map<Bytes, Descriptor> pipes_;
@@ -241,6 +238,6 @@ class LocalDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> make_local_disk(AsyncReader& reader) { return std::make_unique<LocalDisk>(reader); }
+std::unique_ptr<Disk> make_local_disk(bool io_uring) { return std::make_unique<LocalDisk>(io_uring); }
 
 }  // namespace lockstep::io

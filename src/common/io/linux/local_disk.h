@@ -2,10 +2,9 @@
 #pragma once
 
 #include "common/io/disk.h"
-#include "common/io/linux/async_reader.h"
 
 namespace lockstep::io {
 
-std::unique_ptr<Disk> make_local_disk(AsyncReader& reader);
+std::unique_ptr<Disk> make_local_disk(bool io_uring);  // see SystemOptions
 
 }  // namespace lockstep::io

@@ -1,4 +1,5 @@
-// Asynchronous reads on io_uring: one system call for a batch of reads, and none for their results.
+// Asynchronous reads on io_uring: one system call for a batch of reads, and none for their results. Each loop has a
+// ring of its own, which no other thread touches, so it never waits for the ring's lock.
 //
 // In a virtual machine, ringing the disk's doorbell and taking its interrupt cost several times what one more read in
 // the batch does. So a busy loop lets the reads of many clients gather for a moment.
@@ -6,39 +7,53 @@
 
 #include <deque>
 
-#include "common/base/check.h"
-#include "common/io/disk.h"
+#include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
 
 namespace lockstep::io {
 namespace {
 
-constexpr unsigned kDepth = 256;  // reads at the disk at once; the rest wait their turn
+constexpr unsigned kBatchMax = 128;
+constexpr size_t kPinnedBuffers = 64;
+constexpr size_t kPinnedBytes = 2 * kBlockBytes;  // each
 constexpr Duration kBatchSpacing = 400us;
 constexpr size_t kFullBatch = 32;
 constexpr Duration kCrowdedFor = 2ms;
 
-class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Caller {
+int set_up(io_uring& ring) {
+  // A finished read waits for its thread's next system call, instead of interrupting it.
+  io_uring_params wanted{.cq_entries = DeviceQueue::kDepthMax,
+                         .flags = IORING_SETUP_COOP_TASKRUN | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE};
+  return io_uring_queue_init_params(kBatchMax, &ring, &wanted);
+}
+
+class RingReader final : public AsyncReader, EventLoop::Sender {
  public:
-  RingReader(EventLoop& loop, Crew& crew, const io_uring& ring)
+  RingReader(EventLoop& loop, DeviceQueue& device, const io_uring& ring)
       : loop_(loop),
-        crew_(crew),
+        device_(device),
         ring_(ring),
-        deliver_(loop.alarm([this] { deliver(); })),
         batch_due_(loop.alarm([this] { loop_.send_later(*this); })),
         retry_(loop.alarm([this] { retry(); })) {
-    for (Read& slot : slots_) free_.push_back(&slot);
     watch_.emplace(loop, ring_.ring_fd, [this](uint32_t) { deliver(); }).set(EPOLLIN);
   }
   ~RingReader() override {
-    crew_.submissions().discard_all();
+    for (size_t left = under_way_ - io_uring_sq_ready(&ring_); left > 0;) {
+      io_uring_cqe* completion = nullptr;
+      if (io_uring_wait_cqe(&ring_, &completion) != 0) continue;
+      io_uring_cqe_seen(&ring_, completion);
+      --left;
+    }
+    set_under_way(0);
     watch_.reset();
     io_uring_queue_exit(&ring_);
   }
 
-  void read(Source& source, uint64_t offset, std::span<char> into, Done done) override {
-    ++source.reads;
-    waiting_.push_back({&source, offset, into, std::move(done)});
+  void read(File& file, uint64_t offset, size_t bytes, Done done) override {
+    if (free_.empty()) free_.push_back(&reads_.emplace_back());
+    *free_.back() = {&static_cast<SystemFile&>(file), offset, bytes, std::move(done)};
+    waiting_.push_back(free_.back());
+    free_.pop_back();
     loop_.send_later(*this);
   }
 
@@ -47,41 +62,21 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
     if (!waiting_.empty()) loop_.send_later(*this);
   }
 
-  void abandon(Source& source) override {
-    const auto is_abandoned = [&](const Read& read) { return read.source == &source; };
-    std::erase_if(waiting_, is_abandoned);
-    std::erase_if(failed_, is_abandoned);
-    for (Read& read : slots_) {
-      if (read.source != &source) continue;
-      while (!read.result) {
-        io_uring_submit_and_wait(&ring_, 1);
-        reap();
-      }
-      read.source = nullptr;
-      read.done = nullptr;
-    }
-    deliver_->this_turn();
-  }
-
  private:
   struct Read {
-    Source* source = nullptr;
+    const SystemFile* file = nullptr;
     uint64_t offset = 0;
-    std::span<char> into;
+    size_t bytes = 0;
     Done done;
     int retries = 0;
-    std::optional<int> result;
-    const char* pinned = nullptr;
-  };
-  // A short read goes through memory that stays pinned, since copying it is cheaper than pinning its own.
-  struct alignas(kBlockBytes) Page {
-    std::array<char, kBlockBytes> bytes;
+    char* into = nullptr;  // a pinned buffer, unless it has its own
+    AlignedBuffer own;
   };
 
   // Reads that follow one from another are never held, since nothing would join them.
   bool holds_batch() {
     const Instant now = loop_.now();
-    if (free_.size() < kDepth) crowded_until_ = now + kCrowdedFor;
+    if (under_way_ > 0) crowded_until_ = now + kCrowdedFor;
     if (now < next_batch_ && now < crowded_until_ && waiting_.size() < kFullBatch && loop_.busy(now)) {
       if (!batch_due_->pending()) batch_due_->after(next_batch_ - now);
       return true;
@@ -91,105 +86,110 @@ class RingReader final : public AsyncReader, EventLoop::Sender, CallQueue::Calle
     return false;
   }
 
-  // At the first read, so that only a data node pays for it. The limit on locked memory may forbid it.
-  bool has_pinned_pages() {
-    if (!std::exchange(tried_pinning_, true)) {
-      pages_.resize(kDepth);
-      const iovec all{pages_.data(), kDepth * sizeof(Page)};
-      if (io_uring_register_buffers(&ring_, &all, 1) != 0) pages_ = std::vector<Page>();
-    }
-    return !pages_.empty();
+  // Memory that stays pinned saves pinning it for each read. That is done at the first read, so that only a thread
+  // that reads pays for it. The limit on locked memory may forbid it.
+  void pin_buffers() {
+    pinned_ = AlignedBuffer(kPinnedBuffers * kPinnedBytes);
+    const iovec all{pinned_.data(), pinned_.size()};
+    if (io_uring_register_buffers(&ring_, &all, 1) != 0) pinned_ = {};
+    for (size_t at = 0; at < pinned_.size(); at += kPinnedBytes) free_pinned_.push_back(pinned_.data() + at);
   }
+
+  void give_buffer(Read& read) {
+    if (!std::exchange(tried_pinning_, true)) pin_buffers();
+    if (read.bytes <= kPinnedBytes && !free_pinned_.empty()) {
+      read.into = free_pinned_.back();
+      free_pinned_.pop_back();
+    } else {
+      read.own = AlignedBuffer(read.bytes);
+      read.into = read.own.data();
+    }
+  }
+
+  void prepare(Read& read) {
+    if (read.into == nullptr) give_buffer(read);
+    io_uring_sqe* request = io_uring_get_sqe(&ring_);
+    if (read.into == read.own.data()) {
+      io_uring_prep_read(request, read.file->number(), read.into, read.bytes, read.offset);
+    } else {
+      io_uring_prep_read_fixed(request, read.file->number(), read.into, read.bytes, read.offset, 0);
+    }
+    io_uring_sqe_set_data(request, &read);
+  }
+
+  void set_under_way(size_t reads) { device_.note_change(std::exchange(under_way_, reads), reads); }
 
   void send_gathered() override {
     if (!waiting_.empty() && holds_batch()) return;
-    for (; !waiting_.empty() && !free_.empty(); waiting_.pop_front(), free_.pop_back()) {
-      Read& read = *free_.back() = std::move(waiting_.front());
-      io_uring_sqe* request = io_uring_get_sqe(&ring_);
-      const int file = *read.source->descriptor;
-      if (read.into.size() <= sizeof(Page) && has_pinned_pages()) {
-        char* page = pages_[&read - slots_.data()].bytes.data();
-        io_uring_prep_read_fixed(request, file, page, read.into.size(), read.offset, 0);
-        read.pinned = page;
-      } else {
-        io_uring_prep_read(request, file, read.into.data(), read.into.size(), read.offset);
-      }
-      io_uring_sqe_set_data(request, &read);
-    }
-    if (io_uring_sq_ready(&ring_) == 0) return;
-    // Published without a system call, which any thread may then make.
-    ring_.sq.sqe_head = ring_.sq.sqe_tail;
-    io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
-    if (crew_.submit(*this, ring_.ring_fd) == nullptr) note_submitted(submit_all(ring_.ring_fd));
-  }
-
-  void on_returned(Bytes& /*bytes*/, ssize_t result) override { note_submitted(result); }
-  void note_submitted(ssize_t result) {
-    if (result < 0) loop_.send_later(*this);  // the kernel was short of memory
-  }
-
-  void reap() {
-    io_uring_cqe* completion = nullptr;
-    while (io_uring_peek_cqe(&ring_, &completion) == 0) {
-      auto* read = static_cast<Read*>(io_uring_cqe_get_data(completion));
-      read->result = completion->res;
-      finished_.push_back(read);
-      io_uring_cqe_seen(&ring_, completion);
-    }
+    const size_t allowed = std::min(waiting_.size(), device_.room(under_way_));
+    const size_t count = std::min<size_t>(allowed, io_uring_sq_space_left(&ring_));
+    for (size_t left = count; left > 0; --left, waiting_.pop_front()) prepare(*waiting_.front());
+    set_under_way(under_way_ + count);
+    io_uring_submit(&ring_);
+    // The kernel leaves some behind if it is short of memory.
+    if (count < allowed || io_uring_sq_ready(&ring_) > 0) loop_.send_later(*this);
   }
 
   void deliver() {
-    reap();
-    while (!finished_.empty()) {
-      Read read = std::exchange(*finished_.front(), {});
-      free_.push_back(finished_.front());
-      finished_.pop_front();
-      if (read.source == nullptr) continue;
-      const int result = read.result.value_or(0);
-      if (result < 0 && is_worth_retrying(-result, read.retries)) {
-        failed_.push_back({read.source, read.offset, read.into, std::move(read.done), read.retries + 1});
-        if (!retry_->pending()) retry_->after(kReadRetryPause);
-        continue;
-      }
-      --read.source->reads;
-      if (read.pinned != nullptr && result > 0) std::memcpy(read.into.data(), read.pinned, result);
-      read.done(result < 0 ? Result<size_t>(system_error("read", read.source->path, -result)) : result);
-      loop_.let_threads_read();
+    io_uring_cqe* completion = nullptr;
+    size_t count = 0;
+    for (; count < kBatchMax && io_uring_peek_cqe(&ring_, &completion) == 0; ++count) {
+      Read& read = *static_cast<Read*>(io_uring_cqe_get_data(completion));
+      const int returned = completion->res;
+      io_uring_cqe_seen(&ring_, completion);
+      finish(read, returned);
     }
-    const bool left_behind = io_uring_sq_ready(&ring_) > 0 && crew_.submissions().waiting() == 0;
-    if (!waiting_.empty() || left_behind) loop_.send_later(*this);
+    set_under_way(under_way_ - count);
+    if (!waiting_.empty()) loop_.send_later(*this);
+  }
+
+  void finish(Read& read, int returned) {
+    if (returned < 0 && is_worth_retrying(-returned, read.retries++)) {
+      failed_.push_back(&read);
+      if (!retry_->pending()) retry_->after(kReadRetryPause);
+      return;
+    }
+    read.done(read.file->outcome_of_read(read.into, returned));
+    if (read.into != read.own.data()) free_pinned_.push_back(read.into);
+    read = {};
+    free_.push_back(&read);
   }
 
   void retry() {
-    for (Read& read : std::exchange(failed_, {})) waiting_.push_back(std::move(read));
+    for (Read* read : std::exchange(failed_, {})) waiting_.push_back(read);
     loop_.send_later(*this);
   }
 
   EventLoop& loop_;
-  Crew& crew_;
+  DeviceQueue& device_;
   io_uring ring_;
   std::optional<EventLoop::Watch> watch_;
-  std::unique_ptr<Alarm> deliver_;
   std::unique_ptr<Alarm> batch_due_;
   std::unique_ptr<Alarm> retry_;
   Instant next_batch_;
   Instant crowded_until_;
-  std::vector<Page> pages_;  // one for each slot
   bool tried_pinning_ = false;
-  std::deque<Read> waiting_;
-  std::vector<Read> failed_;  // until they are tried again
-  std::array<Read, kDepth> slots_;
+  AlignedBuffer pinned_;
+  std::vector<char*> free_pinned_;
+  std::deque<Read> reads_;
   std::vector<Read*> free_;
-  std::deque<Read*> finished_;
+  std::deque<Read*> waiting_;
+  std::vector<Read*> failed_;  // until they are tried again
+  size_t under_way_ = 0;       // on the ring
 };
 
 }  // namespace
 
-std::unique_ptr<AsyncReader> make_ring_reader(EventLoop& loop, Crew& crew) {
+Status try_io_uring() {
   io_uring ring{};
-  // A finished read waits for its thread's next system call, instead of interrupting it.
-  if (io_uring_queue_init(kDepth, &ring, IORING_SETUP_COOP_TASKRUN | IORING_SETUP_SUBMIT_ALL) != 0) return nullptr;
-  return std::make_unique<RingReader>(loop, crew, ring);
+  if (const int returned = set_up(ring); returned != 0) return system_error("use", "io_uring", -returned);
+  io_uring_queue_exit(&ring);
+  return {};
+}
+
+std::unique_ptr<AsyncReader> make_ring_reader(EventLoop& loop, DeviceQueue& device) {
+  io_uring ring{};
+  return set_up(ring) == 0 ? std::make_unique<RingReader>(loop, device, ring) : nullptr;
 }
 
 }  // namespace lockstep::io

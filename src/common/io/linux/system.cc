@@ -57,17 +57,12 @@ class Signals {
   std::map<int, std::shared_ptr<Task>> tasks_;
 };
 
-std::unique_ptr<AsyncReader> make_reader(EventLoop& loop, Crew& crew, const SystemOptions& options) {
-  std::unique_ptr<AsyncReader> reader = options.io_uring ? make_ring_reader(loop, crew) : nullptr;
-  return reader ? std::move(reader) : make_thread_reader(loop);
-}
-
 class LinuxSystem final : public System {
  public:
   explicit LinuxSystem(const SystemOptions& options)
       : loop_(options.threads),
         crew_(loop_, std::min(options.threads, kClientThreadsMax)),
-        reader_(make_reader(loop_, crew_, options)),
+        disk_(make_local_disk(options.io_uring)),
         network_(make_tcp_network(loop_, crew_)) {}
 
   Env& env() override { return env_; }
@@ -80,8 +75,7 @@ class LinuxSystem final : public System {
  private:
   EventLoop loop_;
   Crew crew_;
-  std::unique_ptr<AsyncReader> reader_;
-  std::unique_ptr<Disk> disk_ = make_local_disk(*reader_);
+  std::unique_ptr<Disk> disk_;
   std::unique_ptr<Network> network_;
   Chaos chaos_;
   Env env_{loop_, *network_, *disk_, chaos_};

@@ -1,7 +1,7 @@
 // Asynchronous reads where io_uring is forbidden: blocking reads on a pool of threads.
-#include <list>
 #include <thread>
 
+#include "common/io/aligned_buffer.h"
 #include "common/io/linux/async_reader.h"
 #include "common/io/linux/thread_pool.h"
 
@@ -14,47 +14,23 @@ class ThreadReader final : public AsyncReader {
  public:
   explicit ThreadReader(EventLoop& loop) : pool_(loop, "disk-read", Urgency::kPrompt, kThreadsMax) {}
 
-  void read(Source& source, uint64_t offset, std::span<char> into, Done done) override {
-    ++source.reads;
-    const auto read = reads_.emplace(reads_.end());
-    read->source = &source;
-    read->done = std::move(done);
-    pool_.run(
-        [read, offset, into] {
-          const std::lock_guard lock(read->mutex);
-          if (read->source != nullptr) read->result = read_fully(*read->source->descriptor, offset, into);
-        },
-        [this, read] {
-          if (read->source != nullptr) finish(*read);
-          reads_.erase(read);
-        });
-  }
-
-  void abandon(Source& source) override {
-    for (Read& read : reads_) {
-      if (read.source != &source) continue;
-      const std::lock_guard lock(read.mutex);
-      read.source = nullptr;
-      read.done = nullptr;
-    }
+  void read(File& file, uint64_t offset, size_t bytes, Done done) override {
+    auto read = std::make_unique<Read>(static_cast<SystemFile&>(file), AlignedBuffer(bytes));
+    Task job = [&read = *read, offset, bytes] {
+      read.returned = read_fully(read.file.number(), offset, read.buffer.first(bytes));
+    };
+    pool_.run(std::move(job), [read = std::move(read), done = std::move(done)]() mutable {
+      done(read->file.outcome_of_read(read->buffer.data(), read->returned));
+    });
   }
 
  private:
   struct Read {
-    std::mutex mutex;  // held while the buffer is written to
-    Source* source = nullptr;
-    Done done;
-    ssize_t result = 0;
+    const SystemFile& file;
+    AlignedBuffer buffer;
+    ssize_t returned = 0;
   };
 
-  static void finish(Read& read) {
-    Source& source = *std::exchange(read.source, nullptr);
-    --source.reads;
-    if (read.result < 0) return read.done(system_error("read", source.path, static_cast<int>(-read.result)));
-    read.done(static_cast<size_t>(read.result));
-  }
-
-  std::list<Read> reads_;
   ThreadPool pool_;
 };
 

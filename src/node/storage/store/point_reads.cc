@@ -5,9 +5,21 @@
 #include "node/storage/store/block.h"
 
 namespace lockstep::store {
+namespace {
 
-PointReads::PointReads(io::Loop& loop, Owner& owner, Duration delay)
-    : loop_(loop), owner_(owner), delay_(delay), dispatch_(loop.alarm([this] { dispatch(); })) {}
+constexpr size_t kMemoryBytesPerSlot = 256 * kKiB;  // so their buffers take about a hundredth of the memory, at most
+constexpr size_t kSlotsMin = 128;
+constexpr size_t kSlotsMax = 4096;
+
+}  // namespace
+
+PointReads::PointReads(io::Loop& loop, io::Disk& disk, Owner& owner, size_t memory_bytes, Duration delay)
+    : loop_(loop),
+      owner_(owner),
+      delay_(delay),
+      slots_max_(std::clamp(memory_bytes / kMemoryBytesPerSlot, kSlotsMin, kSlotsMax)),
+      dispatch_(loop.alarm([this] { dispatch(); })),
+      reader_(disk.reader(loop)) {}
 
 void PointReads::read(const Key& key) {
   if (waiting_.full()) waiting_.set_capacity(2 * waiting_.capacity());
@@ -44,11 +56,11 @@ void PointReads::dispatch() {
 }
 
 bool PointReads::can_start(Instant now) const {
-  return !waiting_.empty() && waiting_.front().due <= now && (!free_.empty() || slots_.size() < kSlots);
+  return !waiting_.empty() && waiting_.front().due <= now && (!free_.empty() || slots_.size() < slots_max_);
 }
 
 PointReads::Slot* PointReads::take_slot() {
-  if (free_.empty()) return &slots_.emplace_back(Slot{.buffer = AlignedBuffer(kSlotBytes)});
+  if (free_.empty()) return &slots_.emplace_back();
   Slot* slot = free_.back();
   free_.pop_back();
   return slot;
@@ -63,8 +75,8 @@ void PointReads::try_next_run(Slot& slot) {
   }
   slot.location = *location;
   slot.aligned = location->table->aligned(location->blocks);
-  if (slot.aligned.bytes <= kSlotBytes) {
-    issue(slot, slot.buffer);
+  if (slot.aligned.bytes <= kSmallBytes) {
+    issue(slot);
   } else {
     waiting_large_.push_back(&slot);
     issue_large();
@@ -76,31 +88,29 @@ void PointReads::issue_large() {
     Slot& slot = *waiting_large_.front();
     if (large_bytes_ > 0 && large_bytes_ + slot.aligned.bytes > kLargeBytesMax) return;
     large_bytes_ += slot.aligned.bytes;
-    slot.large_buffer = AlignedBuffer(slot.aligned.bytes);
-    issue(slot, slot.large_buffer);
+    issue(slot);
   }
 }
 
-void PointReads::issue(Slot& slot, const AlignedBuffer& buffer) {
+void PointReads::issue(Slot& slot) {
   ++disk_reads_;
-  slot.location.table->file().read_async(slot.aligned.offset, buffer.first(slot.aligned.bytes),
-                                         [this, &slot](const Result<size_t>& size) { on_disk_read(slot, size); });
+  reader_->read(slot.location.table->file(), slot.aligned.offset, slot.aligned.bytes,
+                [this, &slot](const Result<View>& bytes) { on_disk_read(slot, bytes); });
 }
 
-void PointReads::on_disk_read(Slot& slot, const Result<size_t>& size) {
+void PointReads::on_disk_read(Slot& slot, const Result<View>& bytes) {
   const auto [table, blocks] = slot.location;
-  const bool large = slot.large_buffer.size() > 0;
   Search search{Search::kDamaged};
-  if (size.ok() && slot.aligned.offset + *size >= blocks.end()) {
-    const char* start = (large ? slot.large_buffer : slot.buffer).data() + (blocks.offset - slot.aligned.offset);
+  if (bytes.ok() && slot.aligned.offset + bytes->size() >= blocks.end()) {
+    const char* start = bytes->data() + (blocks.offset - slot.aligned.offset);
     search = search_blocks({start, blocks.bytes}, {table->id().number, blocks.offset}, slot.key.name, scratch_);
   }
 
   if (search.outcome == Search::kFound) owner_.on_read(slot.key, search.value);
   if (search.outcome == Search::kErased) owner_.on_read(slot.key, std::nullopt);
-  if (search.outcome == Search::kDamaged) owner_.on_damage(table->damage(blocks.offset, size.status()));
-  if (large) {
-    large_bytes_ -= std::exchange(slot.large_buffer, {}).size();
+  if (search.outcome == Search::kDamaged) owner_.on_failure(slot.key, table->damage(blocks.offset, bytes.status()));
+  if (slot.aligned.bytes > kSmallBytes) {
+    large_bytes_ -= slot.aligned.bytes;
     issue_large();
   }
   if (search.outcome == Search::kMissing) {

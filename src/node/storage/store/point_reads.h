@@ -1,4 +1,4 @@
-// Reads single records from the loop: usually one disk read each, and no allocation for a small one.
+// Reads single records from a loop: usually one disk read each, and no allocation for a small one.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -10,23 +10,23 @@ namespace lockstep::store {
 
 class PointReads {
  public:
-  static constexpr size_t kSlots = 192;  // reads at the disk at once; the others wait as keys, which the caller bounds
-  static constexpr size_t kSlotBytes = 8 * kKiB;
+  static constexpr size_t kSmallBytes = 8 * kKiB;
   static constexpr size_t kLargeBytesMax = 2 * kMiB;  // for longer reads together. One may always go alone
-  static constexpr size_t kMemoryBytes = (kSlots * kSlotBytes) + kLargeBytesMax;
+  static constexpr size_t kMemoryBytes = kLargeBytesMax + (3 * kMiB / 2);  // unless the disk is slow
 
   class Owner {
    public:
     virtual ~Owner() = default;
     virtual std::shared_ptr<const Runs> runs_with(Space space) = 0;
     virtual void on_read(const Key& key, std::optional<View> value) = 0;
-    virtual void on_damage(const Status& cause) = 0;
+    virtual void on_failure(const Key& key, const Status& cause) = 0;  // DataLoss
   };
 
-  // The tables' files must be closed before this is destroyed, since that is what ends their reads.
-  PointReads(io::Loop& loop, Owner& owner, Duration delay);
+  // The reads at the disk at once follow `memory_bytes`. The others wait as keys, which the caller bounds.
+  PointReads(io::Loop& loop, io::Disk& disk, Owner& owner, size_t memory_bytes, Duration delay);
 
-  void read(const Key& key);
+  void read(const Key& key);  // the name stays valid until it is answered
+  void hurry() { reader_->hurry(); }
   uint64_t disk_reads() const { return disk_reads_; }
 
  private:
@@ -40,8 +40,6 @@ class PointReads {
     RunSpan older_runs;
     Location location;
     Extent aligned;
-    AlignedBuffer buffer;
-    AlignedBuffer large_buffer;
   };
 
   void dispatch();
@@ -49,14 +47,15 @@ class PointReads {
   Slot* take_slot();
   void try_next_run(Slot& slot);
   void issue_large();
-  void issue(Slot& slot, const AlignedBuffer& buffer);
-  void on_disk_read(Slot& slot, const Result<size_t>& size);
+  void issue(Slot& slot);
+  void on_disk_read(Slot& slot, const Result<View>& bytes);
   void release(Slot& slot);
 
   io::Loop& loop_;
   Owner& owner_;
   Duration delay_;
-  boost::circular_buffer<Waiting> waiting_{kSlots};
+  const size_t slots_max_;
+  boost::circular_buffer<Waiting> waiting_{Lookup::kTogetherMax};
   std::deque<Slot> slots_;
   std::vector<Slot*> free_;
   std::deque<Slot*> waiting_large_;
@@ -64,6 +63,7 @@ class PointReads {
   Bytes scratch_;
   uint64_t disk_reads_ = 0;
   std::unique_ptr<io::Alarm> dispatch_;
+  std::unique_ptr<io::AsyncReader> reader_;  // ends first, since the slots keep its files open
 };
 
 }  // namespace lockstep::store

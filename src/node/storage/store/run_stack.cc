@@ -25,10 +25,6 @@ RunStack::RunStack(Runs runs, const Tables& lent, size_t joined_tables_max)
   replace(std::move(runs));
 }
 
-RunStack::~RunStack() {
-  for (const auto& table : tables_) table->close();
-}
-
 const std::shared_ptr<const Runs>& RunStack::runs_with(Space space) const {
   return std::ranges::find(spilled_drops_, space) == spilled_drops_.end() ? runs_ : no_runs_;
 }

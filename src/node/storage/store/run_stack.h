@@ -14,7 +14,6 @@ namespace lockstep::store {
 class RunStack {
  public:
   RunStack(Runs runs, const Tables& lent, size_t joined_tables_max);  // `lent` are in no run
-  ~RunStack();  // closes the tables' files, which ends their reads
   RunStack(const RunStack&) = delete;
   RunStack& operator=(const RunStack&) = delete;
 
@@ -38,7 +37,7 @@ class RunStack {
   void advance_merge(uint64_t output_id, size_t input_count, std::shared_ptr<Table> table, std::optional<Point> floor);
 
   Tables take_unused();                                     // those that nothing refers to any more
-  Tables take_all() { return std::exchange(tables_, {}); }  // before its end, which then closes none
+  Tables take_all() { return std::exchange(tables_, {}); }  // before its end
   uint64_t disk_bytes() const { return disk_bytes_; }
   uint64_t leaving_bytes() const;  // on disk but in no run: held by a snapshot or the manifest
   uint64_t memory_bytes() const { return memory_bytes_; }

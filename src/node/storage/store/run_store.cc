@@ -37,7 +37,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
                  0,
                  !options_.snapshots_are_brief,
                  !options_.shares_files},
-        reads_(env.loop, *this, options_.read_delay),
+        reads_(env.loop, env.disk, *this, options_.memory_bytes, options_.read_delay),
         stack_(loaded.runs, loaded.lent, options_.files_max / 4),
         checkpoint_(std::make_shared<const Bytes>(std::move(loaded.checkpoint))),
         saved_(std::move(loaded.runs)),
@@ -61,7 +61,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
     return store::may_hold(runs, Point::of(key));
   }
   void read(const Key& key) override { reads_.read(key); }
-  void hurry_reads() override { env_.disk.hurry_reads(); }
+  void hurry_reads() override { reads_.hurry(); }
 
   void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) override {
     lister_.list({space, from}, count, std::move(done));
@@ -117,11 +117,8 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
             .overfull = merger_.live_bytes() > options_.disk_bytes / 4 * 3 || (write_ && write_->held)};
   }
 
-  void lend_tables(const std::shared_ptr<void>& disk) override {
-    for (const auto& table : stack_.take_all()) {
-      table->hold(disk);
-      options_.loans->add(*table);
-    }
+  void lend_tables() override {
+    for (const auto& table : stack_.take_all()) options_.loans->add(*table);
   }
 
  private:
@@ -137,9 +134,10 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
 
   std::shared_ptr<const Runs> runs_with(Space space) override { return stack_.runs_with(space); }
   void on_read(const Key& key, std::optional<View> value) override { reader_->on_read(key, value); }
+  void on_failure(const Key& /*key*/, const Status& cause) override { on_damage(cause); }
 
   // From an alarm of its own, so that the reader may destroy the store.
-  void on_damage(const Status& cause) override {
+  void on_damage(const Status& cause) {
     damage_ = cause;
     if (reader_ != nullptr) report_damage_->this_turn();
   }
@@ -260,7 +258,7 @@ class RunStore final : public Store, PointReads::Owner, Merger::Owner {
   const uint64_t whole_disk_bytes_;
   Spares spares_;
   TableFactory factory_;
-  PointReads reads_;  // before `stack_`, whose end stops the reads into its buffers
+  PointReads reads_;
   RunStack stack_;
   SharedBytes checkpoint_;
   Runs saved_;  // those in the manifest on disk, whose tables must stay

@@ -114,7 +114,7 @@ TEST(RunStore, KeepsAndCountsTheTablesThatAClosedOneHasLent) {
   const auto rewrite_and_reopen = [&] {
     for (int round = 0; round < 4; ++round) node.put(1, 0, 1000, 1000);
     node.world.run_for(30s);
-    node.store().lend_tables(nullptr);
+    node.store().lend_tables();
     node.driver().reopen([&] { return open(node.machine.env(), node.options).value(); });
   };
   node.put(1, 0, 1000, 1000);

@@ -104,7 +104,7 @@ class Store {
 
   virtual bool may_hold(const Key& key) = 0;  // from memory alone; false for nearly every absent key
   virtual void read(const Key& key) = 0;      // the name stays valid until `on_read`. Thousands may be under way
-  virtual void hurry_reads() {}               // see io::Disk::hurry_reads
+  virtual void hurry_reads() {}               // see io::AsyncReader::hurry
   // Stops after about `count` records, 16,000 at most, or 1 MB of names, but never between two of equal hash.
   virtual void list(Space space, uint64_t from, size_t count, Callback<void(Listing)> done) = 0;
 
@@ -120,9 +120,8 @@ class Store {
   // store's has no records and empty checkpoint bytes.
   virtual std::shared_ptr<const Snapshot> snapshot() = 0;
   virtual Usage usage() const = 0;
-  // Just before its end, with no read under way: its snapshots stay readable, and keep `disk` alive. It needs
-  // Options::loans.
-  virtual void lend_tables(const std::shared_ptr<void>& /*disk*/) {}
+  // Just before its end, with no read under way: its snapshots stay readable. It needs Options::loans.
+  virtual void lend_tables() {}
 };
 
 class Loans;

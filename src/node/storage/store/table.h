@@ -43,13 +43,10 @@ class Table {
     return {offset, align_up(extent.end(), alignment_) - offset};
   }
   Status damage(uint64_t offset, const Status& disk_error = {}) const;  // DataLoss
-  void close() { file_.reset(); }
-  void hold(std::shared_ptr<void> disk) { disk_ = std::move(disk); }  // for as long as its file is open
 
  private:
   TableId id_;
   Bytes path_;
-  std::shared_ptr<void> disk_;
   std::unique_ptr<io::File> file_;
   uint64_t file_bytes_;
   size_t alignment_;
