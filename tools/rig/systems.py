@@ -121,7 +121,7 @@ class Deployment:
         self.spare_cores = list(setup.cores)
         shape = f"-{setup.replicas}+{setup.nodes}-{setup.port}" if setup.system == "lockstep" else ""
         self.directory = setup.directory / f"{setup.system}{shape}"
-        self._replica_addresses = [f"{HOST}:{setup.port + 2 * setup.nodes + i}" for i in range(setup.replicas)]
+        self.replica_addresses = [f"{HOST}:{setup.port + 2 * setup.nodes + i}" for i in range(setup.replicas)]
         self._cleanup = ExitStack()
 
     @property
@@ -158,7 +158,7 @@ class Deployment:
         return member
 
     def _lockstep(self) -> None:
-        setup, replicas = self.setup, self._replica_addresses
+        setup, replicas = self.setup, self.replica_addresses
         if setup.one_of > 1:
             shapes = [(setup.node_cores, setup.memory_mb), (setup.others_cores, BACKGROUND_MEMORY_MB)]
         else:
@@ -210,11 +210,11 @@ class Deployment:
                 raise RigError(death)
 
     def leader(self) -> Member:
-        command = [str(self.setup.binary), "status", "--json", "--log", ",".join(self._replica_addresses)]
+        command = [str(self.setup.binary), "status", "--json", "--log", ",".join(self.replica_addresses)]
         address = json.loads(subprocess.run(command, capture_output=True).stdout)["leader"]
         if not address:
             raise RigError("the log has no leader")
-        return self.replicas[self._replica_addresses.index(address)]
+        return self.replicas[self.replica_addresses.index(address)]
 
     def disk_mb(self) -> float:
         """What the first node keeps."""
